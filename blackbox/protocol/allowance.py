@@ -41,7 +41,8 @@ class Allowance(NamedTuple):
         return self._replace(signature=bank.sign(b"tl/allowance", self.hash(network, account)))
 
     def holds(self, network: Network, account: Account) -> bool:
-        return holds(network.bank_keys[account.bank], b"tl/allowance", self.hash(network, account), self.signature)
+        key = network.later_bank_keys.get((account.bank, self.term)) if self.term else network.bank_keys[account.bank]
+        return key is not None and holds(key, b"tl/allowance", self.hash(network, account), self.signature)
 
     def _grant(self) -> bytes:
         rest = integer(self.floor) + optional(self.signer) + integer(self.generation) + integer(self.term)

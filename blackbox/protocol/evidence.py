@@ -52,7 +52,8 @@ def _guilty(network: Network, d: Decoder) -> int:
     def is_forged(vote: Signed, bank: int, key: bytes) -> bool:
         payment = vote.payment
         hashed = payment.allowance.hash(network, payment.payer)
-        return payment.payer.bank == bank and not holds(key, b"tl/allowance", hashed, payment.allowance.signature)
+        is_its_key = payment.payer.bank == bank and payment.allowance.term == 0
+        return is_its_key and not holds(key, b"tl/allowance", hashed, payment.allowance.signature)
 
     offences = [
         ([_seal_or_vote] * 2, forks),
@@ -84,10 +85,10 @@ def _amendment(network: Network, d: Decoder) -> tuple[int, bytes]:
         return [*head, d.sized(256), d.optional(lambda d: d.sized(256))]
 
     (id, bank, _version, _suspended, key, *_), content = d.with_bytes(fields)
-    signatures, hashed = dict(d.list(lambda d: (d.integer(16), d.raw(64)))), digest(b"tl/amendment", content)
-    keys = dict(enumerate(network.validator_keys))
-    good = all(v in keys and holds(keys[v], b"tl/amendment", hashed, signature) for v, signature in signatures.items())
-    require(id == network.id and good and len(signatures) >= network.quorum.alpha, "no_contradiction")
+    signatures, hashed = dict(d.list(lambda d: (d.integer(32), d.raw(64)))), digest(b"tl/amendment", content)
+    signers = {signer % 65_536 for signer in signatures}
+    good = all(network.is_signed(v, b"tl/amendment", hashed, signature) for v, signature in signatures.items())
+    require(id == network.id and good and len(signers) >= network.quorum.alpha, "no_contradiction")
     return bank, key
 
 

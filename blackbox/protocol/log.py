@@ -3,14 +3,14 @@
 import json
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from .ballot import Ballot
 from .body import decode_body
 from .network import Network
 from .payment import Payment
-from .signatures import digest, holds, merkle_root
-from .wire import Decoder, decode, frames, integer, listed, require
+from .signatures import digest, merkle_root
+from .wire import Decoder, decode, frames, integer, listed
 
 
 def decode_gap(d: Decoder) -> tuple[int, int] | None:
@@ -37,10 +37,15 @@ class Seal(NamedTuple):
     stamps: bytes
     gap: tuple[int, int] | None
     signature: bytes
+    term: int = 0
+
+    @staticmethod
+    def by(signer: int, *rest: Any) -> "Seal":
+        return Seal(signer % 65_536, *rest)._replace(term=signer >> 16)
 
     @staticmethod
     def decode(d: Decoder) -> "Seal":
-        return Seal(d.integer(16), d.integer(), d.integer(), d.raw(32), d.raw(32), decode_gap(d), d.raw(64))
+        return Seal.by(d.integer(32), d.integer(), d.integer(), d.raw(32), d.raw(32), decode_gap(d), d.raw(64))
 
     def hash(self, network: Network) -> bytes:
         numbers = b"".join(map(integer, (self.validator, self.sequence, self.timestamp)))
@@ -48,7 +53,7 @@ class Seal(NamedTuple):
         return digest(b"tl/seal", network.id + numbers + self.previous + self.stamps + gap)
 
     def holds(self, network: Network) -> bool:
-        return holds(network.validator_keys[self.validator], b"tl/seal", self.hash(network), self.signature)
+        return network.is_signed(self.term << 16 | self.validator, b"tl/seal", self.hash(network), self.signature)
 
 
 class Record(NamedTuple):
@@ -72,17 +77,18 @@ class Loss(NamedTuple):
     bundle: bytes
     ids: list[str]
     signature: bytes
+    term: int = 0
 
     @staticmethod
     def of(notice: dict) -> "Loss":
         lost = notice["lost"] | {"bundle": bytes.fromhex(notice["lost"]["bundle"])}
-        require(lost.pop("term", 0) == 0, "unknown_term")
         return Loss(**lost, signature=bytes.fromhex(notice["signature"]))
 
     def holds(self, network: Network) -> bool:
-        place = b"".join(map(integer, self[:3])) + self.bundle
+        signer = self.term << 16 | self.validator
+        place = b"".join(map(integer, (signer, *self[1:3]))) + self.bundle
         signed = digest(b"tl/loss", network.id + place + listed([bytes.fromhex(id) for id in self.ids]))
-        return holds(network.validator_keys[self.validator], b"tl/loss", signed, self.signature)
+        return network.is_signed(signer, b"tl/loss", signed, self.signature)
 
 
 @dataclass

@@ -154,8 +154,7 @@ class Payment:
             and floor <= self.offset < self.end <= self.limit + self.is_cancel
             and max(self.end, self.limit) < 2**64
             and (self.is_cancel or floor <= self.known <= self.offset)
-            and (self.is_old or self.issued_at <= self.deadline <= self.issued_at + LONGEST_LIFE_US)
-            and allowance.term == 0
+            and (self.is_old or self.issued_at <= self.deadline <= self.issued_at + network.longest_deadline_us)
             and holds(allowance.signer or self.payer.key, b"tl/payment", bytes.fromhex(self.id), self.signature)
-            and (self.payer.bank >= network.founders or allowance.holds(network, self.payer))
+            and (self.payer.bank >= network.founders or allowance.term > 0 or allowance.holds(network, self.payer))
         )

@@ -10,7 +10,7 @@ from .ballot import Ballot
 from .log import Seal, Stamp, decode_gap
 from .network import Network
 from .payment import Payment
-from .signatures import MerklePath, digest, holds, merkle_root
+from .signatures import MerklePath, digest, merkle_root
 from .wire import Decoder, decode, integer, require
 
 RECEIPT, DEATH, RELEASE, PACKED = 0, 1, 5, 4
@@ -26,6 +26,7 @@ class Vote(NamedTuple):
     # What bounds use. It is earlier than the seal only in a later round.
     first_yes: int = 0
     is_logged: bool = True
+    signer: int = 0
 
     @property
     def round(self) -> int:
@@ -72,6 +73,8 @@ def _proof(network: Network, d: Decoder) -> Endorsement | Death | Release:
         return _release(network, d.list(lambda d: _void(network, d)))
     if kind != DEATH:
         receipt = decode_endorsement(network, d) if kind == RECEIPT else _packed(network, d)
+        retired = sum(network.is_retired(vote.signer, receipt.payment.issued_at) for vote in receipt.votes.values())
+        require(retired <= network.quorum.beta, "retired_keys")
         require(len(receipt.votes) >= network.quorum.alpha, "too_few_votes")
         return receipt
     return _proved(network, _death(network, _valid_payment(network, d), d))
@@ -131,7 +134,8 @@ def _packed(network: Network, d: Decoder) -> Endorsement:
     used: set[int] = set()
 
     def vote(network: Network, bundle: bytes, d: Decoder) -> tuple[int, Vote]:
-        numbers = validator, sequence, timestamp = d.integer(16), d.integer(), earliest + d.integer()
+        numbers = signer, sequence, timestamp = d.integer(32), d.integer(), earliest + d.integer()
+        validator = signer % 65_536
         stamp, previous, gap = Stamp(bundle, Ballot.decode(d)), d.raw(32), decode_gap(d)
         before, after = d.list(Decoder.integer), d.list(Decoder.integer)
         used.update(before, after)
@@ -139,8 +143,8 @@ def _packed(network: Network, d: Decoder) -> Endorsement:
         require(timestamp < 2**64 and len(before + after) < MOST_STAMPS, "bad_packing")
         require(max(used, default=-1) < len(leaves), "bad_packing")
         root = merkle_root([*(leaves[i] for i in before), stamp.leaf(), *(leaves[i] for i in after)])
-        require(Seal(*numbers, previous, root, gap, d.raw(64)).holds(network), "bad_signature")
-        return validator, Vote(sequence, timestamp, stamp)
+        require(Seal.by(*numbers, previous, root, gap, d.raw(64)).holds(network), "bad_signature")
+        return validator, Vote(sequence, timestamp, stamp, signer=signer)
 
     receipt = _parts(network, payment, d, vote)
     require(len(used) == len(leaves), "bad_packing")
@@ -170,18 +174,19 @@ def _parts(network: Network, payment: Payment, d: Decoder, next_vote: Callable, 
 
 
 def decode_vote(network: Network, bundle: bytes, d: Decoder) -> tuple[int, Vote, Seal | None]:
-    numbers = validator, sequence, timestamp = d.integer(16), d.integer(), d.integer()
+    numbers = signer, sequence, timestamp = d.integer(32), d.integer(), d.integer()
+    validator = signer % 65_536
     require(validator < network.quorum.n, "unknown_validator")
     stamp, seal = Stamp(bundle, Ballot.decode(d)), None
     require((form := d.integer()) in (SIGNED, SEALED, UNLOGGED), "malformed")
     require(form != UNLOGGED or stamp.ballot.round == 0, "wrong_round")
     if form == SEALED:
         previous, gap, path = d.raw(32), decode_gap(d), MerklePath.decode(d)
-        seal = Seal(*numbers, previous, path.root(stamp.leaf()), gap, d.raw(64))
+        seal = Seal.by(*numbers, previous, path.root(stamp.leaf()), gap, d.raw(64))
         good = seal.holds(network)
     else:
         label = b"tl/vote" if form == SIGNED else b"tl/no"
         hashed = digest(label, network.id + b"".join(map(integer, numbers)) + stamp.leaf())
-        good = holds(network.validator_keys[validator], label, hashed, d.raw(64))
+        good = network.is_signed(signer, label, hashed, d.raw(64))
     require(good, "bad_signature")
-    return validator, Vote(sequence, timestamp, stamp, is_logged=form != UNLOGGED), seal
+    return validator, Vote(sequence, timestamp, stamp, is_logged=form != UNLOGGED, signer=signer), seal

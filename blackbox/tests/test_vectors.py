@@ -41,6 +41,14 @@ class Vectors(unittest.TestCase):
             it = unless_refused(payment, case["bytes"])
             self.assertEqual(it.id if it and it.is_valid(NETWORK) else None, case["expect"].get("id"), case["name"])
 
+    def test_new_keys(self):
+        network = Network.load(VECTORS / "network.toml")
+        for case in cases("new-keys.jsonl"):
+            network.amend(case["signed"])
+        for case in cases("new-key-proofs.jsonl"):
+            it = unless_refused(proof.verify, network, bytes.fromhex(case["bytes"]))
+            self.assertEqual(it is not None, "holds" in case["expect"], case["name"])
+
     def test_bodies(self) -> None:
         for case in cases("bodies.jsonl"):
             it = unless_refused(decode, bytes.fromhex(case["bytes"]), lambda d: decode_body(NETWORK, d))

@@ -4,6 +4,7 @@ import {
   decode,
   diedOfDeadline,
   fromBase64,
+  learnAmendments,
   type Network,
   Payment,
   parseAddress,
@@ -105,7 +106,8 @@ function offer(files: FileList | null | undefined, inspect: (subject: Subject) =
 function proved(network: Network, verdict: Verdict): Finding {
   const { proof } = verdict;
   if (verdict.verdict === "convicted") {
-    const headline = `${network.validators[verdict.validator]?.name} broke the rules: ${words(verdict.offence)}`;
+    const isRetired = network.keys.termsOf(verdict.validator).length > (verdict.term ?? 0) + 1;
+    const headline = `${isRetired ? "A retired key of " : ""}${network.validators[verdict.validator]?.name} broke the rules: ${words(verdict.offence)}`;
     return { tone: "bad", headline, detail: "Evidence verified in this browser.", proof };
   }
   if (verdict.verdict === "released") {
@@ -172,6 +174,10 @@ async function examine(network: Network, subject: Single, last?: Finding): Promi
     return last ?? proved(network, verifyProof(network, await subject.read()));
   } catch (error) {
     if (last?.proof) return last;
+    const known = network.amendments;
+    if (error instanceof TallylineError && error.code === "unknown_term")
+      await learnAmendments(network, [""]);
+    if (network.amendments !== known) return examine(network, subject);
     const detail = error instanceof Error ? error.message : String(error);
     const headline = "id" in subject ? "Not shown" : `${subject.name} proves nothing`;
     return { tone: error instanceof TallylineError && error.retry ? "warn" : "bad", headline, detail };

@@ -128,7 +128,7 @@ pub fn chain() -> Chain {
 /// Validator 0.
 pub fn identity() -> Identity {
     let key = HISTORY.sample.validators[0].clone();
-    Identity { network: Arc::new(network().clone()), index: ValidatorIndex(0), key }
+    Identity::new(Arc::new(network().clone()), ValidatorIndex(0), key)
 }
 
 /// Small, and with a checkpoint in every entry.

@@ -104,8 +104,12 @@ class Network:
 
     def __init__(self, path: Path) -> None:
         file = tomllib.loads(path.read_text(encoding="utf-8-sig"))
-        self.validators = [bytes.fromhex(each["key"]) for each in file["validators"]]
-        self.banks = [bytes.fromhex(each["key"]) for each in file["banks"]]
+        # Each one's keys, by term.
+        self.validators = [{0: bytes.fromhex(each["key"])} for each in file["validators"]]
+        self.banks = [{0: bytes.fromhex(each["key"])} for each in file["banks"]]
+        # By validator and term: the earlier terms' keys gave no yes to a payment that was issued from then on.
+        self.retirements: dict[tuple[int, int], int] = {}
+        self.liars: int = file["byzantine"]
         self.quorum: int = len(self.validators) - file["byzantine"] - file["omission"]
         self.urls: dict[str, list[str]] = {
             role: [each.get("http", "").rstrip("/") for each in file.get(role, [])]
@@ -113,7 +117,9 @@ class Network:
         }
         name = file["name"].encode()
         keys = enc(len(self.validators), *self.validators, len(self.banks), *self.banks)
-        self.id = digest("tl/network", len(name), name, file["byzantine"], file["omission"], keys)
+        seconds: int = file.get("times", {}).get("longest_deadline_s", 3600)
+        self.longest_deadline, setting = seconds * 1_000_000, b"" if seconds == 3600 else enc(seconds)
+        self.id = digest("tl/network", len(name), name, file["byzantine"], file["omission"], keys, setting)
 
 
 class Account(NamedTuple):
@@ -150,7 +156,9 @@ class Allowance(NamedTuple):
 
     def check(self, network: Network, payer: Account) -> None:
         hashed = digest("tl/allowance", network.id, *payer, self.fields())
-        require(holds(self.signature, network.banks[payer.bank], "tl/allowance", hashed), "forged_allowance")
+        keys = network.banks[payer.bank]
+        require(self.term in keys, "unknown_term")
+        require(holds(self.signature, keys[self.term], "tl/allowance", hashed), "forged_allowance")
 
 
 @dataclass(frozen=True)
@@ -207,10 +215,9 @@ class Payment:
         require(allowance.floor <= self.offset, "floor_above_offset")
         require(self.end <= allowance.limit + self.is_cancel, "unfunded")
         require(self.is_cancel or allowance.floor <= self.known <= self.offset, "known_out_of_range")
-        require(self.issued_at <= self.deadline <= self.issued_at + HOUR, "bad_deadline")
-        require(allowance.term == 0, "unknown_term")
+        require(self.issued_at <= self.deadline <= self.issued_at + network.longest_deadline, "bad_deadline")
         require(holds(self.signature, signer, "tl/payment", self.id(network)), "forged_payment")
-        if self.payer.bank < len(network.banks):
+        if self.payer.bank < len(network.banks) and allowance.term == 0:
             allowance.check(network, self.payer)
 
     def is_rival_of(self, other: Self) -> bool:

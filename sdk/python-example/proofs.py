@@ -98,12 +98,22 @@ class Vote(NamedTuple):
         previous, gap, path = r.take(32), read_gap(r), Path.read(r)
         return cls(*start, "tl/seal", lambda leaf: previous + path.follow(leaf) + gap, r.take(64))
 
+    @property
+    def validator(self) -> int:
+        return self.signer % 65_536
+
+    def is_retired(self, network: Network, date: int) -> bool:
+        later = (term for term in network.validators[self.validator] if term > self.signer >> 16)
+        return any(network.retirements.get((self.validator, term), date + 1) <= date for term in later)
+
     def check(self, network: Network, bundle: bytes) -> None:
-        require(self.signer < 65_536, "unknown_term")
+        keys, term = network.validators[self.validator], self.signer >> 16
+        require(term in keys, "unknown_term")
         require(self.label != "tl/no" or self.ballot.round == 0, "wrong_round")
         rest = self.rest(digest("tl/leaf/stamp", bundle, self.ballot.encoded))
-        hashed = digest(self.label, network.id, self.signer, self.sequence, self.timestamp, rest)
-        require(holds(self.signature, network.validators[self.signer], self.label, hashed), "bad_signature")
+        signer = self.validator if self.label == "tl/seal" else self.signer
+        hashed = digest(self.label, network.id, signer, self.sequence, self.timestamp, rest)
+        require(holds(self.signature, keys[term], self.label, hashed), "bad_signature")
 
 
 def read_gap(r: Reader) -> bytes:
@@ -128,15 +138,15 @@ def check_parts(network: Network, payment: Payment, parts: list[Part], yes: bool
         require(part.votes, "no_votes")
         bundle = part.path.follow(digest("tl/leaf/pay", payment.id(network), part.signature_hash))
         for vote in part.votes:
-            require(vote.signer % 65_536 < len(network.validators), "unknown_validator")
-            require(vote.signer not in votes, "repeated_validator")
+            require(vote.validator < len(network.validators), "unknown_validator")
+            require(vote.validator not in votes, "repeated_validator")
             if yes:
                 require(vote.label != "tl/no" and not vote.ballot.exclusions >> part.path.position & 1, "excluded")
             else:
                 require(vote.ballot.noes >> part.path.position & 1, "not_a_no")
             require(vote.ballot.round == parts[0].votes[0].ballot.round, "wrong_round")
             vote.check(network, bundle)
-            votes[vote.signer] = vote
+            votes[vote.validator] = vote
     return list(votes.values())
 
 
@@ -191,7 +201,7 @@ class Against(NamedTuple):
             votes += rival.check(network)
             require(payment.is_rival_of(rival.payment), "not_a_rival")
         require(len({vote.ballot.round for vote in votes}) <= 1, "wrong_round")
-        require(len({vote.signer for vote in votes}) >= network.quorum, "too_few_votes")
+        require(len({vote.validator for vote in votes}) >= network.quorum, "too_few_votes")
 
 
 def merged(ranges: list[Range]) -> list[Range]:
@@ -215,7 +225,7 @@ def check_release(network: Network, voids: list[tuple[Endorsement, Against]]) ->
         if not payment.is_cancel or against.rivals or against.noes:
             against.check(network, payment)
         require(payment.payer == payer, "not_a_rival")
-        voters += [(payment, vote.signer) for vote in votes]
+        voters += [(payment, vote.validator) for vote in votes]
     pieces = pairwise(sorted({edge for payment, _ in voters for edge in (payment.offset, payment.end)}))
     points = [(a, b) for a, b in pieces if len({who for p, who in voters if p.offset <= a < p.end}) >= network.quorum]
     require(points, "nothing_to_release")
@@ -231,7 +241,10 @@ def verify(network: Network, file: bytes) -> Confirmed | Dead | Released:
         case 0 | 4:
             receipt = r.whole(Endorsement.unpack if kind else Endorsement.read)
             require(not kind or sum(len(p.votes) for p in receipt.parts) <= len(network.validators), "bad_packing")
-            require(len(receipt.check(network)) >= network.quorum, "too_few_votes")
+            votes = receipt.check(network)
+            retired = sum(vote.is_retired(network, receipt.payment.issued_at) for vote in votes)
+            require(retired <= network.liars, "retired_keys")
+            require(len(votes) >= network.quorum, "too_few_votes")
             return Confirmed(receipt.payment, file)
         case 1:
             payment = Payment.read(r)

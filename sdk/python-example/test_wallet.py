@@ -13,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest.mock import patch
 
+from amendments import amend
 from formats import HOUR, Account, Invalid, Network, Payment, Reader, holds
 from proofs import Confirmed, Dead, Released, verify
 from wallet import Refused, Wallet, now
@@ -49,6 +50,12 @@ class Vectors(unittest.TestCase):
             return {"holds": holds(signature, key, case["label"], digest)}
 
         self.agree("signatures", judge)
+
+    def test_new_keys(self):
+        network = Network(VECTORS / "network.toml")
+        for line in (VECTORS / "new-keys.jsonl").read_text().splitlines():
+            amend(network, json.loads(line)["signed"])
+        self.agree("new-key-proofs", lambda case: {"holds": bool(verify(network, bytes.fromhex(case["bytes"])))})
 
     def test_addresses(self):
         self.agree("addresses", lambda case: {"key": Account.parse(case["address"]).key.hex()})

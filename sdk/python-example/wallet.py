@@ -20,9 +20,10 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Any
 from urllib.error import HTTPError
-from urllib.parse import urlencode
+from urllib.parse import quote, urlencode
 from urllib.request import Request, urlopen
 
+from amendments import amend
 from formats import HOUR, Account, Allowance, Invalid, Network, Payment, Reader, public_key, require, sign
 from proofs import Confirmed, Dead, Range, Released, merged, verify
 
@@ -73,6 +74,7 @@ class Wallet:
     def pay(self, payee: Account, amount: int, reference: bytes, deadline: int) -> Confirmed | Dead:
         """Returns the bill's receipt, or the last payment's proof of death once it is too late for another."""
         death, deaths = None, 0
+        self.learn_keys()
         while True:
             allowance = self.catch_up()
             for proof in self.proofs.values():
@@ -163,7 +165,8 @@ class Wallet:
     def sign(self, allowance: Allowance, payee: Account, points: Range, reference: bytes, deadline: int) -> Payment:
         (start, end), date = points, min(now(), deadline)
         claim = self.network.id[:4], self.account, payee, start, end - start, self.known
-        payment = Payment(*claim, date, reference, min(deadline, date + HOUR), None, os.urandom(16), allowance)
+        deadline = min(deadline, date + self.network.longest_deadline)
+        payment = Payment(*claim, date, reference, deadline, None, os.urandom(16), allowance)
         return replace(payment, signature=sign(self.seed, "tl/payment", payment.id(self.network)))
 
     def cancel(self, allowance: Allowance, points: Range) -> None:
@@ -203,6 +206,14 @@ class Wallet:
         if time.monotonic() > self.give_up_at:
             raise Refused(f"Timed out waiting for {awaited}. It is safe to run the same command again.")
         time.sleep(seconds * random.uniform(0.5, 1))
+        self.learn_keys()
+
+    def learn_keys(self) -> None:
+        for url in self.network.urls["archives"]:
+            with untrusted(url):
+                listed = call(f"{url}/v1/amendments")
+                for topic in (each["topic"] for each in (listed["held"] if "held" in listed else listed)):
+                    amend(self.network, call(f"{url}/v1/amendments/{quote(topic)}"))
 
 
 def main() -> int:

@@ -12,7 +12,7 @@ use crate::shell::{command, root, run};
 const SEEDS: u32 = 20_000;
 /// The kinds of scenario take turns of this many seeds, since some bugs show in only one kind.
 const TURN: usize = 200;
-const KINDS: [Option<&str>; 8] = [
+const KINDS: [Option<&str>; 9] = [
     Some("--wallets"),
     Some("--plots"),
     Some("--bank"),
@@ -21,6 +21,7 @@ const KINDS: [Option<&str>; 8] = [
     Some("--holes"),
     Some("--rot"),
     Some("--amendments"),
+    Some("--keys"),
 ];
 
 /// One expression to replace.

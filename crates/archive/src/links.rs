@@ -7,6 +7,7 @@ use tallyline_link::{Link, Listener, Receiver, Sender};
 use tallyline_protocol::wire::{self, FromArchive, MAX_BODY_REQUESTS, ToArchive};
 use tallyline_protocol::{BundleRoot, Network, Record, Sequence, Sight, ValidatorIndex};
 use tallyline_service::Problem;
+use tallyline_service::amendments::Amendments;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -58,19 +59,26 @@ impl Answers<'_> {
     }
 }
 
-pub(crate) async fn serve(listener: &Listener, frontend: Frontend) {
+/// A starting validator must get through to ask for its newest seal, and so must an archive that is refilling.
+pub(crate) fn listed(network: &Network) -> Vec<tallyline_protocol::PublicKey> {
+    let validators = network.validators().map(|(_, validator)| validator.link_key);
+    let delivery = network.file().delivery.iter().map(|it| it.link_key);
+    validators.chain(network.file().archives.iter().map(|it| it.link_key)).chain(delivery).collect()
+}
+
+pub(crate) async fn serve(listener: &Listener, frontend: Frontend, amendments: &Amendments) {
     let mut clients = JoinSet::new();
     loop {
         let (link, frontend) = (listener.accept().await, frontend.clone());
         while clients.try_join_next().is_some() {}
-        clients.spawn(serve_one(link, frontend));
+        clients.spawn(serve_one(link, frontend, amendments.network()));
     }
 }
 
-async fn serve_one(link: Link, frontend: Frontend) {
+async fn serve_one(link: Link, frontend: Frontend, network: std::sync::Arc<Network>) {
     let evicted = link.evicted();
-    let delivers = link.peer().is_some_and(|key| frontend.store.network.is_delivery_node(&key));
-    let (network, peer) = (&frontend.store.network, link.peer());
+    let delivers = link.peer().is_some_and(|key| network.is_delivery_node(&key));
+    let (network, peer) = (&*network, link.peer());
     let (mut requests, mut sender) = link.split();
     let mut answers = Answers { sender: &mut sender, network, sight: network.sight_of(peer) };
     let error = tokio::select! {

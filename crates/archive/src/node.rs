@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tallyline_gateway::LastResort;
 use tallyline_link::{AccessList, Listener};
 use tallyline_protocol::{MAX_PROOF_BYTES_PER_VOTE, Network, SecretKey, wire};
-use tallyline_service::amendments::Amendments;
+use tallyline_service::amendments::{Amendments, latest};
 use tallyline_service::http::Server;
 use tallyline_service::{NodeKeys, Shutdown, load_network};
 use tokio::sync::{mpsc, oneshot};
@@ -40,7 +40,7 @@ const LAST_READ_POLL: Duration = Duration::from_millis(2);
 
 /// Runs an archive until `shutdown`, after which the process must exit. The runtime must be of the multi-threaded kind.
 pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
-    let network = Arc::new(load_network(&config.network)?);
+    let network = latest(Amendments::open(&load_network(&config.network)?, &config.data).network()).await;
     config.check_gone(&network)?;
     let identity = NodeKeys::load(&config.keys)?.link;
     if !network.sight_of(Some(identity.public())).is_whole() {
@@ -49,12 +49,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
     }
     tallyline_store::DataFolder::Archive.claim(&config.data)?;
     let server = Server::bind(config.http.clone()).await?;
-    // A starting validator must get through to ask for its newest seal, and so must an archive that is refilling.
-    let validators = network.validators().map(|(_, validator)| validator.link_key);
-    let delivery = network.file().delivery.iter().map(|it| it.link_key);
-    let listed =
-        validators.chain(network.file().archives.iter().map(|it| it.link_key)).chain(delivery).collect();
-    let access_list = AccessList { listed, strangers: links::MAX_STRANGERS };
+    let access_list = AccessList { listed: links::listed(&network), strangers: links::MAX_STRANGERS };
     let listener =
         Listener::bind_for(access_list, config.listen, &identity, links::MAX_REQUEST_BYTES).await?;
 
@@ -169,8 +164,10 @@ impl Node {
             then_stop(serving, &stop),
             then_stop(watching, &stop),
             stop.until(metrics.keep_sampling(&frontend.store)),
-            stop.until(links::serve(&self.listener, frontend.clone())),
+            stop.until(links::serve(&self.listener, frontend.clone(), &self.amendments)),
+            stop.until(self.amendments.keep_listing(&self.listener, links::listed)),
             stop.until(async {
+                self.amendments.scrub().await;
                 self.amendments.catch_up().await;
                 self.amendments.follow().await
             }),
@@ -190,7 +187,11 @@ impl Node {
             move || block_on(scrubber::mend_at(&store, &metrics, &identity, Address(at)), &stop)
         });
         let stop = self.shutdown.child();
-        tokio::join!(then_stop(mending, &stop), stop.until(links::serve(&self.listener, frontend))).0
+        tokio::join!(
+            then_stop(mending, &stop),
+            stop.until(links::serve(&self.listener, frontend, &self.amendments))
+        )
+        .0
     }
 }
 

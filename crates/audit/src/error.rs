@@ -26,7 +26,7 @@ pub enum Fault {
     Pruned,
     #[error("the record was changed: it does not decode")]
     Undecodable,
-    #[error("the record was changed: {0}")]
+    #[error("{}{}", if matches!(.0, ProofError::UnknownTerm(_)) { "" } else { "the record was changed: " }, .0)]
     Changed(ProofError),
     #[error("the record is missing or out of order: record {1} of validator {0} is in its place")]
     OutOfPlace(ValidatorIndex, Sequence),

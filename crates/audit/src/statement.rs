@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
-    Amount, BankIndex, Confirmation, Digest, Domain, Network, PaymentId, Receipt, wire,
+    Amount, BankIndex, Confirmation, Digest, Domain, Network, PaymentId, Receipt, Signature, Term, wire,
 };
 
 use crate::cut::Cut;
@@ -69,7 +69,7 @@ impl Statement {
         let (paid, received) = (total(|it| it.paid), total(|it| it.received));
         let most = u128::from(self.payments) * u128::from(u64::MAX);
 
-        self.require(self.hash == self.content_hash(), "its hash is not that of its contents")?;
+        self.require(self.is_intact(), "its hash is not that of its contents")?;
         self.require((self.number == 0) == self.previous.is_none(), "all but the first have a predecessor")?;
         let is_by_bank = self.positions.iter().enumerate().all(|(index, it)| it.bank.as_usize() == index)
             && self.positions.len() >= carried.0.len()
@@ -113,9 +113,26 @@ impl Statement {
         )
     }
 
-    /// What [`Self::hash`] should be.
+    /// What [`Self::hash`] should be. It leaves out who signed the cut and how, since a validator's new key signs the same seals again.
     pub fn content_hash(&self) -> Digest {
-        let Self { number, hash: _, previous, payments, payments_digest, positions, cut, receipts } = self;
+        let (mut cut, blank) = (self.cut.clone(), (Term::FIRST, Signature([0; 64])));
+        let edges = cut.holes.iter_mut().flat_map(|hole| hole.before.iter_mut().chain([&mut hole.after]));
+        cut.heads
+            .iter_mut()
+            .flatten()
+            .chain(edges)
+            .for_each(|seal| (seal.header.term, seal.signature) = blank);
+        cut.losses.iter_mut().for_each(|notice| (notice.lost.term, notice.signature) = blank);
+        self.hash_with(&cut)
+    }
+
+    /// Whether its hash is that of its contents. In format 1 that covered the cut's signatures too.
+    pub fn is_intact(&self) -> bool {
+        self.hash == self.content_hash() || self.hash == self.hash_with(&self.cut)
+    }
+
+    fn hash_with(&self, cut: &Cut) -> Digest {
+        let Self { number, previous, payments, payments_digest, positions, receipts, .. } = self;
         Domain::Statement.hash(&(
             "statement",
             number,
@@ -138,7 +155,7 @@ impl Statement {
             ("payments", self.payments == right.payments),
             ("payments_digest", self.payments_digest == right.payments_digest),
             ("positions", self.positions == right.positions),
-            ("hash", self == right),
+            ("hash", self.is_intact()),
         ];
         let wrong = fields.into_iter().find(|(_, same)| !same);
         wrong.map_or(Ok(()), |(field, _)| Err(Error::WrongStatement { number: right.number, field }))

@@ -5,7 +5,8 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tallyline_protocol::{Account, BankIndex, Network, PublicKey, SecretKey, Term, Timestamp};
+use tallyline_protocol::{Account, BankIndex, Grant, Network, PublicKey, SecretKey, Term, Timestamp};
+use tallyline_service::amendments::{Amendments, latest_blocking};
 use tallyline_service::api::archive::Feed;
 use tallyline_service::api::bank::{AccountState, Unsettled};
 use tallyline_service::{Monitor, NodeKeys, Passes, Shutdown, load_network};
@@ -31,6 +32,9 @@ pub struct Bank {
     pub status: watch::Sender<Status>,
     /// How many copies of the journal had to be repaired before they could be opened.
     pub repaired_at_start: u64,
+    /// The term of its key.
+    pub term: Term,
+    pub amendments: Amendments,
     began: Instant,
     writer: Sender<Option<Work>>,
 }
@@ -41,9 +45,11 @@ pub type Opened = (Bank, Writer, Receiver<Option<Work>>);
 impl Bank {
     /// Opens the bank's disks, and brings the books up to the journal. It gives up at `shutdown`.
     pub fn open(config: &Config, monitor: &Monitor, shutdown: &Shutdown) -> Result<Option<Opened>> {
-        let network = Arc::new(load_network(&config.network)?);
+        let network =
+            latest_blocking(Amendments::open(&load_network(&config.network)?, &config.data).network());
         let key = NodeKeys::load(&config.keys)?.signing;
         let index = config.index_in(&network, &key.public())?;
+        let term = config.term_in(&network, index, &key.public())?;
         config.check_apart()?;
         DataFolder::Log.check(&config.mirror)?;
         DataFolder::Bank.claim(&config.data)?;
@@ -59,14 +65,19 @@ impl Bank {
         let (writer, (sender, inbox)) =
             (Writer::new(teller, journal, directory.clone(), monitor), mpsc::channel());
         let (status, began) = (writer.status.clone(), writer.began);
-        let passes = Passes::of_bank(network.clone(), index, key.clone());
+        let (amendments, floors) =
+            (Amendments::open(&network, &config.data), Mutex::new(Floors::new(network.floor_age())));
+        let passes =
+            Passes::of_bank(network.clone(), index, key.clone()).shunning_removed(amendments.clone());
         let bank = Self {
             network,
             index,
+            term,
+            amendments,
             key,
             passes,
             directory,
-            floors: Mutex::default(),
+            floors,
             status,
             repaired_at_start,
             began,
@@ -192,10 +203,10 @@ impl Bank {
             floor: standing.floor.0,
             signer: control.signer,
             generation: standing.generation.0,
-            term: Term::default(),
+            term: self.term,
             signature: grant
                 .filter(|_| signs)
-                .map(|it| it.sign(&self.network, &self.key, &account).signature),
+                .map(|it| Grant { term: self.term, ..it }.sign(&self.network, &self.key, &account).signature),
             horizon,
             paid_back_until,
             unsettled: standing

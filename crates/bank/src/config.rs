@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Account, Amount, BankIndex, Network, PublicKey};
-use tallyline_service::{ConfigError, HttpConfig, NodeConfig};
+use tallyline_protocol::{Account, Amount, BankIndex, Network, PublicKey, Term};
+use tallyline_service::{Clock, ConfigError, HttpConfig, NodeConfig, SystemClock};
 
 /// All that a bank's service is told.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -79,6 +79,16 @@ impl Config {
             None => "no bank in the network file has this signing key; if one was added, run `tallyline amendment fetch`".to_owned(),
         };
         Err(ConfigError::new(&self.keys, reason))
+    }
+
+    /// The term of its key, unless validators no longer vote on that key's allowances.
+    pub fn term_in(&self, network: &Network, index: BankIndex, key: &PublicKey) -> Result<Term, ConfigError> {
+        let term = network
+            .term_of_bank(index, key)
+            .filter(|&term| SystemClock.now() <= network.end_of_bank_key(index, term));
+        term.ok_or_else(|| {
+            ConfigError::new(&self.keys, "this key has been replaced; put the bank's new key file here")
+        })
     }
 
     /// Refuses a `mirror` that would be lost with `data`, as it is when its volume is not mounted. It makes no folder.

@@ -106,6 +106,11 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
         let _on_their_threads = chores.0.as_ref().map(Runtime::enter);
         follower.start(&mut tasks);
         tasks.spawn(sender::run(bank.clone(), actions));
+        let amendments = bank.amendments.clone();
+        tasks.spawn(async move {
+            amendments.scrub().await;
+            match amendments.follow().await {}
+        });
         tasks.spawn(openings::run(bank.clone(), config));
         tasks.spawn(floors::run(bank.clone(), http, monitor.clone()));
         tasks.spawn(disk::scrub::run(bank.clone(), monitor.clone()));

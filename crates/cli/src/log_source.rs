@@ -10,6 +10,7 @@ use anyhow::{Context, Result, anyhow};
 use indicatif::{ProgressBar, ProgressState, ProgressStyle};
 use tallyline_audit::{Archive, Caller, Cut, Error, Export, Fault, Flaw, Goal, Progress, Source, Validators};
 use tallyline_protocol::{Network, SecretKey, ServiceInfo, Sight, Timestamp};
+use tallyline_service::amendments::latest_blocking;
 use tallyline_service::{Clock, SystemClock};
 use tempfile::TempDir;
 
@@ -77,6 +78,14 @@ impl FromStr for LogSource {
 }
 
 impl LogSources {
+    /// The network of this file, with the archives' amendments unless only folders are to be read.
+    pub fn network(&self, file: &std::path::Path) -> Result<Network> {
+        let network = tallyline_service::load_network(file)?;
+        let is_offline =
+            !self.from.is_empty() && self.from.iter().all(|it| matches!(it, LogSource::Folder(_)));
+        Ok(if is_offline { network } else { Network::clone(&latest_blocking(network.into())) })
+    }
+
     pub fn or(&self, otherwise: LogSource) -> Self {
         Self { from: if self.from.is_empty() { vec![otherwise] } else { self.from.clone() }, ..self.clone() }
     }

@@ -80,7 +80,7 @@ impl StatementFolder {
     pub fn books<'a>(&self, network: &'a Network) -> Books<'a> {
         let mut books = Books::open(network, &self.path.join("index/books"));
         if let Some((number, hash)) = books.last() {
-            let is_entered = |it: Statement| (it.hash, it.content_hash()) == (hash, hash);
+            let is_entered = |it: Statement| it.hash == hash && it.is_intact();
             if number >= self.count || !json::read(&self.file(number)).is_ok_and(is_entered) {
                 tracing::warn!("the index is not that of these statements, so they are all being rechecked");
                 books.clear();

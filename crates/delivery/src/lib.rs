@@ -16,12 +16,13 @@ mod intake;
 mod keeper;
 mod metrics;
 mod shelf;
+mod sources;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 pub use config::Config;
-use tallyline_service::amendments::Amendments;
+use tallyline_service::amendments::{Amendments, latest};
 use tallyline_service::api::client::{self, CallError};
 use tallyline_service::api::delivery::Threads;
 use tallyline_service::http::Server;
@@ -59,7 +60,7 @@ pub enum Error {
 
 /// Runs a delivery node until `shutdown`.
 pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
-    let network = Arc::new(load_network(&config.network)?);
+    let network = latest(Arc::new(load_network(&config.network)?)).await;
     let identity = NodeKeys::load(&config.keys)?.link;
     if !network.is_delivery_node(&identity.public()) {
         let reason =
@@ -74,27 +75,17 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
     let intake =
         |threads| Intake::new(network.clone(), identity.clone(), shelf.clone(), metrics.clone(), threads);
     // Hearing has threads of its own. Behind thousands of streams it would miss bundles, and fetching those costs far more.
-    let (gateways, mut running) = (&network.file().gateways, Vec::new());
-    let hearing_threads = threads().min(MAX_HEARING_THREADS).min(gateways.len());
-    for first in 0..hearing_threads {
-        let (hearing, intake) = (own_thread("hear", &mut running)?, intake(Threads::Own));
-        for gateway in gateways[first..].iter().step_by(hearing_threads) {
-            hearing.spawn(gateways::follow(intake.clone(), gateway.clone()));
-        }
-    }
+    let (mut running, amendments) = (Vec::new(), Amendments::new(network.clone()));
+    let hearing = (0..threads().min(MAX_HEARING_THREADS).min(network.file().gateways.len()).max(1))
+        .map(|_| Ok((own_thread("hear", &mut running)?, intake(Threads::Own))))
+        .collect::<std::io::Result<_>>()?;
     let (upkeep, intake, http) =
         (own_thread("upkeep", &mut running)?, intake(Threads::Blocking), client::new()?);
-    for (rank, archive) in (0..).zip(&network.file().archives) {
-        upkeep.spawn(archives::follow(intake.clone(), archive.clone(), rank));
-    }
+    upkeep.spawn(sources::follow(amendments.clone(), hearing, intake.clone()));
     upkeep.spawn(keep_up(intake, Handle::current()));
-    upkeep.spawn(hedging::run(network.clone(), identity, http.clone(), shelf.clone(), metrics.clone()));
-    let amendments = Amendments::new(network.clone());
+    upkeep.spawn(hedging::run(amendments.clone(), identity, http.clone(), shelf.clone(), metrics.clone()));
     let keeper = AskingArchives { amendments: amendments.clone(), http };
-    if network.is_closed() {
-        // They hold the keys with which added banks sign passes.
-        upkeep.spawn(async move { amendments.follow().await });
-    }
+    upkeep.spawn(async move { amendments.follow().await });
     let routes = http::routes(network, shelf, metrics);
     Ok(server.serve(doors::guard(routes, doors::DELIVERY, keeper), shutdown).await?)
 }

@@ -26,7 +26,7 @@ pub(crate) fn key_file(dir: &Path, owner: impl std::fmt::Display) -> PathBuf {
 
 pub(crate) fn make_keys(plan: &Plan, owner: &str) -> NodeKeys {
     let key = |purpose| SecretKey::from_seed(plan.secret(&format!("{owner} {purpose}")));
-    NodeKeys { signing: key("signing"), link: key("link") }
+    NodeKeys { signing: key("signing"), link: key("link"), salt: None }
 }
 
 /// Gives each node its ports and paths.
@@ -87,6 +87,7 @@ pub(crate) fn assemble(
     Network::new(NetworkFile {
         amendments: Vec::new(),
         closed: plan.closed,
+        times: plan.times,
         auditors: Vec::from_iter(
             auditor.map(|keys| AuditorInfo { name: AUDITOR.to_owned(), link_key: keys.link.public() }),
         ),

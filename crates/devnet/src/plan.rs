@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use tallyline_protocol::{Account, Amount, BankIndex, SecretKey};
+use tallyline_protocol::{Account, Amount, BankIndex, SecretKey, Times};
 
 use crate::{NodeId, Role};
 
@@ -33,6 +33,9 @@ pub struct Plan {
     /// Whether it is closed to strangers. It then lists one auditor.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub closed: bool,
+    /// Its longest deadline, and the wait before a floor rises.
+    #[serde(default, skip_serializing_if = "Times::are_usual")]
+    pub times: Times,
     /// The first of the ports used, three to a node. If `None`, a free stretch on this machine is found.
     pub base_port: Option<u16>,
     /// Derives every key, which makes them all guessable. If `None`, keys are random.
@@ -66,6 +69,7 @@ impl Default for Plan {
             banks: 2,
             key_only_banks: 0,
             closed: false,
+            times: Times::default(),
             base_port: None,
             seed: None,
             hosts: BTreeMap::new(),

@@ -3,12 +3,11 @@
 //! Validators forget old payments, and then refuse a retry just as they refuse a double spend. An archive can
 //! tell which it was, and has the proofs of later rounds. Archives may lie, so only a proof that holds, for this very payment, is passed on.
 
-use std::sync::Arc;
-
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tallyline_protocol::wire::{self, MAX_FRAME_BYTES};
-use tallyline_protocol::{Network, PROMISED, Payment, ProofFile, Verdict};
+use tallyline_protocol::{PROMISED, Payment, ProofFile, Verdict};
+use tallyline_service::amendments::Amendments;
 use tallyline_service::api::archive::{Lookup, PaymentStatus};
 use tallyline_service::api::client::{self, CallError};
 use tallyline_service::api::text::Base64;
@@ -19,7 +18,7 @@ const MAX_INQUIRIES: usize = 32;
 const MAX_ANSWER_BYTES: usize = 4 * MAX_FRAME_BYTES;
 
 pub(crate) struct Archives {
-    network: Arc<Network>,
+    amendments: Amendments,
     client: reqwest::Client,
     inquiries: Semaphore,
 }
@@ -28,15 +27,16 @@ pub(crate) struct Archives {
 pub(crate) struct Busy;
 
 impl Archives {
-    pub fn new(network: Arc<Network>) -> Result<Self, CallError> {
-        Ok(Self { network, client: client::new()?, inquiries: Semaphore::new(MAX_INQUIRIES) })
+    pub fn new(amendments: Amendments) -> Result<Self, CallError> {
+        Ok(Self { amendments, client: client::new()?, inquiries: Semaphore::new(MAX_INQUIRIES) })
     }
 
     /// The first receipt or proof of death that any archive gives for `payment`.
     pub async fn proof(&self, payment: &Payment) -> Result<Option<ProofFile>, Busy> {
         let _permit = self.inquiries.try_acquire().map_err(|_| Busy)?;
+        let network = self.amendments.network();
         let mut answers: FuturesUnordered<_> =
-            self.network.file().archives.iter().map(|archive| self.ask(&archive.http, payment)).collect();
+            network.file().archives.iter().map(|archive| self.ask(&archive.http, payment)).collect();
         while let Some(answer) = answers.next().await {
             if answer.is_some() {
                 return Ok(answer);
@@ -49,7 +49,7 @@ impl Archives {
         let request = self.client.post(format!("{archive}/v1/payments/lookup"));
         let request = request.json(&Lookup { payment: Base64(wire::encode(payment)) }).timeout(PROMISED);
         let body = client::body(request.send().await.ok()?, MAX_ANSWER_BYTES).await.ok()?;
-        let (network, id) = (self.network.clone(), payment.id(&self.network));
+        let (network, id) = (self.amendments.network().clone(), payment.id(&self.amendments.network()));
         let check = move || {
             let status: PaymentStatus = serde_json::from_slice(&body).ok()?;
             let proof = ProofFile::decode(&network, &status.proof?.0).ok()?;

@@ -10,7 +10,7 @@ use axum::extract::{ConnectInfo, FromRequest, Query, Request, State};
 use axum::http::StatusCode;
 use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{get, post};
+use axum::routing::post;
 use axum::{Json, Router};
 use foldhash::quality::RandomState;
 use parking_lot::Mutex;
@@ -19,12 +19,11 @@ use tallyline_protocol::{DeathProof, Network, PROMISED, Payment, ProofFile, Retr
 use tallyline_relay::{Ending, Origin, Relay};
 use tallyline_service::Problem;
 use tallyline_service::api::BINARY;
-use tallyline_service::api::gateway::{
-    Confirmed, Hole, NetworkDescription, Submission, SubmitQuery, problem,
-};
+use tallyline_service::api::gateway::{Confirmed, Hole, Submission, SubmitQuery, problem};
 use tallyline_service::api::text::Base64;
 use utoipa::OpenApi;
 
+use crate::amendments;
 use crate::archives::{Archives, Busy};
 use crate::parking::Parking;
 use crate::refusals::RefusalPace;
@@ -32,7 +31,13 @@ use crate::refusals::RefusalPace;
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Tallyline gateway"),
-    paths(submit, crate::batch::submit_batch, describe_network),
+    paths(
+        submit,
+        crate::batch::submit_batch,
+        amendments::describe_network,
+        amendments::list,
+        amendments::newest
+    ),
     components(schemas(Hole))
 )]
 struct Document;
@@ -54,8 +59,7 @@ struct Posted {
 }
 
 pub(crate) fn routes(network: Arc<Network>, relay: Relay, archives: Archives, parking: Parking) -> Router {
-    payment_routes(network.clone(), relay, archives, parking)
-        .route("/v1/network", get(describe_network).with_state(network))
+    payment_routes(network, relay, archives, parking)
         .merge(tallyline_service::http::openapi(Document::openapi()))
 }
 
@@ -136,19 +140,6 @@ async fn submit(
     } else {
         Json(Confirmed { id: payment.id(&api.network), receipt: Base64(receipt) }).into_response()
     })
-}
-
-/// The network that this gateway serves.
-#[utoipa::path(
-    get,
-    path = "/v1/network",
-    responses(
-        (status = 200, description = "The network file and its id.", body = NetworkDescription),
-        (status = "4XX", description = "`rate_limited`.", body = Problem, content_type = "application/problem+json"),
-    )
-)]
-async fn describe_network(State(network): State<Arc<Network>>) -> Json<NetworkDescription> {
-    Json(NetworkDescription::from(&*network))
 }
 
 impl<S: Send + Sync> FromRequest<S> for Posted {

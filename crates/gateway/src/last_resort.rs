@@ -32,7 +32,7 @@ impl LastResort {
     pub fn start(amendments: &Amendments, max_connections: usize) -> std::io::Result<Self> {
         let network = amendments.network();
         let (relay, _running) = crate::on_own_threads(0, |_| Relay::stand_by(amendments.watch()))?;
-        let archives = Archives::new(network.clone()).map_err(std::io::Error::other)?;
+        let archives = Archives::new(amendments.clone()).map_err(std::io::Error::other)?;
         let parking = Parking::new(max_connections.div_ceil(CONNECTIONS_PER_OWN));
         Ok(Self { routes: crate::http::payment_routes(network, relay, archives, parking), _running })
     }

@@ -3,6 +3,7 @@
 //! It is trusted with nothing and keeps nothing. If it dies, its wallets send the same bytes to another, and
 //! the validators answer that one with the votes that they have already cast.
 
+mod amendments;
 mod archives;
 mod batch;
 mod config;
@@ -24,7 +25,7 @@ pub use last_resort::LastResort;
 use parking_lot::Mutex;
 use tallyline_link::Listener;
 use tallyline_relay::{BUNDLERS, INTERVAL, Listed, Relay};
-use tallyline_service::amendments::Amendments;
+use tallyline_service::amendments::{Amendments, latest};
 use tallyline_service::api::client::CallError;
 use tallyline_service::http::Server;
 use tallyline_service::{ConfigError, Monitor, NodeKeys, Shutdown, doors, load_network};
@@ -56,7 +57,7 @@ pub enum Error {
 
 /// Runs a gateway until `shutdown`.
 pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
-    let network = Arc::new(load_network(&config.network)?);
+    let network = latest(Arc::new(load_network(&config.network)?)).await;
     let identity = NodeKeys::load(&config.keys)?.link;
     let place = network.gateway_place(&identity.public());
     if place.is_none() {
@@ -64,9 +65,9 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
             "the network file does not list this gateway, so validators will serve it as a stranger"
         );
     }
-    let (followers, edges) = (network.file().delivery.iter(), network.file().gateways.iter());
-    let listed = followers.map(|node| node.link_key).chain(edges.map(|edge| edge.link_key)).collect();
-    let listener = Listener::bind_reserving(listed, config.listen, &identity, links::MAX_FRAME_BYTES).await?;
+    let listener =
+        Listener::bind_reserving(links::listed(&network), config.listen, &identity, links::MAX_FRAME_BYTES)
+            .await?;
     let parking = Parking::new(config.http.max_connections);
     let server = Server::bind(config.http).await?;
     tracing::info!(links = %listener.local_addr(), http = %server.local_addr(), "listening");
@@ -85,13 +86,15 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
         let (relay, running) = on_own_threads(network.quorum().validators() / VALIDATORS_PER_WRITER, start)?;
         (relay, Some(running))
     };
-    let routes = http::routes(network.clone(), relay.clone(), Archives::new(network.clone())?, parking);
+    let routes = http::routes(network.clone(), relay.clone(), Archives::new(amendments.clone())?, parking)
+        .merge(amendments::routes(amendments.clone()));
     let routes = doors::guard(routes.merge(monitor.router()), doors::GATEWAY, network.clone());
     tokio::select! {
         served = server.serve(routes, shutdown) => Ok(served?),
         () = metrics::report_readiness(&monitor, network.quorum(), &relay) => Ok(()),
         never = amendments.follow() => match never {},
-        () = links::serve(listener, &network, &relay, &monitor) => Ok(()),
+        never = amendments.keep_listing(&listener, links::listed) => match never {},
+        () = links::serve(&listener, &amendments, &relay, &monitor) => Ok(()),
     }
 }
 

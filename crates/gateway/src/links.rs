@@ -14,6 +14,7 @@ use tallyline_protocol::wire::{
 };
 use tallyline_protocol::{MAX_BODY_BYTES, MAX_BUNDLE_PAYMENTS, Network, Payment};
 use tallyline_relay::{Relay, Replies, Submitter, TIMEOUT};
+use tallyline_service::amendments::Amendments;
 use tallyline_service::{Clock, Monitor, SystemClock};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
@@ -44,8 +45,14 @@ struct Wallet {
     awaited: Awaited,
 }
 
+/// The delivery nodes and the edges.
+pub(crate) fn listed(network: &Network) -> Vec<tallyline_protocol::PublicKey> {
+    let (followers, edges) = (network.file().delivery.iter(), network.file().gateways.iter());
+    followers.map(|node| node.link_key).chain(edges.map(|edge| edge.link_key)).collect()
+}
+
 /// Serves links until it is dropped.
-pub(crate) async fn serve(listener: Listener, network: &Network, relay: &Relay, monitor: &Monitor) {
+pub(crate) async fn serve(listener: &Listener, amendments: &Amendments, relay: &Relay, monitor: &Monitor) {
     let open = monitor.gauge("gateway_client_links", "Wallets' links that are open");
     let alarm = Arc::new(Mutex::new(Alarm::new(Instant::now())));
     let rates = Rates {
@@ -57,9 +64,9 @@ pub(crate) async fn serve(listener: Listener, network: &Network, relay: &Relay, 
     let (mut links, mut listed) = (JoinSet::new(), JoinSet::new());
     loop {
         tokio::select! {
-            link = listener.accept() => if link.peer().is_some_and(|key| network.is_delivery_node(&key)) {
+            link = listener.accept() => if link.peer().is_some_and(|key| amendments.network().is_delivery_node(&key)) {
                 listed.spawn(followers::serve(link, relay.certified()));
-            } else if let Some(edge) = link.peer().and_then(|key| network.gateway_place(&key)) {
+            } else if let Some(edge) = link.peer().and_then(|key| amendments.network().gateway_place(&key)) {
                 listed.spawn(edges::serve(link, edge, relay.session()));
             } else {
                 let (reputation, submitted, judged) = Default::default();

@@ -18,6 +18,7 @@ mod link;
 mod listener;
 mod outbox;
 mod receiver;
+mod roll;
 mod sender;
 mod shared_rate;
 mod slots;

@@ -5,7 +5,6 @@
 //! full the network with the most gives way. A slot is given only once the client's key is known, and each listed key
 //! has slots of its own, so no number of strangers can keep it out.
 
-use std::collections::HashMap;
 use std::future::poll_fn;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -24,7 +23,8 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::LazyConfigAcceptor;
 
 use crate::link::{PATIENCE, prepare};
-use crate::{Error, Link, Result, Slots, VERSION, tcp, tls, version};
+use crate::roll::Roll;
+use crate::{Error, Link, Result, Slot, Slots, VERSION, tcp, tls, version};
 
 const MAX_STRANGERS: usize = 4096;
 /// What a stranger may send in a round trip where the heavy senders are listed: 3,500 payments a second at 80 ms.
@@ -36,8 +36,6 @@ const OPEN_WINDOW_BYTES: usize = 512 << 10;
 const STRANGER_IDLE: Duration = HEARTBEAT.saturating_mul(3);
 const MAX_GREETING_BYTES: usize = 4 << 10;
 const MAX_PENDING_HANDSHAKES: usize = 1024;
-/// An honest node opens two at most, but the links of its earlier runs may not have been found dead yet.
-const LINKS_A_LISTED_KEY: usize = 8;
 
 /// Shared with the accepting thread, so that dropping the listener frees the port at once.
 type Socket = Arc<Mutex<Option<TcpListener>>>;
@@ -56,6 +54,7 @@ pub struct AccessList {
 pub struct Listener {
     address: SocketAddr,
     socket: Socket,
+    roll: Arc<Mutex<Roll>>,
     links: tokio::sync::Mutex<mpsc::Receiver<Link>>,
     _stops_the_thread: oneshot::Sender<()>,
 }
@@ -63,7 +62,7 @@ pub struct Listener {
 struct Acceptor {
     tls: Arc<ServerConfig>,
     max_frame: usize,
-    listed: HashMap<PublicKey, Slots>,
+    roll: Arc<Mutex<Roll>>,
     strangers: Slots,
     window_bytes: usize,
     /// The runtime that will use the links, and so should be the one to watch their sockets.
@@ -108,11 +107,12 @@ impl Listener {
         max_frame: usize,
     ) -> Result<Self> {
         let (links, accepted) = mpsc::channel(MAX_PENDING_HANDSHAKES);
-        let own_slots = |key| (key, Slots::idle_after(LINKS_A_LISTED_KEY, Duration::ZERO));
+        let roll = Arc::<Mutex<Roll>>::default();
+        roll.lock().relist(access_list.listed);
         let acceptor = Arc::new(Acceptor {
             tls: tls::server(identity),
             max_frame,
-            listed: access_list.listed.into_iter().map(own_slots).collect(),
+            roll: roll.clone(),
             strangers: Slots::within_descriptors(access_list.strangers, 25, STRANGER_IDLE),
             window_bytes,
             home: Handle::current(),
@@ -127,12 +127,22 @@ impl Listener {
             Arc::new(Mutex::new(Some(TcpListener::from_std(socket)?)))
         };
         thread.spawn(accept_sockets(socket.clone(), acceptor));
-        Ok(Self { address, socket, links: accepted.into(), _stops_the_thread: stop })
+        Ok(Self { address, socket, roll, links: accepted.into(), _stops_the_thread: stop })
     }
 
     /// The address in use, with the port that the system chose if it was asked to.
     pub fn local_addr(&self) -> SocketAddr {
         self.address
+    }
+
+    /// Replaces the listed keys. One that joins or leaves the list loses its links, and is served as what it now is when it dials again.
+    pub fn relist(&self, listed: Vec<PublicKey>) {
+        self.roll.lock().relist(listed);
+    }
+
+    /// Has the links of some keys [`Link::evicted`].
+    pub fn hang_up_on(&self, is_unwanted: impl Fn(&PublicKey) -> bool) {
+        self.roll.lock().hang_up_on(is_unwanted);
     }
 
     /// The next client to finish its handshake. Cancel-safe.
@@ -203,21 +213,31 @@ impl Acceptor {
         }
         let (socket, session) = stream.get_ref();
         let key = session.peer_certificates().and_then(<[_]>::first).and_then(tls::public_key);
-        let slot = match key.and_then(|key| self.listed.get(&key)) {
-            // The slots are the key's, wherever it calls from.
-            Some(slots) => slots.take(Ipv4Addr::LOCALHOST.into()),
-            None => {
-                tcp::hold_little(socket.get_ref(), self.window_bytes)?;
-                self.strangers.take(address.ip())
-            }
-        };
-        let Some(slot) = slot else {
+        let Some(slot) = self.take_slot(key, socket.get_ref(), address)? else {
             Link::new(stream.into(), address, self.max_frame).split().1.hang_up(&Error::NoSlot).await;
             return Err(Error::NoSlot);
         };
         self.send_home(stream.get_mut().0.get_mut())?;
         let link = Link::new(stream.into(), address, self.max_frame);
         self.links.send(link.with_slot(slot)).await.map_err(|_| Error::Closed)
+    }
+
+    fn take_slot(
+        &self,
+        key: Option<PublicKey>,
+        socket: &TcpStream,
+        address: SocketAddr,
+    ) -> Result<Option<Slot>> {
+        let mut roll = self.roll.lock();
+        let slot = match key.and_then(|key| roll.slots_of(&key)) {
+            // The slots are the key's, wherever it calls from.
+            Some(slots) => slots.take(Ipv4Addr::LOCALHOST.into()),
+            None => {
+                tcp::hold_little(socket, self.window_bytes)?;
+                self.strangers.take(address.ip())
+            }
+        };
+        Ok(slot.inspect(|slot| key.into_iter().for_each(|key| roll.handle_link(key, slot))))
     }
 
     /// Only after the handshake, since the home runtime may be blocked on a disk for longer than one may take.

@@ -88,6 +88,10 @@ pub struct Slot {
     table: Arc<Table>,
 }
 
+/// Takes one slot from its holder.
+#[derive(Debug)]
+pub(crate) struct Evictor(std::sync::Weak<Holder>);
+
 /// Keeps a slot from counting as idle until it is dropped.
 #[derive(Debug)]
 pub struct InUse(Arc<Slot>);
@@ -248,7 +252,21 @@ impl Taken {
     }
 }
 
+impl Evictor {
+    pub(crate) fn is_held(&self) -> bool {
+        self.0.strong_count() > 0
+    }
+
+    pub(crate) fn evict(&self) {
+        self.0.upgrade().inspect(|holder| holder.evicted.cancel());
+    }
+}
+
 impl Slot {
+    pub(crate) fn evictor(&self) -> Evictor {
+        Evictor(Arc::downgrade(&self.holder))
+    }
+
     /// Notes that the connection is in use.
     pub fn touch(&self) {
         self.holder.used_at.store(self.table.now(), Relaxed);

@@ -96,10 +96,7 @@ impl Allowance {
         account: &Account,
         digest: Digest,
     ) -> Result<SignatureCheck, Invalid> {
-        let key = network.bank(account.bank).ok_or(Invalid::UnknownBank)?.key;
-        if !self.term.is_first() {
-            return Err(Invalid::UnknownTerm);
-        }
+        let key = network.bank_key(account.bank, self.term)?;
         Ok(SignatureCheck { key, domain: Domain::Allowance, digest, signature: self.signature })
     }
 }
@@ -113,7 +110,7 @@ pub fn limit(paid_in: Amount, released: &RangeSet) -> Offset {
 }
 
 /// The highest floor that a bank may set, given some `confirmed` payments of the account, once the archives have held a receipt
-/// or a release for every point below `filed` for [`FLOOR_AGE`](crate::FLOOR_AGE).
+/// or a release for every point below `filed` for [`Network::floor_age`].
 ///
 /// It is no higher than the `known` of two of them that are of different runs. A payment with a lower `known` can get no
 /// more yeses, but it is then the rival of one of the two, or starts below `filed`. Either way it has ended.

@@ -1,32 +1,47 @@
-//! Amendments: a quorum of validators adds a bank, suspends it or resumes it.
+//! Amendments: a quorum of validators adds or suspends a bank, lists or removes a node, or gives a member a new key.
 //!
-//! An amendment states all there is to say about one bank, so only its highest version matters, and whoever missed
-//! the earlier ones has missed nothing. An index keeps its key for ever; [`Drafts`](crate::Drafts) sees to that.
+//! An amendment states all there is to say about one [`Topic`], so only its highest version matters, and whoever missed
+//! the earlier ones has missed nothing. Each key has a topic of its own, and is never forgotten.
 //!
-//! Amendments decide which payments validators stamp, and never which are valid. So no receipt, log or statement
-//! depends on them, and a verifier that has heard of none gives the same verdicts as one that holds them all.
+//! No amendment changes which payments are valid. A verifier that lacks one may be unable to check a proof, whose
+//! votes name a key that it does not know, but it never takes an honest validator for a liar.
 
 use serde::de::{Error as _, SeqAccess};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::encoding::{Fields, field, fields, starts_with_signer};
 use crate::hash::{Digest, Domain, NetworkId};
+use crate::network::Network;
 use crate::signature::{PublicKey, SecretKey, Signature};
-use crate::units::{BankIndex, Sequence, Term, Timestamp, ValidatorIndex};
+use crate::topic::Topic;
+use crate::units::{BankIndex, Term, Timestamp, ValidatorIndex};
 
-/// What an amendment is about. Only amendments about a [`Self::Bank`] take effect so far.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+/// What an amendment is about.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Subject {
-    /// A bank joins, is suspended or is resumed.
+    /// A bank joins, is suspended or is resumed. The key is its first.
     Bank(BankIndex),
-    /// A bank has a new key, and validators vote on allowances of the old one only until `old_until`.
-    BankKey { bank: BankIndex, term: Term, old_until: Timestamp },
-    /// A validator has a new key from its seal `from` on, and its log goes on.
-    ValidatorKey { validator: ValidatorIndex, term: Term, from: Sequence },
-    /// A validator's seat has a new operator, who votes on the payments issued from `from` on, in a new log.
-    Seat { validator: ValidatorIndex, term: Term, from: Timestamp },
+    /// A bank has a new key, after that of the term `replaces`. Allowances of earlier terms get no yes in round 0 after `old_until`.
+    BankKey { bank: BankIndex, term: Term, replaces: Term, old_until: Timestamp },
+    /// A validator has a new signing key and a new link key. Its log goes on.
+    ValidatorKey { validator: ValidatorIndex, term: Term, link_key: PublicKey },
+    /// A validator's keys before `term` gave no yes to a payment that was issued at `from` or later. Only the key of `term` signs this.
+    Retirement { validator: ValidatorIndex, term: Term, from: Timestamp },
+    /// The node with this link key is listed or, if it is `suspended`, removed. Gateways and archives have an `address`.
+    Node { role: NodeRole, address: Option<String> },
+}
+
+/// The kinds of node that an amendment can list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "they are the lists of a network file")]
+pub enum NodeRole {
+    Gateway,
+    Archive,
+    Delivery,
+    Auditor,
 }
 
 /// What a member is, from this version on.
@@ -38,11 +53,11 @@ pub struct Amendment {
     /// Which member, and what changes.
     #[serde(flatten)]
     pub subject: Subject,
-    /// Counted for each bank, from 1, perhaps with holes.
+    /// Counted for each topic, from 1, perhaps with holes.
     pub version: u32,
-    /// Whether validators refuse its accounts' payments to other banks.
+    /// Whether validators refuse a bank's payments to other banks, or a node is removed.
     pub suspended: bool,
-    /// Signs the bank's allowances.
+    /// The member's signing key, or a node's link key.
     pub key: PublicKey,
     /// For people.
     pub name: String,
@@ -75,7 +90,7 @@ pub struct SignedAmendment {
     pub signatures: Vec<ValidatorSignature>,
 }
 
-/// Why an amendment does not take effect. The same bytes never will.
+/// Why an amendment does not take effect. The same bytes never will, unless a term is unknown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "the messages say it")]
@@ -83,12 +98,12 @@ pub enum AmendmentError {
     #[error("the amendment is for another network")]
     WrongNetwork,
     #[error(
-        "an amendment has a version above 0, a bank below 16,384, and a name and URL of at most 256 bytes each"
+        "an amendment has a version above 0, an index in range, texts of at most 256 bytes, and just the fields that its subject needs"
     )]
     Malformed,
     #[error("anyone can sign for the key that the amendment names")]
     WeakKey,
-    #[error("bank {0} has another key, and keeps it for ever; add the new key as a new bank")]
+    #[error("bank {0} joined with another key; to replace a key, propose --bank-key")]
     AnotherKey(BankIndex),
     #[error("the amendment is signed by a validator {0}, and the network has none")]
     UnknownValidator(ValidatorIndex),
@@ -100,8 +115,12 @@ pub enum AmendmentError {
     BadSignature(ValidatorIndex),
     #[error("the amendment has {has} validators' signatures, and needs {needs}")]
     TooFewSignatures { has: u16, needs: u16 },
-    #[error("this release takes only amendments that add, suspend or resume a bank")]
-    UnsupportedSubject,
+    #[error("the amendment rests on a key that is not known here; run `tallyline amendment fetch`")]
+    UnknownTerm,
+    #[error("that term has another key, or a member of the network has this one")]
+    KeyTaken,
+    #[error("the amendment needs the signature of validator {0} itself")]
+    NotByHolder(ValidatorIndex),
 }
 
 /// Why a validator does not stamp a valid payment. Its payer may send it again, but must not pay again.
@@ -117,15 +136,48 @@ pub enum BankRefusal {
     ForgedAllowance,
     #[error("the payer's bank has as many accounts and holes as validators keep for one bank")]
     OverQuota,
+    #[error("the allowance names a key that its bank is not known to have")]
+    UnknownKey,
+}
+
+impl BankRefusal {
+    /// Whether anyone at all could have made the payment.
+    pub fn is_unauthorised(self) -> bool {
+        matches!(self, Self::ForgedAllowance | Self::UnknownKey)
+    }
 }
 
 impl Amendment {
     /// The longest name or URL.
     pub const MAX_TEXT_BYTES: usize = 256;
 
+    /// One whose subject is a change of keys, and which so needs no other field.
+    pub fn of_key(network: &Network, subject: Subject, key: PublicKey) -> Self {
+        Self {
+            network: network.id(),
+            subject,
+            version: 1,
+            suspended: false,
+            key,
+            name: String::new(),
+            http: None,
+        }
+    }
+
     /// The bank that it adds, suspends or resumes, unless it has another subject.
     pub fn bank(&self) -> Option<BankIndex> {
         if let Subject::Bank(bank) = self.subject { Some(bank) } else { None }
+    }
+
+    /// What it is filed under.
+    pub fn topic(&self) -> Topic {
+        match self.subject {
+            Subject::Bank(bank) => Topic::Bank(bank),
+            Subject::BankKey { bank, term, .. } => Topic::BankKey(bank, term),
+            Subject::ValidatorKey { validator, term, .. } => Topic::ValidatorKey(validator, term),
+            Subject::Retirement { validator, term, .. } => Topic::Retirement(validator, term),
+            Subject::Node { .. } => Topic::Node(self.key),
+        }
     }
 
     /// What validators sign.
@@ -133,13 +185,28 @@ impl Amendment {
         Domain::Amendment.hash(self)
     }
 
-    /// Signs it as it is. An honest validator first has [`Drafts::record`](crate::Drafts::record) witnessed.
-    pub fn sign(&self, validator: ValidatorIndex, key: &SecretKey) -> ValidatorSignature {
+    /// Signs it as it is, in the term of `key`. An honest validator first has [`Drafts::record`](crate::Drafts::record) witnessed.
+    pub fn sign(&self, network: &Network, validator: ValidatorIndex, key: &SecretKey) -> ValidatorSignature {
         ValidatorSignature {
             validator,
-            term: Term::FIRST,
+            term: network.term_of(validator, &key.public()).unwrap_or_default(),
             signature: key.sign(Domain::Amendment, &self.digest()),
         }
+    }
+}
+
+impl SignedAmendment {
+    /// A validator's word, by its new `key`, that its earlier ones gave no yes to a payment that was issued at `from` or later.
+    pub fn retirement(
+        network: &Network,
+        validator: ValidatorIndex,
+        key: &SecretKey,
+        from: Timestamp,
+    ) -> Self {
+        let term = network.term_of(validator, &key.public()).unwrap_or_default();
+        let amendment =
+            Amendment::of_key(network, Subject::Retirement { validator, term, from }, key.public());
+        Self { signatures: vec![amendment.sign(network, validator, key)], amendment }
     }
 }
 
@@ -150,13 +217,20 @@ impl Serialize for Amendment {
             return Self::serialize(self, out);
         }
         let rest = (self.version, self.suspended, self.key, &self.name, &self.http);
-        let (tag, index, term, number): (u32, _, _, _) = match self.subject {
-            Subject::Bank(bank) => return (self.network, bank, rest).serialize(out),
-            Subject::BankKey { bank, term, old_until } => (1, bank.0, term, old_until.0),
-            Subject::ValidatorKey { validator, term, from } => (2, validator.0, term, from.0),
-            Subject::Seat { validator, term, from } => (3, validator.0, term, from.0),
-        };
-        (self.network, tag << 16 | u32::from(index), term, number, rest).serialize(out)
+        let head = |tag: u32, index: u16| (self.network, tag << 16 | u32::from(index));
+        match &self.subject {
+            Subject::Bank(bank) => (head(0, bank.0), rest).serialize(out),
+            Subject::BankKey { bank, term, replaces, old_until } => {
+                (head(1, bank.0), term, replaces, old_until, rest).serialize(out)
+            }
+            Subject::ValidatorKey { validator, term, link_key } => {
+                (head(2, validator.0), term, link_key, rest).serialize(out)
+            }
+            Subject::Retirement { validator, term, from } => {
+                (head(3, validator.0), term, from, rest).serialize(out)
+            }
+            Subject::Node { role, address } => (head(4, 0), role, address, rest).serialize(out),
+        }
     }
 }
 
@@ -172,9 +246,15 @@ impl<'de> Fields<'de> for Amendment {
         let (bank, validator) = (BankIndex(tagged as u16), ValidatorIndex(tagged as u16));
         let subject = match tagged >> 16 {
             0 => Subject::Bank(bank),
-            1 => Subject::BankKey { bank, term: field(input)?, old_until: field(input)? },
-            2 => Subject::ValidatorKey { validator, term: field(input)?, from: field(input)? },
-            3 => Subject::Seat { validator, term: field(input)?, from: field(input)? },
+            1 => Subject::BankKey {
+                bank,
+                term: field(input)?,
+                replaces: field(input)?,
+                old_until: field(input)?,
+            },
+            2 => Subject::ValidatorKey { validator, term: field(input)?, link_key: field(input)? },
+            3 => Subject::Retirement { validator, term: field(input)?, from: field(input)? },
+            4 if tagged as u16 == 0 => Subject::Node { role: field(input)?, address: field(input)? },
             _ => return Err(A::Error::custom("no amendment has such a subject")),
         };
         let (version, suspended, key, name, http) = field(input)?;

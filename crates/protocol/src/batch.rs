@@ -105,6 +105,20 @@ impl ReceiptBatch {
         Ok(VerifiedBatch { batch: self, confirmations })
     }
 
+    /// The one rule of a receipt that needs the payment's date, which a batch does not have.
+    #[inline]
+    pub fn check_retirements(
+        &self,
+        network: &Network,
+        entry: &BatchEntry,
+        payment: &Payment,
+    ) -> Result<(), ProofError> {
+        network.check_retirements(
+            payment.terms.issued_at,
+            self.votes_on(entry, Choice::Yes).map(|(_, vote)| vote.signer()),
+        )
+    }
+
     /// The stand-alone receipt of `entry`, with no more votes than it needs. It is as good as the batch is.
     pub fn receipt(&self, quorum: Quorum, entry: &BatchEntry, payment: Payment) -> Receipt {
         Receipt(Endorsement { payment, parts: self.parts(quorum, entry, Choice::Yes) })

@@ -1,6 +1,6 @@
 //! The amendments that one validator has signed, and the rule for signing another.
 //!
-//! An honest validator signs one amendment for each of a bank's versions, and one key for each index unless a quorum
+//! An honest validator signs one amendment for each of a topic's versions, and one key for each index unless a quorum
 //! has chosen another. Any two quorums share an honest validator, so no two amendments that take effect have the same
 //! version, or differ in a bank's key.
 //!
@@ -11,15 +11,16 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::amendment::{Amendment, AmendmentError};
+use crate::amendment::{Amendment, AmendmentError, NodeRole, Subject};
 use crate::network::Network;
-use crate::units::BankIndex;
+use crate::topic::Topic;
+use crate::units::{BankIndex, Term};
 
 /// How far ahead a version or a new index may be: room to pass those that rival drafts have split, but not to use
 /// them all up.
 const MAX_STEP: u16 = 16;
 
-/// The last amendment recorded for each bank and key, whether or not it found a quorum.
+/// The last amendment recorded for each topic and key, whether or not it found a quorum.
 ///
 /// An old copy may bring back a draft whose signing failed, and of which a rival has been signed since. Nothing tells which
 /// of the two was signed. So both are kept, and each rules out the other.
@@ -48,8 +49,16 @@ pub enum DraftError {
         "bank {0} has not joined, as far as this validator knows; a bank joins suspended, and is then resumed"
     )]
     JoinsUnsuspended(BankIndex),
-    #[error("the bank's name has a control character")]
+    #[error("the name has a control character")]
     UnprintableName,
+    #[error("this validator has signed another draft for that term")]
+    RivalTerm,
+    #[error(
+        "a bank's new key replaces its newest, of term {newest}, and has a term above {highest}, by at most {MAX_STEP}"
+    )]
+    BankTerm { newest: Term, highest: Term },
+    #[error("that is the only archive; add another first")]
+    LastArchive,
     #[error(
         "the record of what this validator has signed is damaged, and neither its disk nor its witness's has a whole copy; \
          put back `amendments/signed` on either from a backup made since it last signed, or see \"A lost disk\" in docs/operations.md"
@@ -68,36 +77,71 @@ impl Drafts {
         if self.is_lost {
             return Err(DraftError::Lost);
         }
-        let bank = network.check_amendment(draft)?;
-        let others = || self.signed.iter().filter(|own| own.subject == draft.subject && *own != draft);
-        if network.bank(bank).is_none() && others().any(|own| own.key != draft.key) {
+        network.check_amendment(draft)?;
+        let topic = draft.topic();
+        let others = || self.signed.iter().filter(|own| own.topic() == topic && *own != draft);
+        if let Topic::Bank(bank) = topic
+            && network.bank(bank).is_none()
+            && others().any(|own| own.key != draft.key)
+        {
             return Err(DraftError::RivalKey(bank));
+        }
+        if topic.is_permanent() && others().next().is_some() {
+            return Err(DraftError::RivalTerm);
         }
         let last_other = others().map(|own| own.version).max().unwrap_or(0);
         if self.signed.contains(draft) && last_other < draft.version {
             return Ok(());
         }
-        if network.bank(bank).is_none_or(|known| known.name != draft.name)
-            && draft.name.contains(char::is_control)
-        {
+        let known = draft.bank().and_then(|bank| network.bank(bank));
+        if known.is_none_or(|known| known.name != draft.name) && draft.name.contains(char::is_control) {
             return Err(DraftError::UnprintableName);
         }
-        if network.bank(bank).is_none() {
-            let (last, _) = network.banks().last().expect("a network has a bank");
-            if bank.0 > last.0 + MAX_STEP {
-                return Err(DraftError::FarIndex(last));
-            } else if network.keys().any(|key| key == draft.key) {
-                return Err(DraftError::RepeatedKey);
-            } else if !draft.suspended {
-                return Err(DraftError::JoinsUnsuspended(bank));
-            }
-        }
-        let highest = network.version_of(bank).max(last_other);
+        self.check_subject(network, draft)?;
+        let highest = network.version_of(topic).max(last_other);
         if draft.version <= highest || draft.version - highest > MAX_STEP.into() {
             return Err(DraftError::Version(highest));
         }
         self.insert(draft);
         Ok(())
+    }
+
+    fn check_subject(&self, network: &Network, draft: &Amendment) -> Result<(), DraftError> {
+        let require = |holds: bool, otherwise| if holds { Ok(()) } else { Err(otherwise) };
+        let require_new = |key| require(network.keys().all(|known| known != key), DraftError::RepeatedKey);
+        match draft.subject {
+            Subject::Bank(bank) if network.bank(bank).is_some() => Ok(()),
+            Subject::Bank(bank) => {
+                let (last, _) = network.banks().last().expect("a network has a bank");
+                require(bank.0 <= last.0 + MAX_STEP, DraftError::FarIndex(last))?;
+                require_new(draft.key)?;
+                require(draft.suspended, DraftError::JoinsUnsuspended(bank))
+            }
+            // Each draft is above all that could still find a quorum. So one that is completed late never ends a later key.
+            Subject::BankKey { bank, term, replaces, .. } => {
+                let (newest, _) = network.keys_of_bank(bank).pop().ok_or(AmendmentError::UnknownTerm)?;
+                let signed = self.signed.iter().filter_map(|own| match own.topic() {
+                    Topic::BankKey(of, term) if of == bank => Some(term),
+                    _ => None,
+                });
+                let highest = signed.fold(newest, Term::max);
+                let is_next = replaces == newest && term > highest && term.0 - highest.0 <= MAX_STEP;
+                require(is_next, DraftError::BankTerm { newest, highest })?;
+                require_new(draft.key)
+            }
+            Subject::ValidatorKey { link_key, .. } => {
+                require(link_key != draft.key, DraftError::RepeatedKey)?;
+                require_new(draft.key).and(require_new(link_key))
+            }
+            Subject::Retirement { validator, .. } => Err(AmendmentError::NotByHolder(validator).into()),
+            Subject::Node { role, .. } => match network.role_of(&draft.key) {
+                Some(NodeRole::Archive) if draft.suspended => {
+                    require(network.file().archives.len() > 1, DraftError::LastArchive)
+                }
+                Some(listed) => require(listed == role, DraftError::RepeatedKey),
+                None => require_new(draft.key),
+            },
+        }
     }
 
     /// Notes `draft` as signed, since the signature exists already. No rule can undo that, so none applies.
@@ -122,7 +166,7 @@ impl Drafts {
     /// A draft is forgotten only for a later one with its key, which rules out all that it did.
     fn insert(&mut self, draft: &Amendment) {
         let replaces = |new: &Amendment, old: &Amendment| {
-            (new.subject, new.key) == (old.subject, old.key) && new.version > old.version
+            (new.topic(), new.key) == (old.topic(), old.key) && new.version > old.version
         };
         if !self.signed.iter().any(|own| replaces(own, draft)) {
             self.signed.retain(|own| !replaces(draft, own));

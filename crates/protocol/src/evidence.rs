@@ -17,7 +17,7 @@ use crate::proof_error::ProofError;
 use crate::seal::{Record, Seal};
 use crate::signature::SignatureCheck;
 use crate::stamp::Choice;
-use crate::units::{Round, Sequence, Timestamp, ValidatorIndex};
+use crate::units::{Round, Sequence, Term, Timestamp, ValidatorIndex};
 use crate::vote::{Vote, VoteProof};
 
 /// Anything signed that says when a seal was made.
@@ -144,6 +144,22 @@ impl Evidence {
         }
     }
 
+    /// The oldest of the accused's keys that it rests on. Whoever holds that key could have brought it about alone, beside what
+    /// later keys have honestly signed. So it proves nothing against those.
+    pub fn term(&self) -> Term {
+        match self {
+            Self::Fork(first, second) | Self::TimeReversed(first, second) => first.term().min(second.term()),
+            Self::BrokenLink(first, second) => first.header.term.min(second.header.term),
+            Self::DoubleVote(first, second)
+            | Self::OverlappingVotes(first, second)
+            | Self::YesAndNo(first, second) => first.vote.term.min(second.vote.term),
+            // A validator dates a later yes by its own first, which a proposal may show it under any of its keys.
+            Self::TwoFirstYeses(..) => Term::FIRST,
+            Self::InvalidVote(only) | Self::ForgedAllowance(only, _) => only.vote.term,
+            Self::UnloggedVote(record, _, vote) => record.seal.header.term.min(vote.term),
+        }
+    }
+
     /// A stable name for the kind of offence.
     pub fn kind(&self) -> &'static str {
         match self {
@@ -180,6 +196,14 @@ impl Evidence {
 }
 
 impl SealOrVote {
+    /// Which of its validator's keys signed it.
+    pub fn term(&self) -> Term {
+        match self {
+            Self::Seal(seal) => seal.header.term,
+            Self::Vote(_, vote) => vote.term,
+        }
+    }
+
     fn position(&self) -> (ValidatorIndex, Sequence, Timestamp) {
         match self {
             Self::Seal(Seal { header, .. }) => (header.validator, header.sequence, header.timestamp),
@@ -263,12 +287,14 @@ impl Court<'_> {
         Ok(vote.is_logged() && record.header().sequence == vote.sequence && !logged)
     }
 
-    /// An index has one key for ever, and an honest validator checks the allowance against it before it votes.
+    /// An index has one first key for ever, and an honest validator checks the allowance against it before it votes.
     fn forged_allowance(&self, cast: &PaymentVote, signed: &SignedAmendment) -> Result<bool, ProofError> {
         self.vote_for(cast)?;
         let (mut network, terms) = (self.network.clone(), &cast.payment.terms);
         let gives_key = signed.amendment.bank() == Some(terms.payer.bank) && network.amend(signed).is_ok();
-        Ok(gives_key && terms.allowance_check(&network).is_ok_and(|check| !check.holds()))
+        Ok(gives_key
+            && terms.allowance.term.is_first()
+            && terms.allowance_check(&network).is_ok_and(|check| !check.holds()))
     }
 
     fn vote_for(&self, cast: &PaymentVote) -> Result<(PaymentId, BundleRoot), ProofError> {

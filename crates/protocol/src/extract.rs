@@ -64,12 +64,15 @@ impl Extract {
                     stamped.push((place.index(), stamps));
                 }
             }
-            let yeses = stamped.into_iter().flat_map(|(index, stamps)| {
+            let yeses = stamped.iter().flat_map(|&(index, stamps)| {
                 let yeses =
                     stamps.iter().filter(move |(_, ballot)| ballot.choice(index) == Some(Choice::Yes));
-                yeses.map(move |(seal, ballot)| {
-                    (ballot.round(), seal.validator, ballot.first_yes(index, seal.timestamp))
-                })
+                yeses.map(move |&(seal, ballot)| (index, seal, ballot))
+            });
+            let signers = yeses.clone().map(|(_, seal, _)| (seal.validator, seal.term));
+            network.check_retirements(payment.terms.issued_at, signers)?;
+            let yeses = yeses.map(|(index, seal, ballot)| {
+                (ballot.round(), seal.validator, ballot.first_yes(index, seal.timestamp))
             });
             let (round, timestamps) = quorum_of_one_round(network.quorum(), yeses)?;
             let confirmation = Confirmation::from_checked_votes(network.quorum(), id, round, &timestamps)?;

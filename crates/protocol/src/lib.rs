@@ -60,6 +60,7 @@ mod seal;
 mod signature;
 mod stamp;
 mod timing;
+mod topic;
 mod units;
 mod validator_set;
 mod veil;
@@ -68,7 +69,9 @@ pub mod wire;
 
 pub use account::{Account, AddressError};
 pub use allowance::{Allowance, Grant, REVOKING_FROM, highest_floor, limit};
-pub use amendment::{Amendment, AmendmentError, BankRefusal, SignedAmendment, Subject, ValidatorSignature};
+pub use amendment::{
+    Amendment, AmendmentError, BankRefusal, NodeRole, SignedAmendment, Subject, ValidatorSignature,
+};
 pub use batch::{BatchEntry, BatchPlace, Certificate, DeathBatch, ReceiptBatch, SharedVotes, VerifiedBatch};
 pub use bounds::{Order, Quorum, QuorumError, Sway};
 pub use bundle::{
@@ -109,7 +112,8 @@ pub use rivals::{Claim, Kind, MAX_RUN_BILLS, Run};
 pub use seal::{Gap, MAX_SEAL_STAMPS, Record, Seal, SealHeader, VerifiedRecord};
 pub use signature::{BatchLibrary, PublicKey, SecretKey, Signature, SignatureCheck};
 pub use stamp::{Ballot, Choice, MAX_BALLOT_DATES, Stamp};
-pub use timing::{FLOOR_AGE, HEARTBEAT, MAX_LIFETIME, PROMISED, PROPOSE_AFTER, STILL_HERE, TURN};
+pub use timing::{FLOOR_AGE, HEARTBEAT, MAX_LIFETIME, PROMISED, PROPOSE_AFTER, STILL_HERE, TURN, Times};
+pub use topic::{NotATopic, Topic};
 pub use units::{Amount, BankIndex, Generation, Offset, Round, Sequence, Term, Timestamp, ValidatorIndex};
 pub use validator_set::ValidatorSet;
 pub use veil::{Sight, Veil, VeiledReceipt};

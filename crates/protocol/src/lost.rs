@@ -54,8 +54,9 @@ impl LostBody {
         Domain::Loss.hash(&(network.id(), self))
     }
 
-    /// Signs it.
-    pub fn sign(self, network: &Network, validator: &SecretKey) -> LossNotice {
+    /// Signs it, in the term of this key.
+    pub fn sign(mut self, network: &Network, validator: &SecretKey) -> LossNotice {
+        self.term = network.term_of(self.validator, &validator.public()).unwrap_or(self.term);
         LossNotice { signature: validator.sign(Domain::Loss, &self.hash(network)), lost: self }
     }
 }

@@ -68,6 +68,13 @@ pub enum ParcelError {
     Proof(#[from] ProofError),
 }
 
+impl ParcelError {
+    /// Whether a check has failed only for a key that an amendment may bring.
+    pub fn lacks_a_key<T>(verdict: &Result<T, Self>) -> bool {
+        matches!(verdict, Err(Self::Proof(ProofError::UnknownTerm(_))))
+    }
+}
+
 impl Parcel {
     /// Encodes a batch together with the payment of each entry, in order.
     pub fn new<'a>(batch: &ReceiptBatch, payments: impl IntoIterator<Item = &'a Payment>) -> Self {
@@ -133,6 +140,7 @@ impl OpenParcel {
         let (entries, payments): (_, Vec<_>) = self.payments.into_iter().unzip();
         let batch = ReceiptBatch { certificates, entries }.count_checked_votes(network.quorum())?;
         for (entry, payment) in batch.entries.iter().zip(&payments) {
+            batch.check_retirements(network, entry, payment)?;
             check_copy(network, payment, entry.places.iter().map(|placed| &placed.place))?;
         }
         Ok(VerifiedParcel { batch: Arc::new(batch), payments: payments.into() })

@@ -123,18 +123,27 @@ impl Pass {
         &self,
         network: &Network,
         now: Timestamp,
-        holds: impl FnOnce(&SignatureCheck) -> bool,
+        mut holds: impl FnMut(&SignatureCheck) -> bool,
     ) -> Result<Viewer, PassError> {
-        let key_of = |bank| network.bank(bank).map(|it| it.key);
-        let (key, viewer) = match self.holder {
-            Holder::Account(account, _) => (key_of(account.bank), Viewer::Account(account)),
-            Holder::Bank(bank) if network.is_suspended(bank) => (key_of(bank), Viewer::Bank(bank)),
-            Holder::Bank(bank) => (key_of(bank), Viewer::Member),
-            Holder::Member(key) => (network.is_member(&key).then_some(key), Viewer::Member),
+        let keys_of = |bank| {
+            let keys = network.keys_of_bank(bank).into_iter().rev();
+            Vec::from_iter(
+                keys.filter_map(|(term, key)| (now <= network.end_of_bank_key(bank, term)).then_some(key)),
+            )
+        };
+        let (keys, viewer) = match self.holder {
+            Holder::Account(account, _) => (keys_of(account.bank), Viewer::Account(account)),
+            Holder::Bank(bank) if network.is_suspended(bank) => (keys_of(bank), Viewer::Bank(bank)),
+            Holder::Bank(bank) => (keys_of(bank), Viewer::Member),
+            Holder::Member(key) => (Vec::from_iter(network.is_member(&key).then_some(key)), Viewer::Member),
         };
         let (digest, signature) = (self.holder.digest(network, self.expires_at), self.signature);
-        let check = key.map(|key| SignatureCheck { key, domain: Domain::Pass, digest, signature });
-        check.filter(holds).ok_or(PassError::Forged)?;
+        if !keys
+            .into_iter()
+            .any(|key| holds(&SignatureCheck { key, domain: Domain::Pass, digest, signature }))
+        {
+            return Err(PassError::Forged);
+        }
         if now <= self.expires_at { Ok(viewer) } else { Err(PassError::Expired) }
     }
 

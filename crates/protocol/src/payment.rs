@@ -1,6 +1,6 @@
 //! Payments. Validity needs no state, so everyone agrees on it for ever.
 //!
-//! That is why it leaves out the allowance's signature if the bank was added by an amendment, which a verifier may
+//! That is why it leaves out the allowance's signature if the bank's key came by an amendment, which a verifier may
 //! not have. Validators check that before they stamp, in [`Payment::bank_refusals`], so a quorum vouches for it.
 
 use std::fmt;
@@ -20,7 +20,7 @@ use crate::network::{MAX_BANKS, Network};
 use crate::range::Range;
 use crate::rivals::{Kind, Run};
 use crate::signature::{PublicKey, SecretKey, Signature, SignatureCheck};
-use crate::timing::MAX_LIFETIME;
+use crate::topic::Topic;
 use crate::units::{Amount, Offset, Timestamp};
 
 /// No encoded payment is longer than this.
@@ -126,9 +126,9 @@ pub enum Invalid {
     ForgedAllowance,
     #[error("the point up to which the payer knows its line is below the floor, or above the offset")]
     KnownOutOfRange,
-    #[error("the deadline is before the payment's date, or over an hour after it")]
+    #[error("the deadline is before the payment's date, or further after it than the network allows")]
     BadDeadline,
-    #[error("the allowance names a key that its bank does not have")]
+    #[error("the allowance names a key that its bank is not known to have")]
     UnknownTerm,
     #[error("the payment is of format 1, which gets no more votes, so the wallet must be upgraded")]
     OldFormat,
@@ -187,7 +187,7 @@ impl Terms {
             amount: range.amount(),
             known: range.start,
             issued_at,
-            deadline: issued_at + MAX_LIFETIME,
+            deadline: issued_at + network.longest_deadline(),
             reference: Reference::EMPTY,
             run: None,
             salt: Salt::ZERO,
@@ -195,10 +195,10 @@ impl Terms {
         }
     }
 
-    /// The same terms with another date, and the longest deadline from then.
+    /// The same terms with another date, and a deadline that is as long after it.
     #[must_use]
     pub fn dated(self, issued_at: Timestamp) -> Self {
-        Self { issued_at, deadline: issued_at + MAX_LIFETIME, ..self }
+        Self { issued_at, deadline: issued_at + self.deadline.since(self.issued_at), ..self }
     }
 
     /// The hash that an id of format 2 is made from.
@@ -221,7 +221,13 @@ impl Terms {
 
     /// Whether that key is the payer's bank's.
     pub fn is_signed_by_bank(&self, network: &Network) -> bool {
-        network.bank(self.payer.bank).is_some_and(|bank| bank.key == self.signer())
+        network.bank_key(self.payer.bank, self.allowance.term) == Ok(self.signer())
+    }
+
+    /// Whether its allowance names a key that is part of the network id. Only then does validity cover the bank's signature.
+    #[inline]
+    pub fn has_founding_allowance(&self, network: &Network) -> bool {
+        network.is_founder(self.payer.bank) && self.allowance.term.is_first()
     }
 
     /// The bank's signature on its allowance.
@@ -230,6 +236,12 @@ impl Terms {
             Format::One => self.allowance.old_signature_check(network, &self.payer),
             Format::Two => self.allowance.signature_check(network, &self.payer),
         }
+    }
+
+    /// Whether its allowance holds, under a key that its bank still uses.
+    pub fn is_allowed_at(&self, network: &Network, now: Timestamp) -> bool {
+        now <= network.end_of_bank_key(self.payer.bank, self.allowance.term)
+            && self.allowance_check(network).is_ok_and(|check| check.holds())
     }
 
     /// Signs the terms as they are, valid or not.
@@ -277,10 +289,9 @@ impl Terms {
             Kind::Transfer => require((floor..=self.offset).contains(&self.known), Invalid::KnownOutOfRange)?,
         }
         require(
-            (self.issued_at..=self.issued_at + MAX_LIFETIME).contains(&self.deadline),
+            (self.issued_at..=self.issued_at + network.longest_deadline()).contains(&self.deadline),
             Invalid::BadDeadline,
-        )?;
-        require(self.allowance.term.is_first(), Invalid::UnknownTerm)
+        )
     }
 
     /// How far its range may reach. A cancel moves no money, and may take the first point above the limit, so that an account
@@ -321,7 +332,7 @@ impl Payment {
             signature: self.signature,
         };
         let banks =
-            network.is_founder(terms.payer.bank).then(|| terms.allowance_check(network)).transpose()?;
+            terms.has_founding_allowance(network).then(|| terms.allowance_check(network)).transpose()?;
         Ok([own].into_iter().chain(banks))
     }
 
@@ -332,7 +343,11 @@ impl Payment {
             if let Err(refusal) = network.clears(terms.payer.bank, terms.payee.bank) {
                 refusals.push((position, refusal));
             }
-            if !network.is_founder(terms.payer.bank) && network.bank(terms.payer.bank).is_some() {
+            let (bank, term) = (terms.payer.bank, terms.allowance.term);
+            // This clone must hold the amendment itself, since a validator votes only by those that it has saved.
+            if !term.is_first() && network.amendment(Topic::BankKey(bank, term)).is_none() {
+                refusals.push((position, BankRefusal::UnknownKey));
+            } else if !terms.has_founding_allowance(network) && network.bank(bank).is_some() {
                 match terms.allowance_check(network) {
                     Ok(check) => {
                         checks.push(check);
@@ -344,8 +359,8 @@ impl Payment {
         }
         let forged = SignatureCheck::failures(&checks).into_iter().map(|failed| owners[failed]);
         refusals.extend(forged.map(|position| (position, BankRefusal::ForgedAllowance)));
-        // A forgery is named as one whatever else is wrong, since its sender may be told nothing about the account.
-        refusals.sort_unstable_by_key(|&(position, why)| (position, why != BankRefusal::ForgedAllowance));
+        // An allowance that may be forged is named whatever else is wrong, since its sender may be told nothing about the account.
+        refusals.sort_unstable_by_key(|&(position, why)| (position, !why.is_unauthorised()));
         refusals.dedup_by_key(|&mut (position, _)| position);
         refusals
     }

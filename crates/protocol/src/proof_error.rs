@@ -3,7 +3,7 @@
 use crate::payment::Invalid;
 use crate::units::ValidatorIndex;
 
-/// Why a proof proves nothing. Checking it again cannot help; fetching it from someone else may.
+/// Why a proof proves nothing. Checking it again cannot help, unless a term is unknown; fetching it from someone else may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum ProofError {
@@ -41,8 +41,12 @@ pub enum ProofError {
     WrongRound,
     #[error("the vote of validator {0} does not say no to the payment")]
     NotANo(ValidatorIndex),
-    #[error("validator {0} has no key of the term that is named")]
+    #[error(
+        "validator {0} has no key of the term that is named; if it has a new one, `tallyline amendment fetch` adds that to the network file"
+    )]
     UnknownTerm(ValidatorIndex),
     #[error("a release of format 1 counts for nothing, since every account has started a new line")]
     OldFormat,
+    #[error("too many of the votes are by keys that were retired before the payment was issued")]
+    RetiredKeys,
 }

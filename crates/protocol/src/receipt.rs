@@ -117,6 +117,7 @@ impl Receipt {
     /// Checks that the payment is valid and has a quorum.
     pub fn verify(&self, network: &Network) -> Result<Confirmation, ProofError> {
         let (id, timestamps) = self.0.verify(network)?;
+        network.check_retirements(self.payment().terms.issued_at, self.0.votes().map(Vote::signer))?;
         Confirmation::from_checked_votes(network.quorum(), id, self.0.round(), &timestamps)
     }
 }

@@ -69,6 +69,7 @@ impl Sample {
             archives: Vec::new(),
             delivery: Vec::new(),
             closed: false,
+            times: crate::Times::default(),
             auditors: Vec::new(),
             amendments: Vec::new(),
         };
@@ -123,9 +124,30 @@ impl Sample {
     pub fn signed(&self, amendment: Amendment) -> SignedAmendment {
         let signers = (0..).map(ValidatorIndex).zip(&self.validators).take(self.network.quorum().size());
         SignedAmendment {
-            signatures: signers.map(|(index, key)| amendment.sign(index, key)).collect(),
+            signatures: signers.map(|(index, key)| amendment.sign(&self.network, index, key)).collect(),
             amendment,
         }
+    }
+
+    /// The amendment that gives a validator its next key, with every validator's signature, and that key.
+    pub fn next_key(&self, validator: ValidatorIndex) -> (SignedAmendment, SecretKey) {
+        let term = Term(self.network.terms_of(validator).count() as u16);
+        let [new, link] =
+            ["key", "link"].map(|kind| key(self.seed, &format!("{kind}-{term}"), validator.0.into()));
+        let subject = Subject::ValidatorKey { validator, term, link_key: link.public() };
+        let amendment = Amendment::of_key(&self.network, subject, new.public());
+        let signers = (0..).map(ValidatorIndex).zip(&self.validators);
+        let signatures = signers.map(|(index, key)| amendment.sign(&self.network, index, key)).collect();
+        (SignedAmendment { amendment, signatures }, new)
+    }
+
+    /// Gives a validator its next key, which retires the others at `from`.
+    pub fn change_key(&mut self, validator: ValidatorIndex, from: Timestamp) {
+        let (signed, new) = self.next_key(validator);
+        self.network.amend(&signed).expect("all have signed");
+        let retirement = SignedAmendment::retirement(&self.network, validator, &new, from);
+        self.network.amend(&retirement).expect("the new key has signed");
+        self.validators[validator.as_usize()] = new;
     }
 
     /// A payment like [`Self::payment`], but between accounts at any two banks.

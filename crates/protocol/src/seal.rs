@@ -77,13 +77,20 @@ impl SealHeader {
         Tree::new(stamps.iter().map(Stamp::leaf)).root()
     }
 
-    /// The hash that is signed, and that the next seal names.
+    /// The hash that is signed, and that the next seal names. It leaves out the term, so a new key can sign the whole log, and the
+    /// old one can be destroyed at once.
     pub fn hash(&self, network: &Network) -> SealHash {
-        SealHash(Domain::Seal.hash(&(network.id(), self)).0)
+        SealHash(Domain::Seal.hash(&(network.id(), Self { term: Term::FIRST, ..*self })).0)
     }
 
-    /// Signs the header.
-    pub fn sign(self, network: &Network, validator: &SecretKey) -> Seal {
+    /// Whether both have one hash, though they may be signed in different terms.
+    pub fn is_same_seal(&self, other: &Self) -> bool {
+        *self == Self { term: self.term, ..*other }
+    }
+
+    /// Signs the header, in the term of this key.
+    pub fn sign(mut self, network: &Network, validator: &SecretKey) -> Seal {
+        self.term = network.term_of(self.validator, &validator.public()).unwrap_or(self.term);
         Seal { signature: validator.sign(Domain::Seal, &Digest(self.hash(network).0)), header: self }
     }
 }

@@ -120,8 +120,10 @@ impl VeiledReceipt {
     /// Checks that the payment has a quorum.
     pub fn verify(&self, network: &Network) -> Result<Confirmation, ProofError> {
         let id = self.veil.id();
-        let round = self.parts.iter().flat_map(|part| &part.votes).next().map_or(Round::FIRST, Vote::round);
+        let votes = || self.parts.iter().flat_map(|part| &part.votes);
+        let round = votes().next().map_or(Round::FIRST, Vote::round);
         let timestamps = Part::verify_all(network, &id, &self.parts, Choice::Yes)?;
+        network.check_retirements(self.veil.issued_at, votes().map(Vote::signer))?;
         Confirmation::from_checked_votes(network.quorum(), id, round, &timestamps)
     }
 }

@@ -73,7 +73,7 @@ impl Vote {
         (validator, sequence, timestamp): (ValidatorIndex, Sequence, Timestamp),
         stamp: &Stamp,
     ) -> Self {
-        let term = Term::FIRST;
+        let term = network.term_of(validator, &key.public()).unwrap_or_default();
         let digest =
             digest(Domain::Vote, network, (signer(validator, term), sequence, timestamp), stamp.leaf());
         let proof = VoteProof::Signed(key.sign(Domain::Vote, &digest));
@@ -88,11 +88,17 @@ impl Vote {
         timestamp: Timestamp,
         stamp: &Stamp,
     ) -> Self {
-        let (term, sequence) = (Term::FIRST, Sequence(0));
+        let (term, sequence) = (network.term_of(validator, &key.public()).unwrap_or_default(), Sequence(0));
         let digest =
             digest(Domain::No, network, (signer(validator, term), sequence, timestamp), stamp.leaf());
         let proof = VoteProof::Unlogged(key.sign(Domain::No, &digest));
         Self { validator, term, sequence, timestamp, ballot: stamp.ballot.clone(), proof }
+    }
+
+    /// Who signed, and with which key.
+    #[inline]
+    pub fn signer(&self) -> (ValidatorIndex, Term) {
+        (self.validator, self.term)
     }
 
     /// Whether it claims to be in its validator's log.

@@ -153,7 +153,7 @@ proptest! {
             let collected: &mut BTreeMap<_, _> = signers.entry(amendment.digest()).or_default();
             for (index, (network, drafts)) in validators.iter_mut().enumerate() {
                 if index == 0 || (asked | also_asked) >> index & 1 == 1 && drafts.record(network, &amendment).is_ok() {
-                    collected.insert(index, amendment.sign(ValidatorIndex(index as u16), &sample.validators[index]));
+                    collected.insert(index, amendment.sign(&sample.network, ValidatorIndex(index as u16), &sample.validators[index]));
                 }
             }
             let signed = SignedAmendment { amendment: amendment.clone(), signatures: collected.values().copied().collect() };

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use foldhash::HashSet;
 use tallyline_protocol::wire::{self, Attempt, Failure, ToValidator};
 use tallyline_protocol::{
-    BankRefusal, Body, Bundle, BundleRoot, Choice, DeathBatch, Invalid, Network, Payment, ReceiptBatch,
-    SignatureCheck, Timestamp, ValidatorIndex,
+    BankRefusal, Body, Bundle, BundleRoot, Choice, DeathBatch, Invalid, Network, Payment, ProofError,
+    ReceiptBatch, SignatureCheck, Timestamp, ValidatorIndex,
 };
 
 use crate::flight::{FlightId, HeldVote, Key};
@@ -137,11 +137,13 @@ impl Job {
         let outcome = match self.work {
             Work::Screen(batch) => Outcome::Screened(screen(network, &batch)),
             Work::Audit { bundler, choice, batch } => {
-                let holds = match choice {
-                    Choice::Yes => batch.verify(network).is_ok(),
-                    Choice::No => DeathBatch(batch).verify(network).is_ok(),
+                let flaw = match choice {
+                    Choice::Yes => batch.verify(network).err(),
+                    Choice::No => DeathBatch(batch).verify(network).err(),
                 };
-                Outcome::Audited { liar: (!holds).then_some(bundler) }
+                // The bundler may have heard of a validator's next key first.
+                let flaw = flaw.filter(|flaw| !matches!(flaw, ProofError::UnknownTerm(_)));
+                Outcome::Audited { liar: flaw.map(|_| bundler) }
             }
             Work::Pack { batch, cut_at, time_of_day } => {
                 Outcome::Packed(pack(network, &batch, cut_at, time_of_day))
@@ -195,7 +197,10 @@ fn screen(network: &Network, batch: &[Waiting]) -> Screened {
             BankRefusal::ForgedAllowance => Failure::Invalid(Invalid::ForgedAllowance),
             // A suspended bank's wallets retry until it is resumed, and must not keep every validator busy meanwhile.
             BankRefusal::Suspended if batch[position].attempt == Attempt::Backlog => Failure::Bank(refusal),
-            BankRefusal::Suspended | BankRefusal::UnknownBank | BankRefusal::OverQuota => {
+            BankRefusal::Suspended
+            | BankRefusal::UnknownBank
+            | BankRefusal::UnknownKey
+            | BankRefusal::OverQuota => {
                 is_doubtful[position] = true;
                 continue;
             }

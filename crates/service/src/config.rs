@@ -8,6 +8,8 @@ use std::path::{Path, PathBuf};
 use serde::de::DeserializeOwned;
 use tallyline_protocol::{Network, explain_toml, pasted};
 
+use crate::amendments::learn_keys_on_demand;
+
 /// A config, key or network file that cannot be used. Retrying does not help; the operator must mend it.
 #[derive(Debug, thiserror::Error)]
 #[error("{}: {reason}", path.display())]
@@ -69,10 +71,12 @@ pub fn resolve(config_file: impl AsRef<Path>, path: impl AsRef<Path>) -> PathBuf
     config_file.as_ref().parent().unwrap_or(Path::new("")).join(path)
 }
 
-/// Reads and checks a network file.
+/// Reads and checks a network file. The network [learns](learn_keys_on_demand) any later key that it meets.
 pub fn load_network(path: impl AsRef<Path>) -> Result<Network, ConfigError> {
     let path = path.as_ref();
-    Network::from_toml(&read(path)?).map_err(|error| ConfigError::new(path, error))
+    let network = Network::from_toml(&read(path)?).map_err(|error| ConfigError::new(path, error))?;
+    learn_keys_on_demand(&network, None);
+    Ok(network)
 }
 
 fn read(path: &Path) -> Result<String, ConfigError> {

@@ -17,6 +17,8 @@ pub struct NodeKeys {
     pub signing: SecretKey,
     /// Authenticates the node's links.
     pub link: SecretKey,
+    /// With a validator's later key: the secret by which its log names accounts, which came from its first.
+    pub salt: Option<[u8; 16]>,
 }
 
 #[derive(Deserialize)]
@@ -24,19 +26,22 @@ pub struct NodeKeys {
 struct KeyFile {
     signing: String,
     link: String,
+    salt: Option<String>,
 }
 
 impl NodeKeys {
     /// Fresh keys from the operating system's randomness.
     pub fn generate() -> Self {
-        Self { signing: SecretKey::generate(), link: SecretKey::generate() }
+        Self { signing: SecretKey::generate(), link: SecretKey::generate(), salt: None }
     }
 
     /// Writes a new key file that only its owner may read. Never overwrites one.
     pub fn save(&self, path: impl AsRef<Path>) -> Result<(), ConfigError> {
         let (signing, link) = (hex::encode(self.signing.seed()), hex::encode(self.link.seed()));
         let text = format!("# Secret. Never share this file.\nsigning = \"{signing}\"\nlink = \"{link}\"\n");
-        create_private(&path, text).map_err(|error| ConfigError::new(&path, error))
+        let salt = self.salt.map(|salt| format!("salt = \"{}\"\n", hex::encode(salt)));
+        create_private(&path, text + &salt.unwrap_or_default())
+            .map_err(|error| ConfigError::new(&path, error))
     }
 
     /// Reads a key file, refusing one that others could read.
@@ -50,7 +55,11 @@ impl NodeKeys {
     fn parse(text: &str) -> Option<Self> {
         let file: KeyFile = toml::from_str(text).ok()?;
         let key = |seed: &str| Some(SecretKey::from_seed(hex::decode(seed).ok()?.try_into().ok()?));
-        Some(Self { signing: key(&file.signing)?, link: key(&file.link)? })
+        let salt = match file.salt {
+            Some(salt) => Some(hex::decode(salt).ok()?.try_into().ok()?),
+            None => None,
+        };
+        Some(Self { signing: key(&file.signing)?, link: key(&file.link)?, salt })
     }
 }
 

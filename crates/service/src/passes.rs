@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
-use reqwest::{Client, RequestBuilder, Response, StatusCode};
+use reqwest::{Client, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use tallyline_protocol::{
     Account, Applicant, BankIndex, Holder, Network, Pass, SecretKey, Timestamp, Viewer,
 };
 use tokio::time::{Instant, timeout};
 
+use crate::amendments::{Amendments, latest};
 use crate::api::bank::IssuedPass;
 use crate::api::client::{self, CallError};
 use crate::doors::PASS_NEEDED;
@@ -37,6 +38,7 @@ pub struct Passes(Option<Arc<Shared>>);
 struct Shared {
     network: Arc<Network>,
     issuer: Issuer,
+    amendments: std::sync::OnceLock<Amendments>,
     /// Where the pass outlasts the process.
     file: Option<PathBuf>,
     held: Mutex<Option<Pass>>,
@@ -83,8 +85,22 @@ impl Passes {
         Self::new(network, Issuer::Oneself(Holder::Member(link_key.public()), link_key.into()), None, None)
     }
 
+    /// The same, but a node that these amendments remove is not called any more, and so sees no more passes.
+    #[must_use]
+    pub fn shunning_removed(self, amendments: Amendments) -> Self {
+        self.0.as_ref().inspect(|shared| _ = shared.amendments.set(amendments));
+        self
+    }
+
     fn new(network: Arc<Network>, issuer: Issuer, file: Option<PathBuf>, held: Option<Pass>) -> Self {
-        Self(Some(Arc::new(Shared { network, issuer, file, held: held.into(), failure: None.into() })))
+        Self(Some(Arc::new(Shared {
+            network,
+            issuer,
+            amendments: Default::default(),
+            file,
+            held: held.into(),
+            failure: None.into(),
+        })))
     }
 
     /// [`client::call`], with a pass if the server wants one.
@@ -101,6 +117,9 @@ impl Passes {
         let Some(shared) = &self.0 else { return client::open(request).await };
         let (http, request) = request.build_split();
         let request = request?;
+        if shared.is_removed(request.url()) {
+            return Err(CallError::Silent);
+        }
         let send = |pass: Option<Pass>| {
             let copy =
                 RequestBuilder::from_parts(http.clone(), request.try_clone().expect("no body is a stream"));
@@ -139,6 +158,19 @@ impl std::fmt::Debug for Passes {
 }
 
 impl Shared {
+    fn is_removed(&self, url: &Url) -> bool {
+        let Some(now) = self.amendments.get().map(Amendments::network) else { return false };
+        let lists = |network: &Network| {
+            let file = network.file();
+            let urls = file.archives.iter().map(|it| &it.http).chain(file.delivery.iter().map(|it| &it.http));
+            urls.filter_map(|base| Url::parse(&format!("{base}/")).ok())
+                .any(|base| url.as_str().starts_with(base.as_str()))
+        };
+        let has_changed = (&now.file().archives, &now.file().delivery)
+            != (&self.network.file().archives, &self.network.file().delivery);
+        has_changed && lists(&self.network) && !lists(&now)
+    }
+
     /// Replaces `old`, unless another request has done that already.
     async fn renew(
         &self,
@@ -199,11 +231,11 @@ impl Shared {
         };
         // This machine's clock has no say in when a pass expires.
         let holds = |pass: &Pass| pass.verify(network, Timestamp::ZERO) == Ok(Viewer::Account(account));
-        issued?
-            .pass
-            .parse()
-            .ok()
-            .filter(holds)
-            .ok_or_else(|| CallError::Malformed("its pass does not hold".to_owned()))
+        let pass = issued?.pass.parse().ok();
+        if pass.is_some_and(|pass| !holds(&pass)) {
+            // The bank may have a new key.
+            latest(network.clone()).await;
+        }
+        pass.filter(holds).ok_or_else(|| CallError::Malformed("its pass does not hold".to_owned()))
     }
 }

@@ -29,6 +29,9 @@ struct Arguments {
     /// Also add, suspend and resume banks.
     #[arg(long)]
     amendments: bool,
+    /// Let validators and a bank change their keys.
+    #[arg(long, conflicts_with = "amendments")]
+    keys: bool,
     /// Let one reader jump over what validators have pruned.
     #[arg(long)]
     holes: bool,
@@ -69,6 +72,7 @@ fn main() -> ExitCode {
         threads,
         max_failures,
         amendments,
+        keys,
         holes,
         stranger,
         rot,
@@ -99,6 +103,7 @@ fn main() -> ExitCode {
             let scenario = if holes { scenario.with_holes() } else { scenario };
             let scenario = if stranger { scenario.with_stranger() } else { scenario };
             let scenario = if rot { scenario.with_rot() } else { scenario };
+            let scenario = if keys { scenario.with_new_keys() } else { scenario };
             let scenario = if no_faults { scenario.without_faults() } else { scenario };
             match tallyline_sim::run(if amendments { scenario.with_amendments() } else { scenario }, trace) {
                 Ok(run) => {

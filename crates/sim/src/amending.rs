@@ -77,12 +77,16 @@ impl Amending {
             let by_rogue = due < setting.heals_at && dice.percent(40);
             payments.push(Planned { due, kind, id: payment.id(&sample.network), payment, by_rogue });
         }
+        (Self { failed_drafts, ..Self::of(dice, sample, setting, in_effect) }, payments)
+    }
 
+    /// These amendments take effect, and each machine hears of them in its own time.
+    pub fn of(dice: &mut Dice, sample: &Sample, setting: &Setting, in_effect: Vec<SignedAmendment>) -> Self {
         let machines =
             setting.indexes().map(Address::Validator).chain((0..setting.gateways).map(Address::Gateway));
         let known = machines.map(|machine| (machine, hear(dice, sample, setting, &in_effect))).collect();
         let in_effect = in_effect.into_iter().map(|signed| signed.amendment).collect();
-        (Self { in_effect, failed_drafts, known }, payments)
+        Self { in_effect, failed_drafts: 0, known }
     }
 
     /// The network as a machine knows it, if it has heard of any amendment.
@@ -159,7 +163,11 @@ impl Operators<'_> {
                 let SignedAmendment { amendment, signatures } = &mut signed[rival];
                 let record = &mut self.drafts[index.as_usize()];
                 if !self.setting.is_honest(index) || record.record(&self.network, amendment).is_ok() {
-                    signatures.push(amendment.sign(index, &self.sample.validators[index.as_usize()]));
+                    signatures.push(amendment.sign(
+                        &self.network,
+                        index,
+                        &self.sample.validators[index.as_usize()],
+                    ));
                 }
             }
         }

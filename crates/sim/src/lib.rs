@@ -25,6 +25,7 @@ mod links;
 pub mod load;
 mod nodes;
 mod plots;
+mod rekeying;
 mod scenario;
 mod services;
 mod traffic;

@@ -44,6 +44,16 @@ fn a_network_of_150_keeps_every_promise() {
 }
 
 #[test]
+fn promises_hold_while_keys_change() {
+    for seed in 0..60 {
+        let scenario =
+            if seed % 3 == 0 { Scenario::with_wallets(seed, None) } else { Scenario::new(seed, None) };
+        run(scenario.with_new_keys(), false)
+            .unwrap_or_else(|violation| panic!("seed {seed}, with new keys, breaks {violation}"));
+    }
+}
+
+#[test]
 fn promises_hold_while_banks_join_and_are_suspended() {
     let amended = |seed| {
         run(Scenario::new(seed, None).with_amendments(), false)

@@ -1,6 +1,5 @@
 //! What a wallet asks of its bank and of the archives. It believes only what is signed.
 
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -74,22 +73,12 @@ pub struct Inquirer {
 impl Inquirer {
     /// Connects to nothing until it is asked something.
     pub fn new(network: Arc<Network>) -> Self {
-        Self {
-            amendments: Amendments::new(network.clone()),
-            network,
-            http: OnceCell::new(),
-            passes: Passes::default(),
-        }
+        Self::knowing(Amendments::new(network))
     }
 
-    /// The same, but it keeps in `folder` the amendments that it verifies, and starts from those.
-    pub(crate) fn remembering(network: Arc<Network>, folder: &Path) -> Self {
-        Self {
-            amendments: Amendments::open(&network, folder),
-            network,
-            http: OnceCell::new(),
-            passes: Passes::default(),
-        }
+    /// The same, but it starts from these amendments, and adds to them those that it verifies.
+    pub(crate) fn knowing(amendments: Amendments) -> Self {
+        Self { network: amendments.network(), amendments, http: OnceCell::new(), passes: Passes::default() }
     }
 
     /// The same, with the passes without which a closed network shows it no account and no proof by id.
@@ -252,6 +241,9 @@ impl Inquirer {
     ) -> Result<(Allowance, AccountState), Error> {
         let request = self.http().await.map_err(Error::Bank)?.get(self.at_bank(account, path)?);
         let state: AccountState = self.passes.call(request, PATIENCE).await.map_err(Error::Bank)?;
+        if self.network.keys_of_bank(account.bank).iter().all(|&(term, _)| term != state.term) {
+            self.learn_amendments().await;
+        }
         let forged =
             |error: tallyline_protocol::Invalid| Error::Bank(CallError::Malformed(error.to_string()));
         Ok((state.allowance(&self.network, account).map_err(forged)?, state))

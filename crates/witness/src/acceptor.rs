@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use tallyline_chain::ToWitness;
 use tallyline_link::{Listener, Receiver, Sender};
+use tallyline_protocol::{Network, ValidatorIndex};
 use tallyline_service::amendments::{Amendments, ExchangeError, NotTaken, drafts};
 use tokio::sync::{Mutex, mpsc};
 use tokio::task::{JoinSet, spawn_blocking};
@@ -27,8 +28,18 @@ pub(crate) struct Acceptor {
 }
 
 impl Acceptor {
-    pub fn open(listener: Listener, amendments: Amendments, data: PathBuf, readiness: Readiness) -> Self {
+    pub fn open(
+        listener: Listener,
+        (validator, amendments): (ValidatorIndex, Amendments),
+        data: PathBuf,
+        readiness: Readiness,
+    ) -> Self {
         let ((found, sessions), mut sorting) = (mpsc::channel(1), JoinSet::new());
+        let listener = Arc::new(listener);
+        let (known, door) = (amendments.clone(), listener.clone());
+        let link_key =
+            move |network: &Network| Vec::from_iter(network.validator(validator).map(|it| it.link_key));
+        sorting.spawn(async move { match known.keep_listing(&door, link_key).await {} });
         sorting.spawn(async move {
             let (copies, mut links) =
                 (Arc::new(Copies { amendments, data: Mutex::new(data) }), JoinSet::new());

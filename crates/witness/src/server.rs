@@ -44,6 +44,8 @@ pub fn create_log(config: &Config) -> Result<(), Error> {
     Ok(open(config, Arc::new(RealDisk::open(&config.data)?), network, index)?.create()?)
 }
 
+const ASK_ARCHIVES_EVERY: Duration = Duration::from_secs(2);
+
 /// Serves the validator until `shutdown`, or until the disk fails.
 pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
     let disk = Arc::new(RealDisk::open(&config.data)?);
@@ -53,10 +55,10 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
 /// [`run`] with its log on this disk, which may be made to fail.
 pub async fn run_on(config: Config, disk: Arc<dyn Disk>, shutdown: Shutdown) -> Result<(), Error> {
     let network = load_network(&config.network)?;
+    let amendments = Amendments::open(&network, &config.data);
     let (index, validator_key) = config.validator_in(&network)?;
     let access_list = AccessList { listed: vec![validator_key], strangers: 0 };
     let keys = NodeKeys::load(&config.keys)?;
-    let amendments = Amendments::open(&network, &config.data);
     let witness = Witness::new(open(&config, disk, network, index)?, config.reserve_mib << 20);
     witness.chain().scrubber().find_missing()?;
 
@@ -65,7 +67,7 @@ pub async fn run_on(config: Config, disk: Arc<dyn Disk>, shutdown: Shutdown) -> 
     let mut server = Server {
         acceptor: Acceptor::open(
             Listener::bind_for(access_list, config.listen, &keys.link, MAX_FRAME_BYTES).await?,
-            amendments,
+            (index, amendments.clone()),
             config.data.clone(),
             readiness.clone(),
         ),
@@ -85,9 +87,20 @@ pub async fn run_on(config: Config, disk: Arc<dyn Disk>, shutdown: Shutdown) -> 
     tracing::info!(listen = %config.listen, extent = ?server.witness.chain().extent(), "witness is listening");
     let scrubber = server.witness.chain().scrubber().clone();
     tokio::select! {
+        never = learn_while_alone(amendments, server.connected.clone()) => match never {},
         failure = watch_files(scrubber) => failure,
         failure = server.serve() => failure,
         stopped = http.serve(monitor.router(), shutdown) => Ok(stopped?),
+    }
+}
+
+/// The validator may have a new link key, which it cannot tell of until it is let in.
+async fn learn_while_alone(amendments: Amendments, connected: Gauge) -> std::convert::Infallible {
+    loop {
+        tokio::time::sleep(ASK_ARCHIVES_EVERY).await;
+        if connected.get() == 0 {
+            amendments.catch_up().await;
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 // `protocol/` verifies and does no I/O. `client/` talks to servers. `wallet/` and `till/` use both, and keep their state in a `journal/`.
 
-export { fetchAmendments } from "./client/amendments.js";
+export { fetchAmendments, learnAmendments } from "./client/amendments.js";
 export { type BankAllowance, BankOperator, fetchAllowance } from "./client/bank.js";
 export { Courier, type CourierOptions, type DeliveryOptions } from "./client/courier.js";
 export { call, fromBase64, refusesCursor } from "./client/http.js";

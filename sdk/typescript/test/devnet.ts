@@ -66,7 +66,7 @@ export class Devnet {
     return new Devnet(dir, child);
   }
 
-  node(role: string, index: number): { pid: number; http: string } {
+  node(role: string, index: number): { pid: number; http: string; argv: string[] } {
     const { nodes } = JSON.parse(readFileSync(join(this.dir, "devnet.json"), "utf8"));
     return nodes.find((node: { role: string; index: number }) => node.role === role && node.index === index);
   }

@@ -53,7 +53,15 @@ const error = variants({
   Repeated: { index: u16 },
   Invalid: { index: u16, reason },
 });
-const Bank = { reason: variants({ unknown_bank: {}, suspended: {}, forged_allowance: {}, over_quota: {} }) };
+const Bank = {
+  reason: variants({
+    unknown_bank: {},
+    suspended: {},
+    forged_allowance: {},
+    over_quota: {},
+    unknown_key: {},
+  }),
+};
 const refusal = variants({
   Overlaps: {},
   Early: {},

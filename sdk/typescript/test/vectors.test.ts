@@ -155,11 +155,12 @@ test("amendments", () => {
     const amended = Network.fromToml(read("network.toml"));
     const taken = outcome(() => {
       amended.amend(signed);
-      equal(amended.bank(signed.amendment.bank).key, signed.amendment.key);
-      equal(
-        amended.refusal(signed.amendment.bank, 0)?.code,
-        signed.amendment.suspended ? "suspended" : undefined,
-      );
+      const { bank, key, suspended } = signed.amendment;
+      if (bank !== undefined) {
+        equal(amended.bank(bank).key, key);
+        equal(amended.refusal(bank, 0)?.code, suspended ? "suspended" : undefined);
+      }
+      deepEqual(amended.amendments, [signed]);
       return { digest: verifyAmendment(amended, signed), id: amended.id };
     });
     deepEqual(taken, expect, name);
@@ -170,6 +171,17 @@ test("amendments", () => {
       { error: "malformed" },
     );
   }
+});
+
+test("new keys", () => {
+  const amended = Network.fromToml(read("network.toml"));
+  for (const { signed } of cases("new-keys.jsonl")) amended.amend(signed);
+  for (const { name, bytes, expect } of cases("new-key-proofs.jsonl"))
+    deepEqual(
+      outcome(() => verifyProof(amended, Buffer.from(bytes, "hex")) && { holds: true }),
+      expect,
+      name,
+    );
 });
 
 test("signatures", async () => {

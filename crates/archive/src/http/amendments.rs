@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use axum::extract::{ConnectInfo, FromRequest, Path, Request, State};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
-use tallyline_protocol::{BankIndex, Retry, SignedAmendment};
+use tallyline_protocol::{Retry, SignedAmendment, Topic};
 use tallyline_service::Problem;
 use tallyline_service::amendments::{Amendments, NotTaken};
 use tallyline_service::api::archive::Amended;
@@ -26,7 +26,7 @@ pub(super) fn require_all(frontend: &Frontend, amendments: &Amendments) -> Answe
     })
 }
 
-/// The banks that have been added, suspended or resumed. While it may lack some, its `catching_up` has the rest under `held`.
+/// The topics that have an amendment, in an order in which those can be checked. While it may lack some, its `catching_up` has the rest under `held`.
 #[utoipa::path(get, path = "/v1/amendments", operation_id = "amendments",
     responses((status = 200, body = Vec<Amended>), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn list(
@@ -36,22 +36,21 @@ pub(super) async fn list(
     whole_list(require_all(&frontend, &amendments), amendments.versions())
 }
 
-/// A bank's newest amendment, as `{amendment, signatures}`.
-#[utoipa::path(get, path = "/v1/amendments/{bank}", params(("bank" = u16, Path, maximum = 65535)),
+/// A topic's newest amendment, as `{amendment, signatures}`.
+#[utoipa::path(get, path = "/v1/amendments/{topic}", params(("topic" = String, Path)),
     responses((status = 200, body = Object), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn newest(
     State(frontend): State<Frontend>,
     Extension(amendments): Extension<Amendments>,
-    Path(bank): Path<u16>,
+    Path(topic): Path<Topic>,
 ) -> Answer<Json<SignedAmendment>> {
-    let none = Problem::not_found("not_amended", format!("no amendment of bank {bank} is known here"));
-    let none = require_all(&frontend, &amendments).err().unwrap_or(none);
-    amendments.network().amendment(BankIndex(bank)).cloned().map(Json).ok_or(none)
+    let whole = require_all(&frontend, &amendments);
+    amendments.newest(topic).map(Json).map_err(|none| whole.err().unwrap_or(none))
 }
 
 /// Takes an amendment that a quorum has signed, as `{amendment, signatures}`. It is on disk before the answer.
 #[utoipa::path(post, path = "/v1/amendments", request_body = Object,
-    responses((status = 200, description = "The bank's newest version here", body = Amended),
+    responses((status = 200, description = "The topic's newest version here", body = Amended),
         (status = "default", description = "`invalid_amendment`, with a `reason`; or `unsaved`",
             body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn publish(
@@ -64,7 +63,7 @@ pub(super) async fn publish(
     // Anyone can post forgeries, so each waits for its turn unparsed, and is found out in a pool of their own.
     let _turn = turns.take(client, Kind::Amendment).await?;
     let Json(signed) = Json::<SignedAmendment>::from_request(request, &()).await?;
-    let bank = signed.amendment.bank();
+    let given = Amended::from(&signed);
     let checked =
         frontend.read(Pool::Amendments, |_| Ok(amendments.network().is_superseded_by(&signed))).await?;
     let taken = match checked {
@@ -78,6 +77,5 @@ pub(super) async fn publish(
         }
         NotTaken::Unsaved(_) => Problem::unavailable("unsaved", error),
     })?;
-    let bank = bank.expect("it took effect");
-    Ok(Json(Amended { bank, version: amendments.network().version_of(bank) }))
+    Ok(Json(Amended { version: amendments.network().version_of(given.topic), ..given }))
 }

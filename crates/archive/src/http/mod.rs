@@ -134,7 +134,7 @@ pub(crate) fn routes(
         .route("/v1/banks/{bank}/survey", post(banks::survey))
         .route("/v1/positions", get(banks::positions))
         .route("/v1/amendments", get(amendments::list).post(amendments::publish))
-        .route("/v1/amendments/{bank}", get(amendments::newest))
+        .route("/v1/amendments/{topic}", get(amendments::newest))
         .route("/v1/bundles/{root}", get(logs::bundle))
         .route("/v1/validators/{index}/log", get(logs::log))
         .route("/v1/evidence", get(logs::evidence))

@@ -11,6 +11,7 @@ use tallyline_protocol::{
 use tallyline_service::Problem;
 use tallyline_service::amendments::Amendments;
 use tallyline_service::doors::{Keeper, Visitor};
+use tallyline_service::{Clock, SystemClock};
 
 use super::Answer;
 use crate::disk::{Direction, line_tag};
@@ -66,7 +67,7 @@ impl Revocations {
         for (_, listed) in &rows {
             let terms = context.payment(listed.location)?.terms;
             let is_higher = terms.payer == *account && terms.allowance.generation > highest;
-            if is_higher && terms.allowance_check(&network).is_ok_and(|check| check.holds()) {
+            if is_higher && terms.is_allowed_at(&network, SystemClock.now()) {
                 highest = terms.allowance.generation;
             }
         }

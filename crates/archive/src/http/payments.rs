@@ -17,6 +17,7 @@ use tallyline_service::api::archive::{
 };
 use tallyline_service::api::text::Base64;
 use tallyline_service::doors::Visitor;
+use tallyline_service::{Clock, SystemClock};
 
 use super::{Answer, Wait, page_size, parse, parse_cursor, unprocessable};
 use crate::disk::Search;
@@ -241,13 +242,10 @@ pub(super) async fn lookup(
     let wait = Wait::new(query.wait_ms);
     let verdict = frontend.read(Pool::Proofs, |store| Ok(payment.verify(&store.network))).await?;
     verdict.map_err(|invalid| unprocessable("invalid_payment", invalid).with("reason", invalid))?;
-    // Its noes tell how much the payer has spent, and a valid payment of an added bank may be anyone's forgery.
+    // Its noes tell how much the payer has spent, and a valid payment's allowance may be forged, or by a stolen key.
     let (network, terms) = (amendments.network(), &payment.terms);
-    visitor.require(
-        network.is_founder(terms.payer.bank)
-            || visitor.0.sees_account(&terms.payer)
-            || terms.allowance_check(&network).is_ok_and(|check| check.holds()),
-    )?;
+    visitor
+        .require(visitor.0.sees_account(&terms.payer) || terms.is_allowed_at(&network, SystemClock.now()))?;
     loop {
         let found = look_up(&frontend, visitor, payment).await;
         if is_final(&found) || !wait.pause().await {

@@ -18,7 +18,7 @@ impl Store {
             Err(Error::DamagedJournal(_)) => None,
             read => read?.pop(),
         };
-        let other = ours.filter(|ours| ours.seal.header != theirs.header);
+        let other = ours.filter(|ours| !ours.seal.header.is_same_seal(&theirs.header));
         Ok(other.map(|ours| Evidence::Fork(SealOrVote::Seal(ours.seal), SealOrVote::Seal(theirs))))
     }
 

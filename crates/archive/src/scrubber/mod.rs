@@ -292,7 +292,7 @@ impl Store {
             read => read?.pop(),
         };
         let is_linked = next.is_some_and(|next| next.seal.header.previous == header.hash(&self.network));
-        Ok((head == Some(record.seal) || (is_linked && !has_broken_link))
+        Ok((head.is_some_and(|head| head.header.is_same_seal(&header)) || (is_linked && !has_broken_link))
             && record.clone().verify(&self.network).is_ok())
     }
 }

@@ -102,7 +102,7 @@ impl Writer {
             (summary.head(validator), summary.validators[validator.as_usize()].next())
         };
         if sequence < next {
-            strand.unbroken = head == Some(record.seal);
+            strand.unbroken = head.is_some_and(|head| head.header.is_same_seal(&record.seal.header));
             return Ok(());
         }
         if record.clone().verify(&self.store.network).is_err() {

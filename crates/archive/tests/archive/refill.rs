@@ -187,8 +187,14 @@ async fn an_archive_that_is_not_ready_says_so_on_every_route() {
     let reference = serde_json::to_value(request.reference).unwrap().as_str().unwrap().to_owned();
     let mut paths: Vec<_> = routes
         .map(|(path, _)| {
-            let values =
-                [("{id}", &*id), ("{root}", &id), ("{account}", &account), ("{bank}", "1"), ("{index}", "0")];
+            let values = [
+                ("{id}", &*id),
+                ("{root}", &id),
+                ("{account}", &account),
+                ("{bank}", "1"),
+                ("{topic}", "1"),
+                ("{index}", "0"),
+            ];
             let path = values.iter().fold(path.clone(), |path, (name, value)| path.replace(name, value));
             format!("{path}?wait_ms=0&reference={reference}&payee={account}&amount=1")
         })

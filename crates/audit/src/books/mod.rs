@@ -111,8 +111,10 @@ impl<'a> Books<'a> {
         source: &dyn Source,
         progress: &Progress,
     ) -> Result<Settlement, Error> {
-        let settlement = self.draw_up((&statement.cut, &statement.receipts), source, progress, None)?;
-        statement.compare(&settlement.statement).map(|()| settlement)
+        let mut settlement = self.draw_up((&statement.cut, &statement.receipts), source, progress, None)?;
+        statement.compare(&settlement.statement)?;
+        settlement.statement.hash = statement.hash;
+        Ok(settlement)
     }
 
     /// Makes a settlement that these books have just given their last. Save its statement first.

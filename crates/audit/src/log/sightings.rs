@@ -130,6 +130,7 @@ pub(super) fn read(
             // Honest validators have checked the allowance of a payment that has a quorum.
             let is_forged = alone.is_none()
                 && !network.is_founder(payer.bank)
+                && terms.allowance.term.is_first()
                 && terms.allowance_check(network).is_ok_and(|check| !check.holds());
             // The stamps are read again for each payment, so it gets its own if they are many.
             let address = if is_piecemeal { shelf.lock().push(&stamped.about(index))? } else { address };

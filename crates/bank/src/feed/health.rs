@@ -35,6 +35,8 @@ impl Kind {
 
 pub struct Health {
     monitor: Monitor,
+    /// Whether validators no longer vote on its allowances.
+    pub has_ended_key: bool,
     status: watch::Receiver<Status>,
     catch_up: CatchUp,
     started: Timestamp,
@@ -56,6 +58,7 @@ impl Health {
             catch_up: CatchUp::new(archives.iter().map(|archive| archive.link_key), now),
             started: SystemClock.now(),
             has_caught_up: false,
+            has_ended_key: false,
             status,
             ended,
             caught_up_to: monitor
@@ -127,6 +130,9 @@ impl Health {
         let status = *self.status.borrow();
         let has_no_feed = self.ended[0].0.is_some() && !self.catch_up.has_credits();
         match self.check_caught_up().and(if status.has_accounts { Ok(()) } else { status.check_complete() }) {
+            _ if self.has_ended_key => self.monitor.set_not_ready(
+                "its key has been replaced, so no customer can pay; restart it with the new key file",
+            ),
             Err(reason) => self.monitor.set_not_ready(reason),
             Ok(()) if credits >= STALLED_AFTER || has_no_feed => self.monitor.set_not_ready(
                 "it is not crediting every incoming payment: no archive has lately served its whole feed",

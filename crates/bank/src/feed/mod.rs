@@ -26,9 +26,9 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tallyline_link::Backoff;
 use tallyline_protocol::Timestamp;
-use tallyline_service::Monitor;
 use tallyline_service::api::archive::FeedPage;
 use tallyline_service::api::client::CallError;
+use tallyline_service::{Clock, Monitor, SystemClock};
 use tokio::sync::watch;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::sleep;
@@ -105,11 +105,14 @@ impl Follower {
                 );
             }
         }
-        let health = self.health.clone();
+        let (health, bank) = (self.health.clone(), self.bank.clone());
         tasks.spawn(async move {
             loop {
                 sleep(PAUSE).await;
-                health.lock().report(Instant::now());
+                let (mut health, end) =
+                    (health.lock(), bank.amendments.network().end_of_bank_key(bank.index, bank.term));
+                health.has_ended_key = SystemClock.now() > end;
+                health.report(Instant::now());
             }
         });
     }

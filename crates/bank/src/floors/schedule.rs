@@ -2,12 +2,12 @@
 //!
 //! The payments that the bank has verified say which floor it may aim for. But validators vote on nothing below a floor. So the bank
 //! first *surveys* the account: it asks the archives how far they hold a receipt or a release for every point. The floor that this
-//! allows is raised [`FLOOR_AGE`] later. Nothing here is saved, since a floor that stays low costs only memory at the validators.
+//! allows is raised `floor_age_s` later. Nothing here is saved, since a floor that stays low costs only memory at the validators.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tallyline_protocol::{Claim, FLOOR_AGE, Kind, Offset, PublicKey, REVOKING_FROM, Range, highest_floor};
+use tallyline_protocol::{Claim, Kind, Offset, PublicKey, REVOKING_FROM, Range, highest_floor};
 
 /// An account is surveyed this long after it was active, when its payments have ended.
 const SURVEY_AFTER: Duration = Duration::from_secs(600);
@@ -15,8 +15,9 @@ const SURVEY_AFTER: Duration = Duration::from_secs(600);
 const SETTLING: Duration = Duration::from_secs(60);
 
 /// The accounts that have been active since the bank started. Times are on any steady clock.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Floors {
+    age: Duration,
     watched: BTreeMap<PublicKey, Watch>,
     /// Soonest first. An account is in at most one of the two.
     to_survey: VecDeque<(Duration, PublicKey)>,
@@ -57,6 +58,12 @@ pub struct Raise {
 }
 
 impl Floors {
+    /// A floor rises this `age` after the survey that allows it. No other wait is longer than that.
+    pub fn new(age: Duration) -> Self {
+        let (watched, to_survey, to_raise) = Default::default();
+        Self { age, watched, to_survey, to_raise }
+    }
+
     /// The bank has verified the receipt of an account's payment.
     pub fn handle_confirmed(&mut self, now: Duration, account: PublicKey, claim: Claim) {
         if claim.kind != Kind::Transfer {
@@ -73,7 +80,7 @@ impl Floors {
             (watch.best, watch.best_at) = (Aim { floor, needs }, now);
             if watch.under_way.is_none() {
                 watch.under_way = Some(watch.best);
-                self.to_survey.push_back((now + SURVEY_AFTER, account));
+                self.to_survey.push_back((now + SURVEY_AFTER.min(self.age), account));
             }
         }
     }
@@ -90,7 +97,8 @@ impl Floors {
     pub fn poll_survey(&mut self, now: Duration) -> Option<(PublicKey, Range)> {
         let (_, account) = self.to_survey.pop_front_if(|(due, _)| *due <= now)?;
         let Watch { best, best_at, under_way, filed, .. } = self.watched[&account];
-        let aim = if best_at + SETTLING <= now { best } else { under_way.expect("it was queued") };
+        let aim =
+            if best_at + SETTLING.min(self.age) <= now { best } else { under_way.expect("it was queued") };
         Some((account, Range { start: filed, end: aim.needs }))
     }
 
@@ -106,7 +114,7 @@ impl Floors {
             self.to_survey.push_front((now, account));
         } else {
             (watch.under_way, watch.filed) = (allowed, Offset(0));
-            self.to_raise.extend(allowed.map(|_| (now + FLOOR_AGE, account)));
+            self.to_raise.extend(allowed.map(|_| (now + self.age, account)));
         }
     }
 
@@ -117,7 +125,7 @@ impl Floors {
         let Aim { floor, .. } = watch.under_way.take().expect("it was queued");
         if watch.best.floor > floor {
             watch.under_way = Some(watch.best);
-            self.to_survey.push_back((now + SURVEY_AFTER, account));
+            self.to_survey.push_back((now + SURVEY_AFTER.min(self.age), account));
         }
         let had_a_dispute = watch.disputed_until > Offset(0);
         if watch.disputed_until <= floor {

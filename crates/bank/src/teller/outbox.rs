@@ -44,7 +44,8 @@ impl Outbox {
     /// An allowance under which the bank itself spends from an account, up to `limit`.
     pub fn allowance(&self, account: &Account, standing: &Standing, limit: Offset) -> Allowance {
         let (floor, signer) = (standing.floor.min(standing.known()), Some(self.key.public()));
-        let grant = Grant { floor, signer, generation: standing.generation, ..Grant::up_to(limit) };
+        let term = self.network.term_of_bank(account.bank, &self.key.public()).unwrap_or_default();
+        let grant = Grant { floor, signer, term, generation: standing.generation, ..Grant::up_to(limit) };
         grant.sign(&self.network, &self.key, account)
     }
 

@@ -20,7 +20,7 @@ fn claim(start: u64, run: Option<Run>) -> Claim {
 
 /// Three payments from 10 to 40, and archives that say so.
 fn surveyed(run: Option<Run>, filed: &[u64]) -> Floors {
-    let mut floors = Floors::default();
+    let mut floors = Floors::new(FLOOR_AGE);
     [10, 20, 20, 30]
         .into_iter()
         .for_each(|at| floors.handle_confirmed(Duration::ZERO, ACCOUNT, claim(at, run)));
@@ -56,7 +56,7 @@ fn one_run_allows_no_floor() {
 /// Archives are always a minute behind it.
 #[test]
 fn an_account_that_never_pauses_costs_one_survey_for_each_raise_every_seventy_minutes() {
-    let (mut floors, mut surveys, mut raises) = (Floors::default(), 0, Vec::new());
+    let (mut floors, mut surveys, mut raises) = (Floors::new(FLOOR_AGE), 0, Vec::new());
     for minute in 0..300 {
         let now = Duration::from_secs(60 * minute);
         floors.handle_confirmed(now, ACCOUNT, claim(10 * minute, None));

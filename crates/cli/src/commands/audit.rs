@@ -11,7 +11,6 @@ use tallyline_paperwork::dates;
 use tallyline_protocol::{
     Digest, Evidence, Fate, Gap, Network, Order, PaymentId, Sequence, Sight, Timestamp, ValidatorIndex,
 };
-use tallyline_service::load_network;
 
 use crate::exit::Usage;
 use crate::log_source::{Fetched, LogSource, LogSources, with_progress};
@@ -120,7 +119,7 @@ struct ShortLog {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let network = load_network(&args.network)?;
+    let network = args.sources.network(&args.network)?;
     let statements = args.cut.as_deref().filter(|it| it.is_dir()).map(StatementFolder::open).transpose()?;
     let given: Option<Cut> = match &statements {
         Some(statements) if statements.last()?.is_none() => {

@@ -40,6 +40,8 @@ pub struct Args {
     /// Close it to strangers, as a real network is. To read everything, give `--keys DIR/keys/auditor.key`
     #[arg(long)]
     private: bool,
+    #[command(flatten)]
+    times: super::network::TimeArgs,
     /// The first port to use; each node takes three [default: a free stretch]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     base_port: Option<u16>,
@@ -52,6 +54,7 @@ impl Args {
             gateways: self.gateways.map_or(plan.gateways, usize::from),
             delivery: self.deliveries.map_or(plan.delivery, usize::from),
             closed: self.private || plan.closed,
+            times: self.times.applied_to(plan.times),
             base_port: self.base_port.or(plan.base_port),
             ..plan
         }

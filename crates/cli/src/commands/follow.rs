@@ -96,6 +96,9 @@ pub async fn run(args: Args) -> Result<()> {
         // A folder that cannot be made is better found now than when there is evidence to lose.
         crate::evidence::save(&network, folder, &[])?;
     }
+    // A validator with a new link key cannot be dialled until that is known.
+    let amendments = tallyline_service::amendments::Amendments::new(network.clone());
+    tokio::spawn(async move { amendments.follow().await });
     let shutdown = Shutdown::on_signals()?;
     match shutdown.until(follow(&args, network)).await {
         // Whoever read the output has seen enough.

@@ -7,7 +7,8 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tallyline_protocol::{
-    AuditorInfo, BankInfo, Currency, DeliveryInfo, Network, NetworkFile, Quorum, ServiceInfo, ValidatorInfo,
+    AuditorInfo, BankInfo, Currency, DeliveryInfo, Network, NetworkFile, Quorum, ServiceInfo, Times,
+    ValidatorInfo,
 };
 use tallyline_service::{config, load_network, write_atomic};
 
@@ -51,6 +52,8 @@ pub struct Assemble {
     /// How many digits of an amount come after the decimal point
     #[arg(long, default_value_t = Currency::default().decimals)]
     decimals: u8,
+    #[command(flatten)]
+    times: TimeArgs,
     /// Show every payment and every account's limit to anyone who asks
     // Gain: clients need no pass, and audits no key. Off because a stranger could read everyone's salary. Turn it on for a
     // network with no real customers. See journal/network/closed-networks.md.
@@ -65,6 +68,26 @@ pub struct Assemble {
     /// The members' public parts
     #[arg(required = true)]
     parts: Vec<PathBuf>,
+}
+
+/// The lengths of time that a new network sets for itself.
+#[derive(clap::Args)]
+pub struct TimeArgs {
+    /// How long after its date a payment's deadline may be, from 10. It is part of the network's id [default: 3600]
+    #[arg(long, value_name = "S", value_parser = clap::value_parser!(u32).range(10..=3600))]
+    longest_deadline_s: Option<u32>,
+    /// How long banks wait before a floor passes a payment that has ended [default: 3600]
+    #[arg(long, value_name = "S", value_parser = clap::value_parser!(u32).range(1..))]
+    floor_age_s: Option<u32>,
+}
+
+impl TimeArgs {
+    pub fn applied_to(&self, times: Times) -> Times {
+        Times {
+            longest_deadline_s: self.longest_deadline_s.unwrap_or(times.longest_deadline_s),
+            floor_age_s: self.floor_age_s.unwrap_or(times.floor_age_s),
+        }
+    }
 }
 
 /// What one member contributes to the network file: at most one entry for each role.
@@ -136,6 +159,7 @@ fn assemble(args: &Assemble) -> Result<Network> {
         delivery,
         amendments: Vec::new(),
         closed: !args.open,
+        times: args.times.applied_to(Times::default()),
         auditors,
     })?)
 }
@@ -187,7 +211,16 @@ pub fn show(path: &Path, json: bool) -> Result<()> {
     }
     for (index, bank) in network.banks() {
         let state = if network.is_suspended(index) { " (suspended)" } else { "" };
-        println!("  bank      {index:<4} {}  {}{state}", bank.key, bank.name.escape_debug());
+        let (_, key) = network.keys_of_bank(index).pop().expect("a bank has a key");
+        println!("  bank      {index:<4} {key}  {}{state}", bank.name.escape_debug());
+    }
+    for (role, nodes) in [("gateway", &file.gateways), ("archive", &file.archives)] {
+        for (index, node) in nodes.iter().enumerate() {
+            println!("  {role}   {index:<4} {}  {}", node.link_key, node.name.escape_debug());
+        }
+    }
+    for (index, node) in file.delivery.iter().enumerate() {
+        println!("  delivery  {index:<4} {}  {}", node.link_key, node.name.escape_debug());
     }
     for auditor in &file.auditors {
         println!("  auditor        {}  {}", auditor.link_key, auditor.name.escape_debug());

@@ -11,7 +11,7 @@ use serde_json::json;
 use tallyline_audit::{Books, Cut, Error, Export, Progress, Statement, json};
 use tallyline_paperwork::{amounts, dates};
 use tallyline_protocol::{Network, PaymentId, ProofFile, Receipt, Timestamp};
-use tallyline_service::{Clock, SystemClock, load_network};
+use tallyline_service::{Clock, SystemClock};
 
 use crate::exit::Usage;
 use crate::log_source::{LogSource, LogSources, with_progress};
@@ -59,7 +59,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let network = load_network(&args.network)?;
+    let network = args.sources.network(&args.network)?;
     let folder =
         if args.check { StatementFolder::open } else { StatementFolder::open_for_writing }(&args.statements)?;
     let work = if args.check { check } else { add_as_told };

@@ -10,6 +10,7 @@ use serde_json::json;
 use tallyline_audit::Statement;
 use tallyline_paperwork::dates;
 use tallyline_protocol::{Account, Network, ProofFile, Receipt, Reference, Release, Terms, pasted};
+use tallyline_service::amendments::latest_blocking;
 use tallyline_service::load_network;
 
 use super::settle::Summary;
@@ -119,20 +120,40 @@ struct Explanation {
 pub fn run(args: Args) -> Result<()> {
     let network = load_network(&args.network)?;
     let (bytes, previous) = (read(&args.file)?, args.previous.as_deref().map(read).transpose()?);
-    let outcome = match previous {
-        _ if is_statement(&bytes) => statement(&network, &args, &bytes, previous.as_deref()),
-        Some(_) => bail!(Usage("--previous goes only with a statement".into())),
-        None => check(&network, &bytes),
+    ensure!(
+        previous.is_none() || is_statement(&bytes),
+        Usage("--previous goes only with a statement".into())
+    );
+    let judge = || {
+        if is_statement(&bytes) {
+            statement(&network, &args, &bytes, previous.as_deref())
+        } else {
+            check(&network, &bytes)
+        }
     };
+    // Nobody is asked anything unless the proof names a key that the file lacks.
+    let (missed, misses) = std::sync::mpsc::channel();
+    network.on_unknown_term(move |_| _ = missed.send(()));
+    let mut outcome = judge();
+    if misses.try_iter().count() > 0 {
+        latest_blocking(network.clone().into());
+        outcome = judge();
+    }
+    let retry = outcome.is_err() && misses.try_recv().is_ok();
     let failure = if outcome.is_ok() { "does not show that this bill is paid" } else { "proves nothing" };
     match outcome.and_then(|finding| args.check_kind(&finding).and_then(|()| args.expected.check(finding))) {
         Ok(finding) if args.json => println!("{}", finding.json),
         Ok(finding) => println!("{}", finding.text),
         Err(error) => {
             if args.json {
-                println!("{}", json!({"valid": false, "error": format!("{error:#}"), "retry": false}));
+                println!("{}", json!({"valid": false, "error": format!("{error:#}"), "retry": retry}));
             }
-            bail!("{} {failure}, and checking it again cannot help: {error:#}", args.file.display());
+            let advice = if retry {
+                "unless an archive that was not heard has the key"
+            } else {
+                "and checking it again cannot help"
+            };
+            bail!("{} {failure}, {advice}: {error:#}", args.file.display());
         }
     }
     Ok(())
@@ -170,8 +191,16 @@ fn check(network: &Network, bytes: &[u8]) -> Result<Explanation> {
         ProofFile::Evidence(evidence) => {
             let (validator, offence) = (evidence.verify(network)?.validator(), evidence.kind());
             let name = network.validator(validator).map_or("", |validator| &validator.name);
-            let text = format!("Evidence: validator {validator} ({name}) broke the rules: {offence}.");
-            let json = json!({"valid": true, "kind": "evidence", "validator": validator, "offence": offence});
+            let term = evidence.term();
+            let is_retired = network.terms_of(validator).count() > usize::from(term.0) + 1;
+            let text = if is_retired {
+                format!(
+                    "Evidence: a key of validator {validator} ({name}) broke the rules: {offence}. Its retired key of term {term} is enough for that, so it shows nothing against its present key."
+                )
+            } else {
+                format!("Evidence: validator {validator} ({name}) broke the rules: {offence}.")
+            };
+            let json = json!({"valid": true, "kind": "evidence", "validator": validator, "term": term, "offence": offence});
             Ok(Explanation { kind: Kind::Evidence, text, json: json.to_string(), confirmed: None })
         }
         ProofFile::Release(proof) => Ok(releasable(network, &proof.verify(network)?)),

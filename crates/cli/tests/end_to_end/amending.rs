@@ -53,10 +53,11 @@ pub async fn keep_paying(network: Arc<Network>, terms: Terms, stop: Arc<AtomicBo
     let (courier, mut deliveries) =
         Courier::start(network.clone(), Route::gateways(&network), CourierOptions::default());
     let (payer, mut pace, mut paid) = (payer(), tokio::time::interval(Duration::from_millis(100)), 0);
+    let mut slowest = Duration::ZERO;
     while !stop.load(Ordering::Relaxed) {
         pace.tick().await;
         let sign = |offset| Terms { offset: Offset(offset), ..terms }.sign(&network, &payer).into();
-        let goal = paid + BURST;
+        let (goal, began) = (paid + BURST, std::time::Instant::now());
         courier.submit((paid..goal).map(sign)).unwrap();
         while paid < goal {
             for Delivery { outcome, .. } in timeout(PATIENCE, deliveries.next()).await.unwrap().unwrap() {
@@ -64,7 +65,9 @@ pub async fn keep_paying(network: Arc<Network>, terms: Terms, stop: Arc<AtomicBo
                 paid += 1;
             }
         }
+        slowest = slowest.max(began.elapsed());
     }
+    eprintln!("The slowest of {paid} payments took {slowest:?}.");
     paid
 }
 
@@ -426,15 +429,17 @@ fn a_liar_that_stamps_a_forged_allowance_of_an_added_bank_is_convicted_and_spoil
         let answer = rig.offer(validator, &[forged, honest]).unwrap();
         assert_eq!(answer.refusals, [(0, Refusal::Bank(BankRefusal::ForgedAllowance))]);
     }
-    rig.assert_audit(1);
+    eventually("the audit has the honest payment", || {
+        (rig.audit_of_customers()["confirmed"] == 1).then_some(())
+    });
     let statement = rig.run("settle --network network.toml --statements books --json").json();
     assert_eq!((&statement["payments"], &statement["positions"][1]["net"]), (&1.into(), &3.into()));
 
     // It takes the amendment to find the evidence, but not to check it, and the digest is the same without.
-    let audit = rig.run("audit --network amended.toml --save-cut cut.json --evidence found --json").json();
-    assert_eq!(
-        rig.run("audit --network network.toml --cut cut.json --json").json()["digest"],
-        audit["digest"]
-    );
+    let audit = rig
+        .run("audit --network amended.toml --save-cut cut.json --export copy --evidence found --json")
+        .json();
+    let unamended = rig.run("audit --network network.toml --cut cut.json --from copy --json").json();
+    assert_eq!((&unamended["digest"], &unamended["evidence"]), (&audit["digest"], &0.into()));
     assert_eq!(offences(rig, "found"), ["forged_allowance"]);
 }

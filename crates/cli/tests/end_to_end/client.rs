@@ -85,7 +85,7 @@ impl Rig {
 
     async fn welcome(&self, key: Option<&SecretKey>, validator: usize) -> ((Receiver, Sender), Sequence) {
         let (network, info) =
-            (self.devnet.network().id(), &self.devnet.network().file().validators[validator]);
+            (self.devnet.network().id(), self.devnet.network().validators().nth(validator).unwrap().1);
         let (mut receiver, mut sender) = dial(&info.address, &info.link_key, key).await;
         let greeting = Greeting { network, newest_seal: None, newest_vote: None, submits: true };
         sender.send(&ToValidator::Greeting(Box::new(greeting))).await.unwrap();

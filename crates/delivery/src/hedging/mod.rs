@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use tallyline_link::Backoff;
 use tallyline_protocol::{Network, SecretKey};
 use tallyline_service::Passes;
+use tallyline_service::amendments::Amendments;
 use tallyline_service::api::client::CallError;
 use tallyline_service::api::delivery::{Audience, Source, StreamQuery};
 use tokio::time::sleep;
@@ -36,16 +37,17 @@ pub(crate) fn report_pause(network: &Network) -> Duration {
 
 /// Follows the other nodes' reports, and hedges for those that are late.
 pub(crate) async fn run(
-    network: Arc<Network>,
+    amendments: Amendments,
     identity: SecretKey,
     http: reqwest::Client,
     shelf: Arc<Shelf>,
     metrics: Arc<Metrics>,
 ) {
+    let network = amendments.network();
     let nodes = network.file().delivery.iter().enumerate();
     let others = Vec::from_iter(nodes.filter(|(_, node)| node.link_key != identity.public()));
     let peers = Mutex::new(Peers::new(others.iter().map(|(place, _)| *place), Instant::now()));
-    let passes = Passes::of_member(network.clone(), identity);
+    let passes = Passes::of_member(network.clone(), identity).shunning_removed(amendments);
     let follow = async |place, url| {
         let (source, mut backoff) =
             (Source { http: &http, passes: &passes, url, audience: Audience::Nodes }, Backoff::new());

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use tallyline_protocol::{
-    Account, Allowance, Amount, BankIndex, MAX_LIFETIME, Network, Offset, Payment, PaymentId, PaymentRequest,
-    Range, Reference, Run, Salt, SecretKey, Terms, Timestamp, sample,
+    Account, Allowance, Amount, BankIndex, Network, Offset, Payment, PaymentId, PaymentRequest, Range,
+    Reference, Run, Salt, SecretKey, Terms, Timestamp, sample,
 };
 use tallyline_service::Passes;
 
@@ -64,10 +64,10 @@ impl Signer {
     /// Opens accounts at `banks`, of which there must be one at least. Another `salt` gives other accounts.
     pub fn new(network: Arc<Network>, banks: Vec<(BankIndex, SecretKey)>, salt: u64) -> Self {
         Self {
+            lifetime: network.longest_deadline(),
             network,
             banks: banks.into(),
             salt,
-            lifetime: MAX_LIFETIME,
             payees: HashMap::default(),
             allowances: None,
         }

@@ -106,7 +106,12 @@ impl Payer {
         self.jobs.review_all();
         let mut top = self.line.goal();
         for listed in listing.payments {
-            if listed.has_a_yes && self.is_on_the_line(&listed.payment.terms) {
+            // Whoever has stolen the bank's old key can sign any limit, and no cancel of this wallet's would reach that far.
+            let terms = &listed.payment.terms;
+            let is_out_of_reach = self.line.allowance.is_some_and(|own| {
+                terms.allowance.term < own.term && terms.range().end.0 > own.limit.0.saturating_add(1)
+            });
+            if listed.has_a_yes && !is_out_of_reach && self.is_on_the_line(&listed.payment.terms) {
                 self.adopt(now, &listed.payment);
                 top = top.max(listed.payment.terms.range().end);
             }
@@ -230,12 +235,12 @@ impl Payer {
         is_new
     }
 
-    /// A valid payment's allowance has been checked only if its bank is a founder. Anyone could make up another's.
+    /// A valid payment's allowance has been checked only if it is by a founding key. Anyone could make up another.
     fn is_on_the_line(&self, terms: &Terms) -> bool {
         let is_allowed =
             || terms.allowance.signature_check(&self.network, &self.account).is_ok_and(|it| it.holds());
         (terms.payer == self.account && terms.check_current().is_ok())
             && !(terms.is_self_payment() && terms.offset >= REVOKING_FROM)
-            && (self.network.is_founder(self.account.bank) || is_allowed())
+            && (terms.has_founding_allowance(&self.network) || is_allowed())
     }
 }

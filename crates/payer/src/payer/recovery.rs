@@ -193,8 +193,9 @@ impl Payer {
     fn cancel(&mut self, now: Now, ranges: &[Range]) -> bool {
         let (date, latest) = (self.clock.date(now), self.latest_date(now));
         let cancels = self.line.open_cancels().map(|it| (&it.payment.terms, it.id));
-        let generation = self.line.allowance.map(|allowance| allowance.generation);
-        let unrevoked = cancels.filter(|(terms, _)| Some(terms.allowance.generation) >= generation);
+        let generation = self.line.allowance.map(|allowance| (allowance.term, allowance.generation));
+        let unrevoked = cancels
+            .filter(|(terms, _)| Some((terms.allowance.term, terms.allowance.generation)) >= generation);
         let timely = unrevoked.filter(|(terms, _)| terms.issued_at <= latest && date <= terms.deadline);
         let mut live: BTreeMap<_, _> = timely.map(|(terms, id)| (terms.range(), id)).collect();
         let (before, mut is_permitted) = (live.len(), true);

@@ -123,7 +123,7 @@ impl Payer {
     /// The date and the deadline of a payment that is signed for this task now.
     pub(super) fn dates(&self, now: Now, job: &Job) -> Result<(Timestamp, Timestamp), Declined> {
         let date = self.clock.date(now);
-        let Task::Pay(bill) = &job.task else { return Ok((date, date + MAX_LIFETIME)) };
+        let Task::Pay(bill) = &job.task else { return Ok((date, date + self.network.longest_deadline())) };
         // A request's reference may have been typed by hand. With any other dates, the till would pay it back.
         let request = RequestReference::parse(&bill.reference).filter(|it| date < it.expires_at);
         let issued_at = request.map_or(date, |it| date.max(it.opens_at()));
@@ -131,7 +131,7 @@ impl Payer {
         let earlier =
             RequestReference::parse(&bill.reference).filter(|it| last.is_some_and(|last| it.dates_fit(last)));
         let expires_at = bill.expires_at.or(request.or(earlier).map(|it| it.expires_at));
-        let (mut lifetime, waited) = (MAX_LIFETIME, now.steady.since(job.asked_at));
+        let (mut lifetime, waited) = (self.network.longest_deadline(), now.steady.since(job.asked_at));
         for (left, declined) in [
             (expires_at.map(|end| end.since(issued_at)), Declined::Expired),
             (job.end_of_time(now.steady).map(|end| end.since(now.steady)), Declined::TooLate),

@@ -134,7 +134,11 @@ impl Proposal {
         let blank =
             |terms: &&Terms| Shown { claim: terms.claim(), voters: Default::default(), own_yes: None };
         let mut shown: Vec<_> = terms.iter().map(blank).collect();
+        let mut signers = vec![Vec::new(); terms.len()];
         let mut count = |number: usize, votes: &[Vote], index: usize| {
+            // Otherwise leaked keys could start a round in which honest validators confirm anything.
+            let yeses = votes.iter().filter(|vote| vote.covers(index)).map(Vote::signer);
+            signers[number].extend(yeses.take_while(|_| network.has_retirements()));
             for vote in votes {
                 let Some(choice) = vote.choice(index) else { continue };
                 if vote.round() == before {
@@ -156,6 +160,11 @@ impl Proposal {
                 return Err(ProposalError::BadVote);
             }
             count(number, &held.votes, placed.place.index());
+        }
+        for (terms, signers) in terms.iter().zip(signers) {
+            network
+                .check_retirements(terms.issued_at, signers.into_iter())
+                .map_err(|_| ProposalError::BadVote)?;
         }
         Ok(shown)
     }

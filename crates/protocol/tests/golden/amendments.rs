@@ -1,14 +1,15 @@
 //! Amendments that take effect, and one that breaks each rule.
 
 use serde_json::{Value, json};
+use tallyline_protocol::sample::key;
 use tallyline_protocol::{
-    Amendment, BankIndex, PublicKey, Sequence, SignedAmendment, Subject, Term, ValidatorIndex, wire,
+    Amendment, BankIndex, Network, NodeRole, PublicKey, SignedAmendment, Subject, Term, ValidatorIndex, wire,
 };
 
 use crate::{SAMPLE, at, code, encoded, network, pin};
 
 fn case(name: &str, intended: &str, signed: SignedAmendment) -> Value {
-    let mut amended = network().clone();
+    let mut amended = Network::new(network().file().clone()).unwrap();
     let expect = match amended.amend(&signed) {
         Ok(_) => json!({"digest": signed.amendment.digest(), "id": amended.id()}),
         Err(error) => json!({"error": code(error)}),
@@ -17,6 +18,35 @@ fn case(name: &str, intended: &str, signed: SignedAmendment) -> Value {
     assert_eq!(wire::decode(&wire::encode(&signed)), Ok(signed.clone()));
     assert_eq!(toml::from_str(&toml::to_string(&signed).unwrap()), Ok(signed.clone()));
     json!({"name": name, "signed": signed, "bytes": encoded(&signed), "expect": expect})
+}
+
+fn about(subject: Subject) -> Amendment {
+    Amendment::of_key(network(), subject, key(1, "new", 0).public())
+}
+
+fn bank_key(replaces: u16, term: u16) -> Amendment {
+    about(Subject::BankKey {
+        bank: BankIndex(1),
+        term: Term(term),
+        replaces: Term(replaces),
+        old_until: at(0),
+    })
+}
+
+fn validator_key(validator: u16, term: u16) -> Amendment {
+    about(Subject::ValidatorKey {
+        validator: ValidatorIndex(validator),
+        term: Term(term),
+        link_key: key(1, "new", 1).public(),
+    })
+}
+
+fn node(role: NodeRole, address: Option<&str>, http: Option<&str>) -> Amendment {
+    Amendment {
+        name: "west".into(),
+        http: http.map(Into::into),
+        ..about(Subject::Node { role, address: address.map(Into::into) })
+    }
 }
 
 #[test]
@@ -50,16 +80,27 @@ fn amendments() {
         spoilt("another URL", "bad_signature", |it| it.amendment.http = Some("https://thief.example".into())),
         spoilt("one signature short", "too_few_signatures", |it| it.signatures.truncate(8)),
         spoilt("a draft", "too_few_signatures", |it| it.signatures.clear()),
-        spoilt("a key of another term", "unknown_validator", |it| it.signatures[8].term = Term(1)),
-        signed("a bank's new key", "unsupported_subject", |it| {
-            it.subject = Subject::BankKey { bank: BankIndex(1), term: Term(1), old_until: at(0) }
+        spoilt("a key of another term", "unknown_term", |it| it.signatures[8].term = Term(1)),
+        signed("a bank's new key", "ok", |it| *it = bank_key(0, 2)),
+        signed("a bank's key that replaces an unknown one", "unknown_term", |it| *it = bank_key(1, 2)),
+        signed("a bank's key of term 0", "malformed", |it| *it = bank_key(0, 0)),
+        signed("a validator's new key", "ok", |it| *it = validator_key(3, 1)),
+        signed("a validator's key that skips a term", "unknown_term", |it| *it = validator_key(3, 2)),
+        signed("a key for a validator that has not signed", "not_by_holder", |it| *it = validator_key(10, 1)),
+        signed("a key with a second version", "malformed", |it| {
+            *it = Amendment { version: 2, ..validator_key(3, 1) }
         }),
-        signed("a validator's new key", "unsupported_subject", |it| {
-            it.subject =
-                Subject::ValidatorKey { validator: ValidatorIndex(3), term: Term(1), from: Sequence(300) }
+        signed("a gateway is added", "ok", |it| {
+            *it = node(NodeRole::Gateway, Some("g.example:7300"), Some("https://g.example"))
         }),
-        signed("a seat's new operator", "unsupported_subject", |it| {
-            it.subject = Subject::Seat { validator: ValidatorIndex(3), term: Term(1), from: at(0) }
+        signed("an archive with no address", "malformed", |it| {
+            *it = node(NodeRole::Archive, None, Some("https://a.example"))
+        }),
+        signed("a delivery node is removed", "ok", |it| {
+            *it = Amendment { suspended: true, ..node(NodeRole::Delivery, None, None) }
+        }),
+        signed("an auditor with a bank's key", "key_taken", |it| {
+            *it = Amendment { key: SAMPLE.banks[0].public(), ..node(NodeRole::Auditor, None, None) }
         }),
     ];
     pin("amendments.jsonl", &cases);
@@ -69,7 +110,9 @@ fn amendments() {
 fn an_amendment_in_text_has_one_subject_and_no_unknown_field() {
     let good = json!(SAMPLE.amendment(BankIndex(3), 1, false));
     assert!(serde_json::from_value::<Amendment>(good.clone()).is_ok());
-    for (field, value) in [("htpp", json!("x")), ("seat", json!({"validator": 1, "term": 1, "from": 1}))] {
+    for (field, value) in
+        [("htpp", json!("x")), ("retirement", json!({"validator": 1, "term": 1, "from": 1}))]
+    {
         let mut text = good.clone();
         text[field] = value;
         assert!(serde_json::from_value::<Amendment>(text).is_err(), "{field}");

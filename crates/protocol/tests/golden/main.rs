@@ -12,6 +12,7 @@ mod deaths;
 mod evidence;
 mod expiries;
 mod format_1;
+mod keys;
 mod messages;
 mod packed;
 mod passes;

@@ -124,7 +124,9 @@ fn payments() {
             terms.deadline.0 = terms.issued_at.0 - 1
         }),
         signed("a deadline over an hour ahead", "bad_deadline", |terms| terms.deadline.0 += 1),
-        signed("a bank's key of another term", "unknown_term", |terms| grant(terms, |it| it.term = Term(1))),
+        signed("a bank's later key is left to the validators", "valid", |terms| {
+            grant(terms, |it| it.term = Term(1))
+        }),
         signed("a weak signer", "weak_key", |terms| grant(terms, |it| it.signer = Some(PublicKey([0; 32])))),
         signed("a floor that the payer set", "forged_allowance", |terms| terms.allowance.floor = Offset(1)),
         signed("a generation that the payer set", "forged_allowance", |terms| {

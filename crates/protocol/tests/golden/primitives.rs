@@ -42,6 +42,9 @@ fn networks() {
             file.amendments =
                 [0, 4].map(|bank| sample.signed(sample.amendment(BankIndex(bank), 1, true))).into()
         }),
+        case("a shorter deadline changes the id", "ok", |file| file.times.longest_deadline_s = 300),
+        case("a floor's age keeps the id", "ok", |file| file.times.floor_age_s = 5),
+        case("a deadline of over an hour", "times", |file| file.times.longest_deadline_s = 3601),
         case("a weak key", "weak_key", |file| file.validators[2].key = PublicKey([0; 32])),
     ];
     pin("networks.jsonl", &cases);

@@ -110,7 +110,7 @@ fn compare(
 
 fn is_another_seal(network: &Network, seal: &Seal, other: &SealOrVote) -> bool {
     match other {
-        SealOrVote::Seal(other) => other.header != seal.header,
+        SealOrVote::Seal(other) => !other.header.is_same_seal(&seal.header),
         SealOrVote::Vote(root, vote) => {
             matches!(vote.proof, VoteProof::Sealed { .. })
                 && vote

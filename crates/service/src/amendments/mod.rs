@@ -5,35 +5,28 @@
 //! An amendment carries a quorum's signatures, so it does not matter who brings it. A validator also keeps its witness in
 //! step, so that losing a disk while the archives are down does not make it forget a suspension.
 
+mod asking;
 pub mod drafts;
+mod learning;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::convert::Infallible;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures_util::future::join_all;
+pub use learning::{latest, latest_blocking, learn_keys_on_demand, while_learning};
 use parking_lot::Mutex;
-use serde::Deserialize;
-use serde::de::DeserializeOwned;
 use sha2::{Digest, Sha256};
-use tallyline_link::{Receiver, Sender};
-use tallyline_protocol::{Amendment, AmendmentError, BankIndex, Network, SignedAmendment};
+use tallyline_link::{Listener, Receiver, Sender};
+use tallyline_protocol::{Amendment, AmendmentError, Network, PublicKey, SignedAmendment, Topic};
 use tokio::sync::{OnceCell, watch};
 use tokio::task::spawn_blocking;
 
 use crate::api::archive::Amended;
-use crate::api::client::{self, CallError};
-use crate::write_atomic;
+use crate::{Problem, write_atomic};
 
 /// Within a node's data folder.
 const FOLDER: &str = "amendments";
-/// One archive is asked this often, and gets this long to answer. It is how late a node learns what it missed.
-const INTERVAL: Duration = Duration::from_secs(1);
-/// Room for 1,024 signatures, or for a version of every bank.
-const MAX_ANSWER_BYTES: usize = 512 << 10;
 
 /// A network as amended so far. Its clones share what they learn.
 #[derive(Clone, Debug)]
@@ -43,8 +36,8 @@ pub struct Amendments(Arc<Shared>);
 struct Shared {
     network: watch::Sender<Arc<Network>>,
     folder: Option<PathBuf>,
-    /// What is in each bank's file. It is held for the whole of a change.
-    saved: Mutex<BTreeMap<BankIndex, Saved>>,
+    /// What is in each topic's file. It is held for the whole of a change.
+    saved: Mutex<BTreeMap<Topic, Saved>>,
     /// The archives, by their addresses, that have given all that they had.
     heard: Mutex<BTreeSet<String>>,
     http: OnceCell<reqwest::Client>,
@@ -94,27 +87,28 @@ impl Amendments {
     pub fn open(network: &Network, data: &Path) -> Self {
         let (mut network, folder, mut saved) = (network.clone(), data.join(FOLDER), BTreeMap::new());
         let files = std::fs::read_dir(&folder).into_iter().flatten().flatten().map(|file| file.path());
-        for path in files.filter(|path| path.extension().is_some_and(|it| it == "json")) {
-            let mut load = || -> Result<_, NotTaken> {
-                let json = std::fs::read(&path)?;
-                let signed = serde_json::from_slice(&json).map_err(io::Error::other)?;
-                network.amend(&signed)?;
-                Ok((
-                    signed.amendment.bank().expect("it took effect"),
-                    Saved::new(signed.amendment.version, &json),
-                ))
-            };
-            match load() {
-                Ok(file) => saved.extend([file]),
-                Err(_) => {
-                    tracing::warn!(path = %path.display(), "this amendment is damaged, and will be fetched again")
-                }
-            }
+        let warn = |path: &Path| tracing::warn!(path = %path.display(), "this amendment is damaged, and will be fetched again");
+        let read = |path: PathBuf| {
+            let json = std::fs::read(&path).unwrap_or_default();
+            let signed: SignedAmendment = serde_json::from_slice(&json).inspect_err(|_| warn(&path)).ok()?;
+            Some((Saved::new(signed.amendment.version, &json), signed, path))
+        };
+        let mut waiting = Vec::from_iter(
+            files.filter(|path| path.extension().is_some_and(|it| it == "json")).filter_map(read),
+        );
+        // Some are signed by keys that others bring.
+        let mut before = usize::MAX;
+        while waiting.len() < std::mem::replace(&mut before, waiting.len()) {
+            let taken = waiting.extract_if(.., |(_, signed, _)| {
+                network.amendment(signed.amendment.topic()) == Some(signed) || network.amend(signed).is_ok()
+            });
+            saved.extend(taken.map(|(file, signed, _)| (signed.amendment.topic(), file)));
         }
+        waiting.iter().for_each(|(.., path)| warn(path));
         Self::with(Arc::new(network), Some(folder), saved)
     }
 
-    fn with(network: Arc<Network>, folder: Option<PathBuf>, saved: BTreeMap<BankIndex, Saved>) -> Self {
+    fn with(network: Arc<Network>, folder: Option<PathBuf>, saved: BTreeMap<Topic, Saved>) -> Self {
         let network = watch::Sender::new(network);
         Self(Arc::new(Shared {
             network,
@@ -135,9 +129,37 @@ impl Amendments {
         self.0.network.subscribe()
     }
 
-    /// The newest version that is known of each bank's amendments.
+    /// The newest version that is known of each topic, in an order in which they can be checked.
     pub fn versions(&self) -> Vec<Amended> {
-        self.network().amendments().map(Amended::from).collect()
+        self.network().amendments().iter().map(Amended::from).collect()
+    }
+
+    /// The answer to `GET /v1/amendments/{topic}`.
+    pub fn newest(&self, topic: Topic) -> Result<SignedAmendment, Problem> {
+        let none = || {
+            Problem::not_found("not_amended", format!("no amendment with the topic {topic} is known here"))
+        };
+        self.network().amendment(topic).cloned().ok_or_else(none)
+    }
+
+    /// Keeps a listener's places for the keys that are `listed`, and ends the links of whoever joins or leaves the network.
+    pub async fn keep_listing(
+        &self,
+        listener: &Listener,
+        listed: impl Fn(&Network) -> Vec<PublicKey>,
+    ) -> std::convert::Infallible {
+        let (mut changes, mut before) = (self.watch(), self.network());
+        loop {
+            let network = changes.borrow_and_update().clone();
+            listener.relist(listed(&network));
+            listener.hang_up_on(|key| {
+                // A validator knows an archive by its place in the list.
+                let standing = |network: &Network| (network.role_of(key), network.archive_index(key));
+                standing(&before) != standing(&network) || network.is_retired_link_key(key)
+            });
+            before = network;
+            changes.changed().await.expect("`self` has the sender");
+        }
     }
 
     /// Whether the archive at this address has given all that it had, at some time since the start.
@@ -159,7 +181,7 @@ impl Amendments {
         let _changing = self.0.saved.lock();
         let mut network = Network::clone(&self.network());
         if network.amend(signed)? {
-            let Amendment { subject, version, suspended, .. } = signed.amendment;
+            let Amendment { subject, version, suspended, .. } = &signed.amendment;
             tracing::info!(?subject, version, suspended, "an amendment is in effect");
             self.0.network.send_replace(Arc::new(network));
         }
@@ -170,12 +192,12 @@ impl Amendments {
     fn save(&self) -> Result<(), NotTaken> {
         let Some(folder) = &self.0.folder else { return Ok(()) };
         let mut saved = self.0.saved.lock();
-        for (bank, signed) in self.network().amendments() {
-            let version = signed.amendment.version;
-            if saved.get(&bank).is_none_or(|it| it.version < version) {
+        for signed in self.network().amendments() {
+            let (topic, version) = (signed.amendment.topic(), signed.amendment.version);
+            if saved.get(&topic).is_none_or(|it| it.version < version) {
                 let json = serde_json::to_vec(signed).map_err(io::Error::other)?;
-                save(folder, &file_name(bank), &json)?;
-                saved.insert(bank, Saved::new(version, &json));
+                save(folder, &file_name(topic), &json)?;
+                saved.insert(topic, Saved::new(version, &json));
             }
         }
         Ok(())
@@ -187,13 +209,13 @@ impl Amendments {
             let Some(folder) = &this.0.folder else { return Ok(()) };
             // No lock is held while reading, so a read that hangs keeps no amendment from taking effect.
             let expected = this.0.saved.lock().clone();
-            for (bank, file) in expected {
-                let path = folder.join(file_name(bank));
+            for (topic, file) in expected {
+                let path = folder.join(file_name(topic));
                 if !read_from_disk(&path).is_ok_and(|json| Saved::new(file.version, &json) == file) {
                     let mut saved = this.0.saved.lock();
-                    if saved.get(&bank) == Some(&file) {
+                    if saved.get(&topic) == Some(&file) {
                         tracing::warn!(path = %path.display(), "this amendment is damaged, and will be written again");
-                        saved.remove(&bank);
+                        saved.remove(&topic);
                     }
                 }
             }
@@ -214,19 +236,21 @@ impl Amendments {
     /// either cannot save them it fails, but only once all are in effect at both.
     pub async fn exchange(&self, receiver: &mut Receiver, sender: &mut Sender) -> Result<(), ExchangeError> {
         let network = self.network();
-        let ours: Vec<_> = network.amendments().map(Amended::from).collect();
-        let ((), theirs) = tokio::try_join!(sender.send(&ours), receiver.next::<Vec<Amended>>())?;
-        let theirs: BTreeMap<_, _> = theirs.into_iter().map(|it| (it.bank, it.version)).collect();
+        let ours = Vec::from_iter(
+            network.amendments().iter().map(|it| (it.amendment.topic(), it.amendment.version)),
+        );
+        let ((), theirs) = tokio::try_join!(sender.send(&ours), receiver.next::<Vec<(Topic, u32)>>())?;
+        let theirs = BTreeMap::from_iter(theirs);
         let give = async {
-            for (bank, signed) in network.amendments() {
-                if theirs.get(&bank) < Some(&signed.amendment.version) {
+            for signed in network.amendments() {
+                if theirs.get(&signed.amendment.topic()) < Some(&signed.amendment.version) {
                     sender.send(signed).await?;
                 }
             }
             Ok::<_, ExchangeError>(())
         };
         let take = async {
-            for _newer in theirs.iter().filter(|&(&bank, &version)| version > network.version_of(bank)) {
+            for _newer in theirs.iter().filter(|&(&topic, &version)| version > network.version_of(topic)) {
                 let signed = receiver.next().await?;
                 self.blocking(move |this| this.amend(&signed)).await?;
             }
@@ -240,91 +264,10 @@ impl Amendments {
         saved?;
         is_saved_there.then_some(()).ok_or(ExchangeError::UnsavedThere)
     }
-
-    /// Asks every archive at once. Returns whether any gave all that it has, and did not say that it may lack some.
-    pub async fn catch_up(&self) -> bool {
-        self.ask_all(INTERVAL).await.iter().any(|answer| matches!(answer, Ok((true, _))))
-    }
-
-    /// The same, with this much `patience` for each answer, and content with an archive that may lack some. One says that for
-    /// as long as another is away.
-    pub async fn catch_up_with(&self, patience: Duration) -> bool {
-        self.ask_all(patience).await.iter().any(Result::is_ok)
-    }
-
-    async fn ask_all(&self, patience: Duration) -> Vec<Result<(bool, Vec<Amended>), CallError>> {
-        let network = self.network();
-        join_all(network.file().archives.iter().map(|archive| self.ask(&archive.http, patience))).await
-    }
-
-    /// Asks one archive after another, for ever, and gives each what it lacks.
-    pub async fn follow(&self) -> Infallible {
-        let network = self.network();
-        for archive in network.file().archives.iter().cycle() {
-            let visit = async { self.give(&archive.http, &self.ask(&archive.http, INTERVAL).await?.1).await };
-            if let Err(error) = visit.await {
-                tracing::debug!(archive = archive.name, %error, "amendments were not compared");
-            }
-            tokio::time::sleep(INTERVAL).await;
-        }
-        std::future::pending().await
-    }
-
-    /// Gives an archive an amendment that it has not `listed`. Only one, so that a liar wastes little.
-    async fn give(&self, archive: &str, listed: &[Amended]) -> Result<(), CallError> {
-        let (network, listed) =
-            (self.network(), BTreeMap::from_iter(listed.iter().map(|it| (it.bank, it.version))));
-        let is_lacking = |(bank, it): &(_, &SignedAmendment)| listed.get(bank) < Some(&it.amendment.version);
-        let Some((_, signed)) = network.amendments().find(is_lacking) else { return Ok(()) };
-        let request = self.http().await?.post(format!("{archive}/v1/amendments")).json(signed);
-        client::open(request.timeout(INTERVAL)).await.map(drop)
-    }
-
-    /// Takes what an archive holds. Returns false if it says that it may lack some, and its list.
-    async fn ask(&self, archive: &str, patience: Duration) -> Result<(bool, Vec<Amended>), CallError> {
-        let answer = self.get(format!("{archive}/v1/amendments"), patience).await;
-        let is_whole = answer.is_ok();
-        let listed: Vec<Amended> = match answer {
-            // An archive that is catching up may wait for this very node, and what it holds proves itself.
-            Err(CallError::Refused(ref problem)) if let Some(held) = problem.extensions.get("held") => {
-                Vec::deserialize(held).map_err(|error| CallError::Malformed(error.to_string()))?
-            }
-            listed => listed?,
-        };
-        for &Amended { bank, version } in &listed {
-            if version <= self.network().version_of(bank) {
-                continue;
-            }
-            if let Err(error) =
-                self.take(self.get(format!("{archive}/v1/amendments/{bank}"), patience).await?).await
-            {
-                tracing::warn!(archive, %error, "an archive's amendment was not taken");
-            }
-            // So a liar wastes one check for each time that it is asked.
-            if self.network().version_of(bank) < version {
-                return Err(CallError::Malformed("it lists an amendment that it does not give".into()));
-            }
-        }
-        self.0.heard.lock().insert(archive.to_owned());
-        Ok((is_whole, listed))
-    }
-
-    async fn get<T: DeserializeOwned>(&self, url: String, patience: Duration) -> Result<T, CallError> {
-        let answer = self.http().await?.get(url).timeout(patience).send().await?;
-        client::read(client::successful(answer).await?, MAX_ANSWER_BYTES).await
-    }
-
-    async fn http(&self) -> Result<&reqwest::Client, CallError> {
-        // Making a client reads the system's certificates.
-        let make = async || {
-            spawn_blocking(client::new).await.map_err(|error| CallError::Malformed(error.to_string()))?
-        };
-        self.0.http.get_or_try_init(make).await
-    }
 }
 
-fn file_name(bank: BankIndex) -> String {
-    format!("bank-{bank}.json")
+fn file_name(topic: Topic) -> String {
+    if let Topic::Bank(bank) = topic { format!("bank-{bank}.json") } else { format!("{topic}.json") }
 }
 
 /// A file that is read this often would never leave the cache, which would hide its rot.

@@ -22,7 +22,7 @@ use futures_util::StreamExt;
 use parking_lot::Mutex;
 use serde::Deserialize;
 pub use table::{ARCHIVE, Access, BANK, COMMON, DELIVERY, GATEWAY, Table};
-use tallyline_protocol::{Account, BankIndex, Network, Pass, PassError, Retry, Viewer};
+use tallyline_protocol::{Account, BankIndex, Network, Pass, PassError, PublicKey, Retry, Viewer};
 
 use crate::http::is_stream;
 use crate::{Clock, Problem, SystemClock};
@@ -71,7 +71,7 @@ pub struct Visitor(pub Viewer);
 struct Doors<K> {
     table: Table,
     keeper: K,
-    well_signed: Mutex<HashSet<Pass>>,
+    well_signed: Mutex<HashSet<(Pass, PublicKey)>>,
 }
 
 /// Puts all of `routes` behind the doors of `table`, if the network is closed.
@@ -141,17 +141,19 @@ impl<K: Keeper> Doors<K> {
     }
 
     fn verify(&self, pass: Pass) -> Result<Viewer, PassError> {
-        let is_known = self.well_signed.lock().contains(&pass);
-        let viewer =
-            pass.verify_by(&self.keeper.network(), SystemClock.now(), |check| is_known || check.holds())?;
-        if !is_known {
-            let mut known = self.well_signed.lock();
-            if known.len() >= MAX_REMEMBERED {
-                known.clear();
+        // The key is remembered too, since a pass ends with the key that signed it.
+        pass.verify_by(&self.keeper.network(), SystemClock.now(), |check| {
+            let is_known = self.well_signed.lock().contains(&(pass, check.key));
+            let holds = is_known || check.holds();
+            if holds && !is_known {
+                let mut known = self.well_signed.lock();
+                if known.len() >= MAX_REMEMBERED {
+                    known.clear();
+                }
+                known.insert((pass, check.key));
             }
-            known.insert(pass);
-        }
-        Ok(viewer)
+            holds
+        })
     }
 }
 

@@ -29,6 +29,8 @@ pub const GATEWAY: Table = &[
     ("POST", "/v1/payments", Anyone),
     ("POST", "/v1/payments/batch", Anyone),
     ("GET", "/v1/network", Anyone),
+    ("GET", "/v1/amendments", Anyone),
+    ("GET", "/v1/amendments/{topic}", Anyone),
 ];
 
 /// A delivery node's.
@@ -47,7 +49,7 @@ pub const ARCHIVE: Table = &[
     ("GET", "/v1/network", Anyone),
     ("GET", "/v1/amendments", Anyone),
     ("POST", "/v1/amendments", Anyone),
-    ("GET", "/v1/amendments/{bank}", Anyone),
+    ("GET", "/v1/amendments/{topic}", Anyone),
     ("GET", "/v1/validators/{index}/log", Anyone),
     ("POST", "/v1/payments", Anyone),
     ("POST", "/v1/payments/batch", Anyone),

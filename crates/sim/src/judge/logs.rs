@@ -70,8 +70,9 @@ impl Judge {
         }
         let seals = &mut self.logs[validator.as_usize()].seals;
         if let Some(&(signed, _)) = seals.get(&sequence) {
-            return self
-                .require(signed == header, Promise::P5, || format!("a fork: {signed:?} and {header:?}"));
+            return self.require(signed.is_same_seal(&header), Promise::P5, || {
+                format!("a fork: {signed:?} and {header:?}")
+            });
         }
         let hash = header.hash(&self.scenario.network);
         seals.insert(sequence, (header, hash));

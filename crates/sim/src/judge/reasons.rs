@@ -31,6 +31,7 @@ impl Judge {
             let on_the_line = |validator| yeses.get(&(validator, terms.payer)).into_iter().flatten();
             for (validator, at) in self.votes.noes_of_round_0(&id) {
                 let has_a_reason = at > terms.deadline
+                    || self.scenario.has_ended_key(terms, at)
                     || self.votes.has_said_yes(&id, validator)
                     || on_the_line(validator).any(|(then, earlier)| *then <= at && bars(earlier, terms));
                 broken = broken.or((!has_a_reason).then_some((validator, "no", id)));

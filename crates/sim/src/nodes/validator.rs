@@ -104,9 +104,8 @@ impl Node for Validator {
 
 impl Validator {
     pub fn start(context: &mut Context, index: ValidatorIndex) -> Result<Self, Exit> {
-        let key = context.scenario.sample.validators[index.as_usize()].clone();
         Ok(Self {
-            identity: Identity { network: context.scenario.network.clone(), index, key },
+            identity: context.scenario.identity_at_start(index),
             chain: open_chain(&context.scenario, context.me.address, context.disk())?,
             witness: Dialer::new(context, [Address::Witness(index)]),
             reconciler: None,

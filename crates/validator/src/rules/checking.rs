@@ -47,6 +47,8 @@ pub struct Submission {
 pub struct Checked {
     pub(super) bundle: ValidBundle,
     pub(super) purpose: Purpose,
+    /// For each payment, when its allowance's key goes out of use. It is empty while no bank has a second key.
+    key_ends: Vec<Timestamp>,
     facts: OnceLock<Vec<Facts>>,
     all_yeses: OnceLock<Bytes>,
 }
@@ -109,7 +111,7 @@ impl Submission {
         let Some(proposal) = &self.proposal else {
             let mut by_bank = Positions::default();
             for (index, terms) in terms.enumerate() {
-                if network.bank(terms.payer.bank).is_some_and(|bank| bank.key == terms.signer()) {
+                if terms.is_signed_by_bank(network) {
                     by_bank.insert(index);
                 }
             }
@@ -127,7 +129,7 @@ impl Submission {
 
 impl Checked {
     fn new(bundle: ValidBundle, purpose: Purpose) -> Self {
-        Self { bundle, purpose, facts: OnceLock::new(), all_yeses: OnceLock::new() }
+        Self { bundle, purpose, key_ends: Vec::new(), facts: OnceLock::new(), all_yeses: OnceLock::new() }
     }
 
     /// Does on this thread the part of voting that needs no state, which the stamper would otherwise do.
@@ -142,8 +144,11 @@ impl Checked {
     }
 
     pub(super) fn facts(&self, salt: &Salt) -> &[Facts] {
-        self.facts
-            .get_or_init(|| self.bundle.payments().iter().map(|it| Facts::new(&it.terms, salt)).collect())
+        self.facts.get_or_init(|| {
+            let mut all = Vec::from_iter(self.bundle.payments().iter().map(|it| Facts::new(&it.terms, salt)));
+            all.iter_mut().zip(&self.key_ends).for_each(|(facts, &end)| *facts = facts.ending_by(end));
+            all
+        })
     }
 }
 
@@ -155,6 +160,8 @@ impl From<ValidBundle> for Checked {
 }
 
 /// Decodes a batch and checks all its signatures, for the validator `me`.
+///
+/// The banks' keys in `network` are reasons for noes, so both disks must hold those amendments.
 pub fn check_batch(
     network: &Network,
     me: ValidatorIndex,
@@ -164,11 +171,14 @@ pub fn check_batch(
     let decode = |sent: &Submission| Bundle::decode_as(network, sent.root, sent.body.clone()).map(Arc::new);
     let decoded: Vec<_> = batch.iter().map(decode).collect();
     let mut verdicts = known.verify_each(network, decoded.iter().flatten().cloned().collect()).into_iter();
+    let has_key_ends = network.later_bank_keys() > 0;
     let check = |(sent, bundle): (&Submission, Result<_, _>)| {
         let bundle = bundle.and_then(|_| verdicts.next().expect("one for each bundle"));
         let bundle = bundle.map_err(ProposalError::Bundle)?;
         let purpose = sent.purpose(network, me, &bundle)?;
-        Ok(Checked::new(bundle, purpose))
+        let terms = bundle.payments().iter().map(|it| &it.terms).take_while(|_| has_key_ends);
+        let key_ends = terms.map(|it| network.end_of_bank_key(it.payer.bank, it.allowance.term)).collect();
+        Ok(Checked { key_ends, ..Checked::new(bundle, purpose) })
     };
     batch.iter().zip(decoded).map(check).collect()
 }

@@ -91,7 +91,7 @@ impl Memory {
         };
         in_order(start.min(recent_from).0..history.next().0, pace.replay_threads, read, take)?;
         let ranges = ranges.finish().ok_or(Error::Foreign(newest.header.sequence))?;
-        Ok(Self { tip: newest.header, salt: Salt::new(&identity.key), ranges, recent, checkpoint })
+        Ok(Self { tip: newest.header, salt: identity.salt, ranges, recent, checkpoint })
     }
 
     /// The number of accounts with any stamped range.

@@ -33,15 +33,14 @@ pub use checking::{Checked, Sender, Submission, check_batch};
 pub use intake::{Intake, Quotas};
 pub use memory::Memory;
 pub use payload::loss_notice;
-pub(crate) use ranges::Salt;
-pub use ranges::{MOST_HOLES, RANGES_A_BANK};
+pub use ranges::{MOST_HOLES, RANGES_A_BANK, Salt};
 pub use reconcile::{Phase, ReconcileError, Reconciler, Step};
 pub use retention::{Retention, archived};
 pub use rival::RivalWatch;
 pub use shown::{Amnesia, Heard, check_shown, has_heard_enough};
 pub use stamper::{Release, Stamper};
 use tallyline_chain::MAX_UNSIGNED;
-use tallyline_protocol::{HEARTBEAT, Network, SecretKey, Timestamp, ValidatorIndex};
+use tallyline_protocol::{HEARTBEAT, Network, SecretKey, Term, Timestamp, ValidatorIndex};
 
 /// A bundle waits half of this on average. A shorter one means more fsyncs, and more signatures for every reader to check.
 pub(crate) const SEAL_INTERVAL: Duration = Duration::from_millis(5);
@@ -55,6 +54,25 @@ pub struct Identity {
     pub index: ValidatorIndex,
     /// Its signing key.
     pub key: SecretKey,
+    /// It comes from the first key, and outlasts that.
+    pub salt: Salt,
+}
+
+impl Identity {
+    /// A validator with its first key.
+    pub fn new(network: Arc<Network>, index: ValidatorIndex, key: SecretKey) -> Self {
+        Self { salt: Salt::new(&key), network, index, key }
+    }
+
+    /// The term of its key.
+    pub fn term(&self) -> Term {
+        self.network.term_of(self.index, &self.key.public()).unwrap_or_default()
+    }
+
+    /// Whether the network has a newer key for it.
+    pub fn is_replaced(&self) -> bool {
+        self.network.validator(self.index).is_some_and(|newest| newest.key != self.key.public())
+    }
 }
 
 /// One reading of both clocks.

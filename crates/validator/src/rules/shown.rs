@@ -54,12 +54,20 @@ pub fn check_shown(
     if validator != identity.index || !genuine {
         return Ok(None);
     }
+    // Once the log has gone on under a new key, whoever has an old one must not be able to stop it.
+    if shown.term() < identity.term()
+        && history
+            .head_if_whole(Sequence(released.0 - 1))?
+            .is_some_and(|head| shown.term() < head.header.term)
+    {
+        return Ok(None);
+    }
     if sequence >= released {
         return Ok(Some(Amnesia(sequence)));
     }
     let Some(head) = history.head_if_whole(sequence)? else { return Ok(None) };
     let remembered = match shown {
-        SealOrVote::Seal(seal) => seal.header == head.header,
+        SealOrVote::Seal(seal) => seal.header.is_same_seal(&head.header),
         SealOrVote::Vote(bundle, vote) => {
             vote.timestamp == head.header.timestamp
                 && head.stamps.iter().any(|stamp| stamp.bundle == *bundle && stamp.ballot == vote.ballot)

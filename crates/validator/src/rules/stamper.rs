@@ -14,7 +14,7 @@ use std::time::Duration;
 use tallyline_chain::{Entry, Head, MAX_UNSIGNED, WitnessStatus};
 use tallyline_protocol::wire::Answer;
 use tallyline_protocol::{
-    BundleRoot, Gap, MAX_SEAL_STAMPS, Record, Round, STILL_HERE, SealHeader, Sequence, Term, Timestamp, Vote,
+    BundleRoot, Gap, MAX_SEAL_STAMPS, Record, Round, STILL_HERE, SealHeader, Sequence, Timestamp, Vote,
 };
 
 use super::checking::{Checked, Purpose};
@@ -197,7 +197,7 @@ impl Stamper {
         }
         let header = SealHeader {
             validator: self.identity.index,
-            term: Term::FIRST,
+            term: self.identity.term(),
             sequence,
             timestamp,
             previous: tip.hash(&self.identity.network),
@@ -231,7 +231,7 @@ impl Stamper {
         let Unsigned { entry, outcomes } =
             self.unsigned.pop_front_if(|oldest| oldest.entry.sequence() < durable)?;
         // Earlier stamps are in this entry or before it, so they are durable too.
-        let Identity { network, index, key } = &self.identity;
+        let Identity { network, index, key, .. } = &self.identity;
         let (mut answers, mut voted) = (Vec::new(), Vec::new());
         for (client, bundle, round, outcome) in outcomes {
             let sign_noes =

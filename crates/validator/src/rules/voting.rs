@@ -42,6 +42,11 @@ impl Facts {
         Self { key: salt.key(payer), yes, issued_at: *issued_at, deadline: *deadline }
     }
 
+    /// The same, if it may have no yes in round 0 after `end` either.
+    pub fn ending_by(self, end: Timestamp) -> Self {
+        Self { deadline: self.deadline.min(end), ..self }
+    }
+
     /// Its yes in round 0, if it gets one.
     pub fn cast(&self, id: PaymentId) -> Cast {
         Cast { id, account: self.key, vote: Kept::Yes(self.yes) }
@@ -56,8 +61,8 @@ impl Case<'_> {
         by_bank: bool,
     ) -> Result<Option<Yes>, Refusal> {
         let &Self { ranges, id, facts: &Facts { key, yes, deadline, .. }, now } = self;
-        // Anyone can forge an added bank's allowance, so the answer must not depend on the account. It has never had a yes here.
-        if let Some(forged @ BankRefusal::ForgedAllowance) = bank_refusal {
+        // Anyone can forge a later key's allowance, so the answer must not depend on the account. It has never had a yes here.
+        if let Some(forged) = bank_refusal.filter(|why| why.is_unauthorised()) {
             return if deadline < now { Ok(None) } else { Err(Refusal::Bank(forged)) };
         }
         let claim = yes.claim;

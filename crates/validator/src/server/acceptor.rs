@@ -1,5 +1,6 @@
 //! Lets clients in, and gives each the thread and the rate that go with its kind.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use tallyline_link::{AccessList, Listener, SharedRate};
@@ -68,18 +69,32 @@ fn listed(network: &Network) -> Vec<PublicKey> {
 }
 
 async fn accept(listener: Listener, strangers: Handle, shared: Shared) {
-    let listed = listed(&shared.feed.identity.network);
-    let rates: Vec<_> = listed.iter().map(|_| SharedRate::new(LISTED_BYTES_PER_S)).collect();
+    let relist = |network: &Network| {
+        shared.pruning.handle_network(network);
+        listed(network)
+    };
+    tokio::join!(
+        shared.amendments.in_effect.keep_listing(&listener, relist),
+        admit(&listener, strangers, &shared)
+    );
+}
+
+async fn admit(listener: &Listener, strangers: Handle, shared: &Shared) {
+    // A key keeps its number and its rate however the lists change.
+    let mut known = HashMap::new();
     let strangers_rate = SharedRate::new(STRANGER_BYTES_PER_S);
     let mut connections = JoinSet::new();
     for client in (0..).map(Client) {
         let (link, shared) = (listener.accept().await, shared.clone());
         while connections.try_join_next().is_some() {}
-        if let Some(number) = listed.iter().position(|&key| link.peer() == Some(key)) {
-            let gateways = shared.feed.identity.network.file().gateways.len();
-            let sender = number.checked_sub(gateways).map_or(Sender::Listed(number), Sender::Archive);
-            let link = if number < gateways { link.probing_seldom() } else { link };
-            connections.spawn(serve(shared, client, sender, rates[number].clone(), link));
+        let network = shared.amendments.in_effect.network();
+        if let Some(key) = link.peer().filter(|key| listed(&network).contains(key)) {
+            let next = known.len();
+            let (number, rate) =
+                known.entry(key).or_insert_with(|| (next, SharedRate::new(LISTED_BYTES_PER_S)));
+            let sender = network.archive_index(&key).map_or(Sender::Listed(*number), Sender::Archive);
+            let link = if let Sender::Listed(_) = sender { link.probing_seldom() } else { link };
+            connections.spawn(serve(shared, client, sender, rate.clone(), link));
         } else {
             let serving = serve(shared, client, Sender::Stranger(client), strangers_rate.clone(), link);
             connections.spawn_on(serving, &strangers);

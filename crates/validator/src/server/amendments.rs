@@ -13,14 +13,15 @@ use std::time::Duration;
 use tallyline_chain::{MAX_FRAME_BYTES, ToWitness};
 use tallyline_link::{Backoff, Receiver, Sender, connect};
 use tallyline_protocol::{DraftError, Drafts, Network, SecretKey, SignedAmendment, ValidatorSignature};
+use tallyline_service::ConfigError;
 use tallyline_service::amendments::{Amendments, ExchangeError, NotTaken, drafts};
-use tallyline_service::{ConfigError, NodeKeys};
 use tallyline_store::RealDisk;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::config::{Config, WitnessAddress};
+use crate::rules::Identity;
 
 /// The two disks are compared this often, so a copy that rots is mended this soon.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(5);
@@ -55,11 +56,18 @@ pub async fn sign_amendment(
     network: &Network,
     draft: &SignedAmendment,
 ) -> Result<ValidatorSignature, SigningError> {
-    let keys = NodeKeys::load(&config.keys)?;
-    let unlisted = || ConfigError::new(&config.keys, "no validator in the network file has these keys");
-    let (index, _) =
-        network.validators().find(|(_, info)| info.key == keys.signing.public()).ok_or_else(unlisted)?;
     network.check_signatures(draft).map_err(DraftError::Unfit)?;
+    record_and_sign(config, network, draft).await
+}
+
+pub(super) async fn record_and_sign(
+    config: &Config,
+    network: &Network,
+    draft: &SignedAmendment,
+) -> Result<ValidatorSignature, SigningError> {
+    // The files of those in effect are only read, since the validator may be writing them.
+    let in_effect = Amendments::new(Amendments::open(network, &config.data).network());
+    let (Identity { index, key, .. }, link_key) = config.identify(in_effect.network())?;
     let earlier = draft.signatures.iter().find(|signature| signature.validator == index).copied();
     let draft = &draft.amendment;
     let note = |drafts: &mut Drafts, network: &Network| match earlier {
@@ -68,15 +76,13 @@ pub async fn sign_amendment(
     };
 
     tallyline_store::DataFolder::Log.check(&config.data)?;
-    // The files of those in effect are only read, since the validator may be writing them.
-    let in_effect = Amendments::new(Amendments::open(network, &config.data).network());
-    let copies = Witnessed::new(in_effect, config, keys.link);
+    let copies = Witnessed::new(in_effect, config, link_key);
     let mut backoff = Backoff::new();
     loop {
         match copies.record(note).await {
             Err(error) if error.is_transient() => backoff.wait().await,
             recorded => {
-                return recorded.map(|()| earlier.unwrap_or_else(|| draft.sign(index, &keys.signing)));
+                return recorded.map(|()| earlier.unwrap_or_else(|| draft.sign(network, index, &key)));
             }
         }
     }
@@ -103,6 +109,7 @@ pub(super) struct Witnessed {
     pub(super) in_effect: Amendments,
     /// What both disks are known to hold, once they have been compared.
     on_both_disks: watch::Sender<Option<Arc<Network>>>,
+    at_start: Arc<Network>,
     /// Whether every amendment that the witness had is in effect here, saved or not.
     is_compared: watch::Sender<bool>,
     witness: WitnessAddress,
@@ -114,7 +121,7 @@ impl Witnessed {
     pub(super) fn new(in_effect: Amendments, config: &Config, link_key: SecretKey) -> Self {
         let (witness, data) = (config.witness.clone(), config.data.clone());
         let (on_both_disks, is_compared) = Default::default();
-        Self { in_effect, on_both_disks, is_compared, witness, link_key, data }
+        Self { at_start: in_effect.network(), in_effect, on_both_disks, is_compared, witness, link_key, data }
     }
 
     /// Makes each copy whole from the other: now, after every amendment, and every few seconds.
@@ -139,13 +146,31 @@ impl Witnessed {
         self.is_compared.subscribe().wait_for(|&it| it).await.expect("`self` has the sender");
     }
 
-    /// Puts an amendment into effect. Returns the bank's newest version, once both disks have that.
+    /// Takes whatever the witness has in effect, once.
+    pub(super) async fn exchange(&self) {
+        let _the_caller_looks = self.open(ToWitness::Amendments).await;
+    }
+
+    /// The amendments in effect, but for any from a bank's new key on that the two disks do not hold yet. Such a key is the reason for
+    /// yeses and noes, and a validator that forgot it would contradict them.
+    pub(super) fn to_vote_by(&self) -> Arc<Network> {
+        let newest = self.in_effect.network();
+        let saved = self.on_both_disks.borrow().clone().unwrap_or_else(|| self.at_start.clone());
+        if saved.later_bank_keys() == newest.later_bank_keys() { newest } else { saved }
+    }
+
+    /// Whether [`Self::to_vote_by`] has every bank's key that the validator may have voted by, and both disks do.
+    pub(super) fn may_vote(&self) -> bool {
+        self.on_both_disks.borrow().is_some() || self.in_effect.network().later_bank_keys() == 0
+    }
+
+    /// Puts an amendment into effect. Returns its topic's newest version, once both disks have that.
     pub(super) async fn take(&self, signed: SignedAmendment) -> Result<u32, NotTaken> {
-        let bank = signed.amendment.bank().ok_or(tallyline_protocol::AmendmentError::UnsupportedSubject)?;
+        let topic = signed.amendment.topic();
         self.in_effect.take(signed).await?;
-        let version = self.in_effect.network().version_of(bank);
+        let version = self.in_effect.network().version_of(topic);
         let mut saved = self.on_both_disks.subscribe();
-        let has_it = saved.wait_for(|it| it.as_ref().is_some_and(|it| it.version_of(bank) >= version));
+        let has_it = saved.wait_for(|it| it.as_ref().is_some_and(|it| it.version_of(topic) >= version));
         has_it.await.expect("`self` has the sender");
         Ok(version)
     }
@@ -163,7 +188,12 @@ impl Witnessed {
             self.is_compared.send_replace(true);
         }
         let mut witness = opened?;
-        self.on_both_disks.send_replace(Some(network));
+        // If the witness has just brought a bank's key, the validator may have voted by that. The next comparison is due at once.
+        if self.on_both_disks.borrow().is_some()
+            || network.later_bank_keys() == self.in_effect.network().later_bank_keys()
+        {
+            self.on_both_disks.send_replace(Some(network));
+        }
         let reread = async {
             self.in_effect.scrub().await;
             let drafts = self.make_equal(&mut witness, Drafts::default()).await?;

@@ -69,7 +69,7 @@ pub(super) async fn serve(shared: Shared, client: Client, sender: Sender, rate: 
     let (awaited, (mut receiver, mut writer)) = (link.awaited(), link.split());
     let (outbox, drain) =
         outbox(if let Sender::Stranger(_) = sender { STRANGER_OUTBOX_BYTES } else { OUTBOX_BYTES });
-    let sight = shared.feed.identity.network.sight_of(peer);
+    let sight = shared.amendments.in_effect.network().sight_of(peer);
     let connection =
         Connection { shared, client, sender, address: source(address.ip()), peer, sight, outbox, awaited };
     let mut joined = false;

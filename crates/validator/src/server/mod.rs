@@ -13,6 +13,7 @@ mod disk;
 mod event;
 mod feed;
 mod health;
+mod keys;
 mod metrics;
 mod node;
 mod pruning;
@@ -26,6 +27,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 pub use amendments::{SigningError, sign_amendment};
+pub use keys::propose_key;
 pub use start::{create_log, run, run_in, vouch_for_disks};
 use tallyline_service::{Clock, ConfigError};
 use tallyline_store::Disk;

@@ -11,11 +11,11 @@ use prometheus_client::metrics::histogram::Histogram;
 use tallyline_chain::{Entry, FromWitness, ToWitness};
 use tallyline_protocol::wire::FromValidator;
 use tallyline_protocol::{KnownValid, ProposalError, Sequence};
-use tallyline_service::amendments::Amendments;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use super::acceptor::Acceptor;
+use super::amendments::Witnessed;
 use super::disk::Writer;
 use super::event::{Answers, Event};
 use super::feed::Feed;
@@ -48,7 +48,7 @@ enum Finished {
 
 /// What start-up hands over.
 pub(super) struct Parts {
-    pub(super) amendments: Amendments,
+    pub(super) amendments: Witnessed,
     pub(super) intake: Intake,
     pub(super) stamper: Stamper,
     pub(super) verify_threads: usize,
@@ -73,6 +73,8 @@ pub(super) struct Node {
     /// How many archives have sent since.
     from_archives: u64,
     salt: Salt,
+    /// See [`Witnessed::may_vote`].
+    may_vote: bool,
     is_pruning: bool,
     clients: HashMap<Client, (Answers, bool)>,
     short_of_room: bool,
@@ -88,7 +90,8 @@ impl Node {
 
     pub(super) fn new(parts: Parts, witness: WitnessLink, inbox: mpsc::Receiver<Event>) -> Self {
         Self {
-            salt: Salt::new(&parts.feed.identity.key),
+            salt: parts.feed.identity.salt,
+            may_vote: parts.amendments.may_vote(),
             parts,
             inbox,
             witness_short_of_room: witness.status.short_of_room,
@@ -166,6 +169,7 @@ impl Node {
         self.checking < self.parts.verify_threads
             && self.parts.intake.is_worth_a_thread()
             && self.has_room()
+            && self.may_vote
             && self.parts.intake.may_check(self.parts.stamper.waiting_payments())
     }
 
@@ -174,7 +178,8 @@ impl Node {
     }
 
     fn check(&mut self, batch: Vec<Submission>) {
-        let (network, seconds) = (self.parts.amendments.network(), self.parts.metrics.verify_seconds.clone());
+        let (network, seconds) =
+            (self.parts.amendments.to_vote_by(), self.parts.metrics.verify_seconds.clone());
         let (known, me) = (self.known.clone(), self.parts.feed.identity.index);
         let salt = self.salt;
         let from_archives = batch.iter().filter(|sent| matches!(sent.sender, Sender::Archive(_)));
@@ -359,6 +364,7 @@ impl Node {
     }
 
     fn keep_house(&mut self) {
+        self.may_vote = self.parts.amendments.may_vote();
         self.parts.metrics.waiting_payments.set(self.parts.intake.waiting() as i64);
         self.note_receiving();
         self.report_readiness();
@@ -398,6 +404,10 @@ impl Node {
             _ if self.parts.stamper.clock_alarm() => monitor.set_not_ready(
                 "the clock has leapt or drifted away from the witness's; correct whichever is wrong",
             ),
+            _ if self.parts.feed.identity.is_replaced() => {
+                monitor.set_not_ready("its new key is in effect, so nobody can open a link to it; restart it")
+            }
+            _ if !self.may_vote => monitor.set_not_ready("the amendments are not yet on both disks"),
             _ if stalled => monitor.set_not_ready("the disk or the witness has not saved the last seal"),
             _ if self.parts.feed.scrubber.awaits_missing() => monitor
                 .set_not_ready("a file of the log is missing; signing, and copying it from the witness"),

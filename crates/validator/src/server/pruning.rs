@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tallyline_chain::{Chain, History, Pruner, Scrubber};
-use tallyline_protocol::{PublicKey, Sequence};
+use tallyline_protocol::{Network, PublicKey, Sequence};
 use tallyline_store::Disk;
 
 use super::Error;
@@ -20,6 +20,8 @@ pub(super) struct Pruning {
     disk: Arc<dyn Disk>,
     retention: Mutex<Retention>,
     reserve_bytes: u64,
+    /// Whether the config leaves it to the network which archives are awaited.
+    follows_network: bool,
     /// How far each archive has said it holds. They say it again after a restart, so it need not be saved.
     archived: Mutex<BTreeMap<PublicKey, Word>>,
 }
@@ -53,7 +55,21 @@ impl Pruning {
             disk,
             retention: Mutex::new(Retention::new(Duration::from_secs(config.retention_s))),
             reserve_bytes: config.tuning.reserve_mib << 20,
+            follows_network: config.prune_after_archives.is_none(),
             archived: Mutex::new(archives.iter().map(|&key| (key, Word::default())).collect()),
+        }
+    }
+
+    /// Amendments may have changed the archives. If they leave none, the last list stays, since waiting for nobody loses history.
+    pub(super) fn handle_network(&self, network: &Network) {
+        if self.follows_network && !network.file().archives.is_empty() {
+            let mut archived = self.archived.lock();
+            archived.retain(|key, _| network.archive_index(key).is_some());
+            network
+                .file()
+                .archives
+                .iter()
+                .for_each(|archive| _ = archived.entry(archive.link_key).or_default());
         }
     }
 

@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 use tallyline_chain::Chain;
 use tallyline_link::{Backoff, Listener};
 use tallyline_protocol::wire::MAX_FRAME_BYTES;
-use tallyline_protocol::{Network, PublicKey, SecretKey};
+use tallyline_protocol::{Network, PublicKey};
 use tallyline_service::amendments::Amendments;
-use tallyline_service::{ConfigError, Monitor, NodeKeys, Shutdown, SystemClock, http, load_network};
+use tallyline_service::{ConfigError, Monitor, Shutdown, SystemClock, http, load_network};
 use tallyline_store::{Disk, Options, RealDisk};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -26,7 +26,7 @@ use super::node::{Node, Parts};
 use super::pruning::Pruning;
 use super::threads::{Threads, run_on};
 use super::witness::WitnessDialer;
-use super::{Clocks, Environment, Error, blocking, repairing, vouching};
+use super::{Clocks, Environment, Error, blocking, keys, repairing, vouching};
 use crate::config::Config;
 use crate::rules::{Identity, Intake, Phase, Stamper};
 
@@ -41,7 +41,15 @@ fn listening_time() -> Duration {
 
 /// Starts the log of a validator whose key has never signed. A lost log is restored from the witness instead.
 pub fn create_log(config: &Config) -> Result<(), Error> {
-    let (identity, _) = identify(config)?;
+    let (identity, _) =
+        config.identify(Amendments::open(&load_network(&config.network)?, &config.data).network())?;
+    if !identity.term().is_first() {
+        return Err(ConfigError::new(
+            &config.keys,
+            "a new key goes on with the validator's log, and cannot start another",
+        )
+        .into());
+    }
     open(Arc::new(RealDisk::open(&config.data)?), config.tuning.layout(), &identity)?.create()?;
     vouch_for_disks(config)
 }
@@ -82,12 +90,12 @@ pub async fn run_in(config: Config, environment: Environment, shutdown: Shutdown
 }
 
 async fn validate(config: &Config, environment: Environment, monitor: &Monitor) -> Result<Infallible, Error> {
-    let (identity, link_key) = identify(config)?;
+    let amendments = Amendments::open(&load_network(&config.network)?, &config.data);
+    let (identity, link_key) = keys::identify_anew(config, &amendments).await?;
     let archives = config.awaited_archives(&identity.network)?;
     warn_of_unknown_archives(&archives, &identity.network);
     let health = Health::new(monitor.clone());
     let clocks = Clocks { wall: environment.clock, started: Instant::now() };
-    let amendments = Amendments::open(&identity.network, &config.data);
     let witnessed = Witnessed::new(amendments.clone(), config, link_key.clone());
 
     monitor.set_not_ready("opening the log");
@@ -144,12 +152,14 @@ async fn validate(config: &Config, environment: Environment, monitor: &Monitor) 
     }
     drop(asking);
     vouching::use_up(&config.data)?;
+    let newest = history.newest()?.map(|head| head.header.timestamp).unwrap_or_default();
+    keys::retire_earlier_keys(&identity, &amendments, newest).await;
     let stamper = Stamper::new(identity.clone(), pace, memory, witness.status, reconciled_at);
     let (next, accounts) = (stamper.released().0, stamper.memory().accounts());
     tracing::info!(index = identity.index.0, next, accounts, took = ?clocks.now().uptime, "validator has caught up");
 
     let parts = Parts {
-        amendments: amendments.clone(),
+        amendments: witnessed,
         intake: Intake::new(config.tuning.quotas()),
         verify_threads: config.tuning.checking_threads(),
         metrics: Metrics::new(monitor),
@@ -173,16 +183,6 @@ fn warn_of_unknown_archives(awaited: &[PublicKey], network: &Network) {
             tracing::warn!(%key, "`prune_after_archives` waits for a link key that no listed archive has");
         }
     }
-}
-
-fn identify(config: &Config) -> Result<(Identity, SecretKey), Error> {
-    let network = Arc::new(load_network(&config.network)?);
-    let NodeKeys { signing, link } = NodeKeys::load(&config.keys)?;
-    let listed =
-        network.validators().find(|(_, info)| (info.key, info.link_key) == (signing.public(), link.public()));
-    let unlisted = || ConfigError::new(&config.keys, "no validator in the network file has these keys");
-    let (index, _) = listed.ok_or_else(unlisted)?;
-    Ok((Identity { network, index, key: signing }, link))
 }
 
 fn open(disk: Arc<dyn Disk>, layout: Options, identity: &Identity) -> Result<Chain, tallyline_chain::Error> {

@@ -62,7 +62,7 @@ impl Site {
     pub fn new() -> Self {
         let sample = Sample::new(1, 6).with_archives(3);
         let network = Arc::new(sample.network.clone());
-        let identity = Identity { network, index: ValidatorIndex(2), key: sample.validators[2].clone() };
+        let identity = Identity::new(network, ValidatorIndex(2), sample.validators[2].clone());
         let (disk, witness_disk) = (FaultyDisk::new(), FaultyDisk::new());
         open(&identity, &disk).create().unwrap();
         open(&identity, &witness_disk).create().unwrap();

@@ -34,6 +34,7 @@ pub use requests::Requests;
 use store::TillStore;
 pub use takings::{Taking, Takings};
 use tallyline_protocol::{Account, Network};
+use tallyline_service::amendments::Amendments;
 pub use terminal::Terminal;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{JoinSet, spawn_blocking};
@@ -72,6 +73,8 @@ impl Till {
         account: Account,
         from: impl Into<Mark>,
     ) -> Result<Self, Error> {
+        let amendments = Amendments::of_client(&network, folder.as_ref());
+        let network = amendments.network();
         let watcher = Watcher::new(network.clone())?;
         let (home, store) = open_store(folder.as_ref(), &network, account)?;
         let (store, requests) = (Arc::new(store), Requests::new(&folder, network.clone(), account));
@@ -94,6 +97,7 @@ impl Till {
             counted,
         };
         tasks.spawn(recorder.run(failed));
+        tasks.spawn(amendments.refresh());
         // Asked now, so that the first payment need not wait for the bank.
         let early = requests.clone();
         tasks.spawn(async move { _ = early.paid_back_until().await });

@@ -24,6 +24,7 @@ use tallyline_protocol::{
     Terms, random, wire,
 };
 use tallyline_service::Passes;
+use tallyline_service::amendments::Amendments;
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
@@ -50,6 +51,7 @@ pub struct Wallet {
     key: Arc<SecretKey>,
     forwarding: Arc<Vec<WorkQueue>>,
     _driver: Arc<AbortOnDropHandle<()>>,
+    _refreshing: Arc<AbortOnDropHandle<()>>,
 }
 
 /// How a wallet reaches the network.
@@ -99,6 +101,8 @@ impl Wallet {
         options: WalletOptions,
     ) -> Result<Self, Error> {
         let identity = Identity::load(folder.as_ref())?;
+        let amendments = Amendments::of_client(&network, folder.as_ref());
+        let network = amendments.network();
         let (account, key) = (identity.account(), Arc::new(identity.key.clone()));
         let mut payer = Payer::new(network.clone(), account, identity.key);
         tallyline_store::DataFolder::Wallet.claim(folder.as_ref()).map_err(Error::Folder)?;
@@ -127,7 +131,7 @@ impl Wallet {
         );
         let shared = Arc::new(Shared {
             filed: watch::Sender::new(storage.filed()?),
-            inquirer: Arc::new(Inquirer::remembering(network.clone(), &folder).showing(passes)),
+            inquirer: Arc::new(Inquirer::knowing(amendments.clone()).showing(passes)),
             network,
             account,
             folder,
@@ -168,6 +172,7 @@ impl Wallet {
             patience: options.patience,
             key,
             forwarding: Arc::new(forwarding),
+            _refreshing: AbortOnDropHandle::new(tokio::spawn(amendments.refresh())).into(),
             _driver: AbortOnDropHandle::new(driver).into(),
         })
     }

@@ -9,7 +9,7 @@ use tallyline_wallet::PaymentState;
 use super::*;
 
 fn amended(signed: &SignedAmendment) -> Amended {
-    Amended { bank: signed.amendment.bank().unwrap(), version: signed.amendment.version }
+    signed.into()
 }
 
 /// An archive that holds one amendment, and says that it may lack others.

@@ -45,7 +45,7 @@ async fn a_till_pays_back_to_another_bank_only_once_its_own_is_resumed() {
         (tokio::sync::mpsc::unbounded_channel(), newest.clone(), newest.clone());
     let list = async move || {
         _ = asks.send(());
-        Json([Amended::from((BankIndex(0), &*listed.lock()))])
+        Json([Amended::from(&*listed.lock())])
     };
     let routes = Router::new()
         .route("/v1/amendments", axum::routing::get(list))
@@ -158,7 +158,7 @@ async fn a_stale_archive_that_answers_first_does_not_hide_a_later_suspension() {
     let mut file = sample.network.file().clone();
     file.amendments.push(amendment(1));
     for (version, delay) in [(2, Duration::ZERO), (3, Duration::from_millis(30))] {
-        let (listed, given) = (Amended::from((BankIndex(0), &amendment(version))), amendment(version));
+        let (listed, given) = (Amended::from(&amendment(version)), amendment(version));
         let give = async move || {
             tokio::time::sleep(delay).await;
             Json(given)

@@ -1,6 +1,7 @@
-// Learning from the archives which banks have been added, suspended or resumed.
+// Learning which banks, nodes and keys have changed.
 
-import type { SignedAmendment } from "../protocol/amendment.js";
+import type { TallylineError } from "../error.js";
+import { type SignedAmendment, topicOf } from "../protocol/amendment.js";
 import type { Network } from "../protocol/network.js";
 import { PATIENCE_MS } from "./archives.js";
 import { call } from "./http.js";
@@ -8,6 +9,10 @@ import { Scope } from "./time.js";
 
 /** The first archive to answer may be stale, so the others get this long to show a later amendment. It leaves a payment its second. */
 const SECOND_OPINION_MS = 400;
+/** How long a gateway has to itself, and the pause before anyone is asked again. */
+const LEARNING_PAUSE_MS = 200;
+/** So many amendments are fetched in one round trip. */
+const AT_ONCE = 16;
 
 /**
  * Takes into `network` the newest amendment of each of these banks that any archive can prove. Once `isEnough` says so,
@@ -23,7 +28,9 @@ export async function fetchAmendments(
   const scope = new Scope(signal).endAfter(PATIENCE_MS);
   let wasEnough = false;
   const ask = async (archive: string, bank: number) => {
-    network.amend(await call<SignedAmendment>(archive, `/v1/amendments/${bank}`, { signal: scope.signal }));
+    const signed = await call<SignedAmendment>(archive, `/v1/amendments/${bank}`, { signal: scope.signal });
+    if (signed?.signatures?.some?.((it) => it?.term)) await takeAll(network, archive, scope.signal);
+    network.amend(signed);
     if (!wasEnough && isEnough()) scope.endAfter(SECOND_OPINION_MS);
     wasEnough ||= isEnough();
   };
@@ -36,6 +43,63 @@ export async function fetchAmendments(
   return !answers.length || answers.some((it) => it.status === "fulfilled" || hasNone(it.reason));
 }
 
+/** Takes into `network` every amendment that any of these archives or gateways can prove. It never throws. */
+export async function learnAmendments(
+  network: Network,
+  servers: readonly string[] = network.archives.map(({ http }) => http),
+  signal?: AbortSignal,
+): Promise<void> {
+  await Promise.allSettled(servers.map((server) => takeAll(network, server, signal)));
+}
+
+async function takeAll(network: Network, server: string, signal?: AbortSignal): Promise<void> {
+  type Listed = { topic: string; version: number };
+  const get = <T>(path: string) => {
+    const scope = new Scope(signal).endAfter(PATIENCE_MS);
+    return call<T>(server, `/v1/amendments${path}`, { signal: scope.signal }).finally(() => scope.end());
+  };
+  // An archive that may lack some gives the rest with its refusal.
+  const listed = await get<Listed[]>("").catch((error: TallylineError) => error.members.held as Listed[]);
+  const isNew = ({ topic, version }: Listed) => version > network.versionOf(topic);
+  for (let first = 0; first < listed.length; first += AT_ONCE) {
+    const group = listed.slice(first, first + AT_ONCE).filter(isNew);
+    const fetched = await Promise.all(
+      group.map(({ topic }) => get<SignedAmendment>(`/${encodeURIComponent(topic)}`)),
+    );
+    for (const signed of fetched) network.amend(signed);
+    if (group.some(isNew)) return;
+  }
+}
+
+/**
+ * From now on, a proof or an allowance that names an unknown key has the amendments fetched. Wallets and tills wait a moment for that.
+ * Every wallet asks after a key has changed, so a gateway is asked first, and the archives only if that teaches nothing.
+ */
+export function learnKeysOnDemand(
+  network: Network,
+  servers: { gateways?: readonly string[]; archives?: readonly string[] },
+): void {
+  const rest = () => new Promise((resolve) => setTimeout(resolve, LEARNING_PAUSE_MS));
+  const learn = async () => {
+    const known = network.amendments;
+    const { gateways = servers.archives ? [] : network.gateways.map(({ http }) => http) } = servers;
+    const first = Math.floor(Math.random() * gateways.length);
+    await Promise.race([learnAmendments(network, gateways.slice(first, first + 1)), rest()]);
+    if (network.amendments === known)
+      await Promise.race([learnAmendments(network, servers.archives), rest()]);
+  };
+  let learning: Promise<void> | undefined;
+  network.keys.onUnknownTerm = () => {
+    if (learning) return learning;
+    // It must not start within the check that has missed the key.
+    learning = Promise.resolve().then(learn);
+    void learning.then(rest).then(() => {
+      learning = undefined;
+    });
+    return learning;
+  };
+}
+
 /** What a journal holds of an amendment. */
 export interface AmendmentEntry {
   amendment: SignedAmendment;
@@ -43,22 +107,26 @@ export interface AmendmentEntry {
 
 /** The amendments that a journal has, so that a restart needs no archive to learn them again. */
 export class SavedAmendments {
-  readonly #versions = new Map<number, number>();
+  readonly #versions = new Map<string, number>();
+  #seen: readonly SignedAmendment[] = [];
 
   constructor(private readonly network: Network) {}
 
   /** Takes a journal's entry. */
   apply({ amendment: signed }: AmendmentEntry): void {
-    const { bank, version } = signed.amendment;
-    if (version > (this.network.amendment(bank)?.amendment.version ?? 0)) this.network.amend(signed);
-    this.#versions.set(bank, version);
+    const [topic, { version }] = [topicOf(signed.amendment), signed.amendment];
+    if (version > this.network.versionOf(topic)) this.network.amend(signed);
+    this.#versions.set(topic, version);
   }
 
-  /** The entry that the journal lacks for this bank, if any. It is to be written, and is not given again. */
-  takeUnsaved(bank: number): AmendmentEntry | undefined {
-    const signed = this.network.amendment(bank);
-    if (!signed || signed.amendment.version <= (this.#versions.get(bank) ?? 0)) return undefined;
-    this.#versions.set(bank, signed.amendment.version);
-    return { amendment: signed };
+  /** The entries that the journal lacks about keys, nodes and this bank. They are to be written in this order, and are not given again. */
+  takeUnsaved(bank?: number): AmendmentEntry[] {
+    if (bank === undefined && this.#seen === this.network.amendments) return [];
+    this.#seen = this.network.amendments;
+    const isUnsaved = ({ amendment }: SignedAmendment) =>
+      (amendment.bank ?? bank) === bank && amendment.version > (this.#versions.get(topicOf(amendment)) ?? 0);
+    const entries = this.network.amendments.filter(isUnsaved).map((amendment) => ({ amendment }));
+    for (const entry of entries) this.apply(entry);
+    return entries;
   }
 }

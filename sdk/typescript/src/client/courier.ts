@@ -13,6 +13,7 @@ import { Payment, verifyPayment } from "../protocol/payment.js";
 import { checkFate, type Fate, type Paid } from "../protocol/proof.js";
 import type { Range } from "../protocol/range.js";
 import { quickly } from "../protocol/signature.js";
+import { learnKeysOnDemand } from "./amendments.js";
 import { call, fromBase64, post, touch } from "./http.js";
 import {
   type Attempt,
@@ -93,6 +94,7 @@ export class Courier {
     this.#gateways = options.gateways ?? [...listed.slice(first), ...listed.slice(0, first)];
     this.archives = options.archives ?? network.archives.map(({ http }) => http);
     this.#lastResorts = options.gateways ? [] : this.archives;
+    learnKeysOnDemand(network, options);
     ensure(this.#gateways.length > 0, "no_gateway", "there is no gateway to pay through");
   }
 

@@ -19,9 +19,8 @@ const BoundLimit = struct({ network: hash, account: Account, limit: u64 });
 export function verifyAllowance(
   network: Network,
   { payer: account, allowance, format }: { payer: Account; allowance: Allowance; format: 1 | 2 },
-  key: Hex = network.bank(parseAccount(account).bank).key,
+  key: Hex = network.bankKey(parseAccount(account).bank, allowance.term),
 ): void {
-  ensure(allowance.term === 0, "unknown_term", "the allowance names a key that its bank does not have");
   const signed = digest("tl/allowance", format === 1 ? BoundLimit : BoundGrant, {
     ...allowance,
     network: network.id,

@@ -1,4 +1,4 @@
-// Amendments (protocol §3): a quorum of validators adds a bank, suspends it or resumes it.
+// Amendments (protocol §3): a quorum of validators changes a bank, a node or a key.
 
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { ensure } from "../error.js";
@@ -11,6 +11,7 @@ import {
   type Hex,
   hash,
   list,
+  mapped,
   optional,
   signature,
   struct,
@@ -18,15 +19,26 @@ import {
   u32,
   u64,
 } from "./codec.js";
+import { indexOf, type Keyring, termOf } from "./keyring.js";
 import { digest, isWeak, signatureHolds } from "./signature.js";
 
 /** Every bank's index is below this. */
 export const MAX_BANKS = 16_384;
 
-/** What a bank is, from this version on. */
-export interface Amendment {
+const ROLES = ["gateway", "archive", "delivery", "auditor"] as const;
+
+/** An amendment has just one of these. */
+interface Subject {
+  bank?: number;
+  bank_key?: { bank: number; term: number; replaces: number; old_until: number };
+  validator_key?: { validator: number; term: number; link_key: Hex };
+  retirement?: { validator: number; term: number; from: number };
+  node?: { role: (typeof ROLES)[number]; address?: string | null };
+}
+
+/** What a member is, from this version on. */
+export interface Amendment extends Subject {
   network: Hex;
-  bank: number;
   version: number;
   suspended: boolean;
   key: Hex;
@@ -43,30 +55,49 @@ export interface SignedAmendment {
 interface Signers {
   id: Hex;
   quorum: { size: number };
-  validatorKey(index: number): Hex;
+  keys: Keyring;
   findBank(index: number): { key: Hex } | undefined;
 }
 
-/** A subject from 65,536 on is a key or a seat, with a term and a number. None of those is in use yet. */
-const Signed = followedBy(struct({ network: hash, bank: u32 }), ({ bank }) =>
-  struct({
-    change: bank < 65_536 ? constant<unknown>(null) : struct({ term: u16, from: u64 }),
-    version: u64,
-    suspended: bool,
-    key: hash,
-    name: bytes,
-    http: optional(bytes),
-  }),
-);
+const text = mapped(bytes, (raw) => new TextDecoder("utf-8", { ignoreBOM: true }).decode(raw), utf8ToBytes);
+const time = mapped(u64, Number, BigInt);
+const SUBJECTS = ["bank", "bank_key", "validator_key", "retirement", "node"] as const;
+/** What follows the tag and the index, for each of those. */
+const DETAILS = [
+  constant<unknown>(null),
+  struct({ term: u16, replaces: u16, old_until: time }),
+  struct({ term: u16, link_key: hash }),
+  struct({ term: u16, from: time }),
+  struct({ role: u16, address: optional(text) }),
+];
+
+const Signed = followedBy(struct({ network: hash, subject: u32 }), ({ subject }) => {
+  const details = DETAILS[subject >>> 16] as ReturnType<typeof constant<unknown>> | undefined;
+  ensure(details, "malformed", "no amendment has such a subject");
+  return struct({ details, version: u32, suspended: bool, key: hash, name: text, http: optional(text) });
+});
 
 /** As evidence carries it. */
 export const Carried = struct({ amendment: Signed, signatures: list(struct({ validator: u32, signature })) });
 
+/** Evidence rests only on one about a bank. Any other comes out malformed. */
 export function fromCarried({ amendment, signatures }: Decoded<typeof Carried>): SignedAmendment {
-  const text = (bytes: Uint8Array) => new TextDecoder("utf-8", { ignoreBOM: true }).decode(bytes);
-  const { version, name, http } = amendment;
-  const texts = { name: text(name), http: http && text(http) };
-  return { amendment: { ...amendment, version: Number(version), ...texts }, signatures };
+  return {
+    amendment: { ...amendment, bank: amendment.subject },
+    signatures: signatures.map((it) => ({
+      ...it,
+      validator: indexOf(it.validator),
+      term: termOf(it.validator),
+    })),
+  };
+}
+
+/** What an amendment is filed under. Of those with one topic, only the highest version counts. */
+export function topicOf({ bank, bank_key, validator_key, retirement, key }: Amendment): string {
+  if (bank_key) return `bankkey-${bank_key.bank}-${bank_key.term}`;
+  if (validator_key) return `key-${validator_key.validator}-${validator_key.term}`;
+  if (retirement) return `retirement-${retirement.validator}-${retirement.term}`;
+  return bank === undefined ? `node-${key}` : String(bank);
 }
 
 const isHex = (text: unknown, bytes: number) =>
@@ -75,57 +106,126 @@ const isWithin = (value: number, least: number, end: number) =>
   Number.isInteger(value) && least <= value && value < end;
 const isText = (text: unknown) => typeof text === "string" && utf8ToBytes(text).length <= 256;
 
-/** Checks that a quorum has signed it, and returns its digest. */
+/** The subject as it is signed, if the amendment has just the fields that it needs. */
+function subjectOf({ keys }: Signers, amendment: Amendment): [subject: number, details: unknown] | false {
+  const {
+    bank = -1,
+    bank_key,
+    validator_key,
+    retirement,
+    node,
+    version,
+    suspended,
+    name,
+    http = null,
+  } = amendment;
+  const [tag = 0, ...others] = SUBJECTS.flatMap((it, tag) => (it in amendment ? tag : []));
+  const about = (index: number, details: unknown, fits: boolean): [number, unknown] | false =>
+    fits && others.length === 0 && [tag * 65_536 + index, details];
+  const isChange = (term: number) =>
+    version === 1 && !suspended && name === "" && http === null && isWithin(term, 1, 65_536);
+  const seat = validator_key ?? retirement;
+  if (seat) {
+    const fits = retirement ? isWithin(retirement.from, 0, 2 ** 53) : isHex(validator_key?.link_key, 32);
+    return about(
+      seat.validator,
+      seat,
+      fits && isChange(seat.term) && keys.termsOf(seat.validator).length > 0,
+    );
+  }
+  if (bank_key) {
+    const { bank, term, replaces, old_until } = bank_key;
+    const fits =
+      isWithin(bank, 0, MAX_BANKS) && isWithin(replaces, 0, term) && isWithin(old_until, 0, 2 ** 53);
+    return about(bank, bank_key, fits && isChange(term));
+  }
+  if (!node) return about(bank, null, isWithin(bank, 0, MAX_BANKS));
+  const [role, address] = [ROLES.indexOf(node.role), node.address ?? null];
+  const hasAddress = !suspended && role < 2 ? isText(address) : address === null;
+  return about(0, { role, address }, role >= 0 && hasAddress && (http !== null) === (!suspended && role < 3));
+}
+
+/** The rules that depend on the keys that are known. */
+function ensureFitsKeys(
+  network: Signers,
+  { bank, bank_key, validator_key, retirement, node, key }: Amendment,
+): void {
+  const { keys } = network;
+  const ensureKnown = (known: unknown) =>
+    ensure(known, "unknown_term", "the amendment rests on a key that is not known here");
+  const ensureFree = (isFree: boolean) =>
+    ensure(isFree, "key_taken", "that term has another key, or a member has this one");
+  ensure(
+    !isWeak(key) && !(validator_key && isWeak(validator_key.link_key)),
+    "weak_key",
+    "anyone can sign for the key that the amendment names",
+  );
+  if (bank !== undefined)
+    ensure(
+      (network.findBank(bank)?.key ?? key) === key,
+      "another_key",
+      `bank ${bank} joined with another key`,
+    );
+  if (node) ensureFree(!keys.isFounding(key));
+  if (bank_key) {
+    ensureKnown(bank_key.replaces === 0 || keys.ofBank(bank_key.bank, bank_key.replaces));
+    ensureFree((keys.ofBank(bank_key.bank, bank_key.term) ?? key) === key);
+  }
+  const seat = validator_key ?? retirement;
+  if (!seat) return;
+  const terms = keys.termsOf(seat.validator);
+  ensureKnown(terms[validator_key ? seat.term - 1 : seat.term]);
+  ensureFree((terms[seat.term]?.key ?? key) === key);
+}
+
+/** Checks that it has the signatures that it needs, and returns its digest. */
 export function verifyAmendment(network: Signers, signed: SignedAmendment): Hex {
   ensure(
     signed?.amendment && Array.isArray(signed.signatures),
     "malformed",
     "this is not a signed amendment",
   );
-  const { amendment, signatures } = signed;
-  const { bank, version, suspended, key, name, http = null } = amendment;
+  const { amendment } = signed;
+  const { version, suspended, key, name, http = null, validator_key, retirement } = amendment;
   ensure(amendment.network === network.id, "wrong_network", "the amendment is for another network");
-  const isOtherSubject = ["bank_key", "validator_key", "seat"].some((subject) => subject in amendment);
-  ensure(!isOtherSubject, "unsupported_subject", "this release takes only amendments about a bank");
-  const shaped =
-    isWithin(bank, 0, MAX_BANKS) &&
-    isWithin(version, 1, 2 ** 32) &&
-    typeof suspended === "boolean" &&
-    isHex(key, 32);
-  ensure(
-    shaped && isText(name) && (http === null || isText(http)),
-    "malformed",
-    "the amendment is malformed",
-  );
-  ensure(!isWeak(key), "weak_key", "anyone can sign for the key that the amendment names");
-  const sameKey = (network.findBank(bank)?.key ?? key) === key;
-  ensure(sameKey, "another_key", `bank ${bank} has another key, and keeps it for ever`);
+  const shaped = isWithin(version, 1, 2 ** 32) && typeof suspended === "boolean" && isHex(key, 32);
+  const about = shaped && isText(name) && (http === null || isText(http)) && subjectOf(network, amendment);
+  ensure(about, "malformed", "the amendment is malformed");
+  ensureFitsKeys(network, amendment);
 
-  const seen = new Set<number>();
-  for (const consent of signatures) {
+  const terms = new Map<number, number>();
+  const checks = signed.signatures.map((consent) => {
     const { validator, term = 0, signature } = consent ?? {};
-    ensure(Number.isInteger(validator) && isHex(signature, 64), "malformed", "a signature is malformed");
-    ensure(term === 0 && validator < 65_536, "unknown_validator", `validator ${validator} has no such key`);
-    network.validatorKey(validator);
     ensure(
-      !seen.has(validator),
+      [validator, term].every(Number.isInteger) && isHex(signature, 64),
+      "malformed",
+      "a signature is malformed",
+    );
+    const keys = network.keys.termsOf(validator);
+    ensure(keys.length > 0, "unknown_validator", `validator ${validator} is not in the network`);
+    const signer = keys[term];
+    ensure(signer, "unknown_term", `validator ${validator} has no such key`);
+    ensure(
+      !terms.has(validator),
       "repeated_validator",
       `the amendment has two signatures of validator ${validator}`,
     );
-    seen.add(validator);
-  }
-  const texts = { name: utf8ToBytes(name), http: http === null ? null : utf8ToBytes(http) };
-  const hashed = digest("tl/amendment", Signed, {
-    ...amendment,
-    version: BigInt(version),
-    change: null,
-    ...texts,
+    terms.set(validator, term);
+    return { validator, signature, signer };
   });
-  for (const { validator, signature } of signatures) {
-    const holds = signatureHolds(network.validatorKey(validator), "tl/amendment", hashed, signature);
+  const hashed = digest("tl/amendment", Signed, { ...amendment, http, subject: about[0], details: about[1] });
+  for (const { validator, signature, signer } of checks) {
+    const holds = signatureHolds(signer.key, "tl/amendment", hashed, signature);
     ensure(holds, "bad_signature", `the signature of validator ${validator} on the amendment does not hold`);
   }
-  const few = `the amendment has ${seen.size} validators' signatures, and needs ${network.quorum.size}`;
-  ensure(seen.size >= network.quorum.size, "too_few_signatures", few);
+  const seat = validator_key ?? retirement;
+  const isByHolder = !seat || terms.get(seat.validator) === (validator_key ? seat.term - 1 : seat.term);
+  ensure(isByHolder, "not_by_holder", "the amendment needs the signature of its own validator");
+  const needed = retirement ? 1 : network.quorum.size;
+  ensure(
+    terms.size >= needed,
+    "too_few_signatures",
+    `the amendment has ${terms.size} validators' signatures, and needs ${needed}`,
+  );
   return hashed;
 }

@@ -3,6 +3,7 @@
 import { ensure } from "../error.js";
 import { choiceAt, firstYesAt } from "./ballot.js";
 import { type Decoded, type Hex, hash, list, struct, u16 } from "./codec.js";
+import { indexOf } from "./keyring.js";
 import type { Network } from "./network.js";
 import { type Payment, signatureHash, verifyPayment } from "./payment.js";
 import { type Paid, proofFile } from "./proof.js";
@@ -65,6 +66,9 @@ export function verifyVotes(
       // An id leaves out the signature. A quorum vouches for that only if every bundle has the same.
       const own = signatureHash(payment);
       if (places.some(({ place }) => place.signatureHash !== own)) verifyPayment(network, payment);
+      const yesesAt = ({ certificate, place }: BatchEntry["places"][number]) =>
+        batch.certificates[certificate]?.votes.filter((vote) => isYes(vote, place.path.index)) ?? [];
+      network.keys.checkRetirements(payment.terms.issuedAt, () => places.flatMap(yesesAt));
 
       const only =
         places.length === 1 ? places.find(({ certificate }) => isUnanimous[certificate]) : undefined;
@@ -94,16 +98,19 @@ export function receiptIn(
   return proofFile(network, { kind: "receipt", receipt: { payment, parts: partsOf(network, batch, entry) } });
 }
 
+const isYes = ({ proof, ballot }: Vote, index: number) =>
+  proof.kind !== "unlogged" && choiceAt(ballot, index) === "yes";
+
 /** A quorum of yeses, from the lowest round that has one. There are none if no round has. */
 function partsOf({ quorum }: Network, { certificates }: ReceiptBatch, { places }: BatchEntry): Part[] {
   const rounds = new Map<number, { voters: Set<number>; parts: Part[] }>();
   for (const { certificate, place } of places) {
     for (const vote of certificates[certificate]?.votes ?? []) {
-      if (vote.proof.kind === "unlogged" || choiceAt(vote.ballot, place.path.index) !== "yes") continue;
+      if (!isYes(vote, place.path.index)) continue;
       const round = rounds.get(vote.ballot.round) ?? { voters: new Set(), parts: [] };
       rounds.set(vote.ballot.round, round);
-      if (round.voters.has(vote.validator) || round.voters.size === quorum.size) continue;
-      round.voters.add(vote.validator);
+      if (round.voters.has(indexOf(vote.validator)) || round.voters.size === quorum.size) continue;
+      round.voters.add(indexOf(vote.validator));
       if (round.parts.at(-1)?.place !== place) round.parts.push({ place, votes: [] });
       round.parts.at(-1)?.votes.push(vote);
     }
@@ -118,6 +125,6 @@ function count(network: Network, parts: Part[]) {
   const timestamps: (bigint | null)[] = network.validators.map(() => null);
   for (const { place, votes } of parts)
     for (const { validator, ballot, timestamp } of votes)
-      timestamps[validator] = firstYesAt(ballot, place.path.index) ?? timestamp;
+      timestamps[indexOf(validator)] = firstYesAt(ballot, place.path.index) ?? timestamp;
   return confirmationBy(network, parts, timestamps);
 }

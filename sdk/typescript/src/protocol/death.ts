@@ -2,6 +2,7 @@
 
 import { ensure } from "../error.js";
 import { constant, type Decoded, followedBy, type Hex, list, struct } from "./codec.js";
+import { indexOf } from "./keyring.js";
 import type { Network } from "./network.js";
 import { Payment, verifyPayment } from "./payment.js";
 import { Endorsement, Part, roundOf, verifyEndorsement, verifyParts, votesIn } from "./receipt.js";
@@ -56,7 +57,9 @@ export function countDeath(network: Network, id: Hex, death: DeathProof): Dead {
     "the votes are not all of one round",
   );
   // A validator's first vote counts.
-  const times = [...new Map(votes.reverse().map((vote) => [vote.validator, vote.timestamp])).values()];
+  const times = [
+    ...new Map(votes.reverse().map((vote) => [indexOf(vote.validator), vote.timestamp])).values(),
+  ];
   const needed = payment.terms.format === 1 ? network.quorum.support : network.quorum.size;
   ensure(times.length >= needed, "too_few_votes", `${times.length} votes are too few: ${needed} are needed`);
   const timestamp = times.sort((a, b) => Number(a - b))[times.length >> 1] ?? 0n;

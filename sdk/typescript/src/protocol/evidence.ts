@@ -6,6 +6,7 @@ import { verifyAllowance } from "./allowance.js";
 import { Carried, fromCarried, verifyAmendment } from "./amendment.js";
 import { firstYesAt } from "./ballot.js";
 import { constant, type Decoded, fixed, followedBy, type Hex, hash, struct, variants } from "./codec.js";
+import { indexOf, termOf } from "./keyring.js";
 import { Path } from "./merkle.js";
 import type { Network } from "./network.js";
 import { Payment, paymentId, signatureHash, verifyPayment } from "./payment.js";
@@ -50,6 +51,8 @@ type Evidence = Decoded<typeof Evidence>;
 export interface Convicted {
   verdict: "convicted";
   validator: number;
+  /** The oldest of its keys that it rests on, unless that is its first. The evidence shows nothing against a later one. */
+  term?: number;
   offence: Evidence["kind"];
 }
 
@@ -59,11 +62,17 @@ type Finding = [guilty: boolean, accused: { validator: number }, other?: { valid
 export function verifyEvidence(network: Network, evidence: Evidence): Convicted {
   const [guilty, { validator }, other = { validator }] = examine(network, evidence);
   ensure(
-    guilty && other.validator === validator,
+    guilty && indexOf(other.validator) === indexOf(validator),
     "no_contradiction",
     "honest validators could have signed all of this",
   );
-  return { verdict: "convicted", validator, offence: evidence.kind };
+  const term = evidence.kind === "two_first_yeses" ? 0 : Math.min(termOf(validator), termOf(other.validator));
+  return {
+    verdict: "convicted",
+    validator: indexOf(validator),
+    ...(term > 0 && { term }),
+    offence: evidence.kind,
+  };
 }
 
 function examine(network: Network, evidence: Evidence): Finding {

@@ -5,6 +5,7 @@ import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { ensure } from "../error.js";
 import { Account } from "./account.js";
 import { bytes, type Decoded, hash, list, signature, struct, u64 } from "./codec.js";
+import { indexOf } from "./keyring.js";
 import type { Network } from "./network.js";
 import { type PaymentRequest, parseReference } from "./request.js";
 import { digest, signatureHolds } from "./signature.js";
@@ -40,7 +41,7 @@ export function verifyExpiry(
   for (const { header } of expiry.heads) {
     network.validatorKey(header.validator);
     ensure(
-      !logs.has(header.validator),
+      !logs.has(indexOf(header.validator)),
       "repeated_validator",
       `validator ${header.validator} is counted twice`,
     );
@@ -49,7 +50,7 @@ export function verifyExpiry(
       "early",
       "the statement has a log that ends before the expiry",
     );
-    logs.add(header.validator);
+    logs.add(indexOf(header.validator));
   }
   for (const head of expiry.heads) verifySeal(network, head);
   const { size } = network.quorum;

@@ -3,9 +3,10 @@
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { parse } from "smol-toml";
 import { ensure, TallylineError } from "../error.js";
-import { MAX_BANKS, type SignedAmendment, verifyAmendment } from "./amendment.js";
+import { MAX_BANKS, type SignedAmendment, topicOf, verifyAmendment } from "./amendment.js";
 import { Quorum } from "./bounds.js";
 import { bytes, type Hex, hash, list, struct, u16 } from "./codec.js";
+import { Keyring } from "./keyring.js";
 import { digest, isWeak } from "./signature.js";
 
 export interface Member {
@@ -34,6 +35,7 @@ export interface NetworkFile {
   omission: number;
   currency?: Currency;
   closed?: boolean;
+  times?: { longest_deadline_s?: number; floor_age_s?: number };
   validators: (Member & { link_key: Hex })[];
   banks: Member[];
   gateways?: Service[];
@@ -50,6 +52,11 @@ const Membership = struct({
   banks: list(hash),
 });
 
+const WithDeadline = struct({ membership: Membership, seconds: u16 });
+const AMENDMENT_FIELDS =
+  `amendment signatures signature network version suspended key name http bank bank_key validator_key retirement
+  node validator term replaces old_until link_key from role address`.split(/\s+/);
+
 export class Network {
   readonly id: Hex;
   readonly name: string;
@@ -60,11 +67,17 @@ export class Network {
   readonly validators: readonly Member[];
   /** The founding banks. `bank` also knows those that were added. */
   readonly banks: readonly Member[];
-  readonly gateways: readonly Service[];
-  readonly archives: readonly Service[];
+  /** No valid payment's deadline is more microseconds than this after its date. */
+  readonly longestDeadline: bigint;
+  readonly keys: Keyring;
+  /** An amendment replaces these three lists. */
+  gateways: readonly Service[];
+  archives: readonly Service[];
   /** The nodes that bring receipts to tills. */
-  readonly delivery: readonly Service[];
-  readonly #amendments = new Map<number, SignedAmendment>();
+  delivery: readonly Service[];
+  /** The newest of each topic, in an order in which they can be checked. */
+  amendments: readonly SignedAmendment[] = [];
+  readonly #amendments = new Map<string, SignedAmendment>();
 
   constructor(file: NetworkFile) {
     const {
@@ -110,7 +123,20 @@ export class Network {
       ensure(!seen.has(key), "repeated_key", `the key ${key} appears more than once`);
       seen.add(key);
     }
-    this.id = digest("tl/network", Membership, { name: utf8ToBytes(name), byzantine, omission, ...keys });
+    const seconds = file.times?.longest_deadline_s ?? 3600;
+    ensure(
+      Number.isInteger(seconds) && seconds >= 10 && seconds <= 3600,
+      "times",
+      "`longest_deadline_s` is from 10 to 3600",
+    );
+    this.longestDeadline = BigInt(seconds) * 1_000_000n;
+    const membership = { name: utf8ToBytes(name), byzantine, omission, ...keys };
+    this.id =
+      seconds === 3600
+        ? digest("tl/network", Membership, membership)
+        : digest("tl/network", WithDeadline, { membership, seconds });
+    const founding = new Set([...keys.validators, ...keys.banks, ...linkKeys.slice(0, validators.length)]);
+    this.keys = new Keyring(keys.validators, founding, byzantine);
     for (const signed of amendments) this.amend(signed);
   }
 
@@ -135,13 +161,14 @@ export class Network {
     return `${decimals > 0 ? `${digits.slice(0, -decimals)}.${digits.slice(-decimals)}` : digits} ${code}`;
   }
 
-  /** What a validator signs names it as its index plus 65,536 times its term. So far each has only term 0. */
   validatorKey(signer: number): Hex {
-    const index = signer % 65_536;
-    const validator = this.validators[index];
-    ensure(validator, "unknown_validator", `validator ${index} is not in the network`);
-    ensure(signer === index, "unknown_term", `validator ${index} has no such key`);
-    return validator.key;
+    return this.keys.ofSigner(signer);
+  }
+
+  bankKey(index: number, term: number): Hex {
+    return term === 0
+      ? this.bank(index).key
+      : (this.keys.ofBank(index, term) ?? this.keys.miss(`bank ${index}`));
   }
 
   findBank(index: number): Member | undefined {
@@ -157,22 +184,36 @@ export class Network {
     return bank;
   }
 
-  /** Checks an amendment, and takes it in unless a later one is known. It changes the verdict on no proof. */
+  /** Checks an amendment, and takes it in unless a later one is known. */
   amend(signed: SignedAmendment): void {
     verifyAmendment(this, signed);
-    const { network, bank, version, suspended, key, name, http } = signed.amendment;
-    if (version <= (this.amendment(bank)?.amendment.version ?? 0)) return;
-    // Only what was checked is kept.
-    const signatures = signed.signatures.map(({ validator, signature }) => ({ validator, signature }));
-    this.#amendments.set(bank, {
-      amendment: { network, bank, version, suspended, key, name, http },
-      signatures,
-    });
+    const topic = topicOf(signed.amendment);
+    if (signed.amendment.version <= this.versionOf(topic)) return;
+    // Only what was checked is kept. It goes last, since it may be signed by keys that came after the one that it replaces.
+    this.#amendments.delete(topic);
+    this.#amendments.set(topic, JSON.parse(JSON.stringify(signed, AMENDMENT_FIELDS)));
+    this.amendments = [...this.#amendments.values()];
+    const { validator_key, retirement, bank_key, node, key, name, http, suspended } = signed.amendment;
+    if (validator_key) this.keys.addValidatorKey(validator_key.validator, validator_key.term, key);
+    if (retirement) this.keys.addRetirement(retirement.validator, retirement.term, BigInt(retirement.from));
+    if (bank_key) this.keys.addBankKey(bank_key.bank, bank_key.term, key);
+    if (!node) return;
+    const relist = (role: string, nodes: readonly Service[]) => [
+      ...nodes.filter(({ link_key }) => keyOf(link_key) !== key),
+      ...(role === node.role && !suspended ? [{ name, link_key: key, http: http ?? "" }] : []),
+    ];
+    this.gateways = relist("gateway", this.gateways);
+    this.archives = relist("archive", this.archives);
+    this.delivery = relist("delivery", this.delivery);
   }
 
-  /** A bank's newest amendment that is known here. */
-  amendment(bank: number): SignedAmendment | undefined {
-    return this.#amendments.get(bank);
+  /** The newest amendment that is known here of a bank, or of another topic. */
+  amendment(topic: number | string): SignedAmendment | undefined {
+    return this.#amendments.get(String(topic));
+  }
+
+  versionOf(topic: number | string): number {
+    return this.amendment(topic)?.amendment.version ?? 0;
   }
 
   /** Why validators refuse payments from one bank to another, as far as is known here, if they do. */

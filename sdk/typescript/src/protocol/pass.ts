@@ -47,11 +47,13 @@ export function isPassOf(
   { holder, expiresAt, signature }: Pass,
 ): boolean {
   const signed = digest("tl/pass", Granted, { network: network.id, holder, expiresAt });
-  const { key } = network.bank(parseAccount(account).bank);
+  const { bank } = parseAccount(account);
   return (
     holder.kind === "account" &&
     holder.account === account &&
-    signatureHolds(key, "tl/pass", signed, signature)
+    [network.bank(bank).key, ...network.keys.laterOfBank(bank)].some((key) =>
+      signatureHolds(key, "tl/pass", signed, signature),
+    )
   );
 }
 

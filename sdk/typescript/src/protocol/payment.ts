@@ -139,17 +139,20 @@ export function verifyPayment(network: Network, { terms, signature }: Payment): 
   if (terms.format === 2) {
     const knows = isCancel(terms) || (floor <= known && known <= offset);
     ensure(knows, "known_out_of_range", "`known` is not between the floor and the offset");
-    const isDated = issuedAt <= deadline && deadline <= issuedAt + MAX_LIFETIME;
-    ensure(isDated, "bad_deadline", "the deadline is not within an hour after the payment's date");
-    ensure(allowance.term === 0, "unknown_term", "the allowance names a key that its bank does not have");
+    const isDated = issuedAt <= deadline && deadline <= issuedAt + network.longestDeadline;
+    ensure(
+      isDated,
+      "bad_deadline",
+      "the deadline is before the payment's date, or further after it than the network allows",
+    );
   }
   ensure(
     signatureHolds(signer, "tl/payment", id, signature),
     "forged_payment",
     "the payer's signature does not hold",
   );
-  // Validators check an added bank's signature, so that no verdict here depends on knowing its amendment.
-  if (payer.bank < network.banks.length) verifyAllowance(network, terms);
+  // Validators check a later key's signature, so that no verdict here depends on knowing its amendment.
+  if (payer.bank < network.banks.length && allowance.term === 0) verifyAllowance(network, terms);
   return id;
 }
 

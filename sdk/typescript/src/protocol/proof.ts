@@ -4,6 +4,7 @@ import { ensure } from "../error.js";
 import { type Decoded, decode, encode, hash, list, variants } from "./codec.js";
 import { countDeath, type Dead, DeathProof, verifyDeath } from "./death.js";
 import { type Convicted, Evidence, verifyEvidence } from "./evidence.js";
+import { indexOf } from "./keyring.js";
 import type { Network } from "./network.js";
 import { PackedReceipt, unpack } from "./packed.js";
 import { parseId, proofBytes } from "./pasted.js";
@@ -89,7 +90,7 @@ export function deathBy(network: Network, payment: Payment, settlement: Settleme
   const [id, voids] = [paymentId(network, payment.terms), voidsIn(network, settlement.proof)];
   const own = voids.find(({ endorsement }) => paymentId(network, endorsement.payment.terms) === id);
   const counted = new Set<number>();
-  const isNew = ({ validator }: Vote) => !counted.has(validator) && counted.add(validator);
+  const isNew = ({ validator }: Vote) => !counted.has(indexOf(validator)) && counted.add(indexOf(validator));
   const rivals = voids
     .map(({ endorsement }) => endorsement)
     .filter((rival) => areRivals(rival.payment.terms, payment.terms))

@@ -4,6 +4,7 @@ import { ensure } from "../error.js";
 import { firstYesAt } from "./ballot.js";
 import type { Sway, Votes } from "./bounds.js";
 import { type Decoded, type Hex, list, struct } from "./codec.js";
+import { indexOf } from "./keyring.js";
 import type { Network } from "./network.js";
 import { Payment, verifyPayment } from "./payment.js";
 import { bundleRoot, ensureChoice, Place, Vote, verifyVote } from "./vote.js";
@@ -35,7 +36,9 @@ export const roundOf = (parts: Part[]): number => parts[0]?.votes[0]?.ballot.rou
 
 export function verifyReceipt(network: Network, { payment, parts }: Endorsement): Confirmed {
   const id = verifyPayment(network, payment);
-  return { ...confirmationBy(network, parts, verifyParts(network, id, parts, "yes")), id, payment };
+  const votes = verifyParts(network, id, parts, "yes");
+  network.keys.checkRetirements(payment.terms.issuedAt, () => votesIn(parts));
+  return { ...confirmationBy(network, parts, votes), id, payment };
 }
 
 /** What yeses that have been checked come to. It throws unless they are a quorum. */
@@ -70,8 +73,8 @@ export function verifyParts(network: Network, id: Hex, parts: Part[], choice: "y
     ensure(votes.length > 0, "no_votes", "a bundle is listed with no votes");
     const bundle = bundleRoot(id, place);
     return votes.map((vote) => {
-      const { validator, ballot } = vote;
-      network.validatorKey(validator);
+      const [validator, ballot] = [indexOf(vote.validator), vote.ballot];
+      network.validatorKey(vote.validator);
       ensure(timestamps[validator] === null, "repeated_validator", `validator ${validator} is counted twice`);
       ensureChoice(vote, place.path.index, choice);
       ensure(ballot.round === roundOf(parts), "wrong_round", "the votes are not all of one round");

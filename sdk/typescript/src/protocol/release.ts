@@ -6,6 +6,7 @@ import { ensure } from "../error.js";
 import type { Account } from "./account.js";
 import { type Decoded, followedBy, list, struct } from "./codec.js";
 import { noesOf, verifyDeath } from "./death.js";
+import { indexOf } from "./keyring.js";
 import type { Network } from "./network.js";
 import { isCancel, rangeOf } from "./payment.js";
 import { cutAtEdges, joined, overlap, type Range } from "./range.js";
@@ -41,7 +42,7 @@ export function verifyRelease(network: Network, voids: VoidVotes[]): Released {
     if (!isCancel(payment.terms) || rivals.length + noes.length > 0)
       verifyDeath(network, { payment, rivals, noes });
     ensure(payment.terms.payer === account, "not_a_rival", "the payments are not all from one account");
-    return { ...rangeOf(payment.terms), voters: votesIn(parts).map(({ validator }) => validator) };
+    return { ...rangeOf(payment.terms), voters: votesIn(parts).map(({ validator }) => indexOf(validator)) };
   });
   const votersOn = (piece: Range) =>
     new Set(claims.filter((it) => overlap(it, piece)).flatMap(({ voters }) => voters));

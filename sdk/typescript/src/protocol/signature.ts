@@ -4,6 +4,7 @@ import { ed25519 } from "@noble/curves/ed25519.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { randomBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
+import { TallylineError } from "../error.js";
 import { type Codec, decode, encode, type Hex, hash, Output, signature as signatureBytes } from "./codec.js";
 import { parseId } from "./pasted.js";
 import { remembering } from "./recent.js";
@@ -80,8 +81,9 @@ export async function quickly<T>(verify: () => T): Promise<T> {
   let onTrust: { value: T } | undefined;
   try {
     onTrust = { value: judgedBy((claim) => claims.add(claim).size > 0, verify) };
-  } catch {
-    // A false signature may come before this fault, and the second run finds which is first.
+  } catch (error) {
+    // A false signature may come before this fault, and the second run finds which is first. If a key was unknown, that run may have it.
+    if (error instanceof TallylineError) await error.members.learning;
   }
   const checked = await Promise.all(
     [...claims].map(async (claim) => ((await holdsOnPlatform(claim)) ? [claim] : [])),

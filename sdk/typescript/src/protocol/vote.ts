@@ -15,6 +15,7 @@ import {
   u64,
   variants,
 } from "./codec.js";
+import { indexOf } from "./keyring.js";
 import { Path, pathRoot, treeRoot } from "./merkle.js";
 import type { Network } from "./network.js";
 import { digest, type Label, signatureHolds } from "./signature.js";
@@ -69,9 +70,12 @@ export function ensureChoice({ validator, ballot, proof }: Vote, index: number, 
   );
 }
 
-/** Checks a seal, and returns its hash. */
+/** Checks a seal, and returns its hash, which leaves out the term. */
 export function verifySeal(network: Network, { header, signature }: Seal): Hex {
-  const sealHash = digest("tl/seal", BoundHeader, { network: network.id, header });
+  const sealHash = digest("tl/seal", BoundHeader, {
+    network: network.id,
+    header: { ...header, validator: indexOf(header.validator) },
+  });
   ensureSigned(network, header.validator, "tl/seal", sealHash, signature);
   return sealHash;
 }

@@ -48,7 +48,7 @@ export class Inquiry {
   /** What each archive last waited for. */
   readonly #awaited = new Map<string, string>();
   /** The archives, by their places in the network file, that have signed the expiry and then shown the order's payments. */
-  readonly #signers = new Set<number>();
+  readonly #signers = new Set<string>();
 
   constructor(
     private readonly till: Inquirer,
@@ -99,13 +99,15 @@ export class Inquiry {
     if (answer.state === "open") return String(answer.waits_for);
     const signer =
       answer.state === "expired"
-        ? verifyExpiry(network, this.request, decode(SignedExpiry, fromBase64(answer.statement)))
+        ? network.archives[
+            verifyExpiry(network, this.request, decode(SignedExpiry, fromBase64(answer.statement)))
+          ]
         : undefined;
     // The order may have been paid under a request that this till has lost.
     const label = hex.encode(utf8ToBytes(parseReference(reference)?.stem ?? ""));
     await search(network, archive, { ...this.till, query: { label, payee, amount } }, signal);
     if (signer === undefined) return "archives";
-    this.#signers.add(signer);
+    this.#signers.add(signer.link_key);
     return undefined;
   }
 
@@ -115,7 +117,7 @@ export class Inquiry {
     const query = { reference, payee, amount: String(amount) };
     const caughtUpTo = await search(this.till.network, archive, { ...this.till, query }, signal);
     if (!(caughtUpTo > expiresAt)) return "archives";
-    this.#signers.add(this.till.archives.indexOf(archive));
+    this.#signers.add(archive);
     return undefined;
   }
 }

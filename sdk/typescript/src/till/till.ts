@@ -6,6 +6,7 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { base64, hex } from "@scure/base";
+import { learnKeysOnDemand } from "../client/amendments.js";
 import { forward, PATIENCE_MS, type SavedProof } from "../client/archives.js";
 import { fetchCredit, fetchTotals } from "../client/bank.js";
 import { NO_WARRANT, type PassEntry, Passes } from "../client/passes.js";
@@ -130,6 +131,7 @@ export class Till {
     ensure(!network.isClosed || wallet || (requestSecret && options.warrant), "no_warrant", NO_WARRANT);
     const { signal } = this.#scope;
     this.#options = options;
+    learnKeysOnDemand(network, { archives: options.archives });
     this.#passes = new Passes({
       network,
       account,

@@ -102,7 +102,7 @@ export class BillTask implements Task {
       this.#withinMs === undefined
         ? MAX_LIFETIME
         : BigInt(Math.round((startMs - now.steadyMs + this.#withinMs) * 1000));
-    const deadline = least(issuedAt + left, this.expiresAt);
+    const deadline = least(issuedAt + least(left, this.ledger.network.longestDeadline), this.expiresAt);
     const waited = BigInt(Math.round((now.steadyMs - this.#askedMs) * 1000));
     if (least(left, deadline - now.time) < greatest(LEAST_LIFETIME - waited, LAST_CHANCE)) {
       if (this.ledger.isBehind) return { wait: { for: "history" } };

@@ -428,7 +428,7 @@ export class Driver {
       this.checkClock().then(act),
       fetchAmendments(network, [bank], signal, () => true, this.archives).then(() => act()),
     ]);
-    if (!signal.aborted) this.store.saveAmendment(bank);
+    if (!signal.aborted) this.store.saveAmendments(bank);
   }
 
   async #deliver({ id, payment }: OutgoingPayment): Promise<void> {

@@ -149,6 +149,9 @@ async function readList(
       ensure(!seen.has(id), "malformed", `${archive} repeats itself`);
       seen.add(id);
       if (!(listed.votes > 0) || terms.format !== 2 || terms.offset >= REVOKING_FROM) continue;
+      // Whoever has stolen the bank's old key can sign any limit, and no cancel of this wallet's would reach that far.
+      const { term, limit } = ledger.allowance ?? terms.allowance;
+      if (terms.allowance.term < term && terms.offset + terms.amount > limit + 1n) continue;
       if (!ledger.has(id)) {
         verifyPayment(network, payment);
         // That leaves out an added bank's signature, without which anyone could name himself as the signer.

@@ -100,7 +100,7 @@ export class Ledger {
   readonly #ids: RowList<Hex[]>;
 
   constructor(
-    private readonly network: Network,
+    readonly network: Network,
     /** Told of each payment that stops being pending. */
     private readonly onEnd: (id: Hex) => void = () => {},
     private readonly rows = new Rows(),

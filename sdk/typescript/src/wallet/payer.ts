@@ -15,7 +15,6 @@ import type { Network } from "../protocol/network.js";
 import {
   isCancel,
   MAX_ISSUED_AHEAD,
-  MAX_LIFETIME,
   Payment,
   paymentId,
   rangeOf,
@@ -232,6 +231,7 @@ export class Payer {
         : [...transfers].filter(({ id }) => calledOff.has(id)).map(claimOf);
     const isLive = ({ id, payment: { terms } }: OutgoingPayment) =>
       !adopted.has(id) &&
+      terms.allowance.term >= allowance.term &&
       terms.allowance.generation >= allowance.generation &&
       terms.issuedAt <= now.time + MAX_ISSUED_AHEAD &&
       now.time < terms.deadline;
@@ -376,7 +376,10 @@ export class Payer {
   allow(allowance: Allowance): void {
     const last = this.ledger.allowance;
     const gain = last
-      ? allowance.generation - last.generation || allowance.limit - last.limit || allowance.floor - last.floor
+      ? BigInt(allowance.term - last.term) ||
+        allowance.generation - last.generation ||
+        allowance.limit - last.limit ||
+        allowance.floor - last.floor
       : 1n;
     if (this.isSignerOf(allowance) && gain > 0n)
       this.record({ allowance: base64.encode(encode(Allowance, allowance)) });
@@ -498,7 +501,7 @@ export class Payer {
   }
 
   #signCancel({ time }: Now, { start, end }: Range): Payment {
-    const dates = { issuedAt: time, deadline: time + MAX_LIFETIME };
+    const dates = { issuedAt: time, deadline: time + this.network.longestDeadline };
     const draft = { payee: this.account, amount: end - start, reference: new Uint8Array(), ...dates };
     return signPayment(this.network, this.key, this.#terms(draft, start, null));
   }

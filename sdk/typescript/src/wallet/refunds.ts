@@ -4,7 +4,7 @@ import { ensure, TallylineError } from "../error.js";
 import type { Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import { AUTOMATIC, canBePaidBack, payBackOf, payBackReference } from "../protocol/payback.js";
-import { MAX_LIFETIME, type Terms } from "../protocol/payment.js";
+import type { Terms } from "../protocol/payment.js";
 import { greatest } from "../protocol/range.js";
 import { ensureAmount, follow } from "./bills.js";
 import type { Ledger, OutgoingPayment } from "./ledger.js";
@@ -91,7 +91,7 @@ export class RefundTask implements Task {
         amount: amount ?? left,
         reference,
         issuedAt: time,
-        deadline: time + MAX_LIFETIME,
+        deadline: time + this.network.longestDeadline,
       },
     };
   }

@@ -10,6 +10,7 @@ import { fromOldWallet } from "../journal/format1.js";
 import { type Journal, JournalWriter } from "../journal/journal.js";
 import { RowList } from "../journal/rows.js";
 import type { Account } from "../protocol/account.js";
+import { topicOf } from "../protocol/amendment.js";
 import { ReceiptBatch, receiptIn } from "../protocol/batch.js";
 import { decode, type Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
@@ -105,15 +106,16 @@ export class Store {
 
   /** Writes an entry that the ledger has. */
   save(entry: LedgerEntry): void {
+    // A proof may rest on a key that has just been learned.
+    this.saveAmendments();
     this.#write(entry).then(() => {
       for (const queue of this.#forwarding) void queue.run();
     }, this.options.onFailure);
   }
 
-  /** Writes a bank's newest amendment, unless the journal has it. */
-  saveAmendment(bank: number): void {
-    const news = this.#amendments.takeUnsaved(bank);
-    if (news) this.#write(news).catch(this.options.onFailure);
+  /** Writes the amendments that the journal lacks about keys, nodes and this bank. */
+  saveAmendments(bank?: number): void {
+    for (const news of this.#amendments.takeUnsaved(bank)) this.#write(news).catch(this.options.onFailure);
   }
 
   /** Resolves once all that has been written so far is durable. */
@@ -146,8 +148,12 @@ export class Store {
   #index(entry: Entry): void {
     const { rows } = this.#writer;
     if ("identity" in entry) this.#notes.set("identity", entry);
-    else if ("amendment" in entry) this.#notes.set(`bank ${entry.amendment.amendment.bank}`, entry);
-    else if ("queue" in entry) this.#notes.set(`queue ${entry.queue}`, entry);
+    else if ("amendment" in entry) {
+      // It must come after the keys that signed it.
+      const name = `amendment ${topicOf(entry.amendment.amendment)}`;
+      this.#notes.delete(name);
+      this.#notes.set(name, entry);
+    } else if ("queue" in entry) this.#notes.set(`queue ${entry.queue}`, entry);
     else if ("confirmed" in entry) {
       const [line, { confirmed }] = [this.#writer.keep(entry), entry];
       for (const id of confirmed) rows.set(`fate ${id}`, String(line));

@@ -343,7 +343,7 @@ export class Wallet {
     const clears = () => !this.#network.refusal(...banks);
     if (!clears()) await fetchAmendments(this.#network, [...banks], signal, clears, this.#driver.archives);
     this.#driver.ensureOpen();
-    for (const bank of banks) this.#driver.store.saveAmendment(bank);
+    for (const bank of banks) this.#driver.store.saveAmendments(bank);
   }
 }
 

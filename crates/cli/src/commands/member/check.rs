@@ -88,10 +88,9 @@ pub fn run(args: Args) -> Result<()> {
 impl FileCheck<'_> {
     fn validator(&mut self) -> Result<String> {
         let config = tallyline_validator::Config::load(&self.path)?;
-        let keys = self.keys(&config.network, &config.keys, &config.http)?;
-        let (index, listed) = (self.network.validators().find(|(_, info)| info.key == keys.signing.public()))
-            .context("no validator in the network file has its signing key")?;
-        ensure!(listed.link_key == keys.link.public(), "the network file gives it another link key");
+        self.keys(&config.network, &config.keys, &config.http)?;
+        let index = config.identify(self.network.clone().into())?.0.index;
+        let listed = &self.network.file().validators[index.as_usize()];
         let archives = &self.network.file().archives;
         let awaited = config.awaited_archives(self.network)?;
         if let Some(key) = awaited.iter().find(|&&key| archives.iter().all(|archive| archive.link_key != key))
@@ -110,7 +109,10 @@ impl FileCheck<'_> {
         self.compare_ports(config.listen, &listed.address);
 
         if let Ok(witness) = tallyline_witness::Config::load(&self.args.dir.join("witness.toml")) {
-            ensure!(witness.validator == listed.key, "witness.toml names another validator");
+            ensure!(
+                self.network.term_of(index, &witness.validator).is_some(),
+                "witness.toml names another validator"
+            );
             if let Ok(witness_keys) = NodeKeys::load(&witness.keys) {
                 let expected = config.witness.link_key == witness_keys.link.public();
                 ensure!(expected, "`witness.link_key` is not the link key in {}", witness.keys.display());
@@ -153,6 +155,7 @@ impl FileCheck<'_> {
         let config = tallyline_bank::Config::load(&self.path)?;
         let key = self.keys(&config.network, &config.keys, &config.http)?.signing.public();
         let index = config.index_in(self.network, &key)?;
+        config.term_in(self.network, index, &key)?;
         let listed = self.network.bank(index).expect("it has the key");
         read_private(&config.operator_token)?;
         match config.check_apart() {

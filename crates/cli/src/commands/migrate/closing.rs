@@ -50,7 +50,8 @@ pub fn read(network: &Network, path: &Path, sources: &LogSources) -> Result<Clos
     for number in 0..=closing.statement {
         let statement: Statement = json::read(&folder.file(number))?;
         ensure!(statement.previous == hash, "statement {number} does not follow the one before it");
-        (hash, cut) = (Some(statement.content_hash()), statement.cut.following(&cut));
+        ensure!(statement.is_intact(), "the hash of statement {number} is not that of its contents");
+        (hash, cut) = (Some(statement.hash), statement.cut.following(&cut));
         receipts.extend(statement.receipts);
     }
     ensure!(hash == Some(closing.hash), "{FILE} names a statement that {} does not have", path.display());

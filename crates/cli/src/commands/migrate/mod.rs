@@ -147,7 +147,7 @@ fn advise_on_archives(network: &Network) {
         eprintln!(
             "This network lists {archives} of the three archives that it should have. It works, but while one is down no request \
              expires, and a validator that restarts with its witness waits. To add a third, run `tallyline member init --archive HOST`, \
-             append its `public.toml` to the network file, and restart the nodes: see \"Adding an archive\" in docs/operations.md."
+             and list it by an amendment: see \"Adding and removing nodes\" in docs/operations.md."
         );
     }
 }

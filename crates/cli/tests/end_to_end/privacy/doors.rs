@@ -22,6 +22,7 @@ impl Scene {
         let values = [
             ("{account}", account.to_string()),
             ("{bank}", account.bank.to_string()),
+            ("{topic}", account.bank.to_string()),
             ("{id}", id.clone()),
             ("{root}", self.bundle.to_string()),
             ("{index}", "0".to_owned()),

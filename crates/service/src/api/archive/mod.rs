@@ -20,7 +20,7 @@
 //! | `POST /v1/banks/{bank}/survey` | [`Survey`] → [`Surveyed`] |
 //! | `GET /v1/bundles/{root}` | [`BundleBody`] |
 //! | `GET /v1/validators/{index}/log` | [`LogQuery`] → [`LogPage`] |
-//! | `GET /v1/amendments`, `…/{bank}`; `POST /v1/amendments` | [`Amended`] banks; one signed amendment; takes one |
+//! | `GET /v1/amendments`, `…/{topic}`; `POST /v1/amendments` | [`Amended`] topics; one signed amendment; takes one |
 //! | `GET /v1/evidence`, `/v1/positions` | [`Accusation`]s, [`Positions`] |
 //!
 //! Until it has caught up after a start, an archive answers 503 `catching_up` wherever a gap in its knowledge

@@ -12,6 +12,7 @@ use tallyline_protocol::{
 use tokio::sync::OnceCell;
 
 use super::{BATCHED_AT_ONCE, Batches, Threads};
+use crate::amendments::while_learning;
 
 /// A quarter of a second of bundles at the peak. Decoded votes take about four times as much again.
 const MAX_KEPT_BYTES: usize = 4 << 20;
@@ -58,10 +59,11 @@ impl Checker {
     async fn verify(&self, parcel: OpenParcel) -> Result<VerifiedParcel, ParcelError> {
         let encoded = parcel.certificates();
         let check = encoded.last_chunk().map(|key| self.kept.lock().find_or_add(*key, encoded));
+        let run = || while_learning(|| self.signatures.run(encoded.clone()), ParcelError::lacks_a_key);
         // The key only finds a candidate. A verdict is shared only if every byte is the same.
         let certificates = match check.filter(|check| check.encoded == encoded) {
-            Some(check) => check.verdict.get_or_init(|| self.signatures.run(encoded.clone())).await.clone(),
-            None => self.signatures.run(encoded.clone()).await,
+            Some(check) => check.verdict.get_or_init(run).await.clone(),
+            None => run().await,
         };
         parcel.verify(&self.network, certificates?)
     }

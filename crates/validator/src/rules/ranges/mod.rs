@@ -47,9 +47,15 @@ const BANK_AT: usize = 4;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(super) struct AccountKey([u8; 16]);
 
-/// Makes [`AccountKey`]s.
+/// The secret by which a validator's table and log name accounts.
 #[derive(Clone, Copy)]
-pub(crate) struct Salt([u8; 16]);
+pub struct Salt(pub(crate) [u8; 16]);
+
+impl std::fmt::Debug for Salt {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Salt")
+    }
+}
 
 pub(super) struct Ranges {
     shards: Vec<Shard>,

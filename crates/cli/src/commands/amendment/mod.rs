@@ -1,6 +1,8 @@
-//! `tallyline amendment`: adds, suspends or resumes a bank while the network runs.
+//! `tallyline amendment`: changes banks, nodes and keys while the network runs.
 //!
 //! Anyone proposes a file, each validator's operator signs a copy, and anyone publishes the copies.
+
+mod proposal;
 
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
@@ -13,24 +15,29 @@ use futures_util::future::join_all;
 use serde_json::json;
 use tallyline_link::connect;
 use tallyline_protocol::wire::{MAX_FRAME_BYTES, ToValidator};
-use tallyline_protocol::{Amendment, BankIndex, BankInfo, Network, SignedAmendment, ValidatorInfo, pasted};
+use tallyline_protocol::{Network, SignedAmendment, ValidatorInfo, pasted};
 use tallyline_service::amendments::Amendments;
 use tallyline_service::api::archive::Amended;
 use tallyline_service::api::client;
-use tallyline_service::{NodeConfig, config, load_network, write_atomic};
+use tallyline_service::{NodeConfig, load_network, write_atomic};
 use tokio::time::timeout;
 
-use super::network::PublicPart;
+use self::proposal::{Proposal, describe};
 use crate::exit::Usage;
 
 /// A connection, a check and a sync, at a node on the other side of the world.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// Signing waits for several syncs on two disks, behind those of the log.
 const SIGNING_TIMEOUT: Duration = Duration::from_secs(60);
+const NOT_SIGNED: &str =
+    "the witness did not answer, or another process holds the lock on `amendments`, so nothing was signed";
 
 pub const EXAMPLES: &str = "Examples:
   tallyline amendment propose --network network.toml --add west/public.toml --out draft.json
   tallyline amendment propose --network network.toml --suspend 3 --out draft.json
+  tallyline amendment propose --network network.toml --add west/public.toml --role gateway --out draft.json
+  tallyline amendment propose --network network.toml --bank-key 3 --new-keys new.key --overlap-s 604800 --out draft.json
+  tallyline amendment new-key --config validator.toml --out draft.json
   tallyline amendment sign --config validator.toml draft.json --out north.json
   tallyline amendment publish --network network.toml signed/*.json
   tallyline amendment fetch --network network.toml";
@@ -48,6 +55,15 @@ pub struct Args {
 enum Step {
     /// Write a draft for the validators' operators to sign
     Propose(Proposal),
+    /// Make a validator's next keys, and write a draft for them that has its own signature
+    NewKey {
+        /// The validator's config file
+        #[arg(long)]
+        config: PathBuf,
+        /// The draft to write
+        #[arg(long)]
+        out: PathBuf,
+    },
     /// Sign a draft with a validator's key, once its witness has recorded that. Read the draft first
     Sign {
         /// The validator's config file
@@ -76,32 +92,6 @@ enum Step {
     },
 }
 
-#[derive(clap::Args)]
-#[command(group(clap::ArgGroup::new("change").required(true)))]
-struct Proposal {
-    /// The network file
-    #[arg(long)]
-    network: PathBuf,
-    /// Add the bank of this public part, suspended until --resume. For a bank that was added before, this changes its name and URL
-    #[arg(long, value_name = "FILE", group = "change")]
-    add: Option<PathBuf>,
-    /// Stop the accounts of the bank with this index from paying other banks' accounts
-    #[arg(long, value_name = "BANK", group = "change")]
-    suspend: Option<u16>,
-    /// Let them again
-    #[arg(long, value_name = "BANK", group = "change")]
-    resume: Option<u16>,
-    /// The bank's index, if a rival draft has split the validators over the next one, or its key has several
-    #[arg(long, requires = "add")]
-    index: Option<u16>,
-    /// The version, if a rival draft has split the validators over the next one
-    #[arg(long)]
-    version: Option<u32>,
-    /// The draft to write
-    #[arg(long)]
-    out: PathBuf,
-}
-
 pub async fn run(Args { step, json }: Args) -> Result<()> {
     match step {
         Step::Propose(proposal) => {
@@ -110,6 +100,19 @@ pub async fn run(Args { step, json }: Args) -> Result<()> {
             network.check_signatures(&draft)?;
             write(&network, &draft, &proposal.out, json)
         }
+        Step::NewKey { config, out } => {
+            let config = tallyline_validator::Config::load(&config)?;
+            check_user(&config)?;
+            let network = latest(&config.network).await?;
+            let draft = timeout(SIGNING_TIMEOUT, tallyline_validator::propose_key(&config, &network));
+            write(&network, &draft.await.context(NOT_SIGNED)??, &out, json)?;
+            eprintln!(
+                "Once it is published, move {} over {}, and restart the validator.",
+                config.next_keys().display(),
+                config.keys.display()
+            );
+            Ok(())
+        }
         Step::Sign { config, draft, out } => {
             let config = tallyline_validator::Config::load(&config)?;
             check_user(&config)?;
@@ -117,13 +120,13 @@ pub async fn run(Args { step, json }: Args) -> Result<()> {
             let mut signed = read(&network, &draft)?;
             let signing =
                 timeout(SIGNING_TIMEOUT, tallyline_validator::sign_amendment(&config, &network, &signed));
-            let signature = signing.await.context("the witness did not answer, or another process holds the lock on `amendments`, so nothing was signed")??;
+            let signature = signing.await.context(NOT_SIGNED)??;
             signed.signatures.retain(|earlier| earlier.validator != signature.validator);
             signed.signatures.push(signature);
             write(&network, &signed, &out.unwrap_or(draft), json)
         }
         Step::Publish { network, copies } => {
-            let network = load_network(&network)?;
+            let network = tallyline_service::amendments::latest(Arc::new(load_network(&network)?)).await;
             let signed = join(&network, &copies)?;
             network.is_superseded_by(&signed)?;
             publish(&network, &signed, json).await
@@ -163,49 +166,6 @@ async fn latest(network: &Path) -> Result<Arc<Network>> {
     Ok(amendments.network())
 }
 
-impl Proposal {
-    fn draft(&self, network: &Network) -> Result<Amendment> {
-        let (bank, BankInfo { name, key, http }, suspended) = if let Some(path) = &self.add {
-            let PublicPart { banks, validators, gateways, archives, delivery, .. } = config::load(path)?;
-            ensure!(
-                validators.is_empty() && gateways.is_empty() && archives.is_empty() && delivery.is_empty(),
-                Usage(format!(
-                    "{} also has a validator, gateway, archive or delivery node, which an amendment cannot add; give a copy that has only its [[banks]] table",
-                    path.display()
-                ))
-            );
-            let Ok([info]) = <[_; 1]>::try_from(banks) else {
-                bail!(Usage(format!("{} must have exactly one bank", path.display())));
-            };
-            let indexes = network.indexes_of(&info.key);
-            let named = self.index.map(BankIndex).filter(|index| indexes.contains(index));
-            let known = named.or(network.index_in_use(&indexes));
-            ensure!(
-                known.is_some() || indexes.is_empty(),
-                Usage("that bank's key has several indexes; say which with --index".into())
-            );
-            let next = network.banks().last().map_or(0, |(last, _)| last.0 + 1);
-            let bank = known.unwrap_or(BankIndex(self.index.unwrap_or(next)));
-            ensure!(!network.is_founder(bank), Usage(format!("bank {bank} is a founding bank")));
-            (bank, info, known.is_none() || network.is_suspended(bank))
-        } else {
-            let bank = BankIndex(self.suspend.or(self.resume).expect("clap requires a change"));
-            let info = network.bank(bank).ok_or_else(|| Usage(format!("the network has no bank {bank}")))?;
-            (bank, info.clone(), self.suspend.is_some())
-        };
-        let version = self.version.unwrap_or(network.version_of(bank).saturating_add(1));
-        Ok(Amendment {
-            network: network.id(),
-            subject: tallyline_protocol::Subject::Bank(bank),
-            version,
-            suspended,
-            key,
-            name,
-            http,
-        })
-    }
-}
-
 fn read(network: &Network, path: &Path) -> Result<SignedAmendment> {
     let bytes = std::fs::read(path).map_err(|error| Usage(format!("{}: {error}", path.display())))?;
     let signed = serde_json::from_slice(&pasted::file(&bytes))
@@ -226,23 +186,11 @@ fn write(network: &Network, signed: &SignedAmendment, path: &Path, json: bool) -
     } else {
         println!(
             "{}\n{} has {has} of the {needs} signatures that it needs.",
-            describe(amendment),
+            describe(network, amendment),
             path.display()
         );
     }
     Ok(())
-}
-
-fn describe(amendment: &Amendment) -> String {
-    let Amendment { version, suspended, key, name, http, .. } = amendment;
-    let Some(bank) = amendment.bank() else {
-        return tallyline_protocol::AmendmentError::UnsupportedSubject.to_string();
-    };
-    let state = if *suspended { "is suspended" } else { "may pay other banks" };
-    let (http, digest) = (http.as_deref().unwrap_or("none").escape_debug(), amendment.digest());
-    format!(
-        "From version {version}, bank {bank} ({name:?}) {state}.\n  key     {key}\n  http    {http}\n  digest  {digest}"
-    )
 }
 
 fn join(network: &Network, copies: &[PathBuf]) -> Result<SignedAmendment> {
@@ -266,7 +214,7 @@ async fn publish(network: &Network, signed: &SignedAmendment, json: bool) -> Res
         let request = http.post(format!("{}/v1/amendments", archive.http)).json(signed);
         anyhow::Ok(client::call::<Amended>(request, REQUEST_TIMEOUT).await?.version)
     });
-    let to_validators = file.validators.iter().map(async |validator| {
+    let to_validators = network.validators().map(async |(_, validator)| {
         timeout(REQUEST_TIMEOUT, give(validator, signed))
             .await
             .unwrap_or_else(|_| bail!("no answer; it or its witness is down"))
@@ -296,7 +244,7 @@ async fn publish(network: &Network, signed: &SignedAmendment, json: bool) -> Res
         );
     } else {
         let (all_validators, all_archives) = (file.validators.len(), file.archives.len());
-        println!("{}", describe(&signed.amendment));
+        println!("{}", describe(network, &signed.amendment));
         println!(
             "{validators} of {all_validators} validators and {archives} of {all_archives} archives have it in effect."
         );
@@ -309,7 +257,7 @@ async fn publish(network: &Network, signed: &SignedAmendment, json: bool) -> Res
     Ok(())
 }
 
-/// Returns the bank's newest version at that validator.
+/// Returns its topic's newest version at that validator.
 async fn give(validator: &ValidatorInfo, signed: &SignedAmendment) -> Result<u32> {
     let (mut receiver, mut sender) =
         connect(&validator.address, &validator.link_key, None, MAX_FRAME_BYTES).await?.split();

@@ -1,20 +1,27 @@
 //! The network file: who validates, who issues allowances, and where to find them.
 //!
-//! The network id covers what signatures depend on: the name, β, γ, and the validators' and banks' signing
+//! The network id covers what signatures depend on: the name, β, γ, the longest deadline, and the founding signing
 //! keys in order. The currency, addresses, link keys and the untrusted nodes stay outside it, so that they can change
 //! without making every past receipt foreign. So do amendments, which carry a quorum's signatures instead.
 
+mod amending;
+mod keys;
+mod nodes;
+
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::amendment::{Amendment, AmendmentError, BankRefusal, SignedAmendment};
+use crate::amendment::{AmendmentError, SignedAmendment};
 use crate::bounds::{Quorum, QuorumError};
 use crate::currency::Currency;
 use crate::hash::{Domain, NetworkId};
-use crate::proof_error::ProofError;
-use crate::signature::{PublicKey, SignatureCheck};
-use crate::units::{BankIndex, Term, ValidatorIndex};
+use crate::signature::PublicKey;
+use crate::timing::Times;
+use crate::topic::Topic;
+use crate::units::BankIndex;
 use crate::veil::Sight;
 
 pub(crate) const MAX_VALIDATORS: usize = 1024;
@@ -37,7 +44,10 @@ pub struct NetworkFile {
     /// Whether payments are shown only to their parties and to members. Strangers still get ids, dates and votes.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub closed: bool,
-    /// The validators, in index order.
+    /// The longest deadline, and the wait before a floor rises.
+    #[serde(default, skip_serializing_if = "Times::are_usual")]
+    pub times: Times,
+    /// The validators, in index order, with their first keys.
     pub validators: Vec<ValidatorInfo>,
     /// The founding banks, in index order.
     pub banks: Vec<BankInfo>,
@@ -53,7 +63,7 @@ pub struct NetworkFile {
     /// Those who see every payment of a closed network, and run none of its nodes.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub auditors: Vec<AuditorInfo>,
-    /// The newest amendment that is known for each bank that has any.
+    /// The newest amendment of each topic, each after those whose keys it rests on. The lists of nodes above are as amended.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub amendments: Vec<SignedAmendment>,
 }
@@ -145,6 +155,9 @@ pub enum NetworkError {
     /// People could not be shown an amount.
     #[error("a currency has a code of three capital letters, and at most 18 decimals")]
     Currency,
+    /// A wallet could not pay, or a floor would rise at once.
+    #[error("under `[times]`, `longest_deadline_s` is from 10 to 3600, and `floor_age_s` is at least 1")]
+    Times,
     /// An amendment in it is false, or lacks a quorum.
     #[error(transparent)]
     Amendment(#[from] AmendmentError),
@@ -174,6 +187,8 @@ fn trim_url(url: &mut String) {
 }
 
 /// A checked network file.
+///
+/// Its banks and nodes change only when this very value is amended. The keys that amendments bring are shared by all its clones.
 #[derive(Clone, Debug)]
 pub struct Network {
     file: NetworkFile,
@@ -181,6 +196,9 @@ pub struct Network {
     quorum: Quorum,
     /// The banks that amendments have added.
     added: BTreeMap<BankIndex, BankInfo>,
+    /// Where each topic's amendment is in the file.
+    positions: BTreeMap<Topic, usize>,
+    keyring: Arc<keys::Keyring>,
 }
 
 impl Network {
@@ -192,13 +210,14 @@ impl Network {
         if !file.currency.is_well_formed() {
             return Err(NetworkError::Currency);
         }
+        if !file.times.are_allowed() {
+            return Err(NetworkError::Times);
+        }
         let quorum = Quorum::new(file.validators.len(), file.byzantine, file.omission)?;
         let validator_keys: Vec<_> = file.validators.iter().map(|validator| validator.key).collect();
         let bank_keys: Vec<_> = file.banks.iter().map(|bank| bank.key).collect();
         let link_keys = (file.validators.iter().map(|validator| &validator.link_key))
-            .chain(file.gateways.iter().chain(&file.archives).map(|service| &service.link_key))
-            .chain(file.delivery.iter().map(|node| &node.link_key))
-            .chain(file.auditors.iter().map(|auditor| &auditor.link_key));
+            .chain(file.nodes().map(|(_, link_key)| link_key));
 
         let mut seen = BTreeSet::new();
         for key in validator_keys.iter().chain(&bank_keys).chain(link_keys) {
@@ -210,14 +229,19 @@ impl Network {
             }
         }
         let membership = (&file.name, file.byzantine, file.omission, &validator_keys, &bank_keys);
-        let id = NetworkId(Domain::Network.hash(&membership).0);
+        let id = NetworkId(match file.times.longest_deadline_s {
+            usual if usual == Times::default().longest_deadline_s => Domain::Network.hash(&membership).0,
+            other => Domain::Network.hash(&(membership, other)).0,
+        });
         (file.validators.iter_mut().flat_map(|validator| &mut validator.http))
             .chain(file.banks.iter_mut().flat_map(|bank| &mut bank.http))
             .chain(file.gateways.iter_mut().chain(&mut file.archives).map(|service| &mut service.http))
             .chain(file.delivery.iter_mut().map(|node| &mut node.http))
             .for_each(trim_url);
         let amendments = std::mem::take(&mut file.amendments);
-        let mut network = Self { file, id, quorum, added: BTreeMap::new() };
+        let keyring = Arc::new(keys::Keyring::new(quorum.validators()));
+        let mut network =
+            Self { file, id, quorum, added: BTreeMap::new(), positions: BTreeMap::new(), keyring };
         for amendment in &amendments {
             network.amend(amendment)?;
         }
@@ -254,21 +278,20 @@ impl Network {
         &self.file.currency
     }
 
+    /// No valid payment's deadline is longer than this after its date.
+    #[inline]
+    pub fn longest_deadline(&self) -> Duration {
+        Duration::from_secs(self.file.times.longest_deadline_s.into())
+    }
+
+    /// A floor passes only what ended this long ago.
+    pub fn floor_age(&self) -> Duration {
+        Duration::from_secs(self.file.times.floor_age_s.into())
+    }
+
     /// The members and their addresses.
     pub fn file(&self) -> &NetworkFile {
         &self.file
-    }
-
-    /// One validator, if the index is in range.
-    pub fn validator(&self, index: ValidatorIndex) -> Option<&ValidatorInfo> {
-        self.file.validators.get(index.as_usize())
-    }
-
-    /// The key with which a validator signs in `term`.
-    #[inline]
-    pub fn validator_key(&self, index: ValidatorIndex, term: Term) -> Result<PublicKey, ProofError> {
-        let key = self.validator(index).ok_or(ProofError::UnknownValidator(index))?.key;
-        if term.is_first() { Ok(key) } else { Err(ProofError::UnknownTerm(index)) }
     }
 
     /// The position in the network file of the archive with this link key.
@@ -293,11 +316,7 @@ impl Network {
 
     /// Whether this is the link key of a listed node or auditor.
     pub fn is_member(&self, link_key: &PublicKey) -> bool {
-        let NetworkFile { validators, gateways, archives, auditors, .. } = &self.file;
-        self.is_delivery_node(link_key)
-            || gateways.iter().chain(archives).any(|it| it.link_key == *link_key)
-            || validators.iter().any(|it| it.link_key == *link_key)
-            || auditors.iter().any(|it| it.link_key == *link_key)
+        self.role_of(link_key).is_some() || self.validators().any(|(_, it)| it.link_key == *link_key)
     }
 
     /// What validators and archives show to a client with this link key.
@@ -307,11 +326,6 @@ impl Network {
         } else {
             Sight::Veiled
         }
-    }
-
-    /// Every validator, with its index.
-    pub fn validators(&self) -> impl Iterator<Item = (ValidatorIndex, &ValidatorInfo)> {
-        (0..).map(ValidatorIndex).zip(&self.file.validators)
     }
 
     /// One bank, if it founded the network or is known to have been added.
@@ -328,131 +342,5 @@ impl Network {
     /// Whether a bank's key is part of the network id, so that everyone knows it.
     pub fn is_founder(&self, bank: BankIndex) -> bool {
         bank.as_usize() < self.file.banks.len()
-    }
-
-    /// Every member's keys.
-    pub fn keys(&self) -> impl Iterator<Item = PublicKey> {
-        let validators = self.file.validators.iter().flat_map(|it| [it.key, it.link_key]);
-        let services = self.file.gateways.iter().chain(&self.file.archives).map(|it| it.link_key);
-        let delivery = self.file.delivery.iter().map(|it| it.link_key);
-        let auditors = self.file.auditors.iter().map(|it| it.link_key);
-        validators
-            .chain(services)
-            .chain(delivery)
-            .chain(auditors)
-            .chain(self.banks().map(|(_, bank)| bank.key))
-    }
-}
-
-/// Amendments.
-impl Network {
-    /// The newest amendment that is known for a bank.
-    pub fn amendment(&self, bank: BankIndex) -> Option<&SignedAmendment> {
-        self.position_of(bank).ok().map(|position| &self.file.amendments[position])
-    }
-
-    /// The newest amendment of each bank that has any, in the banks' order.
-    pub fn amendments(&self) -> impl Iterator<Item = (BankIndex, &SignedAmendment)> {
-        self.file.amendments.iter().filter_map(|signed| Some((signed.amendment.bank()?, signed)))
-    }
-
-    /// The version of a bank's newest amendment, or 0.
-    pub fn version_of(&self, bank: BankIndex) -> u32 {
-        self.amendment(bank).map_or(0, |signed| signed.amendment.version)
-    }
-
-    /// Whether that amendment suspends the bank.
-    pub fn is_suspended(&self, bank: BankIndex) -> bool {
-        self.amendment(bank).is_some_and(|signed| signed.amendment.suspended)
-    }
-
-    /// The banks that have this key. There can be several, since an abandoned draft can be completed at any time.
-    pub fn indexes_of(&self, key: &PublicKey) -> Vec<BankIndex> {
-        self.banks().filter(|(_, bank)| bank.key == *key).map(|(index, _)| index).collect()
-    }
-
-    /// The only one of these, or else the only one that is not suspended, as that of an abandoned draft always is.
-    pub fn index_in_use(&self, indexes: &[BankIndex]) -> Option<BankIndex> {
-        let mut fit = indexes.iter().filter(|&&index| indexes.len() == 1 || !self.is_suspended(index));
-        fit.next().copied().filter(|_| fit.next().is_none())
-    }
-
-    /// Whether validators stamp payments from the first bank's accounts to the second's, as far as is known here.
-    pub fn clears(&self, payer: BankIndex, payee: BankIndex) -> Result<(), BankRefusal> {
-        if self.bank(payer).is_none() || self.bank(payee).is_none() {
-            Err(BankRefusal::UnknownBank)
-        } else if payer != payee && self.is_suspended(payer) {
-            Err(BankRefusal::Suspended)
-        } else {
-            Ok(())
-        }
-    }
-
-    /// Checks that an amendment has a quorum's signatures, and returns whether it is newer than what is known.
-    pub fn is_superseded_by(&self, signed: &SignedAmendment) -> Result<bool, AmendmentError> {
-        self.check_signatures(signed)?;
-        let (has, needs) = (signed.signatures.len() as u16, self.quorum.size() as u16);
-        if has < needs {
-            return Err(AmendmentError::TooFewSignatures { has, needs });
-        }
-        Ok(signed.amendment.version > self.version_of(self.check_amendment(&signed.amendment)?))
-    }
-
-    /// Checks an amendment and takes it in. Returns whether it was newer than what was known.
-    pub fn amend(&mut self, signed: &SignedAmendment) -> Result<bool, AmendmentError> {
-        if !self.is_superseded_by(signed)? {
-            return Ok(false);
-        }
-        let bank = self.check_amendment(&signed.amendment)?;
-        let Amendment { key, name, mut http, .. } = signed.amendment.clone();
-        http.iter_mut().for_each(trim_url);
-        match self.position_of(bank) {
-            Ok(position) => self.file.amendments[position] = signed.clone(),
-            Err(position) => self.file.amendments.insert(position, signed.clone()),
-        }
-        if !self.is_founder(bank) {
-            self.added.insert(bank, BankInfo { name, key, http });
-        }
-        Ok(true)
-    }
-
-    /// Checks an amendment and whatever signatures it has so far.
-    pub fn check_signatures(&self, signed: &SignedAmendment) -> Result<(), AmendmentError> {
-        self.check_amendment(&signed.amendment)?;
-        let (digest, mut seen, mut checks) = (signed.amendment.digest(), BTreeSet::new(), Vec::new());
-        for signed_by in &signed.signatures {
-            let (validator, signature) = (signed_by.validator, signed_by.signature);
-            let key = self.validator_key(validator, signed_by.term);
-            let key = key.map_err(|_| AmendmentError::UnknownValidator(validator))?;
-            if !seen.insert(validator) {
-                return Err(AmendmentError::RepeatedValidator(validator));
-            }
-            checks.push(SignatureCheck { key, domain: Domain::Amendment, digest, signature });
-        }
-        let bad =
-            SignatureCheck::failures(&checks).first().map(|&position| signed.signatures[position].validator);
-        bad.map_or(Ok(()), |validator| Err(AmendmentError::BadSignature(validator)))
-    }
-
-    /// Returns the bank that it is about.
-    pub(crate) fn check_amendment(&self, amendment: &Amendment) -> Result<BankIndex, AmendmentError> {
-        let Amendment { network, version, key, name, http, .. } = amendment;
-        let bank = amendment.bank().ok_or(AmendmentError::UnsupportedSubject)?;
-        let longest = name.len().max(http.as_ref().map_or(0, String::len));
-        if *network != self.id {
-            Err(AmendmentError::WrongNetwork)
-        } else if *version == 0 || bank.as_usize() >= MAX_BANKS || longest > Amendment::MAX_TEXT_BYTES {
-            Err(AmendmentError::Malformed)
-        } else if key.has_small_order() {
-            Err(AmendmentError::WeakKey)
-        } else if self.bank(bank).is_some_and(|known| known.key != *key) {
-            Err(AmendmentError::AnotherKey(bank))
-        } else {
-            Ok(bank)
-        }
-    }
-
-    fn position_of(&self, bank: BankIndex) -> Result<usize, usize> {
-        self.file.amendments.binary_search_by_key(&Some(bank), |signed| signed.amendment.bank())
     }
 }

@@ -1,0 +1,189 @@
+//! Which amendments take effect, and what a network makes of them.
+
+use std::collections::BTreeSet;
+
+use super::{BankInfo, MAX_BANKS, Network, trim_url};
+use crate::amendment::{Amendment, AmendmentError, BankRefusal, NodeRole, SignedAmendment, Subject};
+use crate::hash::Domain;
+use crate::signature::{PublicKey, SignatureCheck};
+use crate::topic::Topic;
+use crate::units::{BankIndex, Term};
+
+impl Network {
+    /// The newest amendment that is known of a topic.
+    pub fn amendment(&self, topic: impl Into<Topic>) -> Option<&SignedAmendment> {
+        self.positions.get(&topic.into()).map(|&position| &self.file.amendments[position])
+    }
+
+    /// The newest amendment of each topic, in an order in which they can be checked.
+    pub fn amendments(&self) -> &[SignedAmendment] {
+        &self.file.amendments
+    }
+
+    /// The version of a topic's newest amendment, or 0.
+    pub fn version_of(&self, topic: impl Into<Topic>) -> u32 {
+        self.amendment(topic).map_or(0, |signed| signed.amendment.version)
+    }
+
+    /// Whether a bank's newest amendment suspends it.
+    pub fn is_suspended(&self, bank: BankIndex) -> bool {
+        self.amendment(bank).is_some_and(|signed| signed.amendment.suspended)
+    }
+
+    /// The banks that have this key, in any term. There can be several, since an abandoned draft can be completed at any time.
+    pub fn indexes_of(&self, key: &PublicKey) -> Vec<BankIndex> {
+        self.banks().map(|(bank, _)| bank).filter(|&bank| self.term_of_bank(bank, key).is_some()).collect()
+    }
+
+    /// The only one of these, or else the only one that is not suspended, as that of an abandoned draft always is.
+    pub fn index_in_use(&self, indexes: &[BankIndex]) -> Option<BankIndex> {
+        let mut fit = indexes.iter().filter(|&&index| indexes.len() == 1 || !self.is_suspended(index));
+        fit.next().copied().filter(|_| fit.next().is_none())
+    }
+
+    /// Whether validators stamp payments from the first bank's accounts to the second's, as far as is known here.
+    pub fn clears(&self, payer: BankIndex, payee: BankIndex) -> Result<(), BankRefusal> {
+        if self.bank(payer).is_none() || self.bank(payee).is_none() {
+            Err(BankRefusal::UnknownBank)
+        } else if payer != payee && self.is_suspended(payer) {
+            Err(BankRefusal::Suspended)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// How many signatures an amendment needs.
+    pub fn signatures_needed(&self, amendment: &Amendment) -> usize {
+        if let Subject::Retirement { .. } = amendment.subject { 1 } else { self.quorum.size() }
+    }
+
+    /// Checks that an amendment has the signatures that it needs, and returns whether it is newer than what is known.
+    pub fn is_superseded_by(&self, signed: &SignedAmendment) -> Result<bool, AmendmentError> {
+        self.check_signatures(signed)?;
+        let (has, needs) = (signed.signatures.len() as u16, self.signatures_needed(&signed.amendment) as u16);
+        if has < needs {
+            return Err(AmendmentError::TooFewSignatures { has, needs });
+        }
+        Ok(signed.amendment.version > self.version_of(signed.amendment.topic()))
+    }
+
+    /// Checks an amendment and takes it in. Returns whether it was newer than what was known.
+    pub fn amend(&mut self, signed: &SignedAmendment) -> Result<bool, AmendmentError> {
+        if !self.is_superseded_by(signed)? {
+            return Ok(false);
+        }
+        // It goes last, since it may be signed by keys that came after the one that it replaces.
+        let (amendment, topic) = (&signed.amendment, signed.amendment.topic());
+        if let Some(replaced) = self.positions.remove(&topic) {
+            self.file.amendments.remove(replaced);
+            self.positions.values_mut().filter(|it| **it > replaced).for_each(|it| *it -= 1);
+        }
+        self.positions.insert(topic, self.file.amendments.len());
+        self.file.amendments.push(signed.clone());
+        match amendment.subject {
+            Subject::Bank(bank) if !self.is_founder(bank) => {
+                let Amendment { key, name, mut http, .. } = amendment.clone();
+                http.iter_mut().for_each(trim_url);
+                self.added.insert(bank, BankInfo { name, key, http });
+            }
+            Subject::Node { role, ref address } => self.list_node(role, address.as_deref(), amendment),
+            _ => self.add_keys(amendment),
+        }
+        Ok(true)
+    }
+
+    /// Checks an amendment and whatever signatures it has so far. One about a validator must have that validator's from the start.
+    pub fn check_signatures(&self, signed: &SignedAmendment) -> Result<(), AmendmentError> {
+        self.check_amendment(&signed.amendment)?;
+        let (digest, mut seen, mut checks) = (signed.amendment.digest(), BTreeSet::new(), Vec::new());
+        for signed_by in &signed.signatures {
+            let (validator, signature) = (signed_by.validator, signed_by.signature);
+            self.validator(validator).ok_or(AmendmentError::UnknownValidator(validator))?;
+            let key =
+                self.terms_of(validator).nth(signed_by.term.0.into()).ok_or(AmendmentError::UnknownTerm)?.key;
+            if !seen.insert(validator) {
+                return Err(AmendmentError::RepeatedValidator(validator));
+            }
+            checks.push(SignatureCheck { key, domain: Domain::Amendment, digest, signature });
+        }
+        if let Some(&position) = SignatureCheck::failures(&checks).first() {
+            return Err(AmendmentError::BadSignature(signed.signatures[position].validator));
+        }
+        // So no number of retired keys can take a seat from the key that has it.
+        let holder = match signed.amendment.subject {
+            Subject::ValidatorKey { validator, term, .. } => (validator, Term(term.0 - 1)),
+            Subject::Retirement { validator, term, .. } => (validator, term),
+            _ => return Ok(()),
+        };
+        let has_signed = signed.signatures.iter().any(|it| (it.validator, it.term) == holder);
+        has_signed.then_some(()).ok_or(AmendmentError::NotByHolder(holder.0))
+    }
+
+    pub(crate) fn check_amendment(&self, amendment: &Amendment) -> Result<(), AmendmentError> {
+        let require = |holds: bool, otherwise| if holds { Ok(()) } else { Err(otherwise) };
+        let key = amendment.key;
+        require(amendment.network == self.id, AmendmentError::WrongNetwork)?;
+        require(self.is_well_formed(amendment), AmendmentError::Malformed)?;
+        require(!key.has_small_order(), AmendmentError::WeakKey)?;
+        match amendment.subject {
+            Subject::Bank(bank) => require(
+                self.bank(bank).is_none_or(|known| known.key == key),
+                AmendmentError::AnotherKey(bank),
+            ),
+            Subject::BankKey { bank, term, replaces, .. } => {
+                let keys = self.keys_of_bank(bank);
+                // An added bank's own amendment may come later, since that one can be replaced.
+                require(
+                    replaces.is_first() || keys.iter().any(|it| it.0 == replaces),
+                    AmendmentError::UnknownTerm,
+                )?;
+                require(keys.iter().all(|it| it.0 != term || it.1 == key), AmendmentError::KeyTaken)
+            }
+            Subject::ValidatorKey { validator, term, link_key } => {
+                require(!link_key.has_small_order(), AmendmentError::WeakKey)?;
+                let mut terms = self.terms_of(validator).skip(usize::from(term.0) - 1);
+                require(terms.next().is_some(), AmendmentError::UnknownTerm)?;
+                require(
+                    terms.next().is_none_or(|it| (it.key, it.link_key) == (key, link_key)),
+                    AmendmentError::KeyTaken,
+                )
+            }
+            Subject::Retirement { validator, term, .. } => {
+                let known = self.terms_of(validator).nth(term.0.into()).ok_or(AmendmentError::UnknownTerm)?;
+                require(known.key == key, AmendmentError::KeyTaken)
+            }
+            // A file in which a key appeared twice would not open.
+            Subject::Node { .. } => {
+                let validators = self.file.validators.iter().flat_map(|it| [it.key, it.link_key]);
+                let mut founding = validators.chain(self.file.banks.iter().map(|it| it.key));
+                require(founding.all(|it| it != key), AmendmentError::KeyTaken)
+            }
+        }
+    }
+
+    fn is_well_formed(&self, Amendment { subject, version, suspended, name, http, .. }: &Amendment) -> bool {
+        let is_short = |text: &String| text.len() <= Amendment::MAX_TEXT_BYTES;
+        let is_plain = *version == 1 && !suspended && name.is_empty() && http.is_none();
+        // Every client must be able to hold the time in JSON and in TOML.
+        if let Subject::BankKey { old_until: time, .. } | Subject::Retirement { from: time, .. } = subject
+            && time.0 >> 53 > 0
+        {
+            return false;
+        }
+        let fits_subject = match subject {
+            Subject::Bank(bank) => bank.as_usize() < MAX_BANKS,
+            Subject::BankKey { bank, term, replaces, .. } => {
+                is_plain && bank.as_usize() < MAX_BANKS && replaces < term
+            }
+            Subject::ValidatorKey { validator, term, .. } | Subject::Retirement { validator, term, .. } => {
+                is_plain && validator.as_usize() < self.quorum.validators() && !term.is_first()
+            }
+            Subject::Node { role, address } => {
+                address.is_some() == (!suspended && matches!(role, NodeRole::Gateway | NodeRole::Archive))
+                    && http.is_some() == (!suspended && *role != NodeRole::Auditor)
+                    && address.iter().all(is_short)
+            }
+        };
+        fits_subject && *version > 0 && is_short(name) && http.iter().all(is_short)
+    }
+}

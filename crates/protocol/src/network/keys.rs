@@ -1,0 +1,218 @@
+//! The keys that validators and banks have had after their first.
+//!
+//! A key is a fact that is only ever added, and it means the same to every part of a process. So all the clones of a network share one
+//! keyring: once any of them has been amended, the others check votes by the new key, and dial with the new link key.
+//! Term 0 takes no lock, and nor does any validator's key.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+
+use super::{Network, ValidatorInfo};
+use crate::amendment::{Amendment, Subject};
+use crate::payment::Invalid;
+use crate::proof_error::ProofError;
+use crate::signature::PublicKey;
+use crate::topic::Topic;
+use crate::units::{BankIndex, Term, Timestamp, ValidatorIndex};
+use crate::validator_set::ValidatorSet;
+
+type Learner = Arc<dyn Fn(&Network) + Send + Sync>;
+
+pub(super) struct Keyring {
+    /// Each validator's term 1, which leads to its later ones.
+    validators: Box<[OnceLock<Box<LaterTerm>>]>,
+    has_retirements: OnceLock<()>,
+    banks: Mutex<BTreeMap<(BankIndex, Term), PublicKey>>,
+    learner: Mutex<Option<Learner>>,
+}
+
+struct LaterTerm {
+    info: ValidatorInfo,
+    /// The earlier keys gave no yes to a payment that was issued at this time or later.
+    from: OnceLock<Timestamp>,
+    next: OnceLock<Box<LaterTerm>>,
+}
+
+impl Keyring {
+    pub(super) fn new(validators: usize) -> Self {
+        let (has_retirements, banks, learner) = Default::default();
+        Self {
+            validators: (0..validators).map(|_| OnceLock::new()).collect(),
+            has_retirements,
+            banks,
+            learner,
+        }
+    }
+
+    /// From term 1 on.
+    #[inline]
+    fn later_terms(&self, validator: ValidatorIndex) -> impl Iterator<Item = &LaterTerm> {
+        let first = self.validators.get(validator.as_usize()).and_then(OnceLock::get);
+        std::iter::successors(first, |term| term.next.get()).map(|term| &**term)
+    }
+}
+
+impl std::fmt::Debug for Keyring {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Keyring")
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics under this lock")
+}
+
+impl Network {
+    /// One validator with its newest keys, if the index is in range.
+    pub fn validator(&self, index: ValidatorIndex) -> Option<&ValidatorInfo> {
+        self.terms_of(index).last()
+    }
+
+    /// Every validator with its newest keys, and its index.
+    pub fn validators(&self) -> impl Iterator<Item = (ValidatorIndex, &ValidatorInfo)> {
+        (0..).map(ValidatorIndex).map_while(|index| Some((index, self.validator(index)?)))
+    }
+
+    /// A validator with each of the keys that it has had, from term 0 on.
+    #[inline]
+    pub fn terms_of(&self, index: ValidatorIndex) -> impl Iterator<Item = &ValidatorInfo> {
+        let later = self.keyring.later_terms(index).map(|term| &term.info);
+        self.file.validators.get(index.as_usize()).into_iter().chain(later)
+    }
+
+    /// The term in which a validator signs with `key`.
+    pub fn term_of(&self, index: ValidatorIndex, key: &PublicKey) -> Option<Term> {
+        self.terms_of(index).position(|info| info.key == *key).map(|term| Term(term as u16))
+    }
+
+    /// Whether a validator has had this link key, and has a newer one.
+    pub fn is_retired_link_key(&self, link_key: &PublicKey) -> bool {
+        let had = |index| self.terms_of(index).any(|info| info.link_key == *link_key);
+        self.validators().any(|(index, newest)| newest.link_key != *link_key && had(index))
+    }
+
+    /// The key with which a validator signs in `term`.
+    #[inline]
+    pub fn validator_key(&self, index: ValidatorIndex, term: Term) -> Result<PublicKey, ProofError> {
+        let first = self.file.validators.get(index.as_usize()).ok_or(ProofError::UnknownValidator(index))?;
+        if term.is_first() {
+            return Ok(first.key);
+        }
+        let key = self.terms_of(index).nth(term.0.into()).map(|info| info.key);
+        key.ok_or_else(|| self.missed(ProofError::UnknownTerm(index)))
+    }
+
+    /// Whether any validator's key is known to be retired.
+    #[inline]
+    pub fn has_retirements(&self) -> bool {
+        self.keyring.has_retirements.get().is_some()
+    }
+
+    /// Refuses the yeses for a payment of this date if more than β of them are by keys that were retired by then.
+    ///
+    /// No honest validator gives such a yes, so this never refuses a proof while at most β lie, and whoever builds one need not know
+    /// of it. But however many retired keys leak, they add no more to a new payment's receipt than β liars could.
+    #[inline]
+    pub fn check_retirements(
+        &self,
+        issued_at: Timestamp,
+        yeses: impl Iterator<Item = (ValidatorIndex, Term)>,
+    ) -> Result<(), ProofError> {
+        if !self.has_retirements() {
+            return Ok(());
+        }
+        let is_retired = |&(validator, term): &(ValidatorIndex, Term)| {
+            let mut successors = self.keyring.later_terms(validator).skip(term.0.into());
+            successors.any(|later| later.from.get().is_some_and(|&from| from <= issued_at))
+        };
+        let retired: ValidatorSet = yeses.filter(is_retired).map(|(validator, _)| validator).collect();
+        if retired.len() > self.quorum.byzantine() { Err(ProofError::RetiredKeys) } else { Ok(()) }
+    }
+
+    /// The key with which a bank signs in `term`.
+    #[inline]
+    pub fn bank_key(&self, bank: BankIndex, term: Term) -> Result<PublicKey, Invalid> {
+        let first = self.bank(bank).ok_or(Invalid::UnknownBank)?;
+        if term.is_first() {
+            return Ok(first.key);
+        }
+        let key = lock(&self.keyring.banks).get(&(bank, term)).copied();
+        key.ok_or_else(|| self.missed(Invalid::UnknownTerm))
+    }
+
+    /// Every key that a bank has had, by rising term.
+    pub fn keys_of_bank(&self, bank: BankIndex) -> Vec<(Term, PublicKey)> {
+        let (first, all) = (self.bank(bank).map(|info| (Term::FIRST, info.key)), lock(&self.keyring.banks));
+        let later = all.range((bank, Term::FIRST)..=(bank, Term(u16::MAX)));
+        first.into_iter().chain(later.map(|(&(_, term), &key)| (term, key))).collect()
+    }
+
+    /// The term in which a bank signs with `key`.
+    pub fn term_of_bank(&self, bank: BankIndex, key: &PublicKey) -> Option<Term> {
+        self.keys_of_bank(bank).into_iter().find_map(|(term, own)| (own == *key).then_some(term))
+    }
+
+    /// How many amendments of this clone give a bank a new key.
+    pub fn later_bank_keys(&self) -> usize {
+        self.positions.range(Topic::BankKey(BankIndex(0), Term::FIRST)..).count()
+    }
+
+    /// The last time at which a bank's key of `term` funds a payment or opens a door, by this clone's own amendments.
+    #[inline]
+    pub fn end_of_bank_key(&self, bank: BankIndex, term: Term) -> Timestamp {
+        let keys = self.positions.range(Topic::BankKey(bank, term)..=Topic::BankKey(bank, Term(u16::MAX)));
+        let end = |(_, &position): (_, &usize)| match self.file.amendments[position].amendment.subject {
+            Subject::BankKey { term: later, old_until, .. } if later > term => Some(old_until),
+            _ => None,
+        };
+        keys.filter_map(end).min().unwrap_or(Timestamp(u64::MAX))
+    }
+
+    /// Every listed node's key, and every key that a validator or a bank has ever had.
+    pub fn keys(&self) -> impl Iterator<Item = PublicKey> {
+        let validators = self.validators().flat_map(|(index, _)| self.terms_of(index));
+        (validators.flat_map(|it| [it.key, it.link_key]))
+            .chain(self.file.nodes().map(|(_, &link_key)| link_key))
+            .chain(self.banks().flat_map(|(bank, _)| self.keys_of_bank(bank)).map(|(_, key)| key))
+    }
+
+    /// Has `learner` called, in place of any earlier one, whenever a clone is asked for a key that it lacks. Anyone can cause that, so
+    /// it must return at once.
+    pub fn on_unknown_term(&self, learner: impl Fn(&Network) + Send + Sync + 'static) {
+        *lock(&self.keyring.learner) = Some(Arc::new(learner));
+    }
+
+    #[cold]
+    fn missed<E>(&self, error: E) -> E {
+        let learner = lock(&self.keyring.learner).clone();
+        learner.inspect(|learner| learner(self));
+        error
+    }
+
+    /// Takes what an amendment that has been checked says about keys.
+    pub(super) fn add_keys(&self, Amendment { subject, key, .. }: &Amendment) {
+        let Keyring { validators, has_retirements, banks, .. } = &*self.keyring;
+        let later =
+            |validator, term: u16| self.keyring.later_terms(validator).nth(term.checked_sub(1)?.into());
+        match *subject {
+            Subject::ValidatorKey { validator, term, link_key } => {
+                let info = ValidatorInfo {
+                    key: *key,
+                    link_key,
+                    ..self.file.validators[validator.as_usize()].clone()
+                };
+                let place =
+                    later(validator, term.0 - 1).map_or(&validators[validator.as_usize()], |it| &it.next);
+                place.get_or_init(|| {
+                    Box::new(LaterTerm { info, from: OnceLock::new(), next: OnceLock::new() })
+                });
+            }
+            Subject::Retirement { validator, term, from } => {
+                later(validator, term.0).expect("that key has signed it").from.get_or_init(|| from);
+                has_retirements.get_or_init(|| ());
+            }
+            Subject::BankKey { bank, term, .. } => _ = lock(banks).entry((bank, term)).or_insert(*key),
+            Subject::Bank(_) | Subject::Node { .. } => {}
+        }
+    }
+}

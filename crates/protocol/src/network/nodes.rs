@@ -1,0 +1,50 @@
+//! The lists of gateways, archives, delivery nodes and auditors, as amendments change them.
+//!
+//! A node is known by its link key. Those that have an amendment come after the others, in the order of their keys. So the lists
+//! do not depend on the order in which amendments arrive, nor on whether the file that they started from had some applied already.
+
+use super::{AuditorInfo, DeliveryInfo, Network, NetworkFile, ServiceInfo, trim_url};
+use crate::amendment::{Amendment, NodeRole};
+use crate::signature::PublicKey;
+use crate::topic::Topic;
+
+impl NetworkFile {
+    /// Every listed node's role and link key.
+    pub fn nodes(&self) -> impl Iterator<Item = (NodeRole, &PublicKey)> {
+        (self.gateways.iter().map(|it| (NodeRole::Gateway, &it.link_key)))
+            .chain(self.archives.iter().map(|it| (NodeRole::Archive, &it.link_key)))
+            .chain(self.delivery.iter().map(|it| (NodeRole::Delivery, &it.link_key)))
+            .chain(self.auditors.iter().map(|it| (NodeRole::Auditor, &it.link_key)))
+    }
+}
+
+impl Network {
+    /// What the node with this link key is listed as.
+    pub fn role_of(&self, link_key: &PublicKey) -> Option<NodeRole> {
+        self.file.nodes().find_map(|(role, listed)| (listed == link_key).then_some(role))
+    }
+
+    /// The amendment is well formed, and has been filed.
+    pub(super) fn list_node(&mut self, role: NodeRole, address: Option<&str>, amendment: &Amendment) {
+        let Self { file, positions, .. } = self;
+        let Amendment { key: link_key, name, http, suspended, .. } = amendment.clone();
+        let (address, mut http) = (address.unwrap_or_default().to_owned(), http.unwrap_or_default());
+        trim_url(&mut http);
+        file.gateways.retain(|it| it.link_key != link_key);
+        file.archives.retain(|it| it.link_key != link_key);
+        file.delivery.retain(|it| it.link_key != link_key);
+        file.auditors.retain(|it| it.link_key != link_key);
+        match role {
+            _ if suspended => return,
+            NodeRole::Gateway => file.gateways.push(ServiceInfo { name, link_key, address, http }),
+            NodeRole::Archive => file.archives.push(ServiceInfo { name, link_key, address, http }),
+            NodeRole::Delivery => file.delivery.push(DeliveryInfo { name, link_key, http }),
+            NodeRole::Auditor => file.auditors.push(AuditorInfo { name, link_key }),
+        }
+        let rank = |link_key| positions.contains_key(&Topic::Node(link_key)).then_some(link_key);
+        file.gateways.sort_by_key(|it| rank(it.link_key));
+        file.archives.sort_by_key(|it| rank(it.link_key));
+        file.delivery.sort_by_key(|it| rank(it.link_key));
+        file.auditors.sort_by_key(|it| rank(it.link_key));
+    }
+}

@@ -1,0 +1,125 @@
+//! Asking the archives for amendments, and giving them those that they lack.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use tallyline_protocol::{ServiceInfo, SignedAmendment};
+use tokio::task::spawn_blocking;
+
+use super::Amendments;
+use crate::api::archive::Amended;
+use crate::api::client::{self, CallError};
+
+/// One archive is asked this often, and gets this long to answer. It is how late a node learns what it missed.
+pub(super) const INTERVAL: Duration = Duration::from_secs(1);
+/// Room for 1,024 signatures, or for a version of every bank and as many other topics.
+const MAX_ANSWER_BYTES: usize = 2 << 20;
+/// So many amendments are fetched in one round trip.
+const AT_ONCE: usize = 16;
+
+impl Amendments {
+    /// Asks every archive at once. Returns whether any gave all that it has, and did not say that it may lack some.
+    pub async fn catch_up(&self) -> bool {
+        self.ask_all(INTERVAL).await.iter().any(|answer| matches!(answer, Ok((true, _))))
+    }
+
+    /// The same, with this much `patience` for each answer, and content with an archive that may lack some. One says that for
+    /// as long as another is away.
+    pub async fn catch_up_with(&self, patience: Duration) -> bool {
+        self.ask_all(patience).await.iter().any(Result::is_ok)
+    }
+
+    async fn ask_all(&self, patience: Duration) -> Vec<Result<(bool, Vec<Amended>), CallError>> {
+        let network = self.network();
+        join_all(network.file().archives.iter().map(|archive| self.ask(&archive.http, patience))).await
+    }
+
+    /// Asks one archive after another, for ever, and gives each what it lacks.
+    pub async fn follow(&self) -> Infallible {
+        let mut turn = 0;
+        loop {
+            let network = self.network();
+            let archives = &network.file().archives;
+            if !archives.is_empty() {
+                self.visit(&archives[turn % archives.len()]).await;
+            }
+            turn += 1;
+            tokio::time::sleep(INTERVAL).await;
+        }
+    }
+
+    /// Does that once, with all of them together.
+    pub async fn visit_all(&self) {
+        join_all(self.network().file().archives.iter().map(|archive| self.visit(archive))).await;
+    }
+
+    async fn visit(&self, archive: &ServiceInfo) {
+        let visit = async { self.give(&archive.http, &self.ask(&archive.http, INTERVAL).await?.1).await };
+        if let Err(error) = visit.await {
+            tracing::debug!(archive = archive.name, %error, "amendments were not compared");
+        }
+    }
+
+    /// Gives an archive an amendment that it has not `listed`. Only one, so that a liar wastes little.
+    async fn give(&self, archive: &str, listed: &[Amended]) -> Result<(), CallError> {
+        let (network, listed) =
+            (self.network(), BTreeMap::from_iter(listed.iter().map(|it| (it.topic, it.version))));
+        let is_lacking =
+            |it: &&SignedAmendment| listed.get(&it.amendment.topic()) < Some(&it.amendment.version);
+        let Some(signed) = network.amendments().iter().find(is_lacking) else { return Ok(()) };
+        let request = self.http().await?.post(format!("{archive}/v1/amendments")).json(signed);
+        client::open(request.timeout(INTERVAL)).await.map(drop)
+    }
+
+    /// Takes what an archive or a gateway holds. Returns false if it says that it may lack some, and its list.
+    pub(super) async fn ask(
+        &self,
+        server: &str,
+        patience: Duration,
+    ) -> Result<(bool, Vec<Amended>), CallError> {
+        let answer = self.get(format!("{server}/v1/amendments"), patience).await;
+        let is_whole = answer.is_ok();
+        let listed: Vec<Amended> = match answer {
+            // An archive that is catching up may wait for this very node, and what it holds proves itself.
+            Err(CallError::Refused(ref problem)) if let Some(held) = problem.extensions.get("held") => {
+                Vec::deserialize(held).map_err(|error| CallError::Malformed(error.to_string()))?
+            }
+            listed => listed?,
+        };
+        let is_new = |it: &Amended| it.version > self.network().version_of(it.topic);
+        let new = Vec::from_iter(listed.iter().copied().filter(is_new));
+        for group in new.chunks(AT_ONCE) {
+            // Another server may have given some meanwhile.
+            let group = Vec::from_iter(group.iter().copied().filter(is_new));
+            let fetch = |it: &Amended| self.get(format!("{server}/v1/amendments/{}", it.topic), patience);
+            for (wanted, signed) in group.iter().zip(join_all(group.iter().map(fetch)).await) {
+                if let Err(error) = self.take(signed?).await {
+                    tracing::warn!(server, %error, "a server's amendment was not taken");
+                }
+                // So a liar wastes one check for each time that it is asked.
+                if is_new(wanted) {
+                    return Err(CallError::Malformed("it lists an amendment that it does not give".into()));
+                }
+            }
+        }
+        self.0.heard.lock().insert(server.to_owned());
+        Ok((is_whole, listed))
+    }
+
+    async fn get<T: DeserializeOwned>(&self, url: String, patience: Duration) -> Result<T, CallError> {
+        let answer = self.http().await?.get(url).timeout(patience).send().await?;
+        client::read(client::successful(answer).await?, MAX_ANSWER_BYTES).await
+    }
+
+    async fn http(&self) -> Result<&reqwest::Client, CallError> {
+        // Making a client reads the system's certificates.
+        let make = async || {
+            spawn_blocking(client::new).await.map_err(|error| CallError::Malformed(error.to_string()))?
+        };
+        self.0.http.get_or_try_init(make).await
+    }
+}

@@ -1,0 +1,103 @@
+//! How a program that does not follow the amendments comes to have those that it needs.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use tallyline_protocol::{Network, random};
+use tokio::time::sleep;
+
+use super::Amendments;
+use super::asking::INTERVAL;
+
+/// How long a gateway has to itself, and the pause before anyone is asked again. The key is then known before a payment's first retry.
+const PAUSE: Duration = Duration::from_millis(200);
+/// How often a client that stays open asks what has changed.
+const REFRESH: Duration = Duration::from_secs(3600);
+
+/// `network` with what the archives add to it. One that hangs costs a second.
+pub async fn latest(network: Arc<Network>) -> Arc<Network> {
+    let amendments = Amendments::new(network);
+    amendments.catch_up().await;
+    amendments.network()
+}
+
+/// [`latest`], for a thread with or without a runtime.
+pub fn latest_blocking(network: Arc<Network>) -> Arc<Network> {
+    let asked = network.clone();
+    std::thread::spawn(|| block_on(latest(asked))).join().ok().flatten().unwrap_or(network)
+}
+
+/// From now on, a vote or an allowance that names an unknown key has the amendments fetched in the background, and saved in `data`. That
+/// check still fails, as it would on a server's lie, and its caller's next try passes. This replaces any earlier call for `network` or a clone.
+pub fn learn_keys_on_demand(network: &Network, data: Option<PathBuf>) {
+    let is_asking = Arc::new(AtomicBool::new(false));
+    network.on_unknown_term(move |network| {
+        if is_asking.swap(true, Relaxed) {
+            return;
+        }
+        let (network, data, asking) = (network.clone(), data.clone(), is_asking.clone());
+        let learn = move || {
+            let amendments = match data {
+                Some(data) => Amendments::open(&network, &data),
+                None => Amendments::new(Arc::new(network)),
+            };
+            block_on(amendments.ask_for_keys());
+            std::thread::sleep(PAUSE);
+            asking.store(false, Relaxed);
+        };
+        if std::thread::Builder::new().name("learn".into()).spawn(learn).is_err() {
+            is_asking.store(false, Relaxed);
+        }
+    });
+}
+
+/// Runs a check again for a moment while it `lacks_a_key`, which is [being fetched](learn_keys_on_demand). For a caller that would
+/// otherwise take the server for a liar, and lose its place in a stream.
+pub async fn while_learning<T, F: Future<Output = T>>(
+    check: impl Fn() -> F,
+    lacks_a_key: impl Fn(&T) -> bool,
+) -> T {
+    const TRIES: u32 = 20;
+    for _ in 0..TRIES {
+        match check().await {
+            verdict if lacks_a_key(&verdict) => sleep(2 * PAUSE / TRIES).await,
+            verdict => return verdict,
+        }
+    }
+    check().await
+}
+
+fn block_on<T>(work: impl Future<Output = T>) -> Option<T> {
+    Some(tokio::runtime::Builder::new_current_thread().enable_all().build().ok()?.block_on(work))
+}
+
+impl Amendments {
+    /// For a wallet or a till: those saved in its `folder`, where the keys that it learns go too.
+    pub fn of_client(network: &Network, folder: &Path) -> Self {
+        learn_keys_on_demand(network, Some(folder.to_owned()));
+        Self::open(network, folder)
+    }
+
+    /// Catches up every hour, so that a client knows the present nodes when it is next opened.
+    pub async fn refresh(self) {
+        loop {
+            sleep(REFRESH).await;
+            self.catch_up().await;
+        }
+    }
+
+    /// Every wallet asks after a key has changed, and only the gateways can serve so many.
+    async fn ask_for_keys(&self) {
+        let network = self.network();
+        let (gateways, keys) = (&network.file().gateways, network.keys().count());
+        let gateway = gateways.get(usize::from(random::value::<u16>()) % gateways.len().max(1));
+        let from_gateway = async { self.ask(&gateway?.http, INTERVAL).await.ok() };
+        let from_archives = async {
+            sleep(if gateway.is_some() { PAUSE } else { Duration::ZERO }).await;
+            network.keys().count() > keys || self.catch_up().await
+        };
+        tokio::join!(from_gateway, from_archives);
+    }
+}

@@ -1,0 +1,103 @@
+//! Which of its keys a validator signs with, and how it comes by the next.
+//!
+//! A new key waits beside the key file, with `.next` added to the name. Whichever of the two the network has as the newest is used. So a
+//! restart is right at any moment of a change, and the operator ends the change by moving the one file over the other.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallyline_protocol::{
+    Amendment, MAX_ISSUED_AHEAD, Network, PROMISED, SecretKey, SignedAmendment, Subject, Term, Timestamp,
+    Topic,
+};
+use tallyline_service::amendments::Amendments;
+use tallyline_service::{ConfigError, NodeKeys};
+
+use super::amendments::{SigningError, Witnessed, record_and_sign};
+use crate::config::Config;
+use crate::rules::{Identity, Salt};
+
+impl Config {
+    /// Where its next keys are kept.
+    pub fn next_keys(&self) -> PathBuf {
+        self.keys.with_added_extension("next")
+    }
+
+    /// Who the validator is on this network, and its link key.
+    pub fn identify(&self, network: Arc<Network>) -> Result<(Identity, SecretKey), ConfigError> {
+        let mut reason = "no validator in the network file has these keys; if they are new, run `tallyline amendment fetch`";
+        for NodeKeys { signing: key, link, salt } in self.all_keys()? {
+            let Some((index, newest)) =
+                network.validators().find(|&(index, _)| network.term_of(index, &key.public()).is_some())
+            else {
+                continue;
+            };
+            if newest.key != key.public() {
+                reason = "these keys are retired; put the validator's newest key file here";
+            } else if newest.link_key != link.public() {
+                reason =
+                    "no validator in the network file has these keys: it gives this one another link key";
+            } else if salt.is_some() != (network.terms_of(index).count() > 1) {
+                // With another salt it would find none of the ranges in its log, and vote for their rivals.
+                reason = "a validator's later keys need the `salt` that they were made with, and its first keys have none";
+            } else {
+                let first = Identity::new(network.clone(), index, key);
+                return Ok((Identity { salt: salt.map_or(first.salt, Salt), ..first }, link));
+            }
+        }
+        Err(ConfigError::new(&self.keys, reason))
+    }
+
+    fn all_keys(&self) -> Result<Vec<NodeKeys>, ConfigError> {
+        let next = Some(self.next_keys()).filter(|path| path.exists());
+        [self.keys.clone()].into_iter().chain(next).map(NodeKeys::load).collect()
+    }
+}
+
+/// Makes the validator's next keys, unless it has them already, and signs the draft that brings them into use.
+pub async fn propose_key(config: &Config, network: &Network) -> Result<SignedAmendment, SigningError> {
+    let network = Amendments::open(network, &config.data).network();
+    let ((Identity { index: validator, key, salt, .. }, _), path) =
+        (config.identify(network.clone())?, config.next_keys());
+    if !path.exists() {
+        NodeKeys { salt: Some(salt.0), ..NodeKeys::generate() }.save(&path)?;
+    }
+    let next = NodeKeys::load(&path)?;
+    if next.signing.public() == key.public() {
+        let reason =
+            format!("these keys are in use already; first move this file over {}", config.keys.display());
+        return Err(ConfigError::new(&path, reason).into());
+    }
+    let term = Term(network.terms_of(validator).count() as u16);
+    let subject = Subject::ValidatorKey { validator, term, link_key: next.link.public() };
+    let amendment = Amendment::of_key(&network, subject, next.signing.public());
+    let draft = SignedAmendment { amendment, signatures: Vec::new() };
+    Ok(SignedAmendment { signatures: vec![record_and_sign(config, &network, &draft).await?], ..draft })
+}
+
+/// [`Config::identify`] at a start. If a key may have changed, the archives and the witness are asked first, since the disk may be old.
+pub(super) async fn identify_anew(
+    config: &Config,
+    amendments: &Amendments,
+) -> Result<(Identity, SecretKey), ConfigError> {
+    let newest = config.all_keys()?.pop().expect("there is a key file").link;
+    if !config.identify(amendments.network()).is_ok_and(|(_, link)| link.public() == newest.public()) {
+        let witnessed = Witnessed::new(amendments.clone(), config, newest);
+        _ = tokio::join!(amendments.catch_up(), tokio::time::timeout(PROMISED, witnessed.exchange()));
+    }
+    config.identify(amendments.network())
+}
+
+/// Tells the archives from when the earlier keys have been out of use, unless that is known. They signed no seal after `newest`.
+pub(super) async fn retire_earlier_keys(identity: &Identity, amendments: &Amendments, newest: Timestamp) {
+    let Identity { network, index, key, .. } = identity;
+    if !identity.term().is_first()
+        && amendments.network().amendment(Topic::Retirement(*index, identity.term())).is_none()
+    {
+        let from = newest + MAX_ISSUED_AHEAD + Duration::from_micros(1);
+        // It is true whether or not it is saved, and the next comparison with the witness saves it again.
+        let _unsaved = amendments.take(SignedAmendment::retirement(network, *index, key, from)).await;
+        amendments.visit_all().await;
+    }
+}
