@@ -28,3 +28,9 @@ The programs were those of `a6ac7ed7`. Each machine had eight cores, two validat
 
 - That BBR was the cause, since it holds a line to four packets now and then. CUBIC's runs were better here, but not [at 300,000 a second](../measurements/highest-rate.md), and runs of one kind differ by more than the kinds do.
 - That the stamping thread was full. It took 30 to 40% of a core.
+
+## At full size, with a machine for each validator
+
+With 29 paused, p99 was 590 ms with CUBIC and 453 with BBR. Nearly all of the slowest validators had one end of their witness's line on a host that withheld 42 to 52% of its time.
+They checked and synced in 25 and 14 ms at most, and waited 58 to 117 ms for the witness. Such a tunnel carried 35 to 40 MB/s with a round trip of 45 ms, and the line needs about 40.
+Which hosts were that short changed from run to run. A bank's own network between two racks has no such limit, so nothing was built against it.
