@@ -101,8 +101,10 @@ async function fillTill(takings: number): Promise<void> {
 if (what === "receipts") await receipts();
 else if (what === "pay") await pay(Number(count));
 else if (what === "fill-till") await fillTill(Number(count));
-else {
-  const [began, opened] = [performance.now(), await (what === "open-till" ? openTill() : open())];
-  console.log(`opened in ${(performance.now() - began).toFixed(1)} ms`);
-  await opened.close();
-}
+// The first opening includes what Node loads once, such as `fetch`.
+else
+  for (const time of ["first", "again"]) {
+    const [began, opened] = [performance.now(), await (what === "open-till" ? openTill() : open())];
+    console.log(`opened ${time} in ${(performance.now() - began).toFixed(1)} ms`);
+    await opened.close();
+  }
