@@ -13,7 +13,7 @@ pub enum Action {
     /// Send a payment by the retry rule, until it has a proof or is withdrawn.
     Send {
         /// The payment.
-        payment: Payment,
+        payment: Box<Payment>,
         /// How long ago its bill was first sent.
         age: Duration,
     },

@@ -1,6 +1,7 @@
 //! What ties payments together when a task is judged.
 
 use sha2::{Digest, Sha256};
+use smallvec::SmallVec;
 use tallyline_protocol::{Account, Network, PayBack, PaymentId, Reference};
 
 use crate::Task;
@@ -34,7 +35,7 @@ impl Topic {
 #[derive(Clone, Debug)]
 pub struct TopicalTask {
     pub(crate) task: Task,
-    pub(crate) topics: Vec<Topic>,
+    pub(crate) topics: SmallVec<[Topic; 1]>,
 }
 
 impl TopicalTask {
@@ -46,7 +47,7 @@ impl TopicalTask {
                 let originals = [&pay_back.original].into_iter().chain(&pay_back.while_kept);
                 originals.map(|terms| Topic::pay_backs(terms.payer, terms.id(network))).collect()
             }
-            Task::Look | Task::Reclaim | Task::Restore => Vec::new(),
+            Task::Look | Task::Reclaim | Task::Restore => SmallVec::new(),
         };
         Self { task, topics }
     }

@@ -1,6 +1,6 @@
 //! Which open payments are being sent, and when the archives are asked about each. Times are steady.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
@@ -13,6 +13,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Debug)]
 struct Watched {
+    /// Its key in the ordered maps. Those are far quicker with keys that rise than with ids.
+    serial: u64,
     since: Timestamp,
     /// Absent while an inquiry is out.
     due: Option<Timestamp>,
@@ -25,9 +27,10 @@ pub(crate) struct Tracker {
     /// The payments that the courier has.
     pub sent: HashSet<PaymentId>,
     /// The watched payments that no inquiry has come back for.
-    pub unheard: BTreeSet<PaymentId>,
+    pub unheard: BTreeMap<u64, PaymentId>,
     watched: HashMap<PaymentId, Watched>,
-    timers: BTreeSet<(Timestamp, PaymentId)>,
+    timers: BTreeMap<(Timestamp, u64), PaymentId>,
+    serials: u64,
     inquiries: usize,
 }
 
@@ -35,9 +38,10 @@ impl Tracker {
     /// Has the archives asked about a payment, unless it ends as soon as promised.
     pub fn watch(&mut self, now: Timestamp, id: PaymentId) {
         self.watched.entry(id).or_insert_with(|| {
-            self.timers.insert((now + PROMISED, id));
-            self.unheard.insert(id);
-            Watched { since: now, due: Some(now + PROMISED), is_urgent: false }
+            self.serials += 1;
+            self.timers.insert((now + PROMISED, self.serials), id);
+            self.unheard.insert(self.serials, id);
+            Watched { serial: self.serials, since: now, due: Some(now + PROMISED), is_urgent: false }
         });
     }
 
@@ -46,26 +50,27 @@ impl Tracker {
         let Some(watched) = self.watched.get_mut(&id).filter(|it| !it.is_urgent) else { return };
         watched.is_urgent = true;
         if let Some(due) = &mut watched.due {
-            self.timers.remove(&(std::mem::replace(due, now), id));
-            self.timers.insert((now, id));
+            self.timers.remove(&(std::mem::replace(due, now), watched.serial));
+            self.timers.insert((now, watched.serial), id);
         }
     }
 
     pub fn handle_ended(&mut self, id: PaymentId) {
-        self.unheard.remove(&id);
-        if let Some(due) = self.watched.remove(&id).and_then(|it| it.due) {
-            self.timers.remove(&(due, id));
+        if let Some(Watched { serial, due, .. }) = self.watched.remove(&id) {
+            self.unheard.remove(&serial);
+            due.and_then(|due| self.timers.remove(&(due, serial)));
         }
     }
 
     /// Returns for how long the payment has been watched, unless it has ended.
     pub fn handle_answer(&mut self, now: Timestamp, id: PaymentId) -> Option<Duration> {
         self.inquiries = self.inquiries.saturating_sub(1);
-        self.unheard.remove(&id);
+        self.unheard.remove(&self.watched.get(&id)?.serial);
         let watched = self.watched.get_mut(&id).filter(|it| it.due.is_none())?;
         let age = now.since(watched.since);
         let pause = if watched.is_urgent { age / 8 } else { age / 2 };
-        self.timers.insert((*watched.due.insert(now + pause.clamp(LEAST_PAUSE, LONGEST_PAUSE)), id));
+        self.timers
+            .insert((*watched.due.insert(now + pause.clamp(LEAST_PAUSE, LONGEST_PAUSE)), watched.serial), id);
         Some(age)
     }
 
@@ -78,6 +83,6 @@ impl Tracker {
     }
 
     pub fn poll_timeout(&self) -> Option<Timestamp> {
-        self.timers.first().filter(|_| self.inquiries < MAX_INQUIRIES).map(|&(due, _)| due)
+        self.timers.keys().next().filter(|_| self.inquiries < MAX_INQUIRIES).map(|&(due, _)| due)
     }
 }

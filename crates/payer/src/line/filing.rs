@@ -93,10 +93,6 @@ impl Line {
         line
     }
 
-    pub fn mark_filed(&mut self, id: PaymentId) {
-        self.payments.get_mut(&id).expect("only what is filed is forgotten").is_filed = true;
-    }
-
     pub fn recall(&mut self, outgoing: OutgoingPayment) {
         assert!(outgoing.state.is_settled(), "only what has ended is filed");
         if !self.payments.contains_key(&outgoing.id) {
@@ -104,12 +100,29 @@ impl Line {
         }
     }
 
-    pub fn forget_all_but(&mut self, topics: &HashSet<Topic>, ids: &HashSet<PaymentId>) {
-        let unwanted = self.payments.iter().filter(|(id, held)| {
+    /// Forgets the filed payments but for these, and returns their memory. All that a snapshot which is `just_filed` leaves out counts as filed.
+    pub fn forget_all_but(
+        &mut self,
+        topics: &HashSet<Topic>,
+        ids: &HashSet<PaymentId>,
+        just_filed: Option<&Snapshot>,
+    ) -> impl Sized + use<> {
+        let unwanted = self.payments.extract_if(|id, held| {
+            held.is_filed |= just_filed.is_some_and(|snapshot| snapshot.leaves_out(held.outgoing.entry));
             held.is_filed && !ids.contains(id) && !held.topic.is_some_and(|topic| topics.contains(&topic))
         });
-        for id in unwanted.map(|(&id, _)| id).collect::<Vec<_>>() {
-            self.let_go(id);
+        let forgotten = Vec::from_iter(unwanted);
+        for (id, held) in &forgotten {
+            assert!(held.outgoing.state.is_settled(), "only what has ended is forgotten");
+            self.leave(held.topic, *id);
         }
+        forgotten
+    }
+}
+
+impl Snapshot {
+    /// Whether the payment that this entry added had ended for good by then.
+    fn leaves_out(&self, entry: u64) -> bool {
+        entry < self.entries && self.payments.binary_search_by_key(&entry, |it| it.entry).is_err()
     }
 }

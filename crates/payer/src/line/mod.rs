@@ -9,6 +9,7 @@ pub use filing::{Checkpoint, Filed, Snapshot};
 use foldhash::HashMap;
 use old::OldLine;
 pub use old::Opening;
+use smallvec::SmallVec;
 use tallyline_protocol::{
     Account, Allowance, Amount, Network, Offset, PayBack, Payment, PaymentId, Range, RangeSet, Terms,
 };
@@ -57,7 +58,7 @@ pub(crate) struct Line {
     void: BTreeSet<(Offset, PaymentId)>,
     payments: HashMap<PaymentId, Box<Held>>,
     /// Those of them that are not dead, oldest first.
-    topics: HashMap<Topic, Vec<PaymentId>>,
+    topics: HashMap<Topic, SmallVec<[PaymentId; 1]>>,
     pub old: OldLine,
     pub entries: u64,
 }
@@ -265,7 +266,7 @@ impl Line {
 
     fn leave(&mut self, topic: Option<Topic>, id: PaymentId) {
         let Some((topic, alive)) = topic.and_then(|it| Some((it, self.topics.get_mut(&it)?))) else { return };
-        alive.retain(|&other| other != id);
+        alive.retain(|other| *other != id);
         if alive.is_empty() {
             self.topics.remove(&topic);
         }

@@ -66,12 +66,12 @@ impl Payer {
         if let Some(fate) = fate {
             self.handle_fate(now, fate);
         }
-        let was_unheard = self.tracker.unheard.contains(&id);
+        let were_any_unheard = !self.tracker.unheard.is_empty();
         let Some(age) = self.tracker.handle_answer(now.steady, id) else { return };
         if age >= PROMISED {
             self.news.want();
         }
-        if was_unheard && self.tracker.unheard.is_empty() {
+        if were_any_unheard && self.tracker.unheard.is_empty() {
             self.jobs.review_all();
         }
         // If it was adopted on a false word that it has a yes, nobody else will end it.

@@ -28,11 +28,11 @@ impl Payer {
         self.line.checkpoint()
     }
 
-    /// The shell can now find a checkpoint's payments by id and by topic. The payer forgets those that no task needs.
-    pub fn handle_filed(&mut self, checkpoint: &Checkpoint) {
-        checkpoint.ended.iter().for_each(|&(id, ..)| self.line.mark_filed(id));
+    /// The shell can now find a checkpoint's payments by id and by topic. The payer forgets those that no task needs, and returns their
+    /// memory, which the shell may free when that holds up nothing.
+    pub fn handle_filed(&mut self, checkpoint: &Checkpoint) -> impl Sized + use<> {
         self.filing.entries = checkpoint.snapshot.entries;
-        self.forget();
+        self.forget(Some(&checkpoint.snapshot))
     }
 
     /// Starts from the last checkpoint that was filed. The entries after it are then [replayed](Self::replay).
@@ -50,16 +50,20 @@ impl Payer {
             return Err(Stale);
         }
         if self.filing.recalled >= MAX_RECALLED {
-            self.forget();
+            self.forget(None);
         }
         self.filing.recalled += payments.len();
         payments.into_iter().for_each(|outgoing| self.line.recall(outgoing));
         Ok(())
     }
 
-    fn forget(&mut self) {
+    fn forget(&mut self, just_filed: Option<&Snapshot>) -> impl Sized + use<> {
         let topics = self.jobs.all().flat_map(|job| &job.topics).copied().collect();
-        self.line.forget_all_but(&topics, &self.jobs.all().filter_map(|job| job.payment).collect());
         self.filing.recalled = 0;
+        self.line.forget_all_but(
+            &topics,
+            &self.jobs.all().filter_map(|job| job.payment).collect(),
+            just_filed,
+        )
     }
 }

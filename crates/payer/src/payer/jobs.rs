@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use foldhash::HashMap;
+use smallvec::SmallVec;
 use tallyline_protocol::{PaymentId, Terms, Timestamp};
 
 use super::signing::Draft;
@@ -14,12 +15,14 @@ use crate::{Action, Bill, Declined, Now, Task, Ticket, Topic, TopicalTask, Wait}
 /// How often waiting tasks are looked at for the passing of time alone.
 const REVIEW: Duration = Duration::from_millis(250);
 
+type Followers = SmallVec<[Ticket; 1]>;
+
 /// A task, and how far it has got. Times are steady.
 #[derive(Clone, Debug)]
 pub(super) struct Job {
     pub task: Task,
     /// See [`TopicalTask::topics`].
-    pub topics: Vec<Topic>,
+    pub topics: SmallVec<[Topic; 1]>,
     /// The first question to the bank after it arrived.
     pub bank_serial: u64,
     /// When it arrived.
@@ -47,7 +50,7 @@ pub(super) struct Job {
 pub(super) struct Jobs {
     all: HashMap<Ticket, Box<Job>>,
     tickets: u64,
-    followers: HashMap<PaymentId, Vec<Ticket>>,
+    followers: HashMap<PaymentId, Followers>,
     waiting: BTreeSet<Ticket>,
     /// Those that wait for every point to be settled.
     pub in_line: BTreeSet<Ticket>,
@@ -106,7 +109,7 @@ impl Jobs {
     }
 
     /// The payment `id` has ended. If it was nobody's, any waiting task may have depended on it.
-    pub fn take_followers(&mut self, id: PaymentId) -> Vec<Ticket> {
+    pub fn take_followers(&mut self, id: PaymentId) -> Followers {
         let followers = self.followers.remove(&id).unwrap_or_default();
         if followers.is_empty() {
             self.review_all();
@@ -133,7 +136,7 @@ impl Jobs {
         if let Some(followers) =
             self.all.remove(&ticket).and_then(|job| self.followers.get_mut(&job.payment?))
         {
-            followers.retain(|&other| other != ticket);
+            followers.retain(|other| *other != ticket);
         }
     }
 }
@@ -267,7 +270,7 @@ impl Payer {
         let (payee, verdict) = match &job.task {
             Task::Look if !has_looked => return Ok(Step::Aside(Wait::History)),
             Task::Look => {
-                let unheard = self.tracker.unheard.iter().find(|id| !self.jobs.followers.contains_key(id));
+                let unheard = self.tracker.unheard.values().find(|id| !self.jobs.followers.contains_key(id));
                 let unheard = unheard.filter(|_| now.steady.since(job.since) < PATIENCE);
                 return Ok(unheard.map_or(Step::Done, |&id| Step::Aside(Wait::Payment(id))));
             }
@@ -347,7 +350,7 @@ impl Payer {
             let Terms { payee, amount, reference, .. } = self.line.payment(*id).terms;
             (payee, amount, reference) == (bill.payee, bill.amount, bill.reference)
                 && self.line.get(*id).is_some_and(|it| !it.is_adopted)
-                && self.jobs.followers.get(id).is_none_or(Vec::is_empty)
+                && self.jobs.followers.get(id).is_none_or(Followers::is_empty)
         };
         let may_be_a_retry = bill.finishes_equal && bill.reference.as_bytes().is_empty();
         may_be_a_retry.then(|| self.line.open.iter().map(|&(_, id)| id).find(is_equal))?

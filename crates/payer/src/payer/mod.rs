@@ -239,7 +239,7 @@ impl Payer {
 
     /// Works for the end of an open payment.
     fn pursue(&mut self, now: Now, id: PaymentId, age: Duration) {
-        let payment = *self.line.payment(id);
+        let payment = Box::new(*self.line.payment(id));
         if !payment.terms.is_self_payment() {
             self.tracker.watch(now.steady, id);
         }

@@ -227,7 +227,7 @@ impl World {
         while let Some(action) = device.payer.poll_action() {
             match action {
                 Action::Send { payment, age } => {
-                    _ = device.sending.insert(payment.id(&self.network), (payment, age))
+                    _ = device.sending.insert(payment.id(&self.network), (*payment, age))
                 }
                 Action::Withdraw(id) => _ = device.sending.remove(&id),
                 Action::Answered(ticket, answer) => assert!(device.answers.insert(ticket, answer).is_none()),

@@ -112,7 +112,7 @@ impl Driver {
             let shared = || self.shared.clone();
             match action {
                 Action::Send { payment, age } => {
-                    sends.push(Submission { age, ..payment.into() });
+                    sends.push(Submission { age, ..(*payment).into() });
                     // The network works on the first bundle of a run while the rest is handed over.
                     if sends.len() == MAX_BUNDLE_PAYMENTS {
                         submit(&mut sends);

@@ -221,7 +221,7 @@ impl Device {
         let mut asker = Asker { context, holder };
         match action {
             Action::Send { payment, age } => {
-                let id = context.signed(payment);
+                let (id, payment) = (context.signed(*payment), *payment);
                 self.memory.with_courier.insert(id, payment);
                 self.courier.handle_submission(context.steady(), id, Submission { age, ..payment.into() });
             }
