@@ -2,7 +2,8 @@
 //!
 //! A record's payload is nothing, a proof file, or a [`Share`]. Payments that share votes have consecutive records.
 
-use std::collections::VecDeque;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -27,9 +28,9 @@ pub(crate) enum Proven {
 
 /// Its first byte is never that of a proof file.
 #[derive(Serialize, Deserialize)]
-enum Share {
+enum Share<'a> {
     /// The votes and places of this record's payment, and of those that follow it.
-    First(ReceiptBatch),
+    First(Cow<'a, ReceiptBatch>),
     /// They are so many records back.
     Later(u32),
 }
@@ -52,12 +53,13 @@ pub(crate) struct Proofs {
     cache: Mutex<Cache>,
 }
 
-/// For each recent record, its batch and its place in that.
+/// Recent batches, by their first records.
 #[derive(Default)]
 struct Cache {
-    places: HashMap<u64, (Arc<VerifiedBatch>, usize)>,
-    /// Each batch's records and weight, oldest first.
-    batches: VecDeque<(std::ops::Range<u64>, usize)>,
+    /// Each has the entry of each of its records.
+    places: BTreeMap<u64, (Arc<VerifiedBatch>, Vec<usize>)>,
+    /// Each batch's first record and weight, oldest first.
+    batches: VecDeque<(u64, usize)>,
     weight: usize,
 }
 
@@ -134,7 +136,7 @@ impl Proofs {
         let payload = self.log.read(number)?.payload;
         match wire::decode(&payload) {
             _ if payload.is_empty() => Ok(Stored::Nothing),
-            Ok(Share::First(batch)) => Ok(Stored::Batch(batch)),
+            Ok(Share::First(batch)) => Ok(Stored::Batch(batch.into_owned())),
             Ok(Share::Later(back)) => Ok(Stored::Earlier(back.into())),
             Err(_) => ProofFile::decode(&self.network, &payload)
                 .map(Stored::File)
@@ -145,7 +147,7 @@ impl Proofs {
     /// The receipt that record `number` has for `payment`, verified unless it has been lately.
     pub fn proven(&self, number: u64, payment: Payment) -> Result<Proven> {
         let (id, corrupt) = (payment.id(&self.network), || Error::Corrupt { number });
-        let cached = self.cache.lock().places.get(&number).cloned();
+        let cached = self.cache.lock().get(number);
         let (batch, entry) = match cached {
             Some(cached) => cached,
             None => {
@@ -175,17 +177,22 @@ impl Proofs {
 }
 
 impl Cache {
+    fn get(&self, number: u64) -> Option<(Arc<VerifiedBatch>, usize)> {
+        let (first, (batch, entries)) = self.places.range(..=number).next_back()?;
+        entries.get((number - first) as usize).map(|&entry| (batch.clone(), entry))
+    }
+
     fn add(&mut self, first: u64, batch: &Arc<VerifiedBatch>, entries: &[usize]) {
         let weight = votes(batch) + batch.entries.len();
         self.weight += weight;
         while self.weight > MAX_CACHED
-            && let Some((records, weight)) = self.batches.pop_front()
+            && let Some((oldest, weight)) = self.batches.pop_front()
         {
             self.weight -= weight;
-            records.for_each(|number| _ = self.places.remove(&number));
+            self.places.remove(&oldest);
         }
-        self.places.extend((first..).zip(entries.iter().map(|&entry| (batch.clone(), entry))));
-        self.batches.push_back((first..first + entries.len() as u64, weight));
+        self.places.insert(first, (batch.clone(), entries.to_vec()));
+        self.batches.push_back((first, weight));
     }
 }
 
@@ -194,7 +201,10 @@ fn votes(batch: &ReceiptBatch) -> usize {
 }
 
 /// These entries of a batch, with the certificates that they name.
-fn part_of(batch: &ReceiptBatch, entries: &[usize]) -> ReceiptBatch {
+fn part_of<'a>(batch: &'a ReceiptBatch, entries: &[usize]) -> Cow<'a, ReceiptBatch> {
+    if batch.certificates.len() == 1 && entries.iter().copied().eq(0..batch.entries.len()) {
+        return Cow::Borrowed(batch);
+    }
     let (mut part, mut renumbered) = (ReceiptBatch::default(), HashMap::default());
     part.entries.extend(entries.iter().map(|&entry| batch.entries[entry].clone()));
     for placed in part.entries.iter_mut().flat_map(|entry| &mut entry.places) {
@@ -203,5 +213,5 @@ fn part_of(batch: &ReceiptBatch, entries: &[usize]) -> ReceiptBatch {
             (part.certificates.len() - 1) as u16
         });
     }
-    part
+    Cow::Owned(part)
 }

@@ -100,49 +100,55 @@ impl Driver {
         self.filing.is_empty() && payer.entries() - self.filed >= most
     }
 
+    /// The courier comes before the callers, so that the network works while they are told.
     fn act(&mut self, receipts: &HashMap<PaymentId, Proven>) {
-        let (mut state, mut sends) = (self.shared.state.lock(), Vec::new());
+        let (mut state, mut for_courier, mut answers) = (self.shared.state.lock(), Vec::new(), Vec::new());
         let State { payer, callers: Some(Callers { tasks, ends }), .. } = &mut *state else { return };
-        let submit = |sends: &mut Vec<Submission>| {
-            if !sends.is_empty() {
-                self.courier.submit(sends.drain(..)).expect("a wallet's courier has no limit of its own");
-            }
-        };
         while let Some(action) = payer.poll_action() {
             let shared = || self.shared.clone();
             match action {
-                Action::Send { payment, age } => {
-                    sends.push(Submission { age, ..(*payment).into() });
-                    // The network works on the first bundle of a run while the rest is handed over.
-                    if sends.len() == MAX_BUNDLE_PAYMENTS {
-                        submit(&mut sends);
-                    }
-                }
                 // The courier has brought its receipt, and so has done with it.
                 Action::Withdraw(id) if receipts.contains_key(&id) => {}
-                Action::Withdraw(id) => {
-                    submit(&mut sends);
-                    self.courier.withdraw(id);
-                }
-                Action::Fill { route, cancels } => self.courier.resend(route, cancels),
+                Action::Send { .. } | Action::Withdraw(_) | Action::Fill { .. } => for_courier.push(action),
                 Action::Inquire(inquiry) => _ = self.errands.spawn(inquire(shared(), inquiry)),
                 Action::List(question) => _ = self.errands.spawn(list(shared(), question)),
                 Action::AskBank => _ = self.errands.spawn(ask_bank(shared())),
                 Action::AskNews => _ = self.errands.spawn(ask_news(shared())),
                 Action::HandToBank(entries) => _ = self.errands.spawn(hand_to_bank(shared(), entries)),
-                Action::Signed(ticket, id) => {
-                    tasks.get(&ticket).inspect(|task| task.send_modify(|it| it.payment = Some(id)));
-                }
+                Action::Signed(ticket, id) => _ = tasks.get(&ticket).inspect(|task| task.signed(id)),
                 Action::Answered(ticket, answer) => {
-                    let paid = answer.as_ref().ok().and_then(|id| receipts.get(id.as_ref()?)).cloned();
-                    tasks
-                        .remove(&ticket)
-                        .inspect(|task| task.send_modify(|it| it.end = Some((answer, paid))));
+                    answers.extend(tasks.remove(&ticket).map(|task| (task, answer)))
                 }
                 Action::Ended(id) => _ = ends.remove(&id),
             }
         }
         drop(state);
+        self.tell_courier(for_courier);
+        for (task, answer) in answers {
+            let paid = answer.as_ref().ok().and_then(|id| receipts.get(id.as_ref()?)).cloned();
+            task.end((answer, paid));
+        }
+    }
+
+    fn tell_courier(&self, actions: Vec<Action>) {
+        let mut sends = Vec::new();
+        let submit = |sends: &mut Vec<Submission>| {
+            if !sends.is_empty() {
+                self.courier.submit(sends.drain(..)).expect("a wallet's courier has no limit of its own");
+            }
+        };
+        for action in actions {
+            // The network works on the first bundle of a run while the rest is handed over.
+            if sends.len() == MAX_BUNDLE_PAYMENTS || matches!(action, Action::Withdraw(_)) {
+                submit(&mut sends);
+            }
+            match action {
+                Action::Send { payment, age } => sends.push(Submission { age, ..(*payment).into() }),
+                Action::Withdraw(id) => self.courier.withdraw(id),
+                Action::Fill { route, cancels } => self.courier.resend(route, cancels),
+                other => unreachable!("{other:?} is not for the courier"),
+            }
+        }
         submit(&mut sends);
     }
 

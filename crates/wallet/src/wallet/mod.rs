@@ -3,6 +3,7 @@
 mod driver;
 mod paying;
 mod pending;
+mod progress;
 mod shared;
 mod sieve;
 pub(crate) mod storage;

@@ -5,25 +5,15 @@ use std::time::Duration;
 
 use tallyline_payer::{Task, Ticket, TopicalTask};
 use tallyline_protocol::PaymentId;
-use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::Wallet;
+use super::progress::{Progress, Reporter, Reports};
 use super::shared::State;
 use super::storage::Wanted;
 use crate::disk::Proven;
 use crate::inquiry::PATIENCE;
 use crate::{Declined, Error, Fate, POLL, Paid, PaymentState, Wait};
-
-/// What has been saved of a task.
-#[derive(Default)]
-pub(super) struct Progress {
-    pub payment: Option<PaymentId>,
-    /// Its answer, with the receipt if the driver had that at hand.
-    pub end: Option<End>,
-}
-
-type End = (Result<Option<PaymentId>, Declined>, Option<Proven>);
 
 /// A bill that is being paid. Dropping it calls nothing off, but nothing more is signed for it.
 pub struct Pending {
@@ -31,7 +21,7 @@ pub struct Pending {
     ticket: Ticket,
     /// How many entries the wallet had when this began.
     entries: u64,
-    progress: watch::Receiver<Progress>,
+    progress: Arc<Reports>,
     /// Whether no archive could say if the amendment that bars it is the newest.
     pub(super) is_unchecked: bool,
     /// Why the payer was never given the task, if it was not.
@@ -48,8 +38,8 @@ impl Pending {
         let tasks: Vec<_> = tasks.into_iter().map(|task| TopicalTask::new(wallet.network(), task)).collect();
         let topics: Vec<_> = tasks.iter().flat_map(TopicalTask::topics).copied().collect();
         let unstarted = |_| {
-            let (reporter, progress) = watch::channel(Progress::default());
-            let wallet = wallet.clone();
+            let (wallet, progress) = (wallet.clone(), Arc::<Reports>::default());
+            let reporter = Reporter(progress.clone());
             (
                 Self { wallet, ticket: Ticket(0), entries: 0, progress, is_unchecked: false, failure: None },
                 reporter,
@@ -138,15 +128,16 @@ impl Pending {
         if let Some(failure) = &self.failure {
             return Err(Error::History(failure.clone()));
         }
-        let mut progress = self.progress.clone();
         let mut left = self.wallet.patience;
         loop {
-            if let Some(it) = reached(&progress.borrow_and_update()) {
-                return Ok(it);
+            let changed = self.progress.changed.notified();
+            let look =
+                |it: &Progress| reached(it).map(Ok).or_else(|| it.is_closed.then_some(Err(Error::Stopped)));
+            if let Some(outcome) = look(&self.progress.latest.lock()) {
+                return outcome;
             }
-            match timeout(left.max(POLL), progress.changed()).await {
-                Ok(changed) => changed.map_err(|_| Error::Stopped)?,
-                Err(_) => left = self.patience_left()?,
+            if timeout(left.max(POLL), changed).await.is_err() {
+                left = self.patience_left()?;
             }
         }
     }
@@ -202,7 +193,7 @@ impl Pending {
 
 impl Drop for Pending {
     fn drop(&mut self) {
-        let has_ended = self.progress.borrow().end.is_some();
+        let has_ended = self.progress.latest.lock().end.is_some();
         if !has_ended {
             self.withdraw(&mut self.wallet.shared.state.lock());
         }

@@ -13,7 +13,7 @@ use tallyline_protocol::{
 use tallyline_service::{Clock, SystemClock};
 use tokio::sync::{Notify, watch};
 
-use super::pending::Progress;
+use super::progress::Reporter;
 use super::storage::{Storage, Wanted};
 use crate::history::LineReader;
 use crate::{Error, Inquirer, OutgoingPayment, PaymentState};
@@ -48,7 +48,7 @@ pub(super) struct State {
 
 #[derive(Default)]
 pub(super) struct Callers {
-    pub tasks: HashMap<Ticket, watch::Sender<Progress>>,
+    pub tasks: HashMap<Ticket, Reporter>,
     /// Each is closed when its payment has ended.
     pub ends: HashMap<PaymentId, watch::Sender<()>>,
 }
