@@ -1,11 +1,13 @@
 //! Finding out what one received payment is to a till, and how much of it has gone back.
 
-use std::sync::Once;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
+use futures_util::future::OptionFuture;
 use tallyline_link::Backoff;
 use tallyline_protocol::{Amount, Fit, PayBack, PaymentId, RequestReference, Terms};
 use tallyline_service::{Clock, SystemClock};
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use super::Requests;
@@ -28,10 +30,21 @@ pub(super) struct Judgement {
     pub owed: Option<Vec<Terms>>,
 }
 
+/// What the takings that are judged together have in common.
+pub(super) struct Company {
+    /// Whether they are part of a backlog.
+    pub is_large: bool,
+    /// Bounds the questions to the archives.
+    pub questions: Arc<Semaphore>,
+}
+
 impl Requests {
     /// What a payment is to the till. This may ask the archives and, if it names no request, the bank.
     pub async fn disposition(&self, paid: &Paid) -> Result<Disposition, Error> {
-        Ok(self.try_to_judge(paid, false, PROMISED).await?.map_or(Disposition::Doubtful, |it| it.disposition))
+        Ok(self
+            .try_to_judge(paid, None, None, PROMISED)
+            .await?
+            .map_or(Disposition::Doubtful, |it| it.disposition))
     }
 
     /// The pay-back that the till makes of a payment, if any. Whoever makes it by hand answers for the order's other payments.
@@ -41,16 +54,17 @@ impl Requests {
         Ok(is_owed.then_some(Refund { amount: None, number: Some(PayBack::AUTOMATIC) }))
     }
 
-    /// Waits for an archive if it needs one. `is_one_of_many` if a backlog is being judged.
+    /// Waits for an archive if it needs one. The payment's `order` may have just been read.
     pub(super) async fn judge_for_delivery(
         &self,
         paid: &Paid,
-        is_one_of_many: bool,
+        mut order: Option<Order>,
+        company: &Company,
     ) -> Result<Judgement, Error> {
         let (mut backoff, mut patience, warning) = (Backoff::new(), PROMISED, Once::new());
         loop {
             let asked_at = Instant::now();
-            if let Some(judgement) = self.try_to_judge(paid, is_one_of_many, patience).await? {
+            if let Some(judgement) = self.try_to_judge(paid, order.take(), Some(company), patience).await? {
                 return Ok(judgement);
             }
             let id = paid.confirmation.id();
@@ -69,7 +83,8 @@ impl Requests {
     async fn try_to_judge(
         &self,
         paid: &Paid,
-        is_one_of_many: bool,
+        order: Option<Order>,
+        company: Option<&Company>,
         patience: Duration,
     ) -> Result<Option<Judgement>, Error> {
         let (id, terms) = (paid.confirmation.id(), paid.receipt.payment().terms);
@@ -77,17 +92,19 @@ impl Requests {
         let is_since_start = (self.started_at..now + FRESH).contains(&confirmed_at);
         let has_none = (is_since_start && now.since(confirmed_at) < FRESH)
             || !terms.can_be_paid_back()
-            || (is_one_of_many && self.archives.has_no_returns(id, confirmed_at).await);
+            || (company.is_some_and(|it| it.is_large)
+                && self.archives.has_no_returns(id, confirmed_at).await);
         let Returns { found, is_whole, is_heard } = if has_none {
             Returns { found: Vec::new(), is_whole: true, is_heard: true }
         } else {
-            self.archives.returns(id, patience).await
+            let _turn = OptionFuture::from(company.map(|it| it.questions.acquire())).await;
+            Box::pin(self.archives.returns(id, patience)).await
         };
-        let mut judgement = self.judge(id, terms, found, is_whole).await?;
+        let mut judgement = self.judge_by(order.filter(|_| has_none), id, terms, found, is_whole).await?;
         if judgement.disposition == Disposition::Paid && !is_since_start && !is_heard {
             return Ok(None);
         }
-        if judgement.disposition == Disposition::Unrequested && !self.stays(paid).await {
+        if judgement.disposition == Disposition::Unrequested && !Box::pin(self.stays(paid)).await {
             judgement.disposition = Disposition::Doubtful;
         }
         Ok(Some(judgement))
@@ -96,6 +113,18 @@ impl Requests {
     /// Judges a payment by its order and these pay-backs, which are all that it has if `is_whole`. It asks nobody.
     pub(super) async fn judge(
         &self,
+        id: PaymentId,
+        terms: Terms,
+        returns: Vec<Returned>,
+        is_whole: bool,
+    ) -> Result<Judgement, Error> {
+        self.judge_by(None, id, terms, returns, is_whole).await
+    }
+
+    /// The same, with the payment's order if that has just been read.
+    async fn judge_by(
+        &self,
+        order: Option<Order>,
         id: PaymentId,
         terms: Terms,
         returns: Vec<Returned>,
@@ -115,7 +144,10 @@ impl Requests {
             Err(Error::NoWallet) => return Ok(unrequested),
             secret => Fit::of(&secret?, &self.account, &terms),
         };
-        let mut order = self.files.orders.read(&key).await?;
+        let mut order = match order {
+            Some(order) => order,
+            None => self.files.orders.read(&key).await?,
+        };
         // Another till has asked anew for an order whose request of format 1 this one may hold.
         if fit == Fit::Right && order.latest().is_none() {
             for old_key in Vec::from_iter(Order::old_keys(&key)) {

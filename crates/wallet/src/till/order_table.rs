@@ -59,14 +59,33 @@ impl OrderTable {
 
     /// The order with this stem, which is empty if the till knows nothing of it.
     pub async fn read(self: &Arc<Self>, stem: &str) -> Result<Order, Error> {
+        self.reader().await?.map_or_else(|| Ok(Order::default()), |reader| self.select(&reader.lock(), stem))
+    }
+
+    /// The orders of the stems that are given. Beginning a transaction costs far more than a row does, so they share one.
+    pub async fn read_all(
+        self: &Arc<Self>,
+        stems: &[Option<impl AsRef<str>>],
+    ) -> Result<Vec<Option<Order>>, Error> {
+        let reader = if stems.iter().any(Option::is_some) { self.reader().await? } else { None };
+        let Some(mut reader) = reader.map(Mutex::lock) else { return Ok(vec![None; stems.len()]) };
+        let transaction = reader.transaction().map_err(|error| self.explain(error))?;
+        stems
+            .iter()
+            .map(|stem| stem.as_ref().map(|it| self.select(&transaction, it.as_ref())).transpose())
+            .collect()
+    }
+
+    /// Reading makes no database.
+    async fn reader(self: &Arc<Self>) -> Result<Option<&Mutex<Connection>>, Error> {
         if self.connections.get().is_none() {
             if ![FILE, NOTE].iter().any(|name| self.home.join(name).exists()) {
-                return Ok(Order::default());
+                return Ok(None);
             }
             let table = self.clone();
             spawn_blocking(move || table.connect().map(drop)).await.map_err(|_| Error::TillStopped)??;
         }
-        self.select(&self.connect()?.reader.lock(), stem)
+        Ok(Some(&self.connect()?.reader))
     }
 
     /// Changes an order, and returns it once that is durable. The changes that arrive during one sync share the next.

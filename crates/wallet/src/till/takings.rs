@@ -2,21 +2,33 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesOrdered;
 use tallyline_protocol::{Amount, PaymentId, Terms, Timestamp};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::judging::Judgement;
+use super::judging::{Company, Judgement};
 use super::store::TillStore;
-use super::{Disposition, Requests, held};
+use super::{Disposition, Order, Requests, held};
 use crate::{Error, Mark, Paid};
 
-/// How many takings are judged at once, since each old one costs a question to the archives.
-const READ_AHEAD: u64 = 64;
+/// How many takings one task judges, and how many such tasks run ahead of the caller.
+const TOGETHER: u64 = 64;
+const TASKS: usize = 4;
+/// How many questions to the archives may be out at once. An old taking may need one.
+const QUESTIONS: usize = 64;
 
-type Judging = AbortOnDropHandle<Result<(Paid, Judgement), Error>>;
+type Judged = Result<(Paid, Judgement), Error>;
+
+/// A task that judges the takings up to `end`, and gives each as soon as it and those before it are judged.
+struct Judging {
+    end: u64,
+    judged: mpsc::UnboundedReceiver<Box<Judged>>,
+    _task: AbortOnDropHandle<()>,
+}
 
 /// A payment received.
 #[derive(Clone, Debug)]
@@ -43,6 +55,7 @@ pub struct Takings {
     mark: Mark,
     /// The takings from the mark on.
     ahead: VecDeque<Judging>,
+    questions: Arc<Semaphore>,
 }
 
 impl Takings {
@@ -54,7 +67,14 @@ impl Takings {
     ) -> Result<Self, Error> {
         let fits = |own: &Mark| from.digest.is_none() || *own == from;
         let mark = held(&store)?.mark(from.next)?.filter(fits).ok_or(Error::OtherTill(from))?;
-        Ok(Self { store, requests, count, mark, ahead: VecDeque::new() })
+        Ok(Self {
+            store,
+            requests,
+            count,
+            mark,
+            ahead: VecDeque::new(),
+            questions: Arc::new(Semaphore::new(QUESTIONS)),
+        })
     }
 
     /// The same till's takings after `from`.
@@ -72,19 +92,19 @@ impl Takings {
     pub async fn next(&mut self) -> Result<Taking, Error> {
         let number = self.mark.next;
         let count = *self.count.wait_for(|&count| count > number).await.map_err(|_| Error::TillStopped)?;
-        for later in number + self.ahead.len() as u64..count.min(number + READ_AHEAD) {
-            let (store, requests) = (self.store.clone(), self.requests.clone());
-            self.ahead.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
-                let paid = held(&store)?.taking(later)?.paid(requests.inquirer.network());
-                requests
-                    .judge_for_delivery(&paid, count - number > READ_AHEAD)
-                    .await
-                    .map(|judgement| (paid, judgement))
-            })));
+        while self.ahead.len() < TASKS {
+            let first = self.ahead.back().map_or(number, |last| last.end);
+            if first == count {
+                break;
+            }
+            let (end, (sender, judged)) = (count.min(first + TOGETHER), mpsc::unbounded_channel());
+            let company = Company { is_large: count - number > TOGETHER, questions: self.questions.clone() };
+            let task = judge(self.store.clone(), self.requests.clone(), first..end, company, sender);
+            self.ahead.push_back(Judging { end, judged, _task: AbortOnDropHandle::new(tokio::spawn(task)) });
         }
-        let judged = (&mut self.ahead[0]).await.unwrap_or(Err(Error::TillStopped));
+        let judged = self.ahead[0].judged.recv().await.map_or(Err(Error::TillStopped), |it| *it);
         let (paid, Judgement { disposition, returned, .. }) = judged.inspect_err(|_| self.ahead.clear())?;
-        self.ahead.pop_front();
+        self.ahead.pop_front_if(|first| first.end == number + 1);
         self.mark = self.mark.after(paid.confirmation.id());
         Ok(Taking { number, mark: self.mark, paid, disposition, returned })
     }
@@ -99,5 +119,30 @@ impl Takings {
             );
         }
         Ok(found)
+    }
+}
+
+async fn judge(
+    store: Weak<TillStore>,
+    requests: Requests,
+    numbers: Range<u64>,
+    company: Company,
+    judged: mpsc::UnboundedSender<Box<Judged>>,
+) {
+    let takings = Vec::from_iter(numbers.map(|number| held(&store)?.taking(number)));
+    let stems =
+        Vec::from_iter(takings.iter().map(|it| Order::key_of(&it.as_ref().ok()?.payment().terms.reference)));
+    // After a failure each order is read by itself, so that only its own taking fails.
+    let mut orders = requests.files.orders.read_all(&stems).await.unwrap_or_default().into_iter();
+    let (requests, company, mut judging) = (&requests, &company, FuturesOrdered::new());
+    for taking in takings {
+        let order = orders.next().flatten();
+        judging.push_back(async move {
+            let paid = taking?.paid(requests.inquirer.network());
+            requests.judge_for_delivery(&paid, order, company).await.map(|judgement| (paid, judgement))
+        });
+    }
+    while let Some(next) = judging.next().await {
+        let _the_caller_has_left = judged.send(Box::new(next));
     }
 }
