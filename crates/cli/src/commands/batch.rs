@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 use tallyline_paperwork::report::{self, Status};
@@ -22,6 +23,8 @@ use crate::exit::Usage;
 
 /// How many runs the wallet is given at once. The next is then ready whenever one ends.
 const RUNS_AHEAD: usize = 3;
+/// How many runs' worth of bills are looked up at once.
+const CHECKED_AT_ONCE: usize = 6;
 /// How often progress is printed where there is no terminal.
 const PROGRESS_EVERY: Duration = Duration::from_secs(2);
 
@@ -74,9 +77,14 @@ impl Payroll<'_> {
         // A bank that is down stops no batch that the saved allowance covers.
         let refreshed = wallet.refresh().await;
         let (balance, mut faults, mut due) = (wallet.balance(), Faults::default(), 0);
-        for transfers in self.batch.transfers.chunks(MAX_RUN_BILLS) {
-            let bills: Vec<_> = transfers.iter().map(|transfer| self.bill(transfer)).collect();
-            for (transfer, foreseen) in transfers.iter().zip(wallet.foresee(&bills).await?) {
+        let parts = stream::iter(self.batch.transfers.chunks(MAX_RUN_BILLS)).map(|transfers| async move {
+            let bills =
+                Vec::from_iter(transfers.iter().map(|it| Bill::new(it.payee, it.amount, it.reference)));
+            (transfers, wallet.foresee(&bills).await)
+        });
+        let mut parts = parts.buffered(CHECKED_AT_ONCE);
+        while let Some((transfers, foreseen)) = parts.next().await {
+            for (transfer, foreseen) in transfers.iter().zip(foreseen?) {
                 let known = foreseen
                     .inspect_err(|why| faults.add(format_args!("{}: {why}", self.batch.place(transfer))));
                 self.statuses.push(match known {

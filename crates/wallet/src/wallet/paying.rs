@@ -55,17 +55,22 @@ impl Wallet {
     }
 
     /// For each of some thousands of bills: the payment that it has so far, if any, or why [`Self::start_all`] would decline it.
-    /// It signs nothing.
+    /// It signs nothing, and several calls can read the disk at once.
     pub async fn foresee(
         &self,
         bills: &[Bill],
     ) -> Result<Vec<Result<Option<(PaymentId, PaymentState)>, Declined>>, Error> {
         self.learn_amendments(bills.iter().map(|bill| bill.payee.bank).collect()).await;
-        let topics: Vec<_> = bills.iter().filter_map(|bill| Topic::of(bill.payee, &bill.reference)).collect();
-        self.shared.recalling(Wanted::Topics(&topics), |state, now| {
-            let with_state = |id: Option<_>| state.payer.outgoing(id?).map(|it| (it.id, it.state));
-            bills.iter().map(|bill| state.payer.foresee(now, bill).map(with_state)).collect()
-        })
+        let (shared, bills) = (self.shared.clone(), bills.to_vec());
+        let foresee = move || {
+            let topics =
+                Vec::from_iter(bills.iter().filter_map(|bill| Topic::of(bill.payee, &bill.reference)));
+            shared.recalling(Wanted::Topics(&topics), |state, now| {
+                let with_state = |id: Option<_>| state.payer.outgoing(id?).map(|it| (it.id, it.state));
+                bills.iter().map(|bill| state.payer.foresee(now, bill).map(with_state)).collect()
+            })
+        };
+        spawn_blocking(foresee).await.map_err(|_| Error::Stopped)?
     }
 
     /// The payments with just this payee and reference that are not dead. An empty reference has none.
