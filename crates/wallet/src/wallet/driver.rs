@@ -1,6 +1,7 @@
 //! The task behind a wallet. It decides nothing: it saves what the payer has decided, and carries out its actions.
 //!
-//! Whatever is decided during one write goes into the next, so many payments share one fsync.
+//! Whatever is decided during one write goes into the next, so many payments share one fsync. A long write has a thread of its own,
+//! so a run is signed while the receipts of the last are being saved.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -8,7 +9,9 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use futures_util::FutureExt;
-use tallyline_payer::{Action, BankAnswer, Checkpoint, Inquiry, ListQuestion, Listing, News, Opening, Payer};
+use tallyline_payer::{
+    Action, BankAnswer, Checkpoint, Inquiry, ListQuestion, Listing, News, Opening, Payer, Record,
+};
 use tallyline_protocol::{Amount, MAX_BUNDLE_PAYMENTS, PaymentId, Retry, random};
 use tallyline_service::api::client::CallError;
 use tallyline_store::Log;
@@ -23,7 +26,24 @@ use crate::{Courier, Deliveries, Delivery, Error, Fate, Outcome, Submission};
 /// A wallet that has nothing to do files a checkpoint after so many entries.
 pub(super) const MAX_UNFILED_AT_REST: u64 = 512;
 
+/// Writing so many records takes longer than a sync does. Fewer are written by the thread that decides.
+const LONG_WRITE: usize = 256;
+
+/// Records, with what must wait until they are durable.
+struct Write {
+    log: Log,
+    records: Vec<Record>,
+    receipts: HashMap<PaymentId, Proven>,
+    /// One that is due, and whether the payer was idle.
+    checkpoint: Option<(Checkpoint, bool)>,
+    /// It outlasts the log.
+    shared: Arc<Shared>,
+}
+
 pub(super) struct Driver {
+    /// Absent while it is being written. It comes first, since a wallet counts as closed once `shared` is dropped.
+    log: Option<Log>,
+    writing: JoinSet<Result<Write, Error>>,
     shared: Arc<Shared>,
     courier: Courier,
     deliveries: Deliveries,
@@ -44,8 +64,8 @@ impl Driver {
         (courier, deliveries): (Courier, Deliveries),
         saved: watch::Sender<u64>,
     ) -> Self {
-        let (receipts, errands, filing) = Default::default();
-        Self { shared, courier, deliveries, saved, receipts, errands, filing, filed: 0 }
+        let (log, writing, receipts, errands, filing) = Default::default();
+        Self { log, writing, shared, courier, deliveries, saved, receipts, errands, filing, filed: 0 }
     }
 
     pub async fn run(self, log: Log) {
@@ -53,46 +73,77 @@ impl Driver {
         tracing::error!(%error, "the wallet has stopped");
     }
 
-    async fn drive(mut self, mut log: Log) -> Result<Infallible, Error> {
-        self.filed = *self.shared.filed.borrow();
-        let mut news = Vec::new();
+    async fn drive(mut self, log: Log) -> Result<Infallible, Error> {
+        (self.log, self.filed) = (Some(log), *self.shared.filed.borrow());
+        let (mut news, mut written) = (Vec::new(), None);
         loop {
             // A step of a long run takes milliseconds. On one of the runtime's threads, it would keep the courier from checking
             // receipts meanwhile.
-            let step = move || self.step(&mut log, news).map(|()| (self, log));
-            (self, log) = match spawn_blocking(step).await {
+            self = match spawn_blocking(move || self.step(news, written).map(|()| self)).await {
                 Err(error) if error.is_cancelled() => return std::future::pending().await,
                 stepped => stepped.map_err(|_| Error::Stopped)??,
             };
-            news = self.wait().await;
+            (news, written) = self.wait().await?;
         }
     }
 
-    /// Decides, saves, and then acts. It blocks.
-    fn step(&mut self, log: &mut Log, news: Vec<Delivery>) -> Result<(), Error> {
-        self.take_news(news);
-        let (records, checkpoint) = {
-            let payer = &mut self.shared.state.lock().payer;
-            payer.advance(self.shared.now(), random::value());
-            (
-                payer.poll_unsaved(),
-                self.is_checkpoint_due(payer).then(|| (payer.checkpoint(), payer.is_idle())),
-            )
-        };
-        let receipts = std::mem::take(&mut self.receipts);
-        if !records.is_empty() {
-            // A crash here loses only payments that nobody has seen, and proofs that can be had again.
-            self.shared.storage.save(log, &self.shared.folder, &records, &receipts)?;
-            self.shared.state.lock().payer.handle_saved(log.next());
-            self.saved.send_replace(log.next());
+    /// Decides, saves, and does what rests only on saved records. It blocks.
+    fn step(&mut self, news: Vec<Delivery>, written: Option<Write>) -> Result<(), Error> {
+        if let Some(written) = written {
+            let receipts = self.end_write(written);
+            let next = self.write()?;
+            self.act(&receipts);
+            next.into_iter().for_each(|write| self.finish(write));
         }
+        self.take_news(news);
+        if self.receipts.len() >= LONG_WRITE {
+            self.write()?.into_iter().for_each(|write| self.finish(write));
+        }
+        self.shared.state.lock().payer.advance(self.shared.now(), random::value());
+        match self.write()? {
+            Some(write) => self.finish(write),
+            None => self.act(&HashMap::default()),
+        }
+        Ok(())
+    }
+
+    /// Saves all that has been decided, unless a write is under way. It returns a short write, and leaves a long one to its thread.
+    fn write(&mut self) -> Result<Option<Write>, Error> {
+        let Some(log) = self.log.take() else { return Ok(None) };
+        let write = {
+            let payer = &mut self.shared.state.lock().payer;
+            let checkpoint = self.is_checkpoint_due(payer).then(|| (payer.checkpoint(), payer.is_idle()));
+            Write {
+                log,
+                records: payer.poll_unsaved(),
+                receipts: std::mem::take(&mut self.receipts),
+                checkpoint,
+                shared: self.shared.clone(),
+            }
+        };
+        if write.records.len() < LONG_WRITE {
+            return write.save().map(Some);
+        }
+        self.writing.spawn_blocking(move || write.save());
+        Ok(None)
+    }
+
+    fn finish(&mut self, written: Write) {
+        let receipts = self.end_write(written);
+        self.act(&receipts);
+    }
+
+    /// Tells everyone that a write is durable, and returns its receipts.
+    fn end_write(&mut self, Write { log, receipts, checkpoint, .. }: Write) -> HashMap<PaymentId, Proven> {
+        self.shared.state.lock().payer.handle_saved(log.next());
+        self.saved.send_if_modified(|saved| std::mem::replace(saved, log.next()) != log.next());
+        self.log = Some(log);
         if let Some((checkpoint, is_idle)) = checkpoint {
             let shared = self.shared.clone();
             self.filed = checkpoint.snapshot.entries;
             self.filing.spawn_blocking(move || file(&shared, &checkpoint, is_idle));
         }
-        self.act(&receipts);
-        Ok(())
+        receipts
     }
 
     fn is_checkpoint_due(&self, payer: &Payer) -> bool {
@@ -152,21 +203,23 @@ impl Driver {
         submit(&mut sends);
     }
 
-    /// Waits until there is something to do, and returns the courier's news.
-    async fn wait(&mut self) -> Vec<Delivery> {
-        let mut all = Vec::new();
+    /// Waits until there is something to do, and returns the courier's news, and the write that has ended, if any.
+    async fn wait(&mut self) -> Result<(Vec<Delivery>, Option<Write>), Error> {
+        let (mut all, mut written) = (Vec::new(), None);
         let due = self.shared.state.lock().payer.poll_timeout();
         tokio::select! {
             () = self.shared.changed.notified() => {}
             () = tokio::time::sleep(due.map_or(Duration::MAX, |due| due.since(self.shared.now().steady))) => {}
             Some(news) = self.deliveries.next() => all = news,
+            ended @ Some(_) = self.writing.join_next() => written = ended,
             Some(_) = self.filing.join_next() => {}
         }
         while let Some(Some(news)) = self.deliveries.next().now_or_never() {
             all.extend(news);
         }
         while self.errands.try_join_next().is_some() {}
-        all
+        let written = written.or_else(|| self.writing.try_join_next());
+        Ok((all, written.map(|ended| ended.map_err(|_| Error::Stopped)?).transpose()?))
     }
 
     fn take_news(&mut self, news: Vec<Delivery>) {
@@ -192,6 +245,17 @@ impl Driver {
                 }
             }
         }
+    }
+}
+
+impl Write {
+    /// A crash here loses only payments that nobody has seen, and proofs that can be had again.
+    fn save(mut self) -> Result<Self, Error> {
+        let records = std::mem::take(&mut self.records);
+        if !records.is_empty() {
+            self.shared.storage.save(&mut self.log, &self.shared.folder, &records, &self.receipts)?;
+        }
+        Ok(self)
     }
 }
 
