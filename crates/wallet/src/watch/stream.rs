@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
+use futures_util::future::try_join_all;
 use tallyline_protocol::{Parcel, PaymentId, random};
 use tallyline_service::api::client::CallError;
-use tallyline_service::api::delivery::{GRACE, Page, Source, StreamQuery};
+use tallyline_service::api::delivery::{GRACE, MAX_WANTED, Page, Source, StreamQuery};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::roles::{Roles, Seat, State};
@@ -17,6 +18,9 @@ const MAX_WAITING_PAGES: usize = 256;
 
 /// A stream that names a former lead is opened again after a time in this range, since all that lead's tills have just moved.
 const RENEWED_AFTER: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(10);
+
+/// How many requests an archive is sent at once, by a watch that lacks enough to fill them.
+const ARCHIVE_FETCHES: usize = 4;
 
 pub(super) struct Stream<'a> {
     shared: &'a Shared,
@@ -107,7 +111,7 @@ impl<'a> Stream<'a> {
         loop {
             // Pages go on being read while one waits. Otherwise a lead that is a little late with each could be ever later.
             let now = Instant::now();
-            let is_ripe = |page: &mut Waiting| page.due <= now || self.lacking(&page.ids).is_empty();
+            let is_ripe = |page: &mut Waiting| page.due <= now || self.has_all(&page.ids);
             if let Some(page) = std::iter::from_fn(|| waiting.pop_front_if(is_ripe)).reduce(Waiting::join) {
                 end = (!page.more || page.ids.is_empty()).then_some(Ending::Read { is_whole: !page.more });
                 if self.pass(page).await?.is_break() {
@@ -158,7 +162,7 @@ impl<'a> Stream<'a> {
         &mut self,
         Waiting { ids, cursor, more, .. }: Waiting,
     ) -> Result<ControlFlow<()>, CallError> {
-        if !self.lacking(&ids).is_empty() && Box::pin(self.fetch(&ids)).await?.is_break() {
+        if !self.has_all(&ids) && Box::pin(self.fetch(&ids)).await?.is_break() {
             return Ok(ControlFlow::Break(()));
         }
         if let Seat::Archive(index) = self.seat
@@ -177,29 +181,41 @@ impl<'a> Stream<'a> {
 
     /// It breaks off if this node takes the lead while more is missing. Its stream then brings the rest, where each fetch would take
     /// a new connection for half a megabyte, and a busy shop would fall ever further behind.
-    async fn fetch(&mut self, ids: &[PaymentId]) -> Result<ControlFlow<()>, CallError> {
-        let mut asked = usize::MAX;
+    async fn fetch(&mut self, mut ids: &[PaymentId]) -> Result<ControlFlow<()>, CallError> {
+        let requests = if matches!(self.seat, Seat::Archive(_)) { ARCHIVE_FETCHES } else { 1 };
+        let mut asked = Vec::new();
         loop {
             // A source that stalls in its turn holds up the others only this long.
             let _turn = timeout(GRACE, self.shared.fetching.lock()).await;
             let _room = self.shared.watcher.fetches.acquire().await;
-            let lacking = self.lacking(ids);
+            // A new till's pages name millions, so only the next few are looked at.
+            let lacking = {
+                let heard = self.shared.ids.lock();
+                ids = &ids[ids.iter().take_while(|id| heard.contains(id)).count()..];
+                Vec::from_iter(
+                    ids.iter().copied().filter(|id| !heard.contains(id)).take(requests * MAX_WANTED),
+                )
+            };
             if lacking.is_empty() {
                 return Ok(ControlFlow::Continue(()));
             }
             // An archive has then taken its word back, and will name them again if they are the account's. A delivery node has
             // dropped them, or made them up.
-            if lacking.len() >= std::mem::replace(&mut asked, lacking.len()) {
+            if lacking == asked {
                 self.shared.change(|roles| roles.summons += u64::from(matches!(self.seat, Seat::Node(_))));
                 return Ok(ControlFlow::Continue(()));
             }
             let (before, lead) = (self.brought, self.shared.roles.borrow().lead());
-            self.take(&self.source.fetch(&lacking).await?).await?;
+            let parcels =
+                try_join_all(Vec::from_iter(lacking.chunks(MAX_WANTED).map(|ids| self.source.fetch(ids))))
+                    .await?;
+            self.take(&Vec::from_iter(parcels.into_iter().flatten())).await?;
+            asked = lacking;
             if self.brought > before && self.state == State::Level {
                 self.shared.change(|roles| roles.handle_overtaking(self.seat, Instant::now()));
             }
             let has_taken_lead = lead != self.seat && self.shared.roles.borrow().lead() == self.seat;
-            if has_taken_lead && matches!(self.seat, Seat::Node(_)) && !self.lacking(ids).is_empty() {
+            if has_taken_lead && matches!(self.seat, Seat::Node(_)) && !self.has_all(ids) {
                 return Ok(ControlFlow::Break(()));
             }
         }
@@ -234,9 +250,9 @@ impl<'a> Stream<'a> {
         Ok(ids)
     }
 
-    fn lacking(&self, ids: &[PaymentId]) -> Vec<PaymentId> {
+    fn has_all(&self, ids: &[PaymentId]) -> bool {
         let heard = self.shared.ids.lock();
-        ids.iter().copied().filter(|id| !heard.contains(id)).collect()
+        ids.iter().all(|id| heard.contains(id))
     }
 
     fn set_state(&mut self, state: State) {
