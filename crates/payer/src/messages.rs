@@ -27,7 +27,7 @@ pub enum Action {
         cancels: Vec<Payment>,
     },
     /// Ask the archives for a payment's proof. The answer is [`crate::Payer::handle_finding`].
-    Inquire(Inquiry),
+    Inquire(Box<Inquiry>),
     /// Read the account's line from the archives. Give each proof to [`crate::Payer::handle_settlement`]. The answer is then
     /// [`crate::Payer::handle_listing`].
     List(ListQuestion),

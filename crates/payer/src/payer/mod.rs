@@ -262,7 +262,7 @@ impl Payer {
             let payment = *self.line.payment(id);
             let has_lost = self.line.settled.overlaps(&payment.terms.range());
             let payment = (has_lost || !self.line.called_off.contains(&id)).then_some(payment);
-            self.act(Action::Inquire(Inquiry { id, payment }));
+            self.act(Action::Inquire(Box::new(Inquiry { id, payment })));
         }
         // A cancel that shares its range with a dead payment's yeses gets no receipt, and only an archive has the release.
         if self.line.open_cancels().any(|cancel| self.tracker.sent.contains(&cancel.id)) {

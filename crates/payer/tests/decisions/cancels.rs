@@ -14,7 +14,7 @@ fn a_cancel_stops_the_sending_and_its_receipt_proves_the_death_with_no_archive()
     let cancels = world.cancel(&mut phone, id);
     assert_eq!(world.cancel(&mut phone, id), cancels);
     assert!(phone.sending.keys().eq(&cancels));
-    assert!(phone.questions.contains(&Action::Inquire(Inquiry { id, payment: None })));
+    assert!(phone.questions.contains(&Action::Inquire(Box::new(Inquiry { id, payment: None }))));
 
     assert_eq!(world.finish(&mut phone, ticket), Err(Declined::Dead(id)));
     let entry = phone.payer.outgoing(id).unwrap().proof.unwrap();

@@ -241,7 +241,8 @@ impl World {
         let (now, is_honest) = (self.now(device), self.archive_is_up && !self.archive_lies);
         for question in std::mem::take(&mut device.questions) {
             match question {
-                Action::Inquire(Inquiry { id, payment }) => {
+                Action::Inquire(inquiry) => {
+                    let Inquiry { id, payment } = *inquiry;
                     let payment = payment.or(self.cases.get(&id).map(|case| case.payment));
                     device.payer.handle_finding(
                         now,

@@ -161,7 +161,7 @@ impl Driver {
                 // The courier has brought its receipt, and so has done with it.
                 Action::Withdraw(id) if receipts.contains_key(&id) => {}
                 Action::Send { .. } | Action::Withdraw(_) | Action::Fill { .. } => for_courier.push(action),
-                Action::Inquire(inquiry) => _ = self.errands.spawn(inquire(shared(), inquiry)),
+                Action::Inquire(inquiry) => _ = self.errands.spawn(inquire(shared(), *inquiry)),
                 Action::List(question) => _ = self.errands.spawn(list(shared(), question)),
                 Action::AskBank => _ = self.errands.spawn(ask_bank(shared())),
                 Action::AskNews => _ = self.errands.spawn(ask_news(shared())),

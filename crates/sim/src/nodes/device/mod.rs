@@ -233,7 +233,7 @@ impl Device {
                 cancels.iter().for_each(|&cancel| _ = context.signed(cancel));
                 self.courier.handle_resend(route, cancels);
             }
-            Action::Inquire(inquiry) => self.memory.replies.push((arrival, asker.inquire(inquiry))),
+            Action::Inquire(inquiry) => self.memory.replies.push((arrival, asker.inquire(*inquiry))),
             Action::List(question) => self.memory.replies.push((arrival, asker.list(question))),
             Action::AskBank => self.memory.replies.push((arrival, asker.ask_bank())),
             Action::AskNews => self.memory.replies.push((arrival, asker.ask_news())),
