@@ -23,8 +23,9 @@ use crate::exit::Usage;
 
 /// How many runs the wallet is given at once. The next is then ready whenever one ends.
 const RUNS_AHEAD: usize = 3;
-/// How many runs' worth of bills are looked up at once.
-const CHECKED_AT_ONCE: usize = 6;
+/// How many bills are looked up together, and how many such parts at once.
+const CHECKED_TOGETHER: usize = 32_768;
+const CHECKED_AT_ONCE: usize = 4;
 /// How often progress is printed where there is no terminal.
 const PROGRESS_EVERY: Duration = Duration::from_secs(2);
 
@@ -77,7 +78,7 @@ impl Payroll<'_> {
         // A bank that is down stops no batch that the saved allowance covers.
         let refreshed = wallet.refresh().await;
         let (balance, mut faults, mut due) = (wallet.balance(), Faults::default(), 0);
-        let parts = stream::iter(self.batch.transfers.chunks(MAX_RUN_BILLS)).map(|transfers| async move {
+        let parts = stream::iter(self.batch.transfers.chunks(CHECKED_TOGETHER)).map(|transfers| async move {
             let bills =
                 Vec::from_iter(transfers.iter().map(|it| Bill::new(it.payee, it.amount, it.reference)));
             (transfers, wallet.foresee(&bills).await)

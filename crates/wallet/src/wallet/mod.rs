@@ -1,6 +1,7 @@
 //! A key, its log and a courier, behind one handle. The [`Payer`] inside makes every decision.
 
 mod driver;
+mod history;
 mod paying;
 mod pending;
 mod progress;
@@ -9,7 +10,6 @@ mod sieve;
 pub(crate) mod storage;
 mod turnstile;
 
-use std::convert::Infallible;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -34,11 +34,7 @@ use crate::inquiry::{Inquirer, patiently};
 use crate::queue::{Owed, Source, WorkQueue};
 use crate::{
     Balance, Courier, CourierOptions, Declined, Error, Identity, OutgoingPayment, PASS_FILE, Paid, Route,
-    disk,
 };
-
-/// So many entries of the log are looked up together, on several cores.
-const HISTORY_AT_ONCE: u64 = 1024;
 
 /// An account's wallet. Its clones share one state, and may have many payments in flight.
 ///
@@ -80,7 +76,7 @@ impl Wallet {
         let identity = Identity { bank, key: key.clone(), address: None };
         identity.save(folder.as_ref())?;
         let mut log = storage::open(folder.as_ref())?;
-        disk::write(&mut log, [(wire::encode(&Entry::Behind(false)), [])].into_iter())?;
+        crate::disk::write(&mut log, [(wire::encode(&Entry::Behind(false)), [])].into_iter())?;
         Ok(identity.account())
     }
 
@@ -259,20 +255,6 @@ impl Wallet {
     /// Whether the wallet knows that it may lack payments of its key, as an old copy does until it is [restored](Self::restore).
     pub fn is_behind(&self) -> bool {
         self.shared.state.lock().payer.is_behind()
-    }
-
-    /// Every payment that it has saved, in the order in which it did, read from the disk a few at a time. See [`Self::is_behind`].
-    pub fn history(&self) -> impl DoubleEndedIterator<Item = Result<OutgoingPayment, Error>> {
-        let read = |&number: &u64| {
-            let Some(payment) = self.shared.storage.payment(number)? else { return Ok(None) };
-            Ok(Some(self.payment(payment.id(self.network()))?).filter(|it| it.entry == number))
-        };
-        let saved = *self.saved.borrow();
-        (0..saved.div_ceil(HISTORY_AT_ONCE)).flat_map(move |part| {
-            let numbers = Vec::from_iter(part * HISTORY_AT_ONCE..saved.min((part + 1) * HISTORY_AT_ONCE));
-            let Ok(found) = disk::search(&numbers, |number| Ok::<_, Infallible>(read(number)));
-            found.into_iter().filter_map(Result::transpose)
-        })
     }
 
     /// All of [`Self::history`], in the order of the line.

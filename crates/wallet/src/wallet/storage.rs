@@ -2,6 +2,7 @@
 //!
 //! The index also has the payer's snapshot, so opening replays only the entries after that.
 
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -28,8 +29,9 @@ const BY_TOPIC: u8 = 2;
 const TABLES: u8 = 3;
 /// Two ids or topics that start alike only cost a needless read.
 const KEY_BYTES: usize = 8;
+const ALL_KEYS: RangeInclusive<&[u8]> = RangeInclusive::new(&[], &[u8::MAX; 64]);
 
-/// A sieve is made once the look-ups so far have cost about what that does: one for each so many entries, and never for a few.
+/// Reading a whole table costs about one look-up for each so many entries. It is never done for a few.
 const ENTRIES_PER_LOOK_UP: u64 = 256;
 const FEW_LOOK_UPS: u64 = 1024;
 
@@ -168,19 +170,13 @@ impl Storage {
 
     /// The filed payments that are wanted, and perhaps others, in the form that [`Payer::handle_recalled`] takes.
     pub fn recall(&self, wanted: Wanted) -> Result<(u64, Vec<OutgoingPayment>), Error> {
-        let (sifted, topics) = match wanted {
-            Wanted::Payment(_) => (u64::MAX, Vec::new()),
-            Wanted::Topics(topics) => self.sift(topics)?,
+        let (sifted, (searched, mut found)) = match wanted {
+            Wanted::Payment(id) => (u64::MAX, self.search(BY_ID, [id.0])?),
+            Wanted::Topics(topics) => {
+                let (sifted, topics) = self.sift(topics)?;
+                (sifted, self.search(BY_TOPIC, topics.iter().map(|topic| topic.0))?)
+            }
         };
-        let (searched, mut found) = self.index.read(|view| {
-            let rows = match wanted {
-                Wanted::Payment(id) => vec![view.endings(BY_ID, &id.0[..KEY_BYTES])?],
-                Wanted::Topics(_) => {
-                    disk::search(&topics, |topic| view.endings(BY_TOPIC, &topic.0[..KEY_BYTES]))?
-                }
-            };
-            rows.iter().flatten().map(|row| decode(row)).collect::<Result<Vec<Filed>, _>>()
-        })?;
         // In this order, each file of the log is visited once.
         found.sort_unstable_by_key(|filed| filed.entry);
         let complete = |Filed { entry, state, proof, is_adopted }| {
@@ -188,6 +184,42 @@ impl Storage {
             Ok(OutgoingPayment { id: payment.id(&self.network), payment, state, entry, proof, is_adopted })
         };
         Ok((searched.min(sifted), found.into_iter().map(complete).collect::<Result<_, Error>>()?))
+    }
+
+    /// What the index has of these payments, and perhaps of others, by the entries that added them.
+    pub fn filed_payments(&self, ids: impl Iterator<Item = PaymentId>) -> Result<HashMap<u64, Filed>, Error> {
+        Ok(self.search(BY_ID, ids.map(|id| id.0))?.1.into_iter().map(|filed| (filed.entry, filed)).collect())
+    }
+
+    /// The rows of a table that may be for these keys, and how many entries the index covers.
+    fn search(
+        &self,
+        table: u8,
+        keys: impl IntoIterator<Item = [u8; 32]>,
+    ) -> Result<(u64, Vec<Filed>), Error> {
+        let mut keys = Vec::from_iter(keys.into_iter().map(|key| key.as_chunks::<KEY_BYTES>().0[0]));
+        keys.sort_unstable();
+        self.index.read(|view| {
+            if keys.len() as u64 <= self.look_ups_per_scan() {
+                let rows = disk::search(&keys, |key| view.endings(table, key))?;
+                return rows.iter().flatten().map(|row| decode(row)).collect();
+            }
+            let (mut keys, mut found) = (keys.iter().peekable(), Vec::new());
+            for row in view.scan(table, ALL_KEYS, Direction::Ascending) {
+                let (row, _) = row?;
+                let (start, filed) = row.split_at(KEY_BYTES);
+                while keys.next_if(|key| key[..] < *start).is_some() {}
+                if keys.peek().is_some_and(|key| key[..] == *start) {
+                    found.push(decode(filed)?);
+                }
+            }
+            Ok(found)
+        })
+    }
+
+    /// Reading a whole table is worth it for more look-ups than this.
+    fn look_ups_per_scan(&self) -> u64 {
+        FEW_LOOK_UPS + self.log.next() / ENTRIES_PER_LOOK_UP
     }
 
     /// The payment that entry `number` added, if it added one.
@@ -219,16 +251,14 @@ impl Storage {
         }
     }
 
-    /// Those of these topics that may have been filed by the checkpoints up to so many entries. They are sorted, since
-    /// neighbouring keys share pages of the index.
+    /// Those of these topics that may have been filed by the checkpoints up to so many entries.
     fn sift(&self, topics: &[Topic]) -> Result<(u64, Vec<Topic>), Error> {
         let (mut sieve, count) = (self.sieve.lock(), topics.len() as u64);
         let look_ups = count + self.look_ups.fetch_add(count, Ordering::Relaxed);
-        if sieve.is_none() && look_ups > FEW_LOOK_UPS + self.log.next() / ENTRIES_PER_LOOK_UP {
+        if sieve.is_none() && look_ups > self.look_ups_per_scan() {
             let mut new = Sieve::new();
-            let all = &[][..]..=&[u8::MAX; 64][..];
             let fill = |view: &View| {
-                view.scan(BY_TOPIC, all, Direction::Ascending)
+                view.scan(BY_TOPIC, ALL_KEYS, Direction::Ascending)
                     .try_for_each(|row| row.map(|(key, _)| new.insert(&key)))
             };
             new.entries = self.index.read(fill)?.0;
@@ -236,7 +266,6 @@ impl Storage {
         }
         let mut topics = topics.to_vec();
         topics.retain(|topic| sieve.as_ref().is_none_or(|sieve| sieve.may_have(&topic.0)));
-        topics.sort_unstable();
         Ok((sieve.as_ref().map_or(u64::MAX, |sieve| sieve.entries), topics))
     }
 
