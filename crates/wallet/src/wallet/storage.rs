@@ -34,6 +34,8 @@ const ALL_KEYS: RangeInclusive<&[u8]> = RangeInclusive::new(&[], &[u8::MAX; 64])
 /// Reading a whole table costs about one look-up for each so many entries. It is never done for a few.
 const ENTRIES_PER_LOOK_UP: u64 = 256;
 const FEW_LOOK_UPS: u64 = 1024;
+/// So many at once are quicker on all cores than a scan is on one.
+const SHARED_LOOK_UPS: u64 = 8192;
 
 /// A busy wallet files a checkpoint after so many entries. It replays about as many if it is killed.
 pub(super) const MAX_UNFILED: u64 = 32_768;
@@ -200,7 +202,7 @@ impl Storage {
         let mut keys = Vec::from_iter(keys.into_iter().map(|key| key.as_chunks::<KEY_BYTES>().0[0]));
         keys.sort_unstable();
         self.index.read(|view| {
-            if keys.len() as u64 <= self.look_ups_per_scan() {
+            if keys.len() as u64 <= self.look_ups_per_scan().max(SHARED_LOOK_UPS) {
                 let rows = disk::search(&keys, |key| view.endings(table, key))?;
                 return rows.iter().flatten().map(|row| decode(row)).collect();
             }
