@@ -217,3 +217,22 @@ async fn a_till_that_is_far_behind_asks_about_few_takings_and_still_shows_what_h
     }
     assert!(searches.load(Ordering::Relaxed) < 500);
 }
+
+#[tokio::test]
+async fn reading_the_history_from_many_threads_never_stops_a_run_from_being_signed() {
+    let payroll = Payroll::new(6).await;
+    let folder = payroll.create("own");
+    let ids = payroll.pay(&folder, 0..2000).await;
+    let wallet = payroll.open(&folder).await;
+    let read = |wallet: Wallet| move || Vec::from_iter(wallet.history().take(2000).map(|it| it.unwrap().id));
+    let bills = Vec::from_iter((2000..2600).map(|number| payroll.bill(number)));
+    for run in bills.chunks(100) {
+        let readers = Vec::from_iter((0..16).map(|_| tokio::task::spawn_blocking(read(wallet.clone()))));
+        for pending in wallet.start_all(run).await {
+            pending.confirmed().await.unwrap();
+        }
+        for reader in readers {
+            assert_eq!(reader.await.unwrap(), ids);
+        }
+    }
+}
