@@ -95,7 +95,8 @@ fn no_route_shows_a_payment_or_an_account_to_anyone_else() {
                     assert_eq!(scene.leak_in(&answer.body), None, "{what}");
                     let says_only_no =
                         matches!(access, Some(Access::Account | Access::Bank | Access::Members))
-                            || (role == Role::Archive && ["/v1/payments", "/v1/expiry"].contains(&&**path));
+                            || ((role, &method) == (Role::Archive, &Method::GET)
+                                && ["/v1/payments", "/v1/expiry"].contains(&&**path));
                     if says_only_no {
                         assert_eq!(answer.status, status, "{what}: {url}");
                         assert!(
@@ -157,6 +158,8 @@ fn a_proof_of_death_shows_a_rival_only_to_the_payer() {
     assert_eq!([look_up(None).status, look_up(Some(&mallorys)).status], [401, 403]);
     let refusal = rig.submit(0, &rival).unwrap_err();
     assert_eq!((&*refusal.code, refusal.extensions.get("proof")), ("overlaps", None));
+    let refusal = scene.ask(ARCHIVE, Method::POST, "/v1/payments", None, Some(&body)).json();
+    assert_eq!((&refusal["code"], refusal.get("proof")), (&json!("overlaps"), None));
 }
 
 #[test]
