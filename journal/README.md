@@ -53,6 +53,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [Delivery nodes](wallets/delivery.md): how receipts reach 60,000 tills and 150 banks, and two collapses under overload.
 - [Bills and receipts that outlive a backup](wallets/bills-and-receipts.md): no bill is forgotten, and every receipt reaches the archives. *Partly superseded.*
 - [Wallets and tills that do not age](wallets/quick-clients.md): an index that can be thrown away, shared votes, and files of payments.
+- [The payer, the till and the SDK near their limits](wallets/clients-near-their-limits.md): timing stages where profiles are flat.
 - [A checkout that ends definitely](wallets/checkout.md): why the till decides, and how it pays back once across backups. *Partly superseded.*
 - [A wallet's saved state](wallets/purse.md): never paying a bill twice, across crashes and lost disks. *Partly superseded.*
 - [Old copies](wallets/old-copies.md): a wallet or a till that is put back from a backup, or whose disk fills. *Partly superseded.*

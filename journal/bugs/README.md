@@ -169,6 +169,7 @@ The scripts that they name are gone, and [a table](../testing/reproductions-reti
 |  | [An audit lacked an honest payment whose receipt was handed in](N-check-audit-lacks-handed-in.md) | fixed |
 |  | [With every gateway down, only Rust wallets can pay](N-check-clients-need-a-gateway.md) | fixed |
 |  | [A device that was behind could not keep a short deadline](N-clients-short-deadline.md) | fixed |
+|  | [Reading a wallet's history could stop it for good](N-clients-history-deadlock.md) | fixed |
 |  | [A forker's later votes keep a payment from the validators that missed it](N-check-forkers-votes-stop-resending.md) | fixed |
 |  | [A lost payment that had been deposited was credited again when its receipt came back](N-check-lost-history-makes-money.md) | fixed |
 |  | [A final payment with lost votes and one vote left is never settled](N-check-lost-votes-with-one-left.md) | fixed |
