@@ -116,7 +116,7 @@ class Network:
             for role in ("banks", "gateways", "archives")
         }
         name = file["name"].encode()
-        keys = enc(len(self.validators), *self.validators, len(self.banks), *self.banks)
+        keys = b"".join(enc(len(group), *(terms[0] for terms in group)) for group in (self.validators, self.banks))
         seconds: int = file.get("times", {}).get("longest_deadline_s", 3600)
         self.longest_deadline, setting = seconds * 1_000_000, b"" if seconds == 3600 else enc(seconds)
         self.id = digest("tl/network", len(name), name, file["byzantine"], file["omission"], keys, setting)
