@@ -1,5 +1,7 @@
 # Amendments: banks join and are suspended, and no verifier has to know
 
+*Amendments now also change [nodes and keys](keys.md), and a verifier needs those that give validators new keys.*
+
 **The problem.** The banks' keys are part of the network id. Adding a bank made a new network, in which old receipts and wallets failed,
 and nothing could stop a bank that issued money it did not have.
 
