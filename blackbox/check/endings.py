@@ -71,9 +71,8 @@ def every_payment_ends_and_the_archives_have_its_proof(h: History) -> Iterator[s
     for name, events in h.readers.items():
         ended, start = {e["id"] for e in events if e["event"] in ("confirmed", "dead")}, h.start(name)
         # A stranger cannot tell which payments are rivals, and no reader answers for one from before its start.
-        for id in due.keys() - h.confirmed.keys():
-            unseen = any(name == STRANGERS_READER or not h.answers_for(start, rival) for rival in h.ledger.rivals[id])
-            if unseen and not _has_its_own_noes(h, id):
+        for id in due.keys() - h.confirmed.keys() if name == STRANGERS_READER else ():
+            if h.ledger.rivals[id] and not _has_its_own_noes(h, id):
                 ended.add(id)
         yield from (f"{name} shows no end of {id}" for id in due.keys() - ended if h.answers_for(start, id))
     for lookup in h.events["lookup"]:

@@ -33,8 +33,6 @@ class Scenario:
     extras: tuple[str, ...] = ()
     # Harm that the network does not recover from, done once the recording is over.
     afterwards: Callable[[Rig], None] = lambda rig: None
-    # It takes all the cores that it can get, so no other scenario runs beside it.
-    alone: bool = False
     # Validators that may give a vote which is in no log.
     suspects: tuple[int, ...] = ()
     is_closed: bool = False
@@ -406,7 +404,7 @@ SCENARIOS = {
     "delivery": Scenario(48, failing_delivery, start_few, extras=("delivery",)),
     "witness-lines": Scenario(90, partial(lines.run, role="witness"), start_with_lines),
     "validator-lines": Scenario(90, partial(lines.run, role="validator"), start_with_lines),
-    "floods": Scenario(60, floods, start_few, background_rate=30, extras=("afar",), alone=True),
+    "floods": Scenario(60, floods, start_few, background_rate=30, extras=("afar",)),
 }
 CLOSED = ("crashes", "disks", "liars", "checkouts", "splits-and-crashes", "splits-and-liars", "amendments", "sdk")
 CLOSED += ("bad-disks",)  # for its full logging

@@ -9,7 +9,9 @@ import signal
 import subprocess
 import tempfile
 import time
+from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 from .. import heavy, local
@@ -117,7 +119,9 @@ class Runner:
         for share in shares:
             free.put(share)
         for name in names:
-            self.results.append(self.pool.submit(self._run, name, free.get(), free, is_apart))
+            share, folder = free.get(), _new_folder(self.out, name)
+            self.running.add(process := runs.start(name, folder, self.scale, share, is_apart))
+            self.results.append(self.pool.submit(self._see_out, name, folder, process, partial(free.put, share)))
         return free
 
     def record(self, names: list[str], shares: list[list[int]]) -> None:
@@ -126,15 +130,14 @@ class Runner:
         for _ in shares:
             free.get()
 
-    def _run(self, name: str, share: list[int], free: queue.SimpleQueue, is_apart: bool) -> None:
+    def _see_out(self, name: str, folder: Path, process: subprocess.Popen, free_its_cores: Callable[[], None]) -> None:
+        began = time.monotonic()
         try:
-            began, folder = time.monotonic(), _new_folder(self.out, name)
-            self.running.add(process := runs.start(name, folder, self.scale, share, is_apart))
             if not wait_until(lambda: has_ended(process) or (folder / RECORDED).exists(), HUNG_AFTER_S):
                 _end(process)
             recorded = time.monotonic()
         finally:
-            free.put(share)
+            free_its_cores()
         wait_until(lambda: has_ended(process), HUNG_AFTER_S)
         _end(process)
         self.running.discard(process)

@@ -39,12 +39,12 @@ class Program:
     verdicts: tuple[str, str] = ("", "")
 
     def run(self, name: str) -> Result:
-        streams = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
         environment = os.environ | {"TALLYLINE_BIN": str(PROGRAMS), "TALLYLINE_PROGRAM": str(PROGRAMS / "tallyline")}
         argv = [sys.executable if word == "python3" else word for word in self.command.split()]
-        done = subprocess.run(argv, text=True, env=environment, **streams)
-        print(done.stdout)
-        said = done.stdout.strip().rpartition("\n")[2]
+        done = subprocess.run(argv, text=True, env=environment, capture_output=True)
+        print(done.stdout, done.stderr)
+        ends = [text.strip().rpartition("\n")[2] for text in (done.stdout, done.stderr)]
+        said = next((end for end in ends if end.startswith(self.verdicts)), " ".join(ends))
         result = Result(name, self.promises.split(), summary=f"`{self.command}` said: {said}")
         if not said.startswith(self.verdicts[bool(done.returncode)]):
             result.flaw = said

@@ -1,13 +1,18 @@
 """The table calls a promise held only if a whole run tried it and none broke it. No network runs here."""
 
+import subprocess
+import tempfile
 import unittest
+from pathlib import Path
 from types import SimpleNamespace as Fake
+from unittest.mock import patch
 
+from .. import promises
 from ..check import CHECKS, light, weigh
 from ..check.result import OTHER, Result
 from ..local.scenarios import SCENARIOS
-from ..promises import chosen
-from ..promises.runs import EVERY, OTHERS
+from ..promises import chosen, release
+from ..promises.runs import EVERY, OTHERS, RECORDED
 from ..promises.table import PROMISES, row, table
 from ..stories import STORIES
 
@@ -62,3 +67,20 @@ class Table(unittest.TestCase):
     def test_runs_are_chosen_by_either_part_of_their_name(self):
         self.assertEqual(chosen(["liars", "heavy/liars"]), ["heavy/liars", "local/liars"])
         self.assertEqual(chosen([name.partition("/")[0] for name in EVERY]), chosen([]))
+
+    def test_the_release_makes_each_run_once_and_the_timed_ones_alone(self):
+        folders, company = {}, {}
+
+        def start(name, folder, _scale, _cores, _is_apart):
+            company[name] = {other for other, it in list(folders.items()) if not (it / RECORDED).exists()}
+            Result(name).save(folders.setdefault(name, folder))
+            return subprocess.Popen(["touch", folder / RECORDED], process_group=0)
+
+        with tempfile.TemporaryDirectory() as out, patch("blackbox.promises.runs.start", start), patch("sys.stdout"):
+            with patch("blackbox.local.build_sdk"):
+                self.assertTrue(promises.check(chosen(["release"]), Path(out), None, 1))
+            self.assertEqual(len(list(Path(out).glob("*/result.json"))), len(set(release.RUNS) & set(EVERY)))
+        self.assertEqual(list(company)[0], release.BACKGROUND)
+        self.assertEqual(len(company), len(release.RUNS))
+        for name, others in company.items():
+            self.assertFalse(others - {release.BACKGROUND} if name in release.ALONE else others & set(release.ALONE))
