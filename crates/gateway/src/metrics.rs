@@ -121,9 +121,10 @@ impl Metrics {
     }
 }
 
-/// A histogram with the usual buckets and one between each two, since a payment's aim lies within a doubling of its round trip.
+/// A histogram with the usual buckets and three between each two, since a payment's aim lies within a doubling of its round trip.
 pub(crate) fn stage(monitor: &Monitor, name: &str, help: &str) -> Histogram {
-    let buckets = exponential_buckets(0.00025, 2.0, 16).flat_map(|bound| [bound, 1.5 * bound]);
+    let buckets =
+        exponential_buckets(0.00025, 2.0, 16).flat_map(|bound| [1.0, 1.25, 1.5, 1.75].map(|it| it * bound));
     monitor.register(&format!("gateway_{name}_seconds"), help, Histogram::new(buckets))
 }
 

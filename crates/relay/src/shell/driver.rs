@@ -133,7 +133,13 @@ impl Driver {
                 // A wallet's idle link must stay idle, so that a validator can give its place to another.
                 _ = keepalives.tick(), if identity.is_some() => self.send_keepalives(),
             }
-            let is_behind = submissions.len() + echoes.len() == TURN / 8;
+            // Lone wallets submit one payment each, and their turn should be worth as much as that of a few links.
+            let room = (2 * TURN).saturating_sub(submissions.iter().map(Submission::cost).sum());
+            if submissions.len() == TURN / 8 {
+                submissions.extend(more_within(room, &mut submitted));
+            }
+            let is_behind =
+                submissions.len() >= TURN / 8 && !submitted.is_empty() || echoes.len() == TURN / 8;
             submissions.drain(..).chain(echoes.drain(..)).for_each(|submission| self.submit(submission));
             self.carry_out();
             // The validators' links share this thread, and a queue that never empties would keep it from them.
@@ -278,6 +284,18 @@ impl Driver {
     fn now(&self) -> Timestamp {
         START + self.epoch.elapsed()
     }
+}
+
+/// The submissions that are waiting, until they fill `room`.
+fn more_within(
+    mut room: usize,
+    submitted: &mut mpsc::Receiver<Submission>,
+) -> impl Iterator<Item = Submission> {
+    std::iter::from_fn(move || {
+        let next = (room > 0).then(|| submitted.try_recv().ok())??;
+        room = room.saturating_sub(next.cost());
+        Some(next)
+    })
 }
 
 impl Drop for Driver {

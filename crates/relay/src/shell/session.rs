@@ -77,6 +77,16 @@ struct Open {
     senders: HashMap<u64, mpsc::Sender<Reply>>,
 }
 
+impl Submission {
+    /// In payments.
+    pub fn cost(&self) -> usize {
+        match self {
+            Self::Copies { copies, .. } | Self::Forwarded { copies, .. } => copies.len().max(1),
+            Self::Withdrawal(..) => 1,
+        }
+    }
+}
+
 impl Submitter {
     /// Hands over payments. It never waits long: a relay that is full says so in a reply.
     pub async fn submit(&self, attempt: Attempt, payments: Vec<Payment>) {
