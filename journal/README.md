@@ -89,6 +89,8 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [Counting votes](gateways/counting-votes.md): a million votes a second, checked once and late.
 - [Duplicates](gateways/duplicates.md): answering a payment that comes again with its first votes.
 - [Stand-alone payments](gateways/stand-alone-payments.md): what a wallet on its own costs a gateway, and the size of its receipt.
+- [The legs of a payment](gateways/legs.md): where a gateway's time and CPU go, and why a bundler does not forward.
+- [Real phones](gateways/real-phones.md): what a TLS connection for each payment costs.
 
 ## Validators and witnesses
 

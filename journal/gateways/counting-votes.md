@@ -16,6 +16,8 @@ exactly 120 checks a bundle. Checking on arrival would be 150, mostly one at a t
 measured). Links are authenticated, so a false signature names a liar, and a quorum needs no liar: it is ignored for
 30 s. With 29 liars, one batch in that time is spoiled.
 
+They are now checked in [two batches](legs.md#each-change), so that payments wait only for the second.
+
 **Fetch earlier bundles lazily, and keep them.** A vote on another bundle is useless until that bundle's body says
 which payments it covers. The body is asked for once more than β validators cite it, while the far validators are still
 answering; or, if fewer do, only when a quorum has answered and the payment is still short. So liars cannot make a
