@@ -5,7 +5,7 @@ heavier loads, and assumed only the premises marked (i) in [the list](../../docs
 which also runs the script of every bug, and ends with one table.
 
 **Two recorders and two judges remain inside it.** The light judge verifies every log again in Python, which it cannot do for a million payments, and the heavy one takes the audit's word for the log.
-Merging them would have lost one or the other. They share the protocol's code, and the table holds both to the premises marked (i).
+Merging them would have lost one or the other. They share the protocol's code, and the table holds both to the premises marked (i). They were [merged later](one-rig-one-judge.md).
 
 ## What is stricter
 
