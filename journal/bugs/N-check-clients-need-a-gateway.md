@@ -30,7 +30,7 @@ The lab's wallets now do as the product's do: its couriers have the last resort,
 at most, but eight rivals that the other courier could not send took 5.9 s to end.
 
 **Tests.** The SDK's "pays a bill and a run through an archive while every gateway is frozen", which failed first, "two devices pay in turn while every gateway is dead", on a closed network, and "copies go to the archives as well only while no gateway answers".
-`npm run test:timed` holds the first two to a second. `heavy/no-gateway` has 1,000 payments a second.
+`npm run test:timed` holds the first two to a second. In Chromium on a devnet, five payments took 621 to 667 ms with the gateways frozen, and 27 to 32 ms with them dead. `heavy/no-gateway` has 1,000 payments a second.
 
 **Cost.** A thread in each archive, and one of each validator's 256 places for strangers. If gateways are too starved even to refuse, archives get up to two more requests for each late payment, beside the three look-ups that it already brought.
 

@@ -196,10 +196,13 @@ fn no_plot_breaks_a_promise() {
         let run = run(Scenario::with_a_plot(seed, None), false);
         run.unwrap_or_else(|violation| panic!("seed {seed}, with a plot, breaks {violation}")).counts
     };
-    let met: BTreeSet<_> = (0..60).flat_map(|seed| counts(seed).into_keys()).collect();
-    for what in
-        ["moves of a plot", "devices refused for holes", "payments paid back", "payments after a freeze"]
-    {
+    let mut met: BTreeSet<_> = (0..60).flat_map(|seed| counts(seed).into_keys()).collect();
+    for what in ["moves of a plot", "payments paid back", "payments after a freeze"] {
         assert!(met.contains(what), "no seed had {what}");
+    }
+    // Few seeds get this far, and a change to any rule changes which. So more are judged until one has.
+    let mut further = 60..600;
+    while !met.contains("devices refused for holes") {
+        met.extend(counts(further.next().expect("no seed had devices refused for holes")).into_keys());
     }
 }
