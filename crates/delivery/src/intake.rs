@@ -48,7 +48,7 @@ impl Intake {
                 let added = shelf.add(parcel, &verified, Instant::now());
                 if let Some((confirmation, _)) = verified.iter().next().filter(|_| added > 0) {
                     metrics.hear.observe(SystemClock.now().since(confirmation.timestamp()).as_secs_f64());
-                    metrics.check.observe(came_at.elapsed().as_secs_f64());
+                    metrics.handle_checked(came_at.elapsed());
                 }
                 Ok(added)
             };

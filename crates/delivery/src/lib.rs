@@ -76,9 +76,10 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
         |threads| Intake::new(network.clone(), identity.clone(), shelf.clone(), metrics.clone(), threads);
     // Hearing has threads of its own. Behind thousands of streams it would miss bundles, and fetching those costs far more.
     let (mut running, amendments) = (Vec::new(), Amendments::new(network.clone()));
-    let hearing = (0..threads().min(MAX_HEARING_THREADS).min(network.file().gateways.len()).max(1))
-        .map(|_| Ok((own_thread("hear", &mut running)?, intake(Threads::Own))))
-        .collect::<std::io::Result<_>>()?;
+    let hearing =
+        (0..(threads() - 1).clamp(1, MAX_HEARING_THREADS).min(network.file().gateways.len()).max(1))
+            .map(|_| Ok((own_thread("hear", &mut running)?, intake(Threads::Own))))
+            .collect::<std::io::Result<_>>()?;
     let (upkeep, intake, http) =
         (own_thread("upkeep", &mut running)?, intake(Threads::Blocking), client::new()?);
     upkeep.spawn(sources::follow(amendments.clone(), hearing, intake.clone()));

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::Histogram;
@@ -28,7 +29,8 @@ pub(crate) struct Metrics {
     pub streams_opened: Counter,
     pub fetches: Counter,
     pub hear: Histogram,
-    pub check: Histogram,
+    check: Histogram,
+    usual_check: Mutex<Duration>,
     pub send: Histogram,
     lag_ms: Gauge,
     held_bytes: Gauge,
@@ -68,6 +70,7 @@ impl Metrics {
             hear: monitor
                 .histogram("delivery_hear_seconds", "From a bundle's timestamp until its receipts are held"),
             check: monitor.histogram("delivery_check_seconds", "The part of that from their arrival on"),
+            usual_check: Mutex::default(),
             send: monitor.histogram(
                 "delivery_send_seconds",
                 "From then until a till's page is made, for a sample of the pages",
@@ -77,6 +80,18 @@ impl Metrics {
             held_ms: monitor.gauge("delivery_held_ms", "The age of the oldest receipt that is held"),
             monitor,
         }
+    }
+
+    /// A parcel has been shelved this long after it came.
+    pub fn handle_checked(&self, took: Duration) {
+        self.check.observe(took.as_secs_f64());
+        let mut usual = self.usual_check.lock();
+        *usual = (*usual * 63 + took) / 64;
+    }
+
+    /// The mean of those times, over the last few dozen parcels.
+    pub fn usual_check(&self) -> Duration {
+        *self.usual_check.lock()
     }
 
     /// The lag rises at once, and falls over about a second.

@@ -62,8 +62,9 @@ struct Options {
     #[arg(long, default_value_t = 0)]
     hidden: u64,
     /// What happens to the first node a third of the way through. A stall is a pause of half a second. A node that stutters
-    /// is frozen for two fifths of the time from then on, for up to 120 ms at once, as on a crowded host
-    #[arg(long, value_parser = ["kill", "pause", "stall", "stutter"])]
+    /// is frozen for two fifths of the time from then on, for up to 120 ms at once, as on a crowded host. One that hides sends its
+    /// clients nothing from the start, and seems well to the other nodes
+    #[arg(long, value_parser = ["kill", "pause", "stall", "stutter", "hide"])]
     fault: Option<String>,
     /// The nodes serve HTTPS
     #[arg(long)]
@@ -184,8 +185,8 @@ async fn run(options: &Options) {
     tokio::time::sleep(Duration::from_secs(options.seconds) / 3).await;
     match options.fault.as_deref() {
         Some("kill") => processes.kill(Role::Delivery.node(0)).unwrap(),
+        None | Some("hide") => {}
         Some(_) => processes.pause(Role::Delivery.node(0)).unwrap(),
-        None => {}
     }
     if options.fault.as_deref() == Some("stall") {
         tokio::time::sleep(Duration::from_millis(500)).await;

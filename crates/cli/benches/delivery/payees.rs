@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tallyline_protocol::{BankIndex, Network, Parcel, Payment, PaymentId, Timestamp, VerifiedParcel, wire};
 use tallyline_service::api::archive::{FeedPage, FeedQuery};
 use tallyline_service::api::client::{self, CallError};
-use tallyline_service::api::delivery::{ARCHIVE_GRACE, Audience, Checker, GRACE, Source, StreamQuery};
+use tallyline_service::api::delivery::{ARCHIVE_GRACE, Audience, Checker, GRACE, Page, Source, StreamQuery};
 use tallyline_service::{Clock, SystemClock, load_network};
 use tallyline_wallet::{Cursors, Watcher};
 use tokio::sync::Notify;
@@ -42,6 +42,9 @@ pub async fn run(dir: &Path, options: &Options) {
     let mut file = load_network(dir.join("network.toml")).unwrap().file().clone();
     let own = loopback(options.first_till.unwrap_or(0) / TILLS_IN_A_PROCESS);
     file.delivery.iter_mut().for_each(|node| node.http = node.http.replace(&loopback(0), &own));
+    if options.fault.as_deref() == Some("hide") {
+        file.delivery[0].http = hiding_node();
+    }
     let (network, mut tallies) = (Arc::new(Network::new(file).unwrap()), Vec::<Arc<Mutex<Tally>>>::new());
     let watcher = Watcher::new(network.clone()).unwrap();
     if let Some(first) = options.first_till {
@@ -97,6 +100,15 @@ pub async fn run(dir: &Path, options: &Options) {
         let all = tallies.iter().map(|it| it.lock().unwrap().clone()).fold(Tally::default(), Tally::add);
         println!("{}", serde_json::to_string(&all).unwrap());
     }
+}
+
+/// The URL of a server whose streams have one empty page.
+fn hiding_node() -> String {
+    let listener = tallyline_link::tcp::listen(([127, 0, 0, 1], 0).into()).unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let answer = async || Page::stream(stream::iter([Page::default()]).chain(stream::pending()));
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    url
 }
 
 impl Bank {

@@ -27,7 +27,9 @@ use crate::metrics::{Counted, Metrics};
 use crate::shelf::{Carries, Shelf};
 
 /// How much later than this node a lead may be, besides the pause between its reports.
-const HEAD_START: Duration = Duration::from_millis(12);
+const HEAD_START: Duration = Duration::from_millis(8);
+/// It also gets so many times this node's own delay. Busy nodes differ by more, and have less time to spare.
+const DELAYS_OF_HEAD_START: u32 = 3;
 const TICK: Duration = Duration::from_millis(3);
 
 /// The pause between a node's reports to each other node. It keeps them to about a thousand a second in all.
@@ -46,7 +48,7 @@ pub(crate) async fn run(
     let network = amendments.network();
     let nodes = network.file().delivery.iter().enumerate();
     let others = Vec::from_iter(nodes.filter(|(_, node)| node.link_key != identity.public()));
-    let peers = Mutex::new(Peers::new(others.iter().map(|(place, _)| *place), Instant::now()));
+    let peers = Mutex::new(Peers::new(others.iter().map(|(place, _)| *place)));
     let passes = Passes::of_member(network.clone(), identity).shunning_removed(amendments);
     let follow = async |place, url| {
         let (source, mut backoff) =
@@ -58,16 +60,18 @@ pub(crate) async fn run(
         }
     };
     let hedge = async {
-        let patience = report_pause(&network) + HEAD_START;
         let mut own = shelf.read(Audience::Nodes, None, Carries::Ids { lead: None }, Instant::now());
         loop {
             own.news().await;
             sleep(TICK).await;
+            let patience = report_pause(&network)
+                + HEAD_START
+                + DELAYS_OF_HEAD_START * (metrics.usual_check() + metrics.serious_lag());
             let (now, mut more) = (Instant::now(), true);
             while more {
                 let (page, _) = own.page(now.checked_sub(patience));
                 for parcel in &page.ids {
-                    let late = peers.lock().late_with(parcel, metrics.serious_lag(), now);
+                    let late = peers.lock().handle_due(parcel);
                     shelf.hedge(parcel, &late);
                 }
                 more = page.more;
@@ -87,6 +91,6 @@ async fn hear_reports(
     let _heard = Counted::new(&metrics.peers);
     loop {
         let page = pages.next().await?;
-        peers.lock().handle_report(place, page.ids, Instant::now());
+        peers.lock().handle_report(place, page.ids);
     }
 }

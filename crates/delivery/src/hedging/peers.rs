@@ -1,7 +1,6 @@
 //! Which of the other nodes are late with a parcel. Nothing here does I/O or reads a clock.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
 
 use tallyline_protocol::PaymentId;
 use tallyline_service::api::delivery::RecentIds;
@@ -10,37 +9,39 @@ use tallyline_service::api::delivery::RecentIds;
 const REMEMBERED: usize = 7000;
 /// A parcel is hedged for at most one in so many of the others. When all are late, each must not double the others' work.
 const ONE_IN: usize = 3;
-/// A node that is short of time hedges only for one that has been silent for so many times its own lag.
-const SILENT_LAGS: u32 = 4;
+/// The weight of each parcel in a node's record.
+const WEIGHT: f64 = 1.0 / 32.0;
 
 /// The other nodes, by their places in the network file.
 pub(super) struct Peers(BTreeMap<usize, Peer>);
 
+#[derive(Default)]
 struct Peer {
     /// A parcel is known by its first payment.
     parcels: RecentIds<REMEMBERED>,
-    reported_at: Instant,
+    /// The share of the last few dozen parcels with which it was late.
+    late_share: f64,
 }
 
 impl Peers {
-    pub fn new(places: impl Iterator<Item = usize>, now: Instant) -> Self {
-        Self(places.map(|place| (place, Peer { parcels: RecentIds::default(), reported_at: now })).collect())
+    pub fn new(places: impl Iterator<Item = usize>) -> Self {
+        Self(places.map(|place| (place, Peer::default())).collect())
     }
 
-    pub fn handle_report(&mut self, place: usize, parcels: Vec<PaymentId>, now: Instant) {
+    pub fn handle_report(&mut self, place: usize, parcels: Vec<PaymentId>) {
         let peer = self.0.get_mut(&place).expect("only the other nodes are followed");
-        for parcel in parcels {
-            peer.parcels.insert(parcel);
-            peer.reported_at = now;
-        }
+        parcels.into_iter().for_each(|parcel| _ = peer.parcels.insert(parcel));
     }
 
-    /// The nodes to hedge this parcel for, given this node's own `lag`. Those that have been silent for longest come first.
-    pub fn late_with(&self, parcel: &PaymentId, lag: Duration, now: Instant) -> Vec<usize> {
-        let is_late =
-            |peer: &Peer| !peer.parcels.contains(parcel) && now - peer.reported_at >= SILENT_LAGS * lag;
-        let mut late = Vec::from_iter(self.0.keys().copied().filter(|place| is_late(&self.0[place])));
-        late.sort_by_key(|place| self.0[place].reported_at);
+    /// The others have had their time for this parcel. Returns those to hedge it for, of which the most often late come first.
+    pub fn handle_due(&mut self, parcel: &PaymentId) -> Vec<usize> {
+        let mut late = Vec::new();
+        for (&place, peer) in &mut self.0 {
+            let is_late = !peer.parcels.contains(parcel);
+            peer.late_share += WEIGHT * (f64::from(is_late) - peer.late_share);
+            late.extend(is_late.then_some(place));
+        }
+        late.sort_by(|one, other| self.0[other].late_share.total_cmp(&self.0[one].late_share));
         late.truncate(self.0.len().div_ceil(ONE_IN));
         late
     }
@@ -51,14 +52,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn hedges_go_to_the_longest_silent_and_to_fewer_when_time_is_short() {
-        let (start, ms) = (Instant::now(), Duration::from_millis);
-        let (mut peers, [old, new]) = (Peers::new(1..8, start), [1, 2].map(|it| PaymentId([it; 32])));
-        for place in [1, 2, 3, 4, 6, 7] {
-            peers.handle_report(place, vec![old], start + ms(1000 - place as u64));
+    fn a_node_that_is_far_behind_is_hedged_for_though_all_are_late_and_it_reported_last() {
+        let (mut peers, parcel) = (Peers::new(1..8), |number| PaymentId([number; 32]));
+        for number in 10..20 {
+            (1..7).for_each(|place| peers.handle_report(place, vec![parcel(number)]));
+            peers.handle_report(7, vec![parcel(number - 10)]);
+            assert_eq!(peers.handle_due(&parcel(number)), [7]);
         }
-        peers.handle_report(5, Vec::new(), start + ms(1000));
-        let late = |parcel, lag| peers.late_with(parcel, ms(lag), start + ms(1000));
-        assert_eq!([late(&old, 0), late(&new, 0), late(&new, 50)], [vec![5], vec![5, 7, 6], vec![5]]);
+        assert_eq!(peers.handle_due(&parcel(20)), [7, 1, 2]);
     }
 }
