@@ -132,7 +132,9 @@ impl<'a> Stream<'a> {
             }
             let due = waiting.front().map(|page| page.due).or(renew_at);
             tokio::select! {
-                page = pages.next(), if waiting.len() < MAX_WAITING_PAGES => waiting.push_back(self.receive(page?).await?),
+                page = pages.next(), if waiting.len() < MAX_WAITING_PAGES => {
+                    waiting.push_back(pages.read_during(self.receive(page?)).await?);
+                }
                 () = async { sleep_until(due.unwrap_or(self.opened_at)).await }, if due.is_some() => {}
                 _ = roles.changed() => {}
             }

@@ -133,6 +133,12 @@ impl Page {
         self.parcels.is_empty() && self.ids.is_empty()
     }
 
+    fn append(&mut self, later: Self) {
+        self.parcels.extend(later.parcels);
+        self.ids.extend(later.ids);
+        (self.cursor, self.more, self.gap) = (later.cursor, later.more, self.gap || later.gap);
+    }
+
     /// The page with its length in front.
     pub fn encode(&self) -> Bytes {
         let parcels = self.parcels.iter().map(|parcel| parcel.bytes() + 3 * parcel.payments.len() + 8);

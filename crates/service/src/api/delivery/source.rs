@@ -13,6 +13,10 @@ use crate::api::BINARY;
 use crate::api::archive::{KEEP_ALIVE, MAX_CURSOR_BYTES};
 use crate::api::client::CallError;
 
+/// No more is read ahead once so many ids or bytes wait.
+const MAX_IDS_AHEAD: usize = 4 * MAX_WANTED;
+const MAX_BYTES_AHEAD: usize = 2 << 20;
+
 /// One server, as a source of one audience's receipts.
 #[derive(Clone, Copy, Debug)]
 pub struct Source<'a> {
@@ -41,6 +45,9 @@ pub struct Pages {
     decoder: PageDecoder,
     /// How long the server may be silent.
     patience: Duration,
+    /// The pages that were read ahead, as one, and the error that followed them.
+    ahead: Option<Page>,
+    failure: Option<CallError>,
 }
 
 impl From<ParcelError> for CallError {
@@ -107,11 +114,45 @@ impl PageDecoder {
 impl Pages {
     async fn open(passes: &Passes, request: reqwest::RequestBuilder) -> Result<Self, CallError> {
         let response = timeout(PATIENCE, passes.open(request)).await.map_err(|_| CallError::Silent)??;
-        Ok(Self { response, decoder: PageDecoder::default(), patience: PATIENCE })
+        Ok(Self::new(response))
+    }
+
+    fn new(response: reqwest::Response) -> Self {
+        Self { response, decoder: PageDecoder::default(), patience: PATIENCE, ahead: None, failure: None }
     }
 
     /// The next page. Cancel-safe.
     pub async fn next(&mut self) -> Result<Page, CallError> {
+        match self.ahead.take().map(Ok).or_else(|| self.failure.take().map(Err)) {
+            Some(outcome) => outcome,
+            None => self.read().await,
+        }
+    }
+
+    /// Goes on reading during `work`. All that comes meanwhile is the next page, so a client that is slow with each still keeps up.
+    pub async fn read_during<T>(&mut self, work: impl Future<Output = T>) -> T {
+        let reading = async {
+            let (mut bytes, mut ids) = (0, 0);
+            while self.failure.is_none() && bytes < MAX_BYTES_AHEAD && ids < MAX_IDS_AHEAD {
+                match self.read().await {
+                    Ok(page) => {
+                        bytes += page
+                            .parcels
+                            .iter()
+                            .map(|it| it.bytes() + size_of_val(&it.payments[..]) + size_of_val(it))
+                            .sum::<usize>();
+                        ids += page.ids.len();
+                        self.ahead.get_or_insert_default().append(page);
+                    }
+                    Err(error) => self.failure = Some(error),
+                }
+            }
+            std::future::pending().await
+        };
+        tokio::select! { biased; outcome = work => outcome, never = reading => never }
+    }
+
+    async fn read(&mut self) -> Result<Page, CallError> {
         loop {
             if let Some(page) = self.decoder.poll_page()? {
                 self.patience = KEEP_ALIVE + PATIENCE;
@@ -120,5 +161,27 @@ impl Pages {
             let chunk = timeout(self.patience, self.response.chunk()).await.unwrap_or(Ok(None))?;
             self.decoder.handle_bytes(chunk.ok_or(CallError::Silent)?);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn pages_that_come_during_a_check_are_one_page_and_an_error_follows_them() {
+        let page = |number: u8| Page {
+            ids: vec![PaymentId([number; 32])],
+            cursor: number.to_string(),
+            gap: number == 1,
+            more: number < 3,
+            ..Page::default()
+        };
+        let response = axum::http::Response::new([1, 2, 3].map(|it| page(it).encode()).concat()).into();
+        let mut pages = Pages::new(response);
+        pages.read_during(tokio::task::yield_now()).await;
+        let ids = Vec::from_iter((1..=3).flat_map(|it| page(it).ids));
+        assert_eq!(pages.next().await.unwrap(), Page { ids, gap: true, ..page(3) });
+        assert!(matches!(pages.next().await, Err(CallError::Silent)));
     }
 }
