@@ -9,6 +9,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
+use foldhash::HashSet;
+use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tallyline_link::Backoff;
@@ -29,6 +31,11 @@ use crate::bank::Bank;
 
 /// How many of a node's pages may wait to be checked.
 const MAX_UNCHECKED: usize = 8;
+/// How many of the lists with which a stream begins may wait to be fetched.
+const MAX_UNFETCHED: usize = 64;
+/// A node is asked for so many parts of a list at once, if each has at least so many ids.
+const FETCHES_AT_ONCE: usize = 4;
+const LEAST_PART: usize = 64;
 /// How many parcels may wait for the disk.
 const MAX_UNSAVED: usize = 1024;
 /// At least so many ids are remembered, which is 15 s of the largest bank's peak. An archive that is further behind sends whole pages.
@@ -50,7 +57,9 @@ pub struct Delivered {
     taken: Mutex<RecentIds<REMEMBERED>>,
     unsaved: mpsc::Sender<Unsaved>,
     is_live: AtomicBool,
-    /// It stops while proofs of new payments from the node's stream are checked. Old ones would let a liar stop it.
+    /// The payments that the node's stream has brought, and that wait for their check.
+    arrived: Mutex<HashSet<PaymentId>>,
+    /// It stops while those hold up the stream. Old payments would let a liar stop it.
     pub stopwatch: Stopwatch,
     /// How many nodes the bank has left.
     turn: AtomicUsize,
@@ -76,7 +85,7 @@ impl Delivered {
     ) -> Arc<Self> {
         let (checker, (unsaved, queue)) =
             (Arc::new(Checker::new(bank.network.clone())), mpsc::channel(MAX_UNSAVED));
-        let (taken, is_live, stopwatch, turn, asking, provers, overtaken) = Default::default();
+        let (taken, is_live, arrived, stopwatch, turn, asking, provers, overtaken) = Default::default();
         let delivered = Arc::new(Self {
             bank,
             http,
@@ -84,6 +93,7 @@ impl Delivered {
             taken,
             unsaved,
             is_live,
+            arrived,
             stopwatch,
             turn,
             asking,
@@ -130,9 +140,14 @@ impl Delivered {
         if from_node {
             self.wait_for(&mut ids, GRACE, named_at).await;
             if began.elapsed() < LONGEST_WAIT {
-                self.ask_next_node(&mut ids, named, named_at).await;
+                self.ask_next_node(self.not_arrived(&ids), named, named_at).await;
             }
             self.wait_for(&mut ids, WHOLE_GRACE, named_at).await;
+            // The archive is not asked for what only waits for its check.
+            let absent = HashSet::from_iter(self.not_arrived(&ids));
+            let mut unchecked = ids.iter().copied().filter(|id| !absent.contains(id)).collect();
+            self.wait_for(&mut unchecked, Duration::ZERO, named_at).await;
+            self.keep_lacking(&mut ids);
         } else {
             let patience = if are_new { GRACE } else { WHOLE_GRACE };
             while self.keep_lacking(&mut ids) > 0 && self.provers.exist() && began.elapsed() < patience {
@@ -140,7 +155,7 @@ impl Delivered {
             }
         }
         // A bank that is itself behind would gain nothing at another node.
-        if from_node && !ids.is_empty() && began.elapsed() < LONGEST_WAIT {
+        if from_node && !self.not_arrived(&ids).is_empty() && began.elapsed() < LONGEST_WAIT {
             self.overtaken.notify_waiters();
         }
         let are_few = self.is_live() && ids.len() <= MAX_WANTED / 4;
@@ -157,7 +172,7 @@ impl Delivered {
     /// Gives the node's stream so much time to bring these payments, and leaves in `ids` what it has not.
     async fn wait_for(&self, ids: &mut Vec<PaymentId>, patience: Duration, named_at: Start) {
         while self.keep_lacking(ids) > 0
-            && self.stopwatch.since(named_at) < patience
+            && (self.stopwatch.since(named_at) < patience || self.not_arrived(ids).is_empty())
             && named_at.at.elapsed() < LONGEST_WAIT
         {
             sleep(POLL).await;
@@ -166,7 +181,7 @@ impl Delivered {
 
     /// A few payments that are late at one node say little, since a slow gateway is late at all of them. So the bank turns to the
     /// next only if that has half of all that were `named`.
-    async fn ask_next_node(&self, ids: &mut Vec<PaymentId>, named: usize, named_at: Start) {
+    async fn ask_next_node(&self, mut ids: Vec<PaymentId>, named: usize, named_at: Start) {
         let nodes = self.audience().nodes(&self.bank.network);
         if ids.is_empty() || nodes.len() < 2 {
             return;
@@ -174,11 +189,11 @@ impl Delivered {
         let (next, lacking) = (nodes[(self.turn.load(Ordering::Relaxed) + 1) % nodes.len()], ids.len());
         let ask = async {
             let _one_at_a_time = self.asking.lock().await;
-            self.fetch(&next.http, ids).await
+            self.fetch_in_parts(&next.http, ids.clone()).await
         };
         let patience = WHOLE_GRACE.saturating_sub(self.stopwatch.since(named_at));
         let _the_archive_has_the_rest = timeout(patience, ask).await;
-        if 2 * (lacking - self.keep_lacking(ids)) >= named {
+        if 2 * (lacking - self.keep_lacking(&mut ids)) >= named {
             self.overtaken.notify_waiters();
         }
     }
@@ -220,6 +235,7 @@ impl Delivered {
             }
             self.is_live.fetch_and(has_answered, Ordering::Relaxed);
             self.stopwatch.set_stopped(false);
+            self.arrived.lock().clear();
             self.turn.fetch_add(1, Ordering::Relaxed);
             changes.inc_by(has_answered.into());
             backoff.wait().await;
@@ -231,10 +247,15 @@ impl Delivered {
     async fn follow(&self, node: &str, has_answered: &mut bool) -> Result<Infallible, CallError> {
         let mut pages = self.source(node).open(&StreamQuery::default()).await?;
         let (read, mut unchecked) = mpsc::channel(MAX_UNCHECKED);
+        let (named, mut unfetched) = mpsc::channel::<Vec<PaymentId>>(MAX_UNFETCHED);
         // An error ends the stream only after the pages before it.
         let reading = async {
-            while let Ok(place) = read.reserve().await {
-                let page = pages.next().await;
+            loop {
+                self.stopwatch.set_stopped(read.capacity() == 0 && !self.arrived.lock().is_empty());
+                let Ok(place) = read.reserve().await else { break };
+                self.stopwatch.set_stopped(false);
+                let page = pages.next().await.and_then(|page| Ok((self.open(&page.parcels)?, page.ids)));
+                self.arrived.lock().extend(page.iter().flat_map(|(parcels, _)| ids_of(parcels)));
                 let has_failed = page.is_err();
                 place.send(page);
                 if has_failed {
@@ -249,22 +270,43 @@ impl Delivered {
                     (Vec::new(), Vec::new(), Vec::new(), Ok(()));
                 unchecked.recv_many(&mut waiting, MAX_UNCHECKED).await;
                 for page in waiting {
-                    end = page.map(|page| {
+                    end = page.map(|(opened, named)| {
                         *has_answered = true;
-                        parcels.extend(page.parcels);
-                        ids.extend(page.ids);
+                        parcels.extend(opened);
+                        ids.extend(named);
                     });
                 }
                 self.is_live.fetch_or(*has_answered, Ordering::Relaxed);
-                let new = self.open(&parcels)?;
-                self.stopwatch.set_stopped(!new.is_empty());
-                self.take(new).await?;
-                self.stopwatch.set_stopped(false);
+                let checked = Vec::from_iter(ids_of(&parcels));
+                self.take(parcels).await?;
+                checked.iter().for_each(|id| _ = self.arrived.lock().remove(id));
                 end?;
-                self.fetch(node, &mut ids).await?;
+                if self.keep_lacking(&mut ids) > 0 {
+                    let _the_archives_name_them_too = named.try_send(ids);
+                }
             }
         };
-        tokio::select! { ended = checking => ended, never = reading => never }
+        // This runs beside the checks, or a node could hold up what has arrived by stalling a fetch.
+        let fetching = async {
+            loop {
+                let mut lists = Vec::new();
+                unfetched.recv_many(&mut lists, MAX_UNFETCHED).await;
+                self.fetch_in_parts(node, lists.concat()).await?;
+            }
+        };
+        tokio::select! { ended = checking => ended, ended = fetching => ended, never = reading => never }
+    }
+
+    /// One answer holds only some fifty bundles, which is less than the peak brings while it is checked.
+    async fn fetch_in_parts(&self, node: &str, mut ids: Vec<PaymentId>) -> Result<(), CallError> {
+        let part = self.keep_lacking(&mut ids).div_ceil(FETCHES_AT_ONCE).max(LEAST_PART);
+        let mut parts = Vec::from_iter(ids.chunks(part).map(<[_]>::to_vec));
+        try_join_all(parts.iter_mut().map(|ids| self.fetch(node, ids))).await.map(drop)
+    }
+
+    fn not_arrived(&self, ids: &[PaymentId]) -> Vec<PaymentId> {
+        let (arrived, taken) = (self.arrived.lock(), self.taken.lock());
+        ids.iter().copied().filter(|id| !arrived.contains(id) && !taken.contains(id)).collect()
     }
 
     /// Asks until the server gives no more, and leaves in `ids` what is still missing.
@@ -314,4 +356,8 @@ impl Delivered {
     fn source<'a>(&'a self, url: &'a str) -> Source<'a> {
         Source { http: &self.http, passes: &self.bank.passes, url, audience: self.audience() }
     }
+}
+
+fn ids_of(parcels: &[OpenParcel]) -> impl Iterator<Item = PaymentId> {
+    parcels.iter().flat_map(OpenParcel::payments).map(|(id, _)| id)
 }

@@ -1,4 +1,4 @@
-//! The time in which a bank could have taken more from its node. It stands still while the bank checks what has come.
+//! The time in which a bank could have taken more from its node. It stands still while the bank has no room for more.
 
 use std::sync::Arc;
 use std::time::Duration;
