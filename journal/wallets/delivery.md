@@ -69,6 +69,5 @@ and the busiest shop, at about 5,000 a second, was as prompt as the rest. The se
 
 ## Still open
 
-- A killed node costs its tills up to 3 s in the benchmark. The two that remain then have 15,000 connections each from one address, and in another run with as many, a quarter of the tills' CPU was the kernel's search for a free port.
-  That may be all of it, but no quiet run has shown so.
+- A node that hides everything from thousands of tills sends them all to fetch at once. Dead and slow nodes are [hedged for](hedging.md).
 - The SDK fetches for one page at a time, where Rust joins the pages that are due.
