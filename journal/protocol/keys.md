@@ -49,7 +49,7 @@ But leaked keys can also *support* a proposal, after which honest validators con
 - *Real processes,* six validators on a busy machine, in a test build, at 1,000 payments a second. Seven changes of key, one with the validator's disk lost and one with the witness's: the slowest payment took 125 ms of 22,400 in one run, and 66 ms of 12,400 in another.
   The first run went on to fail: it expected the founding file alone to refuse a receipt by retired keys, which it cannot. The test now gives it a fetched file.
   While nodes were added and removed, the slowest of 4,900 took 21 ms.
-- *The simulator,* with a new key at every start: 300 seeds passed, and none failed. Three planted bugs were each caught within four seeds. All its machines share one keyring, so only real processes test the fetching of keys.
+- *The simulator,* with a new key at every start: 1,500 seeds passed, and none failed. Three planted bugs were each caught within four seeds. All its machines share one keyring, so only real processes test the fetching of keys.
 - *`pay` with the founding file* took 67 to 134 ms in four runs after a validator's key had changed, and 92 to 162 ms before. The first after its bank's key had ended took 187 ms. The machine's load hid any difference.
 - *An honest payment* has the same bytes until a key changes. After that, each vote by a later key is one or two bytes longer. Its time was not measured. A validator reads one more shared value for each batch, and a verifier for each payment.
 - *Not measured:* a start after all 150 validators have changed keys, which checks 18,000 signatures more.

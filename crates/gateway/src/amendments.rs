@@ -3,7 +3,7 @@
 use axum::extract::{Path, State};
 use axum::routing::get;
 use axum::{Json, Router};
-use tallyline_protocol::{SignedAmendment, Topic};
+use tallyline_protocol::SignedAmendment;
 use tallyline_service::Problem;
 use tallyline_service::amendments::Amendments;
 use tallyline_service::api::archive::Amended;
@@ -29,9 +29,9 @@ pub(crate) async fn list(State(amendments): State<Amendments>) -> Json<Vec<Amend
     responses((status = 200, body = Object), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(crate) async fn newest(
     State(amendments): State<Amendments>,
-    Path(topic): Path<Topic>,
+    Path(topic): Path<String>,
 ) -> Result<Json<SignedAmendment>, Problem> {
-    amendments.newest(topic).map(Json)
+    amendments.newest(&topic).map(Json)
 }
 
 /// The network that this gateway serves.

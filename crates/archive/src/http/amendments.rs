@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use axum::extract::{ConnectInfo, FromRequest, Path, Request, State};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
-use tallyline_protocol::{Retry, SignedAmendment, Topic};
+use tallyline_protocol::{Retry, SignedAmendment};
 use tallyline_service::Problem;
 use tallyline_service::amendments::{Amendments, NotTaken};
 use tallyline_service::api::archive::Amended;
@@ -42,10 +42,10 @@ pub(super) async fn list(
 pub(super) async fn newest(
     State(frontend): State<Frontend>,
     Extension(amendments): Extension<Amendments>,
-    Path(topic): Path<Topic>,
+    Path(topic): Path<String>,
 ) -> Answer<Json<SignedAmendment>> {
     let whole = require_all(&frontend, &amendments);
-    amendments.newest(topic).map(Json).map_err(|none| whole.err().unwrap_or(none))
+    amendments.newest(&topic).map(Json).map_err(|none| whole.err().unwrap_or(none))
 }
 
 /// Takes an amendment that a quorum has signed, as `{amendment, signatures}`. It is on disk before the answer.

@@ -134,11 +134,12 @@ impl Amendments {
         self.network().amendments().iter().map(Amended::from).collect()
     }
 
-    /// The answer to `GET /v1/amendments/{topic}`.
-    pub fn newest(&self, topic: Topic) -> Result<SignedAmendment, Problem> {
+    /// The answer to `GET /v1/amendments/{topic}`. Text that names no topic has no amendment.
+    pub fn newest(&self, topic: &str) -> Result<SignedAmendment, Problem> {
         let none = || {
             Problem::not_found("not_amended", format!("no amendment with the topic {topic} is known here"))
         };
+        let topic: Topic = topic.parse().map_err(|_| none())?;
         self.network().amendment(topic).cloned().ok_or_else(none)
     }
 
