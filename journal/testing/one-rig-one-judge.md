@@ -30,9 +30,10 @@ The machine had a load average of 10 to 160. *Pinned* runs had 16 cores at a hig
 
 | Run | Result |
 |---|---|
-| `local/delivery`, pinned | **D29 was missed:** 1,846 ms, with both delivery nodes paused. A bank waited for its pages of ids one after another. That has been mended, and this run has not been repeated. |
+| `local/delivery`, pinned | **D29 was missed:** 1,846 ms, with both delivery nodes paused. A bank waited for its pages of ids one after another. With that mended, the slowest of 52 credits took 839 ms. |
 | `local/sdk`, pinned | Held. The slowest `pay` took 581 ms. |
 | The three `whole-scheme` runs, at half their rate | Nothing lost or wrong, and `pay` and credits took up to 1.8 s. **Lone payments took 3.4 s** when their gateway hung while the others were slow. |
+| `whole-scheme`, pinned, later | Held, with 337,304 payments. With at most f out, p99 was 149 ms and the slowest 577. |
 | `whole-scheme-lossy`, pinned, later | Held, with 66,533 packets lost among 176,696 payments. p99 was 63 ms and the slowest 541. The lab's credits had a p99 of 6.0 s, which includes banks on the lossy lines. |
 | `banks-lose-both`, `posted-receipts`, at a quarter of their rates, later | Held. |
 | `beside/promises` | Held. |
