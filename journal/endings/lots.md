@@ -15,13 +15,38 @@ All three archives used to send everything. Each lot now belongs to one, and the
 
 Validators could skip the payers' signatures in a proposal, since its support shows that an honest validator has checked them. That would save about a third of their work here. But it is a second way for a payment to become valid, in the code where a mistake costs most.
 
-## Limits
-
-- A lying validator that votes differently on each payment of a bundle breaks up its lot. Those payments end at the old rate.
-- What at most β logs hold is read at [256 KiB a second for each](../readers/paces-and-budgets.md), which is under 1,000 payments. With `--stampers 1` a million would take over 20 minutes. Gateways pass on little without a quorum, so only the lab has done this.
-
 ## On quiet cores
 
-With all 32 cores, a million that die ended at 31,000 a second, where 16 busy ones had given 24,000. That machine confirms at least 120,000, so the aim of half is still missed.
+With all 32 cores, a million that die ended at 31,000 a second, where 16 busy ones had given 24,000. That machine confirms at least 120,000, so the aim of half was missed.
 
 Splits at 150 validators ended within 822, 467 and 451 ms there. On starved cores, six of nine runs had taken 2,021 to 2,216 ms, with an honest payment's p99 over a second.
+
+## The writer was the bottleneck
+
+A death in round 1 takes two votes from each validator, so its roofline is half of the capacity if signatures are checked both times. A profile on 16 cores showed four of them idle.
+Each archive's one writer spent 14 µs on a death, half of that on ordered inserts and on hiding references. It then waited for three lookups, which took 48 µs of CPU but only eight threads.
+
+| Change | What the profile showed, for each death |
+|---|---|
+| The index's threads make and hide a death's rows. A lot that covers its bundle gets no ordinary review. | The writer went from 14 µs to 4.6. |
+| Twelve lots are looked up at once. | The 16 cores went from 12 busy to 15. |
+| A tally says whether any of its payments was ever reported, which spares one lookup. | Lookups went from 48 µs to 30. |
+| A lot that has waited for its turn goes before the rest of the backlog, and validators remember archives' payments for longer. Every proposal used to wait for all of round 0. | Signature arithmetic fell by a quarter, but part of that is the shorter run's fewer new payments. |
+
+They were timed only together. On 16 shared cores, 22,000 and 24,000 a second became 40,000. [The performance page](../../docs/performance.md) has the runs on quiet cores.
+One earlier run, with all but the last change, got only about four cores and had not finished when the lab gave up.
+
+What is left is mostly the two lookups and the validators' signatures. Sorting the lookups would share blocks of a million-row index, but not of a real one, so that was not built.
+
+## One stamper, and uneven liars
+
+What at most β logs hold is read at [256 KiB a second for each](../readers/paces-and-budgets.md), so `--stampers 1` would have taken over 20 minutes. That budget is what keeps liars from filling an archive, and a larger one would be each liar's.
+Liars cannot cause an outage, though. So an archive that has heard no quorum for 3 s lets all logs share 384 MiB more, refilled at one log's rate. `--stampers 1` then ended at 36,000 a second on 16 shared cores, in one run.
+
+A liar that voted differently on each payment used to break up its lot. A lot now ignores up to β such validators, as long as the others that are up make a quorum. Ignoring votes is always safe.
+`liars_who_vote_unevenly_break_up_no_lot` counts the messages and deaths, and fails if nobody is ignored. It was not timed.
+
+## Limits
+
+- Payments end one by one, at about 4,000 a second, if a quorum needs the uneven liar, or if a liar contradicts itself on each of them. Deaths also do once any validator has forked. The last two leave evidence.
+- What an archive has not read of a lone log when the quorum returns is read at 256 KiB a second again.
