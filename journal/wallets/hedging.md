@@ -42,4 +42,4 @@ In one run with those changes, tills of six nodes were 49 to 78 ms behind their 
 | The largest banks took 280,000 proofs from archives. | A bank's clock stood still while it checked, which a large one always does, so it kept a late node. | It judges by what has arrived, and fetches in four parts at once. |
 | Eleven banks on a machine that lost 31% were 1 to 1.6 s late on average. | Each needs 0.35 cores for votes. | None. [Checking only the newest seals](../banks/following-at-the-peak.md#not-built) would cut that, and half of the nodes' bytes. |
 
-These three changes were not timed apart.
+These three changes and the growing patience were timed only together, on overloaded cores, where a stuttering node gave 212 and 285. The patience may be to blame, or the machine.
