@@ -2,13 +2,17 @@
 
 use std::borrow::Cow;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
     Body, Endorsement, Evidence, LossNotice, MAX_BANKS, NetworkId, Payment, PaymentId, Range, Receipt,
-    Record, ReleaseProof, wire,
+    Record, ReleaseProof, Term, wire,
 };
 
 use crate::address::{Address, Bitmap, Location};
+
+/// No variant has so high a number. A first byte above it starts a [`Entry::Record`], and the excess is its seal's term.
+const TERMS_FROM: u8 = 64;
 
 /// One thing that the archive learnt. It was checked before it was written.
 #[derive(Debug, Serialize, Deserialize)]
@@ -58,6 +62,11 @@ pub(crate) enum Entry<'a> {
 impl Entry<'static> {
     /// Reads an entry that any format wrote.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
+        if let Some(term @ 1..) = bytes.first()?.checked_sub(TERMS_FROM) {
+            let mut record: Record = wire::decode(&bytes[1..]).ok()?;
+            record.seal.header.term = Term(term.into());
+            return Some(Self::Record(Cow::Owned(record)));
+        }
         wire::decode(bytes).ok().or_else(|| {
             // An outcome of format 1 ends before `examined`.
             let whole = [bytes, &wire::encode(&Bitmap::default())].concat();
@@ -67,6 +76,20 @@ impl Entry<'static> {
 }
 
 impl Entry<'_> {
+    /// A damaged record is replaced in its place, by a copy that another of its validator's keys may have signed. So a record
+    /// has the same length in every term that fits in its first byte.
+    pub fn encode(&self) -> Bytes {
+        if let Self::Record(record) = self
+            && let Term(term @ 1..) = record.seal.header.term
+            && let Ok(first) = u8::try_from(term.saturating_add(TERMS_FROM.into()))
+        {
+            let mut record = Record::clone(record);
+            record.seal.header.term = Term::FIRST;
+            return wire::encode(&(first, record));
+        }
+        wire::encode(self)
+    }
+
     /// What it reports at this location of its own, if it is about void payments.
     pub fn void_report(self, at: Location) -> Option<VoidReport> {
         match self {

@@ -150,7 +150,7 @@ impl Journal {
 
     /// Puts an entry back, durably, at the start of some damaged bytes. One that would reach beyond them is not written.
     pub fn write_back(&self, damaged: Range<Address>, entry: &Entry) -> Result<()> {
-        let (address, bytes) = (damaged.start, wire::encode(entry));
+        let (address, bytes) = (damaged.start, entry.encode());
         if address.0 + (HEADER_BYTES + bytes.len()) as u64 > damaged.end.0 {
             return Ok(());
         }
@@ -281,7 +281,7 @@ impl Appender {
 
     /// Adds an entry. It cannot be read until the next [`Self::write`].
     pub fn append(&mut self, entry: &Entry) -> Address {
-        let (address, bytes) = (self.end(), wire::encode(entry));
+        let (address, bytes) = (self.end(), entry.encode());
         assert!(bytes.len() <= MAX_ENTRY_BYTES, "whatever is journalled came in one frame");
         self.buffer.extend_from_slice(&header_of(address, &bytes));
         self.buffer.extend_from_slice(&bytes);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::FromArchive;
-use tallyline_protocol::{Bundle, Record, Sequence, Stamp, Timestamp, ValidatorIndex};
+use tallyline_protocol::{Bundle, Record, Sequence, Stamp, Term, Timestamp, ValidatorIndex};
 use tallyline_store::FaultyDisk;
 
 use super::open;
@@ -61,5 +61,26 @@ fn only_the_very_entry_that_was_lost_is_taken_to_mend_a_journal() {
         let name = Name::Record(ValidatorIndex(0), Sequence(0));
         let offers = [&held, &forked, &forged, &next].map(|it| FromArchive::Records(vec![it.clone()]));
         assert_eq!(offers.map(|offer| takes(name, offer)), [true, false, false, false]);
+    }
+}
+
+#[test]
+fn a_record_takes_the_place_of_its_copy_by_another_key() {
+    let record = Sample::new(1, 6).record(0, None, Sample::EPOCH, Vec::new());
+    let in_term = |term| {
+        let mut record = record.clone();
+        record.seal.header.term = Term(term);
+        record
+    };
+    for (held, offered) in [(0, 1), (1, 0), (1, 191), (192, 193)] {
+        let journal = Arc::new(Journal::open(Arc::new(FaultyDisk::new())).unwrap());
+        let mut appender = journal.append_from(Address(0), 1 << 20).unwrap();
+        let place = appender.append(&Entry::Record(Cow::Owned(in_term(held))))..appender.end();
+        appender.write().unwrap();
+        journal.write_back(place.clone(), &Entry::Record(Cow::Owned(in_term(offered)))).unwrap();
+        let Some((Entry::Record(read), next)) = journal.read_if_whole(place.start).unwrap() else {
+            panic!("no record")
+        };
+        assert_eq!((read.into_owned(), next), (in_term(offered), place.end));
     }
 }
