@@ -112,11 +112,8 @@ async fn submit(
     Query(SubmitQuery { attempt }): Query<SubmitQuery>,
     Posted { payment, accepts_binary }: Posted,
 ) -> Result<Response, Problem> {
-    let ending = tokio::select! {
-        biased;
-        () = api.parking.full(attempt) => Err(Failure::BUSY),
-        ending = api.relay.confirm_from(api.origin(client.ip()), attempt, payment) => ending,
-    };
+    let confirming = api.relay.confirm_from(api.origin(client.ip()), attempt, payment);
+    let ending = api.parking.admit(attempt, confirming).await;
     let receipt = match ending {
         Ok(Ending::Confirmed(batch)) => batch.receipt_file(&api.network, &batch.entries[0], payment),
         Ok(Ending::Dead(batch)) => {

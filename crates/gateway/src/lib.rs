@@ -10,6 +10,7 @@ mod config;
 mod edges;
 mod followers;
 mod http;
+mod lag;
 mod last_resort;
 mod links;
 mod metrics;

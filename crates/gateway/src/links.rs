@@ -9,11 +9,9 @@ use futures_util::FutureExt;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tallyline_link::{Awaited, Error, Link, Listener, Receiver, Sender, SharedRate};
-use tallyline_protocol::wire::{
-    self, Attempt, Failure, FromGateway, LONGEST_BACKOFF, SIGN_OF_LIFE_AFTER, ToGateway,
-};
+use tallyline_protocol::wire::{self, Attempt, Failure, FromGateway, LONGEST_BACKOFF, ToGateway};
 use tallyline_protocol::{MAX_BODY_BYTES, MAX_BUNDLE_PAYMENTS, Network, Payment};
-use tallyline_relay::{Relay, Replies, Submitter, TIMEOUT};
+use tallyline_relay::{Relay, Replies, SLACK, Submitter, TIMEOUT};
 use tallyline_service::amendments::Amendments;
 use tallyline_service::{Clock, Monitor, SystemClock};
 use tokio::sync::Notify;
@@ -138,7 +136,7 @@ impl Wallet {
                     timeout(TIMEOUT, sender.flush()).await.map_err(|_| Error::TimedOut)??;
                     tokio::select! {
                         reply = replies.next() => reply.ok_or(Error::TimedOut)?,
-                        () = self.submitted.notified().then(|()| sleep(SIGN_OF_LIFE_AFTER)) => FromGateway::Alive,
+                        () = self.submitted.notified().then(|()| sleep(SLACK)) => FromGateway::Alive,
                         // Copies of one payment may share an answer, and a wallet that still waits has sent another by now.
                         () = sleep(2 * LONGEST_BACKOFF) => {
                             self.awaited.remove(usize::MAX);

@@ -320,11 +320,14 @@ impl Collector {
 
     fn ask_for_places(&mut self, now: Timestamp, id: FlightId, links: &FanOut) {
         let Some(flight) = self.flights.get_mut(&id) else { return };
+        let silent =
+            (0..self.quorum.validators() as u16).filter(|&it| links.is_silent(now, ValidatorIndex(it)));
+        let honest = flight.honest_lone_stamps(self.quorum.byzantine().saturating_sub(silent.count()));
         for (validator, stamps) in flight.lone_stamps() {
             let budget = &self.budgets.lone_places[validator.as_usize()];
             if links.is_connected(validator)
                 && budget.has_room()
-                && self.fetches.afford_places(now, validator, stamps.len())
+                && self.fetches.afford_places(validator, stamps.len().saturating_sub(honest), self.next_id.0)
             {
                 let request =
                     ToValidator::GetPlaces(Box::new(flight.ask_for_places(validator, stamps, budget)));

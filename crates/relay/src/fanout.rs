@@ -124,7 +124,9 @@ impl FanOut {
             self.peers.iter_mut().map(|peer| (peer.forecast(now).unwrap_or(Duration::MAX), peer)).collect();
         // The forecast of one that has just woken is swollen by its sleep, but it is still a better hope than one that sleeps on.
         ranked.sort_by_key(|(forecast, peer)| (*forecast == Duration::MAX || peer.is_down(now), *forecast));
-        let due = now + ranked[self.quorum.size() - 1].0.saturating_add(SLACK).min(2 * LATE);
+        // A long forecast errs by more. If every slow bundle were overdue, nobody would be spared just when that adds capacity.
+        let expected = ranked[self.quorum.size() - 1].0.min(2 * LATE);
+        let due = now + expected + SLACK.max(expected / 2);
         let mut bundle =
             Outgoing { root, frame, cost, made_at: now, due, voters: 0, rejected_by: Vec::new() };
         let mut skipped = 0;

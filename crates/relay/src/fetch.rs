@@ -6,18 +6,22 @@
 //! While bodies are still arriving for older requests, the delay is a queue, and another round would only lengthen it.
 //!
 //! Only a bundle that more than β validators cite is fetched. A gateway can give each validator another, padded to any size, so
-//! for the rest each voter is asked for our payments' places. Liars can invent those, so each validator has a budget.
+//! for the rest each voter is asked for our payments' places. Liars can invent those, so each validator has a budget for what it cites beyond
+//! what some honest one does.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use tallyline_protocol::{BundleRoot, Sequence, Timestamp, ValidatorIndex, Vote};
 
-use crate::timing::{OUTAGE, ROUND, TIMEOUT};
+use crate::timing::{PROBE, ROUND, TIMEOUT};
 
 const MAX_FETCHES: usize = 8192;
-/// What asking about one bundle counts for. A quorum's places at this pace take about a core to check.
-const REQUEST: Duration = Duration::from_millis(4);
+/// A round lasts one round trip longer for each so many bodies that are wanted, since those queue for the same links and processors.
+const FETCHES_PER_ROUND: usize = 8;
+/// For each bundle that a relay cuts, it may ask each validator about one that may be invented. It can save up so many.
+const SAVED_REQUESTS: u64 = 512;
+/// So many requests for bodies go to one validator before the next has a turn.
+const REQUESTS_PER_TURN: usize = 4;
 
 #[derive(Debug)]
 struct Fetch {
@@ -40,8 +44,10 @@ enum Service {
 #[derive(Clone, Debug, Default)]
 struct Holder {
     service: Service,
-    occupied_until: Timestamp,
-    budget_spent_until: Timestamp,
+    /// How many requests for bodies it has not answered.
+    awaited: usize,
+    /// Its budget is spent up to this count of bundles.
+    spent_until: u64,
 }
 
 #[derive(Debug)]
@@ -87,27 +93,27 @@ impl Fetches {
             .filter(|&(validator, _)| reachable(validator))
             .collect();
         chosen.dedup_by_key(|(validator, _)| *validator);
-        chosen.sort_by_key(|(validator, _)| self.holders[validator.as_usize()].rank(now));
+        chosen.sort_by_key(|(validator, _)| self.holders[validator.as_usize()].rank());
         chosen.truncate(1 + 3 * known.map_or(0, |fetch| fetch.asked.len()));
         if !chosen.is_empty() {
+            let round = PROBE.min(ROUND * (1 + self.fetches.len() / FETCHES_PER_ROUND) as u32);
             let fresh = Fetch { started: now, asked_at: now, next_round: now, asked: BTreeMap::new() };
             let fetch = self.fetches.entry(root).or_insert(fresh);
-            (fetch.asked_at, fetch.next_round) = (now, now + ROUND);
+            (fetch.asked_at, fetch.next_round) = (now, now + round);
             for &(validator, _) in &chosen {
                 fetch.asked.insert(validator, true);
-                let holder = &mut self.holders[validator.as_usize()];
-                holder.occupied_until = holder.occupied_until.max(now) + REQUEST;
+                self.holders[validator.as_usize()].awaited += 1;
             }
         }
         chosen
     }
 
-    /// Whether a validator may be asked now for places in so many bundles. If so, it is charged for them.
-    pub fn afford_places(&mut self, now: Timestamp, validator: ValidatorIndex, bundles: usize) -> bool {
-        let spent_until = &mut self.holders[validator.as_usize()].budget_spent_until;
-        let is_affordable = *spent_until < now + OUTAGE;
+    /// Whether a validator may be asked for places in so many `doubtful` bundles, when the relay has `cut` so many. If so, it is charged for them.
+    pub fn afford_places(&mut self, validator: ValidatorIndex, doubtful: usize, cut: u64) -> bool {
+        let spent_until = &mut self.holders[validator.as_usize()].spent_until;
+        let is_affordable = doubtful == 0 || *spent_until < cut + SAVED_REQUESTS;
         if is_affordable {
-            *spent_until = (*spent_until).max(now) + REQUEST * bundles as u32;
+            *spent_until = (*spent_until).max(cut) + doubtful as u64;
         }
         is_affordable
     }
@@ -119,6 +125,7 @@ impl Fetches {
             return false;
         }
         let holder = &mut self.holders[from.as_usize()];
+        holder.awaited = holder.awaited.saturating_sub(1);
         match has_body {
             true => (self.served_at, self.served_up_to) = (now, self.served_up_to.max(fetch.asked_at)),
             false => holder.service = Service::Failed,
@@ -153,13 +160,36 @@ impl Fetches {
     /// Forgets old fetches. One that is still wanted starts afresh.
     pub fn expire(&mut self, now: Timestamp) {
         self.fetches.retain(|_, fetch| now.since(fetch.started) < TIMEOUT);
+        if self.fetches.is_empty() {
+            self.holders.iter_mut().for_each(|holder| holder.awaited = 0);
+        }
     }
 }
 
 impl Holder {
     /// Lowest first. A wave of requests is spread out, since bodies share a link with that validator's votes.
-    fn rank(&self, now: Timestamp) -> (bool, u128, Service) {
-        let backlog = self.occupied_until.since(now).as_micros() / (4 * REQUEST).as_micros();
-        (self.service == Service::Failed, backlog, self.service)
+    fn rank(&self) -> (bool, usize, Service) {
+        (self.service == Service::Failed, self.awaited / REQUESTS_PER_TURN, self.service)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyline_protocol::Stamp;
+    use tallyline_protocol::sample::Sample;
+
+    use super::*;
+
+    #[test]
+    fn a_wave_of_bodies_that_takes_three_round_trips_is_not_asked_for_many_times_over() {
+        let (sample, mut fetches) = (Sample::new(1, 31), Fetches::new(31));
+        let vote = |validator| sample.vote(validator, 0, Sample::EPOCH, &Stamp::all(BundleRoot([0; 32])));
+        let (votes, mut requests) = (Vec::from_iter((0..31).map(vote)), 0);
+        for now in (0..3).map(|round| Sample::EPOCH + round * ROUND) {
+            requests += (0..100)
+                .map(|it| fetches.want(now, BundleRoot([it; 32]), &votes, |_| true).len())
+                .sum::<usize>();
+        }
+        assert!(requests < 300, "{requests} requests");
     }
 }

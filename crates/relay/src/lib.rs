@@ -48,5 +48,5 @@ pub use intake::Origin;
 pub use job::{Done, Job};
 pub use output::{Measure, Output, Stage};
 pub use race::Race;
-pub use shell::{Ending, Listed, Relay, Replies, Submitter, URGENT_REDIAL};
-pub use timing::{INTERVAL, OUTAGE, PROBE, ROUND, TIMEOUT};
+pub use shell::{Ending, Listed, Relay, Replies, Submitter};
+pub use timing::{INTERVAL, OUTAGE, PROBE, ROUND, SLACK, TIMEOUT};

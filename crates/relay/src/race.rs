@@ -10,7 +10,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tallyline_protocol::Timestamp;
+use tallyline_protocol::{PROMISED, Timestamp};
 
 use crate::cadence::Cadence;
 use crate::timing::{LATE, OUTAGE, PROBE, Quickest, ROUND, SLACK};
@@ -86,7 +86,7 @@ impl Race {
         }
     }
 
-    /// Makes one way the spare. It is tried only when all the others are overdue, and must beat them by a whole round trip.
+    /// Makes one way the spare. It is tried only when all the others are overdue and none keeps the promise, and must beat them by a whole round trip.
     pub(crate) fn with_spare(self, way: usize) -> Self {
         Self { spare: Some(way), ..self }
     }
@@ -131,9 +131,14 @@ impl Race {
         self.ways.iter().any(|way| way.delay(now, self.wait) > self.late() + LATE / 2)
     }
 
+    /// Whether no way has kept a payment for so long that it may have parked it.
+    pub(crate) fn keeps_promise(&self, now: Timestamp) -> bool {
+        self.ways.iter().all(|way| way.waited(now) < PROMISED - LATE)
+    }
+
     /// Whether a way has been short of room or of a quorum at any time `since`. A copy there would not help a payment that left then.
     pub fn has_been_slow(&self, now: Timestamp, way: usize, since: Timestamp) -> bool {
-        self.ways[way].slow_at >= since || self.ways[way].waited(now) > LATE
+        self.ways[way].slow_at >= since || self.ways[way].waited(now) > self.late()
     }
 
     /// A first attempt that left at `sent` is no longer expected from there.
@@ -165,8 +170,8 @@ impl Race {
         let Some(newest) = proved.inspect(|it| way.load -= it.payments).last() else { return Vec::new() };
         let counted = if self.spare == Some(winner) { took + ROUND } else { took };
         way.took = counted;
-        if took > LATE {
-            way.slow_at = now;
+        if took > self.late() {
+            self.ways[winner].slow_at = now;
         }
         if let Some(detour) = self.ways[winner].detour {
             let limit =
@@ -199,7 +204,13 @@ impl Race {
         let in_turn = (1..self.ways.len()).map(|step| (home + step) % self.ways.len());
         let mut open = in_turn.filter(|&it| is_usable(it) && !self.ways[it].is_full(now));
         let is_overdue = |it: usize| self.spare == Some(it) || self.ways[it].delay(now, self.wait) > LATE;
-        let needs_spare = open.clone().all(is_overdue) && (is_overdue(home) || self.ways[home].is_full(now));
+        // In an overload a new sender is served first, so the spare would win, and every edge would cut bundles.
+        let serves = |(it, way): (usize, &Way)| {
+            self.spare != Some(it) && now.since(way.proved_at) < LATE && way.took < PROMISED
+        };
+        let needs_spare = !self.ways.iter().enumerate().any(serves)
+            && open.clone().all(is_overdue)
+            && (is_overdue(home) || self.ways[home].is_full(now));
         open.find(|&it| self.ways[it].load == 0 && (needs_spare || self.spare != Some(it)))
     }
 

@@ -7,8 +7,8 @@ use tallyline_protocol::Timestamp;
 /// The least time between two bundles that are worth their votes. Timeouts are looked at as often, and nothing on the usual path waits for that.
 pub const INTERVAL: Duration = Duration::from_millis(8);
 
-/// A delay up to this is noise. A validator that queues a bundle for longer is behind.
-pub(crate) const SLACK: Duration = Duration::from_millis(50);
+/// A delay up to this is noise. A validator that queues a bundle for longer is behind, and a gateway gives a sign of life after it.
+pub const SLACK: Duration = Duration::from_millis(50);
 
 /// A little more than the round trip to the furthest validator.
 pub const ROUND: Duration = Duration::from_millis(100);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_protocol::ValidatorIndex;
-use tallyline_relay::URGENT_REDIAL;
+use tallyline_relay::SLACK;
 
 use crate::context::Context;
 use crate::dice::{Dice, ms};
@@ -286,7 +286,7 @@ impl World {
         } else {
             let wait = ms(10) + self.dice.up_to(REDIAL);
             let again =
-                self.now + if is_in_reach && self.lacks_quorum(me.address) { URGENT_REDIAL } else { wait };
+                self.now + if is_in_reach && self.lacks_quorum(me.address) { SLACK / 2 } else { wait };
             self.schedule(again, Event::Dial(me, target));
         }
     }

@@ -214,6 +214,20 @@ fn an_unanswered_payment_goes_elsewhere_at_deadlines_that_back_off_and_is_delive
 }
 
 #[test]
+fn the_last_hedge_s_refusal_says_how_long_the_first_copy_is_worth_waiting_for() {
+    for (retry_after_ms, expected_ms) in [(0, 1000), (300, 1000), (600, 1300), (4000, 4700), (u16::MAX, 4700)]
+    {
+        let mut bench = Bench::new(5);
+        let payment = bench.pay(0);
+        let copies = bench.watch(4800, |bench, route| match route {
+            0 => bench.dispatcher.handle_alive(0),
+            _ => bench.fail(route, &[payment], Failure::Busy { retry_after_ms }),
+        });
+        assert_eq!(copies[4], (expected_ms, 4, Attempt::Backlog));
+    }
+}
+
+#[test]
 fn no_hedge_goes_to_a_gateway_that_has_been_busy_since_the_payment_left() {
     let mut bench = Bench::new(4);
     let refused = [1, 3].map(|route| (route, bench.pay(route)));
@@ -429,6 +443,21 @@ fn a_backlog_leaves_only_as_its_copies_are_answered_and_a_new_payment_does_not_w
     bench.fail(0, &first[..100], Failure::Busy { retry_after_ms: 0 });
     bench.pass(1);
     assert_eq!(bench.sent()[&0].len(), 100);
+}
+
+#[test]
+fn a_refused_backlog_rests_only_until_proofs_show_room() {
+    let mut bench = with_backlog(100);
+    let refused = bench.sent().remove(&0).unwrap();
+    bench.fail(0, &refused, Failure::BUSY);
+    bench.pass(100);
+    assert!(bench.sent().is_empty());
+    let new = [7, 8, 9].map(|payer| bench.sample.payment(payer, 1, 0, 1));
+    new.into_iter().for_each(|payment| bench.submit(payment, 0, 0));
+    bench.sent();
+    new.into_iter().for_each(|payment| bench.confirm(0, payment));
+    bench.pass(1);
+    assert_eq!(bench.sent()[&0].len(), 3);
 }
 
 #[test]

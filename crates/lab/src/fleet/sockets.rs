@@ -4,13 +4,15 @@
 //! payment waiting for one.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use tallyline_protocol::PROMISED;
 use tallyline_protocol::wire::Attempt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// For payments in their first second.
-const FOR_NEW: usize = 6000;
-const FOR_BACKLOG: usize = 3000;
+/// For payments in their first second. With the backlog's and the idle ones, they fit in 20,000 open files.
+const FOR_NEW: usize = 8000;
+const FOR_BACKLOG: usize = 6000;
 
 pub struct Sockets {
     new: Arc<Semaphore>,
@@ -20,6 +22,16 @@ pub struct Sockets {
 impl Sockets {
     pub fn new() -> Self {
         Self { new: Semaphore::new(FOR_NEW).into(), backlog: Semaphore::new(FOR_BACKLOG).into() }
+    }
+
+    /// Waits for room for a payment of this age. It keeps its place among the new ones only while it is new.
+    pub async fn take_at(&self, age: Duration) -> OwnedSemaphorePermit {
+        if age < PROMISED
+            && let Ok(taken) = tokio::time::timeout(PROMISED - age, self.take(Attempt::First)).await
+        {
+            return taken;
+        }
+        self.take(Attempt::Backlog).await
     }
 
     /// Waits for room for one more request.

@@ -18,9 +18,6 @@ pub const LONGEST_BACKOFF: Duration = Duration::from_secs(4);
 /// beyond the backoff only over HTTP, for a backlog so large that refusing it that often would take the room for serving it.
 pub const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(30);
 
-/// The longest that a gateway leaves a submission on a link without a word. Any reply will do.
-pub const SIGN_OF_LIFE_AFTER: Duration = Duration::from_millis(50);
-
 /// From a wallet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToGateway {
@@ -65,7 +62,7 @@ pub enum FromGateway {
     Receipts(ReceiptBatch),
     /// Payments that the gateway has stopped working on.
     Failed(Vec<(PaymentId, Failure)>),
-    /// A sign of life, when a submission has been followed by nothing else for [`SIGN_OF_LIFE_AFTER`].
+    /// A sign of life, when a submission has been followed by nothing else for 50 ms.
     Alive,
     /// Proofs of death for payments submitted on this link.
     Deaths(DeathBatch),

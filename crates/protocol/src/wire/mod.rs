@@ -7,8 +7,7 @@ mod validator;
 
 pub use archive::{FromArchive, MAX_IMPORTED, MAX_RECEIPT_REQUESTS, ToArchive};
 pub use gateway::{
-    Attempt, Failure, Forwarded, FromGateway, LONGEST_BACKOFF, LONGEST_RETRY_AFTER, SIGN_OF_LIFE_AFTER,
-    ToGateway,
+    Attempt, Failure, Forwarded, FromGateway, LONGEST_BACKOFF, LONGEST_RETRY_AFTER, ToGateway,
 };
 pub use validator::{
     Answer, Description, FromValidator, Greeting, LISTED_CREDIT, MAX_BODY_REQUESTS, MAX_NAMED_HOLES,

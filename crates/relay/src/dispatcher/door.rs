@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tallyline_protocol::wire::{Attempt, Failure};
+use tallyline_protocol::wire::{Attempt, Failure, LONGEST_BACKOFF};
 use tallyline_protocol::{LEAST_COST, Payment, Timestamp};
 
 use super::Dispatcher;
@@ -12,6 +12,7 @@ use crate::edge::Edge;
 use crate::intake::{Line, Waiting};
 use crate::job::{Kind, Work};
 use crate::output::Measure;
+use crate::timing::LATE;
 
 /// A full window is spent in about this many bundles, if the cadence allows: few enough to be cheap, and enough to keep the
 /// pipe full.
@@ -19,6 +20,8 @@ const BUNDLES_PER_WINDOW: usize = 8;
 /// How many payments a bundle may take beyond the window. It is the additive increase that brings competing relays
 /// to equal shares. A small window gets less, or this alone would keep its bundles late.
 const OVERDRAFT: usize = 32;
+/// So few copies need no room, since they are no outage's backlog. A bundle takes one along for each so many of its payments.
+const FEW_COPIES: usize = 16;
 /// With no quorum, a payment that has less than this left is not passed on. The yeses that it got meanwhile could have it confirmed
 /// when the others return, long after its payer and its payee have stopped waiting.
 const LEAST_LIFE_WITHOUT_QUORUM: Duration = Duration::from_secs(60);
@@ -77,7 +80,10 @@ impl Dispatcher {
                 Registered::Joined => joined += 1,
                 Registered::Refused => {
                     shed += 1;
-                    refused.push((copy.id, Failure::BUSY));
+                    refused.push((
+                        copy.id,
+                        if is_needless { self.refusal_of_a_hedge(now) } else { Failure::BUSY },
+                    ));
                 }
             }
         }
@@ -86,6 +92,14 @@ impl Dispatcher {
         self.count(Measure::Joined, joined);
         self.count(Measure::Shed, shed);
         new
+    }
+
+    /// It says how much longer the first copy may take, if that fares like the payments here. A wallet that has no answer by then has a
+    /// gateway that hangs. If it came back any sooner, a whole backlog would be parked twice.
+    fn refusal_of_a_hedge(&self, now: Timestamp) -> Failure {
+        let is_soon =
+            self.window.keeps_promise(now) && self.edge.as_ref().is_none_or(|edge| edge.keeps_promise(now));
+        Failure::Busy { retry_after_ms: if is_soon { LATE } else { LONGEST_BACKOFF }.as_millis() as u16 }
     }
 
     /// A client no longer waits for a payment. If nobody else does and it has not left, it never will.
@@ -123,6 +137,8 @@ impl Dispatcher {
     pub(super) fn admit(&mut self, now: Timestamp, line: Line) -> Option<Work> {
         let due = self.dues(now, line).filter(|&(_, due)| due <= now);
         let size = due.filter_map(|(last, _)| self.bundle_size(now, line, last)).max()?.max(LEAST_COST);
+        let copies = self.intake.waiting(line, Attempt::Backlog) - self.intake.waiting(line, Attempt::First);
+        let size = size + if copies <= FEW_COPIES { copies.min(size / FEW_COPIES) } else { 0 };
         let is_overloaded = self.window.is_overloaded(now);
         let batch = self.intake.cut(now, line, size, is_overloaded, |copy| self.clients.admit(copy));
         self.packing += batch.len();

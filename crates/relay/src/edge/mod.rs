@@ -88,6 +88,11 @@ impl Edge {
         self.race.is_slow(now)
     }
 
+    /// Whether they still have their proofs within a second.
+    pub fn keeps_promise(&self, now: Timestamp) -> bool {
+        self.race.keeps_promise(now)
+    }
+
     pub fn register(&mut self, session: u64, copy: Waiting) -> Registered {
         self.clients.register(session, copy, |copy| self.intake.push(copy))
     }

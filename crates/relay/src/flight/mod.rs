@@ -65,6 +65,7 @@ pub(crate) struct Flight {
     /// By validator.
     has_answered: Vec<bool>,
     was_asked_for_places: Vec<bool>,
+    honest_lone: usize,
     /// The room for each reply with places that is still to come.
     awaited_places: BTreeMap<ValidatorIndex, Loan>,
     answers: usize,
@@ -102,6 +103,7 @@ impl Flight {
             open: Positions::all(payments),
             has_answered: vec![false; validators],
             was_asked_for_places: vec![false; validators],
+            honest_lone: 0,
             awaited_places: BTreeMap::new(),
             answers: 0,
             source_numbers: BTreeMap::from([(bundle.root(), OWN)]),
@@ -226,6 +228,15 @@ impl Flight {
             }
         }
         stamps
+    }
+
+    /// The most such bundles that some honest validator is known to cite, if no more than so many of those that do are `liars`.
+    pub fn honest_lone_stamps(&mut self, liars: usize) -> usize {
+        let mut counts = vec![0; self.quorum.validators()];
+        let lone = self.cited.values().filter(|votes| voters(votes) <= self.quorum.byzantine());
+        lone.flatten().for_each(|vote| counts[vote.validator.as_usize()] += 1);
+        self.honest_lone = self.honest_lone.max(*counts.select_nth_unstable_by(liars, |a, b| b.cmp(a)).1);
+        self.honest_lone
     }
 
     pub fn ask_for_places(

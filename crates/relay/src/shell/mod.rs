@@ -21,8 +21,6 @@ use tallyline_protocol::{DeathBatch, Network, Payment, ProofFile, ReceiptBatch, 
 use tokio::runtime::Handle;
 use tokio::sync::{broadcast, mpsc, watch};
 
-pub use validator_link::URGENT_REDIAL;
-
 use crate::timing::TIMEOUT;
 use crate::{Certified, Client, Dispatcher, Measure, Origin, Stage, bundlers_of};
 

@@ -18,9 +18,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 
-/// How soon a gateway that has too few links for a quorum dials again where nothing listens. New payments wait at its door from
-/// the moment that validators are back, and not for long. A refused connection costs the validator's machine one packet.
-pub const URGENT_REDIAL: Duration = Duration::from_millis(30);
+use crate::timing::SLACK;
 
 /// The window keeps the queue to half of this, unless the validator answers without reading.
 pub(super) const OUTBOX_BYTES: usize = 2 * LISTED_CREDIT * MAX_PAYMENT_BYTES;
@@ -93,13 +91,14 @@ impl ValidatorLink {
         }
     }
 
+    /// A gateway with too few links for a quorum hurries where nothing listens, since new payments do not wait long at its door.
     /// Wallets' own relays are too many to hurry, and a validator that listens and turns us away is not hurried either.
     fn wait_after(&self, ended: &Result<(), Error>, connected: usize, backoff: &mut Backoff) -> Duration {
         let is_refused =
             matches!(ended, Err(Error::Io(error)) if error.kind() == ErrorKind::ConnectionRefused);
         let is_urgent = is_refused && self.identity.is_some() && connected < self.network.quorum().size();
         // Half the usual wait, since any validator may be needed before the door's patience ends.
-        if is_urgent { URGENT_REDIAL } else { backoff.next_delay() / 2 }
+        if is_urgent { SLACK / 2 } else { backoff.next_delay() / 2 }
     }
 
     async fn connect_and_serve(&mut self, backoff: &mut Backoff) -> Result<(), Error> {

@@ -114,6 +114,16 @@ impl Bench {
 
     /// Some other gateway gets a bundle to these validators, and no further.
     pub fn stamp_elsewhere(&mut self, payments: &[Payment], validators: impl IntoIterator<Item = usize>) {
+        self.stamp_elsewhere_soon(payments, validators);
+        self.run(MOMENT);
+    }
+
+    /// The same, with no time for it to arrive.
+    pub fn stamp_elsewhere_soon(
+        &mut self,
+        payments: &[Payment],
+        validators: impl IntoIterator<Item = usize>,
+    ) {
         let bundle = Bundle::new(&self.sample().network, payments.to_vec());
         let greeting = Greeting { submits: true, ..Greeting::to_read(self.sample().network.id()) };
         for validator in validators {
@@ -121,7 +131,6 @@ impl Bench {
             self.send(link, &ToValidator::Greeting(Box::new(greeting.clone())));
             self.send(link, &ToValidator::Submit(bundle.root(), bundle.body().clone()));
         }
-        self.run(MOMENT);
     }
 
     /// Where a validator is and how fast, from now on.

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::wire::{self, Forwarded, FromGateway, FromValidator, SIGN_OF_LIFE_AFTER, ToGateway};
+use tallyline_protocol::wire::{self, Forwarded, FromGateway, FromValidator, ToGateway};
 use tallyline_protocol::{BundleRoot, ValidatorIndex, Vote};
-use tallyline_relay::{Client, Dispatcher, Job, Origin, Output, bundlers_of};
+use tallyline_relay::{Client, Dispatcher, Job, Origin, Output, SLACK, bundlers_of};
 
 use super::dialer::{Dialer, News};
 use super::{Exit, Input, Node, decode};
@@ -96,7 +96,7 @@ impl Node for Gateway {
             News::Other(link, bytes) => {
                 let ToGateway::Submit(attempt, payments) = decode(&bytes);
                 charge(context, payments.len(), |costs| costs.request);
-                self.signs_of_life.entry(link).or_insert(context.now + SIGN_OF_LIFE_AFTER);
+                self.signs_of_life.entry(link).or_insert(context.now + SLACK);
                 self.relay.handle_submit(
                     context.steady(),
                     Client { session: link.0, origin: Origin(link.0) },

@@ -82,6 +82,26 @@ fn nor_do_three_when_each_wallet_is_alone() {
     assert!(figures.latency_ms(100, ..) < 1000, "three liars cost {} ms", figures.latency_ms(100, ..));
 }
 
+/// A burst leaves a queue of some 600 ms, which the load of 96% of the capacity takes seconds to drain.
+#[test]
+fn a_lone_payment_whose_gateway_hangs_behind_a_queue_is_sent_again_when_its_second_is_over() {
+    let phases = vec![Phase::new(ms(1000), 360_000), Phase::new(ms(3000), 230_000)];
+    let mut load = Load { phases, wallets_are_alone: true, ..small(6, 6, 20, 0, 4000) };
+    load.gateways[1..].iter_mut().for_each(|gateway| gateway.weight = 100);
+    let figures = run(load.with(ms(500)..ms(9000), Trouble::GatewaysFrozen(vec![0])));
+    assert!(figures.of_payers(1..).latency_ms(1, 1500..3000) > 450, "the queue is too short for this test");
+    assert!(figures.latency_ms(100, 1500..) < 2000);
+}
+
+#[test]
+fn a_courier_leaves_a_gateway_that_hangs_however_far_the_validators_are() {
+    let mut load = small(6, 4, 1, 1000, 4000);
+    load.validators.iter_mut().for_each(|validator| validator.witness_round_trip += ms(250));
+    let figures = run(load.with(ms(2000)..ms(20_000), Trouble::GatewaysLie(vec![0], Conduct::Withholds)));
+    // The first hedge, its own way, and a round trip for the body of the earlier bundle.
+    assert!(figures.latency_ms(100, ..) < 500 + figures.latency_ms(100, ..1000) + 100);
+}
+
 /// One validator of six is frozen, and the network is nearly idle.
 #[test]
 fn a_quorum_that_is_slow_and_not_full_costs_no_payment_its_second() {

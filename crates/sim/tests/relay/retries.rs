@@ -67,6 +67,18 @@ fn padding_those_bundles_costs_no_payment_its_second() {
 }
 
 #[test]
+fn nor_does_splitting_a_thousand_bundles_a_second() {
+    let mut world = World::new(6);
+    let padding = world.payments(6);
+    for victim in world.payments(2000) {
+        (0..6).for_each(|validator| world.stamp_elsewhere_soon(&[padding[validator], victim], [validator]));
+        world.run(1);
+        world.submit(1, &[victim]);
+    }
+    world.expect_confirmed(2000, 250);
+}
+
+#[test]
 fn liars_who_keep_or_falsify_their_places_lose_only_their_own_votes() {
     for conduct in [Conduct::WithholdsBodies, Conduct::FalseBodies] {
         let mut world = World::new(150);

@@ -19,6 +19,7 @@ import {
   type Attempt,
   attemptAt,
   FIRST_DEADLINE_MS,
+  patienceAfterBusyHedgeMs,
   patienceMs,
   pauseMs,
   turnsToAnArchive,
@@ -179,7 +180,7 @@ export class Courier {
     const [gateways, started] = [this.#gateways, performance.now() - (delivery.ageMs ?? 0)];
     const age = () => performance.now() - started;
     let [copies, timer] = [0, undefined as ReturnType<typeof setTimeout> | undefined];
-    // The unanswered copy that is no hedge. A hedge's failure changes nothing.
+    // The unanswered copy that is no hedge.
     let [awaited, isAsNew] = [undefined as number | undefined, true];
     // Whether a gateway has answered, in the first second or else since the last copy.
     let [isHeard, archiveTurn] = [false, Math.floor(Math.random() * this.#lastResorts.length)];
@@ -211,7 +212,12 @@ export class Courier {
           this.#setback(delivery, gateway, error);
           const failure = error instanceof TallylineError ? error : undefined;
           isHeard ||= failure?.code !== "unreachable";
-          if (copy !== awaited) return;
+          if (copy !== awaited) {
+            const isNewestHedge = awaited !== undefined && copy === copies - 1;
+            const ms = patienceAfterBusyHedgeMs(age(), failure?.members.retry_after_ms);
+            if (isNewestHedge && ms !== undefined) schedule(ms);
+            return;
+          }
           awaited = undefined;
           isAsNew = failure?.code === "unreachable" && attempt === "first" && copies < gateways.length;
           schedule(pauseMs(attempt, age(), failure?.members.retry_after_ms));

@@ -40,3 +40,10 @@ export function pauseMs(refused: Attempt, ageMs: number, askedMs: unknown): numb
 export function turnsToAnArchive(ageMs: number, copies: number, gateways: number): boolean {
   return copies >= gateways || (copies > 0 && ageMs + EARLY_MS >= LAST_RESORT_MS);
 }
+
+/** How long to go on waiting for an earlier copy, if the newest is a hedge and a busy gateway has asked for this. It matters only after the last. */
+export function patienceAfterBusyHedgeMs(ageMs: number, askedMs: unknown): number | undefined {
+  if (typeof askedMs !== "number" || askedMs >= PROMISED_MS || untilHedgeMs(ageMs) !== undefined)
+    return undefined;
+  return Math.max(askedMs, PROMISED_MS + EARLY_MS - ageMs);
+}

@@ -62,7 +62,7 @@ async fn only_a_gateway_with_no_quorum_hurries_to_dial_where_nothing_listens() {
     for (identity, links, hurries) in [(gateway.clone(), 4, true), (gateway, 5, false), (None, 4, false)] {
         let mut link = ValidatorLink::new(network.clone(), ValidatorIndex(0), identity, mpsc::channel(1).0);
         let refused = link.connect_and_serve(&mut backoff).await;
-        assert_eq!(link.wait_after(&refused, links, &mut backoff) == URGENT_REDIAL, hurries);
-        assert!(link.wait_after(&Err(Error::NoSlot), links, &mut backoff) > URGENT_REDIAL);
+        assert_eq!(link.wait_after(&refused, links, &mut backoff) == SLACK / 2, hurries);
+        assert!(link.wait_after(&Err(Error::NoSlot), links, &mut backoff) > SLACK / 2);
     }
 }
