@@ -20,3 +20,6 @@ before and 0.7 s after, and `promises/slow-validator` now passes with 0.6 s. Wit
 **What remains.** A quorum that suddenly takes 600 ms more cost the slowest payment 1,013 ms in the simulator, since those that are due while it
 looks like a stall wait at the door. Above 700 ms the window shrinks as it used to above 350. Whoever can get first attempts shed, with a flood
 of valid payments, brings back the old window at that gateway for as long as the flood lasts.
+
+**Later.** New payments pass for 450 ms of silence and not 300, while a quorum has links. The test now also has 600 and 650 ms. A payment that finds the door shut waits for the first answer and then for its own,
+so a quorum that suddenly takes over about 750 ms in all still costs the second. A longer opening would leave frozen validators more to wake to.

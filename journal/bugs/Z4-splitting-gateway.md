@@ -23,3 +23,6 @@ for one bundle, and could call off a fetch that an honest vote waited for.
 **Cost.** Two new messages between gateways and validators. A validator hashes such a bundle a second time, in the turns that bound its reads from disk.
 A split payment still costs its gateway and its payer a quorum of signatures of its own, so a liar that splits over 250 bundles a second for each honest
 gateway overloads that path, and those payments wait.
+
+**Later.** The budget is now charged only for what a validator cites beyond the count that β + 1 reach, since one of those is honest. So a real split is limited by the gateway's processors alone.
+`sim: nor_does_splitting_a_thousand_bundles_a_second` shows that with six validators.

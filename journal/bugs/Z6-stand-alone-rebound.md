@@ -1,6 +1,6 @@
 # Z6. Stand-alone wallets take seconds after an outage
 
-Status: partly fixed
+Status: fixed
 
 **Found by.** The review of 0.1.0 that made the first list of bugs.
 
@@ -36,3 +36,7 @@ In [the last check](../testing/check-after-the-last-fixes.md), the script took 9
 
 With [parking](../overload/parking.md) it took 1,185 ms in one run on quiet cores, with the gateways' cores full and nothing refused. A gateway's window does not see the queue in its HTTP server, so it admits
 the backlog as fast as the validators take it. Refusing copies while that server's tasks wait over 20 ms was tried in one run, and was worse: a new payment was left with no receipt.
+
+**The last fix.** The relay saw answers in 20 ms while requests waited 600 ms for the HTTP threads. The backlog now has a window in front of the relay, which narrows while a task waits over 50 ms for those threads, and
+hedges are refused while it waits over 100. With that alone the script took 8.9 s: requests were held for longer, and old payments kept their places in the lab's queue for new payments' sockets. With the lab mended too, it took 754, 628 and 850 ms,
+where it had taken 1,274 just before. The lab's fix was not run alone. The test is `gateway: while_the_threads_are_behind_hedges_are_refused_and_the_backlog_narrows`. [Full size](../overload/noisy-paths.md#stand-alone-wallets-at-full-size) has other causes.

@@ -1,6 +1,6 @@
 # Z7. A courier's backlog waited with room to spare
 
-Status: partly fixed
+Status: fixed
 
 **Found by.** The review of 0.1.0 that made the first list of bugs.
 
@@ -40,3 +40,6 @@ in all during those pairs, so the result seems to follow the spare CPU. It is no
 In [the last check](../testing/check-after-the-last-fixes.md), the script passed three times at `RATE=6500`, with under 2% of the backlog left.
 
 With parking it passed once more at that rate, with 229 of 46,586 left. At `RATE=10000`, on a busy machine, its control had failed.
+
+**The last fix.** A refused payment rested for up to 4 s whatever happened meanwhile. Now each proof since the last refusal ends one rest, and the window halves only when no proof at all is prompt.
+The test is `wallet: a_refused_backlog_rests_only_until_proofs_show_room`. At `RATE=10000` the script ran once, and a backlog of 75,924 was gone 8 s after the validators' return.
