@@ -74,6 +74,25 @@ The programs were those of `3f50a231`, and [docs/performance.md](../../docs/perf
 [A smaller run](../validators/the-slowest-validator.md) showed that one starved machine held up four validators: its own two, and the two whose witnesses it had. Real banks would not share machines so.
 With a machine for each validator, the new window, and delivery nodes that hedge for one another, are payer and till within 300 ms, also with 29 out? And do 150 gateways come near the floor?
 
+The programs were those of `53645289`, with CUBIC and larger send buffers. Each is one run of 10 s, but for the fresh TLS (6 s) and the outage.
+
+| p99, ms | |
+|---|---|
+| No banks or tills | 160; 201 on cold machines |
+| The same with 29 paused | 590; 453 with BBR |
+| 150 uneven gateways and a wallet for each payment; the same with fresh TLS for each | 181; 190 |
+| The whole scheme: payer, till, credit | 208, 494, 2,195 |
+| 150 gateways and wallets, through an outage of 10 s and a rebound | None: a fifth of the payments had no receipt 28 s after the quorum's return |
+
+- **The till's and the credit's tails had four causes.** One delivery node's tunnel was full, and the others stopped hedging for it. The second busiest shop's stream fell behind on a starved machine.
+  Three banks stayed too long with a late node. And two machines could not check the votes for eleven banks each. Tills of the six other nodes were 49 to 78 ms behind their payers at p99.
+- **After the outage the backlog did not use the room that there was.** Once new payments had ended, only 30,000 to 50,000 a second were confirmed, with the validators idle.
+
+## The sixth question, written before the run
+
+Both have been worked on since, and banks and delivery nodes get half as many machines again. Do till and credit now meet their aims, also with 29 out? Do stand-alone wallets recover from an outage?
+And how far is each from the floor, and from `fb2e9d43`, on the same machines?
+
 ## What to try next
 
 1. A validator's cost is what decides these runs. About half of it is Ed25519, and the `dist` profile with `.cargo/ifma.toml` should give 9%.
