@@ -33,7 +33,8 @@ Each archive's one writer spent 14 µs on a death, half of that on ordered inser
 | A tally says whether any of its payments was ever reported, which spares one lookup. | Lookups went from 48 µs to 30. |
 | A lot that has waited for its turn goes before the rest of the backlog, and validators remember archives' payments for longer. Every proposal used to wait for all of round 0. | Signature arithmetic fell by a quarter, but part of that is the shorter run's fewer new payments. |
 
-They were timed only together. On 16 shared cores, 22,000 and 24,000 a second became 40,000. [The performance page](../../docs/performance.md) has the runs on quiet cores.
+They were timed only together. On 16 shared cores, 22,000 and 24,000 a second became 40,000. In turn on 32 quiet cores with no IFMA, 23,200, 23,500 and 24,900 became 45,300, 45,300 and 47,000,
+so 60,000 is still missed. The slowest new payment rose from 195 ms to 403. The newer build had other changes too, to validators among others.
 One earlier run, with all but the last change, got only about four cores and had not finished when the lab gave up.
 
 What is left is mostly the two lookups and the validators' signatures. Sorting the lookups would share blocks of a million-row index, but not of a real one, so that was not built.

@@ -28,3 +28,6 @@ Then 100,000 fresh seeds ran, from 20,000,000: 78% plain, 6% with disks, 8% with
 
 - In two, its archive left a handed-in release out of a request's tally, so the request never expired. The real archive counts it.
 - In five, the judge took a repeated order for a new one, and wanted a second revoking cancel.
+
+After lots and parking, 100,200 fresh seeds ran on `2115763f`: 39,000 plain, 6,000 each with amendments, holes, rot and a stranger, 7,200 with disks, 15,000 with wallets, and 7,500 each with a bank and with plots.
+Two failed, `--plots` 32900637 and `--wallets` 33700638, both by P4: round 0 confirmed none of a bill's payments.
