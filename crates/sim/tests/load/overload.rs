@@ -83,14 +83,27 @@ fn nor_do_three_when_each_wallet_is_alone() {
 }
 
 /// A burst leaves a queue of some 600 ms, which the load of 96% of the capacity takes seconds to drain.
-#[test]
-fn a_lone_payment_whose_gateway_hangs_behind_a_queue_is_sent_again_when_its_second_is_over() {
+fn behind_a_queue(trouble: Trouble) -> Load {
     let phases = vec![Phase::new(ms(1000), 360_000), Phase::new(ms(3000), 230_000)];
     let mut load = Load { phases, wallets_are_alone: true, ..small(6, 6, 20, 0, 4000) };
     load.gateways[1..].iter_mut().for_each(|gateway| gateway.weight = 100);
-    let figures = run(load.with(ms(500)..ms(9000), Trouble::GatewaysFrozen(vec![0])));
+    load.with(ms(500)..ms(9000), trouble)
+}
+
+#[test]
+fn a_lone_payment_whose_gateway_hangs_behind_a_queue_is_sent_again_when_its_second_is_over() {
+    let figures = run(behind_a_queue(Trouble::GatewaysFrozen(vec![0])));
     assert!(figures.of_payers(1..).latency_ms(1, 1500..3000) > 450, "the queue is too short for this test");
     assert!(figures.latency_ms(100, 1500..) < 2000);
+}
+
+/// A known miss: the slowest takes over 4 s.
+#[test]
+#[should_panic(expected = "a lone payment was late")]
+fn a_lone_payment_whose_gateway_withholds_behind_a_queue_is_as_quick() {
+    let figures = behind_a_queue(Trouble::GatewaysLie(vec![0], Conduct::Withholds)).run().unwrap();
+    assert_eq!(figures.unconfirmed(), 0);
+    assert!(figures.latency_ms(100, 1500..) < 2000, "a lone payment was late");
 }
 
 #[test]
