@@ -42,6 +42,9 @@ But leaked keys can also *support* a proposal, after which honest validators con
 - I meant clients to fail once and pass on their next try. A till cached the failure, and never heard of the payment while the archives were down. It now waits up to 400 ms for the key.
 - An unknown payee's bank hid an unknown key among the refusals, so a stranger could have probed any account's spending.
 - Banks went on calling a removed archive, and signed a fresh pass for it each time.
+- An hourly refresh never fires in a command, so `wallet balance` and `wallet list` showed a removed archive the pass for ever. A prompt `pay` shows it to no archive. An open till learned but went on calling, and the SDK never asked. Showing a node a pass now starts a canvass in the background, and exit waits briefly for it.
+  Asking first would spare the pass one more showing, but add a round trip to a payment. Asking at every opening would cost open networks too. The price is one small request to each archive and one gateway in each such run.
+- I took a peer's copy of a record for the same bytes. Under another key its signer is longer or shorter, so it did not fit the damaged place. The term now goes in the entry's first byte. Leaving out the stamps' root and padding to the lost length also passed a test, for a whole further layout.
 - A validator dates a later yes by its own first one, as a proposal shows it. A thief with its old key can forge that, and provoke `two_first_yeses` under the new key. So that evidence is charged to term 0.
 
 ## What was measured

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use tallyline_protocol::{Account, Applicant, Network};
 use tallyline_service::Passes;
+use tallyline_service::amendments::Amendments;
 use tallyline_wallet::{
     Error, Identity, Mark, PASS_FILE, POLL, Requests, Terminal, Till, Wallet, WalletOptions,
 };
@@ -38,7 +39,9 @@ pub fn account(location: &WalletLocation) -> Result<Account> {
 
 /// The passes of that account, for a command that opens neither its wallet nor its till.
 pub fn passes(location: &WalletLocation, network: &Arc<Network>) -> Result<Passes> {
-    Ok(Passes::of_account(network.clone(), applicant(location)?, Some(location.folder().join(PASS_FILE))))
+    let passes =
+        Passes::of_account(network.clone(), applicant(location)?, Some(location.folder().join(PASS_FILE)));
+    Ok(passes.shunning_removed(Amendments::open(network, &location.folder())))
 }
 
 fn applicant(location: &WalletLocation) -> Result<Applicant> {

@@ -85,7 +85,8 @@ impl Passes {
         Self::new(network, Issuer::Oneself(Holder::Member(link_key.public()), link_key.into()), None, None)
     }
 
-    /// The same, but a node that these amendments remove is not called any more, and so sees no more passes.
+    /// The same, but a node that these amendments remove is not called any more, and so sees no more passes. An account
+    /// asks for new ones in the background when it first shows a node its pass, and at most hourly after that.
     #[must_use]
     pub fn shunning_removed(self, amendments: Amendments) -> Self {
         self.0.as_ref().inspect(|shared| _ = shared.amendments.set(amendments));
@@ -117,10 +118,12 @@ impl Passes {
         let Some(shared) = &self.0 else { return client::open(request).await };
         let (http, request) = request.build_split();
         let request = request?;
-        if shared.is_removed(request.url()) {
-            return Err(CallError::Silent);
-        }
+        let require_listed =
+            || if shared.is_removed(request.url()) { Err(CallError::Silent) } else { Ok(()) };
+        require_listed()?;
+        let to_canvass = shared.to_canvass(request.url());
         let send = |pass: Option<Pass>| {
+            pass.and(to_canvass).inspect(|amendments| amendments.canvass());
             let copy =
                 RequestBuilder::from_parts(http.clone(), request.try_clone().expect("no body is a stream"));
             client::open(pass.iter().fold(copy, |copy, pass| copy.bearer_auth(pass.to_text())))
@@ -128,10 +131,17 @@ impl Passes {
         let mut pass = *shared.held.lock();
         if pass.is_some_and(|pass| pass.is_due(SystemClock.now())) {
             pass = Box::pin(shared.renew(&http, pass, (EARLY_PATIENCE, EARLY_PAUSE))).await.ok().or(pass);
+            require_listed()?;
         }
         match send(pass).await {
             Err(CallError::Refused(problem)) if problem.code == PASS_NEEDED => {
-                send(Some(Box::pin(shared.renew(&http, pass, (PATIENCE, PAUSE))).await?)).await
+                let renewed = Box::pin(shared.renew(&http, pass, (PATIENCE, PAUSE))).await?;
+                // A removed node must not get a fresh pass by refusing the old one.
+                if let Some(amendments) = pass.and(to_canvass) {
+                    amendments.canvassed().await;
+                }
+                require_listed()?;
+                send(Some(renewed)).await
             }
             answer => answer,
         }
@@ -157,18 +167,27 @@ impl std::fmt::Debug for Passes {
     }
 }
 
+/// Whether the URL is an archive's or a delivery node's.
+fn lists_node(network: &Network, url: &Url) -> bool {
+    let file = network.file();
+    let urls = file.archives.iter().map(|it| &it.http).chain(file.delivery.iter().map(|it| &it.http));
+    urls.filter_map(|base| Url::parse(&format!("{base}/")).ok())
+        .any(|base| url.as_str().starts_with(base.as_str()))
+}
+
 impl Shared {
     fn is_removed(&self, url: &Url) -> bool {
         let Some(now) = self.amendments.get().map(Amendments::network) else { return false };
-        let lists = |network: &Network| {
-            let file = network.file();
-            let urls = file.archives.iter().map(|it| &it.http).chain(file.delivery.iter().map(|it| &it.http));
-            urls.filter_map(|base| Url::parse(&format!("{base}/")).ok())
-                .any(|base| url.as_str().starts_with(base.as_str()))
-        };
         let has_changed = (&now.file().archives, &now.file().delivery)
             != (&self.network.file().archives, &self.network.file().delivery);
-        has_changed && lists(&self.network) && !lists(&now)
+        has_changed && lists_node(&self.network, url) && !lists_node(&now, url)
+    }
+
+    /// The amendments to canvass when a pass goes to this URL. A member follows them anyway, and an account's bank is never removed.
+    fn to_canvass(&self, url: &Url) -> Option<&Amendments> {
+        self.amendments
+            .get()
+            .filter(|_| matches!(self.issuer, Issuer::Bank(..)) && lists_node(&self.network, url))
     }
 
     /// Replaces `old`, unless another request has done that already.

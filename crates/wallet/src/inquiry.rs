@@ -64,7 +64,7 @@ impl From<Barred> for Error {
 #[derive(Debug)]
 pub struct Inquirer {
     network: Arc<Network>,
-    amendments: Amendments,
+    pub(crate) amendments: Amendments,
     pub(crate) passes: Passes,
     /// Made at first use: it reads the system's certificates, and most payments need no inquiry.
     http: OnceCell<reqwest::Client>,

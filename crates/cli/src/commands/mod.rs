@@ -11,7 +11,7 @@ mod migrate;
 mod network;
 mod node;
 mod pass;
-mod pay;
+pub mod pay;
 mod refund;
 mod request;
 mod settle;

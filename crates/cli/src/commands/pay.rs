@@ -179,9 +179,7 @@ impl Paying {
                 )
             })?;
         }
-        let age = began.elapsed();
-        let hurry = if age < PROMISED { LEAVE_BY.saturating_sub(age) } else { HAND_OVER };
-        if !wallet.hand_over_receipts_in_a_hurry(HAND_OVER, hurry).await {
+        if !wallet.hand_over_receipts_in_a_hurry(HAND_OVER, time_to_linger(began)).await {
             eprintln!(
                 "Not every archive has the receipt yet. The next payment offers it again, and so does `tallyline wallet resume`."
             );
@@ -226,6 +224,12 @@ impl Paying {
         }
         explain(wallet.network(), error)
     }
+}
+
+/// How long a command that `began` then may stay for work in the background.
+pub fn time_to_linger(began: Instant) -> Duration {
+    let age = began.elapsed();
+    if age < PROMISED { LEAVE_BY.saturating_sub(age) } else { HAND_OVER }
 }
 
 /// Shows amounts in the network's currency, and after a time-out says how to find out without paying twice.

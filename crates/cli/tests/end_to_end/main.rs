@@ -48,6 +48,7 @@ mod restoring_banks;
 mod rig;
 mod serving;
 mod settling;
+mod shunning;
 mod splits;
 mod status;
 mod steady;

@@ -14,7 +14,7 @@ use super::asking::INTERVAL;
 /// How long a gateway has to itself, and the pause before anyone is asked again. The key is then known before a payment's first retry.
 const PAUSE: Duration = Duration::from_millis(200);
 /// How often a client that stays open asks what has changed.
-const REFRESH: Duration = Duration::from_secs(3600);
+pub(super) const REFRESH: Duration = Duration::from_secs(3600);
 
 /// `network` with what the archives add to it. One that hangs costs a second.
 pub async fn latest(network: Arc<Network>) -> Arc<Network> {
@@ -69,7 +69,7 @@ pub async fn while_learning<T, F: Future<Output = T>>(
     check().await
 }
 
-fn block_on<T>(work: impl Future<Output = T>) -> Option<T> {
+pub(super) fn block_on<T>(work: impl Future<Output = T>) -> Option<T> {
     Some(tokio::runtime::Builder::new_current_thread().enable_all().build().ok()?.block_on(work))
 }
 
@@ -92,12 +92,18 @@ impl Amendments {
     async fn ask_for_keys(&self) {
         let network = self.network();
         let (gateways, keys) = (&network.file().gateways, network.keys().count());
-        let gateway = gateways.get(usize::from(random::value::<u16>()) % gateways.len().max(1));
-        let from_gateway = async { self.ask(&gateway?.http, INTERVAL).await.ok() };
         let from_archives = async {
-            sleep(if gateway.is_some() { PAUSE } else { Duration::ZERO }).await;
+            sleep(if gateways.is_empty() { Duration::ZERO } else { PAUSE }).await;
             network.keys().count() > keys || self.catch_up().await
         };
-        tokio::join!(from_gateway, from_archives);
+        tokio::join!(self.ask_a_gateway(), from_archives);
+    }
+
+    pub(super) async fn ask_a_gateway(&self) {
+        let network = self.network();
+        let gateways = &network.file().gateways;
+        if let Some(gateway) = gateways.get(usize::from(random::value::<u16>()) % gateways.len().max(1)) {
+            let _the_archives_are_asked_too = self.ask(&gateway.http, INTERVAL).await;
+        }
     }
 }

@@ -6,6 +6,7 @@
 //! step, so that losing a disk while the archives are down does not make it forget a suspension.
 
 mod asking;
+mod canvass;
 pub mod drafts;
 mod learning;
 
@@ -14,6 +15,7 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+pub use canvass::finish_canvasses;
 pub use learning::{latest, latest_blocking, learn_keys_on_demand, while_learning};
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
@@ -40,6 +42,8 @@ struct Shared {
     saved: Mutex<BTreeMap<Topic, Saved>>,
     /// The archives, by their addresses, that have given all that they had.
     heard: Mutex<BTreeSet<String>>,
+    /// The latest one.
+    canvass: Mutex<Option<canvass::Canvass>>,
     http: OnceCell<reqwest::Client>,
 }
 
@@ -115,6 +119,7 @@ impl Amendments {
             folder,
             saved: Mutex::new(saved),
             heard: Mutex::default(),
+            canvass: Mutex::default(),
             http: OnceCell::new(),
         }))
     }

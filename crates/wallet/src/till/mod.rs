@@ -77,7 +77,7 @@ impl Till {
         let network = amendments.network();
         let watcher = Watcher::new(network.clone())?;
         let (home, store) = open_store(folder.as_ref(), &network, account)?;
-        let (store, requests) = (Arc::new(store), Requests::new(&folder, network.clone(), account));
+        let (store, requests) = (Arc::new(store), Requests::knowing(&folder, amendments.clone(), account));
         let (counted, count) = watch::channel(store.count());
         let takings = Takings::new(Arc::downgrade(&store), requests.clone(), count.clone(), from.into())?;
         let (arrived, arrivals) = mpsc::channel(MAX_UNSAVED);

@@ -12,6 +12,7 @@ use tallyline_protocol::{
     Account, Amount, Applicant, Fit, Network, PaymentRequest, Reference, RequestError, RequestReference,
     Timestamp, pasted,
 };
+use tallyline_service::amendments::Amendments;
 use tallyline_service::api::client::CallError;
 use tallyline_service::{Clock, Passes, SystemClock};
 use tokio::sync::{Notify, OnceCell};
@@ -52,11 +53,18 @@ pub struct Requests {
 impl Requests {
     /// The requests of the till of `account` under `folder`.
     pub fn new(folder: impl AsRef<Path>, network: Arc<Network>, account: Account) -> Self {
+        Self::knowing(&folder, Amendments::open(&network, folder.as_ref()), account)
+    }
+
+    /// The same, given the amendments that are saved in `folder`.
+    pub(super) fn knowing(folder: impl AsRef<Path>, amendments: Amendments, account: Account) -> Self {
+        let network = amendments.network();
         let (home, wallet) =
             (super::home(folder.as_ref(), &network, account), Arc::<SharedWallet>::default());
         let (file, own) = (Some(home.join(PASS_FILE)), wallet.clone());
         let passes =
-            Passes::of_account_later(network.clone(), account, file, move || own.clone().applicant());
+            Passes::of_account_later(network.clone(), account, file, move || own.clone().applicant())
+                .shunning_removed(amendments);
         Self {
             account,
             files: Arc::new(OrderFiles::new(home)),

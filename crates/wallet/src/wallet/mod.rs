@@ -27,7 +27,7 @@ use tallyline_protocol::{
 use tallyline_service::Passes;
 use tallyline_service::amendments::Amendments;
 use tokio::sync::{Notify, watch};
-use tokio::time::timeout;
+use tokio::time::{timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::inquiry::{Inquirer, patiently};
@@ -125,7 +125,8 @@ impl Wallet {
             network.clone(),
             Applicant::of_signer(account, &key),
             Some(folder.join(PASS_FILE)),
-        );
+        )
+        .shunning_removed(amendments.clone());
         let shared = Arc::new(Shared {
             filed: watch::Sender::new(storage.filed()?),
             inquirer: Arc::new(Inquirer::knowing(amendments.clone()).showing(passes)),
@@ -237,6 +238,7 @@ impl Wallet {
 
     /// Offers every archive the receipts and releases that it lacks, and says whether each had them within `patience`. Call it before exiting: a
     /// liar's vote in a receipt may be in no log, and the payee's bank then needs that receipt. What is left goes at the next opening.
+    /// On a closed network it also finishes asking which nodes have been removed.
     pub async fn hand_over_receipts(&self, patience: Duration) -> bool {
         self.hand_over_receipts_in_a_hurry(patience, patience).await
     }
@@ -244,7 +246,9 @@ impl Wallet {
     /// The same for a caller who would like to leave after `hurry`, and does if some archive has the receipts by then.
     pub async fn hand_over_receipts_in_a_hurry(&self, patience: Duration, hurry: Duration) -> bool {
         let leave_at = tokio::time::Instant::now() + hurry.min(Duration::from_secs(u32::MAX.into()));
-        timeout(patience, WorkQueue::try_each(&self.forwarding, leave_at)).await.unwrap_or(false)
+        let handed_over = timeout(patience, WorkQueue::try_each(&self.forwarding, leave_at));
+        let canvassed = timeout_at(leave_at, self.shared.inquirer.amendments.canvassed());
+        tokio::join!(handed_over, canvassed).0.unwrap_or(false)
     }
 
     /// The balance as of the last word from the bank.

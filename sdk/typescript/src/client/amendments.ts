@@ -119,6 +119,13 @@ export class SavedAmendments {
     this.#versions.set(topic, version);
   }
 
+  /** What a journal's snapshot must keep, in an order in which it can be checked. */
+  get entries(): AmendmentEntry[] {
+    return this.network.amendments
+      .filter(({ amendment }) => amendment.bank === undefined)
+      .map((amendment) => ({ amendment }));
+  }
+
   /** The entries that the journal lacks about keys, nodes and this bank. They are to be written in this order, and are not given again. */
   takeUnsaved(bank?: number): AmendmentEntry[] {
     if (bank === undefined && this.#seen === this.network.amendments) return [];

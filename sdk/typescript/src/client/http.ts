@@ -2,6 +2,7 @@
 
 import { base64 } from "@scure/base";
 import { ensure, TallylineError } from "../error.js";
+import { trimUrl } from "../protocol/network.js";
 import { credentials, Scope, until } from "./time.js";
 
 /** Longer than a gateway works on a payment. */
@@ -91,15 +92,22 @@ async function reach(base: string, path: string, init: RequestInit): Promise<Res
   const isToGateway = init.method === "POST" && /^\/v1\/payments(\/batch)?(\?|$)/.test(path);
   const passes = init.signal && !isToGateway && credentials.get(init.signal);
   if (!passes) return answerTo(base, path, init);
-  const send = (pass?: string) =>
-    answerTo(base, path, {
+  const send = (pass?: string) => {
+    passes.vet(base, pass);
+    return answerTo(base, path, {
       ...init,
       headers: { ...init.headers, ...(pass && { authorization: `Bearer ${pass}` }) },
     });
+  };
   const held = passes.current();
   return send(held).catch(async (error) => {
     if (error?.code !== "pass_needed") throw error;
-    return send(await until(passes.replace(held), init.signal ?? undefined));
+    // A removed node must not get a fresh pass by refusing the old one.
+    const [pass] = await until(
+      Promise.all([passes.replace(held), held && passes.vetted(base)]),
+      init.signal ?? undefined,
+    );
+    return send(pass);
   });
 }
 
@@ -108,7 +116,7 @@ async function reach(base: string, path: string, init: RequestInit): Promise<Res
  * login page, and counts as no answer. A redirect is never followed, or any server could aim a client at any address.
  */
 async function answerTo(base: string, path: string, init: RequestInit): Promise<Response> {
-  const response = await fetch(locate(base, path), { ...init, redirect: "manual" });
+  const response = await fetch(trimUrl(base) + path, { ...init, redirect: "manual" });
   const { ok, status, headers } = response;
   const isPage = /^text\/html/i.test(headers.get("content-type") ?? "");
   if (ok && !isPage) return response;
@@ -172,10 +180,6 @@ export function fromBase64(text: unknown): Uint8Array {
   } catch {
     throw new TallylineError("malformed", "expected base64");
   }
-}
-
-function locate(base: string, path: string): string {
-  return base.replace(/\/+$/, "") + path;
 }
 
 function bound(length: number): void {

@@ -2,6 +2,9 @@
 //
 // A request carries the pass that there is, and another is fetched when a server answers 401. So an open network needs none. A
 // pass is also renewed a week into its four, so that there are weeks in hand when the bank is down.
+//
+// A node that an amendment has removed is not called. To learn of one, the archives and a gateway are canvassed in the background when
+// a node is first shown a pass, and at most hourly after that.
 
 import { ensure, TallylineError } from "../error.js";
 import { type Account, parseAccount } from "../protocol/account.js";
@@ -14,6 +17,9 @@ import { type Credentials, Scope } from "./time.js";
 
 const RENEW_WITH_MS_LEFT = 21 * 86_400_000;
 const EARLY_PAUSE_MS = 600_000;
+const CANVASS_EVERY_MS = 3_600_000;
+/** Closing waits for a canvass until that is this old. It leaves a payment its second. */
+const CANVASS_GRACE_MS = 800;
 export const NO_WARRANT =
   "this network is closed, so a till needs the wallet, or a requestSecret and a warrant";
 
@@ -25,6 +31,10 @@ export interface PassOptions {
   account: Account;
   applicant: () => Applicant | undefined;
   save: (entry: PassEntry) => void;
+  /** The base URLs that are asked for amendments. */
+  archives: readonly string[];
+  /** Saves those that `network` has gained. */
+  saveAmendments: () => void;
 }
 
 export class Passes implements Credentials {
@@ -32,6 +42,8 @@ export class Passes implements Credentials {
   #held: Pass | undefined;
   #renewal: Promise<string> | undefined;
   #nextEarlyMs = 0;
+  #canvass = { beganMs: 0, ended: Promise.resolve() };
+  readonly #scope = new Scope();
 
   constructor(options: PassOptions) {
     this.#options = options;
@@ -68,6 +80,42 @@ export class Passes implements Credentials {
   async showFor<T>(signal: AbortSignal | undefined, work: (signal: AbortSignal) => Promise<T>): Promise<T> {
     const scope = new Scope(signal).showing(this);
     return work(scope.signal).finally(scope.end);
+  }
+
+  vet(base: string, pass: string | undefined): void {
+    if (this.#options.network.hasRemoved(base))
+      throw new TallylineError(
+        "unreachable",
+        `${base} has been removed from the network; get a newer network file`,
+        true,
+      );
+    if (pass && !this.#isBank(base) && Math.abs(Date.now() - this.#canvass.beganMs) >= CANVASS_EVERY_MS)
+      this.#canvass = { beganMs: Date.now(), ended: this.#askForAmendments() };
+  }
+
+  async vetted(base: string): Promise<void> {
+    if (!this.#isBank(base)) await this.#canvass.ended;
+  }
+
+  /** Gives a canvass a moment to end, and saves what it has learned. */
+  async close(): Promise<void> {
+    const { beganMs, ended } = this.#canvass;
+    this.#scope.endAfter(Math.max(0, CANVASS_GRACE_MS - Math.abs(Date.now() - beganMs)));
+    await ended.finally(this.#scope.end);
+  }
+
+  async #askForAmendments(): Promise<void> {
+    const [{ network, archives, saveAmendments }, { signal }] = [this.#options, this.#scope];
+    if (signal.aborted) return;
+    const listed = archives.filter((base) => !network.hasRemoved(base));
+    const gateway = network.gateways[Math.floor(Math.random() * network.gateways.length)];
+    await learnAmendments(network, gateway ? [...listed, gateway.http] : listed, signal);
+    saveAmendments();
+  }
+
+  #isBank(base: string): boolean {
+    const { network, account } = this.#options;
+    return network.findBank(parseAccount(account).bank)?.http === base;
   }
 
   async #obtain(): Promise<string> {

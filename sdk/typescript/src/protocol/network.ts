@@ -78,6 +78,8 @@ export class Network {
   /** The newest of each topic, in an order in which they can be checked. */
   amendments: readonly SignedAmendment[] = [];
   readonly #amendments = new Map<string, SignedAmendment>();
+  /** The URLs of the archives and delivery nodes that amendments have taken off the lists. */
+  readonly #removed = new Set<string>();
 
   constructor(file: NetworkFile) {
     const {
@@ -202,9 +204,17 @@ export class Network {
       ...nodes.filter(({ link_key }) => keyOf(link_key) !== key),
       ...(role === node.role && !suspended ? [{ name, link_key: key, http: http ?? "" }] : []),
     ];
+    const urls = () => [...this.archives, ...this.delivery].map(({ http }) => trimUrl(http));
+    for (const url of urls()) this.#removed.add(url);
     this.gateways = relist("gateway", this.gateways);
     this.archives = relist("archive", this.archives);
     this.delivery = relist("delivery", this.delivery);
+    for (const url of urls()) this.#removed.delete(url);
+  }
+
+  /** Whether an archive or a delivery node was listed here with this base URL, and is no longer. */
+  hasRemoved(url: string): boolean {
+    return this.#removed.has(trimUrl(url));
   }
 
   /** The newest amendment that is known here of a bank, or of another topic. */
@@ -228,6 +238,10 @@ export class Network {
       true,
     );
   }
+}
+
+export function trimUrl(base: string): string {
+  return base.replace(/\/+$/, "");
 }
 
 function keyOf(text: unknown): Hex {

@@ -6,7 +6,7 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { base64, hex } from "@scure/base";
-import { learnKeysOnDemand } from "../client/amendments.js";
+import { type AmendmentEntry, learnKeysOnDemand, SavedAmendments } from "../client/amendments.js";
 import { forward, PATIENCE_MS, type SavedProof } from "../client/archives.js";
 import { fetchCredit, fetchTotals } from "../client/bank.js";
 import { NO_WARRANT, type PassEntry, Passes } from "../client/passes.js";
@@ -77,7 +77,7 @@ export type Outcome =
 /** A receipt, its payment apart, and where each archive's stream had got to by then. */
 type ReceiptEntry = SavedProof & { id: Hex; payment: string; cursors: Record<string, string> };
 
-type Entry = ReceiptEntry | PassEntry | Progress | RequestEntry | { paidBackUntil: number };
+type Entry = ReceiptEntry | PassEntry | AmendmentEntry | Progress | RequestEntry | { paidBackUntil: number };
 
 /** A receipt. It stays in this line of the journal, and is verified again when it is needed. */
 type Saved = { id: Hex; mark: string; line: number };
@@ -94,6 +94,7 @@ export class Till {
   readonly #options: TillOptions;
   readonly #writer: JournalWriter<Entry>;
   readonly #passes: Passes;
+  readonly #amendments: SavedAmendments;
   readonly #streams: Streams;
   readonly #requests: Requests;
   readonly #returns: Returns;
@@ -132,9 +133,14 @@ export class Till {
     const { signal } = this.#scope;
     this.#options = options;
     learnKeysOnDemand(network, { archives: options.archives });
+    this.#amendments = new SavedAmendments(network);
     this.#passes = new Passes({
       network,
       account,
+      archives,
+      saveAmendments: () => {
+        for (const entry of this.#amendments.takeUnsaved()) this.#writer.write(entry).catch(() => {});
+      },
       applicant: () => {
         const warrant = wallet?.warrant() ?? options.warrant?.trim();
         return this.#secret && warrant ? { requestSecret: this.#secret, warrant } : undefined;
@@ -293,6 +299,7 @@ export class Till {
     this.#scope.end();
     this.#announce();
     await Promise.all(this.#queues.map((queue) => queue.close()));
+    await this.#passes.close();
     await this.#writer.close();
   }
 
@@ -304,11 +311,12 @@ export class Till {
         for (const queue of this.#queues) queue.apply(entry);
       } else if ("paidBackUntil" in entry) this.#paidBackUntil = entry.paidBackUntil;
       else if ("pass" in entry) this.#passes.apply(entry);
+      else if ("amendment" in entry) this.#amendments.apply(entry);
       else if ("proof" in entry) this.#apply(entry, decode(Payment, base64.decode(entry.payment)));
       else this.#requests.apply(entry);
     };
     const snapshot = () => ({
-      notes: [...this.#notes.values(), ...this.#passes.entries],
+      notes: [...this.#notes.values(), ...this.#passes.entries, ...this.#amendments.entries],
       cursors: this.#cursors,
       paidBackUntil: this.#paidBackUntil,
     });

@@ -62,6 +62,8 @@ export class Store {
     this.passes = new Passes({
       network,
       account,
+      archives,
+      saveAmendments: () => this.saveAmendments(),
       applicant: () => applicantOf(account, options.key),
       // If it is lost, the bank gives another.
       save: (entry) => void this.#writer.write(entry).catch(() => {}),
@@ -135,6 +137,7 @@ export class Store {
     await Promise.allSettled([this.saved(), ...this.#forwarding.map((queue) => queue.close())]);
     const scope = new Scope().endAfter(HAND_OVER_MS);
     await Promise.all(this.#forwarding.map((queue) => queue.tryOnceMore(scope.signal))).finally(scope.end);
+    await this.passes.close();
     await this.#writer.close();
   }
 

@@ -1,0 +1,56 @@
+//! How a wallet or a till learns that a node has been removed, however briefly it runs.
+//!
+//! A canvass asks every archive and one gateway for amendments. It has a thread of its own, so no payment waits for it, and it outlasts
+//! the wallet that began it.
+
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex};
+use tokio_util::sync::CancellationToken;
+
+use super::Amendments;
+use super::learning::{REFRESH, block_on};
+
+/// How many canvasses this process has under way.
+static UNDER_WAY: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
+
+#[derive(Debug)]
+pub(super) struct Canvass {
+    began: Instant,
+    ended: CancellationToken,
+}
+
+/// For a program that is about to exit: gives its canvasses this long to end. What they have learned by then is saved.
+pub fn finish_canvasses(patience: Duration) {
+    UNDER_WAY.1.wait_while_for(&mut UNDER_WAY.0.lock(), |count| *count > 0, patience);
+}
+
+impl Amendments {
+    /// Begins a canvass, unless one has begun within the hour.
+    pub(crate) fn canvass(&self) {
+        let mut last = self.0.canvass.lock();
+        if last.as_ref().is_some_and(|it| it.began.elapsed() < REFRESH) {
+            return;
+        }
+        let (this, ended) = (self.clone(), CancellationToken::new());
+        let (ending, mut under_way) = (ended.clone().drop_guard(), UNDER_WAY.0.lock());
+        let ask = move || {
+            block_on(async { tokio::join!(this.catch_up(), this.ask_a_gateway()) });
+            drop(ending);
+            *UNDER_WAY.0.lock() -= 1;
+            UNDER_WAY.1.notify_all();
+        };
+        if std::thread::Builder::new().name("canvass".into()).spawn(ask).is_ok() {
+            *under_way += 1;
+            *last = Some(Canvass { began: Instant::now(), ended });
+        }
+    }
+
+    /// Waits until the canvass that is under way, if any, has ended.
+    pub async fn canvassed(&self) {
+        let ended = self.0.canvass.lock().as_ref().map(|it| it.ended.clone());
+        if let Some(ended) = ended {
+            ended.cancelled().await;
+        }
+    }
+}

@@ -1,0 +1,59 @@
+// A wallet and a till that have only the founding file, on a closed network that removes nodes.
+
+import { equal, ok } from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { promisify } from "node:util";
+import { Network, Till } from "@tallyline/sdk";
+import { Devnet, inMemory, PATIENCE_MS, TALLYLINE } from "./devnet.js";
+
+test("short runs learn of a removal, and then show those nodes no pass", {
+  timeout: 3 * PATIENCE_MS,
+}, async (t) => {
+  const devnet = await Devnet.start("--private");
+  t.after(() => devnet.stop());
+  const founding = () => Network.fromToml(readFileSync(join(devnet.dir, "network.toml"), "utf8"));
+  const removed = [...devnet.network.archives.slice(0, 1), ...devnet.network.delivery.slice(0, 1)];
+  const fetched = t.mock.method(globalThis, "fetch").mock;
+  const [payer, payee] = [await devnet.customer(), await devnet.customer(1n, 1)];
+  const lines = { phone: [], shop: [], till: [] };
+  let sales = 0;
+  const passesShownInASale = async () => {
+    fetched.resetCalls();
+    const phone = await devnet.wallet(payer, { network: founding(), journal: inMemory(lines.phone) });
+    const shop = await devnet.wallet(payee, { network: founding(), bank: 1, journal: inMemory(lines.shop) });
+    const till = await Till.open({
+      network: founding(),
+      account: shop.account,
+      wallet: shop,
+      journal: inMemory(lines.till),
+    });
+    try {
+      const reference = `sale-${sales++}`;
+      await phone.payRequest((await till.request({ amount: 1n, reference })).uri);
+      equal((await till.outcome(reference)).state, "paid");
+    } finally {
+      for (const each of [till, phone, shop]) await each.close();
+    }
+    return fetched.calls.filter(
+      ({ arguments: [url, init] }) =>
+        removed.some(({ http }) => String(url).startsWith(`${http}/`)) &&
+        new Headers(init?.headers).has("authorization"),
+    ).length;
+  };
+  ok((await passesShownInASale()) > 0);
+
+  const run = (line: string) =>
+    promisify(execFile)(TALLYLINE, `amendment ${line}`.split(" "), { cwd: devnet.dir });
+  for (const { link_key } of removed) {
+    await run(`propose --network network.toml --remove ${link_key} --out ${link_key}`);
+    for (const signer of [0, 1, 2, 3, 4])
+      await run(`sign --config config/validator-${signer}.toml ${link_key}`);
+    await run(`publish --network network.toml ${link_key}`);
+  }
+  // Closing does not wait long for the answer, which a busy machine can miss.
+  for (let tries = 1; (await passesShownInASale()) > 0; tries++) ok(tries < 5, "they have not learned of it");
+  for (const _ of [1, 2, 3]) equal(await passesShownInASale(), 0);
+});
