@@ -158,7 +158,9 @@ class Outsiders:
         self, visitor: str, method: str, path: str, receipt: proof.Endorsement, account: Account
     ) -> list[tuple[str, bytes]]:
         salary, bundle = receipt.payment, next(iter(receipt.votes.values())).stamp.bundle.hex()
-        target = path.format(account=account, bank=account.bank, id=salary.id, root=bundle, index=0, name="opening")
+        target = path.format(
+            account=account, bank=account.bank, id=salary.id, root=bundle, index=0, name="opening", topic=account.bank
+        )
         reference, paying = salary.reference.hex(), f"payee={account}&amount={salary.amount}"
         searches = [f"{kind}={reference}{rest}" for kind in ("reference", "label") for rest in ("", f"&{paying}")]
         queries = {
