@@ -106,6 +106,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [The log on disk](validators/log-on-disk.md): its format, and making syncs cheap.
 - [A validator's CPU](validators/validator-cpu.md): larger batches when behind, and checking no copy twice. *Partly superseded.*
 - [Towards a million a second](validators/a-million-a-second.md): links off the stamping thread, both disks at once, and what still limits it.
+- [The slowest validator](validators/the-slowest-validator.md): with 29 out, the line to a witness sets the pace.
 - [Crowded machines](validators/crowded-machines.md): why more threads lengthened the tail, and when they now start.
 - [Room for holes](validators/holes.md): why a validator that misses payments refused busy payers and ran out of memory, and why floors still wait an hour. *Partly superseded.*
 - [Seals in flight](validators/seals-in-flight.md): pacing them over a distant witness's round trip. *Superseded.*
@@ -190,7 +191,8 @@ The rest of this page lists the entries by subject, with the superseded ones las
 
 ## Measurements of earlier versions
 
-- [The whole scheme at full size](measurements/whole-scheme-at-full-size.md): met at 20,000 a second, missed at the peak, and a slower payer's half.
+- [The whole scheme at full size](measurements/whole-scheme-at-full-size.md): six questions, and what gave out each time.
+- [The highest rate](measurements/highest-rate.md): 400,000 a second, and what stops 500,000.
 - [Format 1's figures](measurements/format-1.md): everything that was published before format 2.
 - [On separate machines](measurements/separate-machines.md): 150 validators at the peak, the baseline, and cost against the number of validators.
 - [Faults at the peak](measurements/faults-at-the-peak.md): with 150, 29 and 11 validators, and a long outage.

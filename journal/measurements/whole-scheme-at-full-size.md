@@ -59,7 +59,8 @@ The programs were those of `79a9879f`. These machines were slow: a validator too
 The third run had too few delivery nodes for 60,000 tills, and gateways have since been rebuilt. With eight nodes and more cores for banks and tills, is the peak met?
 And do edges bring 150 uneven gateways, with a wallet for each payment, near the floor? Validators are shared out by each machine's measured speed.
 
-The programs were those of `3f50a231`, and [docs/performance.md](../../docs/performance.md#at-full-size) has the figures.
+The programs were those of `3f50a231`, with about two validators on each machine. p99 was 245 and 717 ms for the payer, 434 and 811 for the till, and 573 and 1,008 for a credit.
+With 29 paused all three took 8 s. With no banks or tills it was 207, 240 and 189, against 518, 303 and 243 for `fb2e9d43` and a floor of 96.
 
 - **The scheme now carries the peak, with little to spare.** In one run the payer had 245 ms and credits 573. In the next, other tenants took more from the validators' machines, a queue grew for ten seconds, and the payer had 717.
 - **The till is 17 to 47 ms behind the payer at the median, and 94 to 189 at p99.** In the first run most seconds had a p99 of 226 to 360 ms, and the last had 614. Delivery nodes were about 60% busy,
@@ -93,8 +94,17 @@ The programs were those of `53645289`, with CUBIC and larger send buffers. Each 
 Both have been worked on since, and banks and delivery nodes get half as many machines again. Do till and credit now meet their aims, also with 29 out? Do stand-alone wallets recover from an outage?
 And how far is each from the floor, and from `fb2e9d43`, on the same machines?
 
+The programs were those of `241fc412`, and [docs/performance.md](../../docs/performance.md#at-full-size) has the figures. The two slowest of the 73 machines for other roles were left idle.
+
+- **With no fault the main job was met, in its one run:** 252 ms for the payer, 281 for the till and 438 for a credit. Both the code and the layout had changed, so neither's share is known.
+- **With 29 out it was not.** Moving each witness to its validator's machine took a run with no tills to 254 ms, where the fifth run's had 453 and 590. Those were other machines, and no run here differed in that alone.
+- **150 gateways took 639 ms,** where the fifth run had 181. One bundler's machine had 10,581 TCP timeouts and one shard's 5,126, and 33,000 payments were hedged. Half of the shards had under 190 ms.
+  The retry rule and the lab's sockets had changed too, so a regression is not ruled out.
+- **The outage went better, and still failed.** It had no doubled payments this time, so the two runs do not compare. The backlog drained at 39,000 a second, while 7.8 million requests were answered `busy`.
+  New payments' median fell from 1.9 s to 0.7 over 16 s. Near the end only 13,000 to 40,000 a second were confirmed, with nothing new to do.
+
 ## What to try next
 
-1. A validator's cost is what decides these runs. About half of it is Ed25519, and the `dist` profile with `.cargo/ifma.toml` should give 9%.
-2. Time each second of a till's way apart from the funding, whose bulk payments are in the nodes' means.
-3. Run the 150 gateways for longer, and with connections made beforehand.
+1. Fewer bytes to the witness. Ids and account keys are a sixth of them, and it could work out both.
+2. Find why new payments wait after an outage at this size, when the simulator's do not. Gateways' bundles waited up to 10 s for answers, and receipts grew to 27 kB.
+3. Let a starved bundler's own wallets leave it sooner than their hedge.

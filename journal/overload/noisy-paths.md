@@ -1,6 +1,6 @@
 # A window for validators that stutter
 
-**Problem.** With 29 of 150 validators paused, p99 was 8 s. In [that run](../../docs/runs/format-2/150218-whole-scheme.json) a payment that passed the door took 350 ms at the median, and five
+**Problem.** With 29 of 150 validators paused, p99 was 8 s. In [that run](../measurements/runs/format-2/150218-whole-scheme.json) a payment that passed the door took 350 ms at the median, and five
 of sixteen gateways kept a p99 of 1.2 s while the others parked. So part of the shortfall was the windows' own.
 
 `Size::starved` models it: six of 20 validators stand still for a third of the time, and only one vote is spare. With a stall of 800 ms as they come to be needed, p99 was 8.9 s although the slowest had 110% of the load.
