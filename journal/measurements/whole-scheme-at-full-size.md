@@ -106,5 +106,6 @@ The programs were those of `241fc412`, and [docs/performance.md](../../docs/perf
 ## What to try next
 
 1. Fewer bytes to the witness. Ids and account keys are a sixth of them, and it could work out both.
-2. Find why new payments wait after an outage at this size, when the simulator's do not. Gateways' bundles waited up to 10 s for answers, and receipts grew to 27 kB.
+2. Find why new payments wait after an outage at this size, when the simulator's do not. Bundles took 475 ms on average, so most wallets hedged.
+   By reading, a queue that new payments keep full for 5 s passes for the path's own delay, and the backlog may then fill half as much again. Two bundlers also took over a second to send, at p99.
 3. Let a starved bundler's own wallets leave it sooner than their hedge.
