@@ -218,9 +218,11 @@ impl Collector {
     /// Gives up on hopeless payments, and then ends the flight or queues the checks that could end something in it.
     pub fn advance(&mut self, now: Timestamp, id: FlightId, links: &FanOut) {
         let Some(flight) = self.flights.get_mut(&id) else { return };
-        let is_gone =
-            |it: ValidatorIndex| links.is_silent(now, it) || now < self.distrusted_until[it.as_usize()];
-        let hopeless = flight.close_hopeless(is_gone, |it| links.is_away(now, it.as_usize()));
+        let is_ignored = |it: ValidatorIndex| now < self.distrusted_until[it.as_usize()];
+        let hopeless = flight.close_hopeless(
+            |it| links.is_silent(now, it) || is_ignored(it),
+            |it| links.is_away(now, it.as_usize()) || is_ignored(it),
+        );
         for source in flight.sources_to_check() {
             let queue = if source == OWN { &mut self.own_checks } else { &mut self.earlier_checks };
             queue.push_back(SourceId { flight: id, source });

@@ -387,6 +387,7 @@ impl Flight {
             answers: self.answers,
             gone: awaited.clone().filter(|&it| is_gone(it)).count(),
             away: awaited.filter(|&it| is_away(it)).count(),
+            has_cited_votes: !self.cited.is_empty(),
         };
         let hopeless = self.refusals.hopeless(self.quorum, turnout, &self.claimed, self.open);
         self.open = self.open - hopeless.iter().map(|&(position, _)| position).collect();

@@ -21,8 +21,10 @@ pub(super) struct Turnout {
     pub answers: usize,
     /// How many of the others have no link, are silent, or are ignored.
     pub gone: usize,
-    /// How many of the others have no link or are behind.
+    /// How many of the others have no link, are behind, or are ignored.
     pub away: usize,
+    /// Whether some answer has votes that cannot be counted yet.
+    pub has_cited_votes: bool,
 }
 
 #[derive(Debug, Default)]
@@ -84,7 +86,8 @@ impl Refusals {
         let none = Reasons::default();
         let failure = |position| {
             let reasons = self.reasons.get(&position).unwrap_or(&none);
-            Some((position, reasons.failure(quorum, turnout, votes.count(Choice::No, position))?))
+            let [yeses, noes] = [Choice::Yes, Choice::No].map(|choice| votes.count(choice, position));
+            Some((position, reasons.failure(quorum, turnout, yeses, noes)?))
         };
         (self.opposed & open).iter().filter_map(failure).collect()
     }
@@ -94,7 +97,8 @@ impl Reasons {
     fn failure(
         &self,
         quorum: Quorum,
-        Turnout { answers, gone, away }: Turnout,
+        Turnout { answers, gone, away, has_cited_votes }: Turnout,
+        yeses: usize,
         noes: usize,
     ) -> Option<Failure> {
         let spare = quorum.validators() - quorum.size();
@@ -108,9 +112,11 @@ impl Reasons {
         }
         let for_good = noes + self.overlaps;
         let opposed = for_good + self.early + self.too_many_holes + self.banks.values().sum::<usize>();
+        // A liar need not oppose a payment to deny it a yes. It can say nothing of it, or sign falsely.
+        let unhelpful = if has_cited_votes { opposed } else { opposed.max(answers.saturating_sub(yeses)) };
         if for_good > spare {
             Some(Failure::Split)
-        } else if self.too_many_holes > 0 && opposed + away > spare {
+        } else if self.too_many_holes > 0 && unhelpful + away > spare {
             // The wallet can mend holes now, and need not wait for anyone to come back.
             Some(Failure::TooManyHoles(self.holes.iter().copied().collect()))
         } else if for_good + gone > spare {

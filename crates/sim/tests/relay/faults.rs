@@ -155,6 +155,20 @@ fn a_wallet_hears_of_holes_at_once_when_those_who_have_them_are_needed() {
     assert_eq!(world.failures(), [Failure::TooManyHoles(holes)]);
 }
 
+/// The first payment finds the liars out. By the second, they are ignored.
+#[test]
+fn so_it_does_when_they_are_needed_because_liars_sign_falsely() {
+    let holes = vec![Range { start: Offset(1), end: Offset(2) }];
+    let mut world = World::new(150);
+    world.corrupt_nearest(31, &Conduct::Refuses(Refusal::TooManyHoles(holes.clone())));
+    world.corrupt_nearest(29, &Conduct::FalseSignatures);
+    for payments in [1, 2] {
+        world.stream(1, 1);
+        world.run(100);
+        assert_eq!(world.failures(), vec![Failure::TooManyHoles(holes.clone()); payments]);
+    }
+}
+
 #[test]
 fn liars_cannot_turn_a_passing_refusal_into_a_final_one() {
     let hole = Range { start: Offset(1), end: Offset(2) };
