@@ -179,6 +179,9 @@ impl Payer {
             self.handle_doubt();
             // The allowance may be of a generation that is revoked, and a sweep needs the bank in any case.
             self.bank.question.want();
+            if shows_no_yes && !is_adopted {
+                self.bank.handle_doubt(now.steady);
+            }
         }
         if !is_adopted {
             self.signer.handle_death(now.steady, id);

@@ -2,6 +2,8 @@
 //!
 //! A bank learns of releases from the archives, and may have lost them, so one that falls short is handed the saved proofs.
 
+use std::time::Duration;
+
 use tallyline_protocol::{Allowance, Amount, Timestamp};
 
 use super::{PATIENCE, POLL, Payer};
@@ -10,12 +12,16 @@ use crate::{Action, BankAnswer, Declined, Entry, Now, Task, Ticket, Wait};
 
 /// How many proofs one short answer brings about.
 const AT_ONCE: usize = 32;
+/// For how long a doubted allowance is not used. A bank that hangs must leave a payment the rest of its second.
+const DOUBT: Duration = Duration::from_millis(300);
 
 /// The bank's last word. Nothing proves it, and it decides only whether to wait.
 #[derive(Clone, Debug)]
 pub(super) struct Bank {
     pub question: Question,
     pub horizon: Option<Timestamp>,
+    /// While the allowance is doubted: the question that will settle that, and the steady time at which it is used anyway.
+    pub doubt: Option<(u64, Timestamp)>,
     last: BankAnswer,
     released: Option<u128>,
     /// How many of the newest releases have been handed over since it fell short.
@@ -27,9 +33,22 @@ impl Bank {
         Self {
             question: Question::new(POLL),
             horizon: None,
+            doubt: None,
             last: BankAnswer::Silent,
             released: None,
             handed: 0,
+        }
+    }
+
+    /// The allowance may be revoked, in which case whatever is signed under it dies.
+    pub fn handle_doubt(&mut self, now: Timestamp) {
+        self.doubt = Some((self.question.next_serial(), now + DOUBT));
+    }
+
+    pub fn advance(&mut self, now: Timestamp) {
+        self.doubt.take_if(|&mut (serial, until)| self.question.has_answered(serial) || until <= now);
+        if self.doubt.is_some() {
+            self.question.want();
         }
     }
 

@@ -107,6 +107,7 @@ impl Payer {
     pub fn advance(&mut self, now: Now, random: [u8; 32]) {
         self.signer.stir(random);
         self.signer.paused_until.take_if(|until| *until <= now.steady);
+        self.bank.advance(now.steady);
         for ticket in self.jobs.poll_review(now.steady) {
             self.consider(now, ticket);
         }
@@ -146,7 +147,7 @@ impl Payer {
     pub fn poll_timeout(&self) -> Option<Timestamp> {
         let questions = [&self.bank.question, &self.list, &self.news].map(Question::poll_timeout);
         let others = [self.tracker.poll_timeout(), self.jobs.poll_timeout(), self.signer.paused_until];
-        questions.into_iter().chain(others).flatten().min()
+        questions.into_iter().chain(others).flatten().chain(self.bank.doubt.map(|(_, until)| until)).min()
     }
 
     /// How many entries there are, saved or not.

@@ -108,6 +108,8 @@ impl Payer {
             Some(Wait::Proofs(Range { start: known, end: floor }))
         } else if let Some(&(_, id)) = self.line.open.first() {
             Some(Wait::Payment(id))
+        } else if self.bank.doubt.is_some() {
+            Some(Wait::Bank)
         } else {
             (known < self.line.goal()).then_some(Wait::Sweep)
         }

@@ -4,7 +4,9 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tallyline_payer::*;
-use tallyline_protocol::{Account, Amount, BankIndex, Grant, Network, Offset, REVOKING_FROM, Terms};
+use tallyline_protocol::{
+    Account, Amount, BankIndex, Generation, Grant, Network, Offset, REVOKING_FROM, Terms,
+};
 
 use crate::world::{Device, HOUR, SECOND, World, range};
 
@@ -287,4 +289,36 @@ fn no_run_of_clones_old_copies_and_late_payments_pays_a_bill_twice_or_strands_mo
         seen.values().for_each(|&payment| world.stamp(payment, 0..6));
         world.assert_nothing_is_stuck(&mut devices[0]);
     }
+}
+
+/// Lets 50 ms pass so many times, and loses every question to the bank.
+fn run_while_the_bank_hangs(world: &mut World, device: &mut Device, steps: usize) {
+    for _ in 0..steps {
+        world.step(device);
+        device.questions.retain(|it| !matches!(it, Action::AskBank));
+    }
+}
+
+#[test]
+fn a_revoked_allowance_costs_one_payment_although_archives_answer_before_the_bank() {
+    let mut world = World::new();
+    let mut device = world.device();
+    world.generation = Generation(1);
+    let ticket = world.ask(&mut device, Task::Pay(world.bill(1, "tea")));
+    run_while_the_bank_hangs(&mut world, &mut device, 5);
+    device.questions.push(Action::AskBank);
+    assert!(world.finish(&mut device, ticket).is_ok());
+    assert_eq!(device.payer.payments().len(), 2);
+}
+
+#[test]
+fn a_bank_that_hangs_holds_up_the_next_payment_for_less_than_half_a_second() {
+    let mut world = World::new();
+    let mut device = world.device();
+    world.generation = Generation(1);
+    let ticket = world.ask(&mut device, Task::Pay(world.bill(1, "tea")));
+    run_while_the_bank_hangs(&mut world, &mut device, 1);
+    world.generation = Generation(0);
+    run_while_the_bank_hangs(&mut world, &mut device, 8);
+    assert!(device.answers[&ticket].is_ok());
 }

@@ -7,9 +7,9 @@ use std::time::Duration;
 use tallyline_payer::*;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{
-    Amount, Ballot, Bundle, DeathProof, Endorsement, Grant, MAX_ISSUED_AHEAD, Network, Offset, Part, Payment,
-    PaymentId, ProofFile, Range, RangeSet, Receipt, Reference, ReleaseProof, Round, Run, Stamp, Terms,
-    Timestamp, VoidVotes, limit,
+    Amount, Ballot, Bundle, DeathProof, Endorsement, Generation, Grant, MAX_ISSUED_AHEAD, Network, Offset,
+    Part, Payment, PaymentId, ProofFile, Range, RangeSet, Receipt, Reference, ReleaseProof, Round, Run,
+    Stamp, Terms, Timestamp, VoidVotes, limit,
 };
 
 pub const SECOND: Duration = Duration::from_secs(1);
@@ -40,6 +40,8 @@ pub struct World {
     pub now: Timestamp,
     pub deposit: u64,
     pub floor: u64,
+    /// Validators say no to any earlier one.
+    pub generation: Generation,
     pub gateway_is_up: bool,
     pub archive_is_up: bool,
     /// It gives no proof, and lists nothing.
@@ -100,6 +102,7 @@ impl World {
             now: Sample::EPOCH,
             deposit: 100,
             floor: 0,
+            generation: Generation(0),
             gateway_is_up: true,
             archive_is_up: true,
             archive_lies: false,
@@ -299,7 +302,8 @@ impl World {
             let validator = &mut self.validators[usize::from(index)];
             let fence = if Run::same(terms.run, validator.run) { validator.fence } else { validator.top };
             let knows_enough = terms.is_self_payment() || terms.known >= fence;
-            if !validator.taken.overlaps(&range) && self.now <= terms.deadline && knows_enough {
+            let is_current = self.now <= terms.deadline && terms.allowance.generation >= self.generation;
+            if !validator.taken.overlaps(&range) && is_current && knows_enough {
                 validator.taken.insert(range);
                 if !terms.is_self_payment() {
                     (validator.fence, validator.run, validator.top) =
@@ -428,8 +432,11 @@ impl World {
             (None, Some(Settlement::Released(release, _))) => release.points().clone(),
             (handed, _) => handed.unwrap_or_default(),
         };
-        let grant =
-            Grant { floor: Offset(self.floor), ..Grant::up_to(limit(Amount(self.deposit), &released)) };
+        let grant = Grant {
+            floor: Offset(self.floor),
+            generation: self.generation,
+            ..Grant::up_to(limit(Amount(self.deposit), &released))
+        };
         let allowance = grant.sign(&self.network, &self.sample.banks[0], &self.sample.account(0));
         BankAnswer::Account { allowance, released: released.amount().0.into(), horizon: None }
     }
