@@ -76,5 +76,19 @@ Rules use small multiples, so there are more thresholds than constants.
 
 ## Still marginal
 
-With `LOAD_SEED_OFFSET=2`, late drafts failed two tests. `nor_when_the_gateways_are_nearly_full…` took 1,014 ms, where the old window took 888: a payment whose gateway dies pays the queue twice.
-`second_copies_do_not_turn…` had a p99 of 358 against 300, and three changes to sparing gave 342 to 354.
+Three tests pass on their own seeds and with `LOAD_SEED_OFFSET=1`, and fail with others. **None is mended.**
+
+| Test, and its limit in ms | Offset 2 | Offset 3 |
+|---|---|---|
+| `nor_when_the_gateways_are_nearly_full…`, slowest 1,000 | **1,026** (the old window took 888) | **1,036** |
+| `second_copies_do_not_turn…`, p99 300 | **352** | 273 |
+| `a_backlog_drains_among…`, p99 4,000 | 1,294 | **4,197** |
+
+**The first.** In the second after the outage a new payment takes 440 to 500 ms at the median. A gateway dies at its end, and that one's payments pay the queue twice.
+The backlog was a wrong guess: cutting the copies' limit for 1 or 2.2 s after an outage, or closing it to the backlog for 0.6 s or for good, left both figures exactly as they were.
+A gateway could serve such payments first if it knew their age, but a copy whose link broke comes as a first attempt. That was not built.
+
+**The second.** Almost no second copy is sent, so the delay is the slow validators' own. Three changes to sparing gave 342 to 354. Counting a validator as behind after 150 ms and not 300 gave 343.
+
+**The third.** By the figures for each second, new payments alone keep the queue above the copies' limit for two seconds after the stall. So what was parked is refused after 2.2 s, and its wallets pause for as long again.
+The same change to 150 ms gave 3,875. It was not kept, since that is one seed and it leaves the cause alone.
