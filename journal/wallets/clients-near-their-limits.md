@@ -3,7 +3,13 @@
 **The problem.** [The first round](quick-clients.md) left one payer at 42,000 to 45,000 bills a second, a till at 15,000 to 18,000 sales, and the SDK's event loop waiting for 45 ms. Flat profiles had shown no way on.
 
 Everything here ran on 8 cores with IFMA, of a machine whose load average was 25 to 130. The same old code gave about 52,000 and 21,500 on it, so **compare only figures that stand in one row**. Those ran in turn.
-The new code has not run on the quiet, slower cores of the first round. By the ratios it would give about 53,000 and 21,000 there.
+By the ratios I expected about 53,000 bills and 21,000 sales a second on the quiet, slower cores of the first round. `a6ac7ed7` and `aede21f9` later ran in turn on eight quiet cores with no IFMA, and the payer missed its 50,000:
+
+| A second | Before | After |
+|---|---|---|
+| `speed payer FOLDER 200000` | **42,816, 41,992, 38,770** | **49,068, 45,696, 47,084** |
+| Those bills found paid | 80,004, 71,295, 77,339 | 88,251, 80,424, 80,664 |
+| `speed shop FOLDER 100000 64` | **17,139, 13,306, 14,145** | 34,302, 31,063, 29,309 |
 
 ## The payer
 

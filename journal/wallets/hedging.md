@@ -43,3 +43,19 @@ In one run with those changes, tills of six nodes were 49 to 78 ms behind their 
 | Eleven banks on a machine that lost 31% were 1 to 1.6 s late on average. | Each needs 0.35 cores for votes. | None. [Checking only the newest seals](../banks/following-at-the-peak.md#not-built) would cut that, and half of the nodes' bytes. |
 
 These three changes and the growing patience were timed only together, on overloaded cores, where a stuttering node gave 212 and 285. The patience may be to blame, or the machine.
+
+## All of it, on quiet cores
+
+`a6ac7ed7`, which has no hedging, and `aede21f9` ran in turn on 32 quiet cores without IFMA. Each had its own benchmark, and the older one has neither fault, and one address for all tills. Every payment came exactly once.
+
+| Tills' p99 in ms | `a6ac7ed7` | `aede21f9` | On 16 overloaded cores, earlier |
+|---|---|---|---|
+| 60,000 a second, no fault | 25, 25, 25 | 17, 17, 17 | **46, 144** |
+| The median, and a node's cores, in those runs | 14; 2.7 to 2.8 | 7; 3.2 to 3.3 | |
+| A node stutters | | **37, 45, 51** | **212, 285** |
+| A node hides everything | | 583, 638, 569 | **3,182, 4,053** |
+| 120,000 a second, four nodes, 30,000 tills | **1,013, 7,235, 4,294** | **5,087, 7,415, 5,638** | |
+| Seconds until tills had all of those 6 s | 7.2, 10.9, 9.8 | 11.6, 13.6, 11.7 | |
+
+So the machine was most of it, but not all. A stuttering node cost 29 ms with the first hedging, and now misses the aim of 30. Those two builds did not run in turn, and the host withheld more time in the rounds that gave 45 and 51.
+The growing patience is still the suspect, and was not timed alone. On a full machine the new build was slower in each pair, which fits a node that takes a fifth more CPU.
