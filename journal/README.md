@@ -192,6 +192,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 ## Measurements of earlier versions
 
 - [The whole scheme at full size](measurements/whole-scheme-at-full-size.md): six questions, and what gave out each time.
+- [What format 2 costs an honest payment](measurements/honest-payments.md), in each role.
 - [The highest rate](measurements/highest-rate.md): 400,000 a second, and what stops 500,000.
 - [Format 1's figures](measurements/format-1.md): everything that was published before format 2.
 - [On separate machines](measurements/separate-machines.md): 150 validators at the peak, the baseline, and cost against the number of validators.

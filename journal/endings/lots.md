@@ -39,6 +39,18 @@ One earlier run, with all but the last change, got only about four cores and had
 
 What is left is mostly the two lookups and the validators' signatures. Sorting the lookups would share blocks of a million-row index, but not of a real one, so that was not built.
 
+## The machine's own capacity
+
+The 120,000 above was not measured beside the backlog. `037f3474` ran `tallyline-lab run --validators 6 --archives 3 --readers 0 --standalone-percent 0 --seconds 6 --no-check` on 32 quiet cores of the same kind, on another occasion.
+
+| `--rate` | Confirmed a second, from the second to the sixth second | A validator's µs a payment |
+|---|---|---|
+| 120,000 | 84,500, 88,500, 83,700 | 39.6, 37.9, 39.7 |
+| 160,000 | 85,600, 88,100, 84,000 | 39.9, 38.6, 38.4 |
+
+Half of that is 41,900 to 44,200. Two stampers' 45,300 to 47,000 are just over it, and one stamper's 44,000 is within that range. Those were ended beside 10,000 new payments a second.
+This capacity was taken under overload, with the load generator on the same cores, so it may be low.
+
 ## One stamper, and uneven liars
 
 What at most β logs hold is read at [256 KiB a second for each](../readers/paces-and-budgets.md), so `--stampers 1` would have taken over 20 minutes. That budget is what keeps liars from filling an archive, and a larger one would be each liar's.
