@@ -64,6 +64,6 @@ The first try only moved the waits for memory, from the allocator to the index's
 
 ## What is left
 
-- The stamping thread's profile is flat, so 1.4 µs, or 700,000 a second, is near what one thread gives. The next step is to vote on several threads, by shard of the range table. Banks' quotas span shards, and would have to be settled first.
+- The stamping thread's profile is flat, so 1.0 µs, or 900,000 a second, is near what one thread gives. Among only 500,000 payers, buckets held 956,000 and 1,055,000. The next step is to vote on several threads, by shard of the range table. Banks' quotas span shards, and would have to be settled first.
 - The scrubber reads about as many entries as are written, so at a million a second each disk also reads 500 MB/s.
 - **The worse tail with 150 validators on one machine is not explained.** One suspect, from reading alone: every link that is silent for 400 ms dials its peer, so a starved machine gets thousands of connections just when it has no time.
