@@ -128,3 +128,17 @@ quarter of the gateways dead), the 99th percentile was 3 to 4 s while the reboun
 In [the last check](../testing/check-after-the-last-fixes.md), `promises/rebound` passed three times at 8,000 a second. `overload/outage-rebound` missed in two of eight runs that had a verdict, with 1,120 and 8,974 ms, and is now the script that is expected to fail.
 
 **The last fix** is [parking](../overload/parking.md). The simulated test passes, with 833, 656, 888 and 972 ms on four seeds of a late draft. On quiet cores `overload/outage-rebound` ran once, and passed with 678 and 701 ms.
+
+## On quiet cores again
+
+On a busy machine `bench/overload/outage-rebound.py` later gave **1,540**, 840, 833 and **1,013** ms. To see whether that was a regression, two builds ran in turn on ten cores of a quiet EPYC.
+
+| Round | `a6ac7ed7`: capacity a second; the control's slowest in ms; the slowest new payment, twice | `910ff9a8` |
+|---|---|---|
+| 1 | 13,923; 202; 599, 678 | 13,948; 233; 661, 813 |
+| 2 | 10,718; 210; 638, 731 | About 15,200; **563**, over the control's 500, so the script stopped |
+| 3 | 14,432; 224; 577, 785 | 17,182; 344; 748, 859 |
+
+No run passed a second. The newer build's median is 120 ms higher, and its control was slower in every round, so a small regression is not ruled out.
+But the load follows the capacity that each round finds, and in the one round with equal loads the host withheld 7.5 s of CPU from the newer build, against 0.1.
+The 563 ms is unexplained, since the host withheld only 0.3 s then. That round was not repeated.

@@ -50,6 +50,7 @@ The 120,000 above was not measured beside the backlog. `037f3474` ran `tallyline
 
 Half of that is 41,900 to 44,200. Two stampers' 45,300 to 47,000 are just over it, and one stamper's 44,000 is within that range. Those were ended beside 10,000 new payments a second.
 This capacity was taken under overload, with the load generator on the same cores, so it may be low.
+The aim for `deadline-outage` had been 35,000, half of [an older capacity](../measurements/one-machine.md). By this one, its run of 36,000 is a miss.
 
 ## One stamper, and uneven liars
 
