@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws docs/plots/*.svg from the reports in docs/runs, as judge.py writes them.
+"""Draws the plots of journal/measurements/format-1.md from its reports, as judge.py writes them.
 
 Needs matplotlib. Run it from the repository's root.
 """
@@ -10,7 +10,7 @@ from pathlib import Path
 
 import matplotlib.pyplot as plt
 
-RUNS, PLOTS = Path("docs/runs"), Path("docs/plots")
+RUNS, PLOTS = Path("journal/measurements/runs/format-1"), Path("journal/measurements/plots/format-1")
 BLUE, ORANGE, GREY = "#2563a8", "#d9731a", "#777777"
 
 

@@ -8,7 +8,7 @@
 | First | `470a862` (full witness), and the slim witness as it first landed | 94, 139 | 12.8 | [first-visit](../measurements/runs/first-visit) |
 | Second | `b7a5afc`, with three constants read from the environment | 88, 145 | 9.9 | [second-visit](../measurements/runs/second-visit) |
 | Third | `d279367`, against `53a01c0` and the baseline `71f8de6` (whose load came from `53a01c0`'s lab) | 89 to 96, 137 | 13.3 | [third-visit](../measurements/runs/third-visit) |
-| Fourth | `3e542cb`, against the same two. Its first eight runs were of `5ab1f15`, which has the same payment path. | 92 to 93, 139 | 13.1 | [docs/runs](../../docs/runs) |
+| Fourth | `3e542cb`, against the same two. Its first eight runs were of `5ab1f15`, which has the same payment path. | 92 to 93, 139 | 13.1 | [format-1](../measurements/runs/format-1) |
 
 Each set had other machines, and **the machines differ by more than the versions do**. The FastPay comparison in the documents is of `53a01c0` and FastPay's `db39bb0`.
 

@@ -7,7 +7,7 @@ verified receipt. With 29 validators frozen it was 233 to 346 ms. The network re
 under any overload that was tried. **When one gateway's host is starved, the 300 ms are missed**, and so are some other aims; see [Where it falls short](#where-it-falls-short).
 
 Every figure was measured, with TLS, fsync, witnesses and every signature check on. Times are in milliseconds unless they say otherwise, and a cell with
-several figures gives each run. The reports are in [runs/](../../docs/runs). No run had a wrong answer.
+several figures gives each run. The reports are in [runs/format-1](runs/format-1). No run had a wrong answer.
 
 **The figures from many machines were measured before [the correctness fixes](#what-the-correctness-fixes-cost), and have not been repeated.** So were those under
 [On one machine](#on-one-machine). The "present" version had the slim witness, which kept only some bodies. Witnesses now keep all, as those of the "previous" version did, so
@@ -60,7 +60,7 @@ In the two-minute run a validator used 457 MiB, it and its witness moved 409 byt
 
 The 29 are the nearest, and the rate is 120,000 a second. The floor's p99 without them was 139.
 
-![Latency in each second, with 29 validators frozen](../../docs/plots/frozen-1.svg)
+![Latency in each second, with 29 validators frozen](plots/format-1/frozen-1.svg)
 
 | | p99 | Times the floor | Slowest | Payee's p99, at the slower reader |
 |---|---|---|---|---|
@@ -76,12 +76,12 @@ No payment in these runs took the second that [P4](../../docs/promises.md) allow
 
 ## Overload and outages
 
-![Confirmed against offered load](../../docs/plots/confirmed-against-offered.svg)
+![Confirmed against offered load](plots/format-1/confirmed-against-offered.svg)
 
 Each point is the receipts of a 10 s run, counted until half a second after its end and divided by ten. That overstates a saturated network's rate by about 3%.
 What was still waiting then is left unconfirmed: for the present version, 0.9 and 2.2 million payments at the two highest rates.
 
-![Latency in each second of an outage](../../docs/plots/outage.svg)
+![Latency in each second of an outage](plots/format-1/outage.svg)
 
 | At 120,000 a second | New payments take under 1 s | The backlog | Slowest |
 |---|---|---|---|
@@ -352,4 +352,4 @@ bench/machines.py --host $(hostname) --layout layout.json --programs target/dist
     reference frozen killed cut disks hiding-liars outage,patience_s=25 rebound,patience_s=30 overload,capacity=180000 uneven-gateways wallets
 ```
 
-The first reader's machine gets a `report.json` for each run, whose `scenario` has its exact settings. `bench/plots.py` draws those in `docs/runs`.
+The first reader's machine gets a `report.json` for each run, whose `scenario` has its exact settings. `bench/plots.py` draws those in `runs/format-1`.

@@ -167,5 +167,5 @@ bench/machines.py --host $(hostname) --layout layout.json --programs target/dist
     reference,lead_s=10,signed_s=120 frozen,lead_s=7,signed_s=60 hot-gateway gateways-150 steady,rate=60000,validators=300
 ```
 
-The first reader's machine gets a `report.json` for each run, and `bench/plots.py` draws those in `docs/runs`. The three trade-offs are in the
+The first reader's machine gets a `report.json` for each run, and `bench/plots.py` draws those in `runs/format-1`. The three trade-offs are in the
 journal: [receipts](../protocol/receipts.md), [allowances](../protocol/allowances.md) and [timing](../gateways/bundle-timing.md).
