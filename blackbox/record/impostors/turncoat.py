@@ -27,7 +27,7 @@ ROUNDS, ATTEMPTS, PAUSE_S = 4, 5, 0.3
 
 
 def proposal(payment: Payment, is_yes: bool, round: int, shown: list[Cast]) -> bytes:
-    """The message of protocol.md, section 11, with one certificate for each bundle and round."""
+    """A link's `Propose` message, with one certificate for each bundle and round."""
     others = list(dict.fromkeys(cast.payment for cast in shown if cast.payment != payment))
     groups = list(dict.fromkeys((cast.payment, cast.round) for cast in shown))
     certificates = [root(p) + listed([c.encoded for c in shown if (c.payment, c.round) == (p, r)]) for p, r in groups]
