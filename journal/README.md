@@ -4,8 +4,6 @@ There is one entry for each design decision, with the problem, the options and t
 is history: its figures, names and paths are those of its day. [docs/](../docs) describes the system as it is now, and
 [docs/performance.md](../docs/performance.md) has the current figures. A superseded entry says at its top what replaced it.
 
-[bugs/](bugs) has one entry for each bug that was found: how it showed, its cause, its fix and its test.
-
 ## Start here
 
 These decisions shape the system as it is today.
@@ -23,7 +21,7 @@ These decisions shape the system as it is today.
 11. [The upgrade](endings/upgrade.md): changing the format without losing anything stored.
 12. [The whole scheme as the benchmark](testing/whole-scheme.md), and [simulating money](endings/simulating-money.md): how speed and safety are judged.
 
-The rest of this page lists the entries by subject, with the superseded ones last in each.
+The rest of this page lists the entries by subject, with the superseded ones last in each. [bugs/](bugs) has one entry for each bug that was found: how it showed, its cause, its fix and its test.
 
 ## The protocol
 
@@ -172,6 +170,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [The simulator](testing/simulator.md): what it found, the seeds run, and the planted bugs.
 - [Fuzzing](testing/fuzzing.md): the targets, their runs and their findings.
 - [Three ways to test the whole](testing/ways-of-testing.md): one scripted validator, one liar and one model of a power cut, and what stays beside them.
+- [One rig and one judge](testing/one-rig-one-judge.md) for the black box.
 - [Retiring the reproductions](testing/reproductions-retired.md): where the story of each of 258 scripts is now.
 - [A closed network, delivery nodes and bad lines, from outside](testing/closed-networks-from-outside.md): two leaks, and a link that was never dialled again.
 - [A bank's core system, the new feed and edges, from outside](testing/core-systems-from-outside.md): deposits booked twice after a skip, and a cut-off that took a later payment.
