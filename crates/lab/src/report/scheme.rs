@@ -49,8 +49,8 @@ pub struct Heard {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Spent {
     pub begun: u64,
-    /// From when the last of the takings was due to an allowance that covers them.
-    pub credits: Latencies,
+    /// From when the last of the takings was due to an allowance that covers them, by the Unix second of the former.
+    pub waits: BTreeMap<u64, Latencies>,
     pub confirmed: u64,
     /// Those confirmed payments.
     pub books: Books,
@@ -140,7 +140,8 @@ impl Scheme {
         shards.iter().for_each(|sold| heard.absorb(&sold.heard));
         let waits = Latencies::sum(heard.waits.values());
         let till_latency = Quantiles::of(&waits, due);
-        let credit_latency = Quantiles::of_all(shards.iter().map(|sold| &sold.spent.credits), spent_again);
+        let credits = shards.iter().flat_map(|sold| sold.spent.waits.values());
+        let credit_latency = Quantiles::of_all(credits, spent_again);
         let p99_ms = |sold: &Sold| Latencies::sum(sold.heard.waits.values()).quantile_ms(0.99, 0);
         let by_shard = BTreeMap::from_iter(shards.iter().map(|sold| (sold.shard, p99_ms(sold))));
         let paid = fleets.iter().fold(Payments::default(), |all, fleet| all.union(fleet.to_tills));

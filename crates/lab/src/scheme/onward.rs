@@ -80,7 +80,7 @@ impl Onward {
                     }
                 }
             };
-            this.spent.lock().credits.record(clock::now().since(due));
+            this.spent.lock().waits.entry(clock::second_of(due)).or_default().record(clock::now().since(due));
             takings.spent = received;
             let supplier = this.suppliers[scatter(takings.number ^ received) as usize % this.suppliers.len()];
             let payment = this.signer.sign_onward(
