@@ -12,4 +12,9 @@ Status: fixed
 
 **Tests.** `so_it_does_when_they_are_needed_because_liars_sign_falsely`.
 
-**What remains.** By reading, a vote on a bundle that does not exist still looks like a yes that is about to be counted.
+**A second way to the same end,** found by reading. A vote on a bundle that does not exist looked like a yes that was about to be counted, so the relay waited for 5 s and then named no holes.
+
+Ignoring such votes at once would let liars, by claiming holes, stop every retry whose honest votes are on bundles that few have seen. So if no more than β validators cite unknown bundles, they now get as long again as the quorum took, and 200 ms,
+to show their places. More than β include an honest one, and are waited for. The wait counts from the quorum's answers, since liars who each had their own could take turns.
+
+**Tests.** `and_within_half_a_second_when_liars_cite_invented_bundles_in_place_of_voting` failed before the fix. `liars_who_claim_holes_cannot_cut_short_the_wait_for_honest_earlier_votes` guards the other side.

@@ -220,6 +220,7 @@ impl Collector {
         let Some(flight) = self.flights.get_mut(&id) else { return };
         let is_ignored = |it: ValidatorIndex| now < self.distrusted_until[it.as_usize()];
         let hopeless = flight.close_hopeless(
+            now,
             |it| links.is_silent(now, it) || is_ignored(it),
             |it| links.is_away(now, it.as_usize()) || is_ignored(it),
         );

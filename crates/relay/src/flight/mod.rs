@@ -28,12 +28,13 @@ use tally::Tally;
 use tallyline_protocol::wire::{Answer, Failure, PlacesWanted};
 use tallyline_protocol::{
     Bundle, BundleRoot, Choice, PaymentId, Place, Quorum, Round, Sequence, Signature, Stamp, Timestamp,
-    ValidatorIndex, Vote,
+    ValidatorIndex, ValidatorSet, Vote,
 };
 
 use crate::budget::{Budget, Budgets, Loan};
 use crate::intake::Origin;
 use crate::shelf::Shelf;
+use crate::timing::ROUND;
 use crate::window::Sent;
 
 /// The source that is the flight's own bundle.
@@ -375,6 +376,7 @@ impl Flight {
     /// Closes and returns the payments that can get no proof here, unless a validator that `is_gone` answers after all.
     pub fn close_hopeless(
         &mut self,
+        now: Timestamp,
         is_gone: impl Fn(ValidatorIndex) -> bool,
         is_away: impl Fn(ValidatorIndex) -> bool,
     ) -> Vec<(Key, Failure)> {
@@ -387,11 +389,20 @@ impl Flight {
             answers: self.answers,
             gone: awaited.clone().filter(|&it| is_gone(it)).count(),
             away: awaited.filter(|&it| is_away(it)).count(),
-            has_cited_votes: !self.cited.is_empty(),
+            awaits_cited_votes: self.awaits_cited_votes(now, is_gone),
         };
         let hopeless = self.refusals.hopeless(self.quorum, turnout, &self.claimed, self.open);
         self.open = self.open - hopeless.iter().map(|&(position, _)| position).collect();
         hopeless.into_iter().map(|(position, why)| (self.key(position), why)).collect()
+    }
+
+    /// Whether votes that cannot be counted yet are still worth waiting for. If no more than β validators cite any, all may be invented.
+    /// Those get one more round trip, and some to spare, to show their places.
+    fn awaits_cited_votes(&self, now: Timestamp, is_gone: impl Fn(ValidatorIndex) -> bool) -> bool {
+        let citing: ValidatorSet = self.cited.values().flatten().map(|vote| vote.validator).collect();
+        let is_overdue = self.answered_at.is_some_and(|at| now > at + at.since(self.sent.at) + 2 * ROUND);
+        let may_all_lie = if is_overdue { self.quorum.byzantine() } else { 0 };
+        citing.iter().filter(|&it| !is_gone(it)).count() > may_all_lie
     }
 
     /// The proofs of payments that [`Self::end_check`] has returned, all of which ended by `choice`.

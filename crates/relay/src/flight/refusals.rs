@@ -23,8 +23,8 @@ pub(super) struct Turnout {
     pub gone: usize,
     /// How many of the others have no link, are behind, or are ignored.
     pub away: usize,
-    /// Whether some answer has votes that cannot be counted yet.
-    pub has_cited_votes: bool,
+    /// Whether some answer has votes that cannot be counted yet, and may be soon.
+    pub awaits_cited_votes: bool,
 }
 
 #[derive(Debug, Default)]
@@ -97,7 +97,7 @@ impl Reasons {
     fn failure(
         &self,
         quorum: Quorum,
-        Turnout { answers, gone, away, has_cited_votes }: Turnout,
+        Turnout { answers, gone, away, awaits_cited_votes }: Turnout,
         yeses: usize,
         noes: usize,
     ) -> Option<Failure> {
@@ -113,7 +113,7 @@ impl Reasons {
         let for_good = noes + self.overlaps;
         let opposed = for_good + self.early + self.too_many_holes + self.banks.values().sum::<usize>();
         // A liar need not oppose a payment to deny it a yes. It can say nothing of it, or sign falsely.
-        let unhelpful = if has_cited_votes { opposed } else { opposed.max(answers.saturating_sub(yeses)) };
+        let unhelpful = if awaits_cited_votes { opposed } else { opposed.max(answers.saturating_sub(yeses)) };
         if for_good > spare {
             Some(Failure::Split)
         } else if self.too_many_holes > 0 && unhelpful + away > spare {

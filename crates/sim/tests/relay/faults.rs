@@ -170,6 +170,32 @@ fn so_it_does_when_they_are_needed_because_liars_sign_falsely() {
 }
 
 #[test]
+fn and_within_half_a_second_when_liars_cite_invented_bundles_in_place_of_voting() {
+    let holes = vec![Range { start: Offset(1), end: Offset(2) }];
+    let mut world = World::new(150);
+    world.corrupt_nearest(31, &Conduct::Refuses(Refusal::TooManyHoles(holes.clone())));
+    world.corrupt_nearest(29, &Conduct::Invents);
+    for payments in 1..=4 {
+        world.stream(1, 1);
+        world.run(400);
+        assert_eq!(world.failures(), vec![Failure::TooManyHoles(holes.clone()); payments]);
+    }
+}
+
+#[test]
+fn liars_who_claim_holes_cannot_cut_short_the_wait_for_honest_earlier_votes() {
+    for (citing, round_trip_ms) in [(2, 80), (2, 400), (121, 80)] {
+        let mut world = World::new(150);
+        world.set_round_trip_ms(29..150, round_trip_ms);
+        let payments = world.payments(151);
+        (150 - citing..150).for_each(|it| world.stamp_elsewhere(&[payments[it], payments[150]], [it]));
+        world.corrupt(0..29, &Conduct::Refuses(Refusal::TooManyHoles(Vec::new())));
+        world.submit(1, &payments[150..]);
+        world.expect_confirmed(1, 3 * round_trip_ms);
+    }
+}
+
+#[test]
 fn liars_cannot_turn_a_passing_refusal_into_a_final_one() {
     let hole = Range { start: Offset(1), end: Offset(2) };
     for (refusal, failure) in [
