@@ -7,7 +7,7 @@
 #
 # The arguments are the number of gateways, the payments a second, and any options for `tallyline-lab load`.
 # The first example is a sixteenth of the peak: one bundler and its nine edges, beside 140 idle gateways.
-# CORES, such as 0-3, confines the gateways to those.
+# CORES, such as 0-3, confines the gateways to those. STUTTER='16 0.15 0.3' stops gateway 16 for 0.15 s after each 0.3 s that it runs.
 set -euo pipefail
 
 programs=${PROGRAMS:-target/release}
@@ -45,9 +45,17 @@ start=$(($(date +%s) + 4))
 load=$!
 sleep 3
 before=$(ticks)
+if [ -n "${STUTTER:-}" ]; then
+    read -r place stopped running <<<"$STUTTER"
+    gateway=$(pgrep -P "$host" -f "gateway-$place.toml")
+    sleep 1
+    while sleep "$running" && kill -0 "$load" 2>/dev/null; do
+        kill -STOP "$gateway" && sleep "$stopped" && kill -CONT "$gateway"
+    done
+fi
 wait "$load" || true
 tail -n 1 "$scratch/report" | jq -r --arg name "$gateways gateways, $rate a second $*" --argjson ticks $(($(ticks) - before)) --argjson idle "$idle" '
-    "\($name): p50 \(.p50_ms), p99 \(.p99_ms) ms, \(.honest_confirmed) of \(.honest) confirmed, \(.hedges + .retries) copies, "
+    "\($name): p50 \(.p50_ms), p99 \(.p99_ms) ms, \(.honest_confirmed) of \(.honest) confirmed, \(.over_200ms) over 200 ms, \(.hedges + .retries) copies, "
     + "\($ticks * 10000 / .honest_confirmed | round) µs of gateway each, \($idle / 200) cores when idle"'
 grep -Eo 'https?://127.0.0.2:[0-9]+' "$net/network.toml" | sed 's|$|/metrics|' | xargs curl -sk --noproxy '*' | awk -F '[_ ]' '
     /_seconds_sum / { if (!($3 in sum)) legs[++n] = $3; sum[$3] += $NF }

@@ -34,8 +34,9 @@ async fn read(
         let payments: Vec<Forwarded> = receiver.next().await?;
         if payments.is_empty() {
             asked.notify_one();
+        } else {
+            submitter.forward(edge, payments).await;
         }
-        submitter.forward(edge, payments).await;
     }
 }
 

@@ -25,6 +25,7 @@ pub(crate) struct Metrics {
     invalid: Counter,
     forwarded: Counter,
     moved: Counter,
+    faltered: Counter,
     parked: Counter,
     shed: Counter,
     unconfirmed: Counter,
@@ -59,6 +60,10 @@ impl Metrics {
             invalid: counter("invalid_payments", "Payments that were invalid"),
             forwarded: counter("forwarded_payments", "Payments that went to another gateway to be bundled"),
             moved: counter("moved_payments", "Payments that were taken from a bundler that had stopped"),
+            faltered: counter(
+                "bundler_stalls",
+                "Times that new payments began to avoid a bundler that was late with a sign of life",
+            ),
             parked: counter(
                 "parked_payments",
                 "New payments that found no room in time, and joined the backlog",
@@ -92,6 +97,7 @@ impl Metrics {
             Measure::Invalid(count) => (&self.invalid, count),
             Measure::Forwarded(count) => (&self.forwarded, count),
             Measure::Moved(count) => (&self.moved, count),
+            Measure::BundlerFaltered => (&self.faltered, 1),
             Measure::Parked(count) => (&self.parked, count),
             Measure::Shed(count) => (&self.shed, count),
             Measure::Unconfirmed(count) => (&self.unconfirmed, count),

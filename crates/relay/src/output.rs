@@ -16,7 +16,7 @@ pub enum Output {
     Send(ValidatorIndex, Bytes),
     /// Pass this to a session, if it is still there.
     Reply(u64, FromGateway),
-    /// Send these to the bundler at this place in the network file, or else end the link and say so.
+    /// Send these to the bundler at this place in the network file, or else end the link and say so. An empty list asks for a sign of life.
     Forward(usize, Vec<Forwarded>),
     /// Pass this to every delivery node. It comes only if the network lists any.
     Certified(Arc<Certified>),
@@ -70,6 +70,8 @@ pub enum Measure {
     Forwarded(usize),
     /// This many payments were taken from a bundler that had stopped, and went another way.
     Moved(usize),
+    /// A bundler was late with a sign of life, and new payments avoid it for a while.
+    BundlerFaltered,
     /// The bundler at this place in the network file sent a false proof, and is no longer used.
     DistrustedBundler(usize),
     /// This many first attempts found no room while they were new, and joined the backlog.

@@ -16,7 +16,7 @@ use crate::cadence::Cadence;
 use crate::timing::{LATE, OUTAGE, PROBE, Quickest, ROUND, SLACK};
 
 /// Ways that differ by no more than this are equally good.
-const MARGIN: Duration = Duration::from_millis(30);
+pub(crate) const MARGIN: Duration = Duration::from_millis(30);
 
 /// The ways are numbered from zero. Only first attempts count, since a gateway may rightly keep others waiting.
 #[derive(Debug)]

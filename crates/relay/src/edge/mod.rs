@@ -4,13 +4,18 @@
 //! bundles. Each later one has links to a few of those, and the [`Race`] moves its payments to whichever works. Its last way is its own
 //! relay, so no liar can stop it. A payment is at one way at a time.
 //!
+//! A race takes two round trips, and a stuttering bundler would win its payments back between stalls. So new ones also avoid a bundler whose
+//! [`Pulse`] falters. That sends nothing twice.
+//!
 //! Wallets verify every proof, so an edge does so only to find a liar. That takes a quorum of signatures for a few payments, so it
 //! audits a random part of them, after it has passed them on.
 
+mod pulse;
 mod way;
 
 use std::collections::VecDeque;
 
+use pulse::Pulse;
 use tallyline_protocol::wire::{Attempt, Failure, Forwarded, FromGateway};
 use tallyline_protocol::{Choice, MAX_BUNDLE_PAYMENTS, PROMISED, ReceiptBatch, Timestamp};
 use way::Way;
@@ -80,7 +85,7 @@ impl Edge {
 
     /// Whether any bundler has a link, and has never lied.
     pub fn has_bundler(&self) -> bool {
-        self.home() != self.own_way()
+        self.ways[..self.own_way()].iter().any(Way::is_usable)
     }
 
     /// Whether its payments take so long that wallets send second copies.
@@ -132,7 +137,7 @@ impl Edge {
     /// The link to the bundler at this place in the network file has begun or ended.
     pub fn handle_link(&mut self, now: Timestamp, bundler: usize, is_connected: bool) {
         let way = self.way_to(bundler);
-        self.ways[way].is_connected = is_connected;
+        (self.ways[way].is_connected, self.ways[way].pulse) = (is_connected, Pulse::default());
         self.leave(now, way);
     }
 
@@ -167,7 +172,7 @@ impl Edge {
     /// A refusal leaves its payment unproved in the race, so a bundler that refuses all is left like one that keeps all.
     fn take_reply(&mut self, now: Timestamp, way: usize, reply: FromGateway) {
         match reply {
-            FromGateway::Alive => {}
+            FromGateway::Alive => self.ways[way].pulse.handle_answer(now),
             FromGateway::Receipts(batch) => self.take_proofs(now, way, Choice::Yes, batch),
             FromGateway::Deaths(batch) => self.take_proofs(now, way, Choice::No, batch.0),
             FromGateway::Failed(failed) => {
@@ -227,14 +232,17 @@ impl Edge {
 
     /// Sends on valid payments, each by the way that the race chooses.
     fn send(&mut self, now: Timestamp, copies: impl IntoIterator<Item = Waiting>) {
-        let (home, mut by_way) = (self.home(), vec![Vec::new(); self.ways.len()]);
+        self.take_pulses(now);
+        let (home, mut by_way) = (self.home(now), vec![Vec::new(); self.ways.len()]);
+        let may_falter = self.ways[home].pulse.falters(now);
         for copy in copies {
             // Ways answer by id, so a payment that is signed in two ways goes once at a time. The retry will find its votes.
             if self.ways.iter().any(|way| way.holds(&copy.id)) {
                 self.clients.fail([(copy.key(), Failure::BUSY)]);
                 continue;
             }
-            let is_usable = |way: usize| self.ways[way].is_usable();
+            let is_usable =
+                |way: usize| self.ways[way].is_usable() && (may_falter || !self.ways[way].pulse.falters(now));
             let way = match copy.attempt {
                 Attempt::First => self.race.send(now, home, is_usable),
                 Attempt::Retry | Attempt::Backlog => self.race.follow(now, home, is_usable),
@@ -256,14 +264,25 @@ impl Edge {
         }
     }
 
+    /// Watches the bundlers that hold payments, and those that are being avoided.
+    fn take_pulses(&mut self, now: Timestamp) {
+        for (&bundler, way) in self.bundlers.iter().zip(&mut self.ways).filter(|(_, way)| way.is_usable()) {
+            self.outputs.extend(way.pulse.look(now).then_some(Output::Measure(Measure::BundlerFaltered)));
+            if (way.len() > 0 || way.pulse.falters(now)) && way.pulse.poll_question(now) {
+                self.outputs.push_back(Output::Forward(bundler, Vec::new()));
+            }
+        }
+    }
+
     fn time(&mut self, now: Timestamp, stage: Stage, began: Option<Timestamp>) {
         self.outputs.extend(began.map(|began| Output::Measure(Measure::Took(stage, now.since(began)))));
     }
 
-    /// The first bundler that has less than its share, or else the one that has least.
-    fn home(&self) -> usize {
+    /// The first bundler that has less than its share, and a steady one if possible. Or else the one that has least.
+    fn home(&self, now: Timestamp) -> usize {
         let usable = (0..self.own_way()).filter(|&way| self.ways[way].is_usable());
-        usable.min_by_key(|&way| self.ways[way].len().max(SHARE)).unwrap_or(self.own_way())
+        let rank = |way: &Way| (way.len().max(SHARE), way.pulse.falters(now));
+        usable.min_by_key(|&way| rank(&self.ways[way])).unwrap_or(self.own_way())
     }
 
     fn own_way(&self) -> usize {

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use foldhash::HashMap;
 use tallyline_protocol::{PaymentId, Timestamp};
 
+use super::pulse::Pulse;
 use crate::intake::Waiting;
 use crate::timing::TIMEOUT;
 
@@ -13,6 +14,7 @@ pub(super) struct Way {
     pub is_connected: bool,
     /// Links are authenticated, so a false proof is no accident, and there are other ways. It is never used again.
     pub has_lied: bool,
+    pub pulse: Pulse,
     /// Each with the time at which it left.
     held: HashMap<PaymentId, (Waiting, Timestamp)>,
     /// The same, oldest first, among some that have been answered.

@@ -48,6 +48,9 @@ impl Gateway {
             News::From(_, bytes) => self.relay.handle_bundler(now, other, decode(&bytes)),
             News::Other(link, bytes) => {
                 let payments: Vec<Forwarded> = decode(&bytes);
+                if payments.is_empty() {
+                    return context.send(link, &FromGateway::Alive);
+                }
                 self.relay.handle_forwarded(now, other, link.0, payments);
             }
             News::Nothing => {}

@@ -47,6 +47,17 @@ fn an_edge_leaves_a_bundler_that_fails_before_any_wallet_notices() {
     }
 }
 
+/// It stands still for half of the time. Only the payments that meet its first stall are late.
+#[test]
+fn an_edge_stays_away_from_a_bundler_that_stutters() {
+    for stall_ms in [60, 150, 400] {
+        let stalls = (1000..4000).step_by(2 * stall_ms as usize).map(|at| ms(at)..ms(at + stall_ms));
+        let load = stalls.fold(edges(4000), |load, stall| load.with(stall, Trouble::GatewaysFrozen(vec![0])));
+        let figures = unaided(load);
+        assert!(figures.latency_ms(100, ..) < 400 && figures.latency_ms(100, 1060..) < 135, "{stall_ms}");
+    }
+}
+
 #[test]
 fn a_bundler_s_false_receipts_reach_wallets_only_until_it_is_first_found_out() {
     let forges = Trouble::GatewaysLie(vec![0], Conduct::FalseSignatures);
