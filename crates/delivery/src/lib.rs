@@ -26,9 +26,8 @@ use tallyline_service::amendments::{Amendments, latest};
 use tallyline_service::api::client::{self, CallError};
 use tallyline_service::api::delivery::Threads;
 use tallyline_service::http::Server;
-use tallyline_service::{ConfigError, NodeKeys, Shutdown, doors, load_network};
+use tallyline_service::{ConfigError, NodeKeys, OwnThread, Shutdown, doors, load_network};
 use tokio::runtime::{Builder, Handle};
-use tokio::sync::oneshot;
 
 use crate::intake::Intake;
 use crate::keeper::AskingArchives;
@@ -76,12 +75,15 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
         |threads| Intake::new(network.clone(), identity.clone(), shelf.clone(), metrics.clone(), threads);
     // Hearing has threads of its own. Behind thousands of streams it would miss bundles, and fetching those costs far more.
     let (mut running, amendments) = (Vec::new(), Amendments::new(network.clone()));
+    let mut own_thread = |name| {
+        OwnThread::start(name, &mut Builder::new_current_thread())
+            .map(|it| running.push_mut(it).handle().clone())
+    };
     let hearing =
         (0..(threads() - 1).clamp(1, MAX_HEARING_THREADS).min(network.file().gateways.len()).max(1))
-            .map(|_| Ok((own_thread("hear", &mut running)?, intake(Threads::Own))))
+            .map(|_| Ok((own_thread("hear")?, intake(Threads::Own))))
             .collect::<std::io::Result<_>>()?;
-    let (upkeep, intake, http) =
-        (own_thread("upkeep", &mut running)?, intake(Threads::Blocking), client::new()?);
+    let (upkeep, intake, http) = (own_thread("upkeep")?, intake(Threads::Blocking), client::new()?);
     upkeep.spawn(sources::follow(amendments.clone(), hearing, intake.clone()));
     upkeep.spawn(keep_up(intake, Handle::current()));
     upkeep.spawn(hedging::run(amendments.clone(), identity, http.clone(), shelf.clone(), metrics.clone()));
@@ -89,16 +91,6 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
     upkeep.spawn(async move { amendments.follow().await });
     let routes = http::routes(network, shelf, metrics);
     Ok(server.serve(doors::guard(routes, doors::DELIVERY, keeper), shutdown).await?)
-}
-
-/// Starts a runtime on one new thread, which ends when `running` is dropped.
-fn own_thread(name: &str, running: &mut Vec<oneshot::Sender<()>>) -> std::io::Result<Handle> {
-    let (runtime, (sender, stopped)) =
-        (Builder::new_current_thread().enable_all().build()?, oneshot::channel());
-    let handle = runtime.handle().clone();
-    running.push(sender);
-    std::thread::Builder::new().name(name.into()).spawn(move || _ = runtime.block_on(stopped))?;
-    Ok(handle)
 }
 
 /// Drops old receipts, and measures how long a stream that is woken now would wait for its turn.

@@ -5,8 +5,8 @@
 
 use axum::Router;
 use tallyline_relay::Relay;
+use tallyline_service::OwnThread;
 use tallyline_service::amendments::Amendments;
-use tokio::sync::oneshot;
 use utoipa::OpenApi;
 
 use crate::archives::Archives;
@@ -24,7 +24,7 @@ const CONNECTIONS_PER_OWN: usize = 4;
 pub struct LastResort {
     /// `POST /v1/payments` and `POST /v1/payments/batch`.
     pub routes: Router,
-    _running: oneshot::Sender<()>,
+    _running: Vec<OwnThread>,
 }
 
 impl LastResort {

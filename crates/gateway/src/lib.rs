@@ -29,9 +29,8 @@ use tallyline_relay::{BUNDLERS, INTERVAL, Listed, Relay};
 use tallyline_service::amendments::{Amendments, latest};
 use tallyline_service::api::client::CallError;
 use tallyline_service::http::Server;
-use tallyline_service::{ConfigError, Monitor, NodeKeys, Shutdown, doors, load_network};
+use tallyline_service::{ConfigError, Monitor, NodeKeys, OwnThread, Shutdown, doors, load_network};
 use tokio::runtime::{Builder, Handle};
-use tokio::sync::oneshot;
 
 use crate::archives::Archives;
 use crate::metrics::Metrics;
@@ -82,10 +81,9 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
     };
     // An edge's relay has little to do, and on the wallets' threads a payment reaches it without waking another.
     let (relay, _running) = if place.is_some_and(|place| place >= BUNDLERS) {
-        (start(None), None)
+        (start(None), Vec::new())
     } else {
-        let (relay, running) = on_own_threads(network.quorum().validators() / VALIDATORS_PER_WRITER, start)?;
-        (relay, Some(running))
+        on_own_threads(network.quorum().validators() / VALIDATORS_PER_WRITER, start)?
     };
     let routes = http::routes(network.clone(), relay.clone(), Archives::new(amendments.clone())?, parking)
         .merge(amendments::routes(amendments.clone()));
@@ -100,11 +98,10 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
 }
 
 /// Starts the relay on a thread of its own, so that wallets cannot crowd out the validators' answers, and with so many `writers`.
-/// They run until the sender is dropped.
 fn on_own_threads(
     writers: usize,
     start: impl FnOnce(Option<Handle>) -> Relay,
-) -> std::io::Result<(Relay, oneshot::Sender<()>)> {
+) -> std::io::Result<(Relay, Vec<OwnThread>)> {
     // Many validators' answers come one by one, thousands of times a second, and being woken for each costs more than taking it.
     let woken = Mutex::new(Instant::now());
     let gather = move || {
@@ -116,17 +113,13 @@ fn on_own_threads(
     if writers > 0 {
         runtime.on_thread_park(gather);
     }
-    let runtime = runtime.enable_all().build()?;
-    let build =
-        || Builder::new_multi_thread().worker_threads(writers).thread_name("writer").enable_time().build();
-    let writers = (writers > 0).then(build).transpose()?;
+    let mut threads = vec![OwnThread::start("relay", &mut runtime)?];
+    if writers > 0 {
+        threads.push(OwnThread::start("writer", Builder::new_multi_thread().worker_threads(writers))?);
+    }
     let relay = {
-        let _entered = runtime.enter();
-        start(writers.as_ref().map(|writers| writers.handle().clone()))
+        let _entered = threads[0].handle().enter();
+        start(threads.get(1).map(|writers| writers.handle().clone()))
     };
-    let (running, stopped) = oneshot::channel();
-    std::thread::Builder::new().name("relay".into()).spawn(move || {
-        let _dropped_here = (runtime.block_on(stopped), writers);
-    })?;
-    Ok((relay, running))
+    Ok((relay, threads))
 }

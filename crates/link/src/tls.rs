@@ -15,8 +15,8 @@ use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
 use rustls::sign::CertifiedKey;
 use rustls::version::TLS13;
 use rustls::{
-    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, PeerIncompatible,
-    ServerConfig, SignatureScheme,
+    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
+    SignatureScheme,
 };
 use tallyline_protocol::{PublicKey, SecretKey};
 use tokio::io::BufReader;
@@ -78,32 +78,53 @@ pub(crate) fn certified(key: &SecretKey) -> Arc<CertifiedKey> {
     Arc::new(CertifiedKey::new(vec![[PUBLIC_PREFIX, &key.public().0].concat().into()], signer))
 }
 
-/// The handshake checks that both verifiers share, which rustls asks for through two unrelated traits.
-macro_rules! require_ed25519_raw_keys {
-    () => {
+/// Writes the methods for signatures of a rustls verifier that knows only TLS 1.3, from its `schemes` and its `check` of a
+/// transcript, a certificate and a signature.
+#[macro_export]
+macro_rules! verify_tls13_only {
+    ($schemes:expr, $check:expr) => {
         fn verify_tls12_signature(
             &self,
             _: &[u8],
-            _: &CertificateDer<'_>,
-            _: &DigitallySignedStruct,
-        ) -> Result<HandshakeSignatureValid, Error> {
-            Err(PeerIncompatible::Tls12NotOffered.into())
+            _: &::rustls::pki_types::CertificateDer<'_>,
+            _: &::rustls::DigitallySignedStruct,
+        ) -> Result<::rustls::client::danger::HandshakeSignatureValid, ::rustls::Error> {
+            Err(::rustls::PeerIncompatible::Tls12NotOffered.into())
         }
 
         fn verify_tls13_signature(
             &self,
             transcript: &[u8],
-            presented: &CertificateDer<'_>,
-            signature: &DigitallySignedStruct,
-        ) -> Result<HandshakeSignatureValid, Error> {
-            let key = SubjectPublicKeyInfoDer::from(presented.as_ref());
-            let algorithms = &PROVIDER.signature_verification_algorithms;
-            verify_tls13_signature_with_raw_key(transcript, &key, signature, algorithms)
+            presented: &::rustls::pki_types::CertificateDer<'_>,
+            signature: &::rustls::DigitallySignedStruct,
+        ) -> Result<::rustls::client::danger::HandshakeSignatureValid, ::rustls::Error> {
+            $check(transcript, presented, signature)
         }
 
-        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-            vec![SignatureScheme::ED25519]
+        fn supported_verify_schemes(&self) -> Vec<::rustls::SignatureScheme> {
+            $schemes.to_vec()
         }
+    };
+}
+
+fn check_signature(
+    transcript: &[u8],
+    presented: &CertificateDer<'_>,
+    signature: &DigitallySignedStruct,
+) -> Result<HandshakeSignatureValid, Error> {
+    let key = SubjectPublicKeyInfoDer::from(presented.as_ref());
+    verify_tls13_signature_with_raw_key(
+        transcript,
+        &key,
+        signature,
+        &PROVIDER.signature_verification_algorithms,
+    )
+}
+
+/// The handshake checks that both verifiers share, which rustls asks for through two unrelated traits.
+macro_rules! require_ed25519_raw_keys {
+    () => {
+        verify_tls13_only!([SignatureScheme::ED25519], check_signature);
 
         fn requires_raw_public_keys(&self) -> bool {
             true

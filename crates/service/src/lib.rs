@@ -13,6 +13,7 @@ pub mod http;
 mod keys;
 pub mod logging;
 mod monitor;
+mod own_thread;
 mod passes;
 mod shutdown;
 
@@ -23,5 +24,6 @@ pub use file::{create_private, write_atomic, write_private};
 pub use http::{HttpConfig, Problem};
 pub use keys::{NodeKeys, read_private};
 pub use monitor::{Monitor, VERSION, VERSION_HEADER};
+pub use own_thread::OwnThread;
 pub use passes::Passes;
 pub use shutdown::Shutdown;
