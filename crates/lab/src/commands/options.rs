@@ -54,6 +54,9 @@ pub struct LoadOptions {
     /// Give each of a shard's gateways six tenths as many payments as the one before
     #[arg(long)]
     uneven_gateways: bool,
+    /// Draw each gateway's stand-alone wallets from so many shards, so that no one path carries all its receipts
+    #[arg(long, value_name = "SHARDS", default_value = "1")]
+    spread: NonZero<u64>,
     /// The share of resends, hedges, double spends, overdrafts and forgeries together
     #[arg(long, default_value_t = 0.0, value_parser = percent)]
     mischief_percent: f64,
@@ -181,6 +184,7 @@ impl LoadOptions {
             standalone_share: self.standalone_percent / 100.0,
             connect: self.connect,
             uneven_gateways: self.uneven_gateways,
+            spread: self.spread,
             rival_after: self.rival_after_s,
             split_percents: self.split_percent.clone(),
             sample: self.sample,

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -40,6 +41,8 @@ pub enum Connect {
 }
 
 pub struct Connections {
+    /// How many have been dialled.
+    pub opened: AtomicU64,
     connect: Connect,
     dialer: Dialer,
     /// The gateways, and then the archives.
@@ -76,7 +79,14 @@ impl Connections {
         let file = network.file();
         let servers: Vec<_> = file.gateways.iter().chain(&file.archives).map(server).collect();
         let idle = Mutex::new(servers.iter().map(|_| VecDeque::new()).collect());
-        Arc::new(Self { connect, dialer: Dialer::new(), servers, gateways: file.gateways.len(), idle })
+        Arc::new(Self {
+            opened: 0.into(),
+            connect,
+            dialer: Dialer::new(),
+            servers,
+            gateways: file.gateways.len(),
+            idle,
+        })
     }
 
     /// Opens a connection for a wallet that is yet to pay.
@@ -135,6 +145,7 @@ impl Connections {
 
     async fn open(&self, server: usize) -> io::Result<Stream> {
         let Server { host, has_tls, addresses } = &self.servers[server];
+        self.opened.fetch_add(1, Relaxed);
         let dial = async {
             let look_up = async || lookup_host(host).await.map(Vec::from_iter);
             self.dialer.dial(addresses.get_or_try_init(look_up).await?, *has_tls).await

@@ -66,6 +66,8 @@ pub struct FleetOptions {
     pub connect: Connect,
     /// Whether some of the shard's gateways are tried first far more often than others.
     pub uneven_gateways: bool,
+    /// Wallets that choose a gateway use those of so many shards, starting with their own.
+    pub spread: NonZero<u64>,
     /// How long after the first payment of a double spend its rival is sent.
     pub rival_after: Duration,
     /// The shares in which the votes on double spends are split. With none, their payments race through two gateways.
@@ -102,9 +104,8 @@ impl Fleet {
         start: Option<Timestamp>,
     ) -> Result<Self> {
         let gateways = network.file().gateways.len();
-        let prefer = shard.gateways(gateways);
         let options = CourierOptions {
-            prefer: prefer.clone(),
+            prefer: shard.gateways(gateways),
             seed: shard.index,
             last_resort: true,
             ..Default::default()
@@ -126,7 +127,9 @@ impl Fleet {
         }
         let standalone = Standalone::start(network.clone(), &fleet_options, sender)?;
         let splitter = (!fleet_options.split_percents.is_empty()).then(|| Splitter::start(network));
-        let tracker = Tracker::new(gateways, prefer, fleet_options);
+        let neighbours = (1..fleet_options.spread.get().min(shard.count))
+            .map(|step| Shard { index: (shard.index + step) % shard.count, ..shard }.gateways(gateways));
+        let tracker = Tracker::new(gateways, shard.gateways(gateways), fleet_options).sharing(neighbours);
         Ok(Self { shard, courier, cheats, splitter, standalone, news, complaints, tracker, rivals })
     }
 

@@ -26,6 +26,7 @@ fn fleet_options(standalone_share: f64) -> FleetOptions {
         standalone_share,
         connect: super::Connect::Shared,
         uneven_gateways: false,
+        spread: NonZero::<u64>::MIN,
         with_tills: None,
         passes: Default::default(),
         rival_after: Duration::ZERO,
@@ -54,6 +55,13 @@ fn latency_runs_from_the_due_time_to_the_first_receipt() {
     let report = report(tracker);
     assert_eq!((report.tally.honest, report.tally.honest_confirmed), (1, 1));
     assert_eq!((report.payer.max_ms, report.fleet_lateness.max_ms), (Some(900.0), Some(800.0)));
+}
+
+#[test]
+fn a_shard_that_shares_another_s_gateways_loads_them_as_it_does_its_own() {
+    let options = FleetOptions { uneven_gateways: true, ..fleet_options(1.0) };
+    let rates = Tracker::new(5, vec![0, 2], options).sharing([vec![1, 3]]).standalone_rates(16.0);
+    assert_eq!(Vec::from_iter(rates.iter().map(|rate| rate.round() as u8)), [5, 5, 3, 3, 0]);
 }
 
 #[test]

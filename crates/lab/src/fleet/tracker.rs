@@ -63,7 +63,8 @@ struct Pending {
 
 pub struct Tracker {
     gateways: usize,
-    preferred: Vec<usize>,
+    /// The gateways of this shard, and of each other whose gateways it shares.
+    preferred: Vec<Vec<usize>>,
     turn: usize,
     fleet_options: FleetOptions,
     standalone_owed: f64,
@@ -92,7 +93,7 @@ impl Tracker {
     pub fn new(gateways: usize, preferred: Vec<usize>, fleet_options: FleetOptions) -> Self {
         Self {
             gateways,
-            preferred,
+            preferred: vec![preferred],
             turn: 0,
             standalone_owed: 0.0,
             pending: HashMap::default(),
@@ -110,6 +111,12 @@ impl Tracker {
             paid: Paid::default(),
             fleet_options,
         }
+    }
+
+    /// The same, with an equal part of its wallets at each of these shards' gateways.
+    pub fn sharing(mut self, others: impl IntoIterator<Item = Vec<usize>>) -> Self {
+        self.preferred.extend(others);
+        self
     }
 
     /// A payment has fallen due.
@@ -296,9 +303,10 @@ impl Tracker {
 
     fn gateway_of(&self, number: u64) -> usize {
         let choice = crate::workload::scatter(number);
+        let preferred = &self.preferred[crate::workload::scatter(choice) as usize % self.preferred.len()];
         let skewed = || (choice as f64 / u64::MAX as f64).log(NEXT_GATEWAYS_SHARE) as u64;
         let choice = if self.fleet_options.uneven_gateways { skewed() } else { choice };
-        self.preferred[choice as usize % self.preferred.len()]
+        preferred[choice as usize % preferred.len()]
     }
 
     fn side(&self, signed: &Signed) -> Option<Side> {

@@ -41,6 +41,8 @@ pub struct Report {
     pub payer: Quantiles,
     /// The highest p99 among the payments due in any one second.
     pub worst_second_p99_ms: Option<f64>,
+    /// Honest payments that took over 200 ms, or for ever.
+    pub over_200ms: u64,
     /// Honest payments that took over a second, or for ever.
     pub over_1s: u64,
     /// From due time to the verified receipt, for stand-alone wallets alone.
@@ -152,6 +154,7 @@ impl Report {
             },
             payer: Quantiles::of(&all, tally.honest),
             worst_second_p99_ms: worst(seconds.iter().map(|summary| summary.payer.p99_ms)),
+            over_200ms: all.count_above(Duration::from_millis(200)) + tally.honest - tally.honest_confirmed,
             over_1s: all.count_above(Duration::from_secs(1)) + tally.honest - tally.honest_confirmed,
             standalone_latency: Quantiles::of_all(fleets.iter().map(|it| &it.standalone), tally.standalone),
             admitted_latency: Quantiles::of_all(fleets.iter().map(|fleet| &fleet.admitted), 0),

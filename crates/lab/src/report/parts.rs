@@ -115,6 +115,12 @@ pub struct Tally {
     pub retries: u64,
     /// Payments that a gateway refused as busy.
     pub busy: u64,
+    /// The connections that stand-alone wallets opened, or tried to.
+    #[serde(default)]
+    pub connections_opened: u64,
+    /// For how long all their requests together waited for one of this machine's sockets. Real wallets would not have.
+    #[serde(default)]
+    pub socket_wait_ms: u64,
 }
 
 /// What a full reader measured.
@@ -222,6 +228,8 @@ impl std::ops::Add for Tally {
             hedges: self.hedges + other.hedges,
             retries: self.retries + other.retries,
             busy: self.busy + other.busy,
+            connections_opened: self.connections_opened + other.connections_opened,
+            socket_wait_ms: self.socket_wait_ms + other.socket_wait_ms,
         }
     }
 }
