@@ -19,6 +19,7 @@ mod events;
 mod feed;
 mod floors;
 mod openings;
+mod scrub;
 mod sender;
 mod statements;
 pub mod teller;
@@ -113,7 +114,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
         });
         tasks.spawn(openings::run(bank.clone(), config));
         tasks.spawn(floors::run(bank.clone(), http, monitor.clone()));
-        tasks.spawn(disk::scrub::run(bank.clone(), monitor.clone()));
+        tasks.spawn(scrub::run(bank.clone(), monitor.clone()));
     }
 
     let server = server

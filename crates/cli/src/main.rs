@@ -12,6 +12,7 @@ mod exit;
 mod log_source;
 mod membership;
 mod overdue;
+mod proof_files;
 mod runtime;
 mod statements;
 mod table;

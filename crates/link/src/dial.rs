@@ -14,8 +14,8 @@ use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-use crate::link::PATIENCE;
-
+/// How long a peer's machine may stay silent before the link fails, and how long a handshake may take.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
 /// Longer than most round trips. An attempt to connect that takes longer is joined by another.
 const INTERVAL: Duration = Duration::from_millis(200);
 /// In the last of so many intervals, the kernel repeats the first attempt. They are counted and not timed, so that a stall of this

@@ -12,14 +12,12 @@ use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
 use tokio_rustls::{TlsConnector, TlsStream};
 
-use crate::dial::{self, dial};
+use crate::dial::{self, PATIENCE, dial};
 use crate::tls::Stream;
 use crate::{Awaited, Error, Receiver, Result, Sender, Slot, VERSION, sender, tcp, tls, version};
 
 /// Shorter than the kernel's later SYN retries, so that a healed partition is found by a fresh attempt soon.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long a peer's machine may stay silent before the link fails, and how long a handshake may take.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
 /// rustls reads 4 kB at a time, so without a buffer beneath it a bundle would cost several system calls.
 const READ_BUFFER_BYTES: usize = 64 << 10;
 

@@ -22,7 +22,8 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::LazyConfigAcceptor;
 
-use crate::link::{PATIENCE, prepare};
+use crate::dial::PATIENCE;
+use crate::link::prepare;
 use crate::roll::Roll;
 use crate::{Error, Link, Result, Slot, Slots, VERSION, tcp, tls, version};
 

@@ -1,29 +1,15 @@
 //! A file of payments to make.
 
 use foldhash::HashMap;
-use tallyline_protocol::{Account, Amount, Currency, Reference, Timestamp, pasted};
+use tallyline_protocol::{Account, Currency, Reference, Timestamp, pasted};
 
 use crate::pain001::{self, Origin};
 use crate::sheet::{Row, Sheet};
+use crate::transfer::{MAX_TRANSFERS, Transfer, reference, too_many};
 use crate::{Directory, Faults, amounts, quoted, respelling};
 
-/// The most payments in one file.
-pub const MAX_TRANSFERS: usize = 1_000_000;
 /// The longest file.
 pub const MAX_BYTES: u64 = 512 << 20;
-
-/// One payment of a batch. Its payee and reference name it, so it is paid once however often the file is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Transfer {
-    /// Its line in a CSV file, or its place among a pain.001's transactions, from 1.
-    pub row: usize,
-    /// Who is paid.
-    pub payee: Account,
-    /// How much.
-    pub amount: Amount,
-    /// What for. It is never empty.
-    pub reference: Reference,
-}
 
 /// A whole file, in which every payment is well formed and no two name the same bill.
 #[derive(Clone, Debug)]
@@ -44,7 +30,10 @@ impl Batch {
     ) -> Result<Self, Faults> {
         let text = pasted::file(file);
         let batch = match text.trim_ascii_start().starts_with(b"<") {
-            true => pain001::read(file, currency, directory, payer, now)?,
+            true => {
+                let (transfers, origin) = pain001::read(file, currency, directory, payer, now)?;
+                Self { transfers, origin: Some(origin) }
+            }
             false => Self { transfers: read_sheet(&text, currency, directory)?, origin: None },
         };
         if batch.transfers.is_empty() {
@@ -70,23 +59,6 @@ impl Batch {
     pub fn place(&self, transfer: &Transfer) -> String {
         format!("{} {}", if self.origin.is_some() { "transaction" } else { "row" }, transfer.row)
     }
-}
-
-pub(crate) fn too_many() -> String {
-    format!("it has more than {MAX_TRANSFERS} payments; split it")
-}
-
-pub(crate) fn reference(text: &str) -> Result<Reference, String> {
-    let text = pasted::label(text);
-    if text.is_empty() {
-        return Err("it has no reference, which is what keeps it from being paid twice".to_owned());
-    }
-    if text.contains(char::is_control) {
-        return Err(format!("the reference {} has a line break or another control character", quoted(&text)));
-    }
-    let too_long =
-        || format!("the reference {} is longer than {} bytes", quoted(&text), Reference::MAX_BYTES);
-    Reference::new(text.as_bytes()).ok_or_else(too_long)
 }
 
 fn read_sheet(file: &[u8], currency: &Currency, directory: &Directory) -> Result<Vec<Transfer>, Faults> {

@@ -13,11 +13,13 @@ pub mod report;
 mod respelling;
 pub mod sheet;
 pub mod statement;
+mod transfer;
 pub mod xml;
 
-pub use batch::{Batch, MAX_BYTES, MAX_TRANSFERS, Transfer};
+pub use batch::{Batch, MAX_BYTES};
 pub use category::Category;
 pub use directory::Directory;
+pub use transfer::{MAX_TRANSFERS, Transfer};
 
 /// What is wrong with a file, as sentences that each name their row.
 #[derive(Clone, Debug, Default, PartialEq, Eq, thiserror::Error)]

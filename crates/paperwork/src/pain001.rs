@@ -4,8 +4,8 @@ use foldhash::HashMap;
 use serde::Deserialize;
 use tallyline_protocol::{Account, Currency, Timestamp, pasted};
 
-use crate::batch::{reference, too_many};
-use crate::{Batch, Directory, Faults, MAX_TRANSFERS, Transfer, amounts, dates, quoted, xml};
+use crate::transfer::{reference, too_many};
+use crate::{Directory, Faults, MAX_TRANSFERS, Transfer, amounts, dates, quoted, xml};
 
 /// What an `EndToEndId` holds when the payer has none.
 const NOT_PROVIDED: &str = "NOTPROVIDED";
@@ -118,7 +118,7 @@ pub(crate) fn read(
     directory: &Directory,
     payer: Account,
     now: Timestamp,
-) -> Result<Batch, Faults> {
+) -> Result<(Vec<Transfer>, Origin), Faults> {
     let text = xml::decode(file)?;
     let message_name = xml::message_name(&text)?;
     if !matches!(&*message_name, "pain.001.001.03" | "pain.001.001.09") {
@@ -166,7 +166,7 @@ pub(crate) fn read(
     let ids =
         |group: Group| (group.pmt_inf_id, group.cdt_trf_tx_inf.into_iter().map(|it| it.pmt_id).collect());
     let origin = Origin { message_name, message_id, groups: groups.into_iter().map(ids).collect() };
-    Ok(Batch { transfers, origin: Some(origin) })
+    Ok((transfers, origin))
 }
 
 fn parse(text: &str) -> Result<Message, String> {

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 
 use crate::create_folder_durably;
 use crate::name::SegmentId;
-use crate::real_disk::{at, with_a_descriptor};
+use crate::os_errors::{at, with_a_descriptor};
 
 /// The format that this program reads and writes.
 pub const FORMAT: u64 = 2;

@@ -7,18 +7,14 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
-
-use rustix::io::Errno;
 
 use crate::name::SegmentId;
+use crate::os_errors::{at, with_a_descriptor};
 use crate::{DataFolder, Disk, File, FolderLock, format};
 
 const RESERVED_BYTES: u64 = 4 << 20;
 #[cfg(target_os = "linux")]
 const PAGE_BYTES: u64 = 4096;
-const DESCRIPTOR_TRIES: u32 = 5000;
-const DESCRIPTOR_PAUSE: Duration = Duration::from_millis(2);
 
 /// A real folder, held exclusively for as long as this value lives.
 #[derive(Debug)]
@@ -67,24 +63,6 @@ impl RealDisk {
 
 fn identity(file: io::Result<fs::Metadata>) -> io::Result<(u64, u64)> {
     file.map(|it| (it.dev(), it.ino()))
-}
-
-/// A flood of connections can use up the process's descriptors for a moment. That is no failure of the disk, so it is sat out.
-pub(crate) fn with_a_descriptor<T>(open: impl Fn() -> io::Result<T>) -> io::Result<T> {
-    let is_lack =
-        |error: &io::Error| matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE));
-    for _ in 0..DESCRIPTOR_TRIES {
-        match open() {
-            Err(error) if is_lack(&error) => std::thread::sleep(DESCRIPTOR_PAUSE),
-            opened => return opened,
-        }
-    }
-    open()
-}
-
-/// Puts the path in an error. A process may have two disks, and its operator must not replace the sound one.
-pub(crate) fn at(path: &Path) -> impl Fn(io::Error) -> io::Error {
-    move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
 }
 
 impl Disk for RealDisk {

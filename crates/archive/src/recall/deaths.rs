@@ -11,7 +11,8 @@ use tallyline_protocol::{Fate, MAX_BUNDLE_PAYMENTS, PaymentId};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-use super::tracking::{POLL, open_bundles, open_payments};
+use super::POLL;
+use super::open::{open_bundles, open_payments};
 use crate::address::Location;
 use crate::error::Result;
 use crate::frontend::Frontend;

@@ -19,7 +19,10 @@
 mod copying;
 mod deaths;
 mod forks;
+mod open;
 mod tracking;
+
+use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use tallyline_protocol::{
@@ -30,6 +33,8 @@ pub(crate) use tracking::run;
 use crate::address::Address;
 use crate::known_payment::KnownPayment;
 use crate::query::Judgement;
+
+const POLL: Duration = Duration::from_millis(20);
 
 /// How far the archive has got in finding out what it may have forgotten.
 #[derive(Default)]

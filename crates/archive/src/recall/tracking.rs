@@ -1,30 +1,26 @@
 //! Finding the payments that may have been confirmed before the start, and watching them until they are settled.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use futures_util::future::{join, join_all};
 use tallyline_protocol::{PaymentId, SecretKey, ValidatorSet};
-use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-use super::Unheard;
 use super::copying::{Copier, Report};
 use super::deaths::{report_the_rest, review_open_bundles};
 use super::forks::ForkCopier;
+use super::open::{open_bundles, open_payments};
+use super::{POLL, Unheard};
 use crate::address::Address;
 use crate::disk::{Search, account_tag, search_tag};
 use crate::error::Result;
 use crate::frontend::Frontend;
-use crate::known_payment::KnownPayment;
 use crate::peer;
 use crate::query::QueryContext;
 use crate::store::Store;
-use crate::writer::Input;
 
-pub(super) const POLL: Duration = Duration::from_millis(20);
 /// Readiness waits this long, and as long again as the quorum took, for validators and archives that may be lying.
 const PATIENCE: Duration = Duration::from_secs(3);
 
@@ -64,16 +60,6 @@ pub(crate) async fn run(frontend: Frontend, identity: SecretKey) -> Result<()> {
     }
 }
 
-/// Where the journal ends, and the bundles before that which have open payments. `None` if the writer has stopped.
-pub(super) async fn open_bundles(frontend: &Frontend) -> Result<Option<(Address, Vec<Address>)>> {
-    let (reply, replied) = oneshot::channel();
-    _ = frontend.writer.send(Input::OpenBundles(reply));
-    let Ok((boundary, queued)) = replied.await else { return Ok(None) };
-    let parked = frontend.store.index.parked.walk([0]..=[u64::MAX]).map(|row| Ok(Address(row?.0[0])));
-    let bundles = queued.into_iter().map(Ok).chain(parked).collect::<Result<BTreeSet<_>>>()?;
-    Ok(Some((boundary, Vec::from_iter(bundles))))
-}
-
 /// Where the journal ends, and the payments before that which votes from elsewhere could confirm. `None` if the writer
 /// has stopped.
 async fn nearly_confirmed(frontend: &Frontend) -> Result<Option<(Address, Vec<PaymentId>)>> {
@@ -83,29 +69,6 @@ async fn nearly_confirmed(frontend: &Frontend) -> Result<Option<(Address, Vec<Pa
     let could_confirm =
         |context: &mut QueryContext, known: &_| Ok(unheard.could_confirm(context.quorum, known));
     Ok(Some((boundary, open_payments(&frontend.store, bundles, could_confirm).await?)))
-}
-
-/// Those of these bundles' open payments that are wanted.
-pub(super) async fn open_payments(
-    store: &Store,
-    bundles: Vec<Address>,
-    is_wanted: impl Fn(&mut QueryContext, &KnownPayment) -> Result<bool>,
-) -> Result<Vec<PaymentId>> {
-    let (mut seen, mut open) = (BTreeSet::new(), Vec::new());
-    for bundle in bundles {
-        let mut context = QueryContext::new(store);
-        for index in store.index.tally(bundle, |tally| Vec::from_iter(tally.open()))? {
-            let id = context.contents(bundle)?.id(index, &store.network);
-            if seen.insert(id)
-                && let Some(known) = context.find(id)?
-                && is_wanted(&mut context, &known)?
-            {
-                open.push(id);
-            }
-        }
-        tokio::task::yield_now().await;
-    }
-    Ok(open)
 }
 
 async fn watch(

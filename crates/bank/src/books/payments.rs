@@ -6,7 +6,7 @@ use tallyline_protocol::{
     ValidatorSet,
 };
 
-use super::{Books, Entry, Key, OPENING, Order, Rows, Standing, Table};
+use super::{Books, Entry, Key, Movement, OPENING, Order, Rows, Standing, Table};
 use crate::Result;
 
 /// What the books keep of a confirmed payment, under its date and id. The journal has the rest.
@@ -18,15 +18,6 @@ pub struct Posting {
     pub payer: Account,
     pub payee: Account,
     pub amount: Amount,
-}
-
-/// Which way money goes between an account and the treasury. Each way has names of its own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Movement {
-    /// From the treasury.
-    Deposit,
-    /// To the treasury.
-    Withdrawal,
 }
 
 /// A deposit or a withdrawal that is final.

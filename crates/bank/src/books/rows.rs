@@ -6,7 +6,6 @@ use std::ops::RangeInclusive;
 use sha2::{Digest, Sha256};
 use tallyline_protocol::{Account, Offset, PaymentId, PublicKey, Timestamp};
 
-use super::Movement;
 use super::stretch::Count;
 use crate::Result;
 
@@ -112,6 +111,15 @@ impl Table {
         bytes[filled..self.key_bytes()].fill(padding);
         Key { table: self, words: std::array::from_fn(|word| u64::from_be_bytes(bytes.as_chunks().0[word])) }
     }
+}
+
+/// Which way money goes between an account and the treasury. Each way has names of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Movement {
+    /// From the treasury.
+    Deposit,
+    /// To the treasury.
+    Withdrawal,
 }
 
 impl Key {

@@ -2,7 +2,6 @@
 
 mod database;
 mod journal;
-pub mod scrub;
 mod sieve;
 #[cfg(test)]
 mod tests;

@@ -14,10 +14,25 @@ use std::time::{Duration, Instant};
 use tallyline_protocol::{PublicKey, Timestamp};
 
 use super::bookmark::Reach;
-use super::health::Kind;
 
 /// How long the other feeds are waited for, once one of credits has ended, and how long for any at all while all are down.
 const PATIENCE: Duration = Duration::from_secs(10);
+
+/// Which of an archive's two feeds.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    Credits,
+    Exceptions,
+}
+
+impl Kind {
+    pub fn route(self) -> &'static str {
+        match self {
+            Self::Credits => "feed",
+            Self::Exceptions => "exceptions",
+        }
+    }
+}
 
 /// An archive's key, and which of its feeds.
 pub type FeedName = (PublicKey, Kind);

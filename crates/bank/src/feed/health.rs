@@ -11,27 +11,11 @@ use tallyline_service::{Clock, Monitor, SystemClock};
 use tokio::sync::watch;
 
 use super::bookmark::Progress;
-use super::catch_up::CatchUp;
+use super::catch_up::{CatchUp, Kind};
 use crate::writer::Status;
 
 /// A healthy feed ends every two seconds even when idle, and an archive restarts in a few.
 const STALLED_AFTER: Duration = Duration::from_secs(15);
-
-/// Which of an archive's two feeds.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Kind {
-    Credits,
-    Exceptions,
-}
-
-impl Kind {
-    pub fn route(self) -> &'static str {
-        match self {
-            Self::Credits => "feed",
-            Self::Exceptions => "exceptions",
-        }
-    }
-}
 
 pub struct Health {
     monitor: Monitor,

@@ -34,8 +34,9 @@ use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::sleep;
 
 use self::bookmark::{Bookmark, Progress};
+use self::catch_up::Kind;
 use self::delivered::Delivered;
-use self::health::{Health, Kind};
+use self::health::Health;
 use self::pages::{Checked, Pages, ReadAhead};
 use self::provers::Prover;
 use self::stopwatch::Start;

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::bookmark::{Bookmark, Progress};
-use super::health::Kind;
+use super::catch_up::Kind;
 use super::stopwatch::{Start, Stopwatch};
 use crate::bank::Bank;
 

@@ -8,8 +8,8 @@ use tallyline_service::api::client::CallError;
 use tallyline_service::api::text::Base64;
 
 use super::bookmark::{Bookmark, Progress, Reach};
+use super::catch_up::Kind;
 use super::catch_up::{CatchUp, FeedName};
-use super::health::Kind;
 use super::provers::Provers;
 
 fn page(cursor: &str, more: bool) -> FeedPage {

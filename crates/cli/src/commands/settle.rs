@@ -242,6 +242,6 @@ fn check(args: &Args, network: &Network, folder: &StatementFolder, progress: &Pr
 
 fn read_receipt(network: &Network, path: &Path) -> Result<Receipt> {
     let proof =
-        ProofFile::decode(network, &super::verify::read(path)?).context(path.display().to_string())?;
+        ProofFile::decode(network, &crate::proof_files::read(path)?).context(path.display().to_string())?;
     proof.into_receipt(network).context(path.display().to_string())
 }

@@ -1,7 +1,5 @@
 //! `tallyline verify`: checks a proof, or as much of a statement as it can, with nothing but the network file.
 
-use std::fs::File;
-use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -9,17 +7,13 @@ use clap::ValueEnum;
 use serde_json::json;
 use tallyline_audit::Statement;
 use tallyline_paperwork::dates;
-use tallyline_protocol::{Account, Network, ProofFile, Receipt, Reference, Release, Terms, pasted};
+use tallyline_protocol::{Account, Network, ProofFile, Receipt, Reference, Release, Terms};
 use tallyline_service::amendments::latest_blocking;
 use tallyline_service::load_network;
 
 use super::settle::Summary;
 use crate::exit::Usage;
-
-/// Far above any honest proof. A longer file is cut short here, and then fails to decode.
-const MAX_PROOF_BYTES: u64 = 64 << 20;
-/// A statement may carry thousands of receipts, as text.
-const MAX_STATEMENT_BYTES: u64 = 2 << 30;
+use crate::proof_files::{is_statement, read};
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -157,21 +151,6 @@ pub fn run(args: Args) -> Result<()> {
         }
     }
     Ok(())
-}
-
-/// A proof or a statement, in whatever form it was saved.
-pub(super) fn read(path: &Path) -> Result<Vec<u8>, Usage> {
-    let mut bytes = Vec::new();
-    let read = File::open(path).and_then(|file| {
-        (&file).take(MAX_PROOF_BYTES).read_to_end(&mut bytes)?;
-        file.take(if is_statement(&bytes) { MAX_STATEMENT_BYTES } else { 0 }).read_to_end(&mut bytes)
-    });
-    read.map_err(|error| Usage(format!("{}: {error}", path.display())))?;
-    Ok(pasted::file(&pasted::proof(&bytes)).into_owned())
-}
-
-fn is_statement(bytes: &[u8]) -> bool {
-    pasted::file(bytes).trim_ascii_start().starts_with(b"{")
 }
 
 fn check(network: &Network, bytes: &[u8]) -> Result<Explanation> {

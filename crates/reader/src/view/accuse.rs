@@ -3,8 +3,8 @@
 use tallyline_protocol::{CastVote, Choice, Evidence, ValidatorSet};
 
 use super::cast::Cast;
+use super::disputes::quote;
 use super::index::{BundleKey, Key};
-use super::proofs::quote;
 use super::report::Report;
 use super::store::Store;
 

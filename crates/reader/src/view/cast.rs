@@ -6,7 +6,7 @@ use tallyline_protocol::{
     Ballot, CastVote, Sequence, Stamp, Timestamp, ValidatorIndex, VerifiedRecord, Vote,
 };
 
-use super::records::Kept;
+use super::kept::Kept;
 
 /// A stamp, with what it takes to prove it.
 #[derive(Clone, Debug)]

@@ -23,7 +23,7 @@ use super::report::Report;
 use super::rounds::Filing;
 use super::store::Store;
 use super::validity::{self, Unchecked};
-use super::{accuse, proofs};
+use super::{accuse, disputes, proofs};
 use crate::event::{Death, Event, Timing};
 
 /// About 7 ms of work. More in one turn would delay the stamps that make checking needless.
@@ -88,7 +88,7 @@ impl Counter {
             && self.store[bundle].stamps.bundle.shown().is_some()
             && !self.report.convicted("double_vote").contains(validator)
         {
-            let quote = |cast| proofs::quote(&self.store, Key { bundle, position: position as u16 }, cast);
+            let quote = |cast| disputes::quote(&self.store, Key { bundle, position: position as u16 }, cast);
             self.report.accuse(Evidence::DoubleVote(quote(&first), quote(cast)));
         }
     }

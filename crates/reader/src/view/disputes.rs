@@ -5,11 +5,11 @@
 
 use std::collections::BTreeMap;
 
-use tallyline_protocol::{Account, Choice, Claim, Evidence, Range, Round, Tally, ValidatorSet};
+use tallyline_protocol::{Account, Choice, Claim, Evidence, PaymentVote, Range, Round, Tally, ValidatorSet};
 
+use super::cast::Cast;
 use super::claims::span;
 use super::index::Key;
-use super::proofs::quote;
 use super::rivals;
 use super::store::Store;
 
@@ -98,4 +98,14 @@ pub(super) fn examine(store: &Store, payments: &[Key]) -> (Vec<Dispute>, usize) 
         }
     }
     (disputes, work)
+}
+
+/// A vote on one copy of a payment, as evidence quotes it.
+pub(super) fn quote(store: &Store, copy: Key, cast: &Cast) -> PaymentVote {
+    let stamps = &store[copy.bundle].stamps;
+    PaymentVote {
+        payment: stamps.bundle.payments()[copy.index()],
+        place: stamps.place(copy.index()),
+        vote: cast.vote(),
+    }
 }

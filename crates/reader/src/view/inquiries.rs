@@ -13,7 +13,7 @@ use tallyline_protocol::wire::MAX_RECEIPT_REQUESTS;
 use tallyline_protocol::{Body, Bundle, Network, PaymentId, Sight, Timestamp};
 
 use super::offered::Offered;
-use super::past::Past;
+use super::past::{Past, Priority};
 use crate::timing::{CONFIRMATION_DEADLINE, REQUEST_TIMEOUT};
 
 /// The wait before a question doubles with each answer that brings nothing, up to about a minute.
@@ -22,15 +22,6 @@ const LEVELS: usize = 7;
 const YIELDING_LEVEL: usize = 3;
 /// A payment takes about 100 bytes, so those of each priority get a twentieth of the reader's memory.
 const MEMORY_PER_ID: usize = 2048;
-
-/// Which payments are asked about first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Priority {
-    /// More than β validators have voted for it.
-    Vouched,
-    /// Liars alone can make any number of these.
-    Doubtful,
-}
 
 #[derive(Debug, Default)]
 pub(super) struct Inquiries {

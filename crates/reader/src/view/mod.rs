@@ -20,6 +20,7 @@ mod heads;
 mod index;
 mod inquests;
 mod inquiries;
+mod kept;
 mod lost_votes;
 mod offered;
 mod past;

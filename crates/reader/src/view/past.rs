@@ -12,8 +12,6 @@ use std::sync::Arc;
 use tallyline_protocol::{PaymentId, Timestamp};
 use tallyline_store::{Direction, Index, ScratchDisk, TablesError};
 
-use super::inquiries::Priority;
-
 /// Rows gather in memory until there are this many, so that no file is tiny.
 const ROWS_PER_FILE: usize = 8192;
 
@@ -31,6 +29,15 @@ pub(super) type Trace = (u64, u64, u16);
 pub struct ScratchError {
     folder: PathBuf,
     reason: String,
+}
+
+/// Which payments are asked about first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Priority {
+    /// More than β validators have voted for it.
+    Vouched,
+    /// Liars alone can make any number of these.
+    Doubtful,
 }
 
 pub(super) struct Past {

@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use tallyline_protocol::{
-    Choice, DeathProof, Endorsement, Part, Payment, PaymentVote, Place, Round, ValidatorSet,
-};
+use tallyline_protocol::{Choice, DeathProof, Endorsement, Part, Payment, Place, Round, ValidatorSet};
 
 use super::cast::Cast;
 use super::disputes::Dispute;
@@ -64,15 +62,5 @@ impl Backing {
             votes: casts.iter().map(Cast::vote).collect(),
         };
         Endorsement { payment: self.payment, parts: self.parts.iter().map(part).collect() }
-    }
-}
-
-/// A vote on one copy of a payment, as evidence quotes it.
-pub(super) fn quote(store: &Store, copy: Key, cast: &Cast) -> PaymentVote {
-    let stamps = &store[copy.bundle].stamps;
-    PaymentVote {
-        payment: stamps.bundle.payments()[copy.index()],
-        place: stamps.place(copy.index()),
-        vote: cast.vote(),
     }
 }

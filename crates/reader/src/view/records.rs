@@ -4,26 +4,19 @@
 //! one small bundle keep a large record. So each validator's records have a share of memory, and beyond that its votes are
 //! copied out with their Merkle paths.
 
-use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use tallyline_protocol::{Quorum, VerifiedRecord};
 
 use super::cast::Cast;
+use super::kept::{Kept, record_bytes};
 
 #[derive(Debug)]
 pub(super) struct Records {
     share_bytes: usize,
     /// What each validator's take.
     bytes: Vec<Arc<AtomicUsize>>,
-}
-
-/// A record that counts against its validator's share for as long as it lives.
-#[derive(Debug)]
-pub(super) struct Kept {
-    record: Arc<VerifiedRecord>,
-    total: Arc<AtomicUsize>,
 }
 
 impl Records {
@@ -41,27 +34,7 @@ impl Records {
             let vote = record.votes();
             return Box::new(move |index| Cast::copied(vote(index)));
         }
-        total.fetch_add(record_bytes(record), Ordering::Relaxed);
-        let kept = Arc::new(Kept { record: record.clone(), total });
+        let kept = Arc::new(Kept::new(record.clone(), total));
         Box::new(move |index| Cast::logged(&kept, index))
     }
-}
-
-impl Deref for Kept {
-    type Target = VerifiedRecord;
-
-    fn deref(&self) -> &VerifiedRecord {
-        &self.record
-    }
-}
-
-impl Drop for Kept {
-    fn drop(&mut self) {
-        self.total.fetch_sub(record_bytes(&self.record), Ordering::Relaxed);
-    }
-}
-
-fn record_bytes(record: &VerifiedRecord) -> usize {
-    let ballots: usize = record.stamps.iter().map(|stamp| stamp.ballot.bytes()).sum();
-    size_of::<VerifiedRecord>() + size_of_val(&record.stamps[..]) + ballots
 }

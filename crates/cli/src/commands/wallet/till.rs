@@ -20,7 +20,7 @@ const DOUBTFUL: &str = "\n  Deliver nothing for it. The bank pays back what come
 pub(super) async fn accept(common: &CommonArgs, file: &Path, patience: Duration) -> Result<()> {
     let (folder, network) = (common.location.till(), common.location.network()?);
     let account = tills::account(&common.location)?;
-    let receipt = crate::commands::verify::read(file)?;
+    let receipt = crate::proof_files::read(file)?;
     let (paid, forwarded) = match Till::open(&folder, network.clone(), account, Mark::START) {
         // The till that is running takes it from here, unless that is about to exit. The bank's credit must not wait for the next.
         Err(Error::InUse(_)) => {
