@@ -58,7 +58,7 @@ pub enum Command {
     /// Assemble or inspect a network file
     #[command(subcommand, after_help = network::EXAMPLES)]
     Network(network::Args),
-    /// Add, suspend or resume a bank while the network runs
+    /// Change banks, nodes or keys while the network runs
     #[command(after_help = amendment::EXAMPLES)]
     Amendment(amendment::Args),
     /// Upgrade a devnet, a node, statements or a wallet from format 1

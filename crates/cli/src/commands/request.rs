@@ -36,7 +36,7 @@ pub struct Args {
     /// How much, in minor units
     #[arg(long, value_parser = crate::typed::amount)]
     amount: u64,
-    /// Your label for the sale, such as an order's number. Everyone can read it, unless it has over 40 bytes and is hashed
+    /// Your label for the sale, such as an order's number. Whoever sees the payment can read it, unless it has over 40 bytes and is hashed
     #[arg(long)]
     reference: String,
     /// How long it can be paid for
