@@ -189,7 +189,7 @@ impl ReviewQueue {
         loop {
             let bundle = self.due.pop(|_| true)?;
             let Schedule { issued_at, sponsors, has_news, .. } = self.schedules[&bundle];
-            // New votes may have ended it, which takes no room in a lane.
+            // A bundle with new votes may have ended. Finding that out sends nothing, so it need not wait behind the backlog.
             if !self.is_of_the_backlog(issued_at) || (has_news && self.is_backlog_large) {
                 return Some(self.come_up(bundle, now));
             }

@@ -32,7 +32,7 @@ pub(super) fn support(
 ) -> Vec<Selection> {
     let mut own = Selection { id: open.id, round: before, choice, voters: open.tally.voters(before, choice) };
     if (before, choice) == (Round::FIRST, Choice::Yes) {
-        // They are all shown anyway, as `first_yeses`.
+        // A proposal shows every yes of round 0 anyway, as `first_yeses`, so choosing fewer would save nothing.
         return vec![own];
     }
     let mut all = Vec::new();
@@ -79,7 +79,7 @@ pub(super) fn build<'a, V: Votes>(
             builder.ask(index, ask.choice);
             ask.shown().try_for_each(|shown| votes.show(shown, &mut builder))?;
         }
-        // A longer one would cost the link.
+        // A validator would hang up on a proposal that does not fit in a frame.
         proposals.extend((builder.bytes() <= MAX_FRAME_BYTES).then(|| builder.finish()));
     }
     Ok(proposals)

@@ -27,7 +27,7 @@ pub(super) async fn expiry(
     let wait = Wait::new(query.wait_ms);
     loop {
         let is_ready = frontend.require_ready().is_ok();
-        // The logs' own seals bear the statement out, so it needs no readiness.
+        // An expiry rests on the seals that it quotes, so the archive may sign one before it is ready.
         let state =
             frontend.query(Pool::Proofs, |context| context.request_state(&request, &identity)).await?;
         let RequestState::Open { waits_for } = state else { return Ok(Json(state)) };

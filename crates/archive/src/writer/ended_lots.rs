@@ -114,7 +114,7 @@ fn announcement(store: &Store, lines: &TidyLines, bundle: Address) -> Result<Opt
     let is_plain = |index: usize| {
         let terms = &contents.payments().get(index).ok_or(Error::DamagedIndex)?.terms;
         let id = contents.id(index, &store.network);
-        // The loser's review is what finds a validator's yeses for two rivals.
+        // A dead payment with a rival is left to be reviewed alone, which finds any validator that said yes to both.
         Ok(terms.kind() == Kind::Transfer
             && is_only_copy(store, &id, bundle.location(index))?
             && (fate == Fate::Confirmed

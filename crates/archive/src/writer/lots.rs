@@ -39,7 +39,7 @@ impl Store {
 
     /// The largest lot of a bundle that has ended.
     pub(super) fn ended_lot(&self, bundle: Address) -> Result<Option<(Bitmap, Fate)>> {
-        // A death that needs a forker's no must go on.
+        // A forker's no may be in no cut, so a payment whose death could rest on one must still be proposed.
         let has_forkers = !self.summary.read().forkers().is_empty();
         for spare in [self.network.quorum().byzantine(), 0] {
             match self.lot(bundle, spare)? {

@@ -142,7 +142,7 @@ impl Count<'_> {
             let votes = known.iter().fold(news.votes, |votes, known| merged(quorum, kind, votes, known));
             let was_lost_by = match &votes {
                 Votes::Quorum => None,
-                // Nobody need be asked about it.
+                // A dead payment has no receipt to ask for, so its loss notices do not matter.
                 Votes::Short(votes) if votes.tally.standing(quorum, kind).fate == Fate::Dead => None,
                 _ => self.add_notices(id, news.lost_by)?,
             };

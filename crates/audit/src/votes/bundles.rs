@@ -14,7 +14,7 @@ use crate::source::Source;
 /// Bundles are checked together until they have this many payments, so that small ones still make a cheap
 /// batch of signatures.
 const BATCH_PAYMENTS: usize = 1024;
-/// Or this many stamps, which bounds the memory where bundles are tiny.
+/// The most stamps that are checked together, which bounds the memory where bundles are tiny.
 const BATCH_STAMPS: usize = 65_536;
 
 /// A payment at one place in one bundle.
@@ -22,7 +22,7 @@ pub(crate) struct Checked<'a> {
     pub index: u16,
     pub id: PaymentId,
     pub terms: &'a Terms,
-    /// Whether this copy is.
+    /// Whether this copy is valid.
     pub valid: bool,
     /// Whether any stamp says yes to it.
     pub is_voted: bool,

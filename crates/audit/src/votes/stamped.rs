@@ -87,7 +87,7 @@ impl Stamped {
     pub fn about(&self, index: u16) -> Self {
         let casts = self.casts.chunk_by(|a, b| a.validator == b.validator).flat_map(|own| {
             let (mut said, mut round) = (Said::of(index..index + 1), None);
-            // Nearly all say nothing of it, and only the first of a round then counts, towards the number of rounds.
+            // Most stamps have no vote on this payment. Of those, only a round's first is kept, so that the round is counted.
             own.iter().filter(move |cast| {
                 let is_same_round = round.replace(cast.ballot.round()) == Some(cast.ballot.round());
                 (!is_same_round || cast.ballot.choice(index.into()).is_some()) && said.add(cast)

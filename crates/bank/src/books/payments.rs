@@ -137,7 +137,7 @@ impl<R: Rows> Books<R> {
             return self
                 .change_generations(&payer.key, |it| it.revoked_below = it.revoked_below.max(generation));
         }
-        // It comes back as a release, by points, which is what stops it from coming back twice.
+        // A cancel is not credited. Its points are released, so overlapping cancels give each back only once.
         self.count_void(payer.key, range, ValidatorSet::all(self.quorum)).map(drop)
     }
 

@@ -69,7 +69,7 @@ impl Database {
     /// Opens or makes the books in `folder`, and fills the directory from them.
     pub fn open(folder: &Path, owner: (NetworkId, BankIndex), directory: Arc<Directory>) -> Result<Self> {
         let (disk, tables) = (Arc::new(RealDisk::open(folder)?), Table::ALL.len() as u8);
-        // With no run it holds nothing, and a crash may have cut its making short.
+        // An index with no file of rows is made anew, since a crash may have left it half made.
         let has_rows = disk.list()?.iter().any(|name| name.ends_with(".run"));
         let index = if has_rows { Index::open(disk, tables)? } else { Index::create(disk, tables)? };
         let view = index.view();

@@ -34,7 +34,7 @@ impl Bookings {
     fn book(&mut self, event: &Event, is_old: impl Fn(&PublicKey) -> bool) {
         let (payment, booked_at) = (event.payment, event.payment.timestamp.max(self.booked_until));
         let line = |is_debit| Line { booked_at, is_debit, payment };
-        // The first statement has fixed what was carried in.
+        // Once a statement has been given, the balances carried in from format 1 must not change.
         let can_carry_in = self.booked_until == Timestamp::ZERO;
         if event.uncounted == Some(Uncounted::BeforeUpgrade) {
             let sides = [event.from_customer.then(|| line(true)), event.to_customer.then(|| line(false))];

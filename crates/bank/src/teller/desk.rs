@@ -101,7 +101,7 @@ impl<R: Rows> Teller<R> {
             desk.spender.handle_trouble();
         }
         let is_revoking = desk.needs_to_revoke(&standing);
-        // One that has died is replaced after a pause, since a process that is superseded has every one die.
+        // A dead revoking cancel is replaced only after a pause, since all those of a superseded process die.
         let is_stale = |&mut (id, since): &mut (PaymentId, Timestamp)| {
             let patience = if self.outbox.payer_of(&id).is_some() { CANCEL_AGAIN } else { REVIEW };
             !is_revoking || now.steady.since(since) >= patience

@@ -162,7 +162,7 @@ impl<R: Rows> Teller<R> {
     /// One of the bank's payments has a verified proof of death.
     pub fn handle_death(&mut self, now: Now, death: Death) {
         self.handle_contested(death.id());
-        // Yeses for rivals may be of any age.
+        // A proof that shows a yes does not tell the time, since yeses for rivals may be of any age.
         if self.outbox.withdraw(death.id()).is_some() && !death.shows_a_yes() {
             self.outbox.calendar.handle_votes(now, death.timestamp());
         }
@@ -265,7 +265,7 @@ impl<R: Rows> Teller<R> {
     /// Whether the books have every order that was in effect when a request came. If that is not certain, it asks the validators.
     fn is_current(&mut self, arrival: Arrival) -> bool {
         let is_current = self.treasury.confirmed_run > arrival.runs;
-        // The run in flight will do, if it was signed since.
+        // No new check is needed if the run in flight was signed after the request came.
         self.treasury.wants_a_check |=
             !is_current && (self.treasury.runs == arrival.runs || !self.treasury.spender.is_busy());
         is_current

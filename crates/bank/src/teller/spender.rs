@@ -68,7 +68,7 @@ impl Spender {
     /// Works to settle every point that is in a run's way, and says whether one may be signed now.
     pub fn clear<R: Rows>(&mut self, now: Now, books: &Books<R>, outbox: &mut Outbox) -> Result<bool> {
         let standing = books.standing(&self.account.key)?;
-        // A cancel beyond a customer's limit would leave the holder a gap that it cannot fill.
+        // A cancel beyond a customer's limit would leave unsettled points below it that the holder cannot reach.
         let top =
             if self.account.is_treasury() { standing.top() } else { standing.top().min(standing.ceiling()) };
         let (known, goal) = (standing.known(), top.max(self.end));

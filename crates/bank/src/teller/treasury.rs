@@ -138,7 +138,7 @@ impl<R: Rows> Teller<R> {
     }
 
     pub(super) fn handle_treasury_receipt(&mut self, entry: &Entry) {
-        // A cancel skips the test of what its signer knew.
+        // Validators ignore a cancel's `known`, so its receipt does not show that this process is the newest.
         if entry.payee == entry.payer {
             return;
         }

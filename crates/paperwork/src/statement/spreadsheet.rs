@@ -28,7 +28,7 @@ impl Layout for Spreadsheet {
             "pays_back",
         ];
         let opening = balance_row(heading, "opening_balance", heading.period.start, heading.opening);
-        // No piece knows whether a later one will need the mark.
+        // The byte order mark is always written, since a later row may need it.
         [sheet::BYTE_ORDER_MARK, &sheet::rows([header]), &opening].concat()
     }
 

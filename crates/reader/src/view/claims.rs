@@ -35,7 +35,7 @@ impl Claims {
             Some(payments) => {
                 payments.iter().map(|it| (self.payer(&it.terms.payer), it.terms.claim())).unzip()
             }
-            // No veiled payment is searched for. Only its own copies can bring news of it, so its id stands for its payer.
+            // A veil hides the payer, so no rivals can be found. The id takes the payer's place, and matches only copies.
             None => (bundle.ids().iter().map(|id| self.seed.hash_one(id) as Payer).collect(), Vec::new()),
         };
         self.bundles.insert(key, columns);

@@ -61,7 +61,7 @@ impl Counter {
         let second_vote = remembered.stamps.add(cast);
         let filing = (!cast.plain).then(|| remembered.stamps.add_to_rounds(quorum, cast));
         if filing == Some(Filing::NoRoom) && cast.ballot().round() != Round::FIRST {
-            // Its head must not stand in for a yes that was dropped.
+            // The stamp was dropped, so in a sway range its validator's head must not stand in for its yeses.
             self.coverage.heads.set_aside(validator, cast.timestamp + MAX_ISSUED_AHEAD);
         }
         if !std::mem::replace(&mut remembered.is_changed, true) {

@@ -92,7 +92,8 @@ impl<K: Copy + Ord> Proposer<K> {
         if let Some((_, at)) = last.filter(|&(sent, _)| sent == round) {
             return Ok(if now < at + PATIENCE { Ok(Some(at + PATIENCE)) } else { Err(NoProgress) });
         }
-        // One that has passed over these payments has voted on other copies, and would need to be shown that.
+        // A validator that stamped the bundle without voting on these payments has voted on other copies of them.
+        // It would need to be shown those votes, so it is not asked.
         let to = self.logs.live - open.voted(round) - (stampers - open.voted(Round::FIRST));
         if self.lanes.is_out_of_pace(lane) || to.is_empty() {
             return Ok(Err(NoProgress));
@@ -105,7 +106,7 @@ impl<K: Copy + Ord> Proposer<K> {
             self.lots.deferred.insert(key);
             return Ok(Ok(None));
         }
-        // The bundle has accounts of every archive's.
+        // Turns go by account, and a lot has many accounts. So it waits for the last archive's turn.
         let payer = &open.payment.terms.payer;
         let longest = |_| {
             (0..archives).map(|it| self.network.wait_for_turn(it, payer, round)).max().unwrap_or_default()

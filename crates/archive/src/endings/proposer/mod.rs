@@ -109,7 +109,7 @@ impl<K: Copy + Ord> Proposer<K> {
             let (Terms { issued_at, deadline, .. }, time) = (open.payment.terms, self.logs.time);
             // Validators would refuse it until then, and a liar's payment may be dated years ahead.
             if time > Timestamp::ZERO && issued_at > time + MAX_ISSUED_AHEAD {
-                // The logs' time leaps soon after an outage.
+                // The logs' time leaps soon after an outage, so the wait is no longer than the quorum has lasted.
                 waits.push(issued_at.since(time + MAX_ISSUED_AHEAD).min(quorum_for).max(HEARTBEAT));
                 continue;
             }
@@ -256,7 +256,7 @@ impl<K: Copy + Ord> Proposer<K> {
             let middle = times.len() / 2;
             let turn = *times.select_nth_unstable(middle).1 + wait;
             if self.logs.time < turn {
-                // The round's owner may split it meanwhile, and the next one may be ours.
+                // Look again soon: another archive's proposal may split this round, and the next may be this archive's.
                 return Err(turn.since(self.logs.time).clamp(HEARTBEAT, FIRST_RETRY));
             }
         }
@@ -318,7 +318,8 @@ impl<K: Copy + Ord> Proposer<K> {
             asks.iter().for_each(|ask| self.lanes.gather(lane, ask.open.id, ask.open.payment, to));
             return Ok(());
         }
-        // Readers hold the case's own bundle already, and its votes need no paths. But validators log a body each time.
+        // Readers hold the case's own bundle already, and its votes need no paths. But validators log the whole
+        // body again, so it is used only if most of its payments are asked about.
         let is_worth_using =
             |bundle: &Arc<Bundle>| 2 * asks.len() > bundle.ids().len() && has_no_repeats(bundle);
         let bundle = votes.bundle()?.filter(is_worth_using).unwrap_or_else(|| {

@@ -35,7 +35,7 @@ pub fn upgrade(dir: &Path, sources: &LogSources, report: &mut Report) -> Result<
         }
     }
     if !banks.is_empty() {
-        // Scripts take the manifest that a killed devnet has left to mean that it is running.
+        // A killed devnet leaves its manifest behind, which would tell scripts that it is running.
         let _absent = std::fs::remove_file(Manifest::path(dir));
         if !dir.join(CLOSING).join(closing::FILE).try_exists()? {
             close(&devnet, sources).context("cannot close format 1")?;

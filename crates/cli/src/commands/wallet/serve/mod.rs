@@ -125,7 +125,7 @@ pub async fn run(Args { send_args, listen, token_file, tls_certificate, tls_key 
     tokio::select! {
         served = server.serve(routes(shop, token), shutdown) => served?,
         error = till.failure() => return Err(error.into()),
-        // Otherwise it would go on selling, and pay nothing back.
+        // With a failed wallet, the server would go on selling and pay nothing back.
         Some(error) = async { Some(wallet?.failure().await) } => return Err(error.into()),
         never = report => match never {},
     }
