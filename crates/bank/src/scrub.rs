@@ -1,13 +1,13 @@
 //! Reading both copies of the journal, over and over, so that damage to one is repaired while the other is still whole.
 //!
-//! A journal can be far too long to read before the bank answers. So the first round begins with the bank, and runs beside it.
+//! A journal can be far too long to read before the bank answers. So the first scan begins with the bank, and runs beside it.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tallyline_service::{Clock, Monitor, SystemClock};
-use tallyline_store::{MirrorError, Round};
+use tallyline_store::{MirrorError, Scan};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -34,10 +34,10 @@ pub async fn run(bank: Arc<Bank>, monitor: Monitor) -> Result<Infallible, Error>
     let lost = monitor.gauge("bank_lost_files", "Files of the journal that are damaged in both copies");
     let scrubbed = monitor.gauge("bank_scrubbed_seconds", "When the whole journal was last checked");
     loop {
-        let (mut round, mut lost_files) = (Round::default(), 0);
+        let (mut scan, mut lost_files) = (Scan::default(), 0);
         loop {
             let began = Instant::now();
-            let Some((condition, rest)) = scrub(&bank, round).await? else { break };
+            let Some((condition, rest)) = scrub(&bank, scan).await? else { break };
             match condition {
                 Condition::Whole => {}
                 Condition::Repaired => _ = repaired.inc(),
@@ -51,7 +51,7 @@ pub async fn run(bank: Arc<Bank>, monitor: Monitor) -> Result<Infallible, Error>
                     lost.set(lost.get().max(lost_files));
                 }
             }
-            round = rest;
+            scan = rest;
             sleep(began.elapsed() * REST).await;
         }
         lost.set(lost_files);
@@ -60,22 +60,22 @@ pub async fn run(bank: Arc<Bank>, monitor: Monitor) -> Result<Infallible, Error>
     }
 }
 
-/// Checks the journal's next files, if the round has any left, and returns what is left of it. Writes wait only if the files
+/// Checks the journal's next files, if the scan has any left, and returns what is left of it. Writes wait only if the files
 /// need repairing.
-async fn scrub(bank: &Bank, mut round: Round) -> Result<Option<(Condition, Round)>, Error> {
+async fn scrub(bank: &Bank, mut scan: Scan) -> Result<Option<(Condition, Scan)>, Error> {
     if bank.with(|writer| Ok(std::mem::take(&mut writer.journal.has_uncounted_repair))).await? {
-        return Ok(Some((Condition::Repaired, round)));
+        return Ok(Some((Condition::Repaired, scan)));
     }
-    let next = bank.with(move |writer| Ok(writer.journal.next_pair(&mut round).map(|pair| (pair, round))));
-    let Some((pair, round)) = next.await? else { return Ok(None) };
+    let next = bank.with(move |writer| Ok(writer.journal.next_pair(&mut scan).map(|pair| (pair, scan))));
+    let Some((pair, scan)) = next.await? else { return Ok(None) };
     let (is_whole, pair) =
         spawn_blocking(move || (pair.is_whole(), pair)).await.map_err(std::io::Error::other)?;
     if is_whole? {
-        return Ok(Some((Condition::Whole, round)));
+        return Ok(Some((Condition::Whole, scan)));
     }
     let condition = bank.with(move |writer| match writer.journal.repair(&pair) {
         Err(MirrorError::Lost(record)) => Ok(Condition::Lost(record)),
         repaired => Ok(repaired.map(|()| Condition::Repaired)?),
     });
-    Ok(Some((condition.await?, round)))
+    Ok(Some((condition.await?, scan)))
 }

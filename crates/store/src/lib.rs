@@ -58,7 +58,7 @@ pub use folder::{FolderLock, create_folder_durably};
 pub use format::{DataFolder, FORMAT};
 pub use index::{Direction, Index, Load, TablesError, View};
 pub use log::{Log, Options};
-pub use mirrored::{MirrorError, MirroredLog, MirroredReader, Pair, Round};
+pub use mirrored::{MirrorError, MirroredLog, MirroredReader, Pair, Scan};
 pub use pruner::Pruner;
 pub use reader::LogReader;
 pub use real_disk::RealDisk;

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use tallyline_store::{Disk, Log, MirroredLog, Options, RealDisk, Record, Round};
+use tallyline_store::{Disk, Log, MirroredLog, Options, RealDisk, Record, Scan};
 
 fn disk(folder: &Path) -> Arc<dyn Disk> {
     Arc::new(RealDisk::open(folder).unwrap())
@@ -95,6 +95,6 @@ fn checking_a_pair_reads_both_disks() {
     let mut log = mirrored(parent.path());
     log.append(&vec![Record { head: "head".into(), payload: vec![7; 100_000].into() }; 100]).unwrap();
     let before = read_from_disk();
-    assert!(log.next_pair(&mut Round::default()).unwrap().is_whole().unwrap());
+    assert!(log.next_pair(&mut Scan::default()).unwrap().is_whole().unwrap());
     assert!(read_from_disk() - before >= 16_000_000);
 }

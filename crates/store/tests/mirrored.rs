@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use proptest::prelude::*;
-use tallyline_store::{Disk, FaultyDisk, MirrorError, MirroredLog, Options, Record, Round};
+use tallyline_store::{Disk, FaultyDisk, MirrorError, MirroredLog, Options, Record, Scan};
 
 /// About five records a file.
 const OPTIONS: Options = Options { segment_bytes: 250 };
@@ -29,8 +29,8 @@ fn filled() -> ([FaultyDisk; 2], MirroredLog) {
 }
 
 fn scrub(log: &mut MirroredLog) -> Result<(), MirrorError> {
-    let mut round = Round::default();
-    while let Some(pair) = log.next_pair(&mut round) {
+    let mut scan = Scan::default();
+    while let Some(pair) = log.next_pair(&mut scan) {
         if !pair.is_whole()? {
             log.repair(&pair)?;
         }
@@ -85,10 +85,10 @@ fn any_flipped_byte_or_lost_file_is_repaired_whether_the_log_is_open_or_not() {
 #[test]
 fn a_round_ends_though_the_log_grows_at_every_step() {
     let (disks, mut log) = filled();
-    let (mut round, files) = (Round::default(), files(&disks[0]).len());
+    let (mut scan, files) = (Scan::default(), files(&disks[0]).len());
     let steps = (RECORDS..200).take_while(|&length| {
         extend(&mut log, length).unwrap();
-        log.next_pair(&mut round).is_some()
+        log.next_pair(&mut scan).is_some()
     });
     assert_eq!(steps.count(), files);
 }
@@ -204,8 +204,8 @@ fn the_oldest_file_can_be_gone_from_both_copies_and_a_backup_brings_it_back() {
         disks[0].open(name).unwrap().read_at(0, &mut backup).unwrap();
         disks.iter().for_each(|disk| disk.remove(name).unwrap());
         if is_open {
-            let mut round = Round::default();
-            let newest = std::iter::from_fn(|| log.next_pair(&mut round)).last().unwrap();
+            let mut scan = Scan::default();
+            let newest = std::iter::from_fn(|| log.next_pair(&mut scan)).last().unwrap();
             log.repair(&newest).unwrap();
         } else {
             log = open(&disks).unwrap();

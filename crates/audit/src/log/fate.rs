@@ -13,7 +13,7 @@ use crate::votes::tally_bytes;
 
 /// A payment that has no quorum, or that may be a rival of one that has none.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Mark {
+pub(super) struct Contender {
     pub payer: Account,
     pub claim: Claim,
     pub id: PaymentId,
@@ -23,7 +23,7 @@ pub(super) struct Mark {
     pub unconfirmed: Option<Entry>,
 }
 
-impl Item for Mark {
+impl Item for Contender {
     fn shard(&self) -> u8 {
         self.payer.key.0[0]
     }
@@ -41,12 +41,12 @@ impl Item for Mark {
 /// them that liars' hidden noes could have killed.
 pub(super) fn sweep(
     quorum: Quorum,
-    shard: Merge<Mark>,
+    shard: Merge<Contender>,
     mut decided: impl FnMut(Entry) -> Result<(), Error>,
 ) -> Result<Vec<PaymentId>, Error> {
     let (mut line, mut ahead, mut nearly_dead) = (None, Frontier::new(quorum, Direction::Down), Vec::new());
-    for mark in shard {
-        let Mark { payer, claim, mut tally, unconfirmed, .. } = mark?;
+    for contender in shard {
+        let Contender { payer, claim, mut tally, unconfirmed, .. } = contender?;
         if line.replace(payer) != Some(payer) {
             ahead.clear();
         }

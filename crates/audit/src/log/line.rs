@@ -1,12 +1,12 @@
 //! The sweep up each account's line, which counts votes and finds the rivals that start earlier.
 //!
-//! A confirmed payment is done with here. One that is not is left to the sweep back down, with a mark for each later payment
+//! A confirmed payment is done with here. One that is not is left to the sweep back down, together with each later payment
 //! that may be its rival.
 
 use tallyline_protocol::{CastVote, Choice, Fate, Quorum, Round, Tally, ValidatorIndex};
 
 use super::Entry;
-use super::fate::Mark;
+use super::fate::Contender;
 use super::frontier::{Direction, Frontier, unknown_from};
 use super::heads::Heads;
 use super::offence::{Offence, Offences, PlacedVote};
@@ -21,7 +21,7 @@ pub(super) struct Sweep<'a> {
     pub heads: &'a Heads,
     pub shelf: &'a Spool,
     pub entries: &'a Sorter<Entry>,
-    pub marks: &'a Sorter<Mark>,
+    pub contenders: &'a Sorter<Contender>,
 }
 
 /// Where a payment's votes are, should evidence need one.
@@ -82,7 +82,7 @@ impl Sweep<'_> {
                 Some(_) => unconfirmed_to = unconfirmed_to.max(claim.range.end.0),
             }
             if unknown_from(&claim) < unconfirmed_to {
-                self.marks.push(Mark { payer, claim, id, tally, unconfirmed })?;
+                self.contenders.push(Contender { payer, claim, id, tally, unconfirmed })?;
             }
         }
         Ok(offences)

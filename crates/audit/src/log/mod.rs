@@ -320,12 +320,12 @@ fn judge(
     heads: &Heads,
     (sightings, shelf): (Sorted<Sighting>, Spool),
 ) -> Result<(Sorted<Entry>, Offences, Vec<PaymentId>), Error> {
-    let (entries, marks) = (Sorter::new(), Sorter::new());
-    let up = Sweep { quorum, heads, shelf: &shelf, entries: &entries, marks: &marks };
+    let (entries, contenders) = (Sorter::new(), Sorter::new());
+    let up = Sweep { quorum, heads, shelf: &shelf, entries: &entries, contenders: &contenders };
     let mut offences = Offences::default();
     sightings.map_shards(|shard| up.run(shard))?.into_iter().for_each(|found| offences.absorb(found));
     let nearly_dead =
-        marks.finish()?.map_shards(|shard| fate::sweep(quorum, shard, |entry| entries.push(entry)))?;
+        contenders.finish()?.map_shards(|shard| fate::sweep(quorum, shard, |entry| entries.push(entry)))?;
     Ok((entries.finish()?, offences, nearly_dead.concat()))
 }
 

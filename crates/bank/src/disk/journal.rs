@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{BankIndex, NetworkId, wire};
-use tallyline_store::{MirrorError, MirroredLog, MirroredReader, Options, Pair, RealDisk, Record, Round};
+use tallyline_store::{MirrorError, MirroredLog, MirroredReader, Options, Pair, RealDisk, Record, Scan};
 
 use crate::Error;
 use crate::books::Fact;
@@ -120,8 +120,8 @@ impl Journal {
     }
 
     /// See [`MirroredLog::next_pair`].
-    pub fn next_pair(&self, round: &mut Round) -> Option<Pair> {
-        self.log.next_pair(round)
+    pub fn next_pair(&self, scan: &mut Scan) -> Option<Pair> {
+        self.log.next_pair(scan)
     }
 
     /// See [`MirroredLog::repair`].

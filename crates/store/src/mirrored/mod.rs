@@ -52,9 +52,9 @@ pub struct MirroredLog {
 #[derive(Clone)]
 pub struct MirroredReader([LogReader; 2]);
 
-/// One pass over a log's files. It ends where the log did when it began, so a busy writer cannot keep it from ending.
+/// One reading of all a log's files. It ends where the log did when it began, so a busy writer cannot keep it from ending.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Round {
+pub struct Scan {
     next: u64,
     end: Option<u64>,
 }
@@ -115,11 +115,11 @@ impl MirroredLog {
         MirroredReader(self.logs.each_ref().map(Log::reader))
     }
 
-    /// The next files of a round. They can be checked while the log is being written.
-    pub fn next_pair(&self, round: &mut Round) -> Option<Pair> {
-        let end = *round.end.get_or_insert(self.next());
-        let pair = self.pair_at(round.next).filter(|_| round.next < end)?;
-        round.next = pair.end;
+    /// The next files of a scan. They can be checked while the log is being written.
+    pub fn next_pair(&self, scan: &mut Scan) -> Option<Pair> {
+        let end = *scan.end.get_or_insert(self.next());
+        let pair = self.pair_at(scan.next).filter(|_| scan.next < end)?;
+        scan.next = pair.end;
         Some(pair)
     }
 

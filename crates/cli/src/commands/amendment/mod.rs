@@ -2,7 +2,7 @@
 //!
 //! Anyone proposes a file, each validator's operator signs a copy, and anyone publishes the copies.
 
-mod proposal;
+mod draft;
 
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
@@ -22,7 +22,7 @@ use tallyline_service::api::client;
 use tallyline_service::{NodeConfig, load_network, write_atomic};
 use tokio::time::timeout;
 
-use self::proposal::{Proposal, describe};
+use self::draft::{DraftArgs, describe};
 use crate::exit::Usage;
 
 /// A connection, a check and a sync, at a node on the other side of the world.
@@ -54,7 +54,7 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Step {
     /// Write a draft for the validators' operators to sign
-    Propose(Proposal),
+    Propose(DraftArgs),
     /// Make a validator's next keys, and write a draft for them that has its own signature
     NewKey {
         /// The validator's config file
@@ -94,11 +94,11 @@ enum Step {
 
 pub async fn run(Args { step, json }: Args) -> Result<()> {
     match step {
-        Step::Propose(proposal) => {
-            let network = latest(&proposal.network).await?;
-            let draft = SignedAmendment { amendment: proposal.draft(&network)?, signatures: Vec::new() };
+        Step::Propose(options) => {
+            let network = latest(&options.network).await?;
+            let draft = SignedAmendment { amendment: options.draft(&network)?, signatures: Vec::new() };
             network.check_signatures(&draft)?;
-            write(&network, &draft, &proposal.out, json)
+            write(&network, &draft, &options.out, json)
         }
         Step::NewKey { config, out } => {
             let config = tallyline_validator::Config::load(&config)?;

@@ -14,7 +14,7 @@ use crate::exit::Usage;
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("change").required(true)))]
-pub struct Proposal {
+pub struct DraftArgs {
     /// The network file
     #[arg(long)]
     pub network: PathBuf,
@@ -65,7 +65,7 @@ enum Role {
     Auditor,
 }
 
-impl Proposal {
+impl DraftArgs {
     pub fn draft(&self, network: &Network) -> Result<Amendment> {
         let known = |bank| {
             network.bank(BankIndex(bank)).ok_or_else(|| Usage(format!("the network has no bank {bank}")))
