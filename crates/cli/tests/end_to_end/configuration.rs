@@ -13,7 +13,13 @@ const INTRODUCTION: &str = "# Configuration
 Each node reads one TOML file, and [operations.md](operations.md) says how to make them. Relative paths start from the
 file's own folder. An unknown key is an error, so a misspelling never leaves a default in force. The key `a.b` is `b` in
 the table `[a]`, and is required only if that table is there.
+
+Every role requires `network`, the network file; `keys`, its key file; and [the `http` table](#the-http-table), which says
+where it serves `/metrics`, `/ready` and any API.
 ";
+
+/// The introduction describes these once, for every role.
+const COMMON_KEYS: [&str; 3] = ["network", "keys", "http"];
 
 fn section<T: JsonSchema>(title: &str) -> String {
     let generator =
@@ -26,6 +32,7 @@ fn section<T: JsonSchema>(title: &str) -> String {
 fn rows(prefix: &str, table: &Value) -> String {
     let required = |name: &str| table["required"].as_array().is_some_and(|all| all.contains(&name.into()));
     let mut keys: Vec<_> = table["properties"].as_object().into_iter().flatten().collect();
+    keys.retain(|(name, _)| !(prefix.is_empty() && required(name) && COMMON_KEYS.contains(&name.as_str())));
     keys.sort_by_key(|(name, _)| !required(name));
     let row = |(name, key): (&String, &Value)| {
         let default = match &key["default"] {
@@ -36,10 +43,7 @@ fn rows(prefix: &str, table: &Value) -> String {
         let meaning = key["description"].as_str().expect("every key has a comment");
         let meaning = meaning.replace('\n', " ");
         let row = format!("| `{prefix}{name}` | {} | {default} | {meaning} |\n", kind(key));
-        match name.as_str() {
-            "http" => row.replace("| table |", "| [table](#the-http-table) |"),
-            _ => row + &rows(&format!("{prefix}{name}."), key.get("items").unwrap_or(key)),
-        }
+        row + &rows(&format!("{prefix}{name}."), key.get("items").unwrap_or(key))
     };
     keys.into_iter().map(row).collect()
 }
