@@ -181,6 +181,11 @@ impl<'a> Books<'a> {
             cut,
             receipts,
         };
+        debug_assert_eq!(
+            statement.positions.iter().map(|it| it.net).sum::<i128>(),
+            0,
+            "positions sum to zero"
+        );
         statement.hash = statement.content_hash();
         Ok(Settlement { statement, payments, changes: changes.finish()? })
     }

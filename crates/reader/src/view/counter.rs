@@ -300,6 +300,7 @@ impl Counter {
             };
             let is_earlier = self.is_from_before_the_start(key, timestamp);
             let (timing, entry) = (Timing { timestamp, sway, historical }, self.store.entry_mut(key));
+            debug_assert!(entry.fate.is_some(), "a payment is listed before it is confirmed");
             let was_wider = std::mem::replace(&mut entry.sway, sway) != sway;
             if entry.fate.replace(Fate::Confirmed) != Some(Fate::Confirmed) {
                 entry.is_earlier = is_earlier;
