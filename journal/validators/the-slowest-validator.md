@@ -34,3 +34,8 @@ The programs were those of `a6ac7ed7`. Each machine had eight cores, two validat
 With 29 paused, p99 was 590 ms with CUBIC and 453 with BBR. Nearly all of the slowest validators had one end of their witness's line on a host that withheld 42 to 52% of its time.
 They checked and synced in 25 and 14 ms at most, and waited 58 to 117 ms for the witness. Such a tunnel carried 35 to 40 MB/s with a round trip of 45 ms, and the line needs about 40.
 Which hosts were that short changed from run to run. A bank's own network between two racks has no such limit, so nothing was built against it.
+
+## The second question, written before the run
+
+In the last full-size run, the slowest validators' sockets had their whole congestion window in flight, 18 to 46 packets, and megabytes unsent. Is the limit then the tunnel, or only one connection's window?
+If it is the window, several connections would lift it. One machine has neither tunnels nor other tenants, so 24 busy machines of six cores send to one another in a ring, on one connection and on four in turn.
