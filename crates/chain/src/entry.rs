@@ -26,7 +26,7 @@ pub struct Head {
 pub struct Entry {
     /// The seal and stamps.
     pub head: Head,
-    /// What rebuilds the validator's ranges. Only the validator can read it.
+    /// What rebuilds the validator's ranges. See [`Payload`](crate::Payload).
     pub payload: Bytes,
     /// Each stamp's body, or none if the copy that the entry was read from has lost them.
     pub bodies: Vec<Body>,

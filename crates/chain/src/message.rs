@@ -3,9 +3,9 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{NetworkId, Sequence, Timestamp};
+use tallyline_protocol::{Network, NetworkId, Sequence, Timestamp};
 
-use crate::{Entry, EntryHash, Extent};
+use crate::{Abridged, Entry, EntryHash, Extent, Salt};
 
 /// No frame on this link is longer. The largest entry has a shard that is crowded with both holes and later votes.
 pub const MAX_FRAME_BYTES: usize = 72 << 20;
@@ -52,6 +52,25 @@ pub enum ToWitness {
     Signing,
     /// Entries that the witness said were damaged on its disk, and that the validator has pruned or cannot read either.
     Lacks(Range<Sequence>),
+    /// [`Self::Append`] of one entry, in fewer bytes.
+    AppendAbridged(Box<Abridged>),
+}
+
+impl ToWitness {
+    /// The same request, without what the witness can work out.
+    #[must_use]
+    pub fn abridged(self, salt: Salt) -> Self {
+        let Self::Append(entries) = &self else { return self };
+        let [entry] = &entries[..] else { return self };
+        Abridged::new(entry, salt).map_or(self, |entry| Self::AppendAbridged(Box::new(entry)))
+    }
+
+    /// Undoes [`Self::abridged`]. A request that does not come out as it was stays abridged, and the witness refuses it.
+    #[must_use]
+    pub fn restored(self, network: &Network) -> Self {
+        let Self::AppendAbridged(entry) = &self else { return self };
+        entry.restore(network).map_or(self, |entry| Self::Append(vec![entry]))
+    }
 }
 
 /// What every acknowledgement says about the witness.

@@ -55,7 +55,10 @@ impl Acceptor {
                             copies.serve(readiness, receiver, sender).await;
                         }
                         Err(error) => tracing::debug!(%error, "a link ended before its first message"),
-                        Ok(first) => drop(found.send((Requests::after(first, receiver), sender)).await),
+                        Ok(first) => {
+                            let requests = Requests::after(first, receiver, copies.amendments.network());
+                            drop(found.send((requests, sender)).await);
+                        }
                     }
                 });
             }

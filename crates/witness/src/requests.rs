@@ -1,8 +1,11 @@
-//! The validator's requests, in order. They are read while the disk syncs. Entries that have queued up behind one fsync are
+//! The validator's requests, in order. They are read and restored while the disk syncs. Entries that have queued up behind one fsync are
 //! joined, and share the next.
+
+use std::sync::Arc;
 
 use tallyline_chain::{MAX_UNSIGNED, ToWitness};
 use tallyline_link::Receiver;
+use tallyline_protocol::Network;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
@@ -17,13 +20,25 @@ pub(crate) struct Requests {
 
 impl Requests {
     /// For a link whose first message has been read.
-    pub fn after(first: ToWitness, mut receiver: Receiver) -> Self {
-        let ((read, queued), mut reading) = (mpsc::channel(QUEUED), JoinSet::new());
+    pub fn after(first: ToWitness, mut receiver: Receiver, network: Arc<Network>) -> Self {
+        let ((read, mut restoring), (restored, queued)) = (mpsc::channel(QUEUED), mpsc::channel(QUEUED));
+        let mut reading = JoinSet::new();
+        // Each has a task of its own, so that an idle thread can take it while this one goes on reading.
+        let restore = move |request: tallyline_link::Result<ToWitness>| {
+            let network = network.clone();
+            tokio::spawn(async move { request.map(|request| request.restored(&network)) })
+        };
         reading.spawn(async move {
             let mut request = Ok(first);
-            while request.is_ok() & read.send(request).await.is_ok() {
+            while request.is_ok() & read.send(restore(request)).await.is_ok() {
                 request = receiver.next().await;
             }
+        });
+        reading.spawn(async move {
+            while let Some(task) = restoring.recv().await
+                && let Ok(request) = task.await
+                && restored.send(request).await.is_ok()
+            {}
         });
         Self { queued, read_ahead: None, _reading: reading }
     }

@@ -62,7 +62,7 @@ impl Witness {
         request: ToWitness,
         now: Timestamp,
     ) -> Result<FromWitness, Error> {
-        match request {
+        match request.restored(self.chain.history().network()) {
             ToWitness::Hello { network, next } => self.greet(session, network, next, now),
             _ if self.session != Some(session) => Ok(FromWitness::OutOfStep),
             ToWitness::Fetch(from) => match self.chain.history().run(from..Sequence(u64::MAX)) {
@@ -89,6 +89,8 @@ impl Witness {
                 Ok(FromWitness::Saved { through: None, status: self.status(now) })
             }
             ToWitness::Discard { from, term } => self.discard(from, term, now),
+            // The validator then compares logs, and sends the entry whole.
+            ToWitness::AppendAbridged(_) => Ok(FromWitness::OutOfStep),
             ToWitness::Amendments | ToWitness::Signing => Ok(FromWitness::OutOfStep),
         }
     }

@@ -455,7 +455,8 @@ impl Validator {
             if context.is_under_load() {
                 drop_payments(&mut entry);
             }
-            context.send_payments(link, wire::encode(&ToWitness::Append(vec![entry])), payment_bytes);
+            let request = ToWitness::Append(vec![entry]).abridged(self.identity.salt);
+            context.send_payments(link, wire::encode(&request), payment_bytes);
         }
     }
 

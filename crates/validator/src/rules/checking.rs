@@ -4,6 +4,7 @@ use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use tallyline_chain::Salt;
 use tallyline_protocol::wire::{self, FromValidator};
 use tallyline_protocol::{
     Body, Bundle, BundleRoot, Choice, KnownValid, MAX_PAYMENT_BYTES, Network, OwnYes, Positions, Proposal,
@@ -11,7 +12,6 @@ use tallyline_protocol::{
 };
 
 use super::Client;
-use super::ranges::Salt;
 use super::voting::Facts;
 
 /// Who is answerable for a bundle.

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tallyline_chain::{Error, Head, History};
+use tallyline_chain::{Cast, Error, Head, History, Kept, Payload, Salt, precedes_every_vote};
 use tallyline_protocol::wire::{self, Refusal};
 use tallyline_protocol::{Ballot, Choice, Positions, Round, SealHeader, Sequence, Stamp, Timestamp};
 
@@ -14,8 +14,7 @@ use super::ahead::in_order;
 use super::checking::{Asked, Checked, Purpose};
 use super::checkpoint::Checkpoint;
 use super::log_budget::LogBudget;
-use super::payload::{Cast, Payload, precedes_every_vote};
-use super::ranges::{Kept, Ranges, Rebuilding, Salt, Search, Slice, WARMED};
+use super::ranges::{Ranges, Rebuilding, Search, Slice, WARMED};
 use super::recent::{self, Logged, Recent};
 use super::voting::{Case, Facts};
 use super::{Identity, Pace};

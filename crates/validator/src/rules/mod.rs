@@ -14,8 +14,8 @@ mod checkpoint;
 mod fair_queue;
 mod intake;
 mod log_budget;
+mod loss;
 mod memory;
-mod payload;
 mod ranges;
 mod recent;
 mod reconcile;
@@ -31,15 +31,15 @@ use std::time::Duration;
 
 pub use checking::{Checked, Sender, Submission, check_batch};
 pub use intake::{Intake, Quotas};
+pub use loss::loss_notice;
 pub use memory::Memory;
-pub use payload::loss_notice;
-pub use ranges::{MOST_HOLES, RANGES_A_BANK, Salt};
+pub use ranges::{MOST_HOLES, RANGES_A_BANK};
 pub use reconcile::{Phase, ReconcileError, Reconciler, Step};
 pub use retention::{Retention, archived};
 pub use rival::RivalWatch;
 pub use shown::{Amnesia, Heard, check_shown, has_heard_enough};
 pub use stamper::{Release, Stamper};
-use tallyline_chain::MAX_UNSIGNED;
+use tallyline_chain::{MAX_UNSIGNED, Salt};
 use tallyline_protocol::{HEARTBEAT, Network, SecretKey, Term, Timestamp, ValidatorIndex};
 
 /// A bundle waits half of this on average. A shorter one means more fsyncs, and more signatures for every reader to check.

@@ -12,11 +12,10 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use foldhash::HashMap;
+use tallyline_chain::{Cast, Kept};
 use tallyline_protocol::{BundleRoot, PaymentId, Sequence, Stamp, Timestamp, Vote};
 
 use super::Identity;
-use super::payload::Cast;
-use super::ranges::Kept;
 
 /// Payments are kept in at least this many tables. The oldest is dropped whole, which costs nothing for each payment.
 const LEAST_TABLES: usize = 4;

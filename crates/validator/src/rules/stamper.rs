@@ -11,7 +11,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tallyline_chain::{Entry, Head, MAX_UNSIGNED, WitnessStatus};
+use tallyline_chain::{Entry, Head, Kept, MAX_UNSIGNED, WitnessStatus};
 use tallyline_protocol::wire::Answer;
 use tallyline_protocol::{
     BundleRoot, Gap, MAX_SEAL_STAMPS, Record, Round, STILL_HERE, SealHeader, Sequence, Timestamp, Vote,
@@ -20,7 +20,6 @@ use tallyline_protocol::{
 use super::checking::{Checked, Purpose};
 use super::log_budget::LogBudget;
 use super::memory::{Memory, Outcome};
-use super::ranges::Kept;
 use super::timekeeper::Timekeeper;
 use super::{Client, HEARTBEAT, Identity, Moment, Pace};
 

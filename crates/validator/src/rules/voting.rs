@@ -8,14 +8,14 @@
 //! - In later rounds every vote is remembered until the floor passes it. A forgotten yes could be the rival only of a payment that
 //!   starts below the floor or whose `known` is below it, and those get no yes.
 
+use tallyline_chain::{AccountKey, Cast, Kept, LaterVote, Salt, Yes};
 use tallyline_protocol::wire::Refusal;
 use tallyline_protocol::{
     BankRefusal, Choice, Claim, Kind, MAX_ISSUED_AHEAD, OwnYes, PaymentId, Round, Terms, Timestamp,
 };
 
 use super::checking::Asked;
-use super::payload::Cast;
-use super::ranges::{AccountKey, Kept, LaterVote, Line, Ranges, Salt, Search, Taken, Yes};
+use super::ranges::{Line, Ranges, Search, Taken};
 
 /// What a vote depends on in a valid payment's terms. It is a fifth of their size, and a worker thread can extract it.
 #[derive(Clone, Copy, Debug)]
@@ -37,9 +37,8 @@ pub(super) struct Case<'a> {
 
 impl Facts {
     pub fn new(terms: &Terms, salt: &Salt) -> Self {
-        let Terms { payer, allowance, issued_at, deadline, .. } = terms;
-        let yes = Yes { claim: terms.claim(), floor: allowance.floor, generation: allowance.generation };
-        Self { key: salt.key(payer), yes, issued_at: *issued_at, deadline: *deadline }
+        let Terms { payer, issued_at, deadline, .. } = terms;
+        Self { key: salt.key(payer), yes: Yes::new(terms), issued_at: *issued_at, deadline: *deadline }
     }
 
     /// The same, if it may have no yes in round 0 after `end` either.

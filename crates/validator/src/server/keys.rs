@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tallyline_chain::Salt;
 use tallyline_protocol::{
     Amendment, MAX_ISSUED_AHEAD, Network, PROMISED, SecretKey, SignedAmendment, Subject, Term, Timestamp,
     Topic,
@@ -16,7 +17,7 @@ use tallyline_service::{ConfigError, NodeKeys};
 
 use super::amendments::{SigningError, Witnessed, record_and_sign};
 use crate::config::Config;
-use crate::rules::{Identity, Salt};
+use crate::rules::Identity;
 
 impl Config {
     /// Where its next keys are kept.

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use prometheus_client::metrics::histogram::Histogram;
-use tallyline_chain::{Entry, FromWitness, ToWitness};
+use tallyline_chain::{Entry, FromWitness, Salt, ToWitness};
 use tallyline_protocol::wire::FromValidator;
 use tallyline_protocol::{KnownValid, ProposalError, Sequence};
 use tokio::sync::mpsc;
@@ -25,7 +25,7 @@ use super::repairing::repair;
 use super::witness::{WitnessDialer, WitnessLink};
 use super::{Clocks, Error};
 use crate::rules::{
-    Checked, Client, Intake, Phase, ReconcileError, Release, Salt, Sender, Stamper, Submission, check_batch,
+    Checked, Client, Intake, Phase, ReconcileError, Release, Sender, Stamper, Submission, check_batch,
 };
 
 /// How often the log is pruned and scrubbed, and the gauges are set.

@@ -111,6 +111,7 @@ async fn validate(config: &Config, environment: Environment, monitor: &Monitor) 
         links: links.handle().clone(),
         witness: config.witness.clone(),
         link_key: link_key.clone(),
+        salt: identity.salt,
         amendments: witnessed.clone(),
         writer: writer.handle(),
         health: health.clone(),

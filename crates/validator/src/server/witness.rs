@@ -1,6 +1,6 @@
 //! The validator's end of the link to its witness.
 
-use tallyline_chain::{FromWitness, MAX_FRAME_BYTES, ToWitness, WitnessStatus};
+use tallyline_chain::{FromWitness, MAX_FRAME_BYTES, Salt, ToWitness, WitnessStatus};
 use tallyline_link::{Backoff, Receiver, Sender, connect};
 use tallyline_protocol::{SecretKey, Sequence};
 use tokio::runtime::Handle;
@@ -22,6 +22,7 @@ pub(super) struct WitnessDialer {
     pub(super) links: Handle,
     pub(super) witness: WitnessAddress,
     pub(super) link_key: SecretKey,
+    pub(super) salt: Salt,
     pub(super) amendments: Witnessed,
     pub(super) writer: WriterHandle,
     pub(super) health: Health,
@@ -96,10 +97,10 @@ impl WitnessDialer {
                 Step::Done(next, status) => {
                     let ((requests, queued), (replied, replies)) =
                         (mpsc::unbounded_channel(), mpsc::unbounded_channel());
-                    let mut serving = JoinSet::new();
+                    let (mut serving, salt) = (JoinSet::new(), self.salt);
                     serving.spawn(async move {
                         let error = tokio::select! {
-                            Err(error) = send_requests(queued, sender) => error,
+                            Err(error) = send_requests(queued, sender, salt) => error,
                             Err(error) = pass_replies(receiver, &replied) => error,
                             error = stranded => error,
                         };
@@ -117,9 +118,10 @@ impl WitnessDialer {
 async fn send_requests(
     mut queued: mpsc::UnboundedReceiver<ToWitness>,
     mut sender: Sender,
+    salt: Salt,
 ) -> tallyline_link::Result<()> {
     while let Some(request) = queued.recv().await {
-        sender.send(&request).await?;
+        sender.send(&request.abridged(salt)).await?;
     }
     Ok(())
 }

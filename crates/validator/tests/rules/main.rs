@@ -1,5 +1,6 @@
 //! The validator's rules and the witness's, on disks in memory and in virtual time.
 
+mod abridging;
 mod clocks;
 mod damage;
 mod filling;

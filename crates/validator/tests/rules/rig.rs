@@ -149,7 +149,7 @@ impl Site {
 
     pub fn save_at_witness(&mut self, running: &mut Running, entry: &Entry) -> FromWitness {
         let entry = running.stamper.poll_witness().unwrap_or_else(|| entry.clone());
-        let reply = self.tell_witness(running, ToWitness::Append(vec![entry]));
+        let reply = self.tell_witness(running, ToWitness::Append(vec![entry]).abridged(self.identity.salt));
         if let FromWitness::Saved { through: Some(next), status } = reply {
             running.stamper.handle_witnessed(next, status, self.now.uptime);
         }

@@ -1,5 +1,6 @@
 use tallyline_chain::{Entry, Head, MAX_FRAME_BYTES, MAX_UNSIGNED, ToWitness};
 use tallyline_link::{Listener, connect};
+use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{SealHash, SealHeader, SecretKey, Sequence, Timestamp, ValidatorIndex, wire};
 
 use super::Requests;
@@ -40,7 +41,8 @@ async fn waiting_entries_are_joined_but_never_across_another_request_or_beyond_t
     sender.close().await.unwrap();
 
     let mut receiver = receiver;
-    let mut requests = Requests::after(receiver.next().await.unwrap(), receiver);
+    let mut requests =
+        Requests::after(receiver.next().await.unwrap(), receiver, Sample::new(1, 1).network.into());
     for expected in [append(1..3), prune(), append(3..bound), append(bound..bound + 2)] {
         assert_eq!(wire::encode(&requests.next().await.unwrap()), wire::encode(&expected));
     }

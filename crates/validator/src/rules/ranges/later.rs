@@ -4,10 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included};
 
 use foldhash::HashMap;
-use serde::{Deserialize, Serialize};
+use tallyline_chain::{AccountKey, LaterVote};
 use tallyline_protocol::{Claim, Offset, PaymentId, Round, Run, Timestamp};
-
-use super::AccountKey;
 
 /// How many yeses the search for one proposal's rivals may read, which takes a few milliseconds of the sealing thread.
 const SEARCH_STEPS: usize = 1 << 20;
@@ -16,18 +14,6 @@ const LAST_ROUND: Round = Round(u32::MAX);
 
 /// The payment's end comes before its id, so that a floor passes votes in their order.
 type VoteKey = (AccountKey, Offset, PaymentId, Round);
-
-/// A vote of a later round.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(in crate::rules) struct LaterVote {
-    pub id: PaymentId,
-    pub end: Offset,
-    pub round: Round,
-    /// Whose proposal it answered, and so whose quota it uses.
-    pub archive: u16,
-    /// For a yes, what the payment claims and when it first had one.
-    pub yes: Option<(Claim, Timestamp)>,
-}
 
 #[derive(Default)]
 pub(in crate::rules) struct Later {

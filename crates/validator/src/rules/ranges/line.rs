@@ -1,28 +1,8 @@
 //! What an account's round-0 yeses leave behind, besides the points that they take.
 
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Claim, Generation, Kind, Offset, Range, Run};
-
-/// A round-0 yes, as far as it changes what the validator keeps.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-#[serde(from = "Packed", into = "Packed")]
-pub(in crate::rules) struct Yes {
-    pub claim: Claim,
-    pub floor: Offset,
-    pub generation: Generation,
-}
-
-/// A [`Yes`] in the log. Distances from the start take fewer bytes than points.
-#[derive(Serialize, Deserialize)]
-struct Packed {
-    start: u64,
-    amount: u64,
-    above_known: u64,
-    above_floor: u64,
-    run: Option<Run>,
-    kind: Kind,
-    generation: Generation,
-}
+use tallyline_chain::Yes;
+use tallyline_protocol::{Claim, Generation, Kind, Offset, Run};
 
 /// One account's marks on its line. None of the numbers ever falls, so a reason for a no lasts for ever.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,36 +31,5 @@ impl Line {
 
     fn fence_for(&self, claim: &Claim) -> Offset {
         self.run.filter(|&(run, _)| claim.run == Some(run)).map_or(self.top, |(_, fence)| fence)
-    }
-}
-
-impl Yes {
-    /// The points that it takes. Those below the floor are among them, which closes the holes there.
-    pub(super) fn points(&self) -> [Range; 2] {
-        [Range::below(self.floor), self.claim.range]
-    }
-}
-
-impl From<Yes> for Packed {
-    fn from(Yes { claim: Claim { range, known, run, kind }, floor, generation }: Yes) -> Self {
-        // A cancel's `known` may be anything.
-        let [above_known, above_floor] = [known, floor].map(|point| range.start.0.wrapping_sub(point.0));
-        Self {
-            start: range.start.0,
-            amount: range.amount().0,
-            above_known,
-            above_floor,
-            run,
-            kind,
-            generation,
-        }
-    }
-}
-
-impl From<Packed> for Yes {
-    fn from(Packed { start, amount, above_known, above_floor, run, kind, generation }: Packed) -> Self {
-        let [known, floor] = [above_known, above_floor].map(|above| Offset(start.wrapping_sub(above)));
-        let range = Range { start: Offset(start), end: Offset(start.saturating_add(amount)) };
-        Self { claim: Claim { range, known, run, kind }, floor, generation }
     }
 }

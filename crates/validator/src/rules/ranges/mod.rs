@@ -21,15 +21,15 @@ mod starts;
 mod tests;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use tallyline_chain::{AccountKey, Kept, LaterVote, Yes};
 use tallyline_protocol::wire::{self, Refusal};
-use tallyline_protocol::{Account, BankIndex, BankRefusal, Domain, Range, SecretKey};
+use tallyline_protocol::{BankRefusal, Range};
 
 pub use holes::MOST_HOLES;
-pub(super) use later::{Later, LaterVote, Search};
+pub(super) use later::{Later, Search};
 pub use later_quota::LATER_VOTES;
 use later_quota::LaterQuota;
-pub(super) use line::{Line, Yes};
+pub(super) use line::Line;
 use quota::Quota;
 pub use quota::RANGES_A_BANK;
 pub(super) use rebuilding::Rebuilding;
@@ -39,23 +39,6 @@ use shard::Shard;
 pub(super) use slice::Slice;
 
 const TWO_TO_THE_32: f64 = (1u64 << 32) as f64;
-
-/// Where a key names its bank. Its first bytes choose the shard, and its last the slot.
-const BANK_AT: usize = 4;
-
-/// A salted hash of an account, with its bank in it. Half the size of the account, and nobody else can aim it at one shard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(super) struct AccountKey([u8; 16]);
-
-/// The secret by which a validator's table and log name accounts.
-#[derive(Clone, Copy)]
-pub struct Salt(pub(crate) [u8; 16]);
-
-impl std::fmt::Debug for Salt {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str("Salt")
-    }
-}
 
 pub(super) struct Ranges {
     shards: Vec<Shard>,
@@ -70,36 +53,6 @@ pub(super) enum Taken {
     Nothing,
     Part,
     All,
-}
-
-/// A vote that the table has to keep. A round-0 no is not one.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) enum Kept {
-    Yes(Yes),
-    Later(Box<LaterVote>),
-}
-
-impl AccountKey {
-    fn bank(self) -> BankIndex {
-        BankIndex(u16::from_le_bytes([self.0[BANK_AT], self.0[BANK_AT + 1]]))
-    }
-}
-
-impl Salt {
-    pub(crate) fn new(key: &SecretKey) -> Self {
-        Self(first_half(Domain::Account.hash_bytes(&[b"salt", &key.seed()]).0))
-    }
-
-    pub(super) fn key(&self, account: &Account) -> AccountKey {
-        let bank = account.bank.0.to_le_bytes();
-        let mut key = first_half(Domain::Account.hash_bytes(&[&self.0, &bank, &account.key.0]).0);
-        key[BANK_AT..][..bank.len()].copy_from_slice(&bank);
-        AccountKey(key)
-    }
-}
-
-fn first_half(digest: [u8; 32]) -> [u8; 16] {
-    *digest.first_chunk().expect("32 bytes hold 16")
 }
 
 impl Ranges {

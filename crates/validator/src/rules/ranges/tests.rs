@@ -4,7 +4,9 @@ use tallyline_protocol::{Claim, Generation, Kind, Offset, RangeSet};
 use super::*;
 
 fn key(number: u32) -> AccountKey {
-    AccountKey(first_half(Domain::Account.hash_bytes(&[&number.to_le_bytes()]).0))
+    AccountKey(
+        *tallyline_protocol::Domain::Account.hash_bytes(&[&number.to_le_bytes()]).0.first_chunk().unwrap(),
+    )
 }
 
 fn range(start: u64, end: u64) -> Range {
