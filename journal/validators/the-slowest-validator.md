@@ -39,3 +39,10 @@ Which hosts were that short changed from run to run. A bank's own network betwee
 
 In the last full-size run, the slowest validators' sockets had their whole congestion window in flight, 18 to 46 packets, and megabytes unsent. Is the limit then the tunnel, or only one connection's window?
 If it is the window, several connections would lift it. One machine has neither tunnels nor other tenants, so 24 busy machines of six cores send to one another in a ring, on one connection and on four in turn.
+
+It is mostly the tunnel. On the slower half of the lines, one connection carried 57 to 89 MB/s, and four carried about a sixth more. At 45 MB/s, the worst p99 of 48 trials was 162 ms on one and 46 on four.
+That is too little for a second kind of link, so it was not built.
+
+## The third question, written before the run
+
+The witness now works out the votes that follow from an entry's bodies. Does that buy more on real lines than its hashing costs? Eleven validators run on eleven machines, each with another's witness, and two are paused, so all the others are needed.
