@@ -35,6 +35,7 @@ My first reproduction was a poor one: it also destroyed entries that no peer can
 Two weaknesses are as old as `a6ac7ed7`, and are not fixed:
 
 - That last run needed `verify_threads = 1`. Validators that had sized their threads for 15 cores, and were then confined to one, starved the honest gateway under both versions. Presumably batches that have begun are beyond the fair queue.
+  Since then a validator counts its cores twice a second, and runs no more batches than that. A test asserts the count, and the flood was not repeated.
 - An SDK wallet reads about 100 receipts a second of what another device has paid. With 4,000 to read, new bills failed with `not_signed` after 30 s, and the next attempt paid them.
 
 A lying archive and a flood were not tried against the archives' payment routes, and nor were paged holes across the change of table.

@@ -46,3 +46,18 @@ That is too little for a second kind of link, so it was not built.
 ## The third question, written before the run
 
 The witness now works out the votes that follow from an entry's bodies. Does that buy more on real lines than its hashing costs? Eleven validators run on eleven machines, each with another's witness, and two are paused, so all the others are needed.
+
+| At 240,000 a second offered, in turn | Whole entries | Abridged |
+|---|---|---|
+| Bytes to the witness, a payment | 287, 302, 286, 284 | 225, 225, 222 |
+| The witness's µs a payment | 1.6, 1.4, 1.2, 1.1 | 2.4, 2.4, 2.2 |
+| The validator's | 16.6, 17.1, 16.0, 15.4 | 15.5, 15.9, 15.2 |
+| A witness's mean time, ms | 28, 30, 26, 27 | 23, 29, 25 |
+| Confirmed a second, in thousands | 208, 119, 209, 213 | 207, 193, 220 |
+
+The line has 22% fewer bytes, for a microsecond at the witness. **These runs do not show what that buys.** They had only four gateways, whose links' credit and cores set the rate.
+Only in the run of 119,000 was a needed validator's host starved. Six more runs at 170,000 a second were lost: their results were too large to copy, and the machines were released before anyone had looked.
+It was kept on arithmetic, since a starved tunnel's 35 to 40 MB/s then carries the peak.
+
+The witness checks what it has worked out against a checksum. If the two programs ever differ, it refuses the entry, and the comparison of logs sends it whole. It now knows the validator's salt,
+with which it could crowd one shard of the table, but it can stop its validator anyway.

@@ -57,7 +57,7 @@ pub struct WitnessAddress {
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields, default)]
 pub struct Tuning {
-    /// The most threads that check signatures at once, or that read the log at a start. Without this key, three for every four cores, and at least 4.
+    /// The most threads that check signatures at once, or that read the log at a start. Without this key, one for each of the first four cores, or three for every four.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub verify_threads: Option<usize>,
     /// How long bundles gather for a seal. Each seal costs two fsyncs, and every reader a signature check.
@@ -107,14 +107,16 @@ impl Default for Tuning {
 }
 
 impl Tuning {
-    /// The default of `verify_threads` on so many cores.
+    /// The threads that suit so many cores, where others may be idle.
     pub fn threads_for(cores: usize) -> usize {
         (cores * 3 / 4).max(4)
     }
 
+    /// For the cores that the process has now. A batch that has begun is beyond the fair queue, so more threads than cores would
+    /// let a flood's batches hold up everyone else's.
     pub(crate) fn checking_threads(&self) -> usize {
-        let cores = || std::thread::available_parallelism().map_or(1, usize::from);
-        self.verify_threads.unwrap_or_else(|| Self::threads_for(cores())).max(1)
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        self.verify_threads.unwrap_or(Self::threads_for(cores).min(cores)).max(1)
     }
 
     /// Moving a payment's bytes costs about an eighth of what checking it does. With fewer than 12 checking threads the stamping

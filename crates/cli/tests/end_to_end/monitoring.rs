@@ -42,3 +42,19 @@ fn an_archive_shows_each_bank_s_net_position() {
         expected.iter().all(|line| served.contains(line)).then_some(())
     });
 }
+
+#[test]
+fn a_validator_that_is_confined_to_one_core_checks_one_batch_at_a_time() {
+    let (rig, validator) = (Rig::bare(), Role::Validator.node(0));
+    let pid = rig.processes.pid(validator).unwrap().to_string();
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let allowed = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:")).unwrap();
+    let core = allowed.trim().split(['-', ',']).next().unwrap();
+    let mut confine = std::process::Command::new("taskset");
+    confine.args(["--all-tasks", "--cpu-list", "--pid", core, &pid]);
+    crate::program::finish(confine).expect(0);
+    eventually("it has noticed", || {
+        let served = rig.runtime.block_on(Probe::new().metrics(&rig.node(validator).http)).ok()?;
+        served.contains("validator_verify_threads 1\n").then_some(())
+    });
+}

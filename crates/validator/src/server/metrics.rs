@@ -25,6 +25,7 @@ pub(super) struct Metrics {
     pub(super) busy_holes: Gauge,
     pub(super) quota_used_percent: Gauge,
     pub(super) clients: Gauge,
+    pub(super) verify_threads: Gauge,
     pub(super) free_bytes: Gauge,
     pub(super) clock_alarm: Gauge,
     pub(super) witness_connected: Gauge,
@@ -65,6 +66,8 @@ impl Metrics {
             quota_used_percent: monitor
                 .gauge("validator_quota_used_percent", "How much of `ranges_a_bank` the fullest bank has"),
             clients: monitor.gauge("validator_clients", "Connected clients"),
+            verify_threads: monitor
+                .gauge("validator_verify_threads", "The most threads that may check signatures at once"),
             free_bytes: monitor.gauge("validator_disk_free_bytes", "Room left on the log's disk"),
             clock_alarm: monitor.gauge(
                 "validator_clock_alarm",

@@ -24,6 +24,7 @@ use super::pruning::{Pruned, Pruning};
 use super::repairing::repair;
 use super::witness::{WitnessDialer, WitnessLink};
 use super::{Clocks, Error};
+use crate::config::Tuning;
 use crate::rules::{
     Checked, Client, Intake, Phase, ReconcileError, Release, Sender, Stamper, Submission, check_batch,
 };
@@ -51,7 +52,7 @@ pub(super) struct Parts {
     pub(super) amendments: Witnessed,
     pub(super) intake: Intake,
     pub(super) stamper: Stamper,
-    pub(super) verify_threads: usize,
+    pub(super) tuning: Tuning,
     pub(super) metrics: Metrics,
     pub(super) clocks: Clocks,
     pub(super) writer: Writer,
@@ -67,6 +68,7 @@ pub(super) struct Node {
     witness: Option<WitnessLink>,
     work: JoinSet<Finished>,
     checking: usize,
+    verify_threads: usize,
     known: Arc<KnownValid>,
     /// How many payments had been stamped at the last housekeeping.
     payments_before: u64,
@@ -91,6 +93,7 @@ impl Node {
     pub(super) fn new(parts: Parts, witness: WitnessLink, inbox: mpsc::Receiver<Event>) -> Self {
         Self {
             salt: parts.feed.identity.salt,
+            verify_threads: parts.tuning.checking_threads(),
             may_vote: parts.amendments.may_vote(),
             parts,
             inbox,
@@ -166,7 +169,7 @@ impl Node {
     }
 
     fn can_check(&self) -> bool {
-        self.checking < self.parts.verify_threads
+        self.checking < self.verify_threads
             && self.parts.intake.is_worth_a_thread()
             && self.has_room()
             && self.may_vote
@@ -365,6 +368,8 @@ impl Node {
 
     fn keep_house(&mut self) {
         self.may_vote = self.parts.amendments.may_vote();
+        self.verify_threads = self.parts.tuning.checking_threads();
+        self.parts.metrics.verify_threads.set(self.verify_threads as i64);
         self.parts.metrics.waiting_payments.set(self.parts.intake.waiting() as i64);
         self.note_receiving();
         self.report_readiness();

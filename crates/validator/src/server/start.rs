@@ -162,7 +162,7 @@ async fn validate(config: &Config, environment: Environment, monitor: &Monitor) 
     let parts = Parts {
         amendments: witnessed,
         intake: Intake::new(config.tuning.quotas()),
-        verify_threads: config.tuning.checking_threads(),
+        tuning: config.tuning.clone(),
         metrics: Metrics::new(monitor),
         stamper,
         clocks,
