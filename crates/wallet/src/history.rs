@@ -15,6 +15,7 @@ use tallyline_protocol::{
     Account, Offset, PROMISED, PayBack, Payment, PaymentId, ProofFile, Receipt, Terms, wire,
 };
 use tallyline_service::Passes;
+use tallyline_service::amendments::once_learned;
 use tallyline_service::api::archive::{History, Lookup, PaymentStatus, Settled};
 use tallyline_service::api::client::CallError;
 use tallyline_service::api::text::Base64;
@@ -222,11 +223,12 @@ impl Inquirer {
                 settled => settled?,
             };
             for proof in settled.proofs {
-                let proof = ProofFile::decode(network, &proof.0).ok();
-                let settlement = proof.and_then(|proof| Settlement::verify(network, &account, proof));
-                reader.take(
-                    settlement.ok_or_else(|| lie("it gives a proof that does not hold for the account"))?,
-                );
+                let check = || {
+                    let proof = ProofFile::decode(network, &proof.0).ok();
+                    let settlement = proof.and_then(|proof| Settlement::verify(network, &account, proof));
+                    settlement.ok_or_else(|| lie("it gives a proof that does not hold for the account"))
+                };
+                reader.take(once_learned(network, check).await?);
                 tokio::task::coop::consume_budget().await;
             }
             if !settled.more {
@@ -254,10 +256,11 @@ impl Inquirer {
             let payments: Result<Vec<Payment>, _> =
                 list.payments.iter().map(|it| wire::decode(&it.payment.0)).collect();
             let payments = payments.map_err(|_| lie("it lists something that is not a payment"))?;
-            let ids = Payment::verify_each(self.network(), &payments);
+            let check = || Result::<Vec<_>, _>::from_iter(Payment::verify_each(self.network(), &payments));
+            let ids = once_learned(self.network(), check).await.ok();
+            let ids = ids.filter(|_| payments.iter().all(|it| it.terms.payer == account));
+            let ids = ids.ok_or_else(|| lie("it lists a payment that is not the account's"))?;
             for ((id, payment), status) in ids.into_iter().zip(payments).zip(&list.payments) {
-                let id = id.ok().filter(|_| payment.terms.payer == account);
-                let id = id.ok_or_else(|| lie("it lists a payment that is not the account's"))?;
                 found.insert(id, Listed { payment, has_a_yes: status.votes > 0 });
             }
             cursor = list.next;

@@ -12,7 +12,7 @@ use tallyline_protocol::{
     Timestamp, VoidVotes, wire,
 };
 use tallyline_service::Passes;
-use tallyline_service::amendments::Amendments;
+use tallyline_service::amendments::{Amendments, once_learned};
 use tallyline_service::api::archive::{Filed, PaymentStatus, Proof, State, Status, VeiledStatus};
 use tallyline_service::api::bank::{AccountState, Release};
 use tallyline_service::api::client::{self, CallError, call};
@@ -43,6 +43,15 @@ pub(crate) async fn patiently<T, F: Future<Output = Result<T, Error>>>(
             outcome => return outcome,
         }
     }
+}
+
+/// Checks what an archive gives as the receipt of the payment `id`.
+pub(crate) async fn verify_receipt(network: &Network, id: PaymentId, given: &Proof) -> Option<Paid> {
+    let check = || match ProofFile::decode(network, &given.proof.0).map(|it| Fate::verify(network, id, it)) {
+        Ok(Some(Fate::Paid(paid))) => Ok(paid),
+        _ => Err(()),
+    };
+    once_learned(network, check).await.ok()
 }
 
 /// Why validators refuse payments from one bank to another, by the amendments that are known.
@@ -135,21 +144,16 @@ impl Inquirer {
     /// A payment's receipt, unless every archive says that it has none.
     pub async fn receipt(&self, id: PaymentId) -> Result<Option<Paid>, Error> {
         let http = self.http().await.map_err(Error::Archive)?;
-        let ask = |archive: &ServiceInfo| {
-            self.passes
-                .call::<Proof>(http.get(format!("{}/v1/payments/{id}/receipt", archive.http)), PATIENCE)
+        let ask = async |archive: &str| {
+            let request = http.get(format!("{archive}/v1/payments/{id}/receipt"));
+            Ok(verify_receipt(&self.network, id, &self.passes.call(request, PATIENCE).await?).await)
         };
-        let mut answers: FuturesUnordered<_> = self.archives().iter().map(ask).collect();
+        let mut answers: FuturesUnordered<_> = self.archives().iter().map(|it| ask(&it.http)).collect();
         let mut lacking = if self.archives().is_empty() { Err(Error::NoArchive) } else { Ok(None) };
         while let Some(answer) = answers.next().await {
-            match answer.map(|answer| ProofFile::decode(&self.network, &answer.proof.0).ok()) {
-                Ok(proof) => {
-                    if let Some(Fate::Paid(paid)) =
-                        proof.and_then(|proof| Fate::verify(&self.network, id, proof))
-                    {
-                        return Ok(Some(paid));
-                    }
-                }
+            match answer {
+                Ok(Some(paid)) => return Ok(Some(paid)),
+                Ok(None) => {}
                 Err(CallError::Refused(problem)) if problem.status == 404 => {}
                 Err(error) => lacking = Err(Error::Archive(error)),
             }

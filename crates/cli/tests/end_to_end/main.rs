@@ -26,6 +26,7 @@ mod following;
 mod forming;
 mod gateway;
 mod holes;
+mod learning_keys;
 mod liar;
 mod losses;
 mod lying;

@@ -20,7 +20,7 @@ use crate::steady::{SteadyLoad, await_balance};
 
 const SETTLE: &str = "settle --network network.toml --statements books";
 
-fn publish_new_key(rig: &Rig, validator: usize) {
+pub fn publish_new_key(rig: &Rig, validator: usize) {
     rig.run(&format!("amendment new-key --config config/validator-{validator}.toml --out draft")).expect(0);
     (0..5).for_each(|signer| drop(sign(rig, signer, "draft").expect(0)));
     publish(rig, "draft", 0..5).expect(0);
@@ -31,7 +31,7 @@ fn destroy_old_key(rig: &Rig, validator: usize) {
     fs::rename(keys.with_added_extension("next"), keys).unwrap();
 }
 
-fn pay(rig: &Rig, bill: &str) {
+pub fn pay(rig: &Rig, bill: &str) {
     rig.run(&format!("pay --dir . --from alice --to bob --amount 7 --reference {bill} --receipt {bill}"))
         .expect(0);
 }

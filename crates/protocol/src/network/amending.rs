@@ -87,7 +87,7 @@ impl Network {
                 self.added.insert(bank, BankInfo { name, key, http });
             }
             Subject::Node { role, ref address } => self.list_node(role, address.as_deref(), amendment),
-            _ => self.add_keys(amendment),
+            _ => self.add_keys(signed),
         }
         Ok(true)
     }

@@ -5,10 +5,11 @@
 //! Term 0 takes no lock, and nor does any validator's key.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use super::{Network, ValidatorInfo};
-use crate::amendment::{Amendment, Subject};
+use crate::amendment::{Amendment, SignedAmendment, Subject};
 use crate::payment::Invalid;
 use crate::proof_error::ProofError;
 use crate::signature::PublicKey;
@@ -23,6 +24,9 @@ pub(super) struct Keyring {
     validators: Box<[OnceLock<Box<LaterTerm>>]>,
     has_retirements: OnceLock<()>,
     banks: Mutex<BTreeMap<(BankIndex, Term), PublicKey>>,
+    /// What has proved all that, in an order in which it can be checked.
+    amendments: Mutex<Vec<SignedAmendment>>,
+    misses: AtomicU64,
     learner: Mutex<Option<Learner>>,
 }
 
@@ -35,11 +39,13 @@ struct LaterTerm {
 
 impl Keyring {
     pub(super) fn new(validators: usize) -> Self {
-        let (has_retirements, banks, learner) = Default::default();
+        let (has_retirements, banks, amendments, misses, learner) = Default::default();
         Self {
             validators: (0..validators).map(|_| OnceLock::new()).collect(),
             has_retirements,
             banks,
+            amendments,
+            misses,
             learner,
         }
     }
@@ -182,16 +188,37 @@ impl Network {
         *lock(&self.keyring.learner) = Some(Arc::new(learner));
     }
 
+    /// How often any clone has been asked for a key that it lacked.
+    pub fn key_misses(&self) -> u64 {
+        self.keyring.misses.load(Relaxed)
+    }
+
+    /// How many amendments about keys the clones have taken between them.
+    pub fn key_amendment_count(&self) -> usize {
+        lock(&self.keyring.amendments).len()
+    }
+
+    /// Those that only other clones have taken, in an order in which they can be checked.
+    pub fn key_amendments_of_others(&self) -> Vec<SignedAmendment> {
+        let is_lacking = |it: &&SignedAmendment| self.amendment(it.amendment.topic()).is_none();
+        lock(&self.keyring.amendments).iter().filter(is_lacking).cloned().collect()
+    }
+
     #[cold]
     fn missed<E>(&self, error: E) -> E {
+        self.keyring.misses.fetch_add(1, Relaxed);
         let learner = lock(&self.keyring.learner).clone();
         learner.inspect(|learner| learner(self));
         error
     }
 
     /// Takes what an amendment that has been checked says about keys.
-    pub(super) fn add_keys(&self, Amendment { subject, key, .. }: &Amendment) {
-        let Keyring { validators, has_retirements, banks, .. } = &*self.keyring;
+    pub(super) fn add_keys(&self, signed: &SignedAmendment) {
+        let Keyring { validators, has_retirements, banks, amendments, .. } = &*self.keyring;
+        let (Amendment { subject, key, .. }, mut amendments) = (&signed.amendment, lock(amendments));
+        if amendments.iter().all(|it| it.amendment.topic() != signed.amendment.topic()) {
+            amendments.push(signed.clone());
+        }
         let later =
             |validator, term: u16| self.keyring.later_terms(validator).nth(term.checked_sub(1)?.into());
         match *subject {

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tallyline_protocol::{Network, random};
 use tokio::time::sleep;
@@ -13,6 +13,8 @@ use super::asking::INTERVAL;
 
 /// How long a gateway has to itself, and the pause before anyone is asked again. The key is then known before a payment's first retry.
 const PAUSE: Duration = Duration::from_millis(200);
+/// How often a check that lacks a key is repeated.
+const RECHECK: Duration = Duration::from_millis(20);
 /// How often a client that stays open asks what has changed.
 pub(super) const REFRESH: Duration = Duration::from_secs(3600);
 
@@ -59,14 +61,51 @@ pub async fn while_learning<T, F: Future<Output = T>>(
     check: impl Fn() -> F,
     lacks_a_key: impl Fn(&T) -> bool,
 ) -> T {
-    const TRIES: u32 = 20;
-    for _ in 0..TRIES {
+    for _ in 0..2 * PAUSE.as_millis() / RECHECK.as_millis() {
         match check().await {
-            verdict if lacks_a_key(&verdict) => sleep(2 * PAUSE / TRIES).await,
+            verdict if lacks_a_key(&verdict) => sleep(RECHECK).await,
             verdict => return verdict,
         }
     }
     check().await
+}
+
+/// The verdict of a check, once any key that it lacks has been [fetched](learn_keys_on_demand), or nobody has given it. For a caller with no next try.
+pub async fn once_learned<T, E>(network: &Network, check: impl Fn() -> Result<T, E>) -> Result<T, E> {
+    let mut wait = None;
+    loop {
+        match verdict_unless_learning(network, &check, &mut wait) {
+            Some(verdict) => return verdict,
+            None => sleep(RECHECK).await,
+        }
+    }
+}
+
+/// [`once_learned`], for a thread with or without a runtime.
+pub fn once_learned_blocking<T, E>(network: &Network, check: impl Fn() -> Result<T, E>) -> Result<T, E> {
+    let mut wait = None;
+    loop {
+        match verdict_unless_learning(network, &check, &mut wait) {
+            Some(verdict) => return verdict,
+            None => std::thread::sleep(RECHECK),
+        }
+    }
+}
+
+/// `wait` has how many amendments about keys were known, and since when. Each one that comes gives the fetch more time.
+fn verdict_unless_learning<T, E>(
+    network: &Network,
+    check: impl Fn() -> Result<T, E>,
+    wait: &mut Option<(usize, Instant)>,
+) -> Option<Result<T, E>> {
+    let (misses, verdict) = (network.key_misses(), check());
+    if verdict.is_ok() || network.key_misses() == misses {
+        return Some(verdict);
+    }
+    let known = network.key_amendment_count();
+    wait.take_if(|(before, _)| *before < known);
+    let (_, since) = wait.get_or_insert((known, Instant::now()));
+    (since.elapsed() > 2 * (PAUSE + INTERVAL)).then_some(verdict)
 }
 
 pub(super) fn block_on<T>(work: impl Future<Output = T>) -> Option<T> {
@@ -78,6 +117,17 @@ impl Amendments {
     pub fn of_client(network: &Network, folder: &Path) -> Self {
         learn_keys_on_demand(network, Some(folder.to_owned()));
         Self::open(network, folder)
+    }
+
+    /// Saves the keys that any other part of the process has learned. Call it before saving a proof, which can then be checked again offline. It blocks.
+    pub fn keep_keys(&self) {
+        let (mut kept, known) = (self.0.kept_keys.lock(), self.network().key_amendment_count());
+        if std::mem::replace(&mut *kept, known) < known {
+            let taken = self.network().key_amendments_of_others().iter().try_for_each(|it| self.amend(it));
+            if let Err(error) = taken.and_then(|()| self.save()) {
+                tracing::warn!(%error, "a key was not saved, and will be fetched again");
+            }
+        }
     }
 
     /// Catches up every hour, so that a client knows the present nodes when it is next opened.

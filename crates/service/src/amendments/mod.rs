@@ -16,7 +16,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 pub use canvass::finish_canvasses;
-pub use learning::{latest, latest_blocking, learn_keys_on_demand, while_learning};
+pub use learning::{
+    latest, latest_blocking, learn_keys_on_demand, once_learned, once_learned_blocking, while_learning,
+};
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 use tallyline_link::{Listener, Receiver, Sender};
@@ -40,6 +42,8 @@ struct Shared {
     folder: Option<PathBuf>,
     /// What is in each topic's file. It is held for the whole of a change.
     saved: Mutex<BTreeMap<Topic, Saved>>,
+    /// How many of the process's amendments about keys are known to be in the folder or in the network file.
+    kept_keys: Mutex<usize>,
     /// The archives, by their addresses, that have given all that they had.
     heard: Mutex<BTreeSet<String>>,
     /// The latest one.
@@ -113,11 +117,14 @@ impl Amendments {
     }
 
     fn with(network: Arc<Network>, folder: Option<PathBuf>, saved: BTreeMap<Topic, Saved>) -> Self {
+        let kept_keys =
+            network.key_amendment_count().saturating_sub(network.key_amendments_of_others().len());
         let network = watch::Sender::new(network);
         Self(Arc::new(Shared {
             network,
             folder,
             saved: Mutex::new(saved),
+            kept_keys: Mutex::new(kept_keys),
             heard: Mutex::default(),
             canvass: Mutex::default(),
             http: OnceCell::new(),

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
     Confirmation, Network, Payment, PaymentId, ProofFile, ReceiptBatch, VerifiedBatch, wire,
 };
+use tallyline_service::amendments::once_learned_blocking;
 use tallyline_store::{Error, LogReader, Result};
 
 use crate::{Confirmed, Fate, Paid};
@@ -144,6 +145,12 @@ impl Proofs {
         }
     }
 
+    /// Verifies the proof that record `number` has for the payment `id`. A key that the folder lacks is no damage, and is fetched.
+    pub fn fate(&self, number: u64, id: PaymentId, proof: &ProofFile) -> Result<Fate> {
+        let check = || Fate::verify(&self.network, id, proof.clone()).ok_or(Error::Corrupt { number });
+        once_learned_blocking(&self.network, check)
+    }
+
     /// The receipt that record `number` has for `payment`, verified unless it has been lately.
     pub fn proven(&self, number: u64, payment: Payment) -> Result<Proven> {
         let (id, corrupt) = (payment.id(&self.network), || Error::Corrupt { number });
@@ -159,13 +166,15 @@ impl Proofs {
                 };
                 match stored {
                     Stored::Batch(batch) => {
-                        let batch = Arc::new(batch.verify(&self.network).map_err(|_| corrupt())?);
+                        let batch =
+                            once_learned_blocking(&self.network, || batch.clone().verify(&self.network));
+                        let batch = Arc::new(batch.map_err(|_| corrupt())?);
                         self.cache.lock().add(number - back, &batch, &Vec::from_iter(0..batch.entries.len()));
                         (batch, back as usize)
                     }
-                    Stored::File(proof) => match Fate::verify(&self.network, id, proof) {
-                        Some(Fate::Paid(paid)) => return Ok(paid.into()),
-                        _ => return Err(corrupt()),
+                    Stored::File(proof) => match self.fate(number, id, &proof)? {
+                        Fate::Paid(paid) => return Ok(paid.into()),
+                        Fate::Dead(_) => return Err(corrupt()),
                     },
                     Stored::Nothing | Stored::Earlier(_) => return Err(corrupt()),
                 }

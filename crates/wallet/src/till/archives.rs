@@ -15,17 +15,17 @@ use serde::de::DeserializeOwned;
 use tallyline_link::Backoff;
 use tallyline_protocol::{
     Account, Expired, Fit, MAX_LIFETIME, Network, PROMISED, PayBack, Payment, PaymentId, PaymentRequest,
-    ProofFile, RequestReference, SignedExpiry, Terms, Timestamp, wire,
+    RequestReference, SignedExpiry, Terms, Timestamp, wire,
 };
 use tallyline_service::Passes;
-use tallyline_service::api::archive::{Awaited, History, Proof, RequestState, State};
+use tallyline_service::api::archive::{Awaited, History, RequestState, State};
 use tallyline_service::api::client::{self, CallError};
 use tokio::sync::OnceCell;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout};
 
 use super::order::{Order, Returned};
-use crate::{Fate, Paid};
+use crate::Paid;
 
 const PAGE: usize = 500;
 /// An account that has paid more pages than this lately is not surveyed.
@@ -343,10 +343,8 @@ impl Visit<'_> {
         if self.shown.lock().contains_key(&id) {
             return Ok(());
         }
-        let (Proof { proof }, network) =
-            (self.get(&format!("payments/{id}/receipt"), None).await?, &self.archives.network);
-        let proof = ProofFile::decode(network, &proof.0).ok();
-        let Some(Fate::Paid(paid)) = proof.and_then(|proof| Fate::verify(network, id, proof)) else {
+        let proof = self.get(&format!("payments/{id}/receipt"), None).await?;
+        let Some(paid) = crate::inquiry::verify_receipt(&self.archives.network, id, &proof).await else {
             return Err(lie("it has no receipt for a payment that it lists"));
         };
         self.shown.lock().insert(id, paid);

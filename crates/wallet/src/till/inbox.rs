@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tallyline_protocol::{Account, Network};
+use tallyline_service::amendments::once_learned_blocking;
 use tallyline_service::write_atomic;
 use tallyline_store::{DataFolder, create_folder_durably};
 
@@ -31,7 +32,8 @@ impl Inbox {
 
     /// Verifies a receipt and saves it durably. The till takes it at once if it is open, or else when it is next opened.
     pub fn put(&self, file: &[u8]) -> Result<Paid, Error> {
-        let paid = Paid::to(&self.account, &self.network, file).map_err(Error::NotPaid)?;
+        let paid = once_learned_blocking(&self.network, || Paid::to(&self.account, &self.network, file))
+            .map_err(Error::NotPaid)?;
         let path = self.folder.join(format!("{}.{EXTENSION}", paid.confirmation.id()));
         DataFolder::Till
             .claim(self.folder.parent().expect("it is in the till's folder"))
@@ -45,11 +47,14 @@ impl Inbox {
         let failed = |error| Error::File(self.folder.clone(), error);
         let (mut paths, mut payments) = (Vec::new(), Vec::new());
         for path in self.list().map_err(failed)? {
+            let misses = self.network.key_misses();
             match Paid::to(&self.account, &self.network, &fs::read(&path).map_err(failed)?) {
                 Ok(paid) => {
                     payments.push(paid);
                     paths.push(path);
                 }
+                // Whoever put it there knew a key that this process is now fetching.
+                Err(_) if self.network.key_misses() > misses => {}
                 // The other payments need not wait for someone to look at it.
                 Err(why) => {
                     tracing::error!(path = %path.display(), why, "a saved receipt is damaged, and is set aside");

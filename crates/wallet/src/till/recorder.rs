@@ -82,6 +82,7 @@ impl Recorder {
                 let payments =
                     handed.chain(payments).filter(|it| !it.proven.payment().terms.is_self_payment());
                 let store = store.upgrade().ok_or(Error::TillStopped)?;
+                requests.inquirer.amendments.keep_keys();
                 // The orders hear first, so that none stays open beside a saved taking that pays it.
                 let added = store.save(payments.collect(), &cursors, |news| requests.take(news))?;
                 if added > 0 {

@@ -64,13 +64,13 @@ impl Requests {
         let (file, own) = (Some(home.join(PASS_FILE)), wallet.clone());
         let passes =
             Passes::of_account_later(network.clone(), account, file, move || own.clone().applicant())
-                .shunning_removed(amendments);
+                .shunning_removed(amendments.clone());
         Self {
             account,
             files: Arc::new(OrderFiles::new(home)),
             wallet,
             archives: Arc::new(Archives::new(network.clone(), account, passes.clone())),
-            inquirer: Arc::new(Inquirer::new(network).showing(passes)),
+            inquirer: Arc::new(Inquirer::knowing(amendments).showing(passes)),
             started_at: SystemClock.now(),
             secret: Arc::default(),
             saved_secret: Arc::default(),

@@ -253,6 +253,7 @@ impl Write {
     fn save(mut self) -> Result<Self, Error> {
         let records = std::mem::take(&mut self.records);
         if !records.is_empty() {
+            self.shared.inquirer.amendments.keep_keys();
             self.shared.storage.save(&mut self.log, &self.shared.folder, &records, &self.receipts)?;
         }
         Ok(self)

@@ -11,6 +11,7 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use tallyline_payer::{Checkpoint, Entry, Filed, InvalidEntry, Payer, Record, Snapshot, Topic};
 use tallyline_protocol::{Account, Network, NetworkId, Payment, PaymentId, ProofFile, VoidVotes, wire};
+use tallyline_service::amendments::once_learned_blocking;
 use tallyline_store::{Direction, Error as StoreError, Log, LogReader, TablesError, View, copy_check};
 
 use super::sieve::Sieve;
@@ -237,9 +238,7 @@ impl Storage {
         let number = outgoing.proof.ok_or(Error::Released(outgoing.id))?;
         match self.proofs.stored(number)? {
             Stored::Nothing => Err(Error::NoProof(outgoing.id)),
-            Stored::File(proof) => {
-                Fate::verify(&self.network, outgoing.id, proof).ok_or(Error::DamagedLog(number))
-            }
+            Stored::File(proof) => self.proofs.fate(number, outgoing.id, &proof).map_err(Error::from),
             _ => Ok(Fate::Paid(self.proofs.proven(number, outgoing.payment)?.paid(&self.network))),
         }
     }
@@ -286,7 +285,10 @@ impl Storage {
             // Ids depend on the network, so this must be settled before the first payment is taken.
             if let Entry::Allowed(first) = &entry
                 && payer.allowance().is_none()
-                && !first.signature_check(&self.network, &self.account).is_ok_and(|check| check.holds())
+                && !once_learned_blocking(&self.network, || {
+                    first.signature_check(&self.network, &self.account)
+                })
+                .is_ok_and(|check| check.holds())
             {
                 return Err(Error::WrongNetwork);
             }
