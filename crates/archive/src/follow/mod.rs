@@ -70,9 +70,14 @@ impl Following {
         (writer, transmits): (SyncSender<Input>, mpsc::Receiver<Transmit>),
     ) -> Self {
         let network = store.network.clone();
-        let links = Links::start(&network, Some(identity));
         let begin = Begin::After(store.summary.read().heads());
-        let options = Options { begin, outage_bytes: OUTAGE_BYTES, ..Options::default() };
+        let options = Options {
+            begin,
+            outage_bytes: OUTAGE_BYTES,
+            identity: Some(identity.clone()),
+            ..Options::default()
+        };
+        let links = Links::start(&network, &options);
         Self {
             follower: Follower::new(network.clone(), &options, links.now()),
             stalls: Stalls::new(stalls, links.now()),

@@ -111,3 +111,23 @@ fn nodes_are_added_and_removed_under_load() {
         Some(rig.audit_of_customers()).filter(|audit| audit["pending"] == 0 && audit["dead"] != 0)
     });
 }
+
+/// Validators show a removed archive only veils. A liar can show those to any archive.
+#[test]
+fn an_archive_takes_no_veiled_body_for_a_whole_one() {
+    let mut rig = Rig::start(&Plan { closed: true, ..Plan::default() });
+    let archive = rig.devnet.network().file().archives[0].clone();
+    enact(&rig, &format!("--remove {}", archive.link_key)).expect(0);
+    let paid = rig.run("pay --dir . --from alice --to bob --amount 7 --json").json();
+    await_balance(&rig, "bob", OPENING_DEPOSIT.0 + 7);
+    // Time for it to dial again, and to ask for the payment's bundle.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+
+    let part = format!("[[archives]]\n{}", toml::to_string(&archive).unwrap());
+    fs::write(rig.devnet.dir().join("part.toml"), part).unwrap();
+    enact(&rig, "--add part.toml --role archive").expect(0);
+    rig.wait_ready();
+    let url = format!("{}/v1/payments/{}/receipt", archive.http, paid["id"].as_str().unwrap());
+    crate::learning_keys::await_page(&rig, &url);
+    assert!(!fs::read_to_string(&rig.node(Archive.node(0)).log).unwrap().contains("panicked"));
+}

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use tallyline_protocol::wire::{self, FromValidator, ToValidator};
-use tallyline_protocol::{Network, SecretKey, Timestamp, ValidatorIndex, ValidatorSet};
+use tallyline_protocol::{Network, Timestamp, ValidatorIndex, ValidatorSet};
 use tallyline_service::{Clock, SystemClock};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -40,8 +40,9 @@ struct Peer {
 }
 
 impl Links {
-    /// Starts connecting, on threads of its own. An archive whose link key is `identity` is left out.
-    pub fn start(network: &Arc<Network>, identity: Option<&SecretKey>) -> Self {
+    /// Starts connecting, on threads of its own. It takes the follower's options, so that both have one identity. An archive with that link key is left out.
+    pub fn start(network: &Arc<Network>, options: &crate::Options) -> Self {
+        let identity = options.identity.as_ref();
         let (arrivals, mut dialers) = (Arc::<Arrivals>::default(), <[Vec<_>; LINK_THREADS]>::default());
         let peer = |(validator, _): (ValidatorIndex, _)| {
             let (opened, sessions) = mpsc::channel(1);

@@ -35,7 +35,7 @@ impl Reader {
         let (reports, batches) = mpsc::channel(QUEUED_BATCHES);
         let (questions, asked) = mpsc::channel(QUEUED_QUESTIONS);
         let mut task = JoinSet::new();
-        let links = Links::start(&network, options.identity.as_ref());
+        let links = Links::start(&network, &options);
         let arrivals = links.arrivals.clone();
         task.spawn(run(network, options, links, reports, asked));
         Self { batches, questions, arrivals, _task: task }
