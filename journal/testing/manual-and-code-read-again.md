@@ -76,4 +76,4 @@ That a validator's yes takes only free points, and that a bank's limit never fal
 ## Duplicates
 
 A search for runs of six equal lines found 208 pairs, of which 178 are alike only in shape. Many others are a struct's fields, a handler's arguments or a trait's methods, or are second implementations on purpose.
-The lab's TLS verifier repeats the methods that rustls requires of the link's. Several tests repeat a dozen lines of set-up. None of the dozen pairs that were read repeats a rule of the product, so nothing was merged.
+Several tests repeat a dozen lines of set-up. None of the dozen pairs that were read repeats a rule of the product, so nothing was merged.
