@@ -7,11 +7,13 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use tallyline_protocol::{Account, Network};
 use tallyline_service::load_network;
-use tallyline_wallet::{Error, Route, Wallet, WalletOptions};
+use tallyline_wallet::{Error, Paid, Pending, Route, Wallet, WalletOptions};
 
 use crate::exit::Usage;
 
 pub const DEFAULT_TIMEOUT_S: u64 = 30;
+/// However short the time-out, a bank and the archives get this long to answer.
+const SIGNING_WAIT: Duration = Duration::from_secs(7);
 /// How long to wait for another command to close a wallet or a till. That is time for several payments.
 pub const LOCK_WAIT: Duration = Duration::from_secs(10);
 
@@ -43,7 +45,7 @@ pub struct RouteArgs {
     #[arg(long)]
     direct: bool,
     /// How long to wait for earlier payments to end, and then for a receipt. A payment that is signed stays saved after that
-    /// [default: 30, and that much beyond --within-s]
+    /// [default: 30, and that much beyond --within-s, or beyond reading what another device has paid]
     #[arg(long)]
     timeout_s: Option<u64>,
 }
@@ -101,6 +103,18 @@ impl RouteArgs {
 
     pub fn patience(&self) -> Duration {
         self.patience_beyond(Duration::ZERO)
+    }
+
+    /// Waits for a bill whose deadline is this far away. Only a time-out that was asked for cuts the reading of a long history short.
+    pub async fn wait_for(&self, pending: &Pending, deadline: Duration) -> Result<Paid, Error> {
+        let patience = self.patience_beyond(deadline);
+        if self.timeout_s.is_none() {
+            pending.signed().await?;
+            return pending.paid_unless_stalled(patience).await;
+        }
+        let signed =
+            tokio::time::timeout(patience.max(SIGNING_WAIT), pending.signed()).await.ok().transpose()?;
+        pending.paid_within(signed.map_or(Duration::ZERO, |_| patience)).await
     }
 
     /// By default it outlasts a deadline that is this far away.

@@ -223,12 +223,21 @@ impl Inquirer {
                 settled => settled?,
             };
             for proof in settled.proofs {
-                let check = || {
-                    let proof = ProofFile::decode(network, &proof.0).ok();
-                    let settlement = proof.and_then(|proof| Settlement::verify(network, &account, proof));
-                    settlement.ok_or_else(|| lie("it gives a proof that does not hold for the account"))
+                let proof = ProofFile::decode(network, &proof.0).ok();
+                let payment = match &proof {
+                    Some(ProofFile::Receipt(receipt)) => Some(receipt.payment()),
+                    Some(ProofFile::Packed(packed)) => Some(&packed.payment),
+                    _ => None,
                 };
-                reader.take(once_learned(network, check).await?);
+                // Each archive gives the same receipts, and one check is enough.
+                if payment.is_none_or(|it| it.terms.range().end > reader.known()) {
+                    let check = || {
+                        let settlement =
+                            proof.clone().and_then(|it| Settlement::verify(network, &account, it));
+                        settlement.ok_or_else(|| lie("it gives a proof that does not hold for the account"))
+                    };
+                    reader.take(once_learned(network, check).await?);
+                }
                 tokio::task::coop::consume_budget().await;
             }
             if !settled.more {

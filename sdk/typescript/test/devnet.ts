@@ -42,6 +42,9 @@ export async function eventually(what: string, holds: () => unknown): Promise<vo
   }
 }
 
+/** On a busy machine an order may outlast the bank's patience, and is then to be repeated. */
+const unlessLasting = (error: { retry?: boolean }) => (error.retry ? false : Promise.reject(error));
+
 export class Devnet {
   readonly network: Network;
   readonly #wallets: Wallet[] = [];
@@ -90,8 +93,6 @@ export class Devnet {
       readFileSync(join(this.dir, `keys/bank-${index}.token`), "utf8"),
     );
     const account = accountOf(index, key.publicKey);
-    // On a busy machine an order may outlast the bank's patience, and is then to be repeated.
-    const unlessLasting = (error: { retry?: boolean }) => (error.retry ? false : Promise.reject(error));
     await eventually("the account is open", () => bank.openAccount(account).catch(unlessLasting));
     for (let left = deposit; left > 0n; left -= MAX_DEPOSIT) {
       const [name, amount] = [
@@ -101,6 +102,15 @@ export class Devnet {
       await eventually("it has money", () => bank.deposit(account, name, amount).catch(unlessLasting));
     }
     return key;
+  }
+
+  /** Gives bank 0 an order about an account, until it is in effect. */
+  order(method: string, path: string, body?: object): Promise<void> {
+    const token = readFileSync(join(this.dir, "keys/bank-0.token"), "utf8").trim();
+    const request = { method: method as "PUT", token, body };
+    return eventually("the order is in effect", () =>
+      call(this.node("bank", 0).http, `/v1/accounts/${path}`, request).catch(unlessLasting),
+    );
   }
 
   /** Votes that are in no log. */

@@ -44,10 +44,11 @@ class Subject extends Device {
   kill = (id = "", time?: bigint): void =>
     this.payer.handleFate(at(0), death(network, this.payment(id), time));
 
-  /** An archive lists these as having a yes. */
+  /** An archive lists these as having a yes, and the bank has no news. */
   list(...listed: [owner: Subject, id?: string][]): void {
     for (const [owner, id = ""] of listed) this.payer.handleListed(id, owner.payment(id));
     this.payer.handleListEnd(this.payer.doubts);
+    this.payer.handleBankEnd(this.payer.allowanceDoubt);
   }
 
   /** The new cancels. */
@@ -282,6 +283,18 @@ test("a cancel under a generation that is revoked gives way to a fresh one", () 
     wallet.sweep().map((id) => wallet.terms(id).allowance.generation),
     [7n],
   );
+});
+
+test("after a quorum of noes the bank has 300 ms to replace the allowance, and an earlier answer does not count", () => {
+  const wallet = new Subject();
+  const { payer } = wallet;
+  wallet.kill(wallet.pay());
+  payer.handleListEnd(payer.doubts);
+  payer.handleBankEnd(undefined);
+  deepEqual([payer.wait(at(299)), payer.wait(at(300))], [{ for: "allowance" }, undefined]);
+  payer.handleBank({ ...ALLOWANCE, generation: 7n }, 0n);
+  payer.handleBankEnd(payer.allowanceDoubt);
+  equal(wallet.terms(wallet.pay()).allowance.generation, 7n);
 });
 
 test("a deadline does not move when its bill is signed again, and nothing is signed with under a second left", () => {

@@ -73,15 +73,8 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
 
   test("says when its account is frozen, at its daily limit or under another key, which pays no bill again", async () => {
     const wallet = await devnet.wallet(await devnet.customer());
-    const token = readFileSync(`${devnet.dir}/keys/bank-0.token`, "utf8").trim();
     const order = (method: string, what: string, body?: object) =>
-      eventually("the order is in effect", () =>
-        call(devnet.node("bank", 0).http, `/v1/accounts/${wallet.account}/${what}`, {
-          method: method as "PUT",
-          token,
-          body,
-        }).catch((error) => (error.retry ? null : Promise.reject(error))),
-      );
+      devnet.order(method, `${wallet.account}/${what}`, body);
     const rent = await wallet.pay(bill(5n, "rent"));
     await order("PUT", "frozen");
     await rejects(wallet.pay(bill(7n, "gas")), { code: "account_frozen" });
@@ -525,8 +518,8 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
   test("reads a history that takes longer to verify than an archive may take to answer", async (t) => {
     const key = await devnet.customer();
     const wallet = await devnet.wallet(key);
-    for (const { id } of await Promise.all(Array.from({ length: 8 }, () => wallet.pay(bill(5n)))))
-      await archived(id);
+    // One by one, so that no two share their votes.
+    for (let count = 0; count < 8; count++) await archived((await wallet.pay(bill(5n))).id);
     // A slow phone may take this long over a receipt of 150 validators.
     const confirmed = devnet.network.quorum.confirmed.bind(devnet.network.quorum);
     t.mock.method(devnet.network.quorum, "confirmed", (votes: Votes) => {

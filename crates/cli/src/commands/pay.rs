@@ -125,10 +125,7 @@ impl Paying {
         to: Option<String>,
     ) -> Result<()> {
         let network = wallet.network();
-        let paying = async {
-            pending.signed().await?;
-            pending.paid_within(self.sending.patience_beyond(within.unwrap_or_default())).await
-        };
+        let paying = self.sending.wait_for(&pending, within.unwrap_or_default());
         let paid = tokio::select! {
             biased;
             never = report_long_waits(&pending) => match never {},

@@ -199,9 +199,12 @@ impl Payer {
         self.jobs.all.get(&ticket)?.payment.filter(|_| !self.jobs.waiting.contains(&ticket))
     }
 
-    /// For how long a task has had no payment, if it has none and has not ended.
-    pub fn unsigned_for(&self, now: Now, ticket: Ticket) -> Option<Duration> {
-        self.jobs.waiting.contains(&ticket).then(|| now.steady.since(self.jobs.get(ticket).since))
+    /// For how long a task has come no nearer to a payment, if it has none and has not ended.
+    pub fn waited_in_vain(&self, now: Now, ticket: Ticket) -> Option<Duration> {
+        let job = self.jobs.waiting.contains(&ticket).then(|| self.jobs.get(ticket))?;
+        let waited = now.steady.since(job.since);
+        let needs_bank = matches!(job.wait, Some(Wait::Bank | Wait::Release));
+        Some(if needs_bank { waited } else { waited.min(self.stalled_for(now)) })
     }
 
     /// What a task waits for, unless it has ended.
@@ -337,7 +340,8 @@ impl Payer {
             let is_fresh = self.bank.question.has_answered(job.bank_serial);
             return if is_fresh { Err(refusal) } else { Ok(Step::Aside(Wait::Bank)) };
         }
-        let in_vain_for = now.steady.since(job.since).min(self.list.age(now.steady));
+        let in_vain_for =
+            now.steady.since(job.since).min(self.list.age(now.steady)).min(self.stalled_for(now));
         if self.line.is_behind && self.has_looked(job) && in_vain_for >= PATIENCE {
             return Err(Declined::NoList);
         }

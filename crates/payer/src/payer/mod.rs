@@ -55,6 +55,10 @@ pub struct Payer {
     /// Only the answer to this question, or to a later one, ends being behind.
     behind_until: u64,
     news: Question,
+    /// How much of the account's spending it had proofs for at the last step, in this format and in format 1.
+    proven: (Offset, u128),
+    /// The steady time at which that last grew.
+    progressed_at: Timestamp,
     /// Whether it is working to end every open payment.
     is_resumed: bool,
     /// Whether it is working to end those that are called off.
@@ -83,6 +87,8 @@ impl Payer {
             list: Question::new(POLL),
             behind_until: 0,
             news: Question::new(PROMISED),
+            proven: Default::default(),
+            progressed_at: Timestamp::ZERO,
             is_resumed: false,
             is_cancelling: false,
             returned: BTreeSet::new(),
@@ -108,6 +114,10 @@ impl Payer {
         self.signer.stir(random);
         self.signer.paused_until.take_if(|until| *until <= now.steady);
         self.bank.advance(now.steady);
+        let proven = (self.line.known(), self.line.old.paid);
+        if std::mem::replace(&mut self.proven, proven) != proven {
+            self.progressed_at = now.steady;
+        }
         for ticket in self.jobs.poll_review(now.steady) {
             self.consider(now, ticket);
         }
@@ -173,6 +183,11 @@ impl Payer {
     /// It has verified a receipt or a release for every point below this.
     pub fn known(&self) -> Offset {
         self.line.known()
+    }
+
+    /// For how long it has proved no more of the account's spending. A history of any length is worth waiting for while this is short.
+    pub fn stalled_for(&self, now: Now) -> Duration {
+        now.steady.since(self.progressed_at)
     }
 
     /// Whether it has had a sign that its key may have made payments which it does not know.

@@ -59,7 +59,7 @@ pub struct WalletOptions {
     /// Whether to send unsettled payments again on opening. Turn it off to cancel one.
     pub resume: bool,
     /// How long a bill waits for its turn: for earlier payments to end, or for the wallet to catch up. After that it
-    /// fails with [`Declined::Waiting`], and has not been signed.
+    /// fails with [`Declined::Waiting`], and has not been signed. The time starts anew with each receipt, so a history of any length is read.
     pub patience: Duration,
 }
 

@@ -88,6 +88,20 @@ impl Pending {
         self.paid().await
     }
 
+    /// [`Self::paid_within`], but the time starts anew with each proof that the wallet takes in. So it outlasts reading any number of
+    /// another device's receipts.
+    pub async fn paid_unless_stalled(&self, patience: Duration) -> Result<Paid, Error> {
+        let (shared, mut left) = (&self.wallet.shared, patience);
+        while !left.is_zero() {
+            if let Ok(id) = timeout(left, self.confirmed()).await {
+                id?;
+                return self.paid().await;
+            }
+            left = patience.saturating_sub(shared.state.lock().payer.stalled_for(shared.now()));
+        }
+        self.paid_within(left).await
+    }
+
     /// [`Self::confirmed`], with the errors of [`Self::paid_within`].
     pub async fn confirmed_within(&self, patience: Duration) -> Result<PaymentId, Error> {
         // A timer takes a millisecond even for no time at all, and a caller may give up on thousands of bills in turn.
@@ -146,7 +160,7 @@ impl Pending {
     fn patience_left(&self) -> Result<Duration, Error> {
         let (mut state, patience) = (self.wallet.shared.state.lock(), self.wallet.patience);
         let payer = &state.payer;
-        let Some(waited) = payer.unsigned_for(self.wallet.shared.now(), self.ticket) else {
+        let Some(waited) = payer.waited_in_vain(self.wallet.shared.now(), self.ticket) else {
             return Ok(patience);
         };
         let is_asking = matches!(payer.wait(self.ticket), Some(Wait::Bank | Wait::History));

@@ -8,7 +8,7 @@ use tallyline_service::api::archive::{
     History, HistoryQuery, Lookup, PaymentStatus, Settled, SettledQuery, State,
 };
 use tallyline_store::drill::SmallDisk;
-use tallyline_wallet::{Declined, Wait};
+use tallyline_wallet::{Bill, Declined, Wait};
 
 use super::*;
 
@@ -19,6 +19,8 @@ struct World {
     paid: Arc<Mutex<Vec<Payment>>>,
     archive_is_up: Arc<Mutex<bool>>,
     archive_delay: Arc<Mutex<Duration>>,
+    /// Before each page of 16 proofs.
+    page_delay: Arc<Mutex<Duration>>,
 }
 
 pub fn status(sample: &Sample, payment: &Payment) -> PaymentStatus {
@@ -82,7 +84,11 @@ impl World {
             found.ok_or(Problem::unavailable("catching_up", "later"))
         };
         let (own, listed, is_up) = (sample.clone(), paid.clone(), archive_is_up.clone());
+        let page_delay = Arc::<Mutex<Duration>>::default();
+        let delay = page_delay.clone();
         let settled = async move |Query(SettledQuery { from, .. }): Query<SettledQuery>| {
+            let delay = *delay.lock();
+            tokio::time::sleep(delay).await;
             let (listed, mut page) =
                 (listed.lock(), Settled { proofs: Vec::new(), to: from.unwrap_or_default().0, more: false });
             while let Some(&next) =
@@ -100,7 +106,8 @@ impl World {
             .route("/v1/payments/lookup", axum::routing::post(lookup));
         let mut file = with_bank(&sample, 0).await;
         file.archives.push(archive_at(serve_routes(routes).await));
-        Self { sample, network: Arc::new(Network::new(file).unwrap()), paid, archive_is_up, archive_delay }
+        let network = Arc::new(Network::new(file).unwrap());
+        Self { sample, network, paid, archive_is_up, archive_delay, page_delay }
     }
 
     /// A payment of 5 that was confirmed after the backup was made.
@@ -150,6 +157,22 @@ impl World {
 
 fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+#[tokio::test]
+async fn a_bill_waits_for_as_long_as_another_devices_receipts_come() {
+    let (world, folder, patience) =
+        (World::new().await, tempfile::tempdir().unwrap(), Duration::from_secs(6));
+    world.create(folder.path());
+    (0..1024).for_each(|at| _ = world.paid_since(&format!("wage-{at}"), 5 * at, 0));
+    *world.page_delay.lock() = patience / 48;
+    let wallet = world.open_with(folder.path(), patience).await.unwrap();
+    let bill = |name: &[u8]| Bill::new(world.sample.account(1), Amount(5), Reference::new(name).unwrap());
+    let (rent, gas) = (wallet.start(bill(b"rent")).await, wallet.start(bill(b"gas")).await);
+    let (rent, gas) = tokio::join!(rent.paid(), gas.paid_unless_stalled(patience));
+    for paid in [rent, gas] {
+        assert!(paid.unwrap().receipt.payment().terms.known >= Offset(5 * 1024));
+    }
 }
 
 #[tokio::test]

@@ -105,14 +105,20 @@ export function deathBy(network: Network, payment: Payment, settlement: Settleme
   return { ...countDeath(network, id, death), proof: proofFile(network, { kind: "death", death }) };
 }
 
-/** The yeses in a release or a receipt, unverified, in the form in which a bank takes them. */
-export function voidsIn(network: Network, proof: Uint8Array): VoidVotes[] {
+/** What a proof file holds, unpacked and unverified. */
+export function contentOf(network: Network, proof: Uint8Array): Decoded<typeof Proof> {
   const content = decode(Proof, proof.subarray(36));
-  if (content.kind === "packed")
-    return [{ endorsement: unpack(network, content.packed), rivals: [], noes: [] }];
+  return content.kind === "packed" ? { kind: "receipt", receipt: unpack(network, content.packed) } : content;
+}
+
+/** The yeses in a release or a receipt, unverified, in the form in which a bank takes them. */
+export function voidsOf(content: Decoded<typeof Proof>): VoidVotes[] {
   if (content.kind === "receipt") return [{ endorsement: content.receipt, rivals: [], noes: [] }];
   return content.kind === "release" ? content.voids : [];
 }
+
+export const voidsIn = (network: Network, proof: Uint8Array): VoidVotes[] =>
+  voidsOf(contentOf(network, proof));
 
 export function proofFile(network: Network, content: Decoded<typeof Proof>): Uint8Array {
   const magic = new TextEncoder().encode(MAGIC);

@@ -2,6 +2,7 @@
 //
 // Nothing is sent before the journal has it. So after a crash the wallet knows every range that it may have claimed.
 
+import { base64 } from "@scure/base";
 import { fetchAmendments } from "../client/amendments.js";
 import { fetchTime, PATIENCE_MS } from "../client/archives.js";
 import { fetchTotals } from "../client/bank.js";
@@ -12,14 +13,15 @@ import { backoffMs, listenersOf, pause, Scope } from "../client/time.js";
 import { ensure, TallylineError } from "../error.js";
 import type { Journal } from "../journal/journal.js";
 import { type Account, parseAccount } from "../protocol/account.js";
-import type { Hex } from "../protocol/codec.js";
+import { ReceiptBatch } from "../protocol/batch.js";
+import { encode, type Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import { isCancel, paymentId } from "../protocol/payment.js";
 import { checkFate, type Fate, type Settlement } from "../protocol/proof.js";
 import { type Range, total } from "../protocol/range.js";
 import type { SecretKey } from "../protocol/signature.js";
 import { type HistoryReader, readHistory } from "./history.js";
-import { added, type Ledger, type OutgoingPayment } from "./ledger.js";
+import { added, type Ledger, type LedgerEntry, type OutgoingPayment } from "./ledger.js";
 import { heldBack } from "./old-line.js";
 import { MAX_RUN_BILLS, type Now, Payer, type Task, type Unsigned } from "./payer.js";
 import { Store } from "./store.js";
@@ -47,7 +49,7 @@ export interface DriverOptions extends CourierOptions {
   journal: Journal;
   /**
    * How long a bill waits for its turn: for the end of earlier payments, or for the wallet to catch up. After that it
-   * throws `not_signed`. It is 30,000 unless told.
+   * throws `not_signed`. The time starts anew with each transfer's receipt, so a history of any length is read. It is 30,000 unless told.
    */
   patienceMs?: number;
 }
@@ -64,6 +66,9 @@ interface Waiter {
 }
 
 type Errand = "history" | "bank" | "news" | "pause";
+
+/** Other payments' receipts bring such a wait no nearer to its end. */
+const needsBank = (wait?: Wait) => wait?.for === "bank" || wait?.for === "release";
 
 export class Driver {
   readonly ledger: Ledger;
@@ -90,6 +95,10 @@ export class Driver {
   #verified = new Map<Hex, Fate>();
   /** What callers do once they are answered takes time too. */
   readonly #answered = new Turnstile();
+  /** When the wallet last took in a transfer's receipt. */
+  #progressMs = 0;
+  /** The doubt that there was when the bank was last asked. */
+  #askedAbout: Payer["allowanceDoubt"];
   #isSigning = false;
   #nextFillMs = 0;
   #isDue = false;
@@ -110,6 +119,7 @@ export class Driver {
     this.payer = new Payer(network, key, account, this.ledger, (entry) => {
       if (this.#open.signal.aborted) return;
       this.store.save(entry);
+      if (this.#isProgress(entry)) this.#progressMs = performance.now();
       this.#repeats.clear();
       this.wake();
     });
@@ -125,6 +135,11 @@ export class Driver {
     this.#open.end();
     for (const waiter of this.#waiters) waiter.reject(error);
     for (const id of this.#wanted.keys()) this.#release(id);
+  }
+
+  /** What is left of the patience of a caller who has waited for its turn since then. */
+  patienceLeftMs(sinceMs: number): number {
+    return Math.max(sinceMs, this.#progressMs) + this.patienceMs - performance.now();
   }
 
   /** The payment for a task, once it has one and that is saved. */
@@ -191,6 +206,10 @@ export class Driver {
       ledger,
       patienceMs,
       onSettlement,
+      onReceipts: (receipts, batch) => {
+        this.#verified = new Map(receipts.map((paid) => [paid.id, paid]));
+        payer.handleShown(now(), receipts, base64.encode(encode(ReceiptBatch, batch)));
+      },
       onListed: (id, payment) => payer.handleListed(id, payment),
       onInherited: (id, payment, paid) => payer.handleInherited(now(), id, payment, paid),
     };
@@ -247,7 +266,7 @@ export class Driver {
     this.ensureOpen();
     signal?.throwIfAborted();
     let giveUp = () => {};
-    const timer = setTimeout(() => giveUp(), this.patienceMs);
+    let timer: ReturnType<typeof setTimeout> | undefined;
     const id = await new Promise<Hex>((resolve, reject) => {
       // It leaves the set as it is answered, so nothing is signed for a caller who has been told otherwise.
       const waiter: Waiter = {
@@ -264,6 +283,12 @@ export class Driver {
             : new NotSigned(waiter.wait ?? this.payer.wait(now()) ?? { for: "turn" }),
         );
       };
+      const review = () => {
+        const leftMs = needsBank(waiter.wait) ? 0 : this.patienceLeftMs(0);
+        if (leftMs > 0) timer = setTimeout(review, leftMs);
+        else giveUp();
+      };
+      timer = setTimeout(review, this.patienceMs);
       if (signal) listenersOf(signal).add(giveUp);
       this.#waiters.add(waiter);
       this.#repeats.clear();
@@ -312,6 +337,12 @@ export class Driver {
       for (const outgoing of window) if (!this.#deliveries.has(outgoing.id)) void this.#deliver(outgoing);
     }
     for (const errand of this.#needs(time)) if (!this.#errands.has(errand)) void this.#run(errand);
+  }
+
+  /** A cancel's receipt is none, since payments that keep dying bring ever more of those. */
+  #isProgress(entry: LedgerEntry): boolean {
+    if (!("state" in entry)) return "confirmed" in entry;
+    return entry.state === "confirmed" && !isCancel(this.ledger.get(entry.id).payment.terms);
   }
 
   #front(): Waiter[] {
@@ -385,7 +416,7 @@ export class Driver {
   #needs({ steadyMs }: Now): Set<Errand> {
     const [{ ledger }, needs] = [this, new Set<Errand>()];
     for (const { wait } of this.#front()) {
-      if (wait?.for === "bank" || wait?.for === "release" || wait?.for === "turn") needs.add("bank");
+      if (needsBank(wait) || wait?.for === "allowance" || wait?.for === "turn") needs.add("bank");
       else if (wait?.for === "sweep") needs.add("history").add("bank");
       else if (wait?.for !== "payment" || ledger.held.has(wait.id) || ledger.isBehind) needs.add("history");
     }
@@ -394,6 +425,7 @@ export class Driver {
       if (ledger.cancels.has(ledger.get(id))) needs.add("history");
       if (steadyMs > sinceMs + OVERDUE_MS && this.signers > 0) needs.add("news").add("history");
     }
+    if (this.payer.allowanceDoubt && this.payer.allowanceDoubt !== this.#askedAbout) needs.add("bank");
     if (this.#waiters.size > 0 || this.signers > 0) needs.add("pause");
     return needs;
   }
@@ -404,13 +436,10 @@ export class Driver {
     this.#errands.add(errand);
     try {
       if (errand === "history") await this.readHistory(PATIENCE_MS);
-      if (errand === "bank") await this.askBank(signal);
+      if (errand === "bank") await this.#askBankForWaiters();
       if (errand === "news") await this.#readNews();
     } catch (error) {
       if (!signal.aborted) this.options.onSetback?.(errand, error);
-      const isBarred = error instanceof TallylineError && REFUSALS.includes(error.code);
-      for (const waiter of errand === "bank" ? this.#waiters : [])
-        if (waiter.wait?.for === "bank" || (isBarred && waiter.wait?.for !== "payment")) waiter.reject(error);
     }
     const repeats = this.#repeats.get(errand) ?? 0;
     this.#repeats.set(errand, repeats + 1);
@@ -418,6 +447,24 @@ export class Driver {
       await pause(backoffMs(errand === "pause" ? 0 : repeats - 2), signal);
     this.#errands.delete(errand);
     this.wake();
+  }
+
+  /** A bill that waits for a payment, or for the history, may turn out to be paid, and so hears of no refusal yet. */
+  async #askBankForWaiters(): Promise<void> {
+    this.#askedAbout = this.payer.allowanceDoubt;
+    let isBarred = false;
+    try {
+      await this.askBank(this.#open.signal);
+    } catch (error) {
+      isBarred = error instanceof TallylineError && REFUSALS.includes(error.code);
+      for (const { wait, reject } of this.#waiters)
+        if (wait?.for === "bank" || (isBarred && wait?.for !== "payment" && wait?.for !== "history"))
+          reject(error);
+      throw error;
+    } finally {
+      if (!isBarred) this.payer.handleBankEnd(this.#askedAbout);
+      this.wake();
+    }
   }
 
   /** No gateway's word is a reason to cancel. */

@@ -5,26 +5,24 @@ import { callWhenFree, hearMost } from "../client/archives.js";
 import { cursorFrom, fromBase64 } from "../client/http.js";
 import { pause, Scope } from "../client/time.js";
 import { ensure } from "../error.js";
-import type { Account } from "../protocol/account.js";
 import { verifyAllowance } from "../protocol/allowance.js";
 import { decode, type Hex } from "../protocol/codec.js";
-import type { Network } from "../protocol/network.js";
 import { Payment, paymentId, rangeOf, verifyPayment } from "../protocol/payment.js";
-import { checkProof, type Paid, type Settlement, verifyProof, voidsIn } from "../protocol/proof.js";
-import { covers, greatest } from "../protocol/range.js";
+import { checkProof, type Paid, voidsIn } from "../protocol/proof.js";
+import { greatest } from "../protocol/range.js";
 import type { Ledger } from "./ledger.js";
+import { type ProofReader, takeProofs } from "./settled.js";
 
 const PAGE = 500;
+/** The longest that one archive's page of proofs holds up another's. A liar's may be long and useless. */
+const PAGE_TURN_MS = 500;
 /** A bank revokes a key by cancels from here up, which no holder's limit reaches. */
 const REVOKING_FROM = 1n << 63n;
 
-export interface HistoryReader {
-  network: Network;
-  account: Account;
+export interface HistoryReader extends ProofReader {
   ledger: Pick<Ledger, "known" | "settled" | "has" | "get" | "old" | "allowance">;
   /** How long an archive may go without showing anything new. So a history of any length is read, and a liar cannot go on for ever. */
   patienceMs: number;
-  onSettlement: (settlement: Settlement) => void;
   onListed: (id: Hex, payment: Payment) => void;
   onInherited: (id: Hex, payment: Payment, paid?: Paid) => void;
 }
@@ -38,12 +36,25 @@ export function readHistory(
   // One timer serves all the archives, since checking the proofs of one keeps this thread from hearing the others.
   const patience = new Scope(signal).endAfter(reader.patienceMs);
   const onProgress = () => patience.signal.aborted || patience.endAfter(reader.patienceMs);
+  // One page at a time, so that no proof is checked for two archives at once.
+  let taking = Promise.resolve();
+  const take = (proofs: string[], signal: AbortSignal) => {
+    const taken = Promise.race([taking, pause(PAGE_TURN_MS, signal)]).then(async () => {
+      let { known } = reader.ledger;
+      for await (const _ of takeProofs(proofs, reader, signal)) {
+        if (reader.ledger.known > known) onProgress();
+        known = reader.ledger.known;
+      }
+    });
+    taking = taken.catch(() => {});
+    return taken;
+  };
   return hearMost(archives, patience.signal, async (archive, signal) => {
     // A wallet that has yet to hear its bank asks in case, and does without an answer.
     await readOldLine(archive, reader, signal, onProgress).catch((error) => {
       if (reader.ledger.old.isShort) throw error;
     });
-    await readSettled(archive, reader, signal, onProgress);
+    await readSettled(archive, reader, signal, take);
     await readList(archive, reader, signal, onProgress);
   }).finally(patience.end);
 }
@@ -55,11 +66,12 @@ async function readOldLine(
   signal: AbortSignal,
   onProgress: () => void,
 ): Promise<void> {
-  const take = (payment: Payment, proof?: Uint8Array) => {
+  const take = async (payment: Payment, proof?: Uint8Array) => {
     const [id, { payer, format }] = [paymentId(network, payment.terms), payment.terms];
     ensure(payer === account && format === 1, "wrong_account", `${archive} gives a payment of another line`);
     if (ledger.has(id) && (!proof || ledger.get(id).state !== "pending")) return;
-    const verdict = proof ? verifyProof(network, proof) : void verifyPayment(network, payment);
+    const verdict = proof ? await checkProof(network, proof) : void verifyPayment(network, payment);
+    signal.throwIfAborted();
     onInherited(id, payment, verdict?.verdict === "confirmed" ? verdict : undefined);
     onProgress();
   };
@@ -74,7 +86,7 @@ async function readOldLine(
         "malformed",
         `${archive} repeats itself`,
       );
-      take(payment, proof);
+      await take(payment, proof);
       // An old copy has the first receipts already, and there may be very many.
       from = rangeOf(payment.terms).end;
       onProgress();
@@ -90,40 +102,21 @@ async function readOldLine(
       `/v1/payments/${id}?proof=true`,
       signal,
     );
-    take(decode(Payment, fromBase64(payment)), state === "confirmed" ? fromBase64(proof) : undefined);
+    await take(decode(Payment, fromBase64(payment)), state === "confirmed" ? fromBase64(proof) : undefined);
   }
 }
 
 async function readSettled(
   archive: string,
-  reader: HistoryReader,
+  { account, ledger }: HistoryReader,
   signal: AbortSignal,
-  onProgress: () => void,
+  take: (proofs: string[], signal: AbortSignal) => Promise<void>,
 ): Promise<void> {
-  const { network, account, ledger } = reader;
   for (let more = true; more; ) {
     const from = ledger.known;
     const path = `/v1/accounts/${account}/settled?from=${from}`;
     const page = await callWhenFree<{ proofs: string[]; more: boolean }>(archive, path, signal);
-    for (const proof of page.proofs.map(fromBase64)) {
-      const terms = voidsIn(network, proof).map(({ endorsement }) => endorsement.payment.terms);
-      // Each archive gives the same proofs, and one check is enough.
-      if (terms.every((it) => covers(ledger.settled, rangeOf(it)))) continue;
-      const verdict = await checkProof(network, proof);
-      signal.throwIfAborted();
-      const isOurs = terms.every(({ payer, format }) => payer === account && format === 2);
-      const settles = verdict.verdict === "confirmed" || verdict.verdict === "released";
-      ensure(
-        isOurs && settles,
-        "wrong_account",
-        `${archive} gives a proof that settles nothing of this account's`,
-      );
-      const { known } = ledger;
-      reader.onSettlement(verdict);
-      if (ledger.known > known) onProgress();
-      await pause(0, signal);
-      signal.throwIfAborted();
-    }
+    await take(page.proofs, signal);
     more = page.more;
     ensure(!more || ledger.known > from, "malformed", `the history at ${archive} does not go on`);
   }

@@ -28,8 +28,8 @@ export interface OutgoingPayment {
 export type LedgerEntry =
   /** It is `held` if it is not to be sent until that is asked for. */
   | { signed: string[]; held?: true }
-  /** Another copy of the wallet signed it. */
-  | { adopted: string }
+  /** Another copy of the wallet signed it, or them. */
+  | { adopted: string | string[] }
   /** A payment of format 1. It counts for its bill, and has no range on today's line. */
   | { inherited: string }
   /** Such a payment has ended with no proof. */
@@ -175,16 +175,18 @@ export class Ledger {
     for (const [id, by] of saved.calledOff) this.calledOff.set(id, by);
   }
 
-  /** Whoever has just `signed` an entry's payments can spare it decoding and hashing them. */
-  apply(entry: LedgerEntry, signed?: Added[]): void {
+  /** Whoever has an entry's payments `decoded` can spare it that work. */
+  apply(entry: LedgerEntry, decoded?: Added[]): void {
     if ("signed" in entry) {
-      const ids = (signed ?? entry.signed.map((it) => this.#decode(it))).map((it) => this.#add(it).id);
+      const ids = (decoded ?? entry.signed.map((it) => this.#decode(it))).map((it) => this.#add(it).id);
       this.#ids.push(ids);
       for (const id of entry.held ? ids : []) this.held.add(id);
     } else if ("adopted" in entry) {
-      const outgoing = this.#add(this.#decode(entry.adopted), true);
-      this.#ids.push([outgoing.id]);
-      this.#endIfOvertaken(outgoing);
+      const all = (decoded ?? [entry.adopted].flat().map((it) => this.#decode(it))).map((it) =>
+        this.#add(it, true),
+      );
+      this.#ids.push(all.map(({ id }) => id));
+      for (const outgoing of all) this.#endIfOvertaken(outgoing);
     } else if ("inherited" in entry) this.#ids.push([this.#add(this.#decode(entry.inherited)).id]);
     else if ("lapsed" in entry) {
       const outgoing = this.get(entry.lapsed);

@@ -60,6 +60,8 @@ const FIRST_PAUSE_MS = 50;
 const LONGEST_PAUSE_MS = 4000;
 /** How often a task that only waits for its turn is judged again. Thousands may wait behind thousands of receipts. */
 const REJUDGE_MS = 500;
+/** For how long a doubted allowance is not used. A bank that hangs must leave a payment the rest of its second. */
+const DOUBTED_MS = 300;
 /** How long the network's word on the time stays fresh. A steady clock stops while its machine sleeps. */
 const CHECKED_FOR = 10_000_000n;
 
@@ -106,6 +108,8 @@ interface Plan extends Range {
 export class Payer {
   /** Counts the signs of being behind. Only a list that was asked for after the last one clears them. */
   doubts = 0;
+  /** Set by a death that a revoked allowance would explain. Whatever is signed under such an allowance dies too. */
+  allowanceDoubt: { untilMs: number } | undefined;
   /** The bank's last word. It decides only whether to wait, and what balance to show. */
   #bank: { limit: bigint; released: bigint; dailyLimit?: bigint } | undefined;
   /** The tasks that the bank has answered since they began. */
@@ -172,6 +176,7 @@ export class Payer {
     if (open) return { for: "payment", id: open.id };
     if (allowance && known < allowance.floor)
       return { for: "proofs", range: { start: known, end: allowance.floor } };
+    if (now.steadyMs < (this.allowanceDoubt?.untilMs ?? 0)) return { for: "allowance" };
     return known < this.#reached ? { for: allowance ? "sweep" : "bank" } : undefined;
   }
 
@@ -294,6 +299,8 @@ export class Payer {
       this.#anchor = { machine, time: fate.timestamp };
     // Every other reason for a no lasts, so the same range would only get it again.
     if (!isLate) this.handleDoubt();
+    if (!isLate && fate.round === 0 && fate.rivals.length === 0 && !ledger.adopted.has(fate.id))
+      this.allowanceDoubt = { untilMs: machine.steadyMs + DOUBTED_MS };
     if (isCancel(terms)) this.#fruitlessRuns++;
     this.#recordFate(machine, fate);
   }
@@ -313,6 +320,24 @@ export class Payer {
       this.#fruitlessRuns = 0;
       this.record({ confirmed, atMs: Number(now.time / 1000n), receipts: batch });
     } else for (const paid of receipts) this.handleFate(now, paid);
+  }
+
+  /** As `handleReceipts`, for the account's transfers on consecutive ranges, which an archive has shown. */
+  handleShown(now: Now, receipts: Paid[], batch: string): void {
+    const { ledger } = this;
+    const isNew = ({ id, payment }: Paid) =>
+      !covers(ledger.settled, rangeOf(payment.terms)) && !ledger.has(id);
+    // An open transfer may be a rival, whose proof of death is one of these receipts.
+    const rest = receipts.filter((paid) => {
+      const isPlain = isNew(paid) && ledger.transfers.size === 0;
+      if (!isPlain) this.handleSettlement(now, paid);
+      return isPlain;
+    });
+    const [payments, last] = [rest.map(({ id, payment }) => added(id, payment)), rest.at(-1)];
+    if (!last) return;
+    this.record({ adopted: payments.map((it) => it.encoded) }, payments);
+    this.record({ confirmed: rest.map(({ id }) => id), atMs: Number(now.time / 1000n), receipts: batch });
+    this.#handleAdopted(last.payment);
   }
 
   /** A verified receipt or release of the account's. It proves the death of its rivals, so a cancel needs no archive. */
@@ -357,6 +382,11 @@ export class Payer {
     this.allow(allowance);
     this.#bank = { limit: allowance.limit, released, dailyLimit };
     for (const task of tasks) this.#askedBank.add(task);
+  }
+
+  /** The bank has answered, or failed to answer, a question that was asked after this doubt arose. */
+  handleBankEnd(doubt: Payer["allowanceDoubt"]): void {
+    if (doubt === this.allowanceDoubt) this.allowanceDoubt = undefined;
   }
 
   /** What the bank says of the account's line of format 1. It must come before the first allowance, without which nothing is signed. */
@@ -404,11 +434,11 @@ export class Payer {
     }
   }
 
-  record(entry: LedgerEntry, signed?: Added[]): void {
+  record(entry: LedgerEntry, decoded?: Added[]): void {
     const isReceipt =
       "state" in entry && entry.state === "confirmed" && this.ledger.transfers.has(this.ledger.get(entry.id));
     if (!(isReceipt || "confirmed" in entry || "allowance" in entry)) this.#upsets++;
-    this.ledger.apply(entry, signed);
+    this.ledger.apply(entry, decoded);
     this.save(entry);
   }
 
@@ -538,8 +568,12 @@ export class Payer {
 
   #adopt(id: Hex, payment: Payment): void {
     if (this.ledger.has(id)) return;
-    this.#randomRun = undefined;
     this.record({ adopted: encoded(payment) });
+    this.#handleAdopted(payment);
+  }
+
+  #handleAdopted(payment: Payment): void {
+    this.#randomRun = undefined;
     // The first must come from the bank, with its word on format 1.
     if (this.ledger.allowance) this.allow(payment.terms.allowance);
   }

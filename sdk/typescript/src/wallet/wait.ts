@@ -6,7 +6,7 @@ import type { Range } from "../protocol/range.js";
 
 /** What must happen before a wallet signs another bill. */
 export type Wait =
-  | { for: "history" | "old_receipts" | "sweep" | "bank" | "release" | "turn" }
+  | { for: "history" | "old_receipts" | "sweep" | "bank" | "allowance" | "release" | "turn" }
   | { for: "payment"; id: Hex }
   | { for: "proofs"; range: Range };
 
@@ -32,6 +32,8 @@ export function describeWait(wait: Wait): string {
       return `an archive with the whole history to show what became of its line from ${wait.range.start} to ${wait.range.end}`;
     case "bank":
       return "its bank to say how much it may spend";
+    case "allowance":
+      return "its bank to say whether it has revoked the allowance";
     case "release":
       return "its bank to give back money that has been released";
     case "turn":

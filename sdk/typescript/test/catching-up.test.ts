@@ -1,0 +1,116 @@
+// A wallet that has missed something: another device's payments, or its bank's new allowance.
+
+import { deepEqual, equal, ok, rejects } from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { after, before, describe, type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { base64 } from "@scure/base";
+import { type Account, accountOf, call, decode, Network, verifyFate } from "@tallyline/sdk";
+import { Proof, proofFile } from "../src/protocol/proof.js";
+import { Devnet, eventually, inMemory, PATIENCE_MS } from "./devnet.js";
+import { liar, says } from "./liar.js";
+
+type Page = { proofs: string[]; more: boolean };
+
+describe("a wallet that catches up", { timeout: 5 * PATIENCE_MS }, () => {
+  let devnet: Devnet;
+  let payee: Account;
+  before(async () => {
+    devnet = await Devnet.start();
+    payee = accountOf(0, (await devnet.customer()).publicKey);
+  });
+  after(() => devnet.stop());
+  const bill = (reference: string) => ({ payee, amount: 1n, reference });
+
+  /** An account whose other device has paid so many wages. */
+  async function afterWages(count: number) {
+    const key = await devnet.customer();
+    const other = await devnet.wallet(key, { patienceMs: PATIENCE_MS });
+    const wages = await Promise.all(Array.from({ length: count }, (_, at) => other.pay(bill(`wage-${at}`))));
+    for (const { id } of wages) await devnet.archived(id);
+    return { key, wages };
+  }
+
+  /** A real archive, whose pages of proofs are changed. */
+  const changing = (t: TestContext, change: (page: Page) => Promise<Page>) =>
+    liar(t, async (response, body) => {
+      const path = response.req.url ?? "";
+      const say = await call<Page>(devnet.node("archive", 0).http, path, {
+        body: body ? JSON.parse(body) : undefined,
+      }).then(
+        async (page) => says(200, path.includes("/settled") ? await change(page) : page),
+        () => says(503, { code: "catching_up" }),
+      );
+      say(response);
+    });
+
+  test("keeps a bill waiting for as long as receipts come, and no longer", async (t) => {
+    const { key } = await afterWages(60);
+    let left = Infinity;
+    const dripping = await changing(t, ({ proofs }) =>
+      sleep(100, { proofs: proofs.slice(0, Number(left-- > 0)), more: proofs.length > 1 }),
+    );
+    const open = () => devnet.wallet(key, { journal: inMemory(), archives: [dripping], patienceMs: 4000 });
+    equal((await (await open()).pay(bill("rent"))).payment.terms.offset, 60n);
+    left = 3;
+    await rejects((await open()).pay(bill("gas")), { code: "not_signed", wait: { for: "history" } });
+  });
+
+  test("saves the votes of a bundle once, and gives each of its receipts", async () => {
+    const [{ key, wages }, lines] = [await afterWages(300), [] as string[]];
+    const wallet = await devnet.wallet(key, { journal: inMemory(lines) });
+    await eventually("it has read them", async () => (await wallet.balance().catch(() => {})) === 700n);
+    await wallet.close();
+    ok(lines.length < 150, `its journal has ${lines.length} lines`);
+    const reopened = await devnet.wallet(key, { journal: inMemory(lines) });
+    for (const at of [0, 150, 299]) {
+      const { proof } = await reopened.pay(bill(`wage-${at}`));
+      equal(verifyFate(devnet.network, wages[at]?.id ?? "", proof).verdict, "confirmed");
+    }
+    equal(reopened.payments.length, 300);
+  });
+
+  test("takes no receipt that has only its neighbour's votes", async (t) => {
+    const { key, wages } = await afterWages(30);
+    const forge = (proof: string) => {
+      const content = decode(Proof, base64.decode(proof).subarray(36));
+      const receipt = "packed" in content ? content.packed : "receipt" in content ? content.receipt : null;
+      if (receipt?.payment.terms.offset === 20n) receipt.payment.terms.reference = Uint8Array.of(65);
+      return base64.encode(proofFile(devnet.network, content));
+    };
+    const archives = [await changing(t, async (page) => ({ ...page, proofs: page.proofs.map(forge) }))];
+    const wallet = await devnet.wallet(key, { journal: inMemory(), archives });
+    await rejects(wallet.balance(), { code: "no_archive" });
+    deepEqual(
+      wallet.payments.filter(({ id }) => !wages.some((wage) => wage.id === id)),
+      [],
+    );
+  });
+
+  test("asks its bank once a payment has died under a revoked allowance", async () => {
+    const lines: string[] = [];
+    const wallet = await devnet.wallet(await devnet.customer(), { journal: inMemory(lines) });
+    await wallet.pay(bill("rent"));
+    for (const method of ["PUT", "DELETE"]) await devnet.order(method, `${wallet.account}/frozen`);
+    const attempt = async () => (await wallet.fate(await wallet.prepare(bill("gas")))).verdict;
+    equal(await attempt(), "dead");
+    const allowances = () => lines.filter((line) => line.includes('{"allowance"')).length;
+    await eventually("it has the new allowance", () => allowances() > 1);
+    equal(await attempt(), "confirmed");
+  });
+
+  test("needs no bank to pay after another device", async (t) => {
+    const [key, lines] = [await devnet.customer(), [] as string[]];
+    const other = await devnet.wallet(key, { journal: inMemory(lines) });
+    await other.pay(bill("rent"));
+    const backup = [...lines];
+    await devnet.archived((await other.pay(bill("gas"))).id);
+    const file = readFileSync(`${devnet.dir}/network.toml`, "utf8");
+    for (const [name, answer] of Object.entries({ hung: () => {}, down: says(502, "") })) {
+      const banks = [devnet.node("bank", 0).http, await liar(t, answer)];
+      const network = Network.fromToml(file.replace(`"${banks[0]}"`, `"${banks[1]}"`));
+      const old = await devnet.wallet(key, { network, journal: inMemory([...backup]) });
+      equal((await old.pay(bill(name))).verdict, "confirmed");
+    }
+  });
+});
