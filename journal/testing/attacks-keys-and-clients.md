@@ -32,11 +32,11 @@ My first reproduction was a poor one: it also destroyed entries that no peer can
 | The whole scheme, closed, with deadlines of 5 s, an outage of 7 s, and faults of every other role | There was no violation, every payment ended, the tills agreed and the books balanced. A first attempt did not start: nodes exited at once, and their logs were not kept. |
 | Four gateways with one key flood validators that share one core, beside an honest gateway | At 800 a second the honest p99 was 200 ms (212 before shares followed queues), and at 2,500 it was 348 (272). |
 
-Two weaknesses are as old as `a6ac7ed7`, and are not fixed:
+Two weaknesses are as old as `a6ac7ed7`, and were not fixed then:
 
 - That last run needed `verify_threads = 1`. Validators that had sized their threads for 15 cores, and were then confined to one, starved the honest gateway under both versions. Presumably batches that have begun are beyond the fair queue.
   Since then a validator counts its cores twice a second, and runs no more batches than that. A test asserts the count, and the flood was not repeated.
-- An SDK wallet reads about 100 receipts a second of what another device has paid. With 4,000 to read, new bills failed with `not_signed` after 30 s, and the next attempt paid them.
+- An SDK wallet reads about 100 receipts a second of what another device has paid. With 4,000 to read, new bills failed with `not_signed` after 30 s, and the next attempt paid them. That was [fixed later](../bugs/N-wallet-long-history-fails-a-bill.md).
 
 A lying archive and a flood were not tried against the archives' payment routes, and nor were paged holes across the change of table.
 
