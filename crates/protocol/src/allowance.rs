@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::account::Account;
 use crate::hash::{Digest, Domain};
+use crate::invalid::Invalid;
 use crate::network::Network;
-use crate::payment::Invalid;
 use crate::range::RangeSet;
 use crate::rivals::{Claim, Kind, Run};
 use crate::signature::{PublicKey, SecretKey, Signature, SignatureCheck};
@@ -81,7 +81,7 @@ impl Allowance {
         self.check_on(network, account, self.grant().digest(network, account))
     }
 
-    /// The same in a payment of format 1. The digests differ, so an old allowance funds no new payment.
+    /// [`Self::signature_check`] for a payment of format 1. The digests differ, so an old allowance funds no new payment.
     pub(crate) fn old_signature_check(
         &self,
         network: &Network,

@@ -11,8 +11,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::encoding::{Fields, field, fields, starts_with_signer};
 use crate::hash::{Digest, Domain, NetworkId};
-use crate::network::Network;
-use crate::signature::{PublicKey, SecretKey, Signature};
+use crate::signature::{PublicKey, Signature};
 use crate::topic::Topic;
 use crate::units::{BankIndex, Term, Timestamp, ValidatorIndex};
 
@@ -53,7 +52,7 @@ pub struct Amendment {
     /// Which member, and what changes.
     #[serde(flatten)]
     pub subject: Subject,
-    /// Counted for each topic, from 1, perhaps with holes.
+    /// Counted for each topic, from 1. Versions may be skipped.
     pub version: u32,
     /// Whether validators refuse a bank's payments to other banks, or a node is removed.
     pub suspended: bool,
@@ -151,19 +150,6 @@ impl Amendment {
     /// The longest name or URL.
     pub const MAX_TEXT_BYTES: usize = 256;
 
-    /// One whose subject is a change of keys, and which so needs no other field.
-    pub fn of_key(network: &Network, subject: Subject, key: PublicKey) -> Self {
-        Self {
-            network: network.id(),
-            subject,
-            version: 1,
-            suspended: false,
-            key,
-            name: String::new(),
-            http: None,
-        }
-    }
-
     /// The bank that it adds, suspends or resumes, unless it has another subject.
     pub fn bank(&self) -> Option<BankIndex> {
         if let Subject::Bank(bank) = self.subject { Some(bank) } else { None }
@@ -183,30 +169,6 @@ impl Amendment {
     /// What validators sign.
     pub fn digest(&self) -> Digest {
         Domain::Amendment.hash(self)
-    }
-
-    /// Signs it as it is, in the term of `key`. An honest validator first has [`Drafts::record`](crate::Drafts::record) witnessed.
-    pub fn sign(&self, network: &Network, validator: ValidatorIndex, key: &SecretKey) -> ValidatorSignature {
-        ValidatorSignature {
-            validator,
-            term: network.term_of(validator, &key.public()).unwrap_or_default(),
-            signature: key.sign(Domain::Amendment, &self.digest()),
-        }
-    }
-}
-
-impl SignedAmendment {
-    /// A validator's word, by its new `key`, that its earlier ones gave no yes to a payment that was issued at `from` or later.
-    pub fn retirement(
-        network: &Network,
-        validator: ValidatorIndex,
-        key: &SecretKey,
-        from: Timestamp,
-    ) -> Self {
-        let term = network.term_of(validator, &key.public()).unwrap_or_default();
-        let amendment =
-            Amendment::of_key(network, Subject::Retirement { validator, term, from }, key.public());
-        Self { signatures: vec![amendment.sign(network, validator, key)], amendment }
     }
 }
 

@@ -77,7 +77,7 @@ pub struct VerifiedBatch {
 }
 
 impl ReceiptBatch {
-    /// The batch that says of payment `id` what a receipt with these parts does.
+    /// The batch that is equivalent to a receipt for the payment `id` with these parts.
     pub fn of_one(id: PaymentId, parts: Vec<Part>) -> Result<Self, ProofError> {
         let (mut certificates, mut places) = (Vec::new(), Vec::new());
         for (certificate, Part { place, votes }) in (0..=u16::MAX).zip(parts) {

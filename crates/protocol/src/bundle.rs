@@ -8,15 +8,17 @@ use serde::{Deserialize, Serialize};
 
 use crate::amendment::BankRefusal;
 use crate::compact;
-use crate::encoding;
+use crate::encoding::{self, at_most};
 use crate::hash::{BundleRoot, Digest, Domain, PaymentId};
+use crate::invalid::Invalid;
 use crate::merkle::{Path, Tree};
 use crate::network::Network;
-use crate::payment::{Invalid, MAX_PAYMENT_BYTES, Payment, SignatureHash};
+use crate::payment::{MAX_PAYMENT_BYTES, Payment, SignatureHash};
 use crate::proof_error::ProofError;
+use crate::sight::Sight;
 use crate::signature::SignatureCheck;
 use crate::units::Timestamp;
-use crate::veil::{Sight, Veil};
+use crate::veil::Veil;
 
 /// No bundle has more payments than this.
 pub const MAX_BUNDLE_PAYMENTS: usize = 1024;
@@ -30,6 +32,12 @@ pub const LEAST_COST: usize = 16;
 /// The bytes a second that every reader and archive fetches for one log, of *lone* bundles: those that no more than β
 /// validators have stamped. Liars can invent any number of those.
 pub const LONE_BYTES_PER_S: u64 = 256 << 10;
+
+/// Starts a veiled body. As a compact body it would have no payments, so nothing that needs payments takes it for one.
+const VEILED_TAG: [u8; 2] = [0, 0];
+
+#[derive(Deserialize)]
+struct Veils(#[serde(deserialize_with = "at_most::<MAX_BUNDLE_PAYMENTS, _, _>")] Vec<Veil>);
 
 /// A bundle's payments, encoded and not yet looked at. Cloning it is cheap.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -124,6 +132,37 @@ impl Body {
         };
         payments.ok_or(BundleError::Malformed)
     }
+
+    /// What a stranger gets in its place, unless it is malformed or of format 1.
+    pub fn veiled(&self, network: &Network) -> Option<Self> {
+        self.veils(network).as_deref().map(Self::of_veils)
+    }
+
+    fn of_veils(veils: &[Veil]) -> Self {
+        Self(encoding::encode(&(VEILED_TAG, veils)))
+    }
+
+    fn veils(&self, network: &Network) -> Option<Vec<Veil>> {
+        match self.0.strip_prefix(&VEILED_TAG) {
+            Some(list) => Some(encoding::decode::<Veils>(list).ok()?.0).filter(|veils| !veils.is_empty()),
+            None => self.payments().ok()?.iter().map(|payment| Veil::of(network, payment)).collect(),
+        }
+    }
+}
+
+impl Sight {
+    /// Decodes a body into a bundle of just this sight. So nobody can pass a veiled body off on someone who needs the whole one.
+    pub fn decode(self, network: &Network, body: Body) -> Result<Bundle, BundleError> {
+        match self {
+            Self::Whole => Bundle::decode(network, body),
+            Self::Veiled => body.veils(network).map(Bundle::veiled).ok_or(BundleError::Malformed),
+        }
+    }
+
+    /// The same, for a body that is said to have `root`.
+    pub fn decode_as(self, network: &Network, root: BundleRoot, body: Body) -> Result<Bundle, BundleError> {
+        Some(self.decode(network, body)?).filter(|bundle| bundle.root() == root).ok_or(BundleError::WrongRoot)
+    }
 }
 
 impl Bundle {
@@ -171,7 +210,8 @@ impl Bundle {
         &self.body
     }
 
-    /// The payments. It panics if the bundle is [veiled](Self::veiled), which no decoding but [`Sight::Veiled`]'s makes it.
+    /// The payments. Panics if the bundle is [veiled](Self::veiled). Of the decoders, only [`Sight::Veiled`]'s returns such a
+    /// bundle.
     #[inline]
     pub fn payments(&self) -> &[Payment] {
         self.shown().expect("only a stranger's bundles are veiled")

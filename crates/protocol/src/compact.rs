@@ -7,7 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::allowance::Grant;
-use crate::payment::{Format, Payment, Reference, Terms};
+use crate::payment::{Format, Payment, Terms};
+use crate::reference::Reference;
 use crate::timing::MAX_LIFETIME;
 use crate::units::Timestamp;
 

@@ -117,7 +117,8 @@ impl Drafts {
                 require_new(draft.key)?;
                 require(draft.suspended, DraftError::JoinsUnsuspended(bank))
             }
-            // Each draft is above all that could still find a quorum. So one that is completed late never ends a later key.
+            // A new draft's term must be above that of every draft that could still find a quorum. Then a draft that is completed
+            // late can never put a later key out of use.
             Subject::BankKey { bank, term, replaces, .. } => {
                 let (newest, _) = network.keys_of_bank(bank).pop().ok_or(AmendmentError::UnknownTerm)?;
                 let signed = self.signed.iter().filter_map(|own| match own.topic() {
@@ -146,7 +147,7 @@ impl Drafts {
 
     /// Notes `draft` as signed, since the signature exists already. No rule can undo that, so none applies.
     pub fn recall(&mut self, draft: &Amendment) -> Result<(), DraftError> {
-        // One draft does not show what else was signed.
+        // Recalling one draft does not restore a lost record, since it does not show what else was signed.
         if self.is_lost {
             return Err(DraftError::Lost);
         }

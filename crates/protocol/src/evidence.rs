@@ -144,8 +144,8 @@ impl Evidence {
         }
     }
 
-    /// The oldest of the accused's keys that it rests on. Whoever holds that key could have brought it about alone, beside what
-    /// later keys have honestly signed. So it proves nothing against those.
+    /// The oldest of the accused's keys that the evidence rests on. Whoever holds that key could have made the evidence alone, by
+    /// contradicting what later keys have honestly signed. So it proves nothing against the later keys.
     pub fn term(&self) -> Term {
         match self {
             Self::Fork(first, second) | Self::TimeReversed(first, second) => first.term().min(second.term()),
@@ -153,7 +153,8 @@ impl Evidence {
             Self::DoubleVote(first, second)
             | Self::OverlappingVotes(first, second)
             | Self::YesAndNo(first, second) => first.vote.term.min(second.vote.term),
-            // A validator dates a later yes by its own first, which a proposal may show it under any of its keys.
+            // A validator copies a later yes's date from its own first yes, which a proposal may show it under any of its keys.
+            // So even the holder of its first key could have caused the contradiction.
             Self::TwoFirstYeses(..) => Term::FIRST,
             Self::InvalidVote(only) | Self::ForgedAllowance(only, _) => only.vote.term,
             Self::UnloggedVote(record, _, vote) => record.seal.header.term.min(vote.term),
@@ -261,7 +262,8 @@ impl Court<'_> {
         Ok(different && in_one_round && first.payment.terms.is_rival(&second.payment.terms))
     }
 
-    /// Anyone can put a false signature on a valid payment's terms, so it must be the one in the bundle.
+    /// Whether this is a yes for an invalid payment. Anyone can put a false signature on a valid payment's terms, so the
+    /// signature shown must be the one in the bundle.
     fn invalid_vote(&self, cast: &PaymentVote) -> Result<bool, ProofError> {
         self.vote_for(cast)?;
         let is_as_voted = cast.place.signature_hash == cast.payment.signature_hash();
@@ -312,7 +314,7 @@ impl Court<'_> {
     fn verified(&self, shown: &SealOrVote) -> Result<SignatureCheck, ProofError> {
         let check = match shown {
             SealOrVote::Seal(seal) => seal.signature_check(self.network),
-            // It names no seal, so it can contradict none.
+            // An unlogged vote names no seal, so it can contradict none.
             SealOrVote::Vote(_, vote) if !vote.is_logged() => Err(ProofError::NoContradiction),
             SealOrVote::Vote(bundle, vote) => vote.signature_check(self.network, bundle),
         };

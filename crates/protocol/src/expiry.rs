@@ -11,15 +11,15 @@ use serde::{Deserialize, Serialize};
 use crate::account::Account;
 use crate::encoding::at_most;
 use crate::hash::{Digest, Domain};
-use crate::network::{MAX_VALIDATORS, Network};
-use crate::payment::Reference;
+use crate::network::Network;
 use crate::proof_error::ProofError;
 use crate::receipt::Receipt;
+use crate::reference::Reference;
 use crate::request::PaymentRequest;
 use crate::seal::Seal;
 use crate::signature::{PublicKey, SecretKey, Signature, SignatureCheck};
 use crate::units::{Amount, Timestamp};
-use crate::validator_set::ValidatorSet;
+use crate::validator_set::{MAX_VALIDATORS, ValidatorSet};
 
 /// What an archive says of a request that no payment can pay any more.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -111,7 +111,8 @@ impl PackedReceipt {
     /// The receipt that it stands for, which is yet to be verified.
     pub fn unpack(&self, network: &Network) -> Result<Receipt, ProofError> {
         let (id, votes) = (self.payment.id(network), || self.parts.iter().flat_map(|(_, votes)| votes));
-        // The first two bound the hashing. Without the others, a bit could change unnoticed.
+        // The first two conditions bound the hashing. The others require each leaf to be listed once, in order, and used, so that
+        // no bit of the file can change unnoticed.
         let is_tight = votes().count() <= network.quorum().validators()
             && votes().all(|vote| vote.before.len() + vote.after.len() < MAX_SEAL_STAMPS)
             && self.leaves.is_sorted_by(|lower, higher| lower < higher)

@@ -21,7 +21,8 @@ use crate::proof_error::ProofError;
 use crate::receipt::{Confirmation, Receipt};
 use crate::signature::SignatureCheck;
 
-/// A validator stamps a bundle again only for payments that it had refused, and no gateway keeps more of its votes than this.
+/// The most votes that a parcel may have for each validator. A validator stamps a bundle again only for payments that it had
+/// refused, and no gateway keeps more of its votes than this.
 const MAX_VOTES_OF_ONE_VALIDATOR: usize = 8;
 /// At least so many lists of certificates are remembered as holding, in about 4 MB.
 const KNOWN: usize = 50_000;

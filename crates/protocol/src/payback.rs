@@ -4,7 +4,8 @@
 //! original together never exceed it, and a pay-back is never itself paid back.
 
 use crate::hash::PaymentId;
-use crate::payment::{Reference, Terms};
+use crate::payment::Terms;
+use crate::reference::Reference;
 
 /// No UTF-8 text has this byte, so no reference that a person types is taken for a pay-back's.
 const TAG: u8 = 0xff;

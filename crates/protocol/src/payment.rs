@@ -3,7 +3,6 @@
 //! That is why it leaves out the allowance's signature if the bank's key came by an amendment, which a verifier may
 //! not have. Validators check that before they stamp, in [`Payment::bank_refusals`], so a quorum vouches for it.
 
-use std::fmt;
 use std::time::Duration;
 
 use serde::de::{Error as _, SeqAccess};
@@ -16,9 +15,11 @@ use crate::amendment::BankRefusal;
 use crate::encoding::{Fields, field, fields};
 use crate::fixed::fixed_bytes;
 use crate::hash::{Digest, Domain, PaymentId};
+use crate::invalid::Invalid;
 use crate::network::{MAX_BANKS, Network};
 use crate::range::Range;
-use crate::rivals::{Kind, Run};
+use crate::reference::Reference;
+use crate::rivals::{Claim, Kind, Run};
 use crate::signature::{PublicKey, SecretKey, Signature, SignatureCheck};
 use crate::topic::Topic;
 use crate::units::{Amount, Offset, Timestamp};
@@ -51,13 +52,6 @@ pub enum Format {
     One,
     /// The present one.
     Two,
-}
-
-/// A few bytes for the payee, such as an invoice number.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Reference {
-    length: u8,
-    bytes: [u8; Self::MAX_BYTES],
 }
 
 /// What a payer signs.
@@ -99,46 +93,6 @@ pub struct Payment {
     pub terms: Terms,
     /// The [signer](Terms::signer)'s signature over the id.
     pub signature: Signature,
-}
-
-/// Why a payment is invalid. The same bytes are invalid for ever, so retrying cannot help.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[serde(rename_all = "snake_case")]
-#[allow(missing_docs, reason = "the messages say it")]
-pub enum Invalid {
-    #[error("the payment was made for another network")]
-    WrongNetwork,
-    #[error("the payment names a bank that is not in the network")]
-    UnknownBank,
-    #[error("the payment names a key that anyone can sign for")]
-    WeakKey,
-    #[error("the amount is zero")]
-    ZeroAmount,
-    #[error("offset plus amount overflows")]
-    Overflow,
-    #[error("the floor is above the offset")]
-    FloorAboveOffset,
-    #[error("the payment reaches beyond its allowance")]
-    Unfunded,
-    #[error("the payer's signature does not hold")]
-    ForgedPayment,
-    #[error("the bank's signature on the allowance does not hold")]
-    ForgedAllowance,
-    #[error("the point up to which the payer knows its line is below the floor, or above the offset")]
-    KnownOutOfRange,
-    #[error("the deadline is before the payment's date, or further after it than the network allows")]
-    BadDeadline,
-    #[error("the allowance names a key that its bank is not known to have")]
-    UnknownTerm,
-    #[error("the payment is of format 1, which gets no more votes, so the wallet must be upgraded")]
-    OldFormat,
-}
-
-impl Invalid {
-    /// What it means that one of a payment's [signatures](Payment::signature_checks) does not hold.
-    pub(crate) fn forged(check: &SignatureCheck) -> Self {
-        if check.domain == Domain::Payment { Self::ForgedPayment } else { Self::ForgedAllowance }
-    }
 }
 
 impl Salt {
@@ -219,7 +173,7 @@ impl Terms {
         self.allowance.signer.filter(|_| self.format == Format::Two).unwrap_or(self.payer.key)
     }
 
-    /// Whether that key is the payer's bank's.
+    /// Whether the signer is the payer's own bank.
     pub fn is_signed_by_bank(&self, network: &Network) -> bool {
         network.bank_key(self.payer.bank, self.allowance.term) == Ok(self.signer())
     }
@@ -262,6 +216,27 @@ impl Terms {
     /// Whether this is a cancel, which earns no credit.
     pub fn is_self_payment(&self) -> bool {
         self.payer == self.payee
+    }
+
+    /// Which rules of voting it is under.
+    #[inline]
+    pub fn kind(&self) -> Kind {
+        match self.format {
+            Format::One => Kind::Old,
+            Format::Two if self.is_self_payment() => Kind::Cancel,
+            Format::Two => Kind::Transfer,
+        }
+    }
+
+    /// What it claims.
+    #[inline]
+    pub fn claim(&self) -> Claim {
+        Claim { range: self.range(), known: self.known, run: self.run, kind: self.kind() }
+    }
+
+    /// Whether they differ, and at most one of them may be confirmed.
+    pub fn is_rival(&self, other: &Self) -> bool {
+        self.payer == other.payer && self.claim().is_rival(&other.claim()) && self != other
     }
 
     /// Whether it may still be voted on. A payment of format 1 stays valid, so that its receipt does.
@@ -359,7 +334,8 @@ impl Payment {
         }
         let forged = SignatureCheck::failures(&checks).into_iter().map(|failed| owners[failed]);
         refusals.extend(forged.map(|position| (position, BankRefusal::ForgedAllowance)));
-        // An allowance that may be forged is named whatever else is wrong, since its sender may be told nothing about the account.
+        // Of a payment's refusals, one that says that the allowance may be forged is kept before any other, since a forger must
+        // learn nothing about the account.
         refusals.sort_unstable_by_key(|&(position, why)| (position, !why.is_unauthorised()));
         refusals.dedup_by_key(|&mut (position, _)| position);
         refusals
@@ -451,51 +427,5 @@ impl<'de> Fields<'de> for Terms {
             salt,
             allowance,
         })
-    }
-}
-
-impl Reference {
-    /// Room for a payment request's, whose label is a UUID in text or an ISO 20022 end-to-end id.
-    pub const MAX_BYTES: usize = 90;
-    /// No reference.
-    pub const EMPTY: Self = Self { length: 0, bytes: [0; Self::MAX_BYTES] };
-
-    /// `None` if `content` is longer than [`Self::MAX_BYTES`].
-    pub fn new(content: &[u8]) -> Option<Self> {
-        let mut bytes = [0; Self::MAX_BYTES];
-        bytes.get_mut(..content.len())?.copy_from_slice(content);
-        Some(Self { length: content.len() as u8, bytes })
-    }
-
-    /// The content.
-    pub fn as_bytes(&self) -> &[u8] {
-        &self.bytes[..usize::from(self.length)]
-    }
-}
-
-impl fmt::Debug for Reference {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "\"{self}\"")
-    }
-}
-
-impl Serialize for Reference {
-    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
-        if out.is_human_readable() {
-            out.serialize_str(&hex::encode(self.as_bytes()))
-        } else {
-            out.serialize_bytes(self.as_bytes())
-        }
-    }
-}
-
-impl<'de> Deserialize<'de> for Reference {
-    fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
-        let reference = if input.is_human_readable() {
-            hex::decode(String::deserialize(input)?).ok().and_then(|bytes| Self::new(&bytes))
-        } else {
-            Self::new(<&[u8]>::deserialize(input)?)
-        };
-        reference.ok_or_else(|| serde::de::Error::custom("a reference has at most 90 bytes"))
     }
 }

@@ -1,6 +1,6 @@
 //! The one error of every signed thing that a verifier checks.
 
-use crate::payment::Invalid;
+use crate::invalid::Invalid;
 use crate::units::ValidatorIndex;
 
 /// Why a proof proves nothing. Checking it again cannot help, unless a term is unknown; fetching it from someone else may.

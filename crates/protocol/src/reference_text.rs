@@ -4,8 +4,8 @@ use std::fmt::{self, Write as _};
 
 use icu_normalizer::ComposingNormalizerBorrowed;
 
-use crate::Reference;
 use crate::pasted::is_invisible;
+use crate::reference::Reference;
 
 /// Characters that are drawn like ASCII ones: Cyrillic and Greek capitals, dashes and quotation marks.
 const DRAWN_ALIKE: &str = "АВЕКМНОРСТУХЅІЈΑΒΕΖΗΙΚΜΝΟΡΤΥΧ‐‒–—―−‘’“”";
@@ -62,5 +62,11 @@ impl fmt::Display for Reference {
                 f.write_char(character)
             }
         })
+    }
+}
+
+impl fmt::Debug for Reference {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "\"{self}\"")
     }
 }

@@ -106,7 +106,8 @@ impl VoidVotes {
         if terms.format == Format::One {
             return Err(ProofError::OldFormat);
         }
-        // A later yes takes no point, so it does not keep its validator from giving that point to another payment.
+        // Only yeses of round 0 count. A later yes takes no point, so it does not keep its validator from giving that point to
+        // another payment.
         if endorsement.round() != Round::FIRST {
             return Err(ProofError::WrongRound);
         }

@@ -9,7 +9,8 @@ use crate::SecretKey;
 use crate::account::{Account, AddressError};
 use crate::hash::Domain;
 use crate::network::Network;
-use crate::payment::{Reference, Terms};
+use crate::payment::Terms;
+use crate::reference::Reference;
 use crate::rivals::Kind;
 use crate::timing::MAX_LIFETIME;
 use crate::units::{Amount, Timestamp};
@@ -22,7 +23,7 @@ const NONCE: usize = 20;
 const PRICED: usize = 13;
 /// The longest label that a reference holds as it is.
 const STEM: usize = 40;
-/// The same two in format 1.
+/// The lengths of the nonce and of the stem in format 1.
 const OLD_NONCE: usize = 13;
 const OLD_STEM: usize = 22;
 
@@ -142,7 +143,7 @@ impl<'a> RequestReference<'a> {
         self.opens_at() <= terms.issued_at && terms.issued_at.max(terms.deadline) <= self.expires_at
     }
 
-    /// No payer can make one, and any till that has the secret can check one.
+    /// The nonce of this request. No payer can make one, and any till that has the secret can check one.
     fn nonce_for(&self, secret: &[u8; 32], payee: &Account, amount: Amount) -> String {
         let hash = |amount| {
             Domain::Nonce.hash(&(secret, payee, amount, self.stem, self.expires_at, self.lifetime_s))
@@ -266,7 +267,7 @@ impl PaymentRequest {
         .checked()
     }
 
-    /// Itself, if it asks for something, and its reference is text that names no other expiry.
+    /// Returns the request if it asks for something, and its reference is text that names no other expiry.
     pub fn checked(self) -> Result<Self, RequestError> {
         // A decoder puts this character in place of bytes that are not text.
         let is_text = |text: &str| !text.is_empty() && !text.contains(char::REPLACEMENT_CHARACTER);

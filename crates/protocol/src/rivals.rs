@@ -10,8 +10,8 @@ use crate::account::Account;
 use crate::encoding;
 use crate::fixed::fixed_bytes;
 use crate::hash::Domain;
-use crate::payment::{Format, Reference, Terms};
 use crate::range::Range;
+use crate::reference::Reference;
 use crate::units::Offset;
 
 /// The most bills that a wallet signs as one run.
@@ -70,28 +70,5 @@ impl Claim {
             && other.range.end > self.known
             && !Run::same(self.run, other.run);
         may_share_a_bill || share_a_line && self.range.overlaps(&other.range)
-    }
-}
-
-impl Terms {
-    /// Which rules of voting it is under.
-    #[inline]
-    pub fn kind(&self) -> Kind {
-        match self.format {
-            Format::One => Kind::Old,
-            Format::Two if self.is_self_payment() => Kind::Cancel,
-            Format::Two => Kind::Transfer,
-        }
-    }
-
-    /// What it claims.
-    #[inline]
-    pub fn claim(&self) -> Claim {
-        Claim { range: self.range(), known: self.known, run: self.run, kind: self.kind() }
-    }
-
-    /// Whether they differ, and at most one of them may be confirmed.
-    pub fn is_rival(&self, other: &Self) -> bool {
-        self.payer == other.payer && self.claim().is_rival(&other.claim()) && self != other
     }
 }

@@ -41,7 +41,7 @@ impl Times {
         *self == Self::default()
     }
 
-    /// A wallet signs nothing with under 5 s left, and needs some room above that.
+    /// Whether both times are in range. The longest deadline is at least 10 s, since a wallet signs nothing with under 5 s left.
     pub(crate) fn are_allowed(&self) -> bool {
         (10..=Self::default().longest_deadline_s).contains(&self.longest_deadline_s) && self.floor_age_s > 0
     }

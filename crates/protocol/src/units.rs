@@ -73,7 +73,7 @@ impl Round {
 }
 
 impl Term {
-    /// The term of the key in the network file. No other is in use yet.
+    /// The term of a member's first key.
     pub const FIRST: Self = Self(0);
 
     /// Whether it is [`Self::FIRST`].

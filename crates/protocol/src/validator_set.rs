@@ -6,8 +6,9 @@ use std::ops::{BitAnd, BitOr, BitOrAssign, Sub};
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::Quorum;
-use crate::network::MAX_VALIDATORS;
 use crate::units::ValidatorIndex;
+
+pub(crate) const MAX_VALIDATORS: usize = 1024;
 
 const WORDS: usize = MAX_VALIDATORS / 64;
 

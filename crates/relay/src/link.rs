@@ -64,7 +64,7 @@ impl Link {
         }
     }
 
-    /// How long a bundle that left now would take, or `None` if it would exceed the validator's credit.
+    /// How long a bundle that left now would take, or `None` if it would exceed the validator's allotment.
     pub fn forecast(&self, now: Timestamp) -> Option<Duration> {
         let queue = self.busy.mul_f64(self.load as f64 / self.served.max(1) as f64);
         let silence = self.unanswered.front().map_or(Duration::ZERO, |oldest| self.busy_with(oldest, now));

@@ -107,20 +107,20 @@ impl Default for Tuning {
 }
 
 impl Tuning {
-    /// The threads that suit so many cores, where others may be idle.
+    /// How many checking threads suit a machine with so many cores.
     pub fn threads_for(cores: usize) -> usize {
         (cores * 3 / 4).max(4)
     }
 
-    /// For the cores that the process has now. A batch that has begun is beyond the fair queue, so more threads than cores would
-    /// let a flood's batches hold up everyone else's.
+    /// How many threads may check signatures, on the cores that the process has now. A batch that has begun is beyond the fair
+    /// queue, so more threads than cores would let a flood's batches hold up everyone else's.
     pub(crate) fn checking_threads(&self) -> usize {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         self.verify_threads.unwrap_or(Self::threads_for(cores).min(cores)).max(1)
     }
 
-    /// Moving a payment's bytes costs about an eighth of what checking it does. With fewer than 12 checking threads the stamping
-    /// thread has time for that, and a vote is spared four passages between threads.
+    /// How many threads serve links. Moving a payment's bytes costs about an eighth of what checking it does. With fewer than 12
+    /// checking threads the stamping thread has time for that, and a vote is spared four passages between threads.
     pub(crate) fn link_threads(&self) -> usize {
         let checking = self.checking_threads();
         if checking < 12 { 0 } else { checking.div_ceil(8) }

@@ -5,7 +5,7 @@
 //! A bundle passes through:
 //!
 //! ```text
-//! Intake ──► signature checks ──► Stamper ──► own disk ──► witness ──► sign and release
+//! Intake ──► signature checks ──► Stamper ──► own disk ──► witness ──► sign and publish
 //! (quotas)   (worker threads)     (ranges)                             (answers, readers' streams)
 //! ```
 

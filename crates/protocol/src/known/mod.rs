@@ -24,7 +24,8 @@ pub struct KnownValid(Mutex<Ring>);
 struct Ring {
     leaves: Vec<Digest>,
     next: u32,
-    /// Two for each leaf that there is room for. The newest leaf of each slot: its position in the low bits, and its tag above. It is only a hint.
+    /// A hash table into the ring, with two slots for each leaf that there is room for. A slot names its newest leaf: the
+    /// position in the low bits, and the tag above. It is only a hint.
     slots: Vec<u32>,
 }
 

@@ -3,11 +3,13 @@
 use std::collections::BTreeSet;
 
 use super::{BankInfo, MAX_BANKS, Network, trim_url};
-use crate::amendment::{Amendment, AmendmentError, BankRefusal, NodeRole, SignedAmendment, Subject};
+use crate::amendment::{
+    Amendment, AmendmentError, BankRefusal, NodeRole, SignedAmendment, Subject, ValidatorSignature,
+};
 use crate::hash::Domain;
-use crate::signature::{PublicKey, SignatureCheck};
+use crate::signature::{PublicKey, SecretKey, SignatureCheck};
 use crate::topic::Topic;
-use crate::units::{BankIndex, Term};
+use crate::units::{BankIndex, Term, Timestamp, ValidatorIndex};
 
 impl Network {
     /// The newest amendment that is known of a topic.
@@ -72,7 +74,7 @@ impl Network {
         if !self.is_superseded_by(signed)? {
             return Ok(false);
         }
-        // It goes last, since it may be signed by keys that came after the one that it replaces.
+        // The new amendment goes last in the file, since it may be signed by keys that came after the amendment that it replaces.
         let (amendment, topic) = (&signed.amendment, signed.amendment.topic());
         if let Some(replaced) = self.positions.remove(&topic) {
             self.file.amendments.remove(replaced);
@@ -109,7 +111,7 @@ impl Network {
         if let Some(&position) = SignatureCheck::failures(&checks).first() {
             return Err(AmendmentError::BadSignature(signed.signatures[position].validator));
         }
-        // So no number of retired keys can take a seat from the key that has it.
+        // The validator's own current key must have signed, so that no number of retired keys can take its seat.
         let holder = match signed.amendment.subject {
             Subject::ValidatorKey { validator, term, .. } => (validator, Term(term.0 - 1)),
             Subject::Retirement { validator, term, .. } => (validator, term),
@@ -132,7 +134,8 @@ impl Network {
             ),
             Subject::BankKey { bank, term, replaces, .. } => {
                 let keys = self.keys_of_bank(bank);
-                // An added bank's own amendment may come later, since that one can be replaced.
+                // The bank's first key need not be known yet. The amendment that added the bank may have been replaced by a newer
+                // version, which comes later in the file.
                 require(
                     replaces.is_first() || keys.iter().any(|it| it.0 == replaces),
                     AmendmentError::UnknownTerm,
@@ -152,7 +155,7 @@ impl Network {
                 let known = self.terms_of(validator).nth(term.0.into()).ok_or(AmendmentError::UnknownTerm)?;
                 require(known.key == key, AmendmentError::KeyTaken)
             }
-            // A file in which a key appeared twice would not open.
+            // A node may not have a founding key, since a network file in which a key appeared twice would not open.
             Subject::Node { .. } => {
                 let validators = self.file.validators.iter().flat_map(|it| [it.key, it.link_key]);
                 let mut founding = validators.chain(self.file.banks.iter().map(|it| it.key));
@@ -185,5 +188,44 @@ impl Network {
             }
         };
         fits_subject && *version > 0 && is_short(name) && http.iter().all(is_short)
+    }
+}
+
+impl Amendment {
+    /// An amendment whose subject is a change of keys, and which therefore needs no other field.
+    pub fn of_key(network: &Network, subject: Subject, key: PublicKey) -> Self {
+        Self {
+            network: network.id(),
+            subject,
+            version: 1,
+            suspended: false,
+            key,
+            name: String::new(),
+            http: None,
+        }
+    }
+
+    /// Signs it as it is, in the term of `key`. An honest validator first has [`Drafts::record`](crate::Drafts::record) witnessed.
+    pub fn sign(&self, network: &Network, validator: ValidatorIndex, key: &SecretKey) -> ValidatorSignature {
+        ValidatorSignature {
+            validator,
+            term: network.term_of(validator, &key.public()).unwrap_or_default(),
+            signature: key.sign(Domain::Amendment, &self.digest()),
+        }
+    }
+}
+
+impl SignedAmendment {
+    /// A validator's word, by its new `key`, that its earlier ones gave no yes to a payment that was issued at `from` or later.
+    pub fn retirement(
+        network: &Network,
+        validator: ValidatorIndex,
+        key: &SecretKey,
+        from: Timestamp,
+    ) -> Self {
+        let term = network.term_of(validator, &key.public()).unwrap_or_default();
+        let amendment =
+            Amendment::of_key(network, Subject::Retirement { validator, term, from }, key.public());
+        Self { signatures: vec![amendment.sign(network, validator, key)], amendment }
     }
 }

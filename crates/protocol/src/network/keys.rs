@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use super::{Network, ValidatorInfo};
 use crate::amendment::{Amendment, SignedAmendment, Subject};
-use crate::payment::Invalid;
+use crate::invalid::Invalid;
 use crate::proof_error::ProofError;
 use crate::signature::PublicKey;
 use crate::topic::Topic;
@@ -24,7 +24,7 @@ pub(super) struct Keyring {
     validators: Box<[OnceLock<Box<LaterTerm>>]>,
     has_retirements: OnceLock<()>,
     banks: Mutex<BTreeMap<(BankIndex, Term), PublicKey>>,
-    /// What has proved all that, in an order in which it can be checked.
+    /// The amendments that brought these keys, in an order in which they can be checked.
     amendments: Mutex<Vec<SignedAmendment>>,
     misses: AtomicU64,
     learner: Mutex<Option<Learner>>,
@@ -163,7 +163,7 @@ impl Network {
         self.positions.range(Topic::BankKey(BankIndex(0), Term::FIRST)..).count()
     }
 
-    /// The last time at which a bank's key of `term` funds a payment or opens a door, by this clone's own amendments.
+    /// The last time at which a bank's key of `term` funds a payment or signs a valid pass, by this clone's own amendments.
     #[inline]
     pub fn end_of_bank_key(&self, bank: BankIndex, term: Term) -> Timestamp {
         let keys = self.positions.range(Topic::BankKey(bank, term)..=Topic::BankKey(bank, Term(u16::MAX)));
@@ -198,7 +198,7 @@ impl Network {
         lock(&self.keyring.amendments).len()
     }
 
-    /// Those that only other clones have taken, in an order in which they can be checked.
+    /// The amendments about keys that only other clones have taken, in an order in which they can be checked.
     pub fn key_amendments_of_others(&self) -> Vec<SignedAmendment> {
         let is_lacking = |it: &&SignedAmendment| self.amendment(it.amendment.topic()).is_none();
         lock(&self.keyring.amendments).iter().filter(is_lacking).cloned().collect()

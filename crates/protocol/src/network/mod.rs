@@ -18,13 +18,13 @@ use crate::amendment::{AmendmentError, SignedAmendment};
 use crate::bounds::{Quorum, QuorumError};
 use crate::currency::Currency;
 use crate::hash::{Domain, NetworkId};
+use crate::sight::Sight;
 use crate::signature::PublicKey;
 use crate::timing::Times;
 use crate::topic::Topic;
 use crate::units::BankIndex;
-use crate::veil::Sight;
+use crate::validator_set::MAX_VALIDATORS;
 
-pub(crate) const MAX_VALIDATORS: usize = 1024;
 /// Every bank's index is below this.
 pub const MAX_BANKS: usize = 16_384;
 

@@ -24,7 +24,7 @@ impl Network {
         self.file.nodes().find_map(|(role, listed)| (listed == link_key).then_some(role))
     }
 
-    /// The amendment is well formed, and has been filed.
+    /// Lists or removes the node that `amendment` names. The caller has checked the amendment, and filed it.
     pub(super) fn list_node(&mut self, role: NodeRole, address: Option<&str>, amendment: &Amendment) {
         let Self { file, positions, .. } = self;
         let Amendment { key: link_key, name, http, suspended, .. } = amendment.clone();

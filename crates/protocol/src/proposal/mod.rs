@@ -74,7 +74,7 @@ pub enum ProposalError {
 }
 
 impl Proposal {
-    /// One that asks and shows nothing yet.
+    /// A proposal that asks for nothing and shows nothing yet.
     pub fn new(round: Round, bundle: &Bundle) -> Self {
         Self {
             round,

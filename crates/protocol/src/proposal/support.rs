@@ -118,7 +118,8 @@ impl Proposal {
     ) -> Result<Vec<Shown>, ProposalError> {
         let ids: Vec<_> =
             bundle.ids().iter().copied().chain(self.others.iter().map(|it| it.id(network))).collect();
-        // A second copy of a payment would overlap it, and turn its yeses into noes. The other two bound the work.
+        // No payment may appear twice: the copy would count as its rival, and turn its yeses into noes. Repeated certificates and
+        // places are refused to bound the work.
         let repeats_nothing = all_differ(ids.iter())
             && all_differ(self.certificates.iter().map(|held| held.bundle))
             && all_differ(self.places.iter().map(|(_, placed)| (placed.certificate, placed.place.index())));
@@ -136,7 +137,8 @@ impl Proposal {
         let mut shown: Vec<_> = terms.iter().map(blank).collect();
         let mut signers = vec![Vec::new(); terms.len()];
         let mut count = |number: usize, votes: &[Vote], index: usize| {
-            // Otherwise leaked keys could start a round in which honest validators confirm anything.
+            // Note who signed the yeses, for the check of retired keys. Without that check, leaked keys could support a round in
+            // which honest validators confirm anything.
             let yeses = votes.iter().filter(|vote| vote.covers(index)).map(Vote::signer);
             signers[number].extend(yeses.take_while(|_| network.has_retirements()));
             for vote in votes {

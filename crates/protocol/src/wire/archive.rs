@@ -10,12 +10,12 @@ use crate::evidence::Evidence;
 use crate::file::ProofFile;
 use crate::hash::{BundleRoot, PaymentId};
 use crate::lost::LossNotice;
-use crate::network::MAX_VALIDATORS;
 use crate::parcel::Parcel;
 use crate::receipt::{Endorsement, Receipt};
 use crate::seal::{Record, Seal};
 use crate::units::{Sequence, Timestamp, ValidatorIndex};
-use crate::veil::VeiledReceipt;
+use crate::validator_set::MAX_VALIDATORS;
+use crate::veiled_receipt::VeiledReceipt;
 
 /// The most payments that one [`ToArchive::Receipts`] may name.
 pub const MAX_RECEIPT_REQUESTS: usize = 1024;
@@ -49,7 +49,7 @@ pub enum ToArchive {
     Deaths(Vec<PaymentId>),
     /// Asks for one [`FromArchive::Confirmed`].
     Confirmed {
-        /// That of the last answer.
+        /// The cursor of the last answer.
         cursor: String,
         /// If the cursor is empty, the list starts with the payments that were issued at about this time.
         since: Timestamp,
@@ -105,7 +105,7 @@ pub enum FromArchive {
         issued_at: Timestamp,
         /// Where the next list starts.
         cursor: String,
-        /// Whether that one is ready now.
+        /// Whether the next list is ready now.
         more: bool,
     },
     /// Receipts for the first few of the payments asked for that are confirmed. This frame may take 4 MiB.
@@ -118,7 +118,7 @@ pub enum FromArchive {
         records: Vec<Record>,
         /// Where the next page starts.
         cursor: String,
-        /// Whether that one is ready now.
+        /// Whether the next page is ready now.
         more: bool,
     },
 }

@@ -8,7 +8,8 @@ use crate::Retry;
 use crate::amendment::BankRefusal;
 use crate::batch::{DeathBatch, ReceiptBatch};
 use crate::hash::PaymentId;
-use crate::payment::{Invalid, Payment};
+use crate::invalid::Invalid;
+use crate::payment::Payment;
 use crate::range::Range;
 
 /// The longest that a payment usually waits between copies. It bounds how long a backlog takes to notice that an outage is over.
@@ -98,7 +99,7 @@ impl Failure {
     pub fn retry(&self) -> Retry {
         match self {
             Self::Invalid(_) => Retry::No,
-            // Validators say this too of a confirmed payment that they have forgotten. Only a proof is final.
+            // Validators also report an overlap for a confirmed payment that they have forgotten. So neither answer is final.
             Self::Overlaps | Self::Split => Retry::Later,
             Self::Busy { .. } | Self::NoQuorum | Self::Early | Self::TooManyHoles(_) | Self::Bank(_) => {
                 Retry::Later

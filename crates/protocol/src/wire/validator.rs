@@ -20,10 +20,10 @@ use crate::vote::Vote;
 pub const MAX_BODY_REQUESTS: usize = 1024;
 
 /// How much may be unanswered on the link of a gateway or archive of the network file, by [`Body::cost`]. A validator
-/// answers every bundle that it reads, and stops reading a link that goes beyond its credit.
-pub const LISTED_CREDIT: usize = 16_384;
+/// answers every bundle that it reads, and stops reading a link that goes beyond its allotment.
+pub const LISTED_ALLOTMENT: usize = 16_384;
 /// The same for any other link.
-pub const STRANGER_CREDIT: usize = 2048;
+pub const STRANGER_ALLOTMENT: usize = 2048;
 
 /// A client's first message.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

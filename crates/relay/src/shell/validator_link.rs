@@ -9,7 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_link::{Backoff, Error, Outbox, Receiver, SharedRate, connect, outbox};
-use tallyline_protocol::wire::{self, FromValidator, Greeting, LISTED_CREDIT, MAX_FRAME_BYTES, ToValidator};
+use tallyline_protocol::wire::{
+    self, FromValidator, Greeting, LISTED_ALLOTMENT, MAX_FRAME_BYTES, ToValidator,
+};
 use tallyline_protocol::{
     BundleRoot, MAX_BUNDLE_PAYMENTS, MAX_PAYMENT_BYTES, Network, STILL_HERE, SecretKey, ValidatorIndex, Vote,
 };
@@ -21,7 +23,7 @@ use tokio::time::sleep;
 use crate::timing::SLACK;
 
 /// The window keeps the queue to half of this, unless the validator answers without reading.
-pub(super) const OUTBOX_BYTES: usize = 2 * LISTED_CREDIT * MAX_PAYMENT_BYTES;
+pub(super) const OUTBOX_BYTES: usize = 2 * LISTED_ALLOTMENT * MAX_PAYMENT_BYTES;
 
 /// What all the liars together may send. The dearest bytes take about 10 ns each to decode.
 pub(super) const LIARS_BYTES_PER_S: u32 = 40_000_000;

@@ -81,7 +81,7 @@ impl Node for Validator {
             self.sync()?;
         }
         self.welcome(context)?;
-        self.release(context);
+        self.publish(context);
         self.feed_readers(context)?;
         self.check_bundles(context);
         self.seal(context)?;
@@ -204,17 +204,17 @@ impl Validator {
     }
 
     fn welcome(&mut self, context: &mut Context) -> Result<(), Exit> {
-        let released = self.stamper().released();
+        let published = self.stamper().published();
         for (link, greeting) in std::mem::take(&mut self.at_the_door) {
             let vote = greeting.newest_vote.map(|(bundle, vote)| SealOrVote::Vote(bundle, vote));
             for shown in greeting.newest_seal.map(SealOrVote::Seal).into_iter().chain(vote) {
-                if check_shown(&self.identity, self.chain.history(), released, &shown)?.is_some() {
+                if check_shown(&self.identity, self.chain.history(), published, &shown)?.is_some() {
                     return Err(Exit::Fenced);
                 }
             }
             self.clients.insert(link, Connection { submits: greeting.submits, follows_from: None });
             context
-                .send(link, &FromValidator::Welcome { first: self.chain.history().first(), next: released });
+                .send(link, &FromValidator::Welcome { first: self.chain.history().first(), next: published });
         }
         let receiving = self.clients.values().any(|client| client.submits);
         self.stamper().handle_receiving(receiving);
@@ -298,11 +298,11 @@ impl Validator {
     }
 
     fn find(&mut self, start: Start) -> Result<Sequence, Exit> {
-        let released = self.stamper().released();
+        let published = self.stamper().published();
         Ok(match start {
             Start::At(sequence) => sequence,
-            Start::Newest => Sequence(released.0 - 1),
-            Start::Before(time) => self.chain.history().last_before(time, released)?,
+            Start::Newest => Sequence(published.0 - 1),
+            Start::Before(time) => self.chain.history().last_before(time, published)?,
         })
     }
 
@@ -327,27 +327,27 @@ impl Validator {
     }
 
     fn servable(&mut self) -> Sequence {
-        self.stamper().released().min(self.chain.history().next())
+        self.stamper().published().min(self.chain.history().next())
     }
 
-    fn release(&mut self, context: &mut Context) {
-        while let Some(release) = self.stamper().poll_release() {
-            context.sealed(&release.record);
-            for (client, answer) in release.answers {
+    fn publish(&mut self, context: &mut Context) {
+        while let Some(publication) = self.stamper().poll_publication() {
+            context.sealed(&publication.record);
+            for (client, answer) in publication.answers {
                 context.answered(&answer);
                 self.intake.handle_answer(client, answer.bundle, answer.vote.as_ref());
                 context.send(LinkId(client.0), &FromValidator::Answer(Box::new(answer)));
             }
-            for (client, round, answer) in release.voted {
+            for (client, round, answer) in publication.voted {
                 context.answered(&answer);
                 context.send(LinkId(client.0), &FromValidator::Voted(round, Box::new(answer)));
             }
-            let sequence = release.entry.sequence();
+            let sequence = publication.entry.sequence();
             for (&link, client) in
                 self.clients.iter_mut().filter(|(_, client)| client.follows_from == Some(sequence))
             {
                 client.follows_from = Some(sequence.next());
-                context.send(link, &FromValidator::Record(Box::new(release.record.clone())));
+                context.send(link, &FromValidator::Record(Box::new(publication.record.clone())));
             }
         }
     }
@@ -461,11 +461,11 @@ impl Validator {
     }
 
     fn prune(&mut self, context: &mut Context) -> Result<(), Exit> {
-        let (mut before, released) = (Sequence(0), self.servable());
+        let (mut before, published) = (Sequence(0), self.servable());
         if let Some(retention) = &mut self.retention {
             before = retention.prunable(
                 self.chain.history(),
-                released,
+                published,
                 uptime(context),
                 Some(self.archived.iter().copied().min().unwrap_or(Sequence(u64::MAX))),
                 false,

@@ -7,12 +7,12 @@ use bytes::Bytes;
 use tallyline_chain::Salt;
 use tallyline_protocol::wire::{self, FromValidator};
 use tallyline_protocol::{
-    Body, Bundle, BundleRoot, Choice, KnownValid, MAX_PAYMENT_BYTES, Network, OwnYes, Positions, Proposal,
-    ProposalError, Round, Timestamp, ValidBundle, ValidatorIndex,
+    Body, Bundle, BundleRoot, KnownValid, MAX_PAYMENT_BYTES, Network, Positions, Proposal, ProposalError,
+    Round, Timestamp, ValidBundle, ValidatorIndex,
 };
 
 use super::Client;
-use super::voting::Facts;
+use super::voting::{Asked, Facts};
 
 /// Who is answerable for a bundle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,15 +67,6 @@ pub(super) enum Purpose {
     },
 }
 
-/// What a proposal asks for one payment, with support that holds.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Asked {
-    pub choice: Choice,
-    pub own_yes: OwnYes,
-    /// When the archives before this one have had their turns.
-    pub not_before: Timestamp,
-}
-
 impl Submission {
     /// What it costs to hold and to check, in payments.
     pub fn cost(&self) -> usize {
@@ -87,7 +78,7 @@ impl Submission {
         self.body.cost() + proposal.certificates.len() + proposal.others.len() + items
     }
 
-    /// The answer if it is bad.
+    /// The message that refuses this submission for `error`.
     pub fn rejection(&self, error: ProposalError) -> FromValidator {
         match (&self.proposal, error) {
             (Some(proposal), error) => FromValidator::Declined(self.root, proposal.round, error),

@@ -12,7 +12,8 @@ use super::ranges::{Ranges, Slice};
 /// account with no holes. Lower means faster restarts and less disk held, but more written.
 const SPACING_AN_ACCOUNT: usize = 44;
 
-/// Holes make slices larger, and then they come no less often, until they are as large as the votes.
+/// At least this many bytes of votes are logged for each byte of a slice. Holes make slices larger, and this keeps them to half
+/// of the log.
 const LEAST_SPACING_A_BYTE: usize = 1;
 
 /// What an entry counts for at the least, so that a long idle time does not make a long replay.

@@ -20,7 +20,7 @@ pub(super) struct FairQueue<S, T> {
 struct Queue<T> {
     items: VecDeque<Queued<T>>,
     cost: usize,
-    /// That of its first item.
+    /// The tag of the sender's first item.
     tag: u64,
 }
 

@@ -2,7 +2,7 @@
 //! so this is where one sender is kept from crowding out the rest.
 //!
 //! Nothing is ever dropped for a client that is still there. A payment needs a whole quorum, so validators that each
-//! shed a different bundle would waste all the work that the others did. The queue is bounded by each link's credit
+//! shed a different bundle would waste all the work that the others did. The queue is bounded by each link's allotment
 //! instead, and a sender that sees it grow sends less.
 //!
 //! Senders take turns. Strangers can open any number of connections, so they share one budget and are never
@@ -58,8 +58,9 @@ const MOST_SHARES: usize = 4;
 /// The most payments in an express batch, and so in a bundle that may go in one.
 const EXPRESS_BATCH: usize = 128;
 
-/// This many payments take strangers 0.4 s of their default budget. It is not a time, since under a small budget express batches would
-/// then never stop, and small bundles waste much of what they are charged.
+/// A queue of this many strangers' payments, or 0.4 s of their default budget, is long enough for express batches to start. The
+/// threshold is a count and not a time: under a small budget a time would always be exceeded, and the small bundles of express
+/// batches waste much of what they are charged.
 const LONG_QUEUE: usize = 8192;
 
 /// How much of their budget strangers may save up: enough for a wallet that fills its holes with a few full bundles.
@@ -170,7 +171,7 @@ impl Intake {
         self.listed.cost() + self.strangers.cost() + self.proposals.cost()
     }
 
-    /// Queues a bundle. The caller keeps each link within its credit.
+    /// Queues a bundle. The caller keeps each link within its allotment.
     pub fn handle_submission(&mut self, submission: Submission) {
         match self.suspended.get_mut(&submission.sender) {
             Some((_, held)) => held.push(submission),
@@ -209,7 +210,8 @@ impl Intake {
     /// A bundle has been answered or rejected, with this new vote if any.
     pub fn handle_answer(&mut self, client: Client, root: BundleRoot, vote: Option<&Vote>) {
         let Some(sizes) = self.unanswered.get_mut(&(client, root)) else { return };
-        // A client can send several bodies under one root, and must gain nothing by it.
+        // A client can send several bodies under one root. So that it gains nothing by that, a logged vote uses up the largest
+        // charge, and any other answer refunds the smallest.
         if vote.is_some_and(Vote::is_logged) {
             sizes.pop();
         } else {

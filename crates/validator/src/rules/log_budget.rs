@@ -20,7 +20,7 @@ pub(super) struct LogBudget {
     yes_bytes: u64,
     /// What each budget has been given since the start.
     earned: u64,
-    /// By archive, and by whether it is for proposals: how much of that is spent, or was too much to save.
+    /// By archive, and by whether the budget is for proposals: how much of `earned` is spent, or was too much to save.
     spent: HashMap<(u16, bool), u64>,
 }
 

@@ -19,7 +19,7 @@ fn yeses(entry: &Entry) -> Result<Vec<Vec<PaymentId>>, Error> {
 }
 
 /// Signs what the validator knows of a bundle that seal `sequence` stamps, for when the body has rotted on both disks. The
-/// caller answers for the seal having been released.
+/// caller answers for the seal having been published.
 pub fn loss_notice(
     identity: &Identity,
     history: &History,

@@ -11,12 +11,12 @@ use tallyline_protocol::wire::{self, Refusal};
 use tallyline_protocol::{Ballot, Choice, Positions, Round, SealHeader, Sequence, Stamp, Timestamp};
 
 use super::ahead::in_order;
-use super::checking::{Asked, Checked, Purpose};
+use super::checking::{Checked, Purpose};
 use super::checkpoint::Checkpoint;
 use super::log_budget::LogBudget;
 use super::ranges::{Ranges, Rebuilding, Search, Slice, WARMED};
 use super::recent::{self, Logged, Recent};
-use super::voting::{Case, Facts};
+use super::voting::{Asked, Case, Facts};
 use super::{Identity, Pace};
 
 /// However quiet the network was, a restart looks no further back than this for recent payments.
@@ -71,7 +71,7 @@ impl Memory {
         let mut recent = Recent::new(pace.recent_payments, history.first());
         let recent_from = recent_from(history, pace.recent_payments, newest.header.timestamp)?;
         let read = |sequence| match decode(history, Sequence(sequence), shards) {
-            // Before the checkpoint it would only have told which payments are recent.
+            // A damaged entry before the checkpoint is skipped, since it would only have told which payments are recent.
             Err(error) if error.damaged().is_some() && sequence < start.0 => Ok(None),
             entry => entry.map(Some),
         };
@@ -201,7 +201,7 @@ impl Memory {
         (ballot, outcome)
     }
 
-    /// A vote that was cast in this round before is repeated, whatever is asked now.
+    /// Votes on a proposal. A vote that was cast in this round before is repeated, whatever is asked now.
     fn later_round(
         &mut self,
         checked @ Checked { bundle, .. }: &Checked,
@@ -243,7 +243,7 @@ impl Memory {
         (ballot, outcome)
     }
 
-    /// Fetches the next few accounts, if those fetched before end at `index`.
+    /// Brings the next few accounts into the processor's cache, if those brought before end at `index`.
     fn warm(&self, facts: &[Facts], index: usize) {
         if index.is_multiple_of(WARMED) {
             // Another core wrote the facts, so they are fetched too.

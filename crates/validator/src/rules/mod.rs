@@ -38,7 +38,7 @@ pub use reconcile::{Phase, ReconcileError, Reconciler, Step};
 pub use retention::{Retention, archived};
 pub use rival::RivalWatch;
 pub use shown::{Amnesia, Heard, check_shown, has_heard_enough};
-pub use stamper::{Release, Stamper};
+pub use stamper::{Publication, Stamper};
 use tallyline_chain::{MAX_UNSIGNED, Salt};
 use tallyline_protocol::{HEARTBEAT, Network, SecretKey, Term, Timestamp, ValidatorIndex};
 
@@ -54,7 +54,7 @@ pub struct Identity {
     pub index: ValidatorIndex,
     /// Its signing key.
     pub key: SecretKey,
-    /// It comes from the first key, and outlasts that.
+    /// Derived from the validator's first key, and kept when its keys change.
     pub salt: Salt,
 }
 

@@ -26,7 +26,7 @@ pub struct Retention {
     time: Duration,
     /// How long the log was at each of these uptimes.
     lengths: VecDeque<(Duration, Sequence)>,
-    /// The entries before this were released a whole retention time ago, by the uptime.
+    /// The entries before this were published a whole retention time ago, by the uptime.
     aged: Sequence,
 }
 
@@ -41,24 +41,24 @@ impl Retention {
     pub fn prunable(
         &mut self,
         history: &History,
-        released: Sequence,
+        published: Sequence,
         uptime: Duration,
         archived: Option<Sequence>,
         short_of_room: bool,
     ) -> Result<Sequence, Error> {
-        self.age(released, uptime);
-        // An unsigned entry may yet be dropped, so only a released one's checkpoint can be relied on.
-        let newest = history.head(Sequence(released.0 - 1))?;
+        self.age(published, uptime);
+        // An unsigned entry may yet be dropped, so only a published one's checkpoint can be relied on.
+        let newest = history.head(Sequence(published.0 - 1))?;
         let expired = match archived {
-            Some(_) if short_of_room => released,
-            _ => history.last_before(newest.header.timestamp - self.time, released)?.max(self.aged),
+            Some(_) if short_of_room => published,
+            _ => history.last_before(newest.header.timestamp - self.time, published)?.max(self.aged),
         };
-        Ok(newest.replay_from.min(expired).min(archived.unwrap_or(released)))
+        Ok(newest.replay_from.min(expired).min(archived.unwrap_or(published)))
     }
 
-    fn age(&mut self, released: Sequence, uptime: Duration) {
+    fn age(&mut self, published: Sequence, uptime: Duration) {
         if self.lengths.back().is_none_or(|&(at, _)| uptime.saturating_sub(at) >= self.time / NOTES) {
-            self.lengths.push_back((uptime, released));
+            self.lengths.push_back((uptime, published));
         }
         while let Some((_, length)) =
             self.lengths.pop_front_if(|(at, _)| uptime.saturating_sub(*at) > self.time)

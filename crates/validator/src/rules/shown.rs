@@ -33,19 +33,19 @@ pub fn has_heard_enough(archives: &[Heard]) -> bool {
         || 2 * archives.iter().filter(|&&heard| heard == Heard::Answer).count() > archives.len()
 }
 
-/// Compares something said to be signed by this validator with its log, whose seals below `released` are all
+/// Compares something said to be signed by this validator with its log, whose seals below `published` are all
 /// that it can have signed. A forgery shows nothing, and neither does a seal that has merely been pruned or damaged.
 pub fn check_shown(
     identity: &Identity,
     history: &History,
-    released: Sequence,
+    published: Sequence,
     shown: &SealOrVote,
 ) -> Result<Option<Amnesia>, Error> {
     let (validator, sequence, genuine) = match shown {
         SealOrVote::Seal(seal) => {
             (seal.header.validator, seal.header.sequence, seal.verify(&identity.network).is_ok())
         }
-        // Anyone can get one of these, and no log has it.
+        // An unlogged no is in no log by design, and anyone can get one. So it is no sign of a forgotten seal.
         SealOrVote::Vote(_, vote) if !vote.is_logged() => return Ok(None),
         SealOrVote::Vote(bundle, vote) => {
             (vote.validator, vote.sequence, vote.verify(&identity.network, bundle).is_ok())
@@ -54,15 +54,16 @@ pub fn check_shown(
     if validator != identity.index || !genuine {
         return Ok(None);
     }
-    // Once the log has gone on under a new key, whoever has an old one must not be able to stop it.
+    // Ignore what a retired key has signed, once the log has gone on under a new one. Otherwise a leaked old key could stop the
+    // validator.
     if shown.term() < identity.term()
         && history
-            .head_if_whole(Sequence(released.0 - 1))?
+            .head_if_whole(Sequence(published.0 - 1))?
             .is_some_and(|head| shown.term() < head.header.term)
     {
         return Ok(None);
     }
-    if sequence >= released {
+    if sequence >= published {
         return Ok(Some(Amnesia(sequence)));
     }
     let Some(head) = history.head_if_whole(sequence)? else { return Ok(None) };

@@ -1,6 +1,6 @@
-//! Turns checked bundles into entries, and guards the release of every signature.
+//! Turns checked bundles into entries, and decides when a signature may be published.
 //!
-//! [`Stamper::poll_release`] is the only place where a new seal or vote is signed, and it waits for both the
+//! [`Stamper::poll_publication`] is the only place where a new seal or vote is signed, and it waits for both the
 //! local disk and the witness. So whatever anyone has seen signed survives the loss of either, a restarted
 //! validator continues after it, and the ranges that it took are still taken. Noes that go into no log wait for an entry
 //! too: their reasons are its time and the yeses up to it, which must outlast a lost disk as well.
@@ -34,7 +34,7 @@ const CUT_OFF_AFTER: Duration = STILL_HERE.saturating_mul(3);
 
 /// An entry that both copies hold, signed, with the answers that waited for it.
 #[derive(Debug)]
-pub struct Release {
+pub struct Publication {
     /// The entry.
     pub entry: Entry,
     /// Its seal and stamps, for readers.
@@ -225,11 +225,11 @@ impl Stamper {
     }
 
     /// Signs the oldest unsigned entry, if both copies hold it.
-    pub fn poll_release(&mut self) -> Option<Release> {
+    pub fn poll_publication(&mut self) -> Option<Publication> {
         let durable = self.synced.min(self.witnessed);
         let Unsigned { entry, outcomes } =
             self.unsigned.pop_front_if(|oldest| oldest.entry.sequence() < durable)?;
-        // Earlier stamps are in this entry or before it, so they are durable too.
+        // The earlier stamps that an answer cites are in this entry or before it, so they are durable too.
         let Identity { network, index, key, .. } = &self.identity;
         let (mut answers, mut voted) = (Vec::new(), Vec::new());
         for (client, bundle, round, outcome) in outcomes {
@@ -246,11 +246,11 @@ impl Stamper {
                 voted.push((client, round, answer))
             }
         }
-        Some(Release { record: entry.head.sign(network, key), entry, answers, voted })
+        Some(Publication { record: entry.head.sign(network, key), entry, answers, voted })
     }
 
     /// The sequence number after the newest seal that may be signed and served.
-    pub fn released(&self) -> Sequence {
+    pub fn published(&self) -> Sequence {
         self.unsigned.front().map_or(self.memory.tip.sequence.next(), |oldest| oldest.entry.sequence())
     }
 
@@ -290,7 +290,8 @@ impl Stamper {
         let silence = self.last_entry_at.map_or(Duration::MAX, |last| uptime.saturating_sub(last));
         self.was_away |=
             silence.max(timestamp.since(from)) > self.pace.heartbeat + MISSED_HEARTBEATS * HEARTBEAT;
-        // A leap that is ignored may be real, and an absence may last until the later of the two clocks' times.
+        // Declare a gap while the wall clock is being ignored. Its leap may be real, and then the validator was away for that
+        // long.
         self.was_away |= self.timekeeper.alarm();
         let is_cut_off = uptime.saturating_sub(self.heard_at) > CUT_OFF_AFTER;
         self.was_away |= is_cut_off;

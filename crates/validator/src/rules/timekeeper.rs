@@ -71,14 +71,16 @@ impl Timekeeper {
     /// The best guess at the time. It may be below an earlier guess; the caller keeps seals from going back.
     pub(super) fn read(&mut self, Moment { wall, uptime }: Moment) -> Timestamp {
         let (expected, witness) = (self.believed.at(uptime), self.witness.at(uptime));
-        // In doubt, it is at least as late as both clocks say.
+        // The time to use if the wall clock is in doubt: the expected time, or the earlier of the two clocks if both are past
+        // that.
         let in_doubt = expected.max(wall.min(witness));
         self.is_confirmed = apart(wall, witness) <= LEAP;
         let reference = match self.reference {
             _ if self.is_confirmed => witness,
             Some(reference) => reference.at(uptime),
             None => {
-                // Seals lead a sound witness by about one leap, and this guess by two. So restarts cannot add to that lead.
+                // With no reference yet, take the witness's clock unless it is over three leaps from our own guess. Seals lead a
+                // sound witness by about one leap, and the guess by two, so restarts cannot add to that lead.
                 let guess = if apart(wall, expected) <= LEAP { wall } else { in_doubt };
                 if apart(guess, witness) > 3 * LEAP { guess } else { witness }
             }

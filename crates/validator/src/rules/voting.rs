@@ -14,8 +14,16 @@ use tallyline_protocol::{
     BankRefusal, Choice, Claim, Kind, MAX_ISSUED_AHEAD, OwnYes, PaymentId, Round, Terms, Timestamp,
 };
 
-use super::checking::Asked;
 use super::ranges::{Line, Ranges, Search, Taken};
+
+/// What a proposal asks for one payment, with support that holds.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Asked {
+    pub choice: Choice,
+    pub own_yes: OwnYes,
+    /// When the archives before this one have had their turns.
+    pub not_before: Timestamp,
+}
 
 /// What a vote depends on in a valid payment's terms. It is a fifth of their size, and a worker thread can extract it.
 #[derive(Clone, Copy, Debug)]
@@ -41,7 +49,7 @@ impl Facts {
         Self { key: salt.key(payer), yes: Yes::new(terms), issued_at: *issued_at, deadline: *deadline }
     }
 
-    /// The same, if it may have no yes in round 0 after `end` either.
+    /// These facts with a deadline of `end` at the latest.
     pub fn ending_by(self, end: Timestamp) -> Self {
         Self { deadline: self.deadline.min(end), ..self }
     }
@@ -60,7 +68,8 @@ impl Case<'_> {
         by_bank: bool,
     ) -> Result<Option<Yes>, Refusal> {
         let &Self { ranges, id, facts: &Facts { key, yes, deadline, .. }, now } = self;
-        // Anyone can forge a later key's allowance, so the answer must not depend on the account. It has never had a yes here.
+        // Anyone can forge an allowance that names a bank's later key, so answer without looking at the account. A no is safe,
+        // since such a payment has never had a yes here.
         if let Some(forged) = bank_refusal.filter(|why| why.is_unauthorised()) {
             return if deadline < now { Ok(None) } else { Err(Refusal::Bank(forged)) };
         }
@@ -76,7 +85,7 @@ impl Case<'_> {
             && now <= deadline
             && yes.generation >= line.generation
             && line.is_known_to(&claim)
-            // A later yes has dated the payment, and this seal would date it again.
+            // If a later round's yes has dated the payment, a yes now would give it a second date.
             && ranges.later(key).first_yes(key, id, claim.range.end).is_none();
         if !passes {
             return Ok(None);
@@ -124,7 +133,8 @@ impl Case<'_> {
         {
             return Ok(no);
         }
-        // A no that nobody has proposed, and that stands for no rival's yes, could kill a payment that has a receipt.
+        // The payment can have no yes, so refuse it. A no would be unsafe: nobody proposed one, it stands for no rival's yes, and
+        // it could kill a payment that has a receipt.
         if known < floor {
             return Err(Refusal::BelowFloor);
         }

@@ -12,9 +12,9 @@ use tokio::task::JoinSet;
 use super::amendments::Witnessed;
 use super::connection::{Shared, serve};
 use super::event::Event;
-use super::feed::Feed;
 use super::health::Health;
 use super::pruning::Pruning;
+use super::served_log::ServedLog;
 use super::threads::Threads;
 use crate::rules::{Client, Sender};
 
@@ -42,7 +42,7 @@ impl Acceptor {
     /// Listed clients are served on the current runtime.
     pub(super) fn open(
         listener: Listener,
-        feed: Arc<Feed>,
+        served_log: Arc<ServedLog>,
         pruning: Arc<Pruning>,
         events: mpsc::Sender<Event>,
         health: Health,
@@ -54,7 +54,7 @@ impl Acceptor {
         accepting.spawn(accept(
             listener,
             strangers.handle().clone(),
-            Shared { feed, pruning, events, health, amendments, welcoming: welcoming.subscribe() },
+            Shared { served_log, pruning, events, health, amendments, welcoming: welcoming.subscribe() },
         ));
         Ok(Self { welcoming, _accepting: accepting, _strangers: strangers })
     }

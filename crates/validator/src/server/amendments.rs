@@ -65,7 +65,7 @@ pub(super) async fn record_and_sign(
     network: &Network,
     draft: &SignedAmendment,
 ) -> Result<ValidatorSignature, SigningError> {
-    // The files of those in effect are only read, since the validator may be writing them.
+    // Work on a copy of the amendments in effect, and write none of their files, since the validator may be writing them.
     let in_effect = Amendments::new(Amendments::open(network, &config.data).network());
     let (Identity { index, key, .. }, link_key) = config.identify(in_effect.network())?;
     let earlier = draft.signatures.iter().find(|signature| signature.validator == index).copied();
@@ -188,7 +188,8 @@ impl Witnessed {
             self.is_compared.send_replace(true);
         }
         let mut witness = opened?;
-        // If the witness has just brought a bank's key, the validator may have voted by that. The next comparison is due at once.
+        // Do not start voting by `network` if the witness has just brought a bank's key that it lacks, since the validator may
+        // have voted by that key before. The new amendment makes the next comparison due at once.
         if self.on_both_disks.borrow().is_some()
             || network.later_bank_keys() == self.in_effect.network().later_bank_keys()
         {
@@ -201,7 +202,8 @@ impl Witnessed {
         };
         tokio::select! {
             outcome = reread => outcome,
-            // A read may hang at either disk, and must not keep a new amendment from the witness. The next comparison is due.
+            // A read may hang at either disk. So stop waiting when a new amendment comes, which the next comparison brings to the
+            // witness.
             _ = changes.changed() => Ok(()),
         }
     }
@@ -213,14 +215,14 @@ impl Witnessed {
     ) -> Result<(), SigningError> {
         let mut witness = self.open(ToWitness::Signing).await?;
         let mut drafts = self.make_equal(&mut witness, Drafts::default()).await?;
-        // A validator that has signed nothing has no record, and neither have two new disks.
+        // Two new disks have no drafts, just like a validator that has signed none. Only a log tells the two cases apart.
         if drafts == Drafts::default() && !RealDisk::has_log(&self.data) {
             return Err(SigningError::NoLog);
         }
         let network = self.in_effect.network();
         note(&mut drafts, &network)?;
         let drafts = witness.merge(&drafts).await?;
-        // A rival may have reached either disk meanwhile.
+        // Check the draft again, since a conflicting one may have reached either disk meanwhile.
         Ok(note(&mut self.make_equal(&mut witness, drafts).await?, &network)?)
     }
 

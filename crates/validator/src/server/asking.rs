@@ -12,7 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::event::Event;
-use super::feed::{ClientKind, Feed};
+use super::served_log::{ClientKind, ServedLog};
 use super::{Error, PEER_TIMEOUT};
 use crate::rules::{Heard, has_heard_enough};
 
@@ -24,17 +24,21 @@ pub(super) struct Asking {
 
 impl Asking {
     /// A forgotten seal is in `events` before its archive counts as having answered.
-    pub(super) fn start(feed: &Arc<Feed>, link_key: &SecretKey, events: &mpsc::Sender<Event>) -> Self {
-        let archives = &feed.identity.network.file().archives;
+    pub(super) fn start(
+        served_log: &Arc<ServedLog>,
+        link_key: &SecretKey,
+        events: &mpsc::Sender<Event>,
+    ) -> Self {
+        let archives = &served_log.identity.network.file().archives;
         let (heard, mut tasks) = (watch::Sender::new(vec![Heard::Silence; archives.len()]), JoinSet::new());
         for (number, archive) in archives.iter().cloned().enumerate() {
-            let (feed, link_key, events, heard) =
-                (feed.clone(), link_key.clone(), events.clone(), heard.clone());
+            let (served_log, link_key, events, heard) =
+                (served_log.clone(), link_key.clone(), events.clone(), heard.clone());
             tasks.spawn(async move {
                 let note = |news| heard.send_modify(|heard| heard[number] = news);
-                if let Some(seal) = insist(&archive, feed.identity.index, &link_key, note).await
+                if let Some(seal) = insist(&archive, served_log.identity.index, &link_key, note).await
                     && let Some(failure) =
-                        feed.check_shown(SealOrVote::Seal(seal), ClientKind::Listed).await.transpose()
+                        served_log.check_shown(SealOrVote::Seal(seal), ClientKind::Listed).await.transpose()
                 {
                     let _ = events.send(Event::Failed(failure.map_or_else(Error::from, Error::from))).await;
                 }
@@ -88,7 +92,7 @@ async fn insist(
             note(Heard::OutOfReach);
             backoff.wait().await;
         }
-        // Before asking, since an archive that has just started may take long to answer.
+        // The archive is in reach again. Note that before asking, since an archive that has just started may take long to answer.
         note(Heard::Silence);
     }
 }

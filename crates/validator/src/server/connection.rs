@@ -5,20 +5,20 @@ use std::sync::Arc;
 
 use tallyline_link::{Awaited, Link, Outbox, Receiver, SharedRate, outbox, source};
 use tallyline_protocol::wire::{
-    self, FromValidator, LISTED_CREDIT, MAX_BODY_REQUESTS, PlacesFound, PlacesWanted, STRANGER_CREDIT, Start,
-    ToValidator,
+    self, FromValidator, LISTED_ALLOTMENT, MAX_BODY_REQUESTS, PlacesFound, PlacesWanted, STRANGER_ALLOTMENT,
+    Start, ToValidator,
 };
 use tallyline_protocol::{
     Body, BundleRoot, Proposal, ProposalError, PublicKey, SealOrVote, Sequence, Sight, SignedAmendment,
 };
 use tokio::sync::{mpsc, watch};
 
+use super::allotment::Allotment;
 use super::amendments::Witnessed;
-use super::credit::Credit;
 use super::event::Event;
-use super::feed::{Bodies, ClientKind, Feed};
 use super::health::Health;
 use super::pruning::Pruning;
+use super::served_log::{Bodies, ClientKind, ServedLog};
 use super::{Error, PEER_TIMEOUT};
 use crate::rules::{Client, SEAL_INTERVAL, Sender, Submission};
 
@@ -44,7 +44,7 @@ enum Request {
 
 #[derive(Clone)]
 pub(super) struct Shared {
-    pub(super) feed: Arc<Feed>,
+    pub(super) served_log: Arc<ServedLog>,
     pub(super) pruning: Arc<Pruning>,
     pub(super) events: mpsc::Sender<Event>,
     pub(super) health: Health,
@@ -83,17 +83,18 @@ pub(super) async fn serve(shared: Shared, client: Client, sender: Sender, rate: 
         Err(error) = drain.run_on(&mut writer) => error.into(),
         error = evicted => error.into(),
     };
-    let Shared { events, feed, .. } = &connection.shared;
+    let Shared { events, served_log, .. } = &connection.shared;
     match hangup {
         Hangup::Fatal(failure) => drop(events.send(Event::Failed(failure)).await),
-        Hangup::Unreadable(error) if feed.scrubber.note(&error) => {}
+        Hangup::Unreadable(error) if served_log.scrubber.note(&error) => {}
         Hangup::Unreadable(error) => tracing::error!(%error, "cannot read the log for a client"),
         Hangup::Link(error) => {
             tracing::debug!(%address, %error, "a client left");
             writer.hang_up(&error).await;
         }
     }
-    // Until the validator has started, nothing may queue ahead of the news that it has forgotten a seal.
+    // Only a client that has joined is reported as leaving. Until the validator has started, no event may queue ahead of the news
+    // that it has forgotten a seal.
     if joined {
         let _ = events.send(Event::Left(client, sender)).await;
     }
@@ -109,8 +110,11 @@ enum Hangup {
 
 impl Connection {
     async fn run(&self, receiver: &mut Receiver, answers: Answered, rate: SharedRate) -> Result<(), Hangup> {
-        let credit =
-            Credit::new(if let Sender::Stranger(_) = self.sender { STRANGER_CREDIT } else { LISTED_CREDIT });
+        let allotment = Allotment::new(if let Sender::Stranger(_) = self.sender {
+            STRANGER_ALLOTMENT
+        } else {
+            LISTED_ALLOTMENT
+        });
         let (follow, starts) = watch::channel(None);
         let (ask, requests) = mpsc::channel(BODY_REQUESTS);
         let listen = async {
@@ -118,11 +122,11 @@ impl Connection {
             loop {
                 let frame = receiver.frame().await?;
                 match wire::decode(&frame).map_err(Hangup::malformed)? {
-                    ToValidator::Submit(root, body) => self.submit(&credit, root, body, None).await?,
+                    ToValidator::Submit(root, body) => self.submit(&allotment, root, body, None).await?,
                     ToValidator::Propose(proposal) => {
                         let (root, body) = (proposal.bundle, proposal.body.clone());
                         if let Sender::Archive(_) = self.sender {
-                            self.submit(&credit, root, body, Some(proposal.into())).await?;
+                            self.submit(&allotment, root, body, Some(proposal.into())).await?;
                         } else {
                             self.send(&FromValidator::Declined(
                                 root,
@@ -161,7 +165,7 @@ impl Connection {
         };
         tokio::select! {
             outcome = listen => outcome,
-            outcome = self.send_answers(answers, &credit) => outcome,
+            outcome = self.send_answers(answers, &allotment) => outcome,
             outcome = self.follow(starts) => outcome,
             outcome = self.serve_requests(requests) => outcome,
         }
@@ -169,14 +173,14 @@ impl Connection {
 
     async fn submit(
         &self,
-        credit: &Credit,
+        allotment: &Allotment,
         root: BundleRoot,
         body: Body,
         proposal: Option<Arc<Proposal>>,
     ) -> Result<(), Hangup> {
         let Self { client, sender, address, .. } = *self;
         let submission = Submission { client, sender, address, root, body, proposal };
-        credit.spend(root, submission.cost()).await;
+        allotment.spend(root, submission.cost()).await;
         self.awaited.add(1);
         self.tell(Event::Submitted(submission)).await
     }
@@ -195,33 +199,36 @@ impl Connection {
         let ToValidator::Greeting(greeting) = first.unwrap_or(Err(tallyline_link::Error::TimedOut))? else {
             return Err(Hangup::malformed("a link must start with a greeting"));
         };
-        let feed = &self.shared.feed;
-        if greeting.network != feed.identity.network.id() {
+        let served_log = &self.shared.served_log;
+        if greeting.network != served_log.identity.network.id() {
             return Err(Hangup::malformed("the greeting is for another network"));
         }
         let vote = greeting.newest_vote.map(|(bundle, vote)| SealOrVote::Vote(bundle, vote));
         for shown in greeting.newest_seal.map(SealOrVote::Seal).into_iter().chain(vote) {
-            if let Some(amnesia) = feed.check_shown(shown, self.kind()).await? {
+            if let Some(amnesia) = served_log.check_shown(shown, self.kind()).await? {
                 return Err(Hangup::Fatal(amnesia.into()));
             }
         }
         let _ = self.shared.welcoming.clone().wait_for(|&welcoming| welcoming).await;
-        self.send(&FromValidator::Welcome { first: feed.first(), next: feed.released() }).await?;
+        self.send(&FromValidator::Welcome { first: served_log.first(), next: served_log.published() })
+            .await?;
         let (answers, answered) = mpsc::unbounded_channel();
         self.tell(Event::Joined { client: self.client, answers, submits: greeting.submits }).await?;
         Ok(answered)
     }
 
-    /// Credit comes back only once an answer is on its way, so a client that does not read is soon not read either.
-    async fn send_answers(&self, mut answers: Answered, credit: &Credit) -> Result<(), Hangup> {
+    /// The allotment comes back only once an answer is on its way, so a client that does not read is soon not read either.
+    async fn send_answers(&self, mut answers: Answered, allotment: &Allotment) -> Result<(), Hangup> {
         while let Some(answer) = answers.recv().await {
             self.awaited.remove(1);
             self.send(&answer).await?;
             match answer {
                 FromValidator::Answer(answer) | FromValidator::Voted(_, answer) => {
-                    credit.restore(answer.bundle)
+                    allotment.restore(answer.bundle)
                 }
-                FromValidator::Rejected(root, _) | FromValidator::Declined(root, ..) => credit.restore(root),
+                FromValidator::Rejected(root, _) | FromValidator::Declined(root, ..) => {
+                    allotment.restore(root)
+                }
                 _ => {}
             }
         }
@@ -229,8 +236,8 @@ impl Connection {
     }
 
     async fn amend(&self, signed: SignedAmendment, rate: &SharedRate) -> Result<u32, String> {
-        // Anyone may bring one, and it costs a check of every validator's signature.
-        rate.spend(LEAST_FRAME_BYTES * self.shared.feed.identity.network.quorum().validators()).await;
+        // Anyone may bring an amendment, so charge the client for a check of every validator's signature.
+        rate.spend(LEAST_FRAME_BYTES * self.shared.served_log.identity.network.quorum().validators()).await;
         self.shared.amendments.take(signed).await.map_err(|error| error.to_string())
     }
 
@@ -252,13 +259,15 @@ impl Connection {
     }
 
     async fn send_records(&self, start: Start) -> Result<(), Hangup> {
-        let feed = &self.shared.feed;
-        let mut next = feed.find(start, self.kind()).await?;
+        let served_log = &self.shared.served_log;
+        let mut next = served_log.find(start, self.kind()).await?;
         loop {
-            let frames = match feed.records(next, self.kind()).await {
+            let frames = match served_log.records(next, self.kind()).await {
                 Ok(frames) => frames,
                 Err(error) => {
-                    return self.send(&FromValidator::Pruned(feed.gone_until(&error).ok_or(error)?)).await;
+                    return self
+                        .send(&FromValidator::Pruned(served_log.gone_until(&error).ok_or(error)?))
+                        .await;
                 }
             };
             for frame in frames {
@@ -266,7 +275,7 @@ impl Connection {
                 next = next.next();
             }
             // A reader has a link to every validator, so its cost is in packets. Under load, each write carries two seals.
-            if next >= feed.released() {
+            if next >= served_log.published() {
                 tokio::time::sleep(2 * SEAL_INTERVAL).await;
             }
         }
@@ -283,13 +292,13 @@ impl Connection {
     }
 
     async fn send_bodies(&self, wanted: Vec<(Sequence, BundleRoot)>) -> Result<(), Hangup> {
-        let (feed, mut held) = (&self.shared.feed, None::<Arc<Bodies>>);
+        let (served_log, mut held) = (&self.shared.served_log, None::<Arc<Bodies>>);
         for (sequence, root) in wanted {
             if held.as_ref().is_none_or(|bodies| bodies.sequence != sequence) {
-                held = feed.bodies(sequence, self.kind()).await?;
+                held = served_log.bodies(sequence, self.kind()).await?;
             }
             if held.as_ref().is_some_and(|bodies| bodies.are_lost)
-                && let Some(notice) = feed.loss_notice(sequence, root, self.kind()).await?
+                && let Some(notice) = served_log.loss_notice(sequence, root, self.kind()).await?
             {
                 self.send(&FromValidator::Lost(Box::new(notice))).await?;
             }
@@ -303,7 +312,7 @@ impl Connection {
     async fn send_places(&self, wanted: &PlacesWanted) -> Result<(), Hangup> {
         let mut found = PlacesFound::new(wanted);
         for (sequence, stamp) in &wanted.stamps {
-            if let Some(bundle) = self.shared.feed.bundle(*sequence, stamp.bundle, self.kind()).await? {
+            if let Some(bundle) = self.shared.served_log.bundle(*sequence, stamp.bundle, self.kind()).await? {
                 found.search(stamp, &bundle);
             }
             tokio::task::yield_now().await;
@@ -318,7 +327,7 @@ impl Connection {
     async fn send(&self, message: &FromValidator) -> Result<(), Hangup> {
         let frame = match self.sight {
             Sight::Whole => wire::encode(message),
-            Sight::Veiled => wire::encode(&message.clone().veiled(&self.shared.feed.identity.network)),
+            Sight::Veiled => wire::encode(&message.clone().veiled(&self.shared.served_log.identity.network)),
         };
         Ok(self.outbox.push(frame).await?)
     }

@@ -6,7 +6,7 @@ use tokio::sync::mpsc;
 use super::Error;
 use crate::rules::{Client, Sender, Submission};
 
-/// Where a link's answers go. The link's credit bounds how many there can be.
+/// Where a link's answers go. The link's allotment bounds how many there can be.
 pub(super) type Answers = mpsc::UnboundedSender<FromValidator>;
 
 pub(super) enum Event {

@@ -40,7 +40,7 @@ impl Config {
                 reason =
                     "no validator in the network file has these keys: it gives this one another link key";
             } else if salt.is_some() != (network.terms_of(index).count() > 1) {
-                // With another salt it would find none of the ranges in its log, and vote for their rivals.
+                // With the wrong salt, the validator would find none of the ranges in its log, and would vote for their rivals.
                 reason = "a validator's later keys need the `salt` that they were made with, and its first keys have none";
             } else {
                 let first = Identity::new(network.clone(), index, key);
@@ -97,7 +97,8 @@ pub(super) async fn retire_earlier_keys(identity: &Identity, amendments: &Amendm
         && amendments.network().amendment(Topic::Retirement(*index, identity.term())).is_none()
     {
         let from = newest + MAX_ISSUED_AHEAD + Duration::from_micros(1);
-        // It is true whether or not it is saved, and the next comparison with the witness saves it again.
+        // An error is ignored: the retirement is true whether or not it is saved, and the next comparison with the witness saves
+        // it again.
         let _unsaved = amendments.take(SignedAmendment::retirement(network, *index, key, from)).await;
         amendments.visit_all().await;
     }

@@ -88,7 +88,7 @@ impl Metrics {
                 "the wall clock has leapt or drifted away from the witness's; seals ignore it until they agree"
             );
         }
-        self.next_sequence.set(stamper.released().0 as i64);
+        self.next_sequence.set(stamper.published().0 as i64);
         self.accounts.set(stamper.memory().accounts() as i64);
         self.later_votes.set(stamper.memory().later_votes() as i64);
         self.later_quota_used_percent.set(stamper.memory().later_quota_used_percent() as i64);

@@ -5,19 +5,19 @@
 //! that however many they open they can take at most that thread. Handshakes have yet another.
 
 mod acceptor;
+mod allotment;
 mod amendments;
 mod asking;
 mod connection;
-mod credit;
 mod disk;
 mod event;
-mod feed;
 mod health;
 mod keys;
 mod metrics;
 mod node;
 mod pruning;
 mod repairing;
+mod served_log;
 mod start;
 mod threads;
 mod vouching;

@@ -18,23 +18,24 @@ use super::acceptor::Acceptor;
 use super::amendments::Witnessed;
 use super::disk::Writer;
 use super::event::{Answers, Event};
-use super::feed::Feed;
 use super::metrics::Metrics;
 use super::pruning::{Pruned, Pruning};
 use super::repairing::repair;
+use super::served_log::ServedLog;
 use super::witness::{WitnessDialer, WitnessLink};
 use super::{Clocks, Error};
 use crate::config::Tuning;
 use crate::rules::{
-    Checked, Client, Intake, Phase, ReconcileError, Release, Sender, Stamper, Submission, check_batch,
+    Checked, Client, Intake, Phase, Publication, ReconcileError, Sender, Stamper, Submission, check_batch,
 };
 
 /// How often the log is pruned and scrubbed, and the gauges are set.
 const HOUSEKEEPING: Duration = Duration::from_millis(500);
 
-/// A copy of a payment that comes within this many rounds of housekeeping has no signature checked, at any rate.
-const KNOWN_FOR_ROUNDS: u64 = 4;
-/// What an archive sends comes again in a proposal, once the other archives have had their turns. That takes so many times as long.
+/// A copy of a payment that comes within this many ticks of housekeeping has no signature checked, however high the load.
+const KNOWN_FOR_TICKS: u64 = 4;
+/// A payment from an archive is remembered this many times as long. It comes again in a proposal, but only once the other
+/// archives have had their turns.
 const ARCHIVES_WEIGHT: u64 = 4;
 
 /// What the loop's own background work comes back with.
@@ -57,7 +58,7 @@ pub(super) struct Parts {
     pub(super) clocks: Clocks,
     pub(super) writer: Writer,
     pub(super) dialer: WitnessDialer,
-    pub(super) feed: Arc<Feed>,
+    pub(super) served_log: Arc<ServedLog>,
     pub(super) pruning: Arc<Pruning>,
     pub(super) acceptor: Acceptor,
 }
@@ -72,7 +73,7 @@ pub(super) struct Node {
     known: Arc<KnownValid>,
     /// How many payments had been stamped at the last housekeeping.
     payments_before: u64,
-    /// How many archives have sent since.
+    /// How many payments archives have sent since the last housekeeping.
     from_archives: u64,
     salt: Salt,
     /// See [`Witnessed::may_vote`].
@@ -83,7 +84,7 @@ pub(super) struct Node {
     witness_short_of_room: bool,
     /// Whether the archives held up the last round of pruning.
     waits_for_archives: Option<bool>,
-    /// When each unreleased entry was made, for the metrics.
+    /// When each unpublished entry was made, for the metrics.
     made_at: VecDeque<(Sequence, Instant)>,
 }
 
@@ -92,7 +93,7 @@ impl Node {
 
     pub(super) fn new(parts: Parts, witness: WitnessLink, inbox: mpsc::Receiver<Event>) -> Self {
         Self {
-            salt: parts.feed.identity.salt,
+            salt: parts.served_log.identity.salt,
             verify_threads: parts.tuning.checking_threads(),
             may_vote: parts.amendments.may_vote(),
             parts,
@@ -141,8 +142,8 @@ impl Node {
     }
 
     fn act(&mut self) {
-        while let Some(release) = self.parts.stamper.poll_release() {
-            self.release(release);
+        while let Some(publication) = self.parts.stamper.poll_publication() {
+            self.publish(publication);
         }
         let now = self.parts.clocks.now();
         self.parts.stamper.handle_room(self.has_room());
@@ -183,7 +184,7 @@ impl Node {
     fn check(&mut self, batch: Vec<Submission>) {
         let (network, seconds) =
             (self.parts.amendments.to_vote_by(), self.parts.metrics.verify_seconds.clone());
-        let (known, me) = (self.known.clone(), self.parts.feed.identity.index);
+        let (known, me) = (self.known.clone(), self.parts.served_log.identity.index);
         let salt = self.salt;
         let from_archives = batch.iter().filter(|sent| matches!(sent.sender, Sender::Archive(_)));
         self.from_archives += from_archives.map(|sent| sent.body.cost() as u64).sum::<u64>();
@@ -198,14 +199,14 @@ impl Node {
         });
     }
 
-    fn release(&mut self, Release { entry, record, answers, voted }: Release) {
+    fn publish(&mut self, Publication { entry, record, answers, voted }: Publication) {
         let metrics = &self.parts.metrics;
         metrics.payments.inc_by(entry.head.payments.into());
         metrics.stamps.inc_by(record.stamps.len() as u64);
         metrics.seals.inc();
         metrics.gaps.inc_by(u64::from(record.seal.header.gap.is_some()));
         self.made_at.pop_front();
-        self.parts.feed.publish(entry, record);
+        self.parts.served_log.publish(entry, record);
         for (client, answer) in answers {
             metrics.refusals.inc_by(answer.refusals.len() as u64);
             metrics
@@ -274,12 +275,12 @@ impl Node {
                 let Pruned { before, unarchived, waits_for_archives, free_bytes, short_of_room } = pruned?;
                 self.waits_for_archives = Some(waits_for_archives);
                 (self.is_pruning, self.short_of_room) = (false, short_of_room);
-                self.parts.stamper.handle_pruned(self.parts.feed.first());
+                self.parts.stamper.handle_pruned(self.parts.served_log.first());
                 self.parts.metrics.unarchived_seals.set(unarchived as i64);
                 self.parts.metrics.free_bytes.set(i64::try_from(free_bytes).unwrap_or(i64::MAX));
                 if let Some(witness) = &self.witness {
                     witness.send(ToWitness::Prune(before));
-                    if let Some(entries) = self.parts.feed.scrubber.poll_damaged() {
+                    if let Some(entries) = self.parts.served_log.scrubber.poll_damaged() {
                         witness.send(ToWitness::Copy(entries));
                     }
                 }
@@ -332,11 +333,11 @@ impl Node {
                 }
             }
             Ok(FromWitness::Copy(asked, copies)) => {
-                let scrubber = self.parts.feed.scrubber.clone();
+                let scrubber = self.parts.served_log.scrubber.clone();
                 self.work.spawn_blocking(move || Finished::Repaired(repair(&scrubber, asked, &copies)));
             }
             Ok(FromWitness::Damaged(entries)) => {
-                let history = self.parts.feed.history.clone();
+                let history = self.parts.served_log.history.clone();
                 // The witness may be ahead of the local disk, and must not be told that an entry on its way there is lost.
                 let entries = entries.start..entries.end.min(history.next()).max(entries.start);
                 self.work.spawn_blocking(move || Finished::Copied(entries.clone(), history.copies(entries)));
@@ -373,19 +374,19 @@ impl Node {
         self.parts.metrics.waiting_payments.set(self.parts.intake.waiting() as i64);
         self.note_receiving();
         self.report_readiness();
-        let Parts { metrics, stamper, feed, pruning, .. } = &self.parts;
+        let Parts { metrics, stamper, served_log, pruning, .. } = &self.parts;
         metrics.show(stamper);
         let payments_before = std::mem::replace(&mut self.payments_before, metrics.payments.get());
         let lately = self.payments_before - payments_before
             + ARCHIVES_WEIGHT * std::mem::take(&mut self.from_archives);
-        self.known.make_room_for((KNOWN_FOR_ROUNDS * lately) as usize);
-        metrics.first_sequence.set(feed.first().0 as i64);
+        self.known.make_room_for((KNOWN_FOR_TICKS * lately) as usize);
+        metrics.first_sequence.set(served_log.first().0 as i64);
         metrics.clients.set(self.clients.len() as i64);
         metrics.witness_connected.set(i64::from(self.witness.is_some()));
         if !std::mem::replace(&mut self.is_pruning, true) {
-            let (pruning, released) = (pruning.clone(), stamper.released());
+            let (pruning, published) = (pruning.clone(), stamper.published());
             let (uptime, short_of_room) = (self.parts.clocks.uptime(), !self.has_room());
-            self.work.spawn_blocking(move || Finished::Pruned(pruning.run(released, uptime, short_of_room)));
+            self.work.spawn_blocking(move || Finished::Pruned(pruning.run(published, uptime, short_of_room)));
         }
     }
 
@@ -409,12 +410,12 @@ impl Node {
             _ if self.parts.stamper.clock_alarm() => monitor.set_not_ready(
                 "the clock has leapt or drifted away from the witness's; correct whichever is wrong",
             ),
-            _ if self.parts.feed.identity.is_replaced() => {
+            _ if self.parts.served_log.identity.is_replaced() => {
                 monitor.set_not_ready("its new key is in effect, so nobody can open a link to it; restart it")
             }
             _ if !self.may_vote => monitor.set_not_ready("the amendments are not yet on both disks"),
             _ if stalled => monitor.set_not_ready("the disk or the witness has not saved the last seal"),
-            _ if self.parts.feed.scrubber.awaits_missing() => monitor
+            _ if self.parts.served_log.scrubber.awaits_missing() => monitor
                 .set_not_ready("a file of the log is missing; signing, and copying it from the witness"),
             _ => monitor.set_ready(),
         }

@@ -38,7 +38,7 @@ struct Word {
 pub(super) struct Pruned {
     /// Entries before this are no longer needed, by the witness either.
     pub(super) before: Sequence,
-    /// How many released entries too few archives hold.
+    /// How many published entries too few archives hold.
     pub(super) unarchived: u64,
     /// Whether more could go if the archives held more. If not, what is left is needed for a restart.
     pub(super) waits_for_archives: bool,
@@ -91,25 +91,25 @@ impl Pruning {
     /// Prunes, looks for damage, and measures the room left. It blocks on the disk.
     pub(super) fn run(
         &self,
-        released: Sequence,
+        published: Sequence,
         uptime: Duration,
         short_of_room: bool,
     ) -> Result<Pruned, Error> {
-        // The gauge goes by the last words, so that an archive's restart raises no alarm.
+        // The gauge uses what each archive last said, however long ago, so that an archive's restart raises no alarm.
         let last_said = archived(self.archived.lock().values().map(|word| word.next));
         let standing = |word: &Word| word.link.upgrade().map_or(Sequence(0), |_| word.next);
         let archived = archived(self.archived.lock().values().map(standing));
         let before =
-            match self.retention.lock().prunable(&self.history, released, uptime, archived, short_of_room) {
+            match self.retention.lock().prunable(&self.history, published, uptime, archived, short_of_room) {
                 Err(error) if self.scrubber.note(&error) => Sequence(0),
                 before => before?,
             };
         self.pruner.prune(before.0)?;
         self.scrubber.step()?;
         let free_bytes = self.disk.free_bytes()?;
-        let unarchived = last_said.map_or(0, |said| released.0.saturating_sub(said.0));
+        let unarchived = last_said.map_or(0, |said| published.0.saturating_sub(said.0));
         let needed =
-            self.history.head_if_whole(Sequence(released.0 - 1))?.map_or(released, |it| it.replay_from);
+            self.history.head_if_whole(Sequence(published.0 - 1))?.map_or(published, |it| it.replay_from);
         let waits_for_archives = archived.is_some_and(|archived| archived < needed);
         Ok(Pruned {
             before,

@@ -65,8 +65,8 @@ async fn fetch(
         if let Ok(FromWitness::Copy(_, copies)) = witness.reply().await {
             return Ok(copies);
         }
-        // Others are already being shown this log, so it may not change. The status stays that of the first comparison,
-        // whose time the caller has noted.
+        // Reconnect as a running validator, whose log may not change, since others are already being shown it. Keep the status of
+        // the first comparison, whose time the caller has noted.
         let status = witness.status;
         *witness = dialer.reconcile(Phase::Running).await?;
         witness.status = status;

@@ -19,11 +19,11 @@ use super::amendments::Witnessed;
 use super::asking::Asking;
 use super::disk::Writer;
 use super::event::Event;
-use super::feed::Feed;
 use super::health::Health;
 use super::metrics::Metrics;
 use super::node::{Node, Parts};
 use super::pruning::Pruning;
+use super::served_log::ServedLog;
 use super::threads::{Threads, run_on};
 use super::witness::WitnessDialer;
 use super::{Clocks, Environment, Error, blocking, keys, repairing, vouching};
@@ -122,21 +122,28 @@ async fn validate(config: &Config, environment: Environment, monitor: &Monitor) 
     // From here the log is whole, so it can be compared with what others hold while it is replayed.
     monitor.set_not_ready("replaying the log");
     let (events, mut inbox) = mpsc::channel(Node::INBOX);
-    let feed = Arc::new(Feed::new(identity.clone(), history.clone(), scrubber.clone()));
+    let served_log = Arc::new(ServedLog::new(identity.clone(), history.clone(), scrubber.clone()));
     let access_list = Acceptor::access_list(&identity.network);
     let (address, key) = (config.listen, link_key.clone());
     let bind = async move { Listener::bind_for(access_list, address, &key, MAX_FRAME_BYTES).await };
     let listener = run_on(links.handle(), bind).await?;
     let acceptor = {
         let _there = links.handle().enter();
-        Acceptor::open(listener, feed.clone(), pruning.clone(), events.clone(), health, witnessed.clone())?
+        Acceptor::open(
+            listener,
+            served_log.clone(),
+            pruning.clone(),
+            events.clone(),
+            health,
+            witnessed.clone(),
+        )?
     };
     let pace = config.tuning.pace();
-    let asking = Asking::start(&feed, &link_key, &events);
+    let asking = Asking::start(&served_log, &link_key, &events);
     let (memory, ..) = tokio::join!(
         repairing::replay(&identity, pace, &history, &scrubber, (&dialer, &mut witness)),
         asking.wait(2 * listening_time()),
-        // A bank may have been suspended since its disk was written, or while it was away.
+        // Catch up on amendments: a bank may have been suspended since this disk was written.
         witnessed.compared(),
         amendments.catch_up(),
         tokio::time::sleep(listening_time()),
@@ -156,7 +163,7 @@ async fn validate(config: &Config, environment: Environment, monitor: &Monitor) 
     let newest = history.newest()?.map(|head| head.header.timestamp).unwrap_or_default();
     keys::retire_earlier_keys(&identity, &amendments, newest).await;
     let stamper = Stamper::new(identity.clone(), pace, memory, witness.status, reconciled_at);
-    let (next, accounts) = (stamper.released().0, stamper.memory().accounts());
+    let (next, accounts) = (stamper.published().0, stamper.memory().accounts());
     tracing::info!(index = identity.index.0, next, accounts, took = ?clocks.now().uptime, "validator has caught up");
 
     let parts = Parts {
@@ -168,7 +175,7 @@ async fn validate(config: &Config, environment: Environment, monitor: &Monitor) 
         clocks,
         writer,
         dialer,
-        feed,
+        served_log,
         pruning,
         acceptor,
     };

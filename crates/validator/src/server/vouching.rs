@@ -35,7 +35,7 @@ pub(super) async fn given(data: &Path) {
     }
 }
 
-/// Must come before the first signature, after which a copy of the disks may be old.
+/// Deletes the word. Call this before the first signature, after which a copy of the disks may be old.
 pub(super) fn use_up(data: &Path) -> io::Result<()> {
     match fs::remove_file(data.join(NAME)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),

@@ -83,7 +83,8 @@ impl WitnessDialer {
         loop {
             let sent = tokio::time::timeout(PEER_TIMEOUT, sender.send(&request)).await;
             sent.unwrap_or(Err(tallyline_link::Error::TimedOut))?;
-            // A reply may be megabytes of the log, which would have to come again from the start.
+            // Time out only on silence. A reply may be megabytes of the log, which would otherwise have to come again from the
+            // start.
             let reply = receiver.next_unless_silent(PEER_TIMEOUT).await?;
             if let FromWitness::Holds { extent, ref version, .. } = reply {
                 self.health.set_witness(Some(version.clone()));

@@ -6,7 +6,7 @@ use tallyline_chain::{Chain, FromWitness, ToWitness};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{Record, Sequence, ValidatorIndex, wire};
 use tallyline_store::{Disk, FaultyDisk, Options};
-use tallyline_validator::rules::{Phase, ReconcileError, Release, loss_notice};
+use tallyline_validator::rules::{Phase, Publication, ReconcileError, loss_notice};
 
 use crate::rig::{Running, Site, open};
 
@@ -236,7 +236,7 @@ fn a_rotten_body_is_repaired_and_is_called_lost_only_once_both_copies_are_gone()
         let mut running = site.start().unwrap();
         let [first, second] = [1, 2].map(|payer| site.sample.payment(payer, 0, 0, 10));
         site.commit(&mut running, &[first]);
-        let Release { entry, answers, .. } = site.commit(&mut running, &[first, second]);
+        let Publication { entry, answers, .. } = site.commit(&mut running, &[first, second]);
         (0..2).for_each(|_| drop(site.heartbeat(&mut running)));
         for (disk, rots) in [(&site.disk, at_validator), (&site.witness_disk, at_witness)] {
             if rots {

@@ -102,9 +102,9 @@ fn noes_alone_are_logged_once_and_only_for_an_archive() {
     let dead = voter.bundle(&[expired(pay(0, 10))]);
     let unlogged = voter.send(GATEWAY, &dead, None).vote.unwrap();
     assert_eq!((unlogged.is_logged(), voter.logged), (false, 0));
-    let (history, released) = (voter.running.chain.history(), voter.running.stamper.released());
+    let (history, published) = (voter.running.chain.history(), voter.running.stamper.published());
     let shown =
-        check_shown(&voter.site.identity, history, released, &SealOrVote::Vote(dead.root(), unlogged));
+        check_shown(&voter.site.identity, history, published, &SealOrVote::Vote(dead.root(), unlogged));
     assert_eq!(shown.unwrap(), None, "that no log has it must stop nobody");
 
     let mixed = voter.bundle(&[expired(pay(0, 10)), pay(10, 20)]);
@@ -127,9 +127,9 @@ fn a_no_that_is_not_logged_still_waits_for_both_disks() {
     let Voter { site, running, .. } = &mut voter;
     let entry = site.entry(running, &[]);
     site.save_locally(running, &entry);
-    assert!(running.stamper.poll_release().is_none());
+    assert!(running.stamper.poll_publication().is_none());
     site.save_at_witness(running, &entry);
-    let vote = running.stamper.poll_release().unwrap().answers.remove(0).1.vote.unwrap();
+    let vote = running.stamper.poll_publication().unwrap().answers.remove(0).1.vote.unwrap();
     assert_eq!(vote.timestamp, entry.head.header.timestamp);
 }
 

@@ -42,8 +42,8 @@ fn no_account_uses_up_the_holes_of_another_and_a_restart_remembers_them() {
     let mut running = site.start().unwrap();
     (1..=10).for_each(|payer| assert_eq!(riddle(&mut site, &mut running, payer), 80));
 
-    let release = site.commit(&mut running, &[]);
-    running.chain.pruner().prune(release.entry.head.replay_from.0).unwrap();
+    let publication = site.commit(&mut running, &[]);
+    running.chain.pruner().prune(publication.entry.head.replay_from.0).unwrap();
     site.disk.crash(0);
     let mut running = site.start().unwrap();
     assert_eq!(running.stamper.memory().busy_holes(), 800);
@@ -73,8 +73,8 @@ fn a_bank_at_its_quota_adds_no_range_but_its_accounts_and_other_banks_go_on() {
         assert_eq!(offer(&mut site, &mut running, 1 + round * banks, 0, 0), None, "another bank");
         // The count comes back from claims, and later from the checkpoint.
         (0..round * 20).for_each(|_| drop(site.heartbeat(&mut running)));
-        let release = site.commit(&mut running, &[]);
-        running.chain.pruner().prune(release.entry.head.replay_from.0).unwrap();
+        let publication = site.commit(&mut running, &[]);
+        running.chain.pruner().prune(publication.entry.head.replay_from.0).unwrap();
         site.disk.crash(0);
         running = site.start().unwrap();
     }

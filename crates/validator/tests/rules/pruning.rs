@@ -31,13 +31,13 @@ fn without_room_nothing_is_written_and_only_what_archives_hold_goes_early() {
     site.wait(Duration::from_secs(1));
     assert_eq!(running.stamper.poll_entry(site.now), None);
 
-    let (history, released) = (running.chain.history(), running.stamper.released());
+    let (history, published) = (running.chain.history(), running.stamper.published());
     let prunable = |archived, short_of_room| {
-        Retention::new(DAY).prunable(history, released, site.now.uptime, archived, short_of_room).unwrap()
+        Retention::new(DAY).prunable(history, published, site.now.uptime, archived, short_of_room).unwrap()
     };
-    assert_eq!([prunable(Some(released), false), prunable(None, true)], [Sequence(0); 2]);
+    assert_eq!([prunable(Some(published), false), prunable(None, true)], [Sequence(0); 2]);
     assert_eq!(prunable(Some(Sequence(5)), true), Sequence(5));
-    assert_eq!(prunable(Some(released), true), checkpoint(&running));
+    assert_eq!(prunable(Some(published), true), checkpoint(&running));
 
     running.stamper.handle_room(true);
     assert!(site.heartbeat(&mut running).seal.header.gap.is_some());
@@ -55,8 +55,8 @@ fn the_log_ages_while_timestamps_stand_still_after_a_corrected_leap() {
     let (mut retention, mut before) = (Retention::new(Duration::from_secs(2)), Sequence(0));
     for _ in 0..60 {
         site.heartbeat(&mut running);
-        let (history, released) = (running.chain.history(), running.stamper.released());
-        before = retention.prunable(history, released, site.now.uptime, Some(released), false).unwrap();
+        let (history, published) = (running.chain.history(), running.stamper.published());
+        before = retention.prunable(history, published, site.now.uptime, Some(published), false).unwrap();
     }
-    assert_eq!(running.stamper.released().0 - before.0, 21);
+    assert_eq!(running.stamper.published().0 - before.0, 21);
 }

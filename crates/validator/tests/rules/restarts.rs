@@ -113,7 +113,7 @@ fn a_second_copy_cannot_sign_a_fork_and_its_unsigned_tail_is_dropped() {
     let rival = site.entry(&mut first, &[site.sample.payment(1, 3, 0, 10)]);
     site.save_locally(&mut first, &rival);
     assert_eq!(site.save_at_witness(&mut first, &rival), FromWitness::OutOfStep);
-    assert!(first.stamper.poll_release().is_none());
+    assert!(first.stamper.poll_publication().is_none());
     assert!(matches!(site.reconnect(&mut first), Err(ReconcileError::Fenced(_))));
 
     site.disk = first_disk;
@@ -161,21 +161,21 @@ fn only_a_genuine_forgotten_seal_stops_a_validator() {
     let mut site = Site::new();
     let (old, old_witness) = (site.disk.snapshot(), site.witness_disk.snapshot());
     let mut running = site.start().unwrap();
-    let release = site.commit(&mut running, &[site.sample.payment(1, 2, 0, 10)]);
-    let answer = &release.answers[0].1;
+    let publication = site.commit(&mut running, &[site.sample.payment(1, 2, 0, 10)]);
+    let answer = &publication.answers[0].1;
     let signed = [
-        SealOrVote::Seal(release.record.seal),
+        SealOrVote::Seal(publication.record.seal),
         SealOrVote::Vote(answer.bundle, answer.vote.clone().unwrap()),
     ];
     let verdicts = |site: &Site, running: &Running, shown: &[SealOrVote; 2]| {
-        let (history, released) = (running.chain.history(), running.stamper.released());
-        shown.clone().map(|shown| check_shown(&site.identity, history, released, &shown).unwrap())
+        let (history, published) = (running.chain.history(), running.stamper.published());
+        shown.clone().map(|shown| check_shown(&site.identity, history, published, &shown).unwrap())
     };
     assert_eq!(verdicts(&site, &running, &signed), [None, None]);
 
-    let mut forged = release.record.seal;
+    let mut forged = publication.record.seal;
     forged.header.sequence = Sequence(99);
-    let foreign = site.sample.record(3, Some(&release.record), site.now.wall, Vec::new()).seal;
+    let foreign = site.sample.record(3, Some(&publication.record), site.now.wall, Vec::new()).seal;
     assert_eq!(
         verdicts(&site, &running, &[SealOrVote::Seal(forged), SealOrVote::Seal(foreign)]),
         [None, None]
@@ -314,7 +314,7 @@ fn both_disks_get_an_entry_at_once_and_either_alone_brings_back_its_bodies() {
         if witness_has_it {
             site.save_at_witness(&mut running, &entry);
         }
-        assert!(running.stamper.poll_release().is_none());
+        assert!(running.stamper.poll_publication().is_none());
 
         site.disk.crash(1);
         site.witness_disk.crash(1);

@@ -9,7 +9,7 @@ use tallyline_protocol::wire::{self, Answer};
 use tallyline_protocol::{Bundle, Grant, Offset, Payment, Record, Terms, Timestamp, ValidatorIndex};
 use tallyline_store::{FaultyDisk, Options};
 use tallyline_validator::rules::{
-    Client, Identity, Memory, Moment, Pace, Phase, ReconcileError, Reconciler, Release, Stamper, Step,
+    Client, Identity, Memory, Moment, Pace, Phase, Publication, ReconcileError, Reconciler, Stamper, Step,
 };
 use tallyline_witness::{Session, Witness};
 
@@ -160,11 +160,11 @@ impl Site {
         self.witness.handle(running.session, over_link(&request), self.witness_clock).unwrap()
     }
 
-    pub fn commit(&mut self, running: &mut Running, payments: &[Payment]) -> Release {
+    pub fn commit(&mut self, running: &mut Running, payments: &[Payment]) -> Publication {
         let entry = self.entry(running, payments);
         self.save_locally(running, &entry);
         self.save_at_witness(running, &entry);
-        running.stamper.poll_release().unwrap()
+        running.stamper.poll_publication().unwrap()
     }
 
     pub fn submit(&mut self, running: &mut Running, payments: &[Payment]) -> Answer {

@@ -37,9 +37,10 @@ fn of_each_way_to_end_a_payment() {
         for (proposal, bundle) in work {
             let began = Instant::now();
             voter.queue(sender, &bundle, proposal).unwrap();
-            let release = voter.site.commit(&mut voter.running, &[]);
+            let publication = voter.site.commit(&mut voter.running, &[]);
             times.push(began.elapsed() / BUNDLE as u32);
-            let answer = release.voted.first().map_or_else(|| &release.answers[0].1, |(.., answer)| answer);
+            let answer =
+                publication.voted.first().map_or_else(|| &publication.answers[0].1, |(.., answer)| answer);
             assert!((0..BUNDLE as usize).all(|index| said(answer, index) == Ok(choice)));
         }
         times.sort_unstable();

@@ -1,4 +1,4 @@
-//! Which payments get a vote, and when it is released.
+//! Which payments get a vote, and when it is published.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -16,17 +16,17 @@ fn nothing_is_signed_until_both_copies_hold_it() {
         let mut running = site.start().unwrap();
         let entry = site.entry(&mut running, &[site.sample.payment(1, 2, 0, 10)]);
         for to_witness in [witness_first, !witness_first] {
-            assert!(running.stamper.poll_release().is_none());
+            assert!(running.stamper.poll_publication().is_none());
             if to_witness {
                 site.save_at_witness(&mut running, &entry);
             } else {
                 site.save_locally(&mut running, &entry);
             }
         }
-        let release = running.stamper.poll_release().unwrap();
-        let answer = &release.answers[0].1;
+        let publication = running.stamper.poll_publication().unwrap();
+        let answer = &publication.answers[0].1;
         answer.vote.as_ref().unwrap().verify(&site.sample.network, &answer.bundle).unwrap();
-        release.record.verify(&site.sample.network).unwrap();
+        publication.record.verify(&site.sample.network).unwrap();
     }
 }
 
@@ -61,9 +61,9 @@ fn a_duplicate_gets_its_original_vote_even_after_a_restart() {
     let (payment, other) = (site.sample.payment(1, 2, 0, 10), site.sample.payment(3, 2, 0, 10));
     let first = site.submit(&mut running, &[other, payment]);
     for _ in 0..2 {
-        let release = site.commit(&mut running, &[payment]);
-        let again = &release.answers[0].1;
-        assert!(release.record.stamps.is_empty() && again.vote.is_none() && again.refusals.is_empty());
+        let publication = site.commit(&mut running, &[payment]);
+        let again = &publication.answers[0].1;
+        assert!(publication.record.stamps.is_empty() && again.vote.is_none() && again.refusals.is_empty());
         assert_eq!(again.earlier, [(first.bundle, first.vote.clone().unwrap())]);
         running = site.start().unwrap();
     }
@@ -113,13 +113,13 @@ proptest! {
             let terms = site.with_floor(terms, if action == 1 { floor.min(offset) } else { 0 });
             let payment = terms.sign(&site.sample.network, &site.sample.wallet(payer));
             let free = (offset..offset + amount).all(|point| !taken.contains(&(payer, point)));
-            let release = site.commit(&mut running, &[payment]);
-            prop_assert_eq!(release.answers[0].1.vote.as_ref().is_some_and(|vote| vote.covers(0)), free);
+            let publication = site.commit(&mut running, &[payment]);
+            prop_assert_eq!(publication.answers[0].1.vote.as_ref().is_some_and(|vote| vote.covers(0)), free);
             if free {
                 taken.extend((0..terms.allowance.floor.0).chain(offset..offset + amount).map(|point| (payer, point)));
             }
             if action == 0 {
-                running.chain.pruner().prune(release.entry.head.replay_from.0).unwrap();
+                running.chain.pruner().prune(publication.entry.head.replay_from.0).unwrap();
                 site.disk.crash(number);
                 running = site.start().unwrap();
             }

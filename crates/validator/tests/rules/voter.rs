@@ -135,10 +135,14 @@ impl Voter {
 
     pub fn send(&mut self, sender: Sender, bundle: &Bundle, proposal: Option<Proposal>) -> Answer {
         self.queue(sender, bundle, proposal).unwrap();
-        let mut release = self.site.commit(&mut self.running, &[]);
-        self.logged += release.entry.bodies.iter().map(|body| body.0.len()).sum::<usize>();
-        let answer = release.voted.pop().map_or_else(|| release.answers.remove(0).1, |(.., answer)| answer);
-        assert_eq!(answer.vote.iter().filter(|vote| vote.is_logged()).count(), release.record.stamps.len());
+        let mut publication = self.site.commit(&mut self.running, &[]);
+        self.logged += publication.entry.bodies.iter().map(|body| body.0.len()).sum::<usize>();
+        let answer =
+            publication.voted.pop().map_or_else(|| publication.answers.remove(0).1, |(.., answer)| answer);
+        assert_eq!(
+            answer.vote.iter().filter(|vote| vote.is_logged()).count(),
+            publication.record.stamps.len()
+        );
         if let Some(vote) = &answer.vote {
             vote.verify(&self.site.sample.network, &answer.bundle).unwrap();
             for (index, payment) in bundle.payments().iter().enumerate() {

@@ -51,7 +51,7 @@ pub(super) fn check_room(
         return Ok(());
     }
     let between = |pair: &[Range]| Range { start: pair[0].end, end: pair[1].start };
-    // The highest are named, since a busy wallet no longer has the lowest at hand.
+    // The refusal names the highest holes, since a busy wallet no longer has the payments of the lowest at hand.
     Err(Refusal::TooManyHoles(
         held.highest().windows(2).rev().take(MAX_NAMED_HOLES).rev().map(between).collect(),
     ))

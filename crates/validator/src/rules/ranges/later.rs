@@ -17,9 +17,9 @@ type VoteKey = (AccountKey, Offset, PaymentId, Round);
 
 #[derive(Default)]
 pub(in crate::rules) struct Later {
-    /// The archive, and the `first_yes` of a yes.
+    /// For each vote, the archive that proposed it, and the `first_yes` if it is a yes.
     votes: BTreeMap<VoteKey, (u16, Option<Timestamp>)>,
-    /// By their ends. Those of one account and round are no rivals, so they do not overlap.
+    /// The yeses, by where their ranges end. Those of one account and round are not rivals, so they do not overlap.
     yeses: BTreeMap<(AccountKey, Round, Offset), Claim>,
     counts: BTreeMap<(AccountKey, u16), usize>,
 }

@@ -7,15 +7,17 @@
 use foldhash::HashMap;
 use tallyline_protocol::BankIndex;
 
-/// About 1.2 GB of memory, if each is a yes of another account.
+/// An archive's default quota. It takes about 1.2 GB of memory, if each vote is a yes for a different account.
 pub const LATER_VOTES: usize = 1 << 22;
 
 const BANKS_PART: usize = 4;
-/// That leaves an account 65,536: two rounds of all that two wallets may have open.
+/// One account may have one part in this many of the quota. By default that is 65,536 votes: two rounds of all that two wallets
+/// may have open.
 const ACCOUNTS_PART: usize = 64;
 const FEW: usize = 32;
 
-/// A whole shard must fit in one entry of the log, at up to 120 bytes a vote. In one that has this many, an account may have only a few.
+/// A whole shard must fit in one entry of the log, at up to 120 bytes a vote. In a shard that has this many votes, an account may
+/// have only a few.
 const CROWDED_SHARD: usize = 1 << 18;
 
 pub(super) struct LaterQuota {

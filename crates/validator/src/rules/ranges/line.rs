@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tallyline_chain::Yes;
 use tallyline_protocol::{Claim, Generation, Kind, Offset, Run};
 
-/// One account's marks on its line. None of the numbers ever falls, so a reason for a no lasts for ever.
+/// The bounds that yeses have set on one account's line. None of the numbers ever falls, so a reason for a no lasts for ever.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(in crate::rules) struct Line {
     pub floor: Offset,

@@ -1,4 +1,4 @@
-//! What this validator has voted for on each account's line: the points taken in round 0, the marks that those yeses have left,
+//! What this validator has voted for on each account's line: the points taken in round 0, the bounds that those yeses have set,
 //! and the votes of later rounds. This is all the state that safety needs.
 //!
 //! The table is sharded so that neither growing a shard nor copying one into the log holds up a seal for long.

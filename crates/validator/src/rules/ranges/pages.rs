@@ -59,7 +59,7 @@ impl Pages {
         if range.is_empty() {
             return;
         }
-        // One page more than it can touch, so that pages which have shrunk are joined.
+        // Repack one page more than the range can touch, so that pages which have shrunk are joined.
         let first = self.pages.partition_point(|page| page.start <= range.start).saturating_sub(2);
         let after = self.pages.partition_point(|page| page.start <= range.end).max(1);
         let mut touched = RangeSet::from(ranges(&self.pages[first..after]).collect::<Vec<_>>());

@@ -8,7 +8,7 @@ use tallyline_protocol::BankIndex;
 
 use super::packing::MAX_PACKED;
 
-/// About 2.8 GB of memory, if each is an account.
+/// A bank's default quota. It takes about 2.8 GB of memory, if each range is of a different account.
 pub const RANGES_A_BANK: usize = 1 << 26;
 
 pub(super) struct Quota {
@@ -34,7 +34,8 @@ impl Quota {
         self.held.values().copied().max().unwrap_or(0)
     }
 
-    /// The bank as signer has a sixteenth more, so that it can freeze accounts whatever its customers have used.
+    /// Whether a bank's quota is used up. Payments that the bank signs itself have a sixteenth more, so that it can freeze
+    /// accounts whatever its customers have used.
     pub(super) fn is_spent(&self, bank: BankIndex, by_bank: bool) -> bool {
         self.held(bank) >= self.most.saturating_add(if by_bank { self.most.div_ceil(16) } else { 0 })
     }

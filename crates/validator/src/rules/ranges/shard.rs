@@ -121,7 +121,7 @@ impl Shard {
                 (line, ranges.find(|held| held.overlaps(&range)))
             }
         };
-        // Ranges that touch are joined, so no two cover a third between them.
+        // Held ranges that touch are joined, so `range` is wholly taken only if a single one covers it.
         let taken = match overlapping {
             None => Taken::Nothing,
             Some(held) if held.start <= range.start && range.end <= held.end => Taken::All,
@@ -197,7 +197,7 @@ impl Shard {
         (line, unpack(packed))
     }
 
-    /// Sets them.
+    /// Sets the line and ranges of such an account.
     fn put(&mut self, key: AccountKey, line: Line, set: &RangeSet) {
         if set.ranges().len() <= MAX_PACKED {
             self.few.insert(key, &join(&line, set.ranges().iter().copied()));

@@ -3,7 +3,7 @@
 
 use super::AccountKey;
 
-/// A new index is this many eighths full, and takes rows until it is that many.
+/// How many eighths of its slots an index has filled when it is new, and when it takes no more rows.
 const EIGHTHS_FULL: (usize, usize) = (4, 6);
 
 #[derive(Default)]
@@ -12,7 +12,7 @@ pub(super) struct Starts {
     used: usize,
 }
 
-/// A tag of zero marks an empty one.
+/// A slot is empty if its tag is zero.
 #[derive(Clone, Copy, Default)]
 struct Slot {
     tag: u8,

@@ -1,7 +1,7 @@
-//! The released log, as readers see it: the last second or so from memory, and the rest from disk.
+//! The published log, as readers see it: the last second or so from memory, and the rest from disk.
 //!
 //! The disk also holds entries that the witness has not acknowledged, so every read here stops at the newest
-//! release. Readers pull at their own pace, and the validator keeps nothing for one that falls behind.
+//! publication. Readers pull at their own pace, and the validator keeps nothing for one that falls behind.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -26,7 +26,7 @@ const TAIL_BYTES: RangeInclusive<usize> = 48 << 20..=512 << 20;
 const TAIL_ENTRIES: usize = 1024;
 
 /// How many records one read returns.
-const RUN: u64 = 128;
+const RECORDS_A_READ: u64 = 128;
 
 /// After a stranger's read, the next waits this many times as long as it took. So strangers get a quarter of one
 /// thread's time at the disk, and the busier that payments keep the machine, the fewer reads that is.
@@ -41,18 +41,18 @@ pub(super) enum ClientKind {
     Stranger,
 }
 
-pub(super) struct Feed {
+pub(super) struct ServedLog {
     pub(super) identity: Identity,
     pub(super) scrubber: Arc<Scrubber>,
     pub(super) history: History,
     tail: RwLock<Tail>,
-    released: watch::Sender<Sequence>,
+    published: watch::Sender<Sequence>,
     reads: [Arc<Semaphore>; 2],
 }
 
 #[derive(Default)]
 struct Tail {
-    /// The bodies of consecutive entries up to the newest release, each with its record as a ready frame.
+    /// The bodies of consecutive entries up to the newest publication, each with its record as a ready frame.
     entries: VecDeque<(Arc<Bodies>, Bytes)>,
     bytes: usize,
 }
@@ -108,20 +108,20 @@ impl Tail {
     }
 }
 
-impl Feed {
-    /// The feed of a log that has just been reconciled, so that all of it may be signed.
+impl ServedLog {
+    /// Serves a log that has just been reconciled, so that all of it may be signed.
     pub(super) fn new(identity: Identity, history: History, scrubber: Arc<Scrubber>) -> Self {
-        let (released, reads) =
+        let (published, reads) =
             (watch::Sender::new(history.next()), [2, 1].map(Semaphore::new).map(Arc::new));
-        Self { identity, scrubber, history, tail: RwLock::default(), released, reads }
+        Self { identity, scrubber, history, tail: RwLock::default(), published, reads }
     }
 
     pub(super) fn first(&self) -> Sequence {
         self.history.first()
     }
 
-    pub(super) fn released(&self) -> Sequence {
-        *self.released.borrow()
+    pub(super) fn published(&self) -> Sequence {
+        *self.published.borrow()
     }
 
     /// Must come before any answer that has a vote from the entry, or that vote could look like a forgotten one.
@@ -129,47 +129,51 @@ impl Feed {
         let (next, frame) = (entry.sequence().next(), frame(record));
         let (bodies, mut tail) = (Bodies::new(&entry.head, entry.bodies), self.tail.write());
         tail.push(bodies, frame);
-        // Moved under the lock, so that nobody can hold a seal that is not yet counted as released.
-        self.released.send_replace(next);
+        // Moved under the lock, so that nobody can hold a seal that is not yet counted as published.
+        self.published.send_replace(next);
     }
 
     /// Finds out whether the validator's key has signed `shown` though its log does not have it.
     pub(super) async fn check_shown(&self, shown: SealOrVote, kind: ClientKind) -> Result<Option<Amnesia>> {
-        let (identity, released) = (self.identity.clone(), self.released());
-        self.read(kind, move |history| check_shown(&identity, history, released, &shown)).await
+        let (identity, published) = (self.identity.clone(), self.published());
+        self.read(kind, move |history| check_shown(&identity, history, published, &shown)).await
     }
 
     pub(super) async fn find(&self, start: Start, kind: ClientKind) -> Result<Sequence> {
-        let released = self.released();
+        let published = self.published();
         match start {
             Start::At(sequence) => Ok(sequence),
-            Start::Newest => Ok(Sequence(released.0 - 1)),
-            Start::Before(time) => self.read(kind, move |history| history.last_before(time, released)).await,
+            Start::Newest => Ok(Sequence(published.0 - 1)),
+            Start::Before(time) => self.read(kind, move |history| history.last_before(time, published)).await,
         }
     }
 
-    /// Waits until `from` is released, and returns the frames of one or more records starting there.
+    /// Waits until `from` is published, and returns the frames of one or more records starting there.
     pub(super) async fn records(&self, from: Sequence, kind: ClientKind) -> Result<Vec<Bytes>> {
-        let released =
-            *self.released.subscribe().wait_for(|&next| from < next).await.expect("the feed has the sender");
+        let published = *self
+            .published
+            .subscribe()
+            .wait_for(|&next| from < next)
+            .await
+            .expect("the served log has the sender");
         if let Some(entries) = self.tail.read().from(from) {
-            return Ok(entries.take(RUN as usize).map(|(_, frame)| frame.clone()).collect());
+            return Ok(entries.take(RECORDS_A_READ as usize).map(|(_, frame)| frame.clone()).collect());
         }
         let identity = self.identity.clone();
         self.read(kind, move |history| {
             let sign = |sequence| {
                 Ok(frame(history.head(Sequence(sequence))?.sign(&identity.network, &identity.key)))
             };
-            // A later record that cannot be read is the first of the next call.
-            let mut run = (from.0..released.0.min(from.0 + RUN)).map(sign);
-            run.next().into_iter().chain(run.take_while(Result::is_ok)).collect()
+            // Only the first record's error is returned. A later record that cannot be read will be the first of the next call.
+            let mut frames = (from.0..published.0.min(from.0 + RECORDS_A_READ)).map(sign);
+            frames.next().into_iter().chain(frames.take_while(Result::is_ok)).collect()
         })
         .await
     }
 
-    /// An entry's bodies, if it is released and retained.
+    /// An entry's bodies, if it is published and retained.
     pub(super) async fn bodies(&self, sequence: Sequence, kind: ClientKind) -> Result<Option<Arc<Bodies>>> {
-        if sequence >= self.released() {
+        if sequence >= self.published() {
             return Ok(None);
         }
         if let Some((bodies, _)) = self.tail.read().from(sequence).and_then(|mut entries| entries.next()) {
@@ -195,7 +199,7 @@ impl Feed {
         Ok(self.read(kind, move |_| Bundle::decode(&identity.network, body).ok()).await)
     }
 
-    /// What a released entry says of a bundle whose body is not with it.
+    /// What a published entry says of a bundle whose body is not with it.
     pub(super) async fn loss_notice(
         &self,
         sequence: Sequence,
@@ -226,7 +230,7 @@ impl Feed {
         let turn = self.reads[kind as usize].clone().acquire_owned().await;
         let (history, (reply, outcome)) = (self.history.clone(), oneshot::channel());
         tokio::task::spawn_blocking(move || {
-            // The turn goes with the thread, since a client that asks for something else does not stop the read.
+            // The thread holds the turn until the read ends, since a client that asks for something else does not stop the read.
             let (_turn, began) = (turn, Instant::now());
             let _client_has_moved_on = reply.send(work(&history));
             if let ClientKind::Stranger = kind {

@@ -6,18 +6,18 @@ use parking_lot::Mutex;
 use tallyline_protocol::BundleRoot;
 use tokio::sync::Semaphore;
 
-pub(super) struct Credit {
+pub(super) struct Allotment {
     total: usize,
     left: Semaphore,
     unanswered: Mutex<VecDeque<(BundleRoot, usize)>>,
 }
 
-impl Credit {
+impl Allotment {
     pub(super) fn new(total: usize) -> Self {
         Self { total, left: Semaphore::new(total), unanswered: Mutex::default() }
     }
 
-    /// Waits until the link can afford a bundle. An oversized one takes all the credit, and is then refused.
+    /// Waits until the link can afford a bundle. An oversized one takes all the allotment, and is then refused.
     pub(super) async fn spend(&self, bundle: BundleRoot, cost: usize) {
         let cost = cost.min(self.total);
         self.left.acquire_many(cost as u32).await.expect("it is never closed").forget();
@@ -41,14 +41,14 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn a_flooding_link_is_not_read_beyond_its_credit_until_it_is_answered() {
-        let (credit, bundle) = (Credit::new(2000), BundleRoot([1; 32]));
+    async fn a_flooding_link_is_not_read_beyond_its_allotment_until_it_is_answered() {
+        let (allotment, bundle) = (Allotment::new(2000), BundleRoot([1; 32]));
         let is_read =
-            async |cost| tokio::time::timeout(Duration::ZERO, credit.spend(bundle, cost)).await.is_ok();
+            async |cost| tokio::time::timeout(Duration::ZERO, allotment.spend(bundle, cost)).await.is_ok();
         for sent in 0..50 {
             assert_eq!(is_read(200).await, sent < 10);
         }
-        credit.restore(bundle);
+        allotment.restore(bundle);
         assert_eq!([is_read(usize::MAX).await, is_read(200).await, is_read(1).await], [false, true, false]);
     }
 }
