@@ -29,7 +29,7 @@ async def lose_packets(nodes: list[Node], seconds: float) -> None:
 
 def narrow(mbits: int) -> None:
     """All that comes from `FAR` shares a line of this width, whose queue holds 50 ms."""
-    shell("tc qdisc del dev lo root 2>/dev/null; tc qdisc add dev lo root handle 1: htb")
+    shell("tc qdisc del dev lo root || true; tc qdisc add dev lo root handle 1: htb")
     shell(f"tc class add dev lo parent 1: classid 1:1 htb rate {mbits}mbit quantum 60000")
     shell(f"tc qdisc add dev lo parent 1:1 bfifo limit {max(mbits * 6250, 131072)}")
     shell(f"tc filter add dev lo parent 1: protocol ip u32 match ip src {FAR} flowid 1:1")
