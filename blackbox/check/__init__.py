@@ -19,6 +19,7 @@ from . import (  # noqa: F401 (their checks)
     finality,
     gaps,
     holes,
+    keys,
     latecomers,
     light,
     liveness,

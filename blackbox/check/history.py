@@ -15,7 +15,7 @@ from ..journal import LIES, SECOND, indexes
 from ..protocol import evidence, proof
 from ..protocol.bounds import Timing
 from ..protocol.log import Export
-from ..protocol.network import Network
+from ..protocol.network import AMENDED, Network
 from ..protocol.payment import Payment
 from ..protocol.wire import Refused, decode
 from .ledger import Ledger
@@ -43,6 +43,7 @@ class History:
 
     def __init__(self, folder: Path):
         self.network = Network.load(folder / "network.toml")
+        self.network.learn(folder / AMENDED)
         self.quorum = self.network.quorum
         self.events: dict[str, list[dict]] = defaultdict(list)
         for event in journal.read(folder / "clients.jsonl") + journal.read(folder / "faults.jsonl"):

@@ -7,7 +7,7 @@ EVERY_RECORD = "B1 B2 B3 B4 B5 B6 B8 B11 D1 D2 D5 D6 D7 D8 D12 D23 D24 D25 D26 D
 
 
 def tried(h: History) -> list[str]:
-    return EVERY_RECORD.split() + h.declared() + ["E5"] * h.network.is_closed
+    return EVERY_RECORD.split() + h.declared() + ["E5", "D64"] * h.network.is_closed
 
 
 def figures(h: History) -> dict:

@@ -9,7 +9,7 @@ from typing import Any
 
 from ..journal import SECOND
 from ..protocol.wire import integer
-from ..record.outsiders import FIRST_SALARY, FUNDS, OLD_KEY, PAYEE
+from ..record.outsiders import FIRST_SALARY, FUNDS, NO_ANSWER, OLD_KEY, PAYEE
 from .history import History
 from .liveness import no_archive
 from .registry import SLOW, STUCK, check
@@ -69,11 +69,11 @@ def a_refusal_does_not_tell_whether_an_account_exists(h: History) -> Iterator[st
     """A replaced key knows that it does. A server that is down or behind answers nothing or 503."""
     for event in (event for event in h.events["outsider"] if event["visitor"] not in (PAYEE, OLD_KEY)):
         answers = {(answer["status"], base64.b64decode(answer["content"])) for answer in event["answers"]}
-        if len(answers) > 1 and not {status for status, _ in answers} & {0, 503}:
+        if len(answers) > 1 and not {status for status, _ in answers} & NO_ANSWER:
             yield f"{event['route']} gives {event['visitor']} {sorted(answers)}"[:600]
 
 
-@check("E5", SLOW)
+@check("E5 D64", SLOW)
 def a_revoked_pass_loses_its_streams_in_thirty_seconds(h: History) -> Iterator[str]:
     """A delivery node has to ask an archive."""
     for revoked in h.events["passes revoked"]:
@@ -85,7 +85,7 @@ def a_revoked_pass_loses_its_streams_in_thirty_seconds(h: History) -> Iterator[s
                 yield f"{stream['url']} was open {(stream['last'] - revoked['at']) // SECOND} s after the new key"
 
 
-@check("E5")
+@check("E5 D64")
 def a_revoked_pass_opens_no_stream(h: History) -> Iterator[str]:
     for revoked in h.events["passes revoked"]:
         yield from (f"{e['url']} took it at {e['asked']}" for e in h.events["old stream"] if e["asked"] > revoked["at"])
@@ -107,7 +107,7 @@ def the_outsiders_were_answered_and_the_payee_sees_its_salary(h: History) -> Ite
     """Otherwise finding nothing would show nothing."""
     if not h.network.is_closed:
         return
-    secrets, answered = Secrets(h), [e for e in h.events["outsider"] if e["answers"][0]["status"] not in (0, 503)]
+    secrets, answered = Secrets(h), [e for e in h.events["outsider"] if e["answers"][0]["status"] not in NO_ANSWER]
     seen = {name for e in answered if e["visitor"] == PAYEE for name in secrets.shown_by(e["answers"][0])}
     if missed := set(secrets.names.values()) - seen:
         yield f"the payee was never shown the {sorted(missed)}"
@@ -115,5 +115,8 @@ def the_outsiders_were_answered_and_the_payee_sees_its_salary(h: History) -> Ite
     members_only = {f"{name} on a link to archives" for name in ("Confirmed", "Parcels")}
     if unanswered := routes - members_only - {event["route"] for event in answered if event["visitor"] != PAYEE}:
         yield f"no outsider had an answer from {sorted(unanswered)}"
+    asked = {(e["visitor"], e["route"]) for e in h.events["outsider"] if "on a link" not in e["route"]}
+    for visitor, route in sorted(asked - {(event["visitor"], event["route"]) for event in answered}):
+        yield f"{visitor} had no answer from {route}"
     if not (h.events["old stream"] and h.commands("as a stranger") and STRANGERS_READER in h.readers):
         yield "no stream was open when the key was replaced, or no stranger followed and audited"

@@ -4,15 +4,11 @@ import asyncio
 import contextlib
 import tomllib
 
-from ..journal import now
-from ..protocol.ballot import Ballot
-from ..protocol.log import Stamp
 from ..protocol.network import Network
 from ..protocol.payment import Payment
-from ..protocol.signatures import digest
-from ..protocol.wire import integer, listed
 from ..record.auditor import key_in
-from ..record.direct import bundle, greet, place, root, vote_in
+from ..record.direct import bundle, greet, vote_in
+from ..record.impostors.forgery import receipt_of, signed_yes
 from ..rig import Rig
 
 
@@ -52,11 +48,4 @@ def forged_receipt(
     rig: Rig, network: Network, forger: int, payment: Payment, votes: list[bytes], sequence: int
 ) -> bytes:
     key = key_in(rig.folder / "keys" / f"validator-{forger}.key", "signing")
-    numbers = integer(forger) + integer(sequence) + integer(now())
-    forged = (
-        numbers
-        + b"\0\0"
-        + key.sign(b"tl/vote", digest(b"tl/vote", network.id + numbers + Stamp(root(payment), Ballot()).leaf()))
-    )
-    part = place(payment) + listed([*votes, forged])
-    return b"TLY1" + network.id + b"\0" + payment.encode() + listed([part])
+    return receipt_of(network, payment, [*votes, signed_yes(network, key, forger, sequence, payment)])

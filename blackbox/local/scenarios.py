@@ -9,7 +9,7 @@ from dataclasses import dataclass, replace
 from functools import partial
 
 from ..journal import SECOND, liars
-from ..rig import Rig, faults, free_ports, lines, mirrors, planned, privacy, pruning
+from ..rig import Rig, amending, faults, free_ports, lines, mirrors, planned, privacy, pruning
 from ..rig import disks as bad
 from . import amendments, hole_fills
 
@@ -250,6 +250,22 @@ def start_with_a_newcomer(rig: Rig) -> None:
     amendments.prepare(rig)
 
 
+def new_keys(rig: Rig) -> None:
+    """Every validator in turn, the first twice, and both banks. With most of the changes, a disk is lost."""
+    named, (first, second) = rig.named, rig.named("bank")
+    emptied = [[], named("validator", 1), named("witness", 2), named("archive", 0), [first], [], named("archive", 1)]
+    for validator, nodes in zip(named("validator") + named("validator", 0), emptied):
+        time.sleep(2)
+        amending.change_key(rig, validator, nodes)
+    for bank, restart in ((first, partial(faults.kill, seconds=0.3)), (second, mirrors.lose_both)):
+        amending.publish_bank_key(rig, bank, overlap_s=3600)
+        restart(rig, [bank])
+    # They start again on the founding file.
+    for index in range(2):
+        faults.kill(rig, named("gateway", index) + named("delivery", index), 0.3)
+    amending.fetch(rig)
+
+
 def busy_day(rig: Rig) -> None:
     named = rig.named
     time.sleep(3)
@@ -345,6 +361,7 @@ SCENARIOS = {
     "overload": Scenario(96, overload, start_rationed, background_rate=30),
     "crashes": Scenario(56, crashes),
     "amendments": Scenario(60, lambda rig: amendments.run(rig, RECOVER_S), start_with_a_newcomer, extras=("newcomer",)),
+    "new-keys": Scenario(48, new_keys, start_few, extras=("founders",)),
     "checkouts": Scenario(32, busy_day, start_few, extras=("checkouts",)),
     "clocks-and-cuts": hosted(
         50,
@@ -407,7 +424,7 @@ SCENARIOS = {
     "floods": Scenario(60, floods, start_few, background_rate=30, extras=("afar",)),
 }
 CLOSED = ("crashes", "disks", "liars", "checkouts", "splits-and-crashes", "splits-and-liars", "amendments", "sdk")
-CLOSED += ("bad-disks",)  # for its full logging
+CLOSED += ("new-keys", "bad-disks")  # the last for its full logging
 SCENARIOS |= {f"closed-{name}": replace(SCENARIOS[name], is_closed=True) for name in CLOSED}
 
 # What the self-tests spoil.
@@ -433,6 +450,7 @@ TRIES = {
     "liars": "B9 B16",
     "lost-history": "B13 B21 D19 D21",
     "mirrors": "D18 D28",
+    "new-keys": "B19 D3 D10 D15 D20 D59 D61 E2",
     "one-forgets": "D9 D13",
     "orders": "B19 D28 E2 E4",
     "overload": "D40",

@@ -47,8 +47,7 @@ def check(names: list[str], out: Path | None, scale: float | None, jobs: int) ->
         local.build_sdk()
     cores = sorted(os.sched_getaffinity(0))
     is_release = names == release.RUNS
-    jobs = min(max(jobs, is_release * len(cores) // release.CORES_EACH), len(cores))
-    shares = [cores[job * len(cores) // jobs : (job + 1) * len(cores) // jobs] for job in range(jobs)]
+    shares = _shares(cores, len(cores) // release.STAGES[-1][1] if is_release else jobs)
     if scale is None and not is_release and any(name.startswith("heavy/") for name in names):
         os.sched_setaffinity(0, shares[0])
         scale = heavy.scale_that_fits(PROGRAMS)
@@ -58,14 +57,22 @@ def check(names: list[str], out: Path | None, scale: float | None, jobs: int) ->
         with Runner(out, scale or 1) as runner:
             if is_release:
                 runner.start([release.BACKGROUND], [cores[-release.BACKGROUND_CORES :]], is_apart=True)
-                runner.record(release.ALONE, [cores[: -release.BACKGROUND_CORES]])
-            runner.record(release.SIDE_BY_SIDE if is_release else timed, shares)
+                rest = cores[: -release.BACKGROUND_CORES] or cores
+                for stage, cores_each in release.STAGES:
+                    runner.record(stage, _shares(rest, 1 if stage is release.ALONE else len(rest) // cores_each))
+            else:
+                runner.record(timed, shares)
             runner.record([name for name in names if name not in timed], shares * UNTIMED_FOR_EACH_JOB)
     except KeyboardInterrupt:
         print("Interrupted")
         report(out)
         return False
     return report(out)
+
+
+def _shares(cores: list[int], jobs: int) -> list[list[int]]:
+    jobs = min(max(jobs, 1), len(cores))
+    return [cores[job * len(cores) // jobs : (job + 1) * len(cores) // jobs] for job in range(jobs)]
 
 
 def report(out: Path) -> bool:

@@ -8,6 +8,9 @@ from .bounds import Quorum
 from .signatures import digest, holds
 from .wire import integer, require, sized
 
+# In a record, the network file with the amendments that have been made since.
+AMENDED = "amended.toml"
+
 
 @dataclass
 class Network:
@@ -68,6 +71,11 @@ class Network:
         else:
             self.later_keys.setdefault(holder + 65_536, key)
 
+    def learn(self, path: Path) -> None:
+        """Takes the amendments of that network file, if there is one."""
+        for signed in tomllib.loads(path.read_text()).get("amendments", []) if path.exists() else ():
+            self.amend(signed)
+
     def add_bank(self, key: bytes) -> int:
         self.bank_keys.append(key)
         return len(self.bank_keys) - 1
@@ -87,6 +95,5 @@ class Network:
         currency = file.get("currency", {}).get("code", "XTS")
         id, is_closed = digest(b"tl/network", content), file.get("closed", False)
         network = Network(id, quorum, *keys, *urls, len(keys[1]), archives, currency, is_closed, seconds * 10**6)
-        for signed in file.get("amendments", []):
-            network.amend(signed)
+        network.learn(path)
         return network

@@ -14,6 +14,7 @@ from .checkouts import Checkouts
 from .customer import ask_bank
 from .deceived import Deceived
 from .direct import Direct
+from .founders import Founders
 from .gibberish import Gibberish
 from .households import HOUSEHOLDS, Household
 from .impostors.turncoat import Turncoat
@@ -45,6 +46,7 @@ EXTRAS = {
     "afar": "a wallet pays directly from another loopback address, so only for a network on this machine",
     "checkouts": "shops ask for payments, pay back and refund, while their tills are killed and go back to backups",
     "newcomer": "customers use a bank that is added and suspended meanwhile, so only for a network on this machine",
+    "founders": "wallets keep the founding network file while keys change, so only for a network on this machine",
     "splits": "votes are split, for cheats, for devices that share a key, and for a shop with many terminals",
     "orders": "a bank's operator freezes accounts, replaces keys and withdraws, and thieves try the old keys",
     "turncoat": "the recorder lies in the place of the last archive, so only for a network on this machine",
@@ -73,6 +75,7 @@ class Recording:
         self.users += [Misled(session, False), Misled(session, True), Tills(session)] if "backups" in extras else []
         self.users += [Checkouts(session)] if "checkouts" in extras else []
         self.users += [Newcomer(session)] if "newcomer" in extras else []
+        self.users += [Founders(session, self.stories)] if "founders" in extras else []
         self.users += [Gibberish(session)] if "frames" in extras else []
         self.users += [Blinkered(session, self.observers)] if "blinkered" in extras else []
         self.users += [Turncoat(session)] if "turncoat" in extras else []

@@ -36,6 +36,10 @@ def write_last_cut(folder: Path) -> list[Path]:
     return statements
 
 
+async def _audit_offline(session: Session, books: Path | str, *options, **notes) -> None:
+    await session.command("audit", "--from", f"{books}/log", *options, network=session.amended, **notes)
+
+
 async def close(session: Session) -> None:
     """The last statement's cut is the log that every vote is looked for in, so no payment may be sent after it.
 
@@ -50,7 +54,7 @@ async def close(session: Session) -> None:
     sources = ["network", *(f"archive-{i}" for i in range(len(session.network.archives)))]
     is_closed = session.network.is_closed
     await asyncio.gather(
-        run("audit", "--cut", "cut.json", "--from", "books/log", "--jsonl", "audit.jsonl", step="audit"),
+        _audit_offline(session, "books", "--cut", "cut.json", "--jsonl", "audit.jsonl", step="audit"),
         *(run("audit", "--cut", "cut.json", "--from", source, step="same cut") for source in sources),
         *(run("audit", "--from", source, "--evidence", f"evidence/{source}", step="newest") for source in sources),
         *(run("audit", "--cut", "cut.json", "--from", s, "--from", "books/log", step="two sources") for s in sources),
@@ -83,7 +87,7 @@ async def _ask_for_order(session: Session) -> None:
     first, *_, last = session.confirmed
     for pair in ((last, first), session.confirmed[:2]):
         ids = [payment.id for payment in pair]
-        await session.command("audit", "--from", "books/log", "--order", *ids, step="order", ids=ids)
+        await _audit_offline(session, "books", "--order", *ids, step="order", ids=ids)
 
 
 def _flip_a_bit(session: Session, content: bytes) -> bytes:
@@ -105,7 +109,7 @@ async def _spoil_books(session: Session) -> None:
     content = log.read_bytes()
     half = len(content) // 2
     log.write_bytes(_flip_a_bit(session, content[:half]) + content[half:])
-    await session.command("audit", "--from", copy / "log", step="spoiled")
+    await _audit_offline(session, copy, step="spoiled")
     shutil.rmtree(copy)
 
 

@@ -65,7 +65,12 @@ class Customer:
         bank, file = self.session.bank_keys.get(self.account.bank), self.session.keys / f"bank-{self.account.bank}.key"
         if file.exists():
             bank = SecretKey(bytes.fromhex(tomllib.loads(file.read_text())["signing"]))
-        return bank and self.allowance._replace(floor=floor).signed(self.session.network, bank, self.account)
+        if not bank:
+            return None
+        self.session.learn_keys()
+        later = self.session.network.later_bank_keys.items()
+        term = next((term for (_, term), key in later if key == bank.public), 0)
+        return self.allowance._replace(floor=floor, term=term).signed(self.session.network, bank, self.account)
 
     async def open(self, amount: int = 0) -> "Customer":
         if bank := self.session.bank_keys.get(self.account.bank):

@@ -31,6 +31,8 @@ from .session import RETRY_AFTER_S, Session, encoded
 FUNDS, FIRST_SALARY = 2**47, 51_234_567_890_123
 PAYEE, OLD_KEY = "the payee", "a replaced key"
 LISTEN_S, REST_S, AT_ONCE = 0.3, 1, 4
+# The statuses of a server that is down or behind.
+NO_ANSWER = {0, 503}
 
 
 def _text(content: bytes) -> str:
@@ -51,6 +53,9 @@ class Outsiders:
         self.old: dict[Account, Customer] = {}
         self.routes: dict[str, list[tuple[str, str]]] = {}
         self.streams: list[asyncio.Task[None]] = []
+        # Pairs of a visitor and a route.
+        self.asked: set[tuple[str, str]] = set()
+        self.answered: set[tuple[str, str]] = set()
 
     async def open(self) -> None:
         session, parties = self.session, (self.employer, self.employee)
@@ -130,10 +135,14 @@ class Outsiders:
             await asyncio.sleep(1 if opened.is_set() else RETRY_AFTER_S)
 
     async def _keep_asking(self) -> None:
-        """Every visitor has a turn, however slow the machine is."""
+        """Until every route has answered every visitor, however slow the machine is and whenever nodes are down."""
         for turn, visitor in enumerate(itertools.cycle(self.passes)):
             if turn >= len(self.passes) and not self.session.running():
-                return
+                if not (waiting := {each for each, _ in self.asked - self.answered}):
+                    return
+                if visitor not in waiting:
+                    continue
+            self.session.learn_keys()
             salary = self.session.random.choice([self.salaries[0], *self.salaries[-2:]])
             receipt = proof.verify(self.session.network, base64.b64decode(self.session.receipts[salary]))
             assert isinstance(receipt, proof.Endorsement)
@@ -198,6 +207,9 @@ class Outsiders:
                 status, content = await fetch(method, target, body, header, LISTEN_S)
                 answers.append({"request": _text(url.encode() + body), "status": status, "content": _text(content)})
             self.session.journal.write("outsider", visitor=visitor, route=question["route"], answers=answers)
+            self.asked.add((visitor, question["route"]))
+            if answers[0]["status"] not in NO_ANSWER:
+                self.answered.add((visitor, question["route"]))
 
     async def _ask_on_links(self, receipt: proof.Endorsement, turn: int) -> None:
         """With no key, or with one that is not listed. A gateway is asked nothing, as a delivery node would do."""

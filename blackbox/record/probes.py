@@ -5,6 +5,7 @@ import base64
 import json
 
 from ..journal import OVERTIME_S, SECOND, json_lines, now, read
+from ..nowhere import nowhere
 from ..protocol.signatures import SecretKey
 from .customer import Customer, ask_bank
 from .http import call
@@ -16,6 +17,7 @@ CATCH_UP_S, QUIET_S = 30, 1.5
 
 
 async def run(session: Session) -> None:
+    session.learn_keys()
     await asyncio.gather(
         _read_from_the_start(session),
         _send_nonsense(session),
@@ -97,7 +99,10 @@ async def _pin_other_keys(session: Session) -> None:
         return [{"link_key": SecretKey().public.hex()} for _ in urls]
 
     network = session.network
-    file = session.network_with("other-keys", validators=others(network.validators), archives=others(network.archives))
+    roles = {"validators": others(network.validators), "archives": others(network.archives)}
+    if network.later_keys:  # It must not fetch those, which would take the place of the false ones.
+        roles |= {"gateways": None, "archives": [it | {"http": f"http://{nowhere(9)}"} for it in roles["archives"]]}
+    file = session.network_with("other-keys", **roles)
     for source in ("validators", "archive-0"):
         await session.command("audit", "--from", source, network=file, step="other keys")
 
@@ -106,6 +111,7 @@ async def _handle_receipts(session: Session, archive: int) -> None:
     """Packed ones, checked also with a network file whose addresses have changed; then posted back, true and false."""
     url, file = f"{session.network.archives[archive]}/v1", session.folder / f"packed-{archive}.receipt"
     moved = session.network_with(f"moved-{archive}", validators=None, gateways=None, archives=None, banks=None)
+    moved.write_text(moved.read_text() + "".join(session.amended.read_text().partition("[[amendments]]")[1:]))
     honest = [payment for payment in session.confirmed if payment.payer != payment.payee]
     for payment in honest[:: len(honest) // RECEIPTS + 1]:
         plain = await call("GET", f"{url}/payments/{payment.id}/receipt?packed=false")

@@ -16,7 +16,7 @@ from pathlib import Path
 from ..journal import OVERTIME_S, SECOND, Journal, json_lines, now
 from ..nowhere import nowhere
 from ..processes import Pid
-from ..protocol.network import Network
+from ..protocol.network import AMENDED, Network
 from ..protocol.payment import Payment
 from ..protocol.signatures import SecretKey
 from .auditor import become_auditor
@@ -62,6 +62,14 @@ class Session:
 
     def running(self) -> bool:
         return self.prolonged or now() < self.until
+
+    @property
+    def amended(self) -> Path:
+        """The network file for a command that is offline, and so cannot fetch later keys."""
+        return self.folder / AMENDED if (self.folder / AMENDED).exists() else self.network_file
+
+    def learn_keys(self) -> None:
+        self.network.learn(self.amended)
 
     @contextlib.asynccontextmanager
     async def within(self, allowed_s: float, what: str):

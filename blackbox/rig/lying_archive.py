@@ -26,7 +26,9 @@ def _fetch(url: str) -> dict:
 def at_random(url: str, pages: list[dict]) -> dict:
     if random.random() < 0.25:
         url = re.sub(r"/banks/(\d)/", lambda bank: f"/banks/{int(bank[1]) ^ 1}/", url)
-    pages.append(page := _fetch(url))
+    if "extract" not in (page := _fetch(url)):
+        raise OSError("it hangs up on any other question")
+    pages.append(page)
     old = random.choice(pages)
     return page | random.choice(
         [

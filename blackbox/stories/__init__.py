@@ -7,7 +7,22 @@ from pathlib import Path
 from ..journal import Journal
 from ..rig import NotSetUp, Rig
 from ..rig.packets import prepare
-from . import archives, banks, clocks, commands, cores, costs, crowds, gateways, offices, packets, tills  # noqa: F401 (their stories)
+from . import (  # noqa: F401 (their stories)
+    archives,
+    banks,
+    clocks,
+    commands,
+    cores,
+    costs,
+    crowds,
+    gateways,
+    keys,
+    nodes,
+    offices,
+    packets,
+    tills,
+    validators,
+)
 from .registry import STORIES, Story  # noqa: F401
 from .stage import Broken, Stage
 

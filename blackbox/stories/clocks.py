@@ -17,7 +17,7 @@ DAY_S = 86_400
 
 async def restart_with_a_clock(stage: Stage, nodes: list[Node], shift_s: int) -> Path:
     """Returns the file that says by how many seconds it is wrong."""
-    (shift := stage.rig.folder / "shift").write_text(str(shift_s))
+    (shift := stage.rig.folder / f"shift-of-{nodes[0]}").write_text(str(shift_s))
     await stage.stop(*nodes)
     stage.rig.start(nodes, env=stage.preloading("wrong_clock", CLOCK_SHIFT=shift))
     return shift

@@ -2,12 +2,14 @@
 
 import asyncio
 import itertools
+import os
 import shutil
 import signal
 import tomllib
 from typing import Any
 
 from ..journal import SECOND, now
+from ..record.impostors import server
 from ..rig.lines import BACK, OUT, Line
 from .registry import story
 from .stage import Stage, need, verdict
@@ -131,3 +133,28 @@ async def commands_say_what_they_may_lack(stage: Stage) -> str:
     fetched = await run("amendment", "fetch", network=copy)
     verdict(fetched["code"] or "may lack" in fetched["error"], f"`fetch` takes an empty list for whole: {fetched}")
     return "both say so"
+
+
+@story("D35 D41 D46")
+async def commands_outlast_a_closed_pipe_and_a_long_answer(stage: Stage) -> str:
+    rig, (gone, pipe), receipt = stage.rig, os.pipe(), stage.rig.folder / "paid.receipt"
+    os.close(gone)
+    await stage.stop(*(gateways := stage.named("gateway")))
+    rig.start(gateways, stdout=pipe, stderr=pipe)
+    await stage.ready(*gateways)
+    bill = "--to", await stage.account("bob"), "--amount", 1, "--receipt", receipt
+    argv = [rig.tallyline, "pay", "--network", rig.network, *stage.wallet("alice"), *bill]
+    code = await asyncio.to_thread(rig.spawn("pay", argv, stdout=pipe, stderr=pipe).wait)
+    verdict(code in (0, 1) and receipt.exists(), f"with a closed pipe, `pay` ends with {code} or has no receipt")
+    stage.receipt(receipt.read_bytes())
+
+    async def ramble(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        await server.raw_request(reader)
+        server.respond(writer, 503, {"code": "not_ready", "retry": True, "detail": "x" * 70_000})
+
+    file = stage.session.network_with("rambling", gateways=[{"http": f"http://{await server.listen(ramble)}"}])
+    code = await asyncio.to_thread(rig.spawn("status", [rig.tallyline, "status", "--network", file]).wait)
+    said = (rig.folder / "logs" / "status.log").read_text()
+    return verdict(
+        code == 0 and "xxx" in said and len(said) < 70_000, f"`status` ends with {code}, in {len(said)} bytes"
+    )

@@ -1,4 +1,4 @@
-"""Edges whose bundlers fail, and payments that a gateway parks."""
+"""Edges whose bundlers fail, payments that a gateway parks, and wallets that reach no gateway."""
 
 import asyncio
 import signal
@@ -8,7 +8,9 @@ from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
 from ..protocol.payment import Payment
-from ..record.http import gauge
+from ..record.http import call, gauge
+from ..record.purse import Purse
+from ..record.session import encoded
 from .registry import story
 from .stage import Stage, expect, need, verdict
 
@@ -107,3 +109,32 @@ async def a_forgotten_payment_is_sent_again(stage: Stage) -> str:
     verdict(answer.body.get("retry", False), f"a confirmed payment gets {answer}")
     await expect(asyncio.create_task(stage.session.deliver(sale)).done, "it gets its receipt")
     return f"it got {answer.body['code']}, and then its receipt"
+
+
+@story("D63 B6 D3", variants=("dead", "frozen"), is_timed=True, options=("--private",))
+async def the_sdk_pays_while_gateways_are(stage: Stage, variant: str) -> str:
+    """One validator is down, and then each archive in turn. Others pay through the archives meanwhile."""
+    rig, (payer, shop), purse = stage.rig, await stage.customers(), await Purse(stage.session, "payer", True).open()
+    archives, bills = stage.named("archive"), dict[str, tuple[str, int]]()
+
+    async def pay() -> None:
+        body = {"payment": encoded(payer.sign(shop.account, payer.claim(1), 1))}
+        while (await call("POST", f"{stage.chance.choice(archives).http}/v1/payments", body)).status != 200:
+            await asyncio.sleep(0.25)
+
+    rig.kill(stage.named("validator", 0))
+    rig.signal(stage.named("gateway"), signal.SIGKILL if variant == "dead" else signal.SIGSTOP)
+    for down in ([], *([archive] for archive in archives)):
+        rig.kill(down)
+        others = asyncio.create_task(steadily(2, pay))
+        for _ in range(4):
+            bill = f"bill-{len(bills)}"
+            bills[bill] = await stage.pay_bill(purse, str(shop.account), bill)
+        await expect((await others).done, "the others' payments confirm")
+        rig.start(down)
+        await stage.ready(*archives)
+    again, _ = await stage.pay_bill(purse, str(shop.account), "bill-0")
+    verdict(again == bills["bill-0"][0], "a bill is paid again")
+    await expect(lambda: stage.has_balance(shop, payer.offset + len(bills)), "each is credited once")
+    took_ms = [ms for _, ms in bills.values()]
+    return verdict(max(took_ms) <= 1000, f"its payments took these ms: {took_ms}")

@@ -16,11 +16,13 @@ from pathlib import Path
 from typing import Any
 
 from ..journal import OVERTIME_S, now
+from ..protocol import proof
 from ..protocol.payment import Payment
-from ..protocol.wire import decode
+from ..protocol.wire import Refused, decode
 from ..record import new_session
 from ..record.customer import Customer, ask_bank
 from ..record.http import Answer, call, gauge
+from ..record.purse import Purse
 from ..rig import Node, NotSetUp, Rig
 
 FUNDS = 10**9
@@ -82,6 +84,25 @@ class Stage:
     async def pay(self, payer: Customer, payee: Customer, amount: int = 1) -> Payment:
         await self.session.deliver(payment := payer.sign(payee.account, payer.claim(amount), amount))
         return payment
+
+    def receipt(self, file: bytes) -> proof.Endorsement:
+        self.session.learn_keys()
+        with contextlib.suppress(Refused):
+            if isinstance(receipt := proof.verify(self.session.network, file), proof.Endorsement):
+                return receipt
+        raise Broken(f"this is no receipt: {file.hex()}")
+
+    async def pay_bill(self, purse: Purse, payee: str, bill: str) -> tuple[str, int]:
+        """A cent, at the first attempt. Returns the id in its verified receipt, and the ms that it took."""
+        file, asked = self.rig.folder / "bill.receipt", now()
+        file.unlink(missing_ok=True)
+        terms = "--to", payee, "--amount", 1, "--reference", bill, "--receipt", file
+        said = await self.command("pay", "--wallet", purse.name, *terms, sdk=purse.sdk)
+        # Node's own start is not the SDK's time.
+        took_ms = said["elapsed_ms"] if purse.sdk else (now() - asked) // 1000
+        paid = self.receipt(file.read_bytes()).payment
+        verdict((str(paid.payee), paid.amount, paid.reference) == (payee, 1, bill.encode()), f"{bill} paid {paid}")
+        return paid.id, took_ms
 
     async def balance(self, customer: Customer) -> int | None:
         answer = await ask_bank(self.session, str(customer.account))
@@ -161,7 +182,8 @@ class Stage:
     def preloading(self, name: str, **files: Path) -> dict[str, str]:
         """The environment for a node that is to load this folder's C file of that name."""
         library, source = self.rig.folder / f"{name}.so", Path(__file__).with_name(f"{name}.c")
-        subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
+        if not library.exists():
+            subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
         return self.rig.environment | {key: str(file) for key, file in (files | {"LD_PRELOAD": library}).items()}
 
     @contextlib.asynccontextmanager
@@ -194,8 +216,8 @@ class Stage:
         await need(lambda: lines, "the load has made a report", 0)
         return json.loads(lines[-1])
 
-    def prune_soon(self, retention_s: int) -> None:
-        tuning, retention = {"checkpoint_cycle_kib": 4, "segment_kib": 4}, f"retention_s = {retention_s}"
+    def prune_soon(self, retention_s: int, **more: int) -> None:
+        tuning, retention = {"checkpoint_cycle_kib": 4, "segment_kib": 4, **more}, f"retention_s = {retention_s}"
         self.rig.reconfigure(self.named("validator"), "tuning", tuning, {"retention_s = 60": retention})
 
     async def outlast_retention(self, validators: list[Node] | None = None) -> None:

@@ -12,7 +12,9 @@ from ..protocol.account import Account
 from ..protocol.payment import Payment
 from ..record.customer import Customer
 from ..record.direct import Direct
+from ..rig import amending
 from ..rig.lines import BACK, OUT, Line
+from .clocks import restart_with_a_clock
 from .registry import story
 from .stage import Stage, expect, need, verdict
 
@@ -241,3 +243,84 @@ async def a_timely_receipt_is_handed_over_late(stage: Stage) -> str:
     accepted = await shop.run("wallet", "accept", "tea.receipt")
     await shop.ends_as("tea", "paid")
     return verdict(accepted["pays_request"], "`accept` says that it pays the request")
+
+
+@story("D34 D36", **BOTH)
+async def a_refund_is_paid_from_the_key_alone(stage: Stage, variant: str) -> str:
+    """It takes all that the shop owns, and is asked for once."""
+    shop, sink = Shop(stage, variant), await Customer(stage.session, bank=0).open()
+    everything = (await shop.run("wallet", "balance"))["spendable"]
+    await shop.run("pay", "--to", sink.account, "--amount", everything, "--reference", "stock")
+    buyer, id = await shop.pay(await shop.open("tea", 60))
+    await shop.ends_as("tea", "paid")
+    shop.folder.rename(old := shop.folder.with_suffix(".old"))
+    shop.folder.mkdir()
+    shutil.copy(old / "key.toml", shop.folder)
+    await shop.run("refund", "--payment", id, "--amount", PRICE, "--number", 1)
+    await expect(lambda: stage.has_balance(buyer, PRICE), "the refund arrives")
+    return "it is paid at the first attempt"
+
+
+@story("D33 D34", **BOTH)
+async def a_late_payment_is_refunded_by_hand(stage: Stage, variant: str) -> str:
+    """A timely one has four votes, and then its bank is suspended. The late one must go back once."""
+    rig, shop, archives = stage.rig, Shop(stage, variant), stage.named("archive")
+    latecomer = await Customer(stage.session, bank=1).open(PRICE)
+    amending.command(rig, "amendment", "propose", "--network", rig.network, "--suspend", 0, "--out", "draft.json")
+    amending.sign(rig, "draft.json")
+    _, timely = await shop.sign(request := await shop.open("tea", 8))
+    # Archives would send it on to the other validators.
+    rig.kill(archives)
+    casts = await Direct(stage.session).offer((index, timely) for index in range(4))
+    await need(lambda: sum(cast.is_yes for cast in casts) == 4, "it has four votes", 0)
+    amending.command(rig, "amendment", "publish", "--network", rig.network, "draft.json", must_succeed=False)
+    rig.start(archives)
+    await asyncio.sleep((request["expires_at"] - now()) / SECOND + 2)
+    await stage.session.deliver(late := latecomer.sign(timely.payee, 0, PRICE, reference=timely.reference))
+    await need(lambda: stage.has_balance(latecomer, 0), "its bank has counted it")
+    await shop.run("refund", "--payment", late.id, "--amount", PRICE, "--number", 1)
+    await expect(lambda: stage.has_balance(latecomer, PRICE), "the refund arrives")
+    async with shop.till():
+        await asyncio.sleep(5)
+    return verdict(await stage.has_balance(latecomer, PRICE), "it goes back once")
+
+
+@story("D33 D44", **BOTH)
+async def the_only_archive_has_missed_a_suspension(stage: Stage, variant: str) -> str:
+    """The till owes a pay-back that the suspension bars. The shop must still pay within its bank."""
+    rig, shop, (first, *others) = stage.rig, Shop(stage, variant), stage.named("archive")
+    clerk = await Customer(stage.session, bank=1).open()
+    wages = "pay", "--to", clerk.account, "--amount", 1, "--reference"
+    rig.kill([first])
+    amending.propose(rig, "--suspend", 1)
+    rig.kill(others)
+    rig.start([first])
+    await stage.ready(first)
+    await shop.run(*wages, "may")
+    muddler, _ = await shop.pay(await shop.open("tea", 60), 99)
+    async with shop.till():
+        await asyncio.sleep(5)
+    await shop.run(*wages, "june", "--timeout-s", 5)
+    rig.start(others)
+    await stage.ready(*others)
+    amending.propose(rig, "--resume", 1)
+    await shop.pays_back([muddler], 99)
+    return "the shop pays within its bank, and pays back after the resumption"
+
+
+@story("D14 D33", **BOTH)
+async def a_request_ends_though_clocks_differ(stage: Stage, variant: str) -> str:
+    """Half of the validators are 2 s fast, and half 2 s slow. Two customers pay at the expiry, with the till off."""
+    shop, validators = Shop(stage, variant), stage.named("validator")
+    for half, shift_s in ((validators[:3], 2), (validators[3:], -2)):
+        await restart_with_a_clock(stage, half, shift_s)
+    await stage.ready()
+    request = await shop.open("tea", 8)
+    (racer, racing), (latecomer, late) = await shop.sign(request), await shop.sign(request, is_late=True)
+    await asyncio.sleep((request["expires_at"] - now()) / SECOND)
+    has_paid, _ = await asyncio.gather(stage.session.see_out(racing), stage.session.deliver(late))
+    await need(lambda: stage.has_balance(latecomer, 0), "its bank has counted the late one")
+    await shop.ends_as("tea", state := "paid" if has_paid else "expired")
+    await shop.pays_back([latecomer])
+    await expect(lambda: stage.has_balance(racer, 0 if has_paid else PRICE), "only a sale's money stays")
+    return f"the request is {state}, and the late payment goes back"

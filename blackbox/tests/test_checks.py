@@ -1,6 +1,6 @@
 """Every check can fail: a real record is spoiled in a different way for each. So can every exemption count.
 
-It records six networks side by side, with the programs in $PROGRAMS or else target/release.
+It records seven networks side by side, with the programs in $PROGRAMS or else target/release.
 """
 
 import copy
@@ -20,7 +20,7 @@ from ..rig import PROGRAMS
 from .spoilers import SPOILERS
 from .spoiling import FORK, find_and_spoil
 
-RECORDED = {name: SCENARIOS[name] for name in ("amendments", "splits-and-liars", "checkouts", "orders")}
+RECORDED = {name: SCENARIOS[name] for name in ("amendments", "splits-and-liars", "checkouts", "orders", "new-keys")}
 RECORDED |= {"smallest": SMALLEST, "closed": replace(SMALLEST, extras=(), is_closed=True)}
 CHECKS = checks_of(History)
 AT_ONCE = max(1, os.cpu_count() // 6)

@@ -13,7 +13,7 @@ from ..check.result import OTHER, Result
 from ..local.scenarios import SCENARIOS
 from ..promises import chosen, release
 from ..promises.runs import EVERY, OTHERS, RECORDED
-from ..promises.table import PROMISES, row, table
+from ..promises.table import BEYOND, PROMISES, row, table
 from ..stories import STORIES
 
 
@@ -24,8 +24,8 @@ def local(scenario: str, findings=(), excused=()) -> Result:
 
 class Table(unittest.TestCase):
     def test_every_promise_of_the_list_has_a_row(self):
-        self.assertEqual(PROMISES, [f"{kind}{n + 1}" for kind, rows in zip("BDE", (21, 58, 6)) for n in range(rows)])
-        self.assertIn("0 held, 0 BROKEN, 85 not checked", table([]))
+        self.assertEqual(PROMISES, [f"{kind}{n + 1}" for kind, rows in zip("BDE", (21, 65, 6)) for n in range(rows)])
+        self.assertIn("0 held, 0 BROKEN, 92 not checked", table([]))
 
     def test_the_runs_name_only_promises_of_the_list(self):
         named = [light.EVERY_RECORD, *(it.tries for it in SCENARIOS.values())]
@@ -67,6 +67,15 @@ class Table(unittest.TestCase):
     def test_runs_are_chosen_by_either_part_of_their_name(self):
         self.assertEqual(chosen(["liars", "heavy/liars"]), ["heavy/liars", "local/liars"])
         self.assertEqual(chosen([name.partition("/")[0] for name in EVERY]), chosen([]))
+
+    def test_the_release_is_meant_to_try_every_promise(self):
+        """What a heavy run or a closed network tries is known only from its record."""
+        named = {"light": light.EVERY_RECORD, "heavy": "B7 B15 B16 B17 D13 D22 D31", "closed": "E5 D64"}
+        declared = {f"local/{name}": it.tries for name, it in SCENARIOS.items()}
+        declared |= {f"stories/{name}": it.promises for name, it in STORIES.items()}
+        declared |= {name: it.promises for name, it in OTHERS.items()}
+        tried = " ".join([*named.values(), *(declared.get(name, "") for name in release.RUNS)]).split()
+        self.assertEqual(set(PROMISES) - set(tried), set(BEYOND))
 
     def test_the_release_makes_each_run_once_and_the_timed_ones_alone(self):
         folders, company = {}, {}

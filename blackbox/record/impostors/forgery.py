@@ -4,11 +4,25 @@ import base64
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
+from ...journal import now
+from ...protocol.ballot import Ballot
+from ...protocol.log import Stamp
 from ...protocol.network import Network
 from ...protocol.payment import Payment
 from ...protocol.proof import DEATH, RECEIPT, decode_vote
-from ...protocol.signatures import MerklePath
+from ...protocol.signatures import MerklePath, SecretKey, digest
 from ...protocol.wire import Decoder, decode, integer, listed, sized
+from ..direct import place, root
+
+
+def signed_yes(network: Network, key: SecretKey, signer: int, sequence: int, payment: Payment) -> bytes:
+    """For a payment that is alone in its bundle."""
+    numbers, leaf = integer(signer) + integer(sequence) + integer(now()), Stamp(root(payment), Ballot()).leaf()
+    return numbers + b"\0\0" + key.sign(b"tl/vote", digest(b"tl/vote", network.id + numbers + leaf))
+
+
+def receipt_of(network: Network, payment: Payment, yeses: list[bytes]) -> bytes:
+    return b"TLY1" + network.id + integer(RECEIPT) + payment.encode() + listed([place(payment) + listed(yeses)])
 
 
 class Part(NamedTuple):

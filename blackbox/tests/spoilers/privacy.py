@@ -56,9 +56,15 @@ def a_stranger_has_another_digest(h):
     h.commands("as a stranger")[0]["lines"][0]["public_digest"] = "00"
 
 
-@caught_by("the_outsiders_were_answered_and_the_payee_sees_its_salary", CLOSED)
+@caught_by(ANSWERED := "the_outsiders_were_answered_and_the_payee_sees_its_salary", CLOSED)
 def the_payee_is_refused_too(h):
     h.events["outsider"] = [event for event in h.events["outsider"] if event["visitor"] != PAYEE]
+
+
+@caught_by(ANSWERED, CLOSED)
+def a_visitor_asks_only_while_every_node_is_down(h):
+    for event in (event for event in h.events["outsider"] if event["visitor"] == "a forged pass"):
+        event["answers"][0]["status"] = 0
 
 
 def open_a_shopfront(h: History, late_s: int = 0) -> None:
