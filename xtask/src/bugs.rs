@@ -35,11 +35,7 @@ struct Bug<'a> {
 /// Hunts the named bugs, or all of them.
 pub fn plant(only: &[String]) -> Result<()> {
     let (copy, text) = (root().join("target/bugs"), fs::read_to_string(root().join("crates/sim/bugs.txt"))?);
-    let bugs = text
-        .split("\n\n")
-        .filter(|paragraph| !paragraph.starts_with('#'))
-        .map(parse)
-        .collect::<Result<Vec<_>>>()?;
+    let bugs = parse_all(&text)?;
     let mut names: Vec<_> = bugs.iter().map(|bug| bug.name).collect();
     names.dedup();
     for name in only {
@@ -59,6 +55,10 @@ pub fn plant(only: &[String]) -> Result<()> {
     }
     ensure!(missed.is_empty(), "the simulator missed {}", missed.join(", "));
     Ok(())
+}
+
+fn parse_all(text: &str) -> Result<Vec<Bug<'_>>> {
+    text.split("\n\n").filter(|paragraph| !paragraph.starts_with('#')).map(parse).collect()
 }
 
 fn parse(paragraph: &str) -> Result<Bug<'_>> {
@@ -137,4 +137,18 @@ fn with_switches(mut source: String, bugs: &[&Bug]) -> Result<String> {
     insertions.sort();
     insertions.into_iter().rev().for_each(|(at, _, text)| source.insert_str(at, &text));
     Ok(source)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_bug_still_has_its_place_in_the_source() {
+        let text = fs::read_to_string(root().join("crates/sim/bugs.txt")).unwrap();
+        for bug in parse_all(&text).unwrap() {
+            let source = fs::read_to_string(root().join(&bug.file)).expect(&bug.file);
+            assert!(with_switches(source, &[&bug]).unwrap().contains(bug.wrong));
+        }
+    }
 }
