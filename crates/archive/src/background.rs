@@ -7,7 +7,7 @@ const NICENESS: i32 = 10;
 /// Makes this thread, and those that it starts, give way to the rest. A checkpoint or a merge takes a whole core for
 /// seconds, and questions would queue behind it. It cannot starve the writer: when that waits for it, a core is free.
 pub(crate) fn lower_priority() {
-    // Elsewhere this would lower the whole process. If it fails, only latency suffers.
+    // Only Linux applies this to one thread, and not to the whole process. A failure is ignored, since only latency suffers.
     #[cfg(target_os = "linux")]
     let _ = rustix::process::nice(NICENESS);
 }

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tallyline_protocol::{
-    CastVote, Choice, Fate, FirstVotes, Payment, PaymentId, Quorum, Round, Standing, Tally, Timestamp,
-    ValidatorIndex, ValidatorSet,
+    CastVote, Choice, DeathProof, Fate, FirstVotes, Payment, PaymentId, Quorum, Round, Standing, Tally,
+    Timestamp, ValidatorIndex, ValidatorSet,
 };
 
 use crate::address::Location;
@@ -161,4 +161,19 @@ fn first_of<'a>(quorum: Quorum, votes: impl Iterator<Item = StoredVote<'a>>) -> 
     let mut first = FirstVotes::new(quorum);
     votes.for_each(|stored| _ = first.add(stored));
     first
+}
+
+/// Where a payment stands, and why.
+pub(crate) struct Judgement {
+    pub fate: Fate,
+    /// The round that ends it, or else the highest with a vote.
+    pub round: Round,
+    /// Its votes, with its rivals' yeses as noes.
+    pub tally: Tally,
+    /// The rivals that count. Each has a yes that none before it has.
+    pub rivals: Vec<Arc<KnownPayment>>,
+    /// Whether the journal says that the payment is dead.
+    pub is_recorded: bool,
+    /// Its proof of death, if only a release that was handed in has the votes for one.
+    pub handed_in: Option<Box<DeathProof>>,
 }

@@ -15,6 +15,7 @@
 
 mod address;
 mod background;
+mod caches;
 mod config;
 mod cursor;
 mod disk;
@@ -40,6 +41,7 @@ mod splits;
 mod store;
 mod tally;
 mod turns;
+mod unheard;
 mod writer;
 
 pub use config::{Config, DEFAULT_CHECKPOINT_KIB, SkipLostHistory};

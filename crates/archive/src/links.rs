@@ -209,7 +209,8 @@ async fn send_bodies(
             let mut frames = Vec::new();
             for root in roots {
                 let body = match held.body(&root) {
-                    // Hanging up would withhold the other bodies, and could not be told from being away.
+                    // Answer that this body is missing. Hanging up would withhold the other bodies too, and would look like being
+                    // away.
                     Err(Error::DamagedJournal(_)) => None,
                     read => read?,
                 };

@@ -60,12 +60,12 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
     let (mut ended, mut has_rebuilt) = (node.run_once(server).await, false);
     while !node.shutdown.is_triggered() {
         match ended {
-            // Only once, since a disk that spoils a second index wants replacing.
+            // Rebuild a damaged index only once, since a disk that spoils a second one needs replacing.
             Err(error) if error.is_damage_to_index() && !std::mem::replace(&mut has_rebuilt, true) => {
                 tracing::warn!(%error, "starting again with a new index");
             }
             Err(error) => return Err(error),
-            // Nothing else ends a life unasked and without an error.
+            // The archive stops unasked and without an error only in order to start again.
             Ok(()) => tracing::info!("starting again, to go on salvaging or on a mended journal"),
         }
         ended = node.run_once(Server::bind(node.config.http.clone()).await?).await;

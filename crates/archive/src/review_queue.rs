@@ -7,7 +7,7 @@
 //!
 //! Those that are due take [`Turns`], so what liars stamp delays no other bundle for long.
 //!
-//! An outage can leave any number open. They are the *backlog*, and come up in a line of their own, so that no new payment
+//! An outage can leave any number open. They are the *backlog*, and come up in a queue of their own, so that no new payment
 //! waits behind them. The review queue is bounded. What does not fit is *parked* on disk, and
 //! reviewed in passes.
 
@@ -88,7 +88,7 @@ impl ReviewQueue {
         self.len() > self.room.saturating_mul(2)
     }
 
-    /// How long the first bundle in the common line has been due.
+    /// How long the first bundle in the common queue has been due.
     pub fn lag(&self, now: Duration) -> Duration {
         let first = self.due.first_common().map(|bundle| self.schedules[&bundle].due);
         first

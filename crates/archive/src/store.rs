@@ -4,15 +4,15 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
-use tallyline_protocol::{Account, Network};
+use tallyline_protocol::{Account, Network, Sequence};
 use tokio::sync::watch;
 
+use crate::address::Address;
+use crate::caches::{Announcements, Certificates, KnownConfirmed};
 use crate::disk::summary::Summary;
 use crate::disk::{Index, Journal, account_tag};
-use crate::query::{Announcements, Certificates, KnownConfirmed};
-use crate::recall::Recall;
 use crate::recent::Recent;
-use crate::scrubber::Needed;
+use crate::unheard::Recall;
 
 /// The writer changes the journal, then the index, then the summary. A reader that looks at the summary first
 /// therefore finds all that it speaks of: in particular, every vote below a head.
@@ -29,6 +29,14 @@ pub(crate) struct Store {
     pub known_confirmed: Mutex<KnownConfirmed>,
     /// By account tag. There is at most one entry for each open stream.
     subscribers: Mutex<HashMap<u64, watch::Sender<()>>>,
+}
+
+/// What validators must keep because of some damage.
+#[derive(Default)]
+pub(crate) struct Needed {
+    pub stretches: Vec<(Address, Address)>,
+    /// For each log, the first such record.
+    pub from: Vec<Option<Sequence>>,
 }
 
 /// Wakes a stream when its account may have been paid.

@@ -210,7 +210,8 @@ impl BundleTally {
         (0..self.size).filter(|&index| !self.verdicts.confirmed.contains(index))
     }
 
-    /// Two stamps for each payment and each round are more than any honest validator can be made to cast.
+    /// Whether to keep another stamp from a validator that has so many here. Two for each payment and each round are more than
+    /// any honest validator can be made to cast.
     fn has_room_after(&self, stamps: usize) -> bool {
         stamps < 2 * (self.size + MAX_ROUND.0 as usize)
     }

@@ -16,7 +16,7 @@ use tokio::sync::{oneshot, watch};
 use crate::books::{Books, Entry, Fact, Key, Rows, Standing};
 use crate::directory::Directory;
 use crate::disk::{Database, Journal, JournalReader};
-use crate::floors::Floors;
+use crate::floor_schedule::Floors;
 use crate::teller::{Refused, Request, Teller};
 use crate::writer::{self, Status, Work, Writer};
 use crate::{Config, Error, Result};

@@ -17,6 +17,7 @@ mod disk;
 mod error;
 mod events;
 mod feed;
+mod floor_schedule;
 mod floors;
 mod openings;
 mod scrub;
@@ -32,7 +33,7 @@ use std::time::Duration;
 pub use config::{Config, OpeningDeposit};
 pub use disk::Journal;
 pub use error::{Error, Result};
-pub use floors::{Floors, Raise};
+pub use floor_schedule::{Floors, Raise};
 use tallyline_service::api::bank::Release;
 use tallyline_service::api::client;
 use tallyline_service::http::Server;
@@ -77,7 +78,7 @@ impl Chores {
 }
 
 impl Drop for Chores {
-    /// A plain drop would wait, which another runtime's thread must not.
+    /// Does not wait for the runtime as a plain drop would, since this may run on another runtime's thread.
     fn drop(&mut self) {
         self.0.take().into_iter().for_each(Runtime::shutdown_background);
     }

@@ -16,7 +16,7 @@ use crate::bank::Bank;
 
 /// After each pair of files it rests this many times as long as they took, so it uses a twentieth of the disks' time.
 const REST: u32 = 19;
-const BETWEEN_ROUNDS: Duration = Duration::from_secs(60);
+const BETWEEN_SCANS: Duration = Duration::from_secs(60);
 
 /// What was made of a pair of the journal's files.
 enum Condition {
@@ -41,7 +41,7 @@ pub async fn run(bank: Arc<Bank>, monitor: Monitor) -> Result<Infallible, Error>
             match condition {
                 Condition::Whole => {}
                 Condition::Repaired => _ = repaired.inc(),
-                // The books still show it, and stopping would bring nothing back.
+                // Carry on: the books still show what the lost record said, and stopping would bring nothing back.
                 Condition::Lost(record) => {
                     tracing::error!(
                         record,
@@ -56,7 +56,7 @@ pub async fn run(bank: Arc<Bank>, monitor: Monitor) -> Result<Infallible, Error>
         }
         lost.set(lost_files);
         scrubbed.set((SystemClock.now().0 / 1_000_000) as i64);
-        sleep(BETWEEN_ROUNDS).await;
+        sleep(BETWEEN_SCANS).await;
     }
 }
 

@@ -32,7 +32,7 @@ pub type Work = Box<dyn FnOnce(&mut Writer) -> Result<Box<dyn FnOnce()>> + Send>
 pub struct Writer {
     pub teller: Teller<Database>,
     pub journal: Journal,
-    /// Its times are [`Self::age`]s.
+    /// Who waits for the answer to each request.
     pub callers: HashMap<Ticket, oneshot::Sender<Result<(), Refused>>>,
     /// Whether the config's opening orders have been carried out.
     pub has_opened: bool,

@@ -29,7 +29,7 @@ impl AccountKey {
 }
 
 impl Salt {
-    /// That of the validator whose first key this is.
+    /// The salt of the validator whose first key this is.
     pub fn new(key: &SecretKey) -> Self {
         Self(first_half(Domain::Account.hash_bytes(&[b"salt", &key.seed()]).0))
     }

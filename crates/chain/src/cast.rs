@@ -81,7 +81,7 @@ impl Yes {
 impl From<Yes> for Packed {
     #[inline]
     fn from(Yes { claim: Claim { range, known, run, kind }, floor, generation }: Yes) -> Self {
-        // A cancel's `known` may be anything.
+        // The subtraction may wrap, since a cancel's `known` may be anything.
         let [above_known, above_floor] = [known, floor].map(|point| range.start.0.wrapping_sub(point.0));
         Self {
             start: range.start.0,

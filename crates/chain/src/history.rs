@@ -11,8 +11,8 @@ use crate::patches::Patches;
 use crate::{Entry, Error, Head};
 
 /// Enough in one read to keep a link busy during a resync.
-const RUN_BYTES: usize = 8 << 20;
-pub(crate) const RUN_ENTRIES: usize = 4096;
+const PORTION_BYTES: usize = 8 << 20;
+pub(crate) const PORTION_ENTRIES: usize = 4096;
 /// About what a stamp adds to its entry's head.
 const STAMP_BYTES: usize = 192;
 
@@ -100,7 +100,7 @@ impl History {
     }
 
     /// A few megabytes of consecutive entries from the first of `wanted` that reads back. It fails if that is pruned.
-    pub fn run(&self, wanted: Range<Sequence>) -> Result<Vec<Entry>, Error> {
+    pub fn portion(&self, wanted: Range<Sequence>) -> Result<Vec<Entry>, Error> {
         let (mut entries, mut bytes) = (Vec::new(), 0);
         for sequence in wanted.start.0..wanted.end.min(self.next()).0 {
             let entry = match self.copy(Sequence(sequence)) {
@@ -111,7 +111,7 @@ impl History {
             bytes += entry.payload.len() + STAMP_BYTES * entry.head.stamps.len();
             bytes += entry.bodies.iter().map(|body| body.0.len()).sum::<usize>();
             entries.push(entry);
-            if bytes >= RUN_BYTES || entries.len() == RUN_ENTRIES {
+            if bytes >= PORTION_BYTES || entries.len() == PORTION_ENTRIES {
                 break;
             }
         }
@@ -122,17 +122,17 @@ impl History {
     /// so a disk that fails a read is an error.
     pub fn copies(&self, damaged: Range<Sequence>) -> Result<Vec<Entry>, Error> {
         loop {
-            match self.run(damaged.start.max(self.first())..damaged.end) {
+            match self.portion(damaged.start.max(self.first())..damaged.end) {
                 Err(error) if error.is_pruned() => {}
                 copies => return copies,
             }
         }
     }
 
-    /// The damaged entries from `start` on, as many as one run can repair. It is empty if `start` is whole.
+    /// The damaged entries from `start` on, as many as one portion can repair. It is empty if `start` is whole.
     pub fn damaged_from(&self, start: Sequence) -> Result<Range<Sequence>, Error> {
         let mut end = start;
-        while end.0 - start.0 < RUN_ENTRIES as u64 && self.is_damaged(end)? {
+        while end.0 - start.0 < PORTION_ENTRIES as u64 && self.is_damaged(end)? {
             end = end.next();
         }
         Ok(start..end)

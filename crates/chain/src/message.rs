@@ -113,7 +113,7 @@ pub enum FromWitness {
     OutOfStep,
     /// The witness serves another network.
     WrongNetwork,
-    /// The entries asked for, and a run of them from the first that the witness can read.
+    /// The entries asked for, and a portion of them from the first that the witness can read.
     Copy(Range<Sequence>, Vec<Entry>),
     /// These entries are damaged on the witness's disk.
     Damaged(Range<Sequence>),

@@ -6,7 +6,7 @@ use tallyline_protocol::wire;
 
 use crate::{Cast, Entry, Error};
 
-/// How a payload begins. One of format 1 began with its number of stamps, and these bytes would be too many.
+/// How a payload begins. A payload of format 1 began with its number of stamps, which was never as high as these bytes would say.
 pub(crate) const MARK: [u8; 2] = [0xff, 0x7f];
 
 /// An entry's payload.

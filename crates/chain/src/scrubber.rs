@@ -6,7 +6,7 @@ use std::ops::Range;
 use parking_lot::Mutex;
 use tallyline_protocol::Sequence;
 
-use crate::history::RUN_ENTRIES;
+use crate::history::PORTION_ENTRIES;
 use crate::{Entry, Error, History};
 
 /// At two steps a second, this is more than a validator writes.
@@ -15,7 +15,7 @@ const STEP_ENTRIES: usize = 128;
 /// A short log is read again at every step, but from the disk only every half a minute.
 const STEPS_BETWEEN_DISK_PASSES: u64 = 60;
 
-/// A run of missing entries may be megabytes, on the link that seals wait for. So it is asked for again only after this many
+/// A portion of missing entries may be megabytes, on the link that seals wait for. So it is asked for again only after this many
 /// polls, in case that link was lost.
 const POLLS_BETWEEN_ASKS: u32 = 20;
 
@@ -130,7 +130,7 @@ impl Scrubber {
             self.state.lock().settle(sequence..sequence.next());
         }
         if let Some(last) = copies.last().filter(|_| repaired > 0) {
-            // A long stretch takes many runs.
+            // A long stretch takes many portions.
             self.state.lock().noted = Some(last.sequence().next());
         }
         Ok(repaired)
@@ -179,7 +179,7 @@ impl Scrubber {
         let (first, mut state) = (self.history.first(), self.state.lock());
         state.settle(Sequence(0)..first);
         let oldest = state.missing.front()?;
-        Some(oldest.start..oldest.end.min(Sequence(oldest.start.0 + RUN_ENTRIES as u64)))
+        Some(oldest.start..oldest.end.min(Sequence(oldest.start.0 + PORTION_ENTRIES as u64)))
     }
 
     fn take_noted(&self) -> Option<Sequence> {

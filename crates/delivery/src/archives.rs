@@ -81,8 +81,8 @@ impl Conversation for Following<'_> {
 }
 
 impl Following<'_> {
-    /// An archive that is far behind names payments that the node has delivered and dropped. Fetching them all again would
-    /// keep that archive behind for good.
+    /// Whether payments of this date may have left the shelf. An archive that is far behind names payments that the node has
+    /// delivered and dropped. Fetching them all again would keep that archive behind for good.
     fn may_have_forgotten(&self, issued_at: Timestamp) -> bool {
         SystemClock.now().since(issued_at) > self.intake.shelf.holdings(Instant::now()).reach
     }
@@ -94,7 +94,8 @@ impl Following<'_> {
             loop {
                 let _turn = timeout(TURN, self.intake.fetching.lock()).await;
                 ids.retain(|id| !self.intake.shelf.holds(id));
-                // An archive that has lost its journal's tail no longer has all that it named, and will name it again.
+                // Stop once a request brings nothing new. An archive that has lost its journal's tail no longer has all that it
+                // named, and will name those payments again.
                 if ids.is_empty() || ids.len() == std::mem::replace(&mut asked, ids.len()) {
                     break;
                 }

@@ -24,7 +24,7 @@ impl Keeper for AskingArchives {
         self.amendments.network()
     }
 
-    /// One archive's yes is enough. If that one lies, it could as well show the payments itself.
+    /// Accepts a pass on one archive's word. An archive that lied about it could as well show the payments itself.
     async fn judge(&self, pass: &Pass, viewer: Viewer) -> Result<Viewer, Problem> {
         let Viewer::Account(account) = viewer else { return Ok(viewer) };
         let unchecked = || Problem::unavailable("not_ready", "no archive says whether this pass still holds");

@@ -12,7 +12,7 @@ use tallyline_service::Problem;
 use tallyline_service::api::gateway::{SubmitQuery, problem};
 use tokio::time::{Instant, timeout_at};
 
-use crate::http::Api;
+use crate::api::Api;
 
 /// The most requests that are served at once. Each holds its payments, and then its receipts, in memory.
 pub(crate) const MAX_OPEN: usize = 256;

@@ -1,7 +1,6 @@
 //! The public API, as [`tallyline_service::api::gateway`] describes it.
 
-use std::hash::BuildHasher;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -13,10 +12,9 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Json, Router};
 use foldhash::quality::RandomState;
-use parking_lot::Mutex;
 use tallyline_protocol::wire::{self, Attempt, Failure};
 use tallyline_protocol::{DeathProof, Network, PROMISED, Payment, ProofFile, Retry};
-use tallyline_relay::{Ending, Origin, Relay};
+use tallyline_relay::{Ending, Relay};
 use tallyline_service::Problem;
 use tallyline_service::api::BINARY;
 use tallyline_service::api::gateway::{Confirmed, Hole, Submission, SubmitQuery, problem};
@@ -24,6 +22,7 @@ use tallyline_service::api::text::Base64;
 use utoipa::OpenApi;
 
 use crate::amendments;
+use crate::api::Api;
 use crate::archives::{Archives, Busy};
 use crate::parking::Parking;
 use crate::refusals::RefusalPace;
@@ -41,16 +40,6 @@ use crate::refusals::RefusalPace;
     components(schemas(Hole))
 )]
 struct Document;
-
-pub(crate) struct Api {
-    pub network: Arc<Network>,
-    pub relay: Relay,
-    pub batches: tokio::sync::Semaphore,
-    archives: Archives,
-    parking: Parking,
-    origins: RandomState,
-    refusals: Mutex<RefusalPace>,
-}
 
 /// A payment that was posted, in JSON or bare, and whether its receipt is wanted bare.
 struct Posted {
@@ -161,11 +150,6 @@ impl<S: Send + Sync> FromRequest<S> for Posted {
 }
 
 impl Api {
-    /// Requests come and go, so forgeries are blamed on the address.
-    pub fn origin(&self, address: IpAddr) -> Origin {
-        Origin(self.origins.hash_one(tallyline_link::source(address)) | 1 << 63)
-    }
-
     /// Whether an archive may hold a proof that round 0 no longer gives. A few validators that have forgotten a payment, with a few
     /// liars, only leave it short of votes. In an outage every payment is short of votes, and the archives are spared those.
     fn may_have_ended(&self, failure: &Failure) -> bool {

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tallyline_relay::{INTERVAL, PROBE};
 use tokio::task::spawn_blocking;
 
-/// It is measured only while somebody asks.
+/// The lag of those threads. It is measured only while somebody asks.
 #[derive(Default)]
 pub(crate) struct Lag(Arc<Mutex<Probes>>);
 
@@ -27,7 +27,7 @@ impl Lag {
             let probe = async move {
                 *shared.lock() = Probes { waiting_since: None, last: Some((Instant::now(), now.elapsed())) };
             };
-            // From another thread, so that it joins the same queue as the relay's replies.
+            // Spawn the probe from another thread, so that it joins the same queue as the relay's replies.
             spawn_blocking(|| drop(tokio::spawn(probe)));
         }
         let last = probes.last.filter(|&(at, _)| now < at + PROBE).map(|(_, waited)| waited);

@@ -4,6 +4,7 @@
 //! the validators answer that one with the votes that they have already cast.
 
 mod amendments;
+mod api;
 mod archives;
 mod batch;
 mod config;
@@ -102,7 +103,8 @@ fn on_own_threads(
     writers: usize,
     start: impl FnOnce(Option<Handle>) -> Relay,
 ) -> std::io::Result<(Relay, Vec<OwnThread>)> {
-    // Many validators' answers come one by one, thousands of times a second, and being woken for each costs more than taking it.
+    // Sleep briefly before parking, so that answers gather. They come thousands of times a second, and being woken for each costs
+    // more than handling it.
     let woken = Mutex::new(Instant::now());
     let gather = move || {
         let mut woken = woken.lock();

@@ -137,7 +137,8 @@ impl Wallet {
                     tokio::select! {
                         reply = replies.next() => reply.ok_or(Error::TimedOut)?,
                         () = self.submitted.notified().then(|()| sleep(SLACK)) => FromGateway::Alive,
-                        // Copies of one payment may share an answer, and a wallet that still waits has sent another by now.
+                        // After so long a silence, count the link as awaiting nothing. The count can be too high, since copies of
+                        // one payment may share an answer, and a wallet that still waits has sent another copy by now.
                         () = sleep(2 * LONGEST_BACKOFF) => {
                             self.awaited.remove(usize::MAX);
                             continue;
@@ -195,7 +196,8 @@ async fn arrived(receiver: &mut Receiver, enough: usize) -> Result<BTreeMap<Atte
             Some(Err(error)) => return Err(error),
         }
     }
-    // A link that is read slowly brings its first attempts past their deadlines. If their deaths counted against it, it would stay slow.
+    // Move first attempts that are past their deadlines to the backlog. Reading a link slowly can make them so, and if their
+    // deaths counted against the link, it would stay slow.
     let now = SystemClock.now();
     let first = arrived.get_mut(&Attempt::First).into_iter();
     let expired: Vec<_> =

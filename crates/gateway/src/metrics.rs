@@ -137,7 +137,7 @@ pub(crate) fn stage(monitor: &Monitor, name: &str, help: &str) -> Histogram {
 /// Keeps the gateway ready while a quorum answers on its links.
 pub(crate) async fn report_readiness(monitor: &Monitor, quorum: Quorum, relay: &Relay) {
     let gauge = monitor.gauge("gateway_connected_validators", "Validators that have a link");
-    // The count of those that answer is sent again whenever a link begins or ends.
+    // Only `changes` need be awaited, since it is also notified whenever a link begins or ends.
     let (links, mut changes) = (relay.watch_connected(), relay.watch_answering());
     loop {
         let (answering, needed) = (*changes.borrow_and_update(), quorum.size());

@@ -23,7 +23,7 @@ pub(crate) struct Parking {
     retries: Semaphore,
     backlog: Semaphore,
     window: Semaphore,
-    /// By how much that exceeds the narrowest.
+    /// By how much `window` exceeds [`NARROWEST`].
     widened: AtomicUsize,
     lag: Lag,
 }
@@ -52,7 +52,7 @@ impl Parking {
     ) -> Result<T, Failure> {
         let served = async {
             match attempt {
-                // Its first copy has then most likely met the same queue, on its way in and out.
+                // Refuse a retry while these threads lag. Its first copy is then most likely just late, from the same queue.
                 Attempt::Retry if self.lag.get() > ROUND => Err(Failure::BUSY),
                 Attempt::First | Attempt::Retry => answer.await,
                 Attempt::Backlog => self.within_window(answer).await,

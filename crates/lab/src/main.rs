@@ -8,6 +8,7 @@
 //! fails, and 2 on bad usage.
 
 mod bank;
+mod books;
 mod check;
 mod clock;
 mod commands;

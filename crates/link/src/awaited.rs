@@ -23,7 +23,7 @@ impl Awaited {
         self.change(|count| count.saturating_add(answers));
     }
 
-    /// So many are ready, or will never come.
+    /// So many answers are ready, or will never come.
     pub fn remove(&self, answers: usize) {
         self.change(|count| count.saturating_sub(answers));
     }

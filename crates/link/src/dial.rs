@@ -22,7 +22,7 @@ const INTERVAL: Duration = Duration::from_millis(200);
 /// process does not pass for a loss.
 const INTERVALS_TO_KERNEL_RETRY: usize = 5;
 const MAX_INTERVALS: usize = 10;
-/// Time alone does not show that a peer is gone, since this process may have stalled.
+/// How many calls must fail before a peer counts as lost. Time alone does not show that, since this process may have stalled.
 const FAILURES_OF_A_LOST_PEER: usize = 3;
 /// How long a link has to come back by itself, once a new connection has got through.
 const GRACE: Duration = Duration::from_millis(100);
@@ -35,7 +35,7 @@ pub(crate) struct Activity {
     is_waiting: AtomicBool,
     /// Whether the owner is reading, and the peer should speak unasked.
     is_listening: AtomicBool,
-    /// Either of those has changed. An idle link needs no timer until then.
+    /// Notified when either flag changes. An idle link needs no timer until then.
     changed: Notify,
 }
 

@@ -21,7 +21,7 @@ pub(crate) fn encode(error: &Error) -> Option<Vec<u8>> {
 
 pub(crate) fn decode(frame: &[u8]) -> Error {
     let (retry, reason) = frame.split_first().unwrap_or((&0, &[]));
-    // It is a stranger's text on its way to a log or a terminal.
+    // Remove control characters, since this is a stranger's text on its way to a log or a terminal.
     let reason = String::from_utf8_lossy(reason).replace(char::is_control, " ");
     Error::Farewell { reason, retry: if *retry == 1 { Retry::Later } else { Retry::No } }
 }

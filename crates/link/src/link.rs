@@ -49,7 +49,7 @@ pub(crate) async fn connect_as(
     identity: Option<&SecretKey>,
     max_frame: usize,
 ) -> Result<Link> {
-    // Before dialling, since the first in a process is slow, and the server's deadline runs from the connection.
+    // Set up TLS before dialling. The first set-up in a process is slow, and the server's deadline runs from the connection.
     let connector = TlsConnector::from(tls::client(expect, identity, own_version));
     let dialing = async { dial(&Vec::from_iter(lookup_host(address).await?)).await.0 };
     let socket = timeout(CONNECT_TIMEOUT, dialing).await.map_err(|_| Error::TimedOut)??;

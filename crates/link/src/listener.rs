@@ -231,7 +231,7 @@ impl Acceptor {
     ) -> Result<Option<Slot>> {
         let mut roll = self.roll.lock();
         let slot = match key.and_then(|key| roll.slots_of(&key)) {
-            // The slots are the key's, wherever it calls from.
+            // A listed key has its own slots wherever it calls from, so any fixed address will do.
             Some(slots) => slots.take(Ipv4Addr::LOCALHOST.into()),
             None => {
                 tcp::hold_little(socket, self.window_bytes)?;

@@ -16,7 +16,7 @@ pub(crate) const WITHOUT_ALPN: u32 = 1;
 pub(crate) const OTHER: &[u8] = b"tallyline/other";
 const PREFIX: &str = "tallyline/";
 
-/// A refused peer dials again several times a second.
+/// The least time between two warnings, since a refused peer dials again several times a second.
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// What a program of `version` offers or accepts, the preferred name first.

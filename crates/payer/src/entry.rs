@@ -31,7 +31,7 @@ pub enum Entry {
     /// A payment of format 1. It counts for its bill, and claims nothing of the line. One that is pending may come again, ended.
     Inherited(Box<Payment>, PaymentState),
     /// The bank has said something new of format 1.
-    Opened(Box<crate::Opening>),
+    Opened(Box<Opening>),
 }
 
 /// An entry, and the proof to save with it. Every archive is owed the receipts and the releases among those.
@@ -125,4 +125,15 @@ pub struct Balance {
     /// The account may own less than this shows: too few archives said what other copies of the wallet have paid.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub unchecked: bool,
+}
+
+/// The bank's word on how that line closed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Opening {
+    /// The sum of the confirmed payments to others, without the `unsettled`.
+    pub paid: u128,
+    /// The other payments that may have a receipt, each with whether the bank still holds its amount back.
+    pub unsettled: Vec<(PaymentId, bool)>,
+    /// Whether the owner has given up the receipts that no archive has.
+    pub is_waived: bool,
 }

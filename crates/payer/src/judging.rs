@@ -88,7 +88,8 @@ impl Judge<'_> {
         }
 
         let next = earlier.last().map_or(1, |(number, _)| number.saturating_add(1));
-        // The caller may have timed out, and something else have finished that refund since.
+        // Decline a refund with no number that has the amount of an earlier one. It may be the retry of a caller that timed out,
+        // whose refund has been finished since.
         let is_repeat = |(number, it): &&(u16, &OutgoingPayment)| {
             *number != PayBack::AUTOMATIC && refund.number.is_none() && refund.amount == Some(amount(it))
         };
@@ -99,11 +100,11 @@ impl Judge<'_> {
         if left.0 == 0 || amount > left {
             return Err(Declined::TooMuch { left });
         }
-        // A till would take it for the whole of what it owes.
+        // The automatic number is only for paying back all that is left, since a till takes such a pay-back for the whole debt.
         if number == PayBack::AUTOMATIC && amount < left {
             return Err(Declined::ReservedNumber);
         }
-        // This happens only after the last number of all.
+        // The number is taken only if the highest possible one has been used, so that `next` could not rise.
         if let Some((_, last)) = earlier.iter().find(|(used, _)| *used == number) {
             return Err(Declined::ReferenceTaken(last.id));
         }

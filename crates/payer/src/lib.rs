@@ -20,8 +20,8 @@ mod topic;
 mod tracker;
 
 pub use clock::Now;
-pub use entry::{Balance, Entry, InvalidEntry, OutgoingPayment, PaymentState, Record};
-pub use line::{Checkpoint, Filed, Opening, Snapshot};
+pub use entry::{Balance, Entry, InvalidEntry, Opening, OutgoingPayment, PaymentState, Record};
+pub use line::{Checkpoint, Filed, Snapshot};
 pub use messages::{Action, BankAnswer, Inquiry, ListQuestion, Listed, Listing, News};
 pub use payer::{LEAST_LIFETIME, Payer, Stale};
 pub use proofs::{Fate, Paid, Settlement};

@@ -23,7 +23,7 @@ impl Question {
         Self { least_pause, ..Self::default() }
     }
 
-    /// Holds until the next answer.
+    /// Has the question asked. The wish lasts until the next answer.
     pub fn want(&mut self) {
         self.is_wanted = true;
     }

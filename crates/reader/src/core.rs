@@ -57,8 +57,8 @@ impl Core {
         self.view.set_catching_up(self.follower.is_catching_up());
         self.view.handle_timeout(now);
         // No record is in between the layers now, so none can name a bundle that the view has just dropped.
-        while let Some(root) = self.view.poll_released() {
-            self.follower.release(&root);
+        while let Some(root) = self.view.poll_dropped() {
+            self.follower.let_go(&root);
         }
         self.follower.set_waits_for_quorum(self.view.is_short_of_memory());
         while let Some((bundle, validators)) = self.view.poll_resend() {

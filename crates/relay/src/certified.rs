@@ -20,7 +20,8 @@ impl Certified {
         Self { bundle, positions, batches, frames: OnceLock::new() }
     }
 
-    /// Each is an encoded list of one [`Parcel`]. The first caller encodes them, so the relay's own thread never does.
+    /// The frames for delivery nodes, each an encoded list of one [`Parcel`]. The first caller encodes them, so the relay's own
+    /// thread never does.
     pub fn frames(&self) -> &[Bytes] {
         self.frames.get_or_init(|| {
             let mut payments = self.positions.iter().map(|&position| &self.bundle.payments()[position]);

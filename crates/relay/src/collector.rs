@@ -26,7 +26,8 @@ use crate::timing::{DISTRUST, TIMEOUT};
 /// In payments: about 150 MB. Beyond it, flights that only contested payments keep open end early.
 const MAX_WEIGHT: usize = 1 << 18;
 
-/// A few milliseconds of work. A new payment that has raced a copy of itself waits in this queue too.
+/// How many jobs on earlier bundles may be queued: a few milliseconds of work. The queue is kept short, since a new payment that
+/// has raced a copy of itself waits in it too.
 const MAX_QUEUED_EARLIER: usize = 8;
 
 /// What the rest of the relay must hear of.
@@ -284,7 +285,7 @@ impl Collector {
         if !flight.open().is_empty() {
             let failed = flight.open().iter().map(|position| (flight.key(position), Failure::NoQuorum));
             self.progress.push_back(Progress::Failed(failed.collect()));
-            // Their retries will be answered with votes on this bundle.
+            // Keep the body, since validators will answer these payments' retries with votes on this bundle.
             self.shelve(now, flight.bundle().clone(), links);
         }
     }
@@ -344,7 +345,7 @@ impl Collector {
         if self.bodies.contains_key(&root) || !self.budgets.real_places.has_room() {
             return;
         }
-        // It came while there was no room.
+        // The body may have arrived while there was no room to work on it.
         if let Some(bundle) = self.shelf.get(&root) {
             flight.take_body(bundle, &self.budgets);
             return self.advance(now, id, links);

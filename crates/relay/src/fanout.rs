@@ -122,9 +122,11 @@ impl FanOut {
     ) {
         let mut ranked: Vec<_> =
             self.peers.iter_mut().map(|peer| (peer.forecast(now).unwrap_or(Duration::MAX), peer)).collect();
-        // The forecast of one that has just woken is swollen by its sleep, but it is still a better hope than one that sleeps on.
+        // Validators that are down rank last. The forecast of a validator that has just woken is swollen by its sleep, but it is
+        // more likely to answer than they are.
         ranked.sort_by_key(|(forecast, peer)| (*forecast == Duration::MAX || peer.is_down(now), *forecast));
-        // A long forecast errs by more. If every slow bundle were overdue, nobody would be spared just when that adds capacity.
+        // Allow half the forecast again, since a long forecast errs by more. Overdue bundles go to every validator, so if all
+        // slow bundles were overdue, none would be spared just when sparing adds capacity.
         let expected = ranked[self.quorum.size() - 1].0.min(2 * LATE);
         let due = now + expected + SLACK.max(expected / 2);
         let mut bundle =
@@ -156,7 +158,8 @@ impl FanOut {
             peer.skipped.retain(|id| self.unfinished.contains_key(id));
         }
         let Some(sent_at) = link.handle_answered(now, root) else { return };
-        // Answers come nearly in order, so what this one has overtaken by so much is lost.
+        // Answers come nearly in order, so the bundles that were sent over `LATE` before the one now answered are taken to be
+        // lost.
         self.take_back(validator.as_usize(), sent_at - LATE);
         if !has_votes && let Some(bundle) = self.unfinished.values_mut().find(|bundle| bundle.root == root) {
             bundle.voters = bundle.voters.saturating_sub(1);

@@ -1,9 +1,9 @@
 //! Whom to ask for the body of an earlier bundle.
 //!
 //! Any validator that cites a bundle should have it, and the first to answer is usually the nearest. But it may
-//! be frozen, or a liar that withholds. So each round asks four times as many as the last, which reaches past
-//! any 29 liars in four rounds, and whoever serves us is asked first from then on.
-//! While bodies are still arriving for older requests, the delay is a queue, and another round would only lengthen it.
+//! be frozen, or a liar that withholds. So each wave asks four times as many as the last, which reaches past
+//! any 29 liars in four waves, and whoever serves us is asked first from then on.
+//! While bodies are still arriving for older requests, the delay is a queue, and another wave would only lengthen it.
 //!
 //! Only a bundle that more than β validators cite is fetched. A gateway can give each validator another, padded to any size, so
 //! for the rest each voter is asked for our payments' places. Liars can invent those, so each validator has a budget for what it cites beyond
@@ -16,8 +16,8 @@ use tallyline_protocol::{BundleRoot, Sequence, Timestamp, ValidatorIndex, Vote};
 use crate::timing::{PROBE, ROUND, TIMEOUT};
 
 const MAX_FETCHES: usize = 8192;
-/// A round lasts one round trip longer for each so many bodies that are wanted, since those queue for the same links and processors.
-const FETCHES_PER_ROUND: usize = 8;
+/// A wave lasts one round trip longer for each so many bodies that are wanted, since those queue for the same links and processors.
+const FETCHES_PER_WAVE: usize = 8;
 /// For each bundle that a relay cuts, it may ask each validator about one that may be invented. It can save up so many.
 const SAVED_REQUESTS: u64 = 512;
 /// So many requests for bodies go to one validator before the next has a turn.
@@ -27,7 +27,7 @@ const REQUESTS_PER_TURN: usize = 4;
 struct Fetch {
     started: Timestamp,
     asked_at: Timestamp,
-    next_round: Timestamp,
+    next_wave: Timestamp,
     /// Who has been asked, and whether their answer is still to come.
     asked: BTreeMap<ValidatorIndex, bool>,
 }
@@ -79,7 +79,7 @@ impl Fetches {
                 && self.served_up_to < fetch.asked_at + ROUND / 2
                 && fetch.asked.values().any(|&awaited| awaited)
         };
-        if known.is_some_and(|fetch| now < fetch.next_round || is_queued(fetch)) {
+        if known.is_some_and(|fetch| now < fetch.next_wave || is_queued(fetch)) {
             return Vec::new();
         }
         if known.is_none() && self.fetches.len() >= MAX_FETCHES {
@@ -96,10 +96,10 @@ impl Fetches {
         chosen.sort_by_key(|(validator, _)| self.holders[validator.as_usize()].rank());
         chosen.truncate(1 + 3 * known.map_or(0, |fetch| fetch.asked.len()));
         if !chosen.is_empty() {
-            let round = PROBE.min(ROUND * (1 + self.fetches.len() / FETCHES_PER_ROUND) as u32);
-            let fresh = Fetch { started: now, asked_at: now, next_round: now, asked: BTreeMap::new() };
+            let wave = PROBE.min(ROUND * (1 + self.fetches.len() / FETCHES_PER_WAVE) as u32);
+            let fresh = Fetch { started: now, asked_at: now, next_wave: now, asked: BTreeMap::new() };
             let fetch = self.fetches.entry(root).or_insert(fresh);
-            (fetch.asked_at, fetch.next_round) = (now, now + round);
+            (fetch.asked_at, fetch.next_wave) = (now, now + wave);
             for &(validator, _) in &chosen {
                 fetch.asked.insert(validator, true);
                 self.holders[validator.as_usize()].awaited += 1;
@@ -130,7 +130,7 @@ impl Fetches {
             true => (self.served_at, self.served_up_to) = (now, self.served_up_to.max(fetch.asked_at)),
             false => holder.service = Service::Failed,
         }
-        fetch.next_round = if has_body { now + ROUND } else { now };
+        fetch.next_wave = if has_body { now + ROUND } else { now };
         true
     }
 
@@ -185,7 +185,7 @@ mod tests {
         let (sample, mut fetches) = (Sample::new(1, 31), Fetches::new(31));
         let vote = |validator| sample.vote(validator, 0, Sample::EPOCH, &Stamp::all(BundleRoot([0; 32])));
         let (votes, mut requests) = (Vec::from_iter((0..31).map(vote)), 0);
-        for now in (0..3).map(|round| Sample::EPOCH + round * ROUND) {
+        for now in (0..3).map(|wave| Sample::EPOCH + wave * ROUND) {
             requests += (0..100)
                 .map(|it| fetches.want(now, BundleRoot([it; 32]), &votes, |_| true).len())
                 .sum::<usize>();

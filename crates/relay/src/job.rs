@@ -92,7 +92,7 @@ pub(crate) enum Outcome {
 
 #[derive(Debug, Default)]
 pub(crate) struct Screened {
-    /// Each with whether validators should refuse it for its bank.
+    /// The valid payments, each with whether validators should refuse it for its bank.
     pub valid: Vec<(Waiting, bool)>,
     pub failed: Vec<(Key, Failure)>,
     pub conduct: Conduct,
@@ -141,7 +141,7 @@ impl Job {
                     Choice::Yes => batch.verify(network).err(),
                     Choice::No => DeathBatch(batch).verify(network).err(),
                 };
-                // The bundler may have heard of a validator's next key first.
+                // An unknown term is no lie, since the bundler may have heard of a validator's next key first.
                 let flaw = flaw.filter(|flaw| !matches!(flaw, ProofError::UnknownTerm(_)));
                 Outcome::Audited { liar: flaw.map(|_| bundler) }
             }

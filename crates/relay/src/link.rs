@@ -123,8 +123,9 @@ impl Link {
         self.owes_since = self.unanswered.iter().any(|sent| sent.bundle != bundle).then_some(now);
         let sent = self.remove(self.unanswered.iter().position(|sent| sent.bundle == bundle)?)?;
         let took = now.since(sent.at);
-        // Sparing empties the link, and so shows whether the validator is slow or only far away.
-        // A slow disk answers in bursts, so its link may never be quite empty. It shows as a leap that no queue explains.
+        // Only a bundle with no queue ahead of it measures the path. Sparing a validator empties its link, and so shows whether
+        // the validator is slow or only far away. A slow disk answers in bursts, so its link may never be quite empty. It shows
+        // as a leap that no queue explains.
         let shows_path = sent.ahead == 0 || (sent.ahead <= FEW_AHEAD && took > 2 * sent.forecast + SLACK);
         self.path = took.min(if shows_path { (3 * self.path + took) / 4 } else { self.path });
         self.late_since = (took > self.path + SLACK).then(|| self.late_since.unwrap_or(sent.at));

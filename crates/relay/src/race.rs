@@ -110,7 +110,8 @@ impl Race {
         let (ways, mut way) = (self.ways.len(), home);
         for _ in 1..ways {
             let is_full = self.ways[way].is_full(now);
-            // A winner that has since become slower than the loser shows that the validators are full.
+            // Do not follow a detour that has become slower than the way it avoids. That shows that the validators are full, so
+            // moving gains nothing.
             let delay = |way: usize| self.ways[way].delay(now, self.wait);
             let is_worse = |it: Detour| it.limit > 1 && delay(it.by) > delay(way).max(self.late());
             if self.ways[way].detour.is_some_and(is_worse) {
@@ -179,11 +180,12 @@ impl Race {
             self.ways[winner].detour = Some(Detour { limit, rests_until: now, ..detour });
         }
         self.quickest.add(now, counted, OUTAGE);
-        // A slow winner shows a slow network more than a better way.
+        // Move nothing if even the winner was late. That shows a slow network more than a better way.
         if took > self.late() {
             return Vec::new();
         }
-        // After a stall, whichever way happens to be back first is no better than the rest.
+        // A loser's delay counts only for as long as the winner has been well, since the way that is back first after a stall is
+        // no better than the rest.
         let (well_for, mut stopped) = (now.since(self.ways[winner].slow_at), Vec::new());
         for (loser, way) in self.ways.iter_mut().enumerate().filter(|&(it, _)| it != winner) {
             let delay = way.delay(now, self.wait).min(well_for);
@@ -204,7 +206,8 @@ impl Race {
         let in_turn = (1..self.ways.len()).map(|step| (home + step) % self.ways.len());
         let mut open = in_turn.filter(|&it| is_usable(it) && !self.ways[it].is_full(now));
         let is_overdue = |it: usize| self.spare == Some(it) || self.ways[it].delay(now, self.wait) > LATE;
-        // In an overload a new sender is served first, so the spare would win, and every edge would cut bundles.
+        // Do not try the spare while any other way serves. In an overload validators serve a new sender first, so the spare would
+        // win, and every edge would cut bundles.
         let serves = |(it, way): (usize, &Way)| {
             self.spare != Some(it) && now.since(way.proved_at) < LATE && way.took < PROMISED
         };

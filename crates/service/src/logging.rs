@@ -11,7 +11,7 @@ use tracing_subscriber::EnvFilter;
 pub fn init_at(filter: &str) {
     let filter = EnvFilter::try_from_env("TALLYLINE_LOG")
         .unwrap_or_else(|_| EnvFilter::new(format!("rustls_platform_verifier=off,{filter}")));
-    // It would report a log that cannot be written by printing to that same log, which panics.
+    // Turn off the subscriber's own error reports. It would print them to the very stream that cannot be written, and panic.
     let logs =
         tracing_subscriber::fmt().log_internal_errors(false).with_env_filter(filter).with_writer(stderr);
     let _already_started =

@@ -19,7 +19,8 @@ impl Pruner {
                 let Some((id, handle)) = self.0.catalog.lock().pop_oldest(before) else { return Ok(()) };
                 let first = self.0.catalog.lock().first();
                 let mut mark = || start.as_mut().map_or(Ok(()), |start| start.raise(&*self.0.disk, first));
-                // A disk with no room even for a name is marked afterwards. A crash between only makes the file look lost.
+                // If the disk has no room even for a name, note the new start after the removal. A crash between the two only
+                // makes the file look lost.
                 match mark() {
                     Err(Error::Full) => {}
                     marked => marked?,

@@ -90,7 +90,7 @@ impl Disk for RealDisk {
         self.open_file(name, false)
     }
 
-    /// It needs no descriptor, of which strangers can cause a lack.
+    /// Does not open the file, since strangers can use up the process's descriptors.
     fn len_of(&self, name: &str) -> io::Result<u64> {
         let path = self.path.join(name);
         Ok(fs::metadata(&path).map_err(at(&path))?.len())

@@ -119,7 +119,7 @@ impl Inquirer {
         is_thorough: bool,
     ) -> Lists {
         let read = async |archive: &str| {
-            // The payer asks again for as long as it lacks any of these.
+            // A failure here is only logged, since the payer asks again for as long as it lacks a receipt of format 1.
             if let Err(error) = self.read_old_line(archive, account, reader).await {
                 tracing::debug!(archive, %error, "cannot read the line of format 1");
             }
@@ -218,7 +218,7 @@ impl Inquirer {
             let from = reader.known();
             let url = format!("{archive}/v1/accounts/{account}/settled?from={from}");
             let settled: Settled = match page(&self.passes, || http.get(&url)).await {
-                // It has no more for now, and its list says whether it may lack anything.
+                // This is no failure. The archive has no more proofs for now, and its list will say whether it may lack anything.
                 Err(CallError::Refused(problem)) if problem.code == "catching_up" => return Ok(()),
                 settled => settled?,
             };
@@ -249,7 +249,7 @@ impl Inquirer {
         }
     }
 
-    /// Also returns whether the archive says that it may lack something.
+    /// The account's payments above a point, and whether the archive says that it may lack some.
     async fn read_list(
         &self,
         archive: &str,

@@ -90,7 +90,7 @@ impl Copies {
     ) -> Option<()> {
         let session = readiness.and_then(Readiness::session);
         let report = |are_equal| readiness.inspect(|it| it.handle_amendments(session, are_equal));
-        // A validator's start waits for this, so it does not wait for a signer.
+        // Exchange amendments before taking the signers' lock, since a validator's start waits for the exchange.
         let exchanged =
             timeout(SIGNER_PATIENCE, self.amendments.exchange(&mut receiver, &mut sender)).await.ok()?;
         if let Err(ExchangeError::UnsavedThere | ExchangeError::NotTaken(NotTaken::Unsaved(_))) = exchanged {
@@ -109,7 +109,7 @@ impl Copies {
             });
             let (merged, theirs) = match timeout(SIGNER_PATIENCE, &mut merging).await {
                 Ok(merged) => merged?,
-                // The lock is kept, so that a disk that hangs costs one thread.
+                // Go on waiting with the lock held, so that a disk that hangs ties up only one thread.
                 Err(_) => {
                     tracing::error!("the disk does not answer for the `amendments` folder");
                     report(false);

@@ -23,7 +23,7 @@ impl Requests {
     pub fn after(first: ToWitness, mut receiver: Receiver, network: Arc<Network>) -> Self {
         let ((read, mut restoring), (restored, queued)) = (mpsc::channel(QUEUED), mpsc::channel(QUEUED));
         let mut reading = JoinSet::new();
-        // Each has a task of its own, so that an idle thread can take it while this one goes on reading.
+        // Each request is restored by a task of its own, so that an idle thread can take it while this task goes on reading.
         let restore = move |request: tallyline_link::Result<ToWitness>| {
             let network = network.clone();
             tokio::spawn(async move { request.map(|request| request.restored(&network)) })

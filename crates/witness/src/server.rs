@@ -94,7 +94,8 @@ pub async fn run_on(config: Config, disk: Arc<dyn Disk>, shutdown: Shutdown) -> 
     }
 }
 
-/// The validator may have a new link key, which it cannot tell of until it is let in.
+/// Learns amendments while the validator is away. The validator may have a new link key, which it cannot tell of until it is let
+/// in.
 async fn learn_while_alone(amendments: Amendments, connected: Gauge) -> std::convert::Infallible {
     loop {
         tokio::time::sleep(ASK_ARCHIVES_EVERY).await;
@@ -104,7 +105,8 @@ async fn learn_while_alone(amendments: Amendments, connected: Gauge) -> std::con
     }
 }
 
-/// The scrubber steps only when the validator says so, and a witness stays ready while its validator is stopped.
+/// Checks that the log's files are in place. That cannot be left to the scrubber: it steps only when the validator says so, and a
+/// witness stays ready while its validator is stopped.
 async fn watch_files(scrubber: Arc<Scrubber>) -> Result<(), Error> {
     loop {
         tokio::time::sleep(CHECK_FILES_EVERY).await;

@@ -65,7 +65,7 @@ impl Witness {
         match request.restored(self.chain.history().network()) {
             ToWitness::Hello { network, next } => self.greet(session, network, next, now),
             _ if self.session != Some(session) => Ok(FromWitness::OutOfStep),
-            ToWitness::Fetch(from) => match self.chain.history().run(from..Sequence(u64::MAX)) {
+            ToWitness::Fetch(from) => match self.chain.history().portion(from..Sequence(u64::MAX)) {
                 Err(error) if error.is_pruned() => Ok(FromWitness::OutOfStep),
                 entries => entries.map(FromWitness::Entries),
             },

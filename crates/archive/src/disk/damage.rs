@@ -24,7 +24,7 @@ impl Damage {
         let address = |hex| u64::from_str_radix(hex, 16).ok().map(Address);
         let mut stretches = BTreeMap::new();
         for (from, to) in names.iter().filter_map(|name| name.strip_suffix(SUFFIX)?.split_once('-')) {
-            // A crash may have left a shorter one beside it.
+            // A crash may have left two notes with the same start. Keep the longer stretch.
             if let Some((from, to)) = address(from).zip(address(to))
                 && let Some(other) = stretches.insert(from, to)
             {

@@ -156,7 +156,8 @@ impl Journal {
         }
         let (start, file) = self.file_of(address.0)?;
         file.write_at(address.0 - start, &[&header_of(address, &bytes)[..], &bytes].concat())?;
-        // A failure is reported only once, and may be of what the writer has appended.
+        // Remember a failed sync for the writer. The kernel reports it only once, and it may concern what the writer has
+        // appended.
         let mut synced = self.synced.lock();
         Ok(file.sync().inspect_err(|_| synced.failed = true)?)
     }
@@ -211,7 +212,7 @@ impl Journal {
     pub fn append_from(self: &Arc<Self>, end: Address, file_bytes: u64) -> Result<Appender> {
         let (start, file) = self.file_of(u64::MAX)?;
         let noted = self.synced.lock().length.value;
-        // An earlier version left no note, and a copy may lack it.
+        // With no noted length, as in an old journal or a copy, a whole entry beyond `end` shows damage and not a torn tail.
         if end.0 < start.max(noted) || (noted == 0 && self.find_whole(end)?.is_some()) {
             return Err(Error::DamagedJournal(end.0));
         }

@@ -16,7 +16,7 @@ use tallyline_protocol::{
 };
 
 use super::Transmit;
-use crate::turns::{Line, Sponsors, Turns};
+use crate::turns::{QueueOwner, Sponsors, Turns};
 
 /// A lane that has gathered this many payments takes no other case.
 const GATHERED_PAYMENTS: usize = 256;
@@ -65,7 +65,7 @@ struct Queue<K> {
     /// The cases that found no room.
     waiting: Turns<K>,
     /// When each share is whole again.
-    shares: BTreeMap<Line, Duration>,
+    shares: BTreeMap<QueueOwner, Duration>,
     /// By offset, since a validator that has voted for a payment says no to a lower one of another run.
     gathered: BTreeMap<(Offset, PaymentId), Payment>,
     gathered_for: ValidatorSet,
@@ -108,8 +108,8 @@ impl Lane {
     }
 
     /// Whether a share has room, given when each is whole again.
-    fn has_share(self, shares: &BTreeMap<Line, Duration>, line: Line, now: Duration) -> bool {
-        let spent = shares.get(&line).map_or(Duration::ZERO, |whole_at| whole_at.saturating_sub(now));
+    fn has_share(self, shares: &BTreeMap<QueueOwner, Duration>, sponsor: QueueOwner, now: Duration) -> bool {
+        let spent = shares.get(&sponsor).map_or(Duration::ZERO, |whole_at| whole_at.saturating_sub(now));
         spent + SHARE_PACE <= SHARE_PACE * self.share()
     }
 }
@@ -146,9 +146,9 @@ impl<K: Copy + Ord> Lanes<K> {
     pub fn admit(&mut self, lane: Lane, case: K, sponsors: Sponsors, now: Duration) -> bool {
         let has_room = self.has_room(lane);
         let Queue { waiting, shares, gathered, .. } = &mut self.lanes[lane as usize];
-        let line = sponsors.lines().find(|&line| lane.has_share(shares, line, now));
-        if let Some(line) = line.filter(|_| gathered.len() < MAX_BUNDLE_PAYMENTS) {
-            let whole_at = shares.entry(line).or_default();
+        let sponsor = sponsors.queues().find(|&sponsor| lane.has_share(shares, sponsor, now));
+        if let Some(sponsor) = sponsor.filter(|_| gathered.len() < MAX_BUNDLE_PAYMENTS) {
+            let whole_at = shares.entry(sponsor).or_default();
             *whole_at = now.max(*whole_at) + SHARE_PACE;
             return true;
         }
@@ -164,8 +164,8 @@ impl<K: Copy + Ord> Lanes<K> {
         lanes.iter().find_map(|&lane| {
             let has_room = self.has_room(lane);
             let Queue { waiting, shares, gathered, .. } = &mut self.lanes[lane as usize];
-            waiting.pop(|line| {
-                has_room || (gathered.len() < MAX_BUNDLE_PAYMENTS && lane.has_share(shares, line, now))
+            waiting.pop(|sponsor| {
+                has_room || (gathered.len() < MAX_BUNDLE_PAYMENTS && lane.has_share(shares, sponsor, now))
             })
         })
     }

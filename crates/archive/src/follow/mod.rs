@@ -229,7 +229,8 @@ impl Following {
         drop(summary);
         let mut recall = self.store.recall.write();
         (recall.unheard.logs, recall.arriving) = (unheard, arriving);
-        // A validator that is first reached long after the start says nothing of when that was.
+        // Stop updating this once a quorum is level. A validator that is first reached much later says nothing of when the
+        // archive started.
         if !had_quorum {
             recall.has_quorum = has_quorum;
             recall.unheard.issued_by =
@@ -257,7 +258,8 @@ impl Following {
         {
             self.metrics.monitor.set_not_ready(format!("catching up: {awaited}"));
         } else if let stalled @ 1.. = self.stalls.len() {
-            // It once answered from those logs, and must take nothing back.
+            // The archive is not ready until it has those logs again, since it once answered from them and must take nothing
+            // back.
             self.metrics.monitor.set_not_ready(format!(
                 "salvaging a damaged journal: {stalled} logs lack something that must come from a validator or \
                  another archive (if none has it, see `skip_lost_history`)"

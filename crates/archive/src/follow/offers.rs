@@ -45,7 +45,8 @@ pub(super) async fn offers(
         if matches!(store.index.bundle(&root), Ok(Some(_))) {
             continue;
         }
-        // The follower is fetching it, and a pass that skipped before it came would leave its record out.
+        // If another archive holds the body, wait for the follower to fetch it. Skipping before it came would leave its record
+        // out.
         if let Some(holder) = others.holder(root, &stamper, false).await? {
             return Err(holder.name.clone());
         }
@@ -89,7 +90,7 @@ impl<'a> Others<'a> {
             for holder in (0..firsts.len()).filter(|&holder| firsts[holder] == lowest) {
                 let (info, peer) = &mut self.peers[holder];
                 let record = record(peer, validator, lowest).await.map_err(waits_for(info))?;
-                // One that is offered and not given is yet to be copied by a salvage.
+                // Do not skip a record that is offered but not given. The other archive has yet to salvage it.
                 match record.filter(|it| it.clone().verify(&self.store.network).is_ok()) {
                     Some(record) if self.has_lost_a_bundle(&record).await? => {}
                     _ => return Ok(lowest),

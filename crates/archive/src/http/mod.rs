@@ -49,7 +49,7 @@ const EXPLORER: &str = include_str!("../../../../explorer/dist/index.html");
 
 const DEFAULT_PAGE: u32 = 50;
 const MAX_PAGE: u32 = 500;
-/// Less than a proxy waits for an answer.
+/// The longest that a request is held. It is less than a proxy waits for an answer.
 const MAX_WAIT_MS: u32 = 25_000;
 
 type Answer<T> = Result<T, Problem>;

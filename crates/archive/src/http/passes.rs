@@ -50,7 +50,7 @@ impl Keeper for Revocations {
         if generation < read.await? {
             return Ok(Viewer::Stranger(PassError::Revoked));
         }
-        // An old disk may lack the revocation.
+        // Accept the pass only once the archive is ready, since an old disk may lack its revocation.
         readiness.map(|()| viewer)
     }
 }

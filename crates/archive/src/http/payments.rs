@@ -23,8 +23,8 @@ use super::{Answer, Wait, page_size, parse, parse_cursor, unprocessable};
 use crate::disk::Search;
 use crate::error::Result;
 use crate::frontend::{Frontend, Pool};
-use crate::known_payment::KnownPayment;
-use crate::query::{Judgement, QueryContext};
+use crate::known_payment::{Judgement, KnownPayment};
+use crate::query::QueryContext;
 use crate::writer::Input;
 
 const OCTET_STREAM: &str = "application/octet-stream";
@@ -242,7 +242,8 @@ pub(super) async fn lookup(
     let wait = Wait::new(query.wait_ms);
     let verdict = frontend.read(Pool::Proofs, |store| Ok(payment.verify(&store.network))).await?;
     verdict.map_err(|invalid| unprocessable("invalid_payment", invalid).with("reason", invalid))?;
-    // Its noes tell how much the payer has spent, and a valid payment's allowance may be forged, or by a stolen key.
+    // Require the payer's pass or a sound allowance. The noes would tell how much the payer has spent, and a valid payment's
+    // allowance may be forged, or signed by a stolen key.
     let (network, terms) = (amendments.network(), &payment.terms);
     visitor
         .require(visitor.0.sees_account(&terms.payer) || terms.is_allowed_at(&network, SystemClock.now()))?;
@@ -282,7 +283,7 @@ pub(super) async fn import(
     look_up(&frontend, visitor, payment).await.map(Json)
 }
 
-/// For a valid payment.
+/// Where a payment stands. The caller has checked that it is valid.
 async fn look_up(frontend: &Frontend, visitor: Visitor, payment: Payment) -> Answer<PaymentStatus> {
     let readiness = frontend.require_ready();
     let status = frontend.query(Pool::Proofs, |context| {

@@ -3,14 +3,14 @@
 //! These lists are what an archive owes to 60,000 tills and 150 banks that get their proofs elsewhere. An account's comes
 //! from the index alone. The others come from outcomes, each of which is read once for all who ask.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tallyline_protocol::{Account, BankIndex, PaymentId, Timestamp, wire};
+use tallyline_protocol::{Account, BankIndex, Timestamp, wire};
 use tallyline_service::api::delivery::{MAX_WANTED, Page};
 
 use super::QueryContext;
 use crate::address::{Address, Location};
+use crate::caches::Announced;
 use crate::cursor::Cursor;
 use crate::disk::{Direction, account_tag};
 use crate::error::Result;
@@ -19,28 +19,6 @@ use crate::store::Store;
 /// A list ends at whichever of these it reaches first.
 const MAX_OUTCOMES: usize = 4096;
 const MAX_LISTED: usize = 16_384;
-/// Two seconds at the peak, in 14 MB.
-const MAX_CACHED_PAYMENTS: usize = 1 << 18;
-
-/// A confirmed payment, as an outcome announces it.
-#[derive(Clone, Copy)]
-pub(crate) struct Announced {
-    pub id: PaymentId,
-    pub issued_at: Timestamp,
-    /// The payer's and the payee's.
-    pub banks: [BankIndex; 2],
-    /// Whether it reaches those as an exception.
-    pub is_scattered: bool,
-    location: Location,
-}
-
-/// What the newest outcomes announce.
-#[derive(Default)]
-pub(crate) struct Announcements {
-    outcomes: BTreeMap<Address, Arc<[Announced]>>,
-    payments: usize,
-}
-
 impl Store {
     /// The wanted payments that were announced in this stretch of the journal, and the first location that it did not get to.
     pub fn announced(
@@ -111,18 +89,6 @@ impl Store {
             .collect();
         self.announcements.lock().insert(address, all.clone());
         Ok(all)
-    }
-}
-
-impl Announcements {
-    fn insert(&mut self, address: Address, all: Arc<[Announced]>) {
-        self.payments += all.len();
-        self.payments -= self.outcomes.insert(address, all).map_or(0, |same| same.len());
-        while self.payments > MAX_CACHED_PAYMENTS
-            && let Some((_, oldest)) = self.outcomes.pop_first()
-        {
-            self.payments -= oldest.len();
-        }
     }
 }
 

@@ -14,7 +14,8 @@ impl Store {
     /// The fork that another archive's seal shows, if it is genuine.
     pub fn fork_with(&self, theirs: Seal) -> Result<Option<Evidence>> {
         let ours = match self.records(theirs.header.validator, theirs.header.sequence, 1) {
-            // The scrubber finds and mends that. If the log has stopped, this record is asked for again at every start.
+            // Leave the damage for the scrubber to find and mend. If the log has stopped, this record is asked for again at every
+            // start.
             Err(Error::DamagedJournal(_)) => None,
             read => read?.pop(),
         };

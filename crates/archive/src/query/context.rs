@@ -10,15 +10,14 @@ use tallyline_protocol::{
 use tallyline_service::api::archive::{PaymentStatus, State};
 use tallyline_service::api::text::Base64;
 
-use super::Judgement;
-use super::judgement::Rows;
+use super::payer_rows::Rows;
 use crate::address::{Address, Location};
 use crate::disk::{Entry, Outcome, id_tag};
 use crate::error::{Error, Result};
-use crate::known_payment::{KnownPayment, PaymentCopy};
-use crate::recall::Unheard;
+use crate::known_payment::{Judgement, KnownPayment, PaymentCopy};
 use crate::store::Store;
 use crate::tally::BundleTally;
+use crate::unheard::Unheard;
 
 /// A payment can have its votes in as many bundles as there are validators. These are 75 MB if all are full.
 const MAX_CACHED: usize = 256;
@@ -225,7 +224,8 @@ impl<'a> QueryContext<'a> {
         let (terms, votes) = (&known.payment.terms, known.first_yeses(self.quorum).timestamps());
         let (heads, yeses) = (self.heads_for(known), votes.iter().flatten().count());
         let sway = self.quorum.sway(&votes, &heads);
-        // A log that is level was read from its validator after the upgrade. A head is lower if the log may have lost a vote.
+        // A log is whole up to the upgrade if it is level, and so was read from its validator since, and if its head for this
+        // payment has not been lowered for a vote that may be lost.
         let is_whole = |&(validator, _): &(ValidatorIndex, _)| {
             !self.unheard.logs.contains(validator)
                 && heads[validator.as_usize()] == self.heads[validator.as_usize()]

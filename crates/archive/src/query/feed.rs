@@ -6,11 +6,12 @@ use tallyline_protocol::{BankIndex, Extract, Payment, Place, Record, Round, Void
 use tallyline_service::api::archive::FeedPage;
 use tallyline_service::api::text::Base64;
 
-use super::{Contents, Judgement, QueryContext};
+use super::{Contents, QueryContext};
 use crate::address::{Address, Location};
 use crate::cursor::Cursor;
 use crate::disk::{Direction, Entry};
 use crate::error::{Error, Result};
+use crate::known_payment::Judgement;
 use crate::store::Store;
 use crate::tally::{BundleTally, HeldBallot};
 
@@ -183,7 +184,7 @@ impl QueryContext<'_> {
         let known = self.with_votes(payment)?;
         let mut logged = known.confirming(self.quorum);
         logged.retain(|stored| !stored.is_imported());
-        // The earliest are those by which it was announced, and so lie in few bundles.
+        // Prefer short votes, and then early ones. The payment was announced by the earliest, so those lie in few bundles.
         logged.sort_by_key(|stored| (stored.ballot.weight, stored.ballot.source));
         let quorum = logged.get(..self.quorum.size());
         let Some(quorum) = quorum.filter(|quorum| fit_a_page(quorum.iter().map(|stored| stored.ballot)))

@@ -7,54 +7,21 @@
 use std::sync::Arc;
 
 use tallyline_protocol::{
-    Choice, Claim, DeathProof, Fate, MAX_ISSUED_AHEAD, PaymentId, Round, Standing, Tally, Terms, ValidatorSet,
+    Choice, Fate, MAX_ISSUED_AHEAD, PaymentId, Round, Standing, Tally, Terms, ValidatorSet,
 };
 
 use super::QueryContext;
-use crate::address::{Address, Location};
+use super::payer_rows::{Row, Rows};
+use crate::address::Address;
 use crate::disk::{Direction, Entry, account_tag, id_tag, line_tag};
 use crate::error::{Error, Result};
-use crate::known_payment::KnownPayment;
+use crate::known_payment::{Judgement, KnownPayment};
 
 /// A search goes this far even if the payment is already dead, so that in an ordinary dispute every rival is seen.
 const MIN_ROWS: usize = 16;
 const MAX_PAGE_ROWS: usize = 4096;
 /// Some ten megabytes. A longer search keeps nothing for the next.
 const MAX_KEPT_ROWS: usize = 1 << 16;
-
-/// Where a payment stands, and why.
-pub(crate) struct Judgement {
-    pub fate: Fate,
-    /// The round that ends it, or else the highest with a vote.
-    pub round: Round,
-    /// Its votes, with its rivals' yeses as noes.
-    pub tally: Tally,
-    /// Each has a yes that none before it has.
-    pub rivals: Vec<Arc<KnownPayment>>,
-    /// Whether the journal says that the payment is dead.
-    pub is_recorded: bool,
-    /// Its proof of death, if only a release that was handed in has the votes for one.
-    pub handed_in: Option<Box<DeathProof>>,
-}
-
-/// Consecutive rows of one payer's payments.
-#[derive(Default)]
-pub(super) struct Rows {
-    /// No row lies between this key and the first of them.
-    from: Option<[u64; 3]>,
-    rows: Vec<Row>,
-    /// The key of the row after the last, if there is one.
-    next: Option<[u64; 3]>,
-}
-
-struct Row {
-    key: [u64; 3],
-    claim: Claim,
-    location: Location,
-    /// Shared with the row before if they are equal, as those of one run mostly are.
-    votes: Option<Arc<Tally>>,
-    known: Option<Option<Arc<KnownPayment>>>,
-}
 
 impl Judgement {
     /// The judgement of a payment if these are all its rivals.
@@ -250,21 +217,5 @@ impl QueryContext<'_> {
         }
         let known = self.find_at(self.rows.rows[at].location)?.map(Arc::new);
         Ok(self.rows.rows[at].known.insert(known).clone())
-    }
-}
-
-impl Rows {
-    fn starting_at(key: [u64; 3]) -> Self {
-        Self { from: Some(key), rows: Vec::new(), next: Some(key) }
-    }
-
-    /// The position of the first row from `key` on. Unless these rows reach that far, they are dropped.
-    fn seek(&mut self, key: [u64; 3]) -> usize {
-        if self.from.is_none_or(|from| from[0] != key[0] || key < from)
-            || self.next.is_some_and(|next| next < key)
-        {
-            *self = Self::starting_at(key);
-        }
-        self.rows.partition_point(|row| row.key < key)
     }
 }

@@ -9,15 +9,12 @@ mod judgement;
 mod log;
 pub(crate) mod missed;
 mod parcels;
+mod payer_rows;
 mod proof;
 mod request;
 mod settled;
 mod survey;
 
-pub(crate) use announced::Announcements;
 pub(crate) use context::Contents;
 pub(crate) use context::QueryContext;
 pub(crate) use history::HistoryCursor;
-pub(crate) use judgement::Judgement;
-pub(crate) use parcels::Certificates;
-pub(crate) use survey::KnownConfirmed;

@@ -1,9 +1,7 @@
 //! Receipts by the bundle. A bundle's votes are read from 120 records, so its certificate is made once and kept for a while.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use foldhash::HashMap;
 use tallyline_protocol::{
     BatchPlace, Certificate, Parcel, Payment, PaymentId, ReceiptBatch, Round, Terms, ValidatorSet, Vote, wire,
@@ -11,32 +9,11 @@ use tallyline_protocol::{
 use tallyline_service::api::delivery::FULL_PAGE_BYTES;
 
 use super::{Contents, QueryContext};
-use crate::address::{Address, Bitmap, Location};
+use crate::address::{Address, Location};
+use crate::caches::Certified;
 use crate::disk::id_tag;
 use crate::error::{Error, Result};
 use crate::tally::BundleTally;
-
-/// About 15 MB with 150 validators.
-const MAX_KEPT: usize = 512;
-
-/// A bundle's votes of round 0.
-pub(crate) struct Certified {
-    /// As [`Parcel::certificates`].
-    certificates: Bytes,
-    /// The payments that have a quorum among them.
-    confirmed: Bitmap,
-    /// How many ballots the bundle had when this was made.
-    ballots: usize,
-    /// All of those lie before this.
-    read_up_to: Address,
-}
-
-/// The certificates that were made last, by bundle.
-#[derive(Default)]
-pub(crate) struct Certificates {
-    made: HashMap<Address, Arc<Certified>>,
-    order: VecDeque<Address>,
-}
 
 impl QueryContext<'_> {
     /// The receipts of those of these payments that are confirmed and wanted, until a page is full. Also returns how many
@@ -140,16 +117,5 @@ impl QueryContext<'_> {
             ballots: tally.ballots().len(),
             read_up_to: self.read_up_to,
         })
-    }
-}
-
-impl Certificates {
-    fn insert(&mut self, bundle: Address, certified: Arc<Certified>) {
-        self.order.extend(self.made.insert(bundle, certified).is_none().then_some(bundle));
-        if self.order.len() > MAX_KEPT
-            && let Some(oldest) = self.order.pop_front()
-        {
-            self.made.remove(&oldest);
-        }
     }
 }

@@ -10,11 +10,11 @@ use tallyline_protocol::{
 use tallyline_service::api::archive::VoteEntry;
 use tallyline_service::api::text::Base64;
 
-use super::{Contents, Judgement, QueryContext};
+use super::{Contents, QueryContext};
 use crate::address::Address;
 use crate::disk::Entry;
 use crate::error::{Error, Result};
-use crate::known_payment::{KnownPayment, StoredVote};
+use crate::known_payment::{Judgement, KnownPayment, StoredVote};
 
 impl QueryContext<'_> {
     pub fn bundle(&mut self, address: Address) -> Result<Arc<Bundle>> {
@@ -163,7 +163,7 @@ impl QueryContext<'_> {
     fn parts(&mut self, stored_votes: Vec<StoredVote>, most_votes: usize) -> Result<Vec<Part>> {
         let mut singles: Vec<_> =
             stored_votes.into_iter().map(|stored| self.part(stored)).collect::<Result<_>>()?;
-        // A validator that had fallen behind seals many stamps at once, and so has a long path.
+        // Take the shortest votes. A validator that had fallen behind seals many stamps at once, so its vote has a long path.
         singles.sort_by_cached_key(|single| wire::encode(&single.votes).len());
         let mut parts: Vec<Part> = Vec::new();
         for single in singles.into_iter().take(most_votes) {

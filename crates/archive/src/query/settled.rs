@@ -7,11 +7,11 @@ use tallyline_protocol::{
 use tallyline_service::api::archive::Settled;
 use tallyline_service::api::text::Base64;
 
-use super::{Judgement, QueryContext};
+use super::QueryContext;
 use crate::address::Address;
 use crate::disk::{Entry, account_tag, line_tag};
 use crate::error::{Error, Result};
-use crate::known_payment::KnownPayment;
+use crate::known_payment::{Judgement, KnownPayment};
 
 /// A page ends at whichever of these it reaches first.
 const PAGE_PROOFS: usize = 256;

@@ -3,12 +3,11 @@
 //! Banks between them ask this about every payment, so a payment costs only its row in its payer's list. Whether it is confirmed is
 //! read once for its whole bundle. Only a point that some unconfirmed payment claims is looked up in the journal.
 
-use foldhash::HashSet;
 use tallyline_protocol::{Account, BankIndex, Offset, RangeSet};
 use tallyline_service::api::archive::{Reached, SurveyedLine};
 
 use super::QueryContext;
-use crate::address::{Address, Location};
+use crate::address::Location;
 use crate::disk::{Direction, account_tag};
 use crate::error::Result;
 use crate::tally::BundleTally;
@@ -19,39 +18,6 @@ const SURVEY_WORK: usize = 1 << 16;
 const LINE_ROWS: usize = 4096;
 /// What a search of the index counts as, against one more row.
 const ROWS_PER_SEARCH: usize = 16;
-/// So many bundles are over an hour's at the peak, and take 38 MB.
-const GENERATION: usize = 7 << 19;
-
-/// Which payments were confirmed, in the bundles that surveys have lately met. A confirmation is never taken back.
-#[derive(Default)]
-pub(crate) struct KnownConfirmed {
-    /// The newer is first.
-    generations: [Generation; 2],
-}
-
-#[derive(Default)]
-struct Generation {
-    bundles: HashSet<Address>,
-    /// Their payments that were not.
-    except: HashSet<Location>,
-}
-
-impl KnownConfirmed {
-    fn get(&self, copy: Location) -> Option<bool> {
-        let generation = self.generations.iter().find(|it| it.bundles.contains(&copy.address()))?;
-        Some(!generation.except.contains(&copy))
-    }
-
-    fn insert(&mut self, bundle: Address, tally: &BundleTally) {
-        let [newer, older] = &mut self.generations;
-        if newer.bundles.len() + newer.except.len() >= GENERATION {
-            *older = std::mem::take(newer);
-        }
-        newer.bundles.insert(bundle);
-        newer.except.extend(tally.unconfirmed().map(|index| bundle.location(index)));
-    }
-}
-
 impl QueryContext<'_> {
     /// One answer for each line. Those that there was no time for ask for more.
     pub fn survey(&mut self, bank: BankIndex, lines: &[SurveyedLine]) -> Result<Vec<Reached>> {

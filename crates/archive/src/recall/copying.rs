@@ -150,7 +150,8 @@ impl Copier<'_> {
         if awaited.is_empty() && evidence.is_empty() {
             return Ok(());
         }
-        // Otherwise a liar and a lying archive could fill the journal with votes for payments of their own making.
+        // Take awaited votes only for confirmed payments. Otherwise a lying validator and a lying archive could fill the journal
+        // with votes for payments of their own making.
         let ids: Vec<_> = awaited.iter().map(|votes| votes.payment.id(&store.network)).collect();
         if !self.unconfirmed(&ids)?.is_empty()
             || awaited.iter().any(|votes| votes.verify(&store.network).is_err())

@@ -8,11 +8,11 @@ use futures_util::future::{join, join_all};
 use tallyline_protocol::{PaymentId, SecretKey, ValidatorSet};
 use tokio::time::sleep;
 
+use super::POLL;
 use super::copying::{Copier, Report};
 use super::deaths::{report_the_rest, review_open_bundles};
 use super::forks::ForkCopier;
 use super::open::{open_bundles, open_payments};
-use super::{POLL, Unheard};
 use crate::address::Address;
 use crate::disk::{Search, account_tag, search_tag};
 use crate::error::Result;
@@ -20,6 +20,7 @@ use crate::frontend::Frontend;
 use crate::peer;
 use crate::query::QueryContext;
 use crate::store::Store;
+use crate::unheard::Unheard;
 
 /// Readiness waits this long, and as long again as the quorum took, for validators and archives that may be lying.
 const PATIENCE: Duration = Duration::from_secs(3);

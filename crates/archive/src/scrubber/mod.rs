@@ -20,7 +20,6 @@ use tallyline_protocol::wire::{FromArchive, ToArchive};
 use tallyline_protocol::{Bundle, Record, SealHeader, SecretKey, ServiceInfo};
 use tokio::time::sleep;
 
-pub(crate) use self::needed::Needed;
 use crate::address::Address;
 use crate::background;
 use crate::disk::{Damage, Entry, Name};
@@ -31,7 +30,7 @@ use crate::store::Store;
 
 /// It reads for this long at a time, and then rests four times as long.
 const SLICE: Duration = Duration::from_millis(5);
-const BETWEEN_ROUNDS: Duration = Duration::from_secs(10);
+const BETWEEN_SCANS: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_secs(1);
 /// A read that fails may take seconds, so the search for the next whole entry then moves on by this much.
 const SECTOR_BYTES: u64 = 4096;
@@ -90,7 +89,7 @@ impl Scrubber<'_> {
 
     async fn keep_reading(&self) -> Result<()> {
         self.finish_searches().await;
-        // A round can outlast many restarts, and the same files must not always be the last.
+        // A scan can outlast many restarts, and the same files must not always be the last.
         let mut from = self.store.journal.any_file();
         loop {
             self.read_from(from).await;
@@ -98,7 +97,7 @@ impl Scrubber<'_> {
                 self.metrics.scrubs.inc();
             }
             from = Address(0);
-            self.rest(BETWEEN_ROUNDS).await;
+            self.rest(BETWEEN_SCANS).await;
         }
     }
 
@@ -116,7 +115,7 @@ impl Scrubber<'_> {
         }
     }
 
-    /// A round could take hours to come to a lost file, and validators would prune what was in it meanwhile.
+    /// A scan could take hours to come to a lost file, and validators would prune what was in it meanwhile.
     fn note_lost_files(&self) -> Result<()> {
         for file in self.store.journal.short_files()? {
             if self.end_of_damage(Address(file.end.0 - 1)).is_none() {
@@ -180,7 +179,7 @@ impl Scrubber<'_> {
             wanted.extend(self.end_of_damage(address).map(|limit| Wanted { name, address, limit }));
             self.pace().await;
         }
-        // A record is known by the one after it.
+        // Mend from the end, since a damaged record is identified by the hash in the record after it.
         wanted.reverse();
         let others = peer::others(&self.store.network, self.identity);
         join_all(others.into_iter().map(|info| self.mend_from(info, &wanted))).await;

@@ -16,18 +16,10 @@ use tokio::time::timeout;
 use super::{POLL, Scrubber};
 use crate::address::Address;
 use crate::error::Result;
-use crate::store::Store;
+use crate::store::{Needed, Store};
 
 const WELCOME_TIMEOUT: Duration = Duration::from_secs(3);
 const BETWEEN_QUESTIONS: Duration = Duration::from_secs(5);
-
-/// What validators must keep because of some damage.
-#[derive(Default)]
-pub(crate) struct Needed {
-    stretches: Vec<(Address, Address)>,
-    /// For each log, the first such record.
-    from: Vec<Option<Sequence>>,
-}
 
 impl Store {
     /// Given how far each log has been written, how far it may be pruned. While it is not known what some damage has hit, that is not at all.

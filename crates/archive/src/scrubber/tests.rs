@@ -86,7 +86,7 @@ async fn a_file_that_is_removed_while_it_is_open_raises_the_alarm() {
 }
 
 #[tokio::test]
-async fn a_closed_file_that_is_lost_raises_the_alarm_before_a_round_comes_to_it() {
+async fn a_closed_file_that_is_lost_raises_the_alarm_before_a_scan_comes_to_it() {
     let archive = Archive::new();
     let first = archive.store.journal.read(Address(0)).unwrap();
     let end = archive.store.journal.written();
@@ -103,7 +103,7 @@ async fn a_closed_file_that_is_lost_raises_the_alarm_before_a_round_comes_to_it(
 }
 
 #[tokio::test]
-async fn a_round_finds_rot_that_the_cache_hides() {
+async fn a_scan_finds_rot_that_the_cache_hides() {
     let archive = Archive::new();
     // Backwards, so that no read fails until the cache is dropped.
     *archive.disk.1.lock() = u64::MAX..archive.bundles[99].0;

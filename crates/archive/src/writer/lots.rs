@@ -21,7 +21,7 @@ use crate::query::QueryContext;
 use crate::store::Store;
 use crate::tally::Alike;
 
-/// Fewer gain nothing.
+/// The smallest lot. Reviewing fewer payments together gains nothing.
 const LEAST_PAYMENTS: usize = 8;
 /// So many payments are one thread's turn.
 pub(super) const CHUNK: usize = 32;

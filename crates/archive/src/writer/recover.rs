@@ -75,7 +75,8 @@ impl Writer {
             (Default::default(), Proposer::new(store.network.clone(), None));
         let mut writer = Self { store, appender, indexer, proposer, searches, unfinished, ended_lots, now };
         writer.commit(&[opened])?;
-        // A run that was forgotten would send its cursors back to the very beginning.
+        // Make this start durable at once. If a crash forgot it, the cursors given out since would resume from the very
+        // beginning.
         journal.sync()?;
         Ok(writer)
     }

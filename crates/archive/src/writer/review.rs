@@ -21,8 +21,8 @@ use crate::address::{Address, Bitmap, Location};
 use crate::disk::{Outcome, VoidReport, account_tag};
 use crate::endings::Open;
 use crate::error::{Error, Result};
-use crate::known_payment::{KnownPayment, PaymentCopy, StoredVote};
-use crate::query::{Contents, Judgement, QueryContext};
+use crate::known_payment::{Judgement, KnownPayment, PaymentCopy, StoredVote};
+use crate::query::{Contents, QueryContext};
 use crate::splits::Splits;
 use crate::store::Store;
 
@@ -154,7 +154,7 @@ impl<'a, 'b> Review<'a, 'b> {
             if is_valid {
                 self.decide(index, Arc::new(known))?;
             } else if self.context().recorded_death(&known)?.is_some_and(|it| it.fate == Fate::Dead) {
-                // No other copy will be reviewed.
+                // Rule out this copy here, since no other copy of the dead payment will be reviewed.
                 self.findings.ruled_out.insert(index);
             }
         }
@@ -192,7 +192,8 @@ impl<'a, 'b> Review<'a, 'b> {
         if !can_be_logged || known.logged(forkers).standing(quorum, kind).fate == Fate::Confirmed {
             return Ok(None);
         }
-        // Its rivals have few yeses, so a payer who has gone on paying is not worth a long search.
+        // Do without the rivals if the search is long, as it is for a payer who has gone on paying. A confirmed payment's rivals
+        // have few yeses.
         let rivals = match self.context().search(&known) {
             Err(Error::LongSearch) => Vec::new(),
             judged => judged?.rivals,

@@ -124,7 +124,7 @@ impl Writer {
         found: Option<&Found>,
     ) -> Result<Bitmap> {
         if may_be_a_lot {
-            // What a long search has found would not keep.
+            // A review with the results of a long search is not put off, since those results would be lost.
             let rest = found.is_none().then(|| Due { bundle, only: only.clone(), may_be_a_lot: false });
             let lot = self.review_lot(bundle, rest)?;
             if !lot.is_empty() {

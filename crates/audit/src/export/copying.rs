@@ -131,7 +131,7 @@ impl<'a> Extension<'a> {
             was_slow |= flaw.fault == Fault::TooSlow;
             let has_more = flaw.fault == Fault::Pruned || (flaw.fault == Fault::TooSlow && failed.len() == 1);
             stood_in_for = stood_in_for.or(has_more.then_some(*source));
-            // That the validator forked is worth more than that the next source is behind.
+            // Keep the most telling flaw: a fork by the validator matters more than a source that is behind.
             if flaw.fault == Fault::TooLong {
                 (strand.flaw, was_slow) = (Some(flaw), false);
                 break;

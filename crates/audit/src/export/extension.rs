@@ -249,7 +249,8 @@ impl<'a> Extension<'a> {
             let most = room.min(BATCH_BODIES as u64) as usize;
             let mut batch = missing.by_ref().take(most).collect::<Result<Vec<_>, _>>()?;
             let is_last = batch.len() < most;
-            // On a narrow line of our own, answers are cut short for every log. A liar's are for its log alone, which is soon late.
+            // If our own connection is slow, answers are cut short for every log. A liar's are for its log alone, which is soon
+            // late.
             let withheld = loop {
                 let asked = batch.len();
                 let withheld = self.fetch_batch(strand, &mut batch, stragglers)?;

@@ -26,7 +26,7 @@ impl<'a> Validators<'a> {
         }
     }
 
-    /// The sequence number that a validator will release next.
+    /// The sequence number that a validator will publish next.
     pub fn end(&self, validator: ValidatorIndex) -> Result<Sequence, Fault> {
         self.greet(validator).map(|(_, next)| next)
     }

@@ -1,6 +1,6 @@
 //! An external merge sort that every core can feed, and every core can read.
 //!
-//! Each thread sorts a buffer and writes it out as a *run*. Whenever there are enough runs of one size they are
+//! Each thread sorts a buffer and writes it out as a *spill*. Whenever there are enough spills of one size they are
 //! merged into one, so a reader has few to merge however much there is. Items fall into 256 *shards*, which are
 //! read side by side. Whoever crowds one shard, as a payer can, costs time and no memory.
 
@@ -18,14 +18,14 @@ use super::{Spool, damaged};
 use crate::error::Error;
 
 const SHARDS: usize = 256;
-/// How much of a run a reader holds.
+/// How much of a spill a reader holds.
 const READ_BYTES: usize = 16 << 10;
 
 /// What can be sorted: by shard, and then by key.
 pub trait Item: Serialize + DeserializeOwned + Send {
     /// For each thread.
     const BUFFER_BYTES: usize = 8 << 20;
-    /// This many runs of one size are merged.
+    /// This many spills of one size are merged.
     const FAN_IN: usize = 128;
 
     /// What it is sorted by first.
@@ -44,16 +44,16 @@ pub trait Item: Serialize + DeserializeOwned + Send {
 pub struct Sorter<T> {
     buffers: Vec<Mutex<(Vec<T>, usize)>>,
     /// By how many times they have been merged.
-    levels: Mutex<Vec<Vec<Run>>>,
+    levels: Mutex<Vec<Vec<Spill>>>,
 }
 
 /// Gives them back in order, any number of times.
 pub struct Sorted<T> {
-    runs: Vec<Run>,
+    spills: Vec<Spill>,
     item: PhantomData<fn() -> T>,
 }
 
-struct Run {
+struct Spill {
     spool: Spool,
     /// Where each shard that has any items ends, and how many it has.
     shards: Vec<(u8, u64, u64)>,
@@ -98,32 +98,32 @@ impl<T: Item> Sorter<T> {
             return Ok(());
         }
         *bytes = 0;
-        self.add(Run::sorting(items)?)
+        self.add(Spill::sorting(items)?)
     }
 
     /// Ends the input.
     pub fn finish(self) -> Result<Sorted<T>, Error> {
         let buffers = self.buffers.into_iter().map(|buffer| buffer.into_inner().0);
         let buffers: Vec<_> = buffers.filter(|items| !items.is_empty()).collect();
-        let last = buffers.into_par_iter().map(|mut items| Run::sorting(&mut items));
-        let mut runs = last.collect::<Result<Vec<_>, _>>()?;
-        runs.extend(self.levels.into_inner().into_iter().flatten());
-        Ok(Sorted { runs, item: PhantomData })
+        let last = buffers.into_par_iter().map(|mut items| Spill::sorting(&mut items));
+        let mut spills = last.collect::<Result<Vec<_>, _>>()?;
+        spills.extend(self.levels.into_inner().into_iter().flatten());
+        Ok(Sorted { spills, item: PhantomData })
     }
 
-    fn add(&self, mut run: Run) -> Result<(), Error> {
+    fn add(&self, mut spill: Spill) -> Result<(), Error> {
         for level in 0.. {
             let mut levels = self.levels.lock();
             if levels.len() == level {
                 levels.push(Vec::new());
             }
-            levels[level].push(run);
+            levels[level].push(spill);
             if levels[level].len() < T::FAN_IN {
                 break;
             }
-            let full = Sorted::<T> { runs: std::mem::take(&mut levels[level]), item: PhantomData };
+            let full = Sorted::<T> { spills: std::mem::take(&mut levels[level]), item: PhantomData };
             drop(levels);
-            run = Run::writing(full.iter())?;
+            spill = Spill::writing(full.iter())?;
         }
         Ok(())
     }
@@ -133,7 +133,7 @@ impl<T: Item> Sorted<T> {
     /// How many items come before each shard, and at the end how many there are.
     pub(crate) fn ranks(&self) -> [u64; SHARDS + 1] {
         let mut ranks = [0; SHARDS + 1];
-        for &(shard, _, items) in self.runs.iter().flat_map(|run| &run.shards) {
+        for &(shard, _, items) in self.spills.iter().flat_map(|spill| &spill.shards) {
             ranks[usize::from(shard) + 1] += items;
         }
         (0..SHARDS).for_each(|shard| ranks[shard + 1] += ranks[shard]);
@@ -146,7 +146,7 @@ impl<T: Item> Sorted<T> {
 
     pub(crate) fn shard(&self, shard: u8) -> Result<Merge<'_, T>, Error> {
         let mut cursors = Vec::new();
-        for mut rest in self.runs.iter().filter_map(|run| run.reader(shard)) {
+        for mut rest in self.spills.iter().filter_map(|spill| spill.reader(shard)) {
             cursors.extend(rest.next()?.map(|head| Box::new(Cursor { head, rest })));
         }
         Ok(Merge(cursors.into()))
@@ -178,12 +178,12 @@ impl<T: Item> Sorted<T> {
 
     /// Adds a few more.
     pub fn add(&mut self, mut items: Vec<T>) -> Result<(), Error> {
-        self.runs.push(Run::sorting(&mut items)?);
+        self.spills.push(Spill::sorting(&mut items)?);
         Ok(())
     }
 }
 
-impl Run {
+impl Spill {
     /// Leaves `items` empty, to be filled again.
     fn sorting<T: Item>(items: &mut Vec<T>) -> Result<Self, Error> {
         items.sort_unstable_by(|a, b| a.shard().cmp(&b.shard()).then_with(|| a.key().cmp(&b.key())));

@@ -105,12 +105,13 @@ pub async fn credit(
 ) -> Result<Json<AccountState>, Problem> {
     let key = api.key_of(&account)?;
     api.check_caught_up()?;
-    // A process that has yet to learn that it is superseded could still pay this one back, until the opening has revoked it.
+    // First see that the opening has taken effect. Until then, a superseded process of this bank could still pay this payment
+    // back.
     let standing = api.standing(key)?;
     if Some(issued_at) <= standing.paid_back_until && standing.revoked_below < OPENING {
         api.carry_out(key, Request::OPEN).await?;
     }
-    // Read first, since the books can only gain on them.
+    // Read these before the books. The books only grow, so the answer then never claims to be more complete than it is.
     let (horizon, absent) = (api.follower.horizon(), api.check_complete());
     let turn = api.lookups.acquire().await;
     let is_credited =

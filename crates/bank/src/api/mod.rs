@@ -192,7 +192,7 @@ impl Api {
         self.bank.status.borrow().check_complete().map_err(catching_up)
     }
 
-    /// Read it before the books, which can only gain on it.
+    /// Read this before the books. They only grow, so an answer then never claims to be more complete than it is.
     fn horizon(&self) -> Option<Timestamp> {
         let status = *self.bank.status.borrow();
         self.follower.horizon().max(status.check_complete().is_err().then(|| status.horizon()))

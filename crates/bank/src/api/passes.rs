@@ -52,7 +52,8 @@ pub async fn issue(
 }
 
 impl Api {
-    /// Opening an account voids no pass.
+    /// The account's signer and generation. An unopened account counts as of generation `OPENING`, so that opening it voids no
+    /// pass.
     fn signer_of(&self, key: &PublicKey) -> (PublicKey, Generation) {
         let standing = self.bank.directory.standing(key).unwrap_or_default();
         (standing.control.signer.unwrap_or(*key), standing.generation.max(OPENING))

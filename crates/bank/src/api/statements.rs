@@ -236,7 +236,7 @@ impl Shelf {
         }
         let (bank, folder, shutdown) = (api.bank.clone(), self.folder.clone(), self.shutdown.clone());
         let work = move || {
-            // After an error it must be opened again.
+            // Take the daybook off the shelf, so that after an error the next request opens it afresh.
             let mut daybook = shelved.take();
             if let Some(journal) = journal {
                 let open = daybook.take().map_or_else(|| Daybook::open(&folder, bank.index, &journal), Ok)?;

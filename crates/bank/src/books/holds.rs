@@ -42,7 +42,8 @@ impl<R: Rows> Books<R> {
             && self.is_held(issued_at, id, &posting)?
         {
             let standing = self.standing_mut(account)?;
-            // A second opening, from history that has turned up again, can put a payment in doubt that was never counted.
+            // This saturates, since a second opening, from history that has turned up again, can put in doubt a payment that was
+            // never counted as held.
             standing.held = standing.held.saturating_sub(posting.amount.0.into());
         }
         Ok(())

@@ -171,7 +171,8 @@ impl<R: Rows> Books<R> {
         })
     }
 
-    /// Restored books may lack credits, and a floor above the limit would make every payment invalid.
+    /// Raises a floor, unless it would lie beyond both the limit and the settled points. Restored books may lack credits, and
+    /// such a floor would make every payment invalid.
     fn raise_floor(&mut self, account: &PublicKey, floor: Offset) -> Result<bool> {
         let standing = self.standing(account)?;
         let rises = standing.floor < floor && floor <= standing.limit().max(standing.known());

@@ -133,7 +133,8 @@ impl Standing {
         }
     }
 
-    /// `limit` has room for every settled point. Those that a holder has used beyond a gap must not make room within that gap.
+    /// `limit` less the settled ranges that lie beyond it. It includes every settled point, but those that a holder has used
+    /// beyond an unsettled stretch must not make room within that stretch.
     fn less_what_lies_above(&self, limit: u128) -> u128 {
         self.settled.ranges().iter().rev().filter(|range| range.start < self.ceiling()).fold(
             limit,

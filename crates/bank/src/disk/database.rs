@@ -159,7 +159,7 @@ fn load_accounts(view: &View, directory: &Directory) -> Result<Sieve> {
 }
 
 impl Drop for Database {
-    /// A checkpoint's thread would keep the folder locked against a successor.
+    /// Waits for the checkpoint's thread, which would otherwise keep the folder locked against a successor.
     fn drop(&mut self) {
         let _the_journal_has_it = self.finish_checkpoint();
     }

@@ -59,7 +59,8 @@ pub struct Delivered {
     is_live: AtomicBool,
     /// The payments that the node's stream has brought, and that wait for their check.
     arrived: Mutex<HashSet<PaymentId>>,
-    /// It stops while those hold up the stream. Old payments would let a liar stop it.
+    /// Times the node. It stands still while the checks of `arrived` payments hold up the stream. Payments that the bank has
+    /// already do not stop it, or a liar could.
     pub stopwatch: Stopwatch,
     /// How many nodes the bank has left.
     turn: AtomicUsize,

@@ -70,7 +70,8 @@ struct Subscription {
 struct Reading {
     prover: Option<Prover>,
     ahead: Option<ReadAhead<JoinHandle<Checked>>>,
-    /// Its next page follows the cursor, so it is dropped whenever one of its pages is not passed.
+    /// The pages of ids that are being read ahead. Each follows on from the last, so they are dropped whenever the cursor does
+    /// not move past one.
     named: Option<ReadAhead<(FeedPage, Start)>>,
 }
 

@@ -1,6 +1,5 @@
-//! Surveying accounts and raising their floors. [`Floors`] decides; this file does the I/O.
+//! Surveying accounts and raising their floors. [`Floors`](crate::Floors) decides; this file does the I/O.
 
-mod schedule;
 #[cfg(test)]
 mod tests;
 
@@ -16,14 +15,14 @@ use tallyline_service::Monitor;
 use tallyline_service::api::archive::{MAX_SURVEYED, Survey, Surveyed, SurveyedLine};
 use tokio::time::{sleep, timeout};
 
-pub use self::schedule::{Floors, Raise};
 use crate::bank::Bank;
 use crate::books::Fact;
 use crate::error::Error;
+use crate::floor_schedule::Raise;
 
-/// Unless more is due than a round takes.
-const BETWEEN_ROUNDS: Duration = Duration::from_secs(1);
-/// Bounds what liars can cost. The next survey goes on from where this one got.
+/// The pause between two batches, unless more is due than one batch takes.
+const BETWEEN_BATCHES: Duration = Duration::from_secs(1);
+/// How long a survey may take, which bounds what liars can cost. The next survey goes on from where this one got.
 const LONGEST_SURVEY: Duration = Duration::from_secs(5);
 
 /// Runs until the bank's disk fails.
@@ -34,7 +33,7 @@ pub async fn run(bank: Arc<Bank>, http: Client, monitor: Monitor) -> Result<Infa
             (raise(&bank, bank.age()).await?, survey(&bank, &http, || bank.age()).await?);
         raised_floors.inc_by(raised as u64);
         if raised.max(surveyed) < MAX_SURVEYED {
-            sleep(BETWEEN_ROUNDS).await;
+            sleep(BETWEEN_BATCHES).await;
         }
     }
 }

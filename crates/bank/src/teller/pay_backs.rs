@@ -18,9 +18,9 @@ use super::{Arrival, MAX_DEPOSIT, Teller};
 use crate::Result;
 use crate::books::{Rows, Unclaimed};
 
-const BETWEEN_ROUNDS: Duration = Duration::from_millis(500);
+const BETWEEN_BATCHES: Duration = Duration::from_millis(500);
 /// Banks take turns, and so do each bank's payers. So neither a flood from one nor pay-backs that keep failing hold up another's.
-const PAYERS_PER_ROUND: usize = 32;
+const PAYERS_PER_BATCH: usize = 32;
 const PER_PAYER: usize = 32;
 /// Nothing goes back from beyond this point, or a stranger could use up an address's line before it is opened.
 const LAST_POINT: u64 = 1 << 60;
@@ -39,7 +39,7 @@ pub(super) struct PayBacks {
     /// The books' count of unclaimed payments when they were last found to list none.
     none_at: Option<u64>,
     /// A steady time.
-    next_round: Timestamp,
+    next_batch: Timestamp,
 }
 
 impl PayBacks {
@@ -58,20 +58,20 @@ impl<R: Rows> Teller<R> {
     pub(super) fn pay_backs_due(&self) -> Option<Timestamp> {
         let (head, pay_backs) = (self.books.head(), &self.pay_backs);
         let may_have_work = pay_backs.none_at != Some(head.unclaimed);
-        (head.restore.is_none() && may_have_work).then_some(pay_backs.next_round)
+        (head.restore.is_none() && may_have_work).then_some(pay_backs.next_batch)
     }
 
     pub(super) fn find_pay_backs(&mut self, now: Now) -> Result<()> {
         if self.pay_backs_due().is_none_or(|due| now.steady < due) {
             return Ok(());
         }
-        self.pay_backs.next_round = now.steady + BETWEEN_ROUNDS;
+        self.pay_backs.next_batch = now.steady + BETWEEN_BATCHES;
         let mut banks = VecDeque::from(self.books.banks_with_unclaimed()?);
         self.pay_backs.none_at = banks.is_empty().then_some(self.books.head().unclaimed);
         self.pay_backs.after.retain(|bank, _| banks.binary_search(bank).is_ok());
         banks.rotate_left(banks.partition_point(|&bank| Some(bank) <= self.pay_backs.last_bank));
         let mut turns = 0;
-        while turns < PAYERS_PER_ROUND
+        while turns < PAYERS_PER_BATCH
             && let Some(bank) = banks.pop_front()
         {
             let after = self.pay_backs.after.remove(&bank);
@@ -103,7 +103,7 @@ impl<R: Rows> Teller<R> {
         Ok(())
     }
 
-    /// If it may not yet, the treasury is asked for the orders that will allow it.
+    /// Whether a payment may go back now. If not, the treasury is asked for the orders that will allow it.
     pub(super) fn may_pay_back(&mut self, arrival: Arrival, owed: &Unclaimed, is_ordered: bool) -> bool {
         let is_covered = is_ordered && Some(owed.issued_at) <= self.books.head().paid_back_until;
         if !is_covered {

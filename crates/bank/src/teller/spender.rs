@@ -40,7 +40,7 @@ pub(super) struct Spender {
     sweep: Option<(Offset, Timestamp)>,
     /// How many runs it has signed since its last receipt.
     tries: u32,
-    /// Two signers whose runs keep killing each other must get out of step.
+    /// Nothing is signed before this time, so that two signers whose runs keep killing each other get out of step.
     paused_until: Timestamp,
 }
 

@@ -101,7 +101,7 @@ pub async fn run(args: Args) -> Result<()> {
     tokio::spawn(async move { amendments.follow().await });
     let shutdown = Shutdown::on_signals()?;
     match shutdown.until(follow(&args, network)).await {
-        // Whoever read the output has seen enough.
+        // A broken pipe is no error: whoever read the output has seen enough.
         Some(Err(error)) if error.downcast_ref().map(io::Error::kind) == Some(ErrorKind::BrokenPipe) => {
             Ok(())
         }
@@ -185,7 +185,7 @@ impl Args {
             Event::Evidence(evidence) => {
                 writeln!(out, "EVIDENCE   validator {}: {}", evidence.accused(), evidence.kind())
             }
-            // Hundreds a second are for programs. People get it from the summary.
+            // These come hundreds of times a second, so only `--json` prints them. People get the time from the summary.
             Event::PastPerfect(_) => Ok(()),
         }
     }

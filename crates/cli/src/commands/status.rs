@@ -171,7 +171,7 @@ async fn ask_validator(
     row.round_trip_ms = Some(asked.elapsed().as_millis());
     (row.version, row.witness) = (Some(version), Some(WitnessCell { connected, version: witness }));
     ensure!(connected, "it is waiting for its witness");
-    // With a full disk it would still seal heartbeats.
+    // Seals alone do not show readiness, since a validator with a full disk still seals heartbeats.
     ensure!(ready, "it is not ready, and its own /ready says why");
 
     sender.send(&ToValidator::Greeting(Box::new(Greeting::to_read(network.id())))).await?;

@@ -35,7 +35,7 @@ pub(crate) const POINTS: usize = 32;
 const EARNED_BY_RECEIPT: usize = 8 * POINTS;
 const LOST_BY_INVALID: usize = 256 * POINTS;
 const MAX_POINTS: usize = POINTS << 16;
-/// More than the relay holds of one link at a time.
+/// Caps the count of a link's copies. It is more than the relay holds of one link at a time.
 const MAX_COPIES: usize = 1 << 16;
 
 /// Whether the gateway is being flooded.

@@ -6,9 +6,10 @@ use std::time::Duration;
 use anyhow::Result;
 use tallyline_devnet::Devnet;
 
+use crate::books::Books;
 use crate::clock::parse_seconds;
 use crate::report::Part;
-use crate::scheme::{Bookkeeper, Books};
+use crate::scheme::Bookkeeper;
 
 #[derive(clap::Args)]
 #[command(after_help = "Example:

@@ -3,27 +3,11 @@
 use std::collections::BTreeMap;
 
 use foldhash::HashMap;
-use serde::{Deserialize, Serialize};
-use tallyline_protocol::{PaymentId, Timestamp};
+use serde::Serialize;
 
+use super::parts::{NodeCounts, Timed, TimedSale};
 use super::{Hosted, Latencies, Paid, Quantiles, Sold, round};
 use crate::clock::second_of;
-use crate::history::prefix;
-
-/// One payment in so many is timed both at its payer and at its till.
-const TIMED_ONE_IN: u64 = 32;
-
-/// When a payer or a till had verified one of those.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Timed(u64, Timestamp);
-
-/// The same at a till, with the payment's timestamp and the till's first delivery node.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct TimedSale(pub Timed, pub Timestamp, pub Option<usize>);
-
-/// Some of a delivery node's metrics, or what they grew by in one second.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct NodeCounts(BTreeMap<String, f64>);
 
 /// The tills' way during the load.
 #[derive(Clone, Debug, Serialize)]
@@ -74,42 +58,6 @@ enum Group {
     Node(Option<usize>),
     TillsShard(u64),
     PayersShard(u64),
-}
-
-impl Timed {
-    /// There is none for most payments.
-    pub fn of(id: PaymentId, at: Timestamp) -> Option<Self> {
-        Some(Self(prefix(&id.0), at)).filter(|it| it.0.is_multiple_of(TIMED_ONE_IN))
-    }
-}
-
-impl NodeCounts {
-    /// Reads the counters and the histograms' sums from a node's `/metrics`.
-    pub fn parse(metrics: &str) -> Self {
-        let count = |line: &str| {
-            let (name, value) = line.strip_prefix("tallyline_delivery_")?.split_once(' ')?;
-            let grows = ["_total", "_sum", "_count"].iter().any(|end| name.ends_with(end));
-            grows.then_some((name.to_owned(), value.parse().ok()?))
-        };
-        Self(metrics.lines().filter_map(count).collect())
-    }
-
-    /// Adds what has been counted between two readings. Counts that have fallen are a new process's.
-    pub fn add_growth(&mut self, before: &Self, now: &Self) {
-        let is_new = now.0.iter().any(|(name, value)| *value < before.get(name));
-        for (name, value) in &now.0 {
-            *self.0.entry(name.clone()).or_default() +=
-                if is_new { *value } else { value - before.get(name) };
-        }
-    }
-
-    fn get(&self, name: &str) -> f64 {
-        self.0.get(name).copied().unwrap_or(0.0)
-    }
-
-    fn mean_ms(&self, name: &str) -> f64 {
-        1e3 * self.get(&format!("{name}_seconds_sum")) / self.get(&format!("{name}_seconds_count"))
-    }
 }
 
 impl Way {
@@ -180,6 +128,8 @@ impl Sums {
 
 #[cfg(test)]
 mod tests {
+    use tallyline_protocol::Timestamp;
+
     use super::*;
 
     #[test]

@@ -23,10 +23,11 @@ use crate::clock::second_of;
 use crate::flood::Flooded;
 use costs::{ByRole, Costs};
 pub use latency::Latencies;
-pub use legs::{NodeCounts, Timed, TimedSale};
 pub use parts::{Archived, Hosted, Paid, Part, Restart, Sample, Samples, Second, Tally, Watched};
+pub use parts::{Balanced, Heard, Sold, Spent};
+pub use parts::{NodeCounts, Timed, TimedSale};
 pub use reader::Reader;
-pub use scheme::{Balanced, Heard, Scheme, Sold, Spent};
+pub use scheme::Scheme;
 
 /// What a run measured.
 #[derive(Clone, Debug, Serialize)]

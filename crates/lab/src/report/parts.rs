@@ -5,11 +5,12 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::Timestamp;
+use tallyline_protocol::{PaymentId, Timestamp};
 
-use super::{Balanced, Latencies, NodeCounts, Sold, Timed};
+use super::Latencies;
+use crate::books::{Books, Payments};
 use crate::flood::Flooded;
-use crate::scheme::{Books, Payments};
+use crate::history::prefix;
 use crate::usage::Usage;
 use crate::workload::Shard;
 
@@ -256,5 +257,134 @@ impl Samples {
             (Some(only), None) | (None, Some(only)) => only.1 as f64,
             (None, None) => 0.0,
         }
+    }
+}
+
+/// One payment in so many is timed both at its payer and at its till.
+const TIMED_ONE_IN: u64 = 32;
+
+/// When a payer or a till had verified one of those.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Timed(pub u64, pub Timestamp);
+
+/// The same at a till, with the payment's timestamp and the till's first delivery node.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TimedSale(pub Timed, pub Timestamp, pub Option<usize>);
+
+/// Some of a delivery node's metrics, or what they grew by in one second.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct NodeCounts(BTreeMap<String, f64>);
+
+impl Timed {
+    /// There is none for most payments.
+    pub fn of(id: PaymentId, at: Timestamp) -> Option<Self> {
+        Some(Self(prefix(&id.0), at)).filter(|it| it.0.is_multiple_of(TIMED_ONE_IN))
+    }
+}
+
+impl NodeCounts {
+    /// Reads the counters and the histograms' sums from a node's `/metrics`.
+    pub fn parse(metrics: &str) -> Self {
+        let count = |line: &str| {
+            let (name, value) = line.strip_prefix("tallyline_delivery_")?.split_once(' ')?;
+            let grows = ["_total", "_sum", "_count"].iter().any(|end| name.ends_with(end));
+            grows.then_some((name.to_owned(), value.parse().ok()?))
+        };
+        Self(metrics.lines().filter_map(count).collect())
+    }
+
+    /// Adds what has been counted between two readings. Counts that have fallen are a new process's.
+    pub fn add_growth(&mut self, before: &Self, now: &Self) {
+        let is_new = now.0.iter().any(|(name, value)| *value < before.get(name));
+        for (name, value) in &now.0 {
+            *self.0.entry(name.clone()).or_default() +=
+                if is_new { *value } else { value - before.get(name) };
+        }
+    }
+
+    pub fn get(&self, name: &str) -> f64 {
+        self.0.get(name).copied().unwrap_or(0.0)
+    }
+
+    pub fn mean_ms(&self, name: &str) -> f64 {
+        1e3 * self.get(&format!("{name}_seconds_sum")) / self.get(&format!("{name}_seconds_count"))
+    }
+}
+
+/// What one shard's merchants measured.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Sold {
+    /// The shard's index.
+    pub shard: u64,
+    /// How many banks ran their service.
+    pub banks: usize,
+    /// How many tills it had open.
+    pub tills: usize,
+    /// How many accounts the banks opened for it.
+    pub accounts: usize,
+    /// How long that took, with their deposits and allowances.
+    pub funding_ms: u64,
+    /// Those deposits.
+    pub deposits: Books,
+    /// The honest payments that its tills were due, from all shards.
+    pub due: u64,
+    pub heard: Heard,
+    pub spent: Spent,
+}
+
+/// The honest payments that tills verified.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Heard {
+    pub payments: Payments,
+    /// How many of them answered a request.
+    pub requests_paid: u64,
+    /// From due time to the till's verified receipt, by the Unix second in which they were due.
+    pub waits: BTreeMap<u64, Latencies>,
+    /// The part of those from the payment's timestamp on.
+    pub after_votes: Latencies,
+    /// How long a task waited for one of the tills' threads.
+    pub lateness: Latencies,
+    pub timed: Vec<TimedSale>,
+}
+
+/// The times that merchants spent their takings.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Spent {
+    pub begun: u64,
+    /// From when the last of the takings was due to an allowance that covers them, by the Unix second of the former.
+    pub waits: BTreeMap<u64, Latencies>,
+    pub confirmed: u64,
+    /// Those confirmed payments.
+    pub books: Books,
+}
+
+/// What the bookkeeper found at the end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Balanced {
+    /// How many statements were drawn up.
+    pub statements: u64,
+    /// Where banks or statements differ from the payers' receipts.
+    pub differences: Vec<String>,
+}
+
+impl Sold {
+    /// All that this shard did to the books, given what its fleet paid.
+    pub fn books(&self, paid: &Paid) -> Books {
+        let mut books = self.deposits.clone();
+        books.absorb(&self.spent.books);
+        books.absorb(&paid.books);
+        books
+    }
+}
+
+impl Heard {
+    /// Adds what other tills heard.
+    pub fn absorb(&mut self, other: &Self) {
+        self.payments = self.payments.union(other.payments);
+        self.requests_paid += other.requests_paid;
+        self.after_votes.absorb(&other.after_votes);
+        self.timed.extend(&other.timed);
+        self.lateness.absorb(&other.lateness);
+        other.waits.iter().for_each(|(second, waits)| self.waits.entry(*second).or_default().absorb(waits));
     }
 }

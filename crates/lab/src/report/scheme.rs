@@ -3,67 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use super::legs::Way;
-use super::{Hosted, Latencies, Paid, Quantiles, TimedSale};
-use crate::scheme::{Books, Payments};
-
-/// What one shard's merchants measured.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Sold {
-    /// The shard's index.
-    pub shard: u64,
-    /// How many banks ran their service.
-    pub banks: usize,
-    /// How many tills it had open.
-    pub tills: usize,
-    /// How many accounts the banks opened for it.
-    pub accounts: usize,
-    /// How long that took, with their deposits and allowances.
-    pub funding_ms: u64,
-    /// Those deposits.
-    pub deposits: Books,
-    /// The honest payments that its tills were due, from all shards.
-    pub due: u64,
-    pub heard: Heard,
-    pub spent: Spent,
-}
-
-/// The honest payments that tills verified.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Heard {
-    pub payments: Payments,
-    /// How many of them answered a request.
-    pub requests_paid: u64,
-    /// From due time to the till's verified receipt, by the Unix second in which they were due.
-    pub waits: BTreeMap<u64, Latencies>,
-    /// The part of those from the payment's timestamp on.
-    pub after_votes: Latencies,
-    /// How long a task waited for one of the tills' threads.
-    pub lateness: Latencies,
-    pub timed: Vec<TimedSale>,
-}
-
-/// The times that merchants spent their takings.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Spent {
-    pub begun: u64,
-    /// From when the last of the takings was due to an allowance that covers them, by the Unix second of the former.
-    pub waits: BTreeMap<u64, Latencies>,
-    pub confirmed: u64,
-    /// Those confirmed payments.
-    pub books: Books,
-}
-
-/// What the bookkeeper found at the end.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Balanced {
-    /// How many statements were drawn up.
-    pub statements: u64,
-    /// Where banks or statements differ from the payers' receipts.
-    pub differences: Vec<String>,
-}
+use super::parts::{Balanced, Heard, Sold};
+use super::{Hosted, Latencies, Paid, Quantiles};
+use crate::books::Payments;
 
 /// What a report adds for the whole scheme.
 #[derive(Clone, Debug, Serialize)]
@@ -101,28 +46,6 @@ pub struct Scheme {
     /// Whether every account's balance and every bank's settled position is right to the cent, if that was checked.
     pub books_balance: Option<bool>,
     pub books: Option<Balanced>,
-}
-
-impl Sold {
-    /// All that this shard did to the books, given what its fleet paid.
-    pub fn books(&self, paid: &Paid) -> Books {
-        let mut books = self.deposits.clone();
-        books.absorb(&self.spent.books);
-        books.absorb(&paid.books);
-        books
-    }
-}
-
-impl Heard {
-    /// Adds what other tills heard.
-    pub fn absorb(&mut self, other: &Self) {
-        self.payments = self.payments.union(other.payments);
-        self.requests_paid += other.requests_paid;
-        self.after_votes.absorb(&other.after_votes);
-        self.timed.extend(&other.timed);
-        self.lateness.absorb(&other.lateness);
-        other.waits.iter().for_each(|(second, waits)| self.waits.entry(*second).or_default().absorb(waits));
-    }
 }
 
 impl Scheme {

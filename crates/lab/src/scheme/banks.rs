@@ -12,7 +12,7 @@ use tallyline_service::Passes;
 use tallyline_service::api::bank::{AccountState, Accounts};
 use tallyline_service::api::client;
 
-use super::books::Balances;
+use crate::books::Balances;
 
 const PATIENCE: Duration = Duration::from_secs(60);
 /// A bank that was frozen in the middle of an answer is asked again after this long.

@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
 use super::banks::Banks;
-use super::books::Books;
+use crate::books::Books;
 use crate::clock;
 use crate::report::Balanced;
 

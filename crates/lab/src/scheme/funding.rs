@@ -12,8 +12,8 @@ use serde_json::json;
 use tallyline_protocol::{Account, Allowance, BankIndex};
 
 use super::banks::{Banks, persist};
-use super::books::Books;
 use super::customers::Customers;
+use crate::books::Books;
 use crate::workload::{Shard, Signer, scatter};
 
 const ACCOUNTS_A_REQUEST: usize = 1024;

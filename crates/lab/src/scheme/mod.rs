@@ -5,7 +5,6 @@
 
 mod banks;
 mod bookkeeper;
-mod books;
 mod customers;
 mod funding;
 mod onward;
@@ -33,7 +32,6 @@ use crate::usage::Usage;
 use crate::workload::{Shard, Signer, Source};
 use banks::Banks;
 pub use bookkeeper::Bookkeeper;
-pub use books::{Books, Payments};
 use customers::Customers;
 use onward::{Onward, Takings};
 

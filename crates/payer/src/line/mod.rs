@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 pub use filing::{Checkpoint, Filed, Snapshot};
 use foldhash::HashMap;
 use old::OldLine;
-pub use old::Opening;
 use smallvec::SmallVec;
 use tallyline_protocol::{
     Account, Allowance, Amount, Network, Offset, PayBack, Payment, PaymentId, Range, RangeSet, Terms,
@@ -33,7 +32,7 @@ impl Names {
 struct Held {
     outgoing: OutgoingPayment,
     topic: Option<Topic>,
-    /// Whether the shell can give it back, so that it may be forgotten.
+    /// Whether the shell has filed the payment and can give it back, so that it may be forgotten.
     is_filed: bool,
 }
 
@@ -225,7 +224,7 @@ impl Line {
             false,
         );
         if terms.is_self_payment() {
-            // A bill on its range would race it.
+            // The next run must wait for this cancel, or a bill on its range would race it.
             self.top = self.top.max(terms.range().end);
             self.void.insert((terms.range().end, id));
         } else {

@@ -8,17 +8,7 @@ use serde::{Deserialize, Serialize};
 use tallyline_protocol::{PaymentId, Terms};
 
 use crate::PaymentState;
-
-/// The bank's word on how that line closed.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Opening {
-    /// The sum of the confirmed payments to others, without the `unsettled`.
-    pub paid: u128,
-    /// The other payments that may have a receipt, each with whether the bank still holds its amount back.
-    pub unsettled: Vec<(PaymentId, bool)>,
-    /// Whether the owner has given up the receipts that no archive has.
-    pub is_waived: bool,
-}
+use crate::entry::Opening;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct OldLine {

@@ -46,7 +46,8 @@ impl Payer {
         self.record(Entry::Confirmed(id), receipt.map(ProofFile::Receipt));
         if !is_adopted {
             self.signer.tries = 0;
-            // A dead payment's yeses may lie ahead, and would send each later payment to round 1 as well.
+            // A later round suggests that a dead payment's yeses lie ahead. Look for them, or they would send each further
+            // payment to round 1 as well.
             if confirmation.round() > Round::FIRST {
                 self.handle_doubt();
             }
@@ -74,7 +75,7 @@ impl Payer {
         if were_any_unheard && self.tracker.unheard.is_empty() {
             self.jobs.review_all();
         }
-        // If it was adopted on a false word that it has a yes, nobody else will end it.
+        // Send the payment ourselves. If it was adopted on an archive's false word that it has a yes, nobody else will end it.
         if self.is_resumed {
             self.pursue(now, id, Duration::ZERO);
         }
@@ -106,7 +107,8 @@ impl Payer {
         self.jobs.review_all();
         let mut top = self.line.goal();
         for listed in listing.payments {
-            // Whoever has stolen the bank's old key can sign any limit, and no cancel of this wallet's would reach that far.
+            // Ignore a payment beyond our limit under an older key of the bank. A thief of that key can sign any limit, and no
+            // cancel of this wallet's would reach that far.
             let terms = &listed.payment.terms;
             let is_out_of_reach = self.line.allowance.is_some_and(|own| {
                 terms.allowance.term < own.term && terms.range().end.0 > own.limit.0.saturating_add(1)
@@ -167,7 +169,8 @@ impl Payer {
         times.sort_unstable();
         let shows_no_yes =
             times.len() >= self.network.quorum().size() && noes().all(|it| it.round() == Round::FIRST);
-        // Any other reason for a no would meet the next payment on this range too.
+        // Only a missed deadline explains a death fully. Any other reason for a no would hit the next payment on this range too,
+        // so the payer must then catch up.
         let lapsed_at =
             shows_no_yes.then(|| times[times.len() / 2]).filter(|&median| median > terms.deadline);
         match lapsed_at {
@@ -177,7 +180,8 @@ impl Payer {
         self.record(Entry::Dead(id), Some(ProofFile::Death(proof)));
         if is_surprised {
             self.handle_doubt();
-            // The allowance may be of a generation that is revoked, and a sweep needs the bank in any case.
+            // Ask the bank too, since the allowance may have been revoked, and cancelling what is left needs the bank in any
+            // case.
             self.bank.question.want();
             if shows_no_yes && !is_adopted {
                 self.bank.handle_doubt(now.steady);
@@ -202,7 +206,7 @@ impl Payer {
         rivals.map(|&payment| DeathProof::new(payment, vec![receipt.0.clone()])).collect()
     }
 
-    /// So are the votes of a release, for any other payment on its points.
+    /// The proofs of death that a release's votes make, for the other payments on its points.
     fn deaths_by_release(&self, points: &RangeSet, proof: &ReleaseProof) -> Vec<DeathProof> {
         let losers = self.open_below(points.end()).filter(|it| points.overlaps(&it.terms.range()));
         losers.filter_map(|&payment| proof.death_of(self.network.quorum(), payment)).collect()
@@ -224,7 +228,8 @@ impl Payer {
             && !covers(&self.line.settled, payment.terms.range())
             && self.is_on_the_line(&payment.terms);
         if is_new {
-            // The first must come from the bank, with its word on format 1.
+            // Take the payment's allowance only if we have one already. The first must come from the bank, with its word on
+            // format 1.
             if self.line.allowance.is_some() {
                 self.handle_allowance(payment.terms.allowance);
             }
@@ -238,7 +243,8 @@ impl Payer {
         is_new
     }
 
-    /// A valid payment's allowance has been checked only if it is by a founding key. Anyone could make up another.
+    /// Whether these terms are on this account's line. A valid payment's allowance has been checked only if it is by a founding
+    /// key. Anyone could make up another.
     fn is_on_the_line(&self, terms: &Terms) -> bool {
         let is_allowed =
             || terms.allowance.signature_check(&self.network, &self.account).is_ok_and(|it| it.holds());

@@ -10,7 +10,7 @@ use super::{PATIENCE, POLL, Payer};
 use crate::question::Question;
 use crate::{Action, BankAnswer, Declined, Entry, Now, Task, Ticket, Wait};
 
-/// How many proofs one short answer brings about.
+/// How many proofs are handed to the bank each time that it has released too little.
 const AT_ONCE: usize = 32;
 /// For how long a doubted allowance is not used. A bank that hangs must leave a payment the rest of its second.
 const DOUBT: Duration = Duration::from_millis(300);
@@ -82,7 +82,8 @@ impl Payer {
             self.bank.handed = 0;
             return;
         }
-        // It does not say which points it lacks. So the newest go first, then older ones, and after the oldest the newest again.
+        // The bank does not say which points it lacks. So the newest proofs go first, then older ones, and after the oldest the
+        // newest again.
         let entries: Vec<_> = self
             .line
             .releases
@@ -117,7 +118,7 @@ impl Payer {
         }
     }
 
-    /// The log may have been written with an earlier key of the account.
+    /// Forgets an allowance that names another signer, since the log may have been written with an earlier key of the account.
     pub(super) fn drop_anothers_allowance(&mut self) {
         if self.line.allowance.is_some_and(|allowance| !self.is_signer_of(&allowance)) {
             self.line.allowance = None;
@@ -132,7 +133,7 @@ impl Payer {
     pub(super) fn await_money(&mut self, now: Now, ticket: Ticket, lacking: u64) {
         let released = self.line.released.amount();
         let (is_owed, job) = (lacking <= self.bank.owed(released).0, self.jobs.get_mut(ticket));
-        // A till that waited for a credit would keep other programs out of the wallet.
+        // A pay-back does not wait for a credit, since the till would keep other programs out of the wallet meanwhile.
         let is_pay_back = matches!(job.task, Task::PayBack(_));
         self.bank.question.want();
         job.wait = Some(if is_owed && lacking > 0 { Wait::Release } else { Wait::Bank });

@@ -210,7 +210,7 @@ impl Payer {
     /// What a task waits for, unless it has ended.
     pub fn wait(&self, ticket: Ticket) -> Option<Wait> {
         let own = self.following(ticket).map(Wait::Payment).or(self.jobs.all.get(&ticket)?.wait);
-        // With neither, it has not been considered yet.
+        // A task with no wait of its own and no obstacle has not been considered yet. It is shown as waiting for the bank.
         Some(own.or(self.obstacle()).unwrap_or(Wait::Bank))
     }
 
@@ -291,7 +291,8 @@ impl Payer {
             Task::PayBack(pay_back) => match judge.pay_back(pay_back) {
                 Ok(Verdict::Follow(id)) => return Ok(Step::Follow(id)),
                 Err(Declined::NotRefundable) => return Err(Declined::NotRefundable),
-                // An old copy would quote a wrong remainder, or give it the number of a refund that it has lost.
+                // Catch up first. An old copy of the wallet would quote a wrong remainder, or reuse the number of a refund that
+                // it has lost.
                 _ if self.line.is_behind || self.line.old.is_short() => {
                     return self.get_in_line(now, job, None);
                 }
@@ -311,7 +312,7 @@ impl Payer {
             (Ok(dates), _) if !job.is_cancelled => {
                 self.get_in_line(now, job, Some(Box::new(Draft::new(payee, amount, reference, dates)?)))
             }
-            // Another device may have paid it, and the caller should then hear that.
+            // Look at the history before reporting the death, since another device may have paid the bill.
             (_, Some(_)) if self.line.is_behind && !has_looked => Ok(Step::Aside(Wait::History)),
             (_, Some(dead)) => Err(Declined::Dead(dead)),
             (Err(Declined::Expired), None) if !has_looked => Ok(Step::Aside(Wait::History)),

@@ -85,7 +85,7 @@ impl Payer {
         self.pursue(now, id, Duration::ZERO);
     }
 
-    /// Sending a payment after its deadline signs nothing, and brings the proof that frees its money.
+    /// Sends the open payments that are past their deadlines. That signs nothing, and brings the proofs that free their money.
     pub(super) fn pursue_what_has_lapsed(&mut self, now: Now) {
         let open = self.line.open.iter().map(|&(_, id)| id).filter(|id| !self.line.called_off.contains(id));
         let date = self.clock.date(now);
@@ -97,7 +97,7 @@ impl Payer {
     /// What stands in the way of a new run.
     pub(super) fn obstacle(&self) -> Option<Wait> {
         let (known, floor) = (self.line.known(), self.line.floor());
-        // The pause comes first, or the list would be stale by the time of signing.
+        // Report the pause before asking for a list, which would otherwise be stale by the time of signing.
         if self.signer.paused_until.is_some() {
             Some(Wait::Pause)
         } else if self.line.is_behind {
@@ -156,7 +156,8 @@ impl Payer {
         }
     }
 
-    /// A cancel that is under way is seen through as well. It may expire, or turn out to need cutting.
+    /// Cancels the ranges of payments that are called off. It also sees through each cancel that is under way, since that may
+    /// expire, or need to be cut into pieces.
     pub(super) fn cancel_what_is_called_off(&mut self, now: Now) {
         let under_way =
             self.line.open_cancels().map(|cancel| cancel.id).filter(|id| self.tracker.sent.contains(id));

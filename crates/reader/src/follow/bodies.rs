@@ -114,7 +114,7 @@ impl Bodies {
         self.held.insert(root)
     }
 
-    pub(super) fn release(&mut self, root: &BundleRoot) {
+    pub(super) fn let_go(&mut self, root: &BundleRoot) {
         self.held.remove(root);
     }
 

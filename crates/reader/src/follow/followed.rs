@@ -14,7 +14,7 @@ pub enum Followed {
     /// Logs are read from this time on, or earlier, and not from their beginnings.
     Start(Timestamp),
     /// A bundle that some validator stamped. Its payments' signatures are not checked. It comes before any
-    /// record that names it, and comes again only if it was released or is very old.
+    /// record that names it, and comes again only if it was dropped or is very old.
     Bundle(Arc<Bundle>),
     /// A verified notice that comes just before its record, in place of a bundle that nobody has. That bundle may yet
     /// come, if another log stamps it.

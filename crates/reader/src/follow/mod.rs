@@ -416,7 +416,7 @@ impl Follower {
     }
 
     /// Says that the consumer has dropped this bundle, and needs it again if another record names it.
-    pub fn release(&mut self, root: &BundleRoot) {
-        self.bodies.release(root);
+    pub fn let_go(&mut self, root: &BundleRoot) {
+        self.bodies.let_go(root);
     }
 }

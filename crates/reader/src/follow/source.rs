@@ -134,7 +134,7 @@ impl Source {
         self.answered_at = now;
         self.round_trip = self.round_trip.map(|quickest| quickest.min(took));
         self.queueing = took.saturating_sub(self.round_trip.unwrap_or(took));
-        // One answer counts as only so slow, so that a stall is forgiven in seconds.
+        // Cap what one slow answer adds, so that a stall is forgiven within seconds.
         self.latency = (3 * self.latency + took.min(self.round_trip.unwrap_or(took) + MAX_ROUND_TRIP)) / 4;
         self.overdue.take_if(|overdue| overdue == root);
         true

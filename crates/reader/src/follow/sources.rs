@@ -4,8 +4,8 @@
 //! before the far validators' votes are. If it takes half as long again as usual, another is asked, which is
 //! still in time, and the first is passed over until it has answered.
 //!
-//! Asking another, or *hedging*, only adds to the delay if that is the reader's own line's. So a hedge goes only to a source
-//! whose own answers have been much quicker, and a source whose answers come late and second is asked for fewer at a time.
+//! Asking another, or *hedging*, only adds to the delay if the cause is the reader's own connection. So a hedge goes only to a
+//! source whose own answers have been much quicker, and a source whose answers come late and second is asked for fewer at a time.
 //!
 //! Liars can make themselves the quickest, and then fail one after another. So in a backlog, where each failure is dear, the
 //! next stamper is drawn by lot, and is given only about as long as it usually takes.

@@ -52,7 +52,8 @@ impl WantList {
     /// The entry for a body, which is new if the body was not wanted.
     pub(super) fn entry(&mut self, root: BundleRoot, now: Timestamp) -> &mut Wanted {
         self.bodies.entry(root).or_insert_with(|| {
-            // If the first to show it is slow, a quicker one has a tick to show it too.
+            // Wait a tick before asking, so that if the first validator to show the bundle is slow, a quicker one can show it
+            // too.
             let (number, due) = (self.ever_wanted, now + TICK);
             self.ever_wanted += 1;
             self.timers.push(Reverse((due, number, root)));

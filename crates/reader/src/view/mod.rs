@@ -84,7 +84,7 @@ pub struct View {
     to_narrow: BTreeSet<BundleKey>,
     recovery: Recovery,
     retention: Retention,
-    released: Vec<BundleRoot>,
+    dropped: Vec<BundleRoot>,
 }
 
 /// All that a reader can say of a payment at this moment.
@@ -114,14 +114,14 @@ impl View {
             to_narrow: BTreeSet::new(),
             recovery: Recovery::new(&network, options),
             retention: Retention::new(options),
-            released: Vec::new(),
+            dropped: Vec::new(),
             network,
         }
     }
 
     /// Takes what a [`crate::Follower`] yields.
     ///
-    /// Every bundle must come before the records that name it, and again after [`Self::poll_released`] has
+    /// Every bundle must come before the records that name it, and again after [`Self::poll_dropped`] has
     /// named it. A stamp on any other bundle is taken to concern only payments that are long decided.
     pub fn handle_followed(&mut self, followed: Followed, now: Timestamp) {
         match followed {
@@ -207,8 +207,8 @@ impl View {
     }
 
     /// A bundle that the view has dropped, and must be given again before another record that names it.
-    pub fn poll_released(&mut self) -> Option<BundleRoot> {
-        self.released.pop()
+    pub fn poll_dropped(&mut self) -> Option<BundleRoot> {
+        self.dropped.pop()
     }
 
     /// Stuck payments, and the validators to submit them to.
@@ -386,7 +386,7 @@ impl View {
         let open = round.iter().flat_map(|review| store.disputable(review.bundle));
         let open: Vec<_> = open.filter(|&key| store.is_valid(key)).collect();
         let (mut disputes, claims) = disputes::examine(store, &open);
-        self.reviews.end_round(claims, now);
+        self.reviews.end_batch(claims, now);
         disputes.iter().for_each(|dispute| self.counter.judge(dispute));
 
         disputes.retain(|dispute| self.counter.store.entry(dispute.key).is_waiting());
@@ -403,7 +403,7 @@ impl View {
             self.recovery.handle_stuck(&self.counter, stuck, now);
         }
         for &Review { bundle, .. } in round {
-            if !self.counter.store.is_waiting(bundle) && self.retention.release(bundle) {
+            if !self.counter.store.is_waiting(bundle) && self.retention.let_go(bundle) {
                 self.forget(bundle, now);
             }
         }
@@ -415,7 +415,7 @@ impl View {
         waiting.into_iter().for_each(|key| self.recovery.handle_forgotten(&mut self.counter, key, now));
         let store = &self.counter.store;
         // Later stamps on it can be ignored only if they can change nothing.
-        self.released.extend(store.undecided(bundle).next().map(|_| store[bundle].stamps.bundle.root()));
+        self.dropped.extend(store.undecided(bundle).next().map(|_| store[bundle].stamps.bundle.root()));
         self.counter.forget(bundle);
         self.reviews.remove(bundle);
         self.to_narrow.remove(&bundle);

@@ -73,7 +73,7 @@ impl Retention {
     }
 
     /// Says whether the bundle was held over, and so should be forgotten now that nothing in it waits.
-    pub(super) fn release(&mut self, bundle: BundleKey) -> bool {
+    pub(super) fn let_go(&mut self, bundle: BundleKey) -> bool {
         let Some(held) = self.held_over.remove(&bundle) else { return false };
         self.held_bytes -= held.bytes;
         self.held_record_bytes -= held.record_bytes;
@@ -86,7 +86,8 @@ impl Retention {
 
     /// The next bundle to forget. It must be out of `store` before the next call.
     pub(super) fn poll(&mut self, store: &Store, now: Timestamp) -> Option<BundleKey> {
-        // A record is taken only when all its bundles are here together. However short of memory, the first wait for the last.
+        // A record is taken only when all its bundles are here together. So its first bundles are kept until its last has had
+        // time to come, however short memory is.
         while let Some((_, bundle)) = self.arrived.pop_front_if(|(at, _)| now.since(*at) >= REQUEST_TIMEOUT) {
             self.handle_first_stamp(bundle, now);
         }
@@ -97,7 +98,7 @@ impl Retention {
             if let Some((&oldest, held)) = self.held_over.first_key_value()
                 && (is_full || now.since(held.arrived) >= self.waiting_for)
             {
-                self.release(oldest);
+                self.let_go(oldest);
                 return Some(oldest);
             }
             let is_due = |arrived| is_over || now.since(arrived) >= self.decided_for;

@@ -12,17 +12,17 @@ use super::store::Store;
 use crate::resend::Backoff;
 use crate::timing::{HEARTBEAT, MAX_ROUND_TRIP};
 
-/// Reviews are done in rounds, which share one search of memory. Rounds are put off in proportion to their work, so
+/// Reviews are done in batches, which share one search of memory. Batches are put off in proportion to their work, so
 /// no payer can make them take more than about a twentieth of the time.
-const CLAIMS_PER_ROUND: usize = 20_000;
-/// Nearly three times what would fall due in one round at the peak, if nothing were confirmed.
-const PAYMENTS_PER_ROUND: usize = 32_768;
+const CLAIMS_PER_BATCH: usize = 20_000;
+/// Nearly three times what would fall due in one batch at the peak, if nothing were confirmed.
+const PAYMENTS_PER_BATCH: usize = 32_768;
 
 #[derive(Debug, Default)]
 pub(super) struct Reviews {
     /// The bundles that have new votes, or payments that are not confirmed.
     bundles: BTreeMap<BundleKey, Schedule>,
-    round_at: Timestamp,
+    batch_at: Timestamp,
 }
 
 #[derive(Debug)]
@@ -64,9 +64,9 @@ impl Reviews {
         self.bundles.remove(&bundle);
     }
 
-    /// The bundles of the next round, if it is due. Those that have been due for longest go first.
+    /// The bundles of the next batch, if it is due. Those that have been due for longest go first.
     pub(super) fn poll(&mut self, store: &Store, may_resend: bool, now: Timestamp) -> Option<Vec<Review>> {
-        if now < self.round_at {
+        if now < self.batch_at {
             return None;
         }
         self.notice_rivals(store, now);
@@ -77,12 +77,12 @@ impl Reviews {
             due.extend(times.into_iter().flatten().min().filter(|&at| at <= now).map(|at| (at, bundle)));
         }
         due.sort_unstable();
-        let (mut round, mut payments) = (Vec::new(), 0);
+        let (mut batch, mut payments) = (Vec::new(), 0);
         for (_, bundle) in due {
             let schedule = self.bundles.get_mut(&bundle).expect("it was just found");
             let has_new_votes = schedule.votes_at.take_if(|at| *at <= now).is_some();
             let is_stuck = may_resend && schedule.backoff.due() <= now;
-            round.push(Review { bundle, is_first: schedule.payers.is_empty(), has_new_votes, is_stuck });
+            batch.push(Review { bundle, is_first: schedule.payers.is_empty(), has_new_votes, is_stuck });
             if is_stuck {
                 schedule.backoff.handle_sent(now);
             }
@@ -94,16 +94,16 @@ impl Reviews {
             if schedule.payers.is_empty() && schedule.votes_at.is_none() {
                 self.bundles.remove(&bundle);
             }
-            if payments >= PAYMENTS_PER_ROUND {
+            if payments >= PAYMENTS_PER_BATCH {
                 break;
             }
         }
-        Some(round)
+        Some(batch)
     }
 
-    /// Ends a round that looked at so many claims.
-    pub(super) fn end_round(&mut self, claims: usize, now: Timestamp) {
-        self.round_at = now + HEARTBEAT * (1 + claims / CLAIMS_PER_ROUND) as u32;
+    /// Ends a batch that looked at so many claims.
+    pub(super) fn end_batch(&mut self, claims: usize, now: Timestamp) {
+        self.batch_at = now + HEARTBEAT * (1 + claims / CLAIMS_PER_BATCH) as u32;
     }
 
     /// A payment dies of votes for its rivals, which are in other bundles.

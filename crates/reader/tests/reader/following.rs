@@ -20,7 +20,7 @@ fn each_body_is_fetched_once_and_at_first_sight() {
     rig.run(ms(500));
     assert_eq!((rig.taken(10), rig.bodies_asked()), (vec![0], 2));
 
-    rig.core.follower.release(&stamps[0].bundle);
+    rig.core.follower.let_go(&stamps[0].bundle);
     rig.seal([10], at(2), &stamps);
     rig.run(ms(100));
     assert_eq!((rig.taken(10), rig.bodies_asked()), (vec![0, 1], 3));

@@ -109,7 +109,7 @@ impl Stage {
         self.now = self.now + after;
         self.view.handle_timeout(self.now);
         self.events.extend(std::iter::from_fn(|| self.view.poll_event()));
-        while let Some(root) = self.view.poll_released() {
+        while let Some(root) = self.view.poll_dropped() {
             self.held.remove(&root);
         }
     }

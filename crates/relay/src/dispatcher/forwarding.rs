@@ -31,7 +31,7 @@ impl Dispatcher {
         self.take_progress(now);
     }
 
-    /// Takes a message from one of them. It may be anything at all.
+    /// Takes a message from one of this edge's bundlers, which may be lying.
     pub fn handle_bundler(&mut self, now: Timestamp, bundler: usize, reply: FromGateway) {
         self.edge.as_mut().expect("only an edge has bundlers").handle_reply(now, bundler, reply);
         self.take_progress(now);

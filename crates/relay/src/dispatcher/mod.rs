@@ -198,7 +198,7 @@ impl Dispatcher {
 
     /// When to call [`Self::handle_timeout`], if nothing else happens first.
     pub fn poll_timeout(&self) -> Option<Timestamp> {
-        // Payments that are at other gateways have only long timeouts here.
+        // If all pending payments are at other gateways, sweep less often, since those have only long timeouts here.
         let sweep =
             if self.clients.payments_awaited() > 0 { self.next_sweep } else { self.next_sweep + ROUND };
         let sweep = (self.pending() > 0).then_some(sweep.max(self.polled_at))?;

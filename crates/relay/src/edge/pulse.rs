@@ -1,4 +1,4 @@
-//! Whether a bundler's machine and line are running, which shows long before a proof is overdue.
+//! Whether a bundler's machine and connection are running, which shows long before a proof is overdue.
 //!
 //! An edge keeps asking for a sign of life, one at a time. That needs no validator, so a late one is the bundler's own trouble.
 
@@ -16,7 +16,7 @@ pub(super) struct Pulse {
     waited: Option<Duration>,
     looked_at: Timestamp,
     round_trip: Quickest,
-    /// A machine that has stalled is likely to do so again.
+    /// Until when the bundler is avoided, since a machine that has stalled is likely to do so again.
     falters_until: Timestamp,
 }
 
@@ -28,7 +28,8 @@ impl Pulse {
 
     /// Lets time pass, and returns whether the bundler has begun to falter.
     pub fn look(&mut self, now: Timestamp) -> bool {
-        // In a longer gap the edge itself may have stood still, with the answer unread.
+        // Count only a little of a long pause between two looks, since the edge itself may have stood still, with the answer
+        // unread.
         let passed = now.since(std::mem::replace(&mut self.looked_at, now)).min(MARGIN / 2);
         self.waited = self.waited.map(|waited| waited + passed);
         let is_late = self.waited > Some(self.round_trip.get().unwrap_or(ROUND) + MARGIN);

@@ -12,10 +12,10 @@ use crate::timing::TIMEOUT;
 #[derive(Debug, Default)]
 pub(super) struct Way {
     pub is_connected: bool,
-    /// Links are authenticated, so a false proof is no accident, and there are other ways. It is never used again.
+    /// Whether this way has sent a false proof. If so it is never used again: links are authenticated, so that was no accident.
     pub has_lied: bool,
     pub pulse: Pulse,
-    /// Each with the time at which it left.
+    /// The unanswered payments, each with the time at which it left.
     held: HashMap<PaymentId, (Waiting, Timestamp)>,
     /// The same, oldest first, among some that have been answered.
     departures: VecDeque<(Timestamp, PaymentId)>,

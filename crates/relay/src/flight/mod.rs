@@ -324,7 +324,7 @@ impl Flight {
     /// Counts votes that hold, and closes and returns the payments that now have a quorum.
     pub fn end_check(&mut self, source: usize, good: Vec<HeldVote>) -> Ended {
         for held in &good {
-            // Its validator may have been taken out of `claimed` while the check ran.
+            // Add the vote to `claimed` again, since its validator may have been taken out while the check ran.
             self.claimed.add(held);
             self.checked.add(held);
         }
@@ -365,7 +365,8 @@ impl Flight {
             let was_fetched = voters(votes) > self.quorum.byzantine();
             votes.retain(|vote| vote.validator != validator);
             votes.shrink_to(2 * votes.len());
-            // It is fetched no longer, and its voters' places in it were not asked for, or not taken.
+            // Too few now cite this bundle for its body to be fetched. So its remaining voters must be asked for places after
+            // all.
             if was_fetched && voters(votes) <= self.quorum.byzantine() {
                 votes.iter().for_each(|vote| self.was_asked_for_places[vote.validator.as_usize()] = false);
             }

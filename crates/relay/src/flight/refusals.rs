@@ -112,7 +112,8 @@ impl Reasons {
         }
         let for_good = noes + self.overlaps;
         let opposed = for_good + self.early + self.too_many_holes + self.banks.values().sum::<usize>();
-        // A liar need not oppose a payment to deny it a yes. It can say nothing of it, or sign falsely.
+        // Count every answer without a yes as unhelpful. A liar need not refuse a payment: it can say nothing of it, or sign
+        // falsely.
         let unhelpful = if awaits_cited_votes { opposed } else { opposed.max(answers.saturating_sub(yeses)) };
         if for_good > spare {
             Some(Failure::Split)

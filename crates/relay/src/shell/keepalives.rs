@@ -5,9 +5,9 @@
 
 use tallyline_protocol::{Quorum, ValidatorIndex};
 
-/// A validator is asked in this interval of its silence.
+/// A validator is asked for a sign of life once it has been quiet for this many intervals.
 const ASKED_IN_INTERVAL: u8 = 2;
-/// One that has said nothing for more than this many is silent.
+/// A validator that has said nothing for more intervals than this is silent.
 const SILENT_AFTER_INTERVALS: u8 = 4;
 const ASKED_BY_AN_EDGE: usize = 10;
 

@@ -46,9 +46,9 @@ pub(super) struct ValidatorLink {
     network: Arc<Network>,
     validator: ValidatorIndex,
     identity: Option<SecretKey>,
-    /// Where it is written to, if not on the thread that reads it.
+    /// The runtime that writes to the link, if not the thread that reads it.
     pub writers: Option<Handle>,
-    /// Whether the validator is to be told that the line works. Bundlers do that for their edges.
+    /// Whether the validator is to be told that the link works. Bundlers do that for their edges.
     pub reassures: bool,
     /// Whether the validator is to take this link as a way by which payments come.
     pub submits: bool,
@@ -93,8 +93,9 @@ impl ValidatorLink {
         }
     }
 
-    /// A gateway with too few links for a quorum hurries where nothing listens, since new payments do not wait long at its door.
-    /// Wallets' own relays are too many to hurry, and a validator that listens and turns us away is not hurried either.
+    /// How long to wait before dialling again. A gateway with too few links for a quorum redials quickly if nothing listens at
+    /// the address, since new payments do not wait long at its door. It backs off as usual from a validator that turns it away.
+    /// Wallets' own relays always back off, since there are so many.
     fn wait_after(&self, ended: &Result<(), Error>, connected: usize, backoff: &mut Backoff) -> Duration {
         let is_refused =
             matches!(ended, Err(Error::Io(error)) if error.kind() == ErrorKind::ConnectionRefused);

@@ -52,7 +52,7 @@ impl Amendments {
         }
     }
 
-    /// Does that once, with all of them together.
+    /// Exchanges amendments once with every archive, all at the same time.
     pub async fn visit_all(&self) {
         join_all(self.network().file().archives.iter().map(|archive| self.visit(archive))).await;
     }
@@ -75,7 +75,8 @@ impl Amendments {
         client::open(request.timeout(INTERVAL)).await.map(drop)
     }
 
-    /// Takes what an archive or a gateway holds. Returns false if it says that it may lack some, and its list.
+    /// Takes the amendments that an archive or a gateway holds. Returns whether the server says that it has them all, and its
+    /// list.
     pub(super) async fn ask(
         &self,
         server: &str,
@@ -100,7 +101,7 @@ impl Amendments {
                 if let Err(error) = self.take(signed?).await {
                     tracing::warn!(server, %error, "a server's amendment was not taken");
                 }
-                // So a liar wastes one check for each time that it is asked.
+                // Stop at the first amendment that fails, so that a liar costs only one check each time it is asked.
                 if is_new(wanted) {
                     return Err(CallError::Malformed("it lists an amendment that it does not give".into()));
                 }

@@ -104,7 +104,7 @@ impl Amendments {
         let mut waiting = Vec::from_iter(
             files.filter(|path| path.extension().is_some_and(|it| it == "json")).filter_map(read),
         );
-        // Some are signed by keys that others bring.
+        // Repeat while any is taken, since some amendments are signed by keys that others bring.
         let mut before = usize::MAX;
         while waiting.len() < std::mem::replace(&mut before, waiting.len()) {
             let taken = waiting.extract_if(.., |(_, signed, _)| {

@@ -141,7 +141,7 @@ impl<K: Keeper> Doors<K> {
     }
 
     fn verify(&self, pass: Pass) -> Result<Viewer, PassError> {
-        // The key is remembered too, since a pass ends with the key that signed it.
+        // Remember each pass with the key that signed it, so that the pass ends when that key does.
         pass.verify_by(&self.keeper.network(), SystemClock.now(), |check| {
             let is_known = self.well_signed.lock().contains(&(pass, check.key));
             let holds = is_known || check.holds();
@@ -185,7 +185,7 @@ impl Visitor {
         if may_see { Ok(()) } else { Err(self.refusal()) }
     }
 
-    /// It depends on nothing but the pass.
+    /// The refusal, which depends on nothing but the pass, and so tells nothing about what was asked for.
     pub fn refusal(&self) -> Problem {
         let Viewer::Stranger(reason) = self.0 else {
             let detail = format!("this pass does not open that. {ADVICE}");

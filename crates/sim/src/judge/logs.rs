@@ -11,7 +11,7 @@ use tallyline_protocol::{
     Timestamp, ValidatorIndex,
 };
 
-use super::votes::HonestVote;
+use super::votes::{HonestVote, Position};
 use super::{Judge, Promise};
 use crate::dice::ms;
 use crate::host::Process;
@@ -20,9 +20,6 @@ use crate::host::Process;
 const ABSENCE: Duration = ms(1000);
 /// Clocks are skewed by up to two seconds or by an hour, and the hour must never be believed.
 const MAX_LEAD: Duration = ms(10_000);
-
-/// A validator, and the sequence number and timestamp of one of its seals.
-pub(super) type Position = (ValidatorIndex, Sequence, Timestamp);
 
 #[derive(Default)]
 pub(super) struct SignedLog {

@@ -5,13 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tallyline_protocol::{
-    Account, BundleRoot, Choice, Payment, PaymentId, Range, Round, Terms, Timestamp, ValidatorIndex,
-    ValidatorSet,
+    Account, BundleRoot, Choice, Payment, PaymentId, Range, Round, Sequence, Terms, Timestamp,
+    ValidatorIndex, ValidatorSet,
 };
 
-use super::logs::Position;
 use crate::Scenario;
 use crate::traffic::Kind;
+
+/// A validator, and the sequence number and timestamp of one of its seals.
+pub(super) type Position = (ValidatorIndex, Sequence, Timestamp);
 
 pub(super) struct Votes {
     validators: usize,

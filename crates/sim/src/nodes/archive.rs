@@ -12,8 +12,8 @@ use tallyline_protocol::{
 };
 use tallyline_reader::{Begin, Followed, Follower, Options};
 
-use super::dialer::Dialer;
-use super::{Exit, Input, Node, reader};
+use super::dialer::{Dialer, follow};
+use super::{Exit, Input, Node};
 use crate::context::Context;
 use crate::dice::ms;
 use crate::services::Ledger;
@@ -308,7 +308,7 @@ impl Archive {
 impl Node for Archive {
     fn handle(&mut self, context: &mut Context, input: Input) -> Result<(), Exit> {
         let news = self.validators.handle(context, input);
-        reader::follow(context, &mut self.follower, news);
+        follow(context, &mut self.follower, news);
         Ok(())
     }
 

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tallyline_protocol::wire::{Greeting, ToValidator};
-use tallyline_protocol::{BundleRoot, Vote};
+use tallyline_protocol::wire::{FromValidator, Greeting, ToValidator};
+use tallyline_protocol::{BundleRoot, ValidatorIndex, Vote};
+use tallyline_reader::Follower;
 
-use super::Input;
+use super::{Input, decode};
 use crate::context::Context;
 use crate::host::Address;
 use crate::links::LinkId;
@@ -87,5 +88,19 @@ impl Dialer {
         let network = context.scenario.network.id();
         let greeting = Greeting { network, newest_seal: None, newest_vote, submits: true };
         self.send(context, peer, &ToValidator::Greeting(Box::new(greeting)));
+    }
+}
+
+pub(super) fn follow(context: &Context, follower: &mut Follower, news: News) {
+    let (index, now) = (|peer| ValidatorIndex(peer as u16), context.steady());
+    match news {
+        News::Up(peer) => follower.handle_connected(index(peer), now),
+        News::Down(peer) => follower.handle_disconnected(index(peer)),
+        News::From(peer, bytes) if context.scenario.is_stranger(context.me.address) => {
+            let message = decode::<FromValidator>(&bytes).veiled(&context.scenario.network);
+            follower.handle_message(index(peer), message, now)
+        }
+        News::From(peer, bytes) => follower.handle_message(index(peer), decode(&bytes), now),
+        News::Other(..) | News::Nothing => {}
     }
 }

@@ -2,12 +2,11 @@
 
 use std::time::Duration;
 
-use tallyline_protocol::wire::FromValidator;
-use tallyline_protocol::{Receipt, ValidatorIndex};
+use tallyline_protocol::Receipt;
 use tallyline_reader::{Begin, Core, Event, Follower, Options};
 
 use super::archive::Archivist;
-use super::dialer::{Dialer, News};
+use super::dialer::{Dialer, News, follow};
 use super::{Exit, Input, Node, decode};
 use crate::context::Context;
 use crate::dice::ms;
@@ -76,20 +75,6 @@ impl Reader {
             let me = context.me.address;
             context.judge().ranged(me, id, status.sway);
         }
-    }
-}
-
-pub(super) fn follow(context: &Context, follower: &mut Follower, news: News) {
-    let (index, now) = (|peer| ValidatorIndex(peer as u16), context.steady());
-    match news {
-        News::Up(peer) => follower.handle_connected(index(peer), now),
-        News::Down(peer) => follower.handle_disconnected(index(peer)),
-        News::From(peer, bytes) if context.scenario.is_stranger(context.me.address) => {
-            let message = decode::<FromValidator>(&bytes).veiled(&context.scenario.network);
-            follower.handle_message(index(peer), message, now)
-        }
-        News::From(peer, bytes) => follower.handle_message(index(peer), decode(&bytes), now),
-        News::Other(..) | News::Nothing => {}
     }
 }
 

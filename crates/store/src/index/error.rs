@@ -30,7 +30,7 @@ impl TablesError {
     }
 }
 
-/// An I/O error that says that a file does not hold what was written. It passes through the library that reads runs.
+/// An I/O error that says that a file does not hold what was written. It passes through the library that reads layers.
 pub(super) fn damage(file: &str, how: &str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, format!("{file} {how}"))
 }

@@ -1,4 +1,4 @@
-//! The manifest: which runs make up each table, and the owner's note.
+//! The manifest: which layers make up each table, and the owner's note.
 //!
 //! Each version is a new file, and the last is durably gone before anyone acts on the new. So where the newest file
 //! does not read back and an older one does, a crash cut the newest short, and where none does, that is damage.
@@ -8,7 +8,7 @@ use std::io;
 use serde::{Deserialize, Serialize};
 
 use super::error::{Result, TablesError};
-use super::run::Listing;
+use super::layer::Listing;
 use crate::disk::Disk;
 
 const EXTENSION: &str = ".manifest";
@@ -17,7 +17,7 @@ const EXTENSION: &str = ".manifest";
 pub(super) struct Manifest {
     pub version: u64,
     pub note: Vec<u8>,
-    /// For each table, its runs from the oldest.
+    /// For each table, its layers from the oldest.
     pub tables: Vec<Vec<Listing>>,
 }
 
@@ -40,9 +40,9 @@ impl Manifest {
         Err(TablesError::Damaged("its manifest is gone, or fails its checksum".into()))
     }
 
-    /// Puts this in the place of the version before it. The contents of its runs must be durable.
+    /// Puts this in the place of the version before it. The contents of its layers must be durable.
     pub fn write(&self, disk: &dyn Disk) -> io::Result<()> {
-        // First the runs' names, so that no manifest can survive a crash without them.
+        // First the layers' names, so that no manifest can survive a crash without them.
         disk.sync()?;
         let (file, body) = (disk.create(&self.name())?, postcard::to_stdvec(self).expect("it is plain data"));
         let bytes = [&crc32fast::hash(&body).to_le_bytes(), &body[..]].concat();

@@ -1,17 +1,17 @@
 //! Ordered tables of any size that are written in bulk, for what a journal can give again.
 //!
 //! This is a log-structured merge tree without the log, which its owners already have. A *load* adds one sorted file, a
-//! *run*, to each table, and a manifest names the runs. Neighbouring runs of like size are merged in the background, so a
+//! *layer*, to each table, and a manifest names the layers. Neighbouring layers of like size are merged in the background, so a
 //! table has about one for each time that it has tripled.
 //!
 //! The promises: a load happens whole or not at all, across all tables, and is durable once it is committed. And every
 //! byte is checked whenever it is read, so a read gives what was written or [`TablesError::Damaged`].
 
 mod error;
+mod layer;
 mod manifest;
 mod pages;
 mod rows;
-mod run;
 mod view;
 
 use std::collections::BTreeSet;
@@ -24,15 +24,15 @@ use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 
 pub(crate) use self::error::Result;
 pub use self::error::TablesError;
+use self::layer::{Layer, LayerWriter};
 use self::manifest::Manifest;
 pub use self::rows::Direction;
 use self::rows::Rows;
-use self::run::{Run, RunWriter};
 pub use self::view::View;
 use crate::disk::Disk;
 
-/// Loads wait for the merges when a table has this many runs, since a lookup may read them all.
-const MAX_RUNS: usize = 48;
+/// Loads wait for the merges when a table has this many layers, since a lookup may read them all.
+const MAX_LAYERS: usize = 48;
 
 /// Any thread may read while another loads.
 pub struct Index(Arc<Shared>);
@@ -40,7 +40,7 @@ pub struct Index(Arc<Shared>);
 /// Rows on their way into an [`Index`]. If it is dropped before [`Self::commit`], nothing has changed.
 pub struct Load<'a> {
     index: &'a Arc<Shared>,
-    runs: Vec<(usize, Arc<Run>)>,
+    layers: Vec<(usize, Arc<Layer>)>,
 }
 
 struct Shared {
@@ -56,7 +56,7 @@ struct Shared {
 #[derive(Default)]
 struct Turn {
     version: u64,
-    /// The names of the runs that are being merged.
+    /// The names of the layers that are being merged.
     merging: BTreeSet<String>,
     threads: Vec<JoinHandle<()>>,
     /// Why a merge or a manifest could not be written. Nothing more is, since a failed sync cannot be tried again.
@@ -79,15 +79,15 @@ impl Index {
         if manifest.tables.len() != usize::from(tables) {
             return Err(TablesError::Damaged("it has other tables than it should".into()));
         }
-        let open = |runs: &Vec<_>| runs.iter().cloned().map(|run| Run::open(&*disk, run)).collect();
+        let open = |layers: &Vec<_>| layers.iter().cloned().map(|layer| Layer::open(&*disk, layer)).collect();
         let view = View {
             note: manifest.note[..].into(),
             tables: manifest.tables.iter().map(open).collect::<Result<_>>()?,
         };
 
         manifest.make_only(&*disk)?;
-        let runs = view.tables.iter().flatten().map(|run| run.name());
-        let listed: BTreeSet<_> = runs.chain([manifest.name()]).collect();
+        let layers = view.tables.iter().flatten().map(|layer| layer.name());
+        let listed: BTreeSet<_> = layers.chain([manifest.name()]).collect();
         disk.list()?.iter().filter(|name| !listed.contains(*name)).try_for_each(|name| disk.remove(name))?;
         Ok(Self::new(disk, manifest.version, view))
     }
@@ -99,8 +99,8 @@ impl Index {
 
     /// Starts a load, once the merges are not far behind. It fails if one of those has, or still has no room.
     pub fn load(&self) -> Result<Load<'_>> {
-        self.wait_while(|view| view.tables.iter().any(|runs| runs.len() >= MAX_RUNS))?;
-        Ok(Load { index: &self.0, runs: Vec::new() })
+        self.wait_while(|view| view.tables.iter().any(|layers| layers.len() >= MAX_LAYERS))?;
+        Ok(Load { index: &self.0, layers: Vec::new() })
     }
 
     /// Waits until nothing is left to merge. Closing abandons merges, so a program that runs briefly should call this.
@@ -147,12 +147,12 @@ impl Load<'_> {
     ) -> std::result::Result<(), E> {
         let mut rows = rows.into_iter().peekable();
         if rows.peek().is_some() {
-            let mut run = RunWriter::create(&*self.index.disk)?;
+            let mut layer = LayerWriter::create(&*self.index.disk)?;
             for row in rows {
                 let (key, value) = row?;
-                run.add(key.as_ref(), value.as_ref().map(V::as_ref))?;
+                layer.add(key.as_ref(), value.as_ref().map(V::as_ref))?;
             }
-            self.runs.extend(run.finish()?.map(|run| (table.into(), run)));
+            self.layers.extend(layer.finish()?.map(|layer| (table.into(), layer)));
         }
         Ok(())
     }
@@ -163,7 +163,7 @@ impl Load<'_> {
         let mut turn = self.index.turn.lock();
         self.index.change(&mut turn, |view| {
             view.note = note.into();
-            self.runs.into_iter().for_each(|(table, run)| view.tables[table].push(run));
+            self.layers.into_iter().for_each(|(table, layer)| view.tables[table].push(layer));
         })?;
         self.index.start_merges(&mut turn);
         Ok(())
@@ -175,7 +175,8 @@ impl Shared {
         turn.check()?;
         let mut view = View::clone(&self.view.read());
         change(&mut view);
-        let tables = view.tables.iter().map(|runs| runs.iter().map(|run| run.listing.clone()).collect());
+        let tables =
+            view.tables.iter().map(|layers| layers.iter().map(|layer| layer.listing.clone()).collect());
         turn.version += 1;
         let manifest = Manifest { version: turn.version, note: view.note.to_vec(), tables: tables.collect() };
         turn.failure = manifest.write(&*self.disk).err().map(TablesError::from);
@@ -184,60 +185,64 @@ impl Shared {
         Ok(())
     }
 
-    /// Each merge has a thread, so that one of the whole history holds up none of the newest runs.
+    /// Each merge has a thread, so that one of the whole history holds up none of the newest layers.
     fn start_merges(self: &Arc<Self>, turn: &mut MutexGuard<Turn>) {
         if turn.failure.is_some() || turn.wanted_bytes.is_some() || self.is_closing.load(Ordering::Relaxed) {
             return;
         }
         turn.threads.extract_if(.., |thread| thread.is_finished()).for_each(drop);
         let view = self.view.read().clone();
-        for (table, runs) in view.tables.iter().enumerate() {
-            let free =
-                runs.iter().rposition(|run| turn.merging.contains(&run.name())).map_or(0, |busy| busy + 1);
-            let sizes: Vec<_> = runs[free..].iter().map(|run| run.listing.extent.bytes()).collect();
+        for (table, layers) in view.tables.iter().enumerate() {
+            let free = layers
+                .iter()
+                .rposition(|layer| turn.merging.contains(&layer.name()))
+                .map_or(0, |busy| busy + 1);
+            let sizes: Vec<_> = layers[free..].iter().map(|layer| layer.listing.extent.bytes()).collect();
             let Some(first) = merge_from(&sizes).map(|first| free + first) else { continue };
-            let (shared, runs) = (self.clone(), runs[first..].to_vec());
-            turn.merging.extend(runs.iter().map(|run| run.name()));
+            let (shared, layers) = (self.clone(), layers[first..].to_vec());
+            turn.merging.extend(layers.iter().map(|layer| layer.name()));
             let thread = std::thread::Builder::new().name("merge".into());
-            match thread.spawn(move || shared.merge(table, &runs, first == 0)) {
+            match thread.spawn(move || shared.merge(table, &layers, first == 0)) {
                 Ok(thread) => turn.threads.push(thread),
                 Err(error) => turn.failure = Some(error.into()),
             }
         }
     }
 
-    fn merge(self: Arc<Self>, table: usize, runs: &[Arc<Run>], are_oldest: bool) {
-        let merged = self.write_merged(runs, are_oldest);
+    fn merge(self: Arc<Self>, table: usize, layers: &[Arc<Layer>], are_oldest: bool) {
+        let merged = self.write_merged(layers, are_oldest);
         let mut turn = self.turn.lock();
         let replace = |merged| {
             self.change(&mut turn, |view| {
                 let all = &mut view.tables[table];
-                let first =
-                    all.iter().position(|run| Arc::ptr_eq(run, &runs[0])).expect("nobody else merges it");
-                all.splice(first..first + runs.len(), merged);
+                let first = all
+                    .iter()
+                    .position(|layer| Arc::ptr_eq(layer, &layers[0]))
+                    .expect("nobody else merges it");
+                all.splice(first..first + layers.len(), merged);
             })?;
             // A view that still reads these has them open.
-            Ok(runs.iter().try_for_each(|run| self.disk.remove(&run.name()))?)
+            Ok(layers.iter().try_for_each(|layer| self.disk.remove(&layer.name()))?)
         };
         if merged.as_ref().is_err_and(TablesError::is_full_disk) {
-            let bytes = runs.iter().map(|run| run.listing.extent.bytes()).sum();
+            let bytes = layers.iter().map(|layer| layer.listing.extent.bytes()).sum();
             turn.wanted_bytes = turn.wanted_bytes.max(Some(bytes));
         } else {
             let outcome = merged.and_then(replace);
             turn.failure = turn.failure.take().or(outcome.err());
         }
-        runs.iter().for_each(|run| _ = turn.merging.remove(&run.name()));
+        layers.iter().for_each(|layer| _ = turn.merging.remove(&layer.name()));
         self.start_merges(&mut turn);
         self.merge_ended.notify_all();
     }
 
-    fn write_merged(&self, runs: &[Arc<Run>], are_oldest: bool) -> Result<Option<Arc<Run>>> {
-        let (mut rows, mut merged) = (Rows::all(runs)?, RunWriter::create(&*self.disk)?);
+    fn write_merged(&self, layers: &[Arc<Layer>], are_oldest: bool) -> Result<Option<Arc<Layer>>> {
+        let (mut rows, mut merged) = (Rows::all(layers)?, LayerWriter::create(&*self.disk)?);
         while let Some((key, value)) = rows.next()? {
             if self.is_closing.load(Ordering::Relaxed) {
                 return Err(TablesError::Disk("the index is closing".into()));
             }
-            // A removal must be kept for as long as there is an older run for it to hide.
+            // A removal must be kept for as long as there is an older layer for it to hide.
             if value.is_some() || !are_oldest {
                 merged.add(key, value)?;
             }
@@ -256,7 +261,7 @@ impl Turn {
     }
 }
 
-/// Of runs with these sizes, oldest first, the first that those after it outweigh by half as much again. It is merged
+/// Of layers with these sizes, oldest first, the first that those after it outweigh by half as much again. It is merged
 /// with them all, so three of a size become one.
 fn merge_from(sizes: &[u64]) -> Option<usize> {
     (0..sizes.len()).find(|&first| 3 * sizes[first] <= 2 * sizes[first + 1..].iter().sum::<u64>())

@@ -1,10 +1,10 @@
-//! Several runs read as one: for each key, the row of the newest run that has it.
+//! Several layers read as one: for each key, the row of the newest layer that has it.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use super::error::Result;
-use super::run::{Cursor, Run, value_of};
+use super::layer::{Cursor, Layer, value_of};
 
 /// Which end of a range a scan starts from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,21 +27,25 @@ pub(super) struct Rows {
 }
 
 impl Rows {
-    /// Every row of these runs, of which the oldest is first.
-    pub fn all(runs: &[Arc<Run>]) -> Result<Self> {
+    /// Every row of these layers, of which the oldest is first.
+    pub fn all(layers: &[Arc<Layer>]) -> Result<Self> {
         let mut cursors = Vec::new();
-        for run in runs.iter().rev() {
-            let mut cursor = run.stream()?;
+        for layer in layers.iter().rev() {
+            let mut cursor = layer.stream()?;
             cursors.extend(cursor.move_on_first()?.is_some().then_some(cursor));
         }
         Ok(Self { cursors, direction: Direction::Ascending, last: None })
     }
 
     /// From one end of `keys`. The caller stops at the other.
-    pub fn starting(runs: &[Arc<Run>], keys: &RangeInclusive<&[u8]>, direction: Direction) -> Result<Self> {
+    pub fn starting(
+        layers: &[Arc<Layer>],
+        keys: &RangeInclusive<&[u8]>,
+        direction: Direction,
+    ) -> Result<Self> {
         let mut cursors = Vec::new();
-        for run in runs.iter().rev().filter(|run| run.may_have(keys)) {
-            let mut cursor = run.cursor()?;
+        for layer in layers.iter().rev().filter(|layer| layer.may_have(keys)) {
+            let mut cursor = layer.cursor()?;
             let row = match direction {
                 Direction::Ascending => cursor.move_on_key_greater_than_or_equal_to(keys.start())?,
                 Direction::Descending => cursor.move_on_key_lower_than_or_equal_to(keys.end())?,
@@ -51,7 +55,7 @@ impl Rows {
         Ok(Self { cursors, direction, last: None })
     }
 
-    /// There are a handful of runs, so it looks at them all.
+    /// There are a handful of layers, so it looks at them all.
     pub fn next(&mut self) -> Result<Option<Row<'_>>> {
         self.pass_last()?;
         let rows = self.cursors.iter().filter_map(Cursor::current);

@@ -4,15 +4,15 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use super::error::Result;
+use super::layer::{Found, Layer};
 use super::rows::{Direction, Rows};
-use super::run::{Found, Run};
 
 /// Every table as some load left it. Reading it waits for no writer, and later loads and merges do not change it.
 #[derive(Clone)]
 pub struct View {
     pub(super) note: Arc<[u8]>,
-    /// For each table, its runs from the oldest.
-    pub(super) tables: Vec<Vec<Arc<Run>>>,
+    /// For each table, its layers from the oldest.
+    pub(super) tables: Vec<Vec<Arc<Layer>>>,
 }
 
 impl View {
@@ -24,14 +24,14 @@ impl View {
     /// A row's value.
     pub fn get(&self, table: u8, key: &[u8]) -> Result<Option<Vec<u8>>> {
         let mut newest_first = self.tables[usize::from(table)].iter().rev();
-        Ok(newest_first.find_map(|run| run.get(key).transpose()).transpose()?.flatten())
+        Ok(newest_first.find_map(|layer| layer.get(key).transpose()).transpose()?.flatten())
     }
 
     /// What follows `prefix` in each key that starts with it, for a table that never has a row removed. It costs as little as
     /// [`Self::get`] does.
     pub fn endings(&self, table: u8, prefix: &[u8]) -> Result<Vec<Vec<u8>>> {
         let mut found = Vec::new();
-        self.tables[usize::from(table)].iter().try_for_each(|run| run.endings(prefix, &mut found))?;
+        self.tables[usize::from(table)].iter().try_for_each(|layer| layer.endings(prefix, &mut found))?;
         Ok(found)
     }
 
@@ -43,8 +43,8 @@ impl View {
     ) -> Result<Option<impl DoubleEndedIterator<Item = (Vec<u8>, Vec<u8>)> + use<>>> {
         const MOST: usize = 3;
         let mut found = Found::new();
-        for run in self.tables[usize::from(table)].iter().rev() {
-            if !run.few(&keys, MOST, &mut found)? {
+        for layer in self.tables[usize::from(table)].iter().rev() {
+            if !layer.few(&keys, MOST, &mut found)? {
                 return Ok(None);
             }
         }

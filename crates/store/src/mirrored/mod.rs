@@ -140,7 +140,8 @@ impl MirroredLog {
     pub fn repair(&mut self, pair: &Pair) -> Result<()> {
         // The files may have grown since they were checked.
         let lost = self.pair_at(pair.id.first).expect("the record exists").repair(&mut self.repaired)?;
-        // A log that is opened without one of its files would not know of it, and so never have it repaired.
+        // Reopen even if a record is lost. A log that was opened without one of its files does not know of that file, and would
+        // never have it repaired.
         self.reopen(self.next())?;
         lost.map_or(Ok(()), |number| Err(MirrorError::Lost(number)))
     }

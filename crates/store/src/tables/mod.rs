@@ -73,7 +73,7 @@ impl Tables {
         let recent = &self.recent.read()[usize::from(table)];
         let mut newer = recent.range::<[u8], _>((Included(*keys.start()), Included(*keys.end())));
         let newer = newer.find_map(|(key, value)| value.as_ref().map(|value| (key.clone(), value.clone())));
-        // Nothing beyond that matters, however many removed rows lie there.
+        // Scan the index only up to the row found in memory, however many removed rows lie beyond it.
         let end = newer.as_ref().map_or(*keys.end(), |(key, _)| key);
         let older = (self.index.view().scan(table, *keys.start()..=end, Direction::Ascending))
             .find(|row| !row.as_ref().is_ok_and(|(key, _)| recent.contains_key(key)));

@@ -187,7 +187,7 @@ impl Reconciler {
                 self.asked = Some(Asked::Agree);
                 Step::Send(ToWitness::Agree(self.term))
             }
-            std::cmp::Ordering::Less => match chain.history().run(theirs..ours) {
+            std::cmp::Ordering::Less => match chain.history().portion(theirs..ours) {
                 Err(error) if error.is_pruned() => return Err(ReconcileError::OutOfStep),
                 Err(error) => return Err(error.into()),
                 Ok(entries) => {

@@ -18,7 +18,7 @@ use super::Shared;
 use super::route::{Connected, Queue, take_reply};
 use crate::retry;
 
-/// Each takes a connection.
+/// The most requests that are under way at once. Each takes a connection.
 const MAX_REQUESTS: usize = 64;
 
 /// Carries the route's payments whenever the gateway answers over HTTP. The link gets a head start, and ends this once it is up.

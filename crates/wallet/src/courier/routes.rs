@@ -86,7 +86,8 @@ impl Routes {
         self.spread(dead + 1, rank * usable.min(lost.div_ceil(LEAST_COST)) / lost)
     }
 
-    /// The route for the refused backlog of those that `first` went by one route. It moves on by the clock, whatever each payment's age.
+    /// The route for refused backlog whose first copies went by the route `first`. It changes with the clock and not with a
+    /// payment's age, so such payments keep together.
     pub fn for_backlog(&self, now: Timestamp, first: usize) -> Option<usize> {
         self.starting_at(first + (now.0 / LONGEST_BACKOFF.as_micros() as u64) as usize, None)
     }

@@ -16,7 +16,7 @@ pub(crate) type Row = (Vec<u8>, Vec<u8>);
 
 pub(crate) struct LogIndex {
     folder: PathBuf,
-    /// A short log has none.
+    /// Empty while the log is too short to need an index.
     index: OnceLock<Index>,
     damage: SetOnce<String>,
     /// It is last, because the log's lock also keeps other processes out of the index.

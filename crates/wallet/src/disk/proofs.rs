@@ -57,7 +57,7 @@ pub(crate) struct Proofs {
 /// Recent batches, by their first records.
 #[derive(Default)]
 struct Cache {
-    /// Each has the entry of each of its records.
+    /// Each batch, with the index of its entry for each of its records.
     places: BTreeMap<u64, (Arc<VerifiedBatch>, Vec<usize>)>,
     /// Each batch's first record and weight, oldest first.
     batches: VecDeque<(u64, usize)>,

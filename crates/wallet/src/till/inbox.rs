@@ -53,9 +53,9 @@ impl Inbox {
                     payments.push(paid);
                     paths.push(path);
                 }
-                // Whoever put it there knew a key that this process is now fetching.
+                // The receipt names a key that this process is still fetching, so leave the file for a later look.
                 Err(_) if self.network.key_misses() > misses => {}
-                // The other payments need not wait for someone to look at it.
+                // Set the file aside, so that the other payments need not wait for someone to look at it.
                 Err(why) => {
                     tracing::error!(path = %path.display(), why, "a saved receipt is damaged, and is set aside");
                     fs::rename(&path, path.with_extension("damaged")).map_err(failed)?;

@@ -148,7 +148,7 @@ impl Requests {
             Some(order) => order,
             None => self.files.orders.read(&key).await?,
         };
-        // Another till has asked anew for an order whose request of format 1 this one may hold.
+        // Another till may have asked anew for an order of format 1. If this till holds that order, judge the payment by it.
         if fit == Fit::Right && order.latest().is_none() {
             for old_key in Vec::from_iter(Order::old_keys(&key)) {
                 let old = self.files.orders.read(&old_key).await?;

@@ -7,6 +7,7 @@
 //! A payer may also hand over a receipt. However a receipt came, the till sees it into every archive.
 
 mod archives;
+mod checked_files;
 mod inbox;
 mod judging;
 mod order;

@@ -226,7 +226,7 @@ impl Order {
 
     /// The till has verified that the request with this reference has expired.
     pub fn handle_expired(&mut self, reference: &Reference) {
-        // Of a request of format 1, archives say only that its time has passed.
+        // For a request of format 1, archives say only that its time has passed. So it has not expired if the order has a sale.
         if self.old.is_some() && self.requests.iter().any(|it| self.sale(it.amount).is_some()) {
             return;
         }
@@ -255,7 +255,7 @@ impl Order {
             Fit::Right => Disposition::Duplicate,
             Fit::WrongDates => Disposition::Late,
             Fit::WrongAmount => Disposition::WrongAmount,
-            // If this till has lost a request of format 1, the pay-back shows that a till once held it.
+            // This till has lost a request of format 1. The pay-back shows that some till held it, and turned the payment down.
             Fit::Unrelated if was_turned_down => Disposition::WrongAmount,
             Fit::Unrelated => Disposition::Unrequested,
         }

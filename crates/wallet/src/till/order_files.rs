@@ -1,13 +1,14 @@
 //! What any process may know of a till: its orders, and a few notes that are each a small file.
 
 use std::fs;
-use std::io::{self, ErrorKind};
-use std::path::{Path, PathBuf};
+use std::io::ErrorKind;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use tallyline_protocol::{PaymentRequest, Reference, Timestamp};
 use tallyline_service::write_private;
 
+use super::checked_files::{at, checked, with_checksum};
 use super::order::Order;
 use super::order_table::OrderTable;
 use crate::Error;
@@ -79,18 +80,4 @@ impl OrderFiles {
 /// Whether the error is that of damaged orders.
 pub(super) fn is_damage(error: &Error) -> bool {
     matches!(error, Error::File(_, error) if error.kind() == ErrorKind::InvalidData)
-}
-
-pub(super) fn with_checksum(bytes: &[u8]) -> Vec<u8> {
-    [bytes, &crc32fast::hash(bytes).to_be_bytes()].concat()
-}
-
-pub(super) fn checked(bytes: &[u8]) -> Option<&[u8]> {
-    let (saved, sum) = bytes.split_last_chunk()?;
-    (crc32fast::hash(saved).to_be_bytes() == *sum).then_some(saved)
-}
-
-pub(super) fn at(path: &Path) -> impl FnOnce(io::Error) -> Error + use<> {
-    let path = path.to_owned();
-    |error| Error::File(path, error)
 }

@@ -17,8 +17,8 @@ use tallyline_store::{DataFolder, create_folder_durably};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 
+use super::checked_files::{at, checked, with_checksum};
 use super::order::Order;
-use super::order_files::{at, checked, with_checksum};
 use crate::Error;
 
 const FOLDER: &str = "orders";

@@ -39,7 +39,7 @@ impl PayBacks {
         let Judgement { owed, returned, .. } = self.requests.judge(id, terms, returns, false).await?;
         let Some(while_kept) = owed.filter(|_| returned < Some(amount)) else { return Ok(()) };
         let paid = &receipt()?.paid(self.inquirer.network());
-        // The wallet checks these too, but need not be opened for them.
+        // Check the credit and the banks first. The wallet would do so too, but need not be opened if they fail.
         self.inquirer.credit(paid).await?;
         if payer.bank != payee.bank {
             // Any stranger can cause a pay-back, so the network file is not trusted to know of a suspension.

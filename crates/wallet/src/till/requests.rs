@@ -321,7 +321,7 @@ impl Requests {
                 RequestState::Open => {}
                 outcome => return Ok(outcome),
             }
-            // Slow archives cost time, and never keep a request open for good.
+            // Wait twice as long next time, so that slow archives cannot keep a request open for good.
             if asked_at.elapsed() >= patience {
                 patience *= 2;
             }
@@ -335,7 +335,7 @@ impl Requests {
     async fn ask(&self, reference: Reference, patience: Duration) -> Result<RequestState, Error> {
         let ((request, order), secret) = (self.read(reference).await?, self.secret().await?);
         let is_over = order.state(&request) == RequestState::Open && SystemClock.now() >= request.expires_at;
-        // Otherwise there is nearly always no news, and a customer is waiting.
+        // Before the expiry, wait only briefly: there is nearly always no news, and a customer is waiting.
         let patience = if is_over { patience } else { PROMISED };
         let question = Question { request: &request, order: &order, secret: &secret, is_over, patience };
         let Findings { payments, verdict } = self.archives.ask(&question).await;

@@ -37,7 +37,7 @@ pub(super) struct Head {
     pub source: Source,
     /// The latest `issued_at` of any taking up to this one.
     latest: Timestamp,
-    /// That of the mark after it.
+    /// The digest of the mark just after this taking.
     digest: Option<u128>,
     /// Only the last record of a write has them, so a write that is cut short moves no cursor.
     cursors: Option<Cursors>,
@@ -49,7 +49,7 @@ pub(crate) struct TillStore {
     index: Arc<LogIndex>,
     proofs: Proofs,
     log: LogReader,
-    /// Dropped after the log.
+    /// Closes when the store is dropped. It is declared after the log, so that the folder is free by then.
     open: watch::Sender<()>,
 }
 

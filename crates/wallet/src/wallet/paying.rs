@@ -126,7 +126,7 @@ impl Wallet {
         }
         let credit = || self.shared.inquirer.credit(paid);
         let allowance = patiently(credit, |error| matches!(error, Error::NotCredited(_))).await?;
-        // The payer asks for its first allowance itself, since that answer says more.
+        // Pass on only a later allowance. The payer must ask for its first itself, to get the bank's word on format 1 with it.
         self.shared.tell(|state, _| state.payer.allowance().map(|_| state.payer.handle_allowance(allowance)));
         Ok(self
             .start_task(original.payer, Task::PayBack(Box::new(Return { original, refund, while_kept })))
@@ -218,7 +218,8 @@ impl Wallet {
         self.save().await.map(|()| cancels)
     }
 
-    /// The saved votes that release points of `range`, and perhaps others. It does not verify if there are none.
+    /// The saved votes that release points of `range`, and perhaps others. If there are none, the proof is empty and will not
+    /// verify.
     pub async fn release_proof(&self, range: Range) -> Result<ReleaseProof, Error> {
         let (entries, mut voids) = (self.shared.state.lock().payer.releases_in(range), Vec::new());
         self.save().await?;

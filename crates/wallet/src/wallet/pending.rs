@@ -156,7 +156,8 @@ impl Pending {
         }
     }
 
-    /// Gives up if there is none. A server that has been asked always gets its time to answer.
+    /// How much longer to wait. It gives the task up if no time is left, but a server that has been asked always gets its time to
+    /// answer.
     fn patience_left(&self) -> Result<Duration, Error> {
         let (mut state, patience) = (self.wallet.shared.state.lock(), self.wallet.patience);
         let payer = &state.payer;

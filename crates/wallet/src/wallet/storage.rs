@@ -70,7 +70,7 @@ pub(crate) fn open(folder: &Path) -> Result<Log, Error> {
         tracing::warn!(
             "damage has cost the wallet its latest entries; it will restore itself before it pays"
         );
-        // The note cannot go down, so each lost entry is replaced.
+        // The noted length of the log cannot go down, so write a stand-in for each lost entry.
         let lost = log.next()..log.owed();
         disk::write(&mut log, lost.map(|_| (wire::encode(&Entry::Behind(true)), [])))?;
     }
@@ -143,7 +143,7 @@ impl Storage {
             }
         }
         disk::write(log, records.iter().map(|record| wire::encode(&record.entry)).zip(payloads))?;
-        // The log may have begun a new file.
+        // Set the check for copies again, since the log may have begun a new file.
         Ok(copy_check::set(&folder.join(FOLDER))?)
     }
 
@@ -158,7 +158,7 @@ impl Storage {
             ended.iter().filter_map(|(_, topic, filed)| Some(row(&topic.as_ref()?.0, filed))).collect(),
         ];
         self.index.add::<{ TABLES as usize }>(snapshot.entries, tables)?;
-        // A sieve that is made after this finds them in the index.
+        // Update the sieve if there is one. A sieve that is made later finds these payments in the index.
         if let Some(sieve) = &mut *self.sieve.lock() {
             ended.iter().filter_map(|(_, topic, _)| *topic).for_each(|topic| sieve.insert(&topic.0));
             sieve.entries = snapshot.entries;
@@ -282,7 +282,8 @@ impl Storage {
         let mut filed = payer.entries();
         for number in payer.entries()..self.log.next() {
             let entry = self.entry(number)?;
-            // Ids depend on the network, so this must be settled before the first payment is taken.
+            // Check by the first allowance that the log is of this network. Ids depend on the network, so that must come before
+            // any payment.
             if let Entry::Allowed(first) = &entry
                 && payer.allowance().is_none()
                 && !once_learned_blocking(&self.network, || {
@@ -293,7 +294,8 @@ impl Storage {
                 return Err(Error::WrongNetwork);
             }
             payer.replay(&entry).map_err(|InvalidEntry| StoreError::Corrupt { number })?;
-            // Only a log that has lost its index has this many.
+            // File checkpoints along the way, to bound memory. Only a log that has lost its index has this many entries to
+            // replay.
             if payer.entries() - filed >= 4 * MAX_UNFILED {
                 let checkpoint = payer.checkpoint();
                 self.file(&checkpoint)?;

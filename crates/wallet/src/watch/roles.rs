@@ -5,7 +5,8 @@ use std::time::Duration;
 use tallyline_service::api::delivery::{ARCHIVE_GRACE, GRACE};
 use tokio::time::Instant;
 
-/// Changing places takes new connections. Overloaded nodes, which are each late in turn, must not get a storm of those.
+/// The least time between two changes of the lead. Changing places takes new connections. Overloaded nodes, which are each late
+/// in turn, must not get a storm of those.
 const LEAST_TURN: Duration = Duration::from_secs(2);
 /// A busy account reads the archives after so many payments. That bounds the ids in memory, and what a restart fetches again.
 const MAX_UNLISTED: usize = 1 << 15;

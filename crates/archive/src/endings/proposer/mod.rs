@@ -107,9 +107,9 @@ impl<K: Copy + Ord> Proposer<K> {
         let (mut due, mut waits) = (BTreeMap::<Step, Vec<Ask>>::new(), Vec::new());
         for open in case.open.iter().filter(|open| open.payment.terms.kind() != Kind::Old) {
             let (Terms { issued_at, deadline, .. }, time) = (open.payment.terms, self.logs.time);
-            // Validators would refuse it until then, and a liar's payment may be dated years ahead.
+            // Put off a payment that is dated too far ahead, since validators would refuse it. A liar's may be dated years ahead.
             if time > Timestamp::ZERO && issued_at > time + MAX_ISSUED_AHEAD {
-                // The logs' time leaps soon after an outage, so the wait is no longer than the quorum has lasted.
+                // Wait no longer than the quorum has lasted, since the logs' time may leap forward soon after an outage.
                 waits.push(issued_at.since(time + MAX_ISSUED_AHEAD).min(quorum_for).max(HEARTBEAT));
                 continue;
             }
@@ -276,7 +276,8 @@ impl<K: Copy + Ord> Proposer<K> {
             (open.payment.terms.claim(), self.backed.get(&(open.payment.terms.payer, round)));
         let rival_is_backed =
             backed.into_iter().flatten().any(|(id, other)| other.is_rival(&claim) && *id != open.id);
-        // Another archive has begun this round, or this one has before a restart. The other choice would split it.
+        // If another archive has begun this round, or this one did before a restart, follow that choice. The other choice would
+        // split the round.
         let [yeses, noes] = [Choice::Yes, Choice::No].map(|choice| open.tally.voters(round, choice).len());
         let begun = if yeses > noes && !rival_is_backed { Choice::Yes } else { Choice::No };
         if yeses.max(noes) > quorum.byzantine() && has_support(begun) {

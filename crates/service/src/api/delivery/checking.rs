@@ -42,7 +42,7 @@ struct Check {
 }
 
 impl Checker {
-    /// One that remembers nothing yet.
+    /// A checker that remembers nothing yet.
     pub fn new(network: Arc<Network>) -> Self {
         let (known, own) = (KnownCertificates::default(), network.clone());
         let signatures =

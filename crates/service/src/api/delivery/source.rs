@@ -67,7 +67,7 @@ impl Source<'_> {
     pub async fn fetch(self, ids: &[PaymentId]) -> Result<Vec<Parcel>, CallError> {
         let body = Vec::from_iter(ids.iter().take(MAX_WANTED).flat_map(|id| id.0));
         let request = self.http.post(format!("{}{}", self.url, self.audience.path()));
-        // This is rare, and tens of thousands of idle connections would fill a server.
+        // Close the connection afterwards. Fetches are rare, and tens of thousands of idle connections would fill a server.
         let request = request.header(CONNECTION, "close").header(CONTENT_TYPE, BINARY).body(body);
         Ok(Pages::open(self.passes, request).await?.next().await?.parcels)
     }

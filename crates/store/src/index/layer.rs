@@ -1,4 +1,4 @@
-//! A run: one file of sorted rows, which never changes. `grenad` writes and searches it, through checked pages.
+//! A layer: one file of sorted rows, which never changes. `grenad` writes and searches it, through checked pages.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -13,29 +13,29 @@ use super::pages::{Extent, PageReader, PageWriter};
 use crate::disk::Disk;
 
 const BLOCK_BYTES: usize = 2048;
-/// With these, no block of the search tree is large until a run has ten billion rows.
+/// With these, no block of the search tree is large until a layer has ten billion rows.
 const INDEX_LEVELS: u8 = 4;
 
 pub(super) type Cursor = ReaderCursor<PageReader>;
 pub(super) type Found = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
 
-/// What the manifest says of a run.
+/// What the manifest says of a layer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Listing {
     pub extent: Extent,
-    /// Its lowest key and its highest. Most tables have keys that lead with a time, so most runs need not be read.
+    /// Its lowest key and its highest. Most tables have keys that lead with a time, so most layers need not be read.
     keys: RangeInclusive<Vec<u8>>,
 }
 
-pub(super) struct Run {
+pub(super) struct Layer {
     pub listing: Listing,
     reader: Reader<PageReader>,
     /// Cursors that are not in use. Each holds the top of the search tree, so that the next lookup need not read it.
     idle: Mutex<Vec<Cursor>>,
 }
 
-/// Writes a run. If it is dropped unfinished, so is the file.
-pub(super) struct RunWriter<'a> {
+/// Writes a layer. If it is dropped unfinished, so is the file.
+pub(super) struct LayerWriter<'a> {
     writer: Writer<PageWriter>,
     keys: Option<(Vec<u8>, Vec<u8>)>,
     stored: Vec<u8>,
@@ -49,7 +49,7 @@ pub(super) fn value_of(stored: &[u8]) -> Option<&[u8]> {
     stored.get(1..)
 }
 
-impl Run {
+impl Layer {
     pub fn open(disk: &dyn Disk, listing: Listing) -> Result<Arc<Self>> {
         Self::new(PageReader::open(disk, listing.extent)?, listing.keys)
     }
@@ -58,7 +58,7 @@ impl Run {
         self.listing.extent.name()
     }
 
-    /// `None` if the run says nothing of this key, and `Some(None)` if it says that the row was removed.
+    /// `None` if the layer says nothing of this key, and `Some(None)` if it says that the row was removed.
     pub fn get(&self, key: &[u8]) -> Result<Option<Option<Vec<u8>>>> {
         if !self.may_have(&(key..=key)) {
             return Ok(None);
@@ -76,7 +76,7 @@ impl Run {
         let mut cursor = idle.map_or_else(|| self.cursor(), Ok)?;
         let mut row = cursor.move_on_key_greater_than_or_equal_to(prefix)?;
         while let Some(ending) = row.and_then(|(key, _)| key.strip_prefix(prefix)) {
-            // Each step is a search, which is all that the other users of an idle cursor do with it.
+            // Step by searching for the next key, so that the cursor is only ever used for searches, as by its other users.
             let after = [prefix, ending, &[0]].concat();
             found.push(ending.to_vec());
             row = cursor.move_on_key_greater_than_or_equal_to(after)?;
@@ -123,7 +123,7 @@ impl Run {
     }
 }
 
-impl<'a> RunWriter<'a> {
+impl<'a> LayerWriter<'a> {
     pub fn create(disk: &'a dyn Disk) -> Result<Self> {
         let pages = PageWriter::create(disk)?;
         let unfinished = Unfinished(disk, Some(pages.name()));
@@ -134,7 +134,7 @@ impl<'a> RunWriter<'a> {
     pub fn add(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
         match &mut self.keys {
             Some((_, last)) => {
-                assert!(last[..] < *key, "the keys of a run ascend");
+                assert!(last[..] < *key, "the keys of a layer ascend");
                 key.clone_into(last);
             }
             None => self.keys = Some((key.to_vec(), key.to_vec())),
@@ -148,11 +148,11 @@ impl<'a> RunWriter<'a> {
     }
 
     /// `None` if it has no rows.
-    pub fn finish(mut self) -> Result<Option<Arc<Run>>> {
+    pub fn finish(mut self) -> Result<Option<Arc<Layer>>> {
         let Some((first, last)) = self.keys else { return Ok(None) };
-        let run = Run::new(self.writer.into_inner()?.finish()?, first..=last)?;
+        let layer = Layer::new(self.writer.into_inner()?.finish()?, first..=last)?;
         self.unfinished.1 = None;
-        Ok(Some(run))
+        Ok(Some(layer))
     }
 }
 

@@ -1,0 +1,93 @@
+//! What the archive may have forgotten, and which answers that could change. [`crate::recall`] keeps it up to date, and defines its terms.
+
+use foldhash::{HashMap, HashSet};
+use tallyline_protocol::{
+    BankIndex, Choice, Count, Fate, Kind, Quorum, Round, Standing, Tally, Timestamp, ValidatorSet,
+};
+
+use crate::address::Address;
+use crate::known_payment::{Judgement, KnownPayment};
+
+/// How far the archive has got in finding out what it may have forgotten.
+#[derive(Default)]
+pub(crate) struct Recall {
+    pub unheard: Unheard,
+    /// The validators that are connected, and whose logs are not level yet.
+    pub arriving: ValidatorSet,
+    /// Whether a quorum of the logs is level.
+    pub has_quorum: bool,
+    /// Whether the archive may call itself ready.
+    pub may_answer: bool,
+    /// For each list that may lack a payment, by the tag of its payee or search or the number of its bank, when the
+    /// latest such was issued.
+    pub horizons: HashMap<u64, Timestamp>,
+    /// Any bank's exceptions may lack the void votes of a payment that was issued no later than this.
+    pub deaths_horizon: Option<Timestamp>,
+    /// These banks' exceptions may lack a death that needed a hidden vote, until the payment has ended again.
+    pub ending_again: HashSet<BankIndex>,
+}
+
+/// Who may have votes that the archive once held.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Unheard {
+    /// The logs that are not level.
+    pub logs: ValidatorSet,
+    /// Whether some other archive has yet to give its receipts.
+    pub archives: bool,
+    /// Whether some other archive has yet to give the logs as far as it had them, with its side of each fork.
+    pub copies: bool,
+    pub boundary: Address,
+    /// No payment that was stamped before the start was issued later than this.
+    pub issued_by: Timestamp,
+}
+
+impl Recall {
+    pub fn exceptions_horizon(&self, bank: BankIndex) -> Option<Timestamp> {
+        self.deaths_horizon.or(self.ending_again.contains(&bank).then_some(self.unheard.issued_by))
+    }
+}
+
+impl Unheard {
+    pub fn could_confirm(&self, quorum: Quorum, known: &KnownPayment) -> bool {
+        let hidden = if self.archives { quorum.byzantine() } else { 0 };
+        let hoped_for = |Count { round, .. }| Count {
+            round,
+            yes: self.most(&known.tally, round, Choice::Yes) + hidden,
+            no: 0,
+        };
+        let counts = known.tally.counts().map(hoped_for);
+        Standing::of(quorum, known.payment.terms.kind(), counts).fate == Fate::Confirmed && self.is_old(known)
+    }
+
+    pub fn could_kill(&self, quorum: Quorum, known: &KnownPayment, judged: &Judgement) -> bool {
+        let kind = known.payment.terms.kind();
+        let hidden = if kind == Kind::Transfer { quorum.byzantine() } else { 0 };
+        let feared = |Count { round, no, .. }| Count {
+            round,
+            yes: 0,
+            no: self.most(&judged.tally, round, Choice::No).max(no + hidden),
+        };
+        let counts = judged.tally.counts().map(feared);
+        Standing::of(quorum, kind, counts).fate == Fate::Dead
+            && (self.is_old(known) || judged.rivals.iter().any(|rival| self.is_old(rival)))
+    }
+
+    /// How many validators may have logged such a vote.
+    fn most(&self, tally: &Tally, round: Round, choice: Choice) -> usize {
+        (tally.voters(round, choice) | self.logs).len()
+    }
+
+    /// Whether a payment that no level log shows, such as one that died with a single vote, may yet come from another archive.
+    pub fn could_reveal(&self) -> bool {
+        !self.logs.is_empty() && self.copies
+    }
+
+    /// A payment that was issued no later than this may be only in a log that is not level, or on another archive's side of a fork.
+    pub fn horizon(&self) -> Option<Timestamp> {
+        (!self.logs.is_empty() || self.copies).then_some(self.issued_by)
+    }
+
+    fn is_old(&self, known: &KnownPayment) -> bool {
+        known.votes().any(|stored| stored.ballot.source < self.boundary)
+    }
+}
