@@ -12,6 +12,8 @@ use crate::{Declined, Ticket};
 pub enum Action {
     /// Send a payment by the retry rule, until it has a proof or is withdrawn.
     Send {
+        /// The payment's id.
+        id: PaymentId,
         /// The payment.
         payment: Box<Payment>,
         /// How long ago its bill was first sent.

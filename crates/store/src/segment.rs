@@ -18,6 +18,8 @@ pub(crate) const MAX_RECORDS: u64 = 1 << 16;
 const SEARCH_BYTES: usize = 1 << 20;
 /// The same, for the last header of a file.
 const TAIL_BYTES: u64 = 1 << 16;
+/// Indexing reads a header with the rest of its page, which the disk gives anyway, and where the next few may lie.
+const PAGE_BYTES: u64 = 4096;
 
 pub(crate) struct Segment {
     pub id: SegmentId,
@@ -34,7 +36,7 @@ impl Segment {
         Ok(Self { id, file, edges: RwLock::new(vec![0]) })
     }
 
-    /// Opens a segment and indexes it as far as its headers chain, reading no head or payload.
+    /// Opens a segment and indexes it as far as its headers chain, checking no head or payload.
     pub fn open(disk: &dyn Disk, id: SegmentId) -> Result<Self> {
         let segment = Self { id, file: disk.open(&id.name())?, edges: RwLock::new(vec![0]) };
         segment.index_from(0)?;
@@ -76,9 +78,19 @@ impl Segment {
     }
 
     fn index_from(&self, mut link: u32) -> Result<()> {
-        let len = self.file.len()?;
+        let (len, mut ahead, mut from) = (self.file.len()?, Vec::new(), self.end());
         for number in self.next()..self.id.first.saturating_add(MAX_RECORDS) {
-            let header = read_header(&*self.file, self.end(), self.id, number)?;
+            let header_end = self.end() + HEADER_BYTES as u64;
+            if header_end > from + ahead.len() as u64 {
+                from = self.end();
+                let to = header_end.next_multiple_of(PAGE_BYTES).min(len).max(header_end);
+                ahead.resize((to - from) as usize, 0);
+                if !read_if_present(&*self.file, from, &mut ahead)? {
+                    break;
+                }
+            }
+            let bytes = ahead[(self.end() - from) as usize..].first_chunk().expect("it has been read");
+            let header = Header::decode(bytes, self.id, number);
             let Some(header) = header.filter(|h| h.link == link && self.end() + h.record_bytes() <= len)
             else {
                 break;

@@ -17,9 +17,9 @@ use tallyline_service::api::archive::{Filed, PaymentStatus, Proof, State, Status
 use tallyline_service::api::bank::{AccountState, Release};
 use tallyline_service::api::client::{self, CallError, call};
 use tallyline_service::api::text::Base64;
-use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
+use crate::lazy_client::LazyClient;
 use crate::{Error, Fate, POLL, Paid};
 
 /// A server that takes longer than this has not answered, and a bank that has not credited a payment by then is behind.
@@ -75,8 +75,7 @@ pub struct Inquirer {
     network: Arc<Network>,
     pub(crate) amendments: Amendments,
     pub(crate) passes: Passes,
-    /// Made at first use: it reads the system's certificates, and most payments need no inquiry.
-    http: OnceCell<reqwest::Client>,
+    http: LazyClient,
 }
 
 impl Inquirer {
@@ -87,7 +86,12 @@ impl Inquirer {
 
     /// The same, but it starts from these amendments, and adds to them those that it verifies.
     pub(crate) fn knowing(amendments: Amendments) -> Self {
-        Self { network: amendments.network(), amendments, http: OnceCell::new(), passes: Passes::default() }
+        Self {
+            network: amendments.network(),
+            amendments,
+            http: LazyClient::default(),
+            passes: Passes::default(),
+        }
     }
 
     /// The same, with the passes without which a closed network shows it no account and no proof by id.
@@ -267,8 +271,6 @@ impl Inquirer {
     }
 
     pub(crate) async fn http(&self) -> Result<&reqwest::Client, CallError> {
-        let make =
-            async || tokio::task::spawn_blocking(client::new).await.expect("making a client does not panic");
-        self.http.get_or_try_init(make).await
+        self.http.try_get().await
     }
 }

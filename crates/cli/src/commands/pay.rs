@@ -44,7 +44,7 @@ pub struct Args {
     /// How much, in minor units
     #[arg(long, value_parser = crate::typed::amount)]
     amount: Option<u64>,
-    /// What it is for, in at most 90 bytes. Everyone can read it
+    /// What it is for, in at most 90 bytes. Every member can read it, and on an open network anyone
     #[arg(long, value_parser = name_of_a_bill)]
     reference: Option<Reference>,
     /// A till's payment request, which gives all three. It is refused once it has expired

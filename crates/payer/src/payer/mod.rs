@@ -263,7 +263,7 @@ impl Payer {
             self.is_cancelling = true;
             self.tracker.hurry(now.steady, id);
         } else if self.tracker.sent.insert(id) {
-            self.act(Action::Send { payment, age });
+            self.act(Action::Send { id, payment, age });
         }
     }
 

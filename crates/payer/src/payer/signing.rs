@@ -22,6 +22,8 @@ pub const LEAST_LIFETIME: Duration = Duration::from_secs(5);
 const MAX_OPEN: usize = 16_384;
 /// A run of more payments than this is signed on every core.
 const SIGNED_ALONE: usize = 64;
+/// They sign so many while this thread records those before.
+const SIGNED_TOGETHER: usize = 512;
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
@@ -231,16 +233,25 @@ impl Payer {
             tickets.push(ticket);
             unsigned.push(terms);
         }
-        let (network, key) = (&*self.network, &self.signer.key);
-        let sign = |terms: &Terms| (Names::of(network, terms), Box::new(terms.sign(network, key)));
-        let signed: Vec<_> = match unsigned.len() {
-            ..=SIGNED_ALONE => unsigned.iter().map(sign).collect(),
-            _ => unsigned.par_iter().map(sign).collect(),
+        let (network, key) = (self.network.clone(), self.signer.key.clone());
+        let sign = |terms: &Terms| (Names::of(&network, terms), Box::new(terms.sign(&network, &key)));
+        let (first, rest) =
+            unsigned.split_at(if unsigned.len() <= SIGNED_ALONE { unsigned.len() } else { 0 });
+        let (mut signed, mut tickets) = (Vec::from_iter(first.iter().map(sign)), tickets.into_iter());
+        let mut record = |signed: Vec<(Names, Box<Payment>)>| {
+            for ((names, payment), ticket) in signed.into_iter().zip(&mut tickets) {
+                self.line.apply_signed(names, &payment);
+                self.unsaved.push(Record { entry: Entry::Signed(payment), proof: None });
+                self.follow(now, ticket, names.id);
+            }
         };
-        for (ticket, (names, payment)) in tickets.into_iter().zip(signed) {
-            self.line.apply_signed(names, &payment);
-            self.unsaved.push(Record { entry: Entry::Signed(payment), proof: None });
-            self.follow(now, ticket, names.id);
+        for part in rest.chunks(SIGNED_TOGETHER) {
+            let earlier = std::mem::take(&mut signed);
+            rayon::in_place_scope(|scope| {
+                scope.spawn(|_| signed = part.par_iter().map(sign).collect());
+                record(earlier);
+            });
         }
+        record(signed);
     }
 }

@@ -229,7 +229,7 @@ impl World {
         device.payer.handle_saved(device.log.len() as u64);
         while let Some(action) = device.payer.poll_action() {
             match action {
-                Action::Send { payment, age } => {
+                Action::Send { payment, age, .. } => {
                     _ = device.sending.insert(payment.id(&self.network), (*payment, age))
                 }
                 Action::Withdraw(id) => _ = device.sending.remove(&id),

@@ -102,13 +102,18 @@ impl Courier {
     /// Starts delivering all of these payments, or none. It never waits, and needs no runtime.
     pub fn submit(&self, submissions: impl IntoIterator<Item = Submission>) -> Result<(), Full> {
         let identify = |submission: Submission| (submission.payment.id(&self.shared.network), submission);
-        let submissions: Vec<_> = submissions.into_iter().map(identify).collect();
+        self.submit_identified(Vec::from_iter(submissions.into_iter().map(identify)).into_iter())
+    }
+
+    /// The same for payments whose ids have been worked out already.
+    pub(crate) fn submit_identified(
+        &self,
+        submissions: impl ExactSizeIterator<Item = (PaymentId, Submission)>,
+    ) -> Result<(), Full> {
         let admit = |unread| Some(unread + submissions.len()).filter(|&unread| unread <= self.max_in_flight);
         self.shared.unread.try_update(Ordering::Relaxed, Ordering::Relaxed, admit).map_err(|_| Full)?;
         self.shared.decide(|dispatcher, now| {
-            submissions
-                .into_iter()
-                .for_each(|(id, submission)| dispatcher.handle_submission(now, id, submission));
+            submissions.for_each(|(id, submission)| dispatcher.handle_submission(now, id, submission));
         });
         Ok(())
     }

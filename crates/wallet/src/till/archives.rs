@@ -19,13 +19,12 @@ use tallyline_protocol::{
 };
 use tallyline_service::Passes;
 use tallyline_service::api::archive::{Awaited, History, RequestState, State};
-use tallyline_service::api::client::{self, CallError};
-use tokio::sync::OnceCell;
-use tokio::task::spawn_blocking;
+use tallyline_service::api::client::CallError;
 use tokio::time::{Instant, timeout};
 
 use super::order::{Order, Returned};
 use crate::Paid;
+use crate::lazy_client::LazyClient;
 
 const PAGE: usize = 500;
 /// An account that has paid more pages than this lately is not surveyed.
@@ -49,8 +48,7 @@ pub(super) struct Archives {
     network: Arc<Network>,
     account: Account,
     passes: Passes,
-    /// Made at first use, since that reads the system's certificates.
-    http: OnceCell<reqwest::Client>,
+    http: LazyClient,
     survey: tokio::sync::Mutex<Option<Survey>>,
 }
 
@@ -103,7 +101,7 @@ struct Visit<'a> {
 
 impl Archives {
     pub fn new(network: Arc<Network>, account: Account, passes: Passes) -> Self {
-        Self { network, account, passes, http: OnceCell::new(), survey: Default::default() }
+        Self { network, account, passes, http: LazyClient::default(), survey: Default::default() }
     }
 
     /// Asks for what the order lacks.
@@ -352,8 +350,7 @@ impl Visit<'_> {
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &str, cursor: Option<String>) -> Result<T, CallError> {
-        let make = async || spawn_blocking(client::new).await.expect("making a client does not panic");
-        let (http, mut backoff) = (self.archives.http.get_or_try_init(make).await?, Backoff::new());
+        let (http, mut backoff) = (self.archives.http.try_get().await?, Backoff::new());
         loop {
             match self
                 .archives

@@ -183,9 +183,11 @@ impl Driver {
 
     fn tell_courier(&self, actions: Vec<Action>) {
         let mut sends = Vec::new();
-        let submit = |sends: &mut Vec<Submission>| {
+        let submit = |sends: &mut Vec<(PaymentId, Submission)>| {
             if !sends.is_empty() {
-                self.courier.submit(sends.drain(..)).expect("a wallet's courier has no limit of its own");
+                self.courier
+                    .submit_identified(sends.drain(..))
+                    .expect("a wallet's courier has no limit of its own");
             }
         };
         for action in actions {
@@ -194,7 +196,9 @@ impl Driver {
                 submit(&mut sends);
             }
             match action {
-                Action::Send { payment, age } => sends.push(Submission { age, ..(*payment).into() }),
+                Action::Send { id, payment, age } => {
+                    sends.push((id, Submission { age, ..(*payment).into() }))
+                }
                 Action::Withdraw(id) => self.courier.withdraw(id),
                 Action::Fill { route, cancels } => self.courier.resend(route, cancels),
                 other => unreachable!("{other:?} is not for the courier"),
@@ -269,7 +273,9 @@ impl Drop for Driver {
 /// A failure only leaves the payments in memory, and the next checkpoint has them again.
 fn file(shared: &Shared, checkpoint: &Checkpoint, is_idle: bool) {
     let filed = shared.storage.file(checkpoint).and_then(|()| {
-        shared.state.lock().payer.handle_filed(checkpoint);
+        // With no name, it would be freed while the lock is held.
+        let forgotten = shared.state.lock().payer.handle_filed(checkpoint);
+        drop(forgotten);
         // The program may be about to end, and its runtime waits for this thread but not for a merge's.
         if is_idle { shared.storage.finish_merges() } else { Ok(()) }
     });

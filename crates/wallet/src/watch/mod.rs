@@ -19,7 +19,6 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tallyline_protocol::{Account, Network, PaymentId, VerifiedParcel};
 use tallyline_service::Passes;
-use tallyline_service::api::client;
 use tallyline_service::api::delivery::{Audience, Checker};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
@@ -28,6 +27,7 @@ use tokio::time::Instant;
 use self::heard::HeardIds;
 use self::roles::{Roles, Seat};
 use crate::Error;
+use crate::lazy_client::LazyClient;
 
 /// How many parcels may wait for the caller. Beyond that the streams are not read.
 const MAX_UNTAKEN: usize = 256;
@@ -54,7 +54,7 @@ pub enum Heard {
 /// Starts watches. Those of one watcher share an HTTP client, and check the signatures of the same votes only once.
 #[derive(Clone)]
 pub struct Watcher {
-    http: reqwest::Client,
+    http: Arc<LazyClient>,
     checker: Arc<Checker>,
     fetches: Arc<Semaphore>,
     passes: Passes,
@@ -93,7 +93,7 @@ impl Watcher {
             return Err(Error::NoArchive);
         }
         Ok(Self {
-            http: client::new().map_err(Error::Archive)?,
+            http: Arc::default(),
             checker: Arc::new(Checker::new(network)),
             fetches: Arc::new(Semaphore::new(MAX_FETCHES)),
             passes: Passes::default(),

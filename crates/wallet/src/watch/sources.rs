@@ -28,7 +28,7 @@ pub(super) async fn follow_nodes(shared: Arc<Shared>, lane: usize) {
     let (mut backoff, mut cursor) = (Backoff::new(), None);
     loop {
         let (rank, began) = (shared.roles.borrow().rank(lane), Instant::now());
-        let mut stream = Stream::new(&shared, Seat::Node(lane), &nodes[rank].http, &mut cursor);
+        let mut stream = Stream::new(&shared, Seat::Node(lane), &nodes[rank].http, &mut cursor).await;
         let stay = if rank < 2 { Duration::MAX } else { random::within(AWAY_FOR) };
         let error = match timeout(stay, Box::pin(stream.follow())).await {
             Ok(Ok(_)) => continue,
@@ -63,7 +63,7 @@ pub(super) async fn follow_archive(shared: Arc<Shared>, index: usize, mut cursor
         (random::within(PROMISED..VISIT_EVERY), Duration::ZERO, Backoff::new());
     loop {
         let (summons, began) = (roles.borrow().summons, Instant::now());
-        let mut stream = Stream::new(&shared, Seat::Archive(index), url, &mut cursor);
+        let mut stream = Stream::new(&shared, Seat::Archive(index), url, &mut cursor).await;
         let pause = match Box::pin(stream.follow()).await {
             Ok(Ending::NewRole) => continue,
             Ok(Ending::Read { is_whole: true }) => {

@@ -62,9 +62,9 @@ impl Waiting {
 }
 
 impl<'a> Stream<'a> {
-    pub fn new(shared: &'a Shared, seat: Seat, url: &'a str, cursor: &'a mut Option<String>) -> Self {
+    pub async fn new(shared: &'a Shared, seat: Seat, url: &'a str, cursor: &'a mut Option<String>) -> Self {
         let source = Source {
-            http: &shared.watcher.http,
+            http: shared.watcher.http.get().await,
             passes: &shared.watcher.passes,
             url,
             audience: shared.audience,

@@ -220,7 +220,7 @@ impl Device {
         let arrival = context.now + context.scenario.setting.latency + context.dice().duration(ms(100));
         let mut asker = Asker { context, holder };
         match action {
-            Action::Send { payment, age } => {
+            Action::Send { payment, age, .. } => {
                 let (id, payment) = (context.signed(*payment), *payment);
                 self.memory.with_courier.insert(id, payment);
                 self.courier.handle_submission(context.steady(), id, Submission { age, ..payment.into() });
