@@ -223,7 +223,8 @@ fn is_blank<'a>(mut cells: impl Iterator<Item = &'a [u8]>) -> bool {
 
 fn column_name(cell: &[u8]) -> String {
     let text = String::from_utf8_lossy(&cell[..cell.len().min(100)]).to_lowercase();
-    // A sign such as that in `Amount (€)` must not be dropped, or euros would be read as cents.
+    // Keep currency signs in a column's name. One such as that in `Amount (€)` must not be dropped, or euros would be read as
+    // cents.
     let words = pasted::trim(&text).split(|it: char| it.is_whitespace() || "_-()[]:*".contains(it));
     words.filter(|word| !word.is_empty()).collect::<Vec<_>>().join("_")
 }

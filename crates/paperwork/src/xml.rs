@@ -26,12 +26,12 @@ impl Xml {
         Self(format!("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<Document xmlns=\"{NAMESPACE}{message}\">"))
     }
 
-    /// This as its last piece.
+    /// The bytes of a message's last piece.
     pub fn end(self) -> Vec<u8> {
         (self.0 + "\n</Document>\n").into_bytes()
     }
 
-    /// This as any other piece.
+    /// The bytes of any other piece.
     pub fn into_bytes(self) -> Vec<u8> {
         self.0.into_bytes()
     }

@@ -69,7 +69,8 @@ impl Amending {
             let mut terms = sample.terms(payer, payer + 1, 0, 1).dated(Sample::EPOCH + due);
             (terms.payer.bank, terms.payee.bank) = (from, to);
             if kind == Kind::Doubtful {
-                // A suspension may stop it half way, and then only its deadline ends it.
+                // Give the payment a deadline within the run. A suspension may stop it half way, and then only its deadline ends
+                // it.
                 terms.deadline = Sample::EPOCH + settled;
             }
             terms.allowance = Allowance::issue(&sample.network, signer, &terms.payer, Sample::LIMIT);

@@ -111,7 +111,7 @@ impl<'a> Context<'a> {
             && is_clear(other, self.me.address)
     }
 
-    /// The honest ones.
+    /// The honest archives that would answer a request now.
     pub fn archives_in_reach(&self) -> Vec<usize> {
         (0..self.scenario.setting.honest_archives)
             .filter(|&it| self.is_in_reach(Address::archive(it)))

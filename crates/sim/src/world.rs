@@ -89,7 +89,7 @@ impl World {
         if self.trace {
             self.services.print();
         }
-        // Work that is never finished may be only the result of something worse.
+        // Check safety first, since unfinished work may be only the symptom of a worse violation.
         self.judge.check_safety();
         self.judge.verdict_so_far().and(outcome)?;
         for holder in &self.scenario.holders {

@@ -47,7 +47,7 @@ export type { Disposition } from "./till/order.js";
 export type { Order } from "./till/requests.js";
 export { type Outcome, type Taking, Till, type TillOptions, watchIncoming } from "./till/till.js";
 export type { Bill } from "./wallet/bills.js";
-export type { OutgoingPayment } from "./wallet/ledger.js";
+export type { OutgoingPayment } from "./wallet/outgoing.js";
 export type { Refund } from "./wallet/refunds.js";
 export { describeWait, NotSigned, type Wait } from "./wallet/wait.js";
 export { Wallet, type WalletOptions } from "./wallet/wallet.js";

@@ -44,7 +44,7 @@ impl Bench {
         tokio::select! { opened = open => opened, failed = freeze => failed }?;
         self.report.opened_and_funded = (numbers.len() as f64 / began.elapsed().as_secs_f64()) as u64;
         freezes.sort_unstable();
-        // One more was under way.
+        // Count one more freeze, which was still under way.
         self.report.freezes = freezes.len() + 1;
         self.report.freeze_p50_ms = freezes.get(freezes.len() / 2).copied().unwrap_or_default();
         self.report.freeze_max_ms = freezes.pop().unwrap_or(began.elapsed().as_millis());

@@ -99,7 +99,7 @@ pub async fn run(args: Args, json: bool) -> Result<bool> {
     let presigned = load.presign(workload, signer, start_at)?;
     let (mut paid, goal) = fleet.pay(presigned, patience, Writer::create(file.as_deref())?).await?;
     let save = |part: &Part| args.save.as_ref().map(|path| part.save(path)).transpose();
-    // Whatever follows may fail, or be cut short.
+    // Save the measurements now, since whatever follows may fail, or be cut short.
     save(&Part::Paid(Box::new(paid.clone())))?;
     let nodes = nodes.into_iter().map(|(name, node)| (name, node.samples())).collect();
     if let Some(path) = &args.save_rivals {

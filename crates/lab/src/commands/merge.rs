@@ -35,7 +35,7 @@ pub fn run(args: Args, json: bool) -> Result<bool> {
     }
     parts.retain(|part| part.paid().is_none_or(|paid| args.start_at.is_none_or(|start| start == paid.start)));
     parts.sort_by_key(|part| part.paid().map(|paid| paid.shard.index));
-    // A shard that is missing would take its slow payments with it.
+    // Check that no shard is missing, since that would hide its slow payments.
     let shards: Vec<_> = parts.iter().filter_map(Part::paid).map(|paid| paid.shard).collect();
     let count = shards.first().map_or(1, |shard| shard.count);
     if !args.partial

@@ -276,7 +276,7 @@ pub struct TimedSale(pub Timed, pub Timestamp, pub Option<usize>);
 pub struct NodeCounts(BTreeMap<String, f64>);
 
 impl Timed {
-    /// There is none for most payments.
+    /// The time of a payment, if it is one of the few that are timed.
     pub fn of(id: PaymentId, at: Timestamp) -> Option<Self> {
         Some(Self(prefix(&id.0), at)).filter(|it| it.0.is_multiple_of(TIMED_ONE_IN))
     }

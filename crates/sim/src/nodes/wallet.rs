@@ -127,7 +127,7 @@ impl Wallet {
                 let detail = || format!("valid {id:?} was given up because {reason}");
                 context.judge().require(kind == Kind::Invalid, Promise::Liveness, detail);
             }
-            // It is only a hint, and the archive knows better.
+            // An overlap is only a hint, so ask the archive.
             Outcome::Overlaps if kind.must_confirm() && !context.judge().is_settled(&id) => {
                 self.due.retain(|&(_, index)| index != tag as usize);
                 match later_receipt(context, &id) {

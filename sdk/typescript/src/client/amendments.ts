@@ -91,7 +91,7 @@ export function learnKeysOnDemand(
   let learning: Promise<void> | undefined;
   network.keys.onUnknownTerm = () => {
     if (learning) return learning;
-    // It must not start within the check that has missed the key.
+    // Start in a microtask, and not within the check that has missed the key.
     learning = Promise.resolve().then(learn);
     void learning.then(rest).then(() => {
       learning = undefined;

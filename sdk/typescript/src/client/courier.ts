@@ -255,7 +255,7 @@ export class Courier {
     await pause(FIRST_DEADLINE_MS, headStart.signal);
     for (let attempts = 0; ; attempts++) {
       signal.throwIfAborted();
-      // It runs meanwhile, so an archive that has waited as it was asked to is asked again at once.
+      // Start the pause before asking, so that an archive which has held the request as it was told to is asked again at once.
       const paused = pause(Math.min(backoffMs(attempts), LONG_POLL_MS), signal);
       try {
         const { proof } = await (withheld?.()

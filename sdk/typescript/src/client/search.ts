@@ -11,7 +11,7 @@ import { ANSWER_WITHIN_MS, cursorFrom, fromBase64 } from "./http.js";
 import { pause, Scope } from "./time.js";
 
 const PAGE = 500;
-/** So that a liar's endless pages cost little. */
+/** The pause between pages, so that a liar's endless pages cost little. */
 const BETWEEN_PAGES_MS = 20;
 
 export interface Search {

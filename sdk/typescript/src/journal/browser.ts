@@ -27,7 +27,7 @@ export class BrowserJournal implements Journal {
       const opening = indexedDB.open(key, 1);
       opening.onupgradeneeded = (event) => {
         const lines = opening.result.createObjectStore(LINES, { autoIncrement: true });
-        // Chromium says this only once. A line that passes no checksum says it for good.
+        // Chromium reports lost data only once, so add a line that fails its checksum, which reports it for good.
         if ("dataLoss" in event && event.dataLoss === "total") lines.add("the browser lost this journal");
       };
       return new BrowserJournal(await result(opening), release);
@@ -70,7 +70,7 @@ export class BrowserJournal implements Journal {
     try {
       globalThis.localStorage?.setItem(this.database.name, String(this.#keys.length));
     } catch {
-      // The line is saved, whatever becomes of its note.
+      // A failure to note the count is ignored, since the line itself is saved.
     }
   }
 

@@ -114,7 +114,7 @@ export class FileJournal implements Journal {
     this.#length += Buffer.byteLength(line) + 1;
     this.#edges.push(this.#length);
     const after = note(this.path, this.#length);
-    // The line is saved, whatever becomes of its note.
+    // A failure to move the note is ignored, since the line itself is saved.
     await rename(before, after)
       .catch(() => writeFile(after, ""))
       .catch(() => {});

@@ -111,7 +111,7 @@ export class JournalWriter<Entry> {
   }
 
   write(entry: Entry): Promise<void> {
-    // If this fails, so does the next.
+    // A failure to write the format's line needs no handling here, since the entry's own write then fails too.
     if (!this.#isCurrent && this.owner !== undefined)
       this.#append({ format: FORMAT, owner: this.owner }).catch(() => {});
     this.#isCurrent = true;
@@ -159,11 +159,11 @@ export class JournalWriter<Entry> {
     await this.journal.close();
   }
 
-  /** A failure to file only makes the next start slower. */
+  /** Files rows in the index once so many characters are unfiled. A failure only makes the next start slower. */
   #fileAfter(characters: number): void {
     const snapshot = this.#snapshot;
     if (!snapshot || this.#filing || this.#unfiled < characters) return;
-    // In a moment, since whoever is writing an entry may not yet have made the rows for it.
+    // File in a microtask, since whoever is writing an entry may not yet have made the rows for it.
     this.#filing = Promise.resolve()
       .then(() => {
         this.#unfiled = 0;

@@ -48,12 +48,12 @@ async function lockFolder(folder: string): Promise<Release> {
     await rm(join(folder, own), { force: true });
   };
   try {
-    // Until it listens it looks dead, and may be swept away. So it gets its lasting name only afterwards.
+    // Until the socket listens it looks dead, and another claimant may remove it. So it gets its lasting name only afterwards.
     server = await listen(shortPath(`${own}.new`));
     const swept = (error: NodeJS.ErrnoException) => {
       throw error.code === "ENOENT" ? inUse(folder) : error;
     };
-    // Only those who may write to a socket can find out that it is dead.
+    // Let everyone write to the socket, since only those who may can find out that it is dead.
     await chmod(join(folder, `${own}.new`), 0o666).catch(swept);
     await rename(join(folder, `${own}.new`), join(folder, own)).catch(swept);
     for (const other of (await readdir(folder)).filter((name) => name !== own)) {

@@ -55,7 +55,7 @@ export class RowList<Item> {
     return this.#length;
   }
 
-  /** It must be there. */
+  /** The item with this number, which must exist. */
   at(number: number): Item {
     return JSON.parse(this.rows.get(`${this.name} ${number}`) as string);
   }

@@ -80,7 +80,7 @@ const Signed = followedBy(struct({ network: hash, subject: u32 }), ({ subject })
 /** As evidence carries it. */
 export const Carried = struct({ amendment: Signed, signatures: list(struct({ validator: u32, signature })) });
 
-/** Evidence rests only on one about a bank. Any other comes out malformed. */
+/** The encoding of an amendment in evidence, which rests only on amendments about a bank. Any other comes out malformed. */
 export function fromCarried({ amendment, signatures }: Decoded<typeof Carried>): SignedAmendment {
   return {
     amendment: { ...amendment, bank: amendment.subject },

@@ -82,7 +82,7 @@ export class Keyring {
     );
   }
 
-  /** These three take what a verified amendment says. */
+  /** This and the next two methods each take in what a verified amendment says. */
   addValidatorKey(validator: number, term: number, key: Hex): void {
     if (this.#validators[validator]?.length === term) this.#validators[validator].push({ key });
   }

@@ -116,7 +116,10 @@ const platformKey = remembering(1024, async (key: Hex) =>
   crypto.subtle.importKey("raw", encode(hash, key), "Ed25519", false, ["verify"]),
 );
 
-/** It is false where there is no such platform: in an old browser, or on a page that is not served securely. */
+/**
+ * Whether the platform accepts the signature. It is false where the platform has no Ed25519: in an old browser, or on a page that
+ * is not served securely.
+ */
 async function holdsOnPlatform(claim: Claim): Promise<boolean> {
   try {
     const { key, message, signature } = partsOf(claim);

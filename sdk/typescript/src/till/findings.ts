@@ -73,7 +73,7 @@ export class Inquiry {
         });
         if (isProved()) scope.end();
         if (scope.signal.aborted) return;
-        // Its signature stands. If the others' do not follow soon, they are what is missing.
+        // This archive has signed. If the other signatures do not follow soon, the other archives are the holdup.
         if (!awaited) await pause(LONG_POLL_MS, scope.signal);
         this.#awaited.set(archive, awaited ?? "archives");
         if (!scope.signal.aborted) onHoldup();

@@ -70,7 +70,7 @@ export class Returns {
   ): Promise<void> {
     const isDone = () => returnedBy(this.payBacksOf(paid.id)) >= paid.payment.terms.amount;
     if (isDone()) return;
-    // One that has no receipt by then goes on by itself, and is asked after again.
+    // Wait only so long. A pay-back that has no receipt by then goes on by itself, and is asked about again.
     const scope = new Scope(signal).endAfter(PATIENCE_MS);
     const refund = {
       number: AUTOMATIC,

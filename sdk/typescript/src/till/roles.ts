@@ -4,7 +4,10 @@
 export const GRACE_MS = 200;
 /** The same if an archive has named it. A delivery node first waits for the gateway, and then fetches it for all its clients. */
 const ARCHIVE_GRACE_MS = 800;
-/** Changing places takes new connections. Overloaded nodes, which are each late in turn, must not get a storm of those. */
+/**
+ * The least time between two changes of the lead. Changing places takes new connections. Overloaded nodes, which are each late in
+ * turn, must not get a storm of those.
+ */
 const LEAST_TURN_MS = 2000;
 
 /** An archive, or one of the two lanes to delivery nodes. A lane moves on when its node fails. */

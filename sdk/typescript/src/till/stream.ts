@@ -22,7 +22,7 @@ export const receiptsPath = (account: Account): string => `/v1/accounts/${accoun
 export interface Listener {
   network: Network;
   account: Account;
-  /** It is true from the moment that `take` is called. */
+  /** Whether the till has a payment. That is so from the moment that `take` is called. */
   has: (id: Hex) => boolean;
   /** Saves a verified payment. Whatever is saved later comes after it in the journal. */
   take: (paid: Paid) => Promise<unknown>;
@@ -141,8 +141,8 @@ export class Stream {
       watch.fetching = fetched;
       wasFirst = (await fetched) || wasFirst;
     }
-    // An archive has then taken its word back, and will name them again if they are the account's. A delivery node has dropped
-    // them, or made them up.
+    // Some payments were named and not given. An archive has then taken its word back, and will name them again if they are the
+    // account's. A delivery node has dropped them, or made them up.
     if (left > 0 && !source.isArchive) watch.roles.summons++;
     return wasFirst;
   }

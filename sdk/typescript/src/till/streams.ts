@@ -16,7 +16,7 @@ import { type Ending, type Listener, receiptsPath, Stream, type Watch } from "./
 
 /** How often each archive is read. For 60,000 tills that is 1,000 requests a second. */
 const VISIT_EVERY_MS = 60_000;
-/** A delivery node can give any number of reasons to read the archives. */
+/** The least time between two visits to an archive, since a delivery node can cause any number of summonses. */
 const LEAST_VISIT_MS = 500;
 /** A lane that has moved tries its own node again after one to five times this, so that restarts leave the load even. */
 const AWAY_MS = 120_000;
@@ -129,7 +129,7 @@ export class Streams implements Watch {
       // A stream that had served well is resumed, since only its node can tell whether this device has missed anything.
       if (ending === "broken") {
         failures = 0;
-        // All the tills of a node that has died are here at once.
+        // Pause for a random time, since all the tills of a node that has died get here at once.
         const spared = new Scope(signal).endAfter(SPARED_MS * Math.random());
         await this.when(() => !this.roles.canSpare(lane), spared.signal).finally(spared.end);
       } else this.roles.move(lane, ending === "stopped" ? "first" : "next");

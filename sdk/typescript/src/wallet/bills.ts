@@ -9,7 +9,8 @@ import { MAX_ISSUED_AHEAD, MAX_LIFETIME, MAX_REFERENCE_BYTES, verifyAccount } fr
 import { greatest, least } from "../protocol/range.js";
 import { referenceBytes, showReference } from "../protocol/reference.js";
 import { opensAt, parseReference } from "../protocol/request.js";
-import { type Ledger, type OutgoingPayment, subjectOf } from "./ledger.js";
+import { type Ledger, subjectOf } from "./ledger.js";
+import type { OutgoingPayment } from "./outgoing.js";
 import type { Judgement, Now, Task } from "./payer.js";
 
 /** A bill must have so many microseconds left when it is asked for. */
@@ -153,7 +154,7 @@ export class BillTask implements Task {
     throw new Resembles("look_alike", message, ids);
   }
 
-  /** With no reference, nothing else tells a retry from a new bill. */
+  /** Takes over an equal payment whose caller has left. With no reference, nothing else tells a retry from a new bill. */
   #takeOver(now: Now): Judgement | undefined {
     for (const id of this.ledger.abandoned) {
       const {

@@ -21,8 +21,9 @@ import { checkFate, type Fate, type Settlement } from "../protocol/proof.js";
 import { type Range, total } from "../protocol/range.js";
 import type { SecretKey } from "../protocol/signature.js";
 import { type HistoryReader, readHistory } from "./history.js";
-import { added, type Ledger, type LedgerEntry, type OutgoingPayment } from "./ledger.js";
+import { added, type Ledger, type LedgerEntry } from "./ledger.js";
 import { heldBack } from "./old-line.js";
+import type { OutgoingPayment } from "./outgoing.js";
 import { MAX_RUN_BILLS, type Now, Payer, type Task, type Unsigned } from "./payer.js";
 import { Store } from "./store.js";
 import { NotSigned, type Wait } from "./wait.js";
@@ -37,7 +38,7 @@ const FRONT = 2 * MAX_RUN_BILLS;
 const REFUSALS = ["account_frozen", "account_closed", "other_key", "not_the_signer"];
 /** A payment that is open for this long may be one that validators will not vote on. */
 const OVERDUE_MS = 1000;
-/** A liar may name holes as often as it likes. */
+/** The least time between two fillings of holes, since a liar may name holes as often as it likes. */
 const FILL_EVERY_MS = 200;
 
 export const now = (): Now => ({ time: BigInt(Date.now()) * 1000n, steadyMs: performance.now() });
@@ -93,7 +94,7 @@ export class Driver {
   readonly #together = new Map<Hex, { scope: Scope; left: number; isFresh: boolean }>();
   /** The proofs that are being taken in, so that their callers need not verify them again. */
   #verified = new Map<Hex, Fate>();
-  /** What callers do once they are answered takes time too. */
+  /** Answers callers a slice at a time, since what they do next takes time too. */
   readonly #answered = new Turnstile();
   /** When the wallet last took in a transfer's receipt. */
   #progressMs = 0;
@@ -339,7 +340,7 @@ export class Driver {
     for (const errand of this.#needs(time)) if (!this.#errands.has(errand)) void this.#run(errand);
   }
 
-  /** A cancel's receipt is none, since payments that keep dying bring ever more of those. */
+  /** A cancel's receipt does not count as progress, since payments that keep dying bring ever more of those. */
   #isProgress(entry: LedgerEntry): boolean {
     if (!("state" in entry)) return "confirmed" in entry;
     return entry.state === "confirmed" && !isCancel(this.ledger.get(entry.id).payment.terms);
@@ -467,7 +468,7 @@ export class Driver {
     }
   }
 
-  /** No gateway's word is a reason to cancel. */
+  /** Asks the archives whether validators will vote on the open payments, since a gateway's word is no reason to cancel one. */
   async #readNews(): Promise<void> {
     const [{ network }, { signal }, { bank }] = [this.options, this.#open, parseAccount(this.account)];
     const act = (time?: bigint) => this.signers > 0 && this.payer.callOffBarred(now(), time);

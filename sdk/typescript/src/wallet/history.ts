@@ -50,7 +50,7 @@ export function readHistory(
     return taken;
   };
   return hearMost(archives, patience.signal, async (archive, signal) => {
-    // A wallet that has yet to hear its bank asks in case, and does without an answer.
+    // A wallet that has yet to hear from its bank asks for format 1 just in case, and carries on without an answer.
     await readOldLine(archive, reader, signal, onProgress).catch((error) => {
       if (reader.ledger.old.isShort) throw error;
     });
@@ -142,12 +142,14 @@ async function readList(
       ensure(!seen.has(id), "malformed", `${archive} repeats itself`);
       seen.add(id);
       if (!(listed.votes > 0) || terms.format !== 2 || terms.offset >= REVOKING_FROM) continue;
-      // Whoever has stolen the bank's old key can sign any limit, and no cancel of this wallet's would reach that far.
+      // Ignore a payment beyond our limit under an older key of the bank. A thief of that key can sign any limit, and no cancel
+      // of this wallet's would reach that far.
       const { term, limit } = ledger.allowance ?? terms.allowance;
       if (terms.allowance.term < term && terms.offset + terms.amount > limit + 1n) continue;
       if (!ledger.has(id)) {
         verifyPayment(network, payment);
-        // That leaves out an added bank's signature, without which anyone could name himself as the signer.
+        // Validity leaves out an added bank's signature, so check it here. Without it, anyone could name themselves as the
+        // signer.
         verifyAllowance(network, terms);
       }
       reader.onListed(id, payment);

@@ -12,17 +12,9 @@ import { isCancel, Payment, paymentId, rangeOf } from "../protocol/payment.js";
 import { covers, greatest, joined, overlap, type Range } from "../protocol/range.js";
 import { appearance } from "../protocol/reference.js";
 import { OldLine, type Opening } from "./old-line.js";
+import type { OutgoingPayment } from "./outgoing.js";
 
 const MAX_UNUSED = 16_384;
-
-/** A payment from the wallet's account. */
-export interface OutgoingPayment {
-  readonly id: Hex;
-  readonly payment: Payment;
-  /** A cancel is `released` if it has no receipt, but the bank gives its amount back all the same. */
-  state: "pending" | "confirmed" | "dead" | "released";
-  settledAtMs?: number;
-}
 
 /** Payments, proofs and allowances are in base64, and points of the line in decimal. */
 export type LedgerEntry =

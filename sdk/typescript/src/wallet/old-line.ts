@@ -5,7 +5,7 @@
 import { TallylineError } from "../error.js";
 import type { Hex } from "../protocol/codec.js";
 import { isCancel } from "../protocol/payment.js";
-import type { OutgoingPayment } from "./ledger.js";
+import type { OutgoingPayment } from "./outgoing.js";
 
 /** The bank's word on how the line closed. `paid` is in decimal, and leaves out the `unsettled` payments. */
 export interface Opening {

@@ -35,19 +35,12 @@ import {
 } from "../protocol/range.js";
 import { areRivals, runOf } from "../protocol/rivals.js";
 import type { SecretKey } from "../protocol/signature.js";
-import {
-  type Added,
-  added,
-  claimOf,
-  type Ledger,
-  type LedgerEntry,
-  type OutgoingPayment,
-  subjectOf,
-} from "./ledger.js";
+import { type Added, added, claimOf, type Ledger, type LedgerEntry, subjectOf } from "./ledger.js";
 import { heldBack, type Opening } from "./old-line.js";
+import type { OutgoingPayment } from "./outgoing.js";
 import type { Wait } from "./wait.js";
 
-/** The protocol allows 4,096. So many fit in one request, and keep this thread for only a moment. */
+/** The most bills in a run. The protocol allows 4,096, but these fit in one request, and hold this thread only briefly. */
 export const MAX_RUN_BILLS = 512;
 /** No payment joins a run while so many are open. */
 const MAX_OPEN = 16_384;
@@ -289,7 +282,8 @@ export class Payer {
     const [{ ledger }, { terms }] = [this, fate.payment];
     if (ledger.get(fate.id).state !== "pending") return;
     if (fate.verdict === "confirmed") {
-      // A dead payment's yeses may lie ahead, and would send each later payment to a second round.
+      // A later round suggests that a dead payment's yeses lie ahead. Look for them, or they would split each further payment
+      // too.
       if (fate.round > 0) this.handleDoubt();
       this.handleSettlement(machine, fate);
       return;
@@ -297,7 +291,7 @@ export class Payer {
     const isLate = diedOfDeadline(fate);
     if (isLate && fate.timestamp > this.corrected(machine).time)
       this.#anchor = { machine, time: fate.timestamp };
-    // Every other reason for a no lasts, so the same range would only get it again.
+    // Catch up unless the deadline explains the death. Every other reason for a no lasts, and would hit the same range again.
     if (!isLate) this.handleDoubt();
     if (!isLate && fate.round === 0 && fate.rivals.length === 0 && !ledger.adopted.has(fate.id))
       this.allowanceDoubt = { untilMs: machine.steadyMs + DOUBTED_MS };
@@ -465,7 +459,7 @@ export class Payer {
     const left = (this.ledger.allowance?.limit ?? 0n) - plan.end;
     const isFull = this.ledger.transfers.size + drafts.size >= MAX_OPEN;
     if (obstacle && (!this.#randomRun || isFull || subject || task.isHeld || draft.amount > left)) {
-      // Otherwise later payments could go on joining the random run, and this task would wait for ever.
+      // Close the random run, or later payments could go on joining it, and this task would wait for ever.
       this.#randomRun = undefined;
       this.#queuedAtMs.set(task, now.steadyMs);
       return { wait: obstacle };
@@ -574,7 +568,7 @@ export class Payer {
 
   #handleAdopted(payment: Payment): void {
     this.#randomRun = undefined;
-    // The first must come from the bank, with its word on format 1.
+    // Take the payment's allowance only if we have one already. The first must come from the bank, with its word on format 1.
     if (this.ledger.allowance) this.allow(payment.terms.allowance);
   }
 

@@ -7,7 +7,8 @@ import { AUTOMATIC, canBePaidBack, payBackOf, payBackReference } from "../protoc
 import type { Terms } from "../protocol/payment.js";
 import { greatest } from "../protocol/range.js";
 import { ensureAmount, follow } from "./bills.js";
-import type { Ledger, OutgoingPayment } from "./ledger.js";
+import type { Ledger } from "./ledger.js";
+import type { OutgoingPayment } from "./outgoing.js";
 import type { Draft, Judgement, Now, Task } from "./payer.js";
 
 export interface Refund {
@@ -43,7 +44,7 @@ export class RefundTask implements Task {
 
   judge({ time }: Now, run: ReadonlyMap<string, Draft>): Judgement {
     const [ledger, { id, terms }, { amount, number, whileKept }] = [this.ledger, this.original, this.refund];
-    // Until then, a refund that ended long ago may look unfinished.
+    // Catch up first, or a refund that ended long ago may look unfinished.
     if (ledger.isBehind) return { wait: { for: "history" } };
     if (ledger.old.isShort) return { wait: { for: "old_receipts" } };
     const earlier = ledger.about(id).filter(({ payment }) => payment.terms.payee === terms.payer);
@@ -56,14 +57,14 @@ export class RefundTask implements Task {
       (it) => hasAmount(it) && (number === undefined ? isUnfinished(it) : numberOf(it) === number),
     );
     if (same) return follow(ledger, same);
-    // One that may yet die would make every figure below false.
+    // Wait for any pending pay-back, whose death would make every figure below false.
     const open = earlier.find(({ state }) => state === "pending");
     if (open) return { wait: { for: "payment", id: open.id } };
 
     const taken = earlier.find((it) => numberOf(it) === number);
     ensure(!taken, "reference_taken", `payment ${taken?.id} has that number, but another amount`);
     const next = 1 + Math.max(0, ...earlier.map(numberOf));
-    // The caller may have timed out, and a till or another bill have finished that refund since.
+    // An equal refund may be this very one: the caller may have timed out, and a till or another bill have finished it since.
     const equal = earlier.find((it) => numberOf(it) !== AUTOMATIC && it.payment.terms.amount === amount);
     if (equal && number === undefined) {
       const advice = `ask for number ${numberOf(equal)} to see it, or for number ${next} to make another`;
@@ -71,7 +72,7 @@ export class RefundTask implements Task {
     }
     const rest = `only ${this.network.format(greatest(left, 0n))} of payment ${id} is left to pay back`;
     ensure(left > 0n && (amount ?? left) <= left, "too_much", rest);
-    // A till would take it for the whole of what it owes.
+    // Number 0 is only for all that is left, since a till takes such a pay-back for the whole debt.
     const whole = "pay-back number 0 is for all that is left; a refund of a part has a number from 1";
     ensure(number !== AUTOMATIC || (amount ?? left) === left, "malformed", whole);
     if (whileKept) {

@@ -16,7 +16,7 @@ import { total } from "../protocol/range.js";
 import { parseRequest, requestSecretOf } from "../protocol/request.js";
 import { type Bill, BillTask, LEAST_LIFETIME, Resembles } from "./bills.js";
 import { Driver, type DriverOptions, now } from "./driver.js";
-import type { OutgoingPayment } from "./ledger.js";
+import type { OutgoingPayment } from "./outgoing.js";
 import type { Task } from "./payer.js";
 import { type Refund, RefundTask } from "./refunds.js";
 import type { Wait } from "./wait.js";
@@ -104,7 +104,7 @@ export class Wallet {
     await this.#learnOfAmendments(this.account, signal);
     await driver.askBank(signal);
     if (!isMost(await until(driver.readHistory(PATIENCE_MS), signal), archives)) throw noArchive();
-    // These are about to end, and may well leave their money in the account.
+    // Wait for the payments that are past their deadlines. They are about to end, and may well leave their money in the account.
     const { time } = payer.corrected(now());
     const isEnding = ({ id, payment }: OutgoingPayment) =>
       ledger.adopted.has(id) ||
@@ -248,7 +248,7 @@ export class Wallet {
     await this.#learnOfAmendments(this.account, signal);
     await driver.askBank(signal);
     await this.#signing(() => driver.clear(() => payer.wait(now()), true, signal));
-    // Not what is released later, or a wallet that keeps cancelling would wait for ever.
+    // Wait only for what is released by now, or a wallet that keeps cancelling would wait for ever.
     const released = total(ledger.released);
     await driver.clear(
       () => (payer.unreturned(released) > 0n ? { for: "release" } : undefined),
@@ -268,7 +268,8 @@ export class Wallet {
     const [driver, { payer, ledger }] = [this.#driver, this.#driver];
     const task = new BillTask(ledger, this.account, bill, payer.corrected(now()), isHeld);
     await this.#learnOfAmendments(task.payee, signal);
-    // An old journal would say that nothing was paid, and a fast clock that the time is up.
+    // Check the history and the clock before calling the bill expired. An old journal would say that nothing was paid, and a fast
+    // clock that the time is up.
     if (payer.corrected(now()).time + LEAST_LIFETIME > task.expiresAt) {
       const opening = ledger.allowance ?? driver.askBank(signal).catch(() => {});
       await until(Promise.all([driver.readHistory(GLANCE_MS), driver.checkClock(), opening]), signal);

@@ -30,7 +30,7 @@ pub(super) struct Schemer {
     steps_at: Duration,
     /// The longest time between two steps.
     pace: Duration,
-    /// Of its steps.
+    /// The share of its steps in which it cheats.
     cheats_percent: u64,
     cheats: usize,
     /// How far it has got through the plot's moves.
@@ -154,7 +154,8 @@ impl Schemer {
     }
 }
 
-/// Mostly one that the honest archive has not seen end. Once the network has healed it is always such a one, or no run would end.
+/// Picks a payment to work on, mostly one that the honest archive has not seen end. Once the network has healed it picks only
+/// those, or the simulation would never end.
 fn pick_payment(context: &mut Context, holder: &Holder) -> Option<PaymentId> {
     let is_any = context.now < context.scenario.setting.heals_at && context.dice().percent(25);
     let services = context.services();
