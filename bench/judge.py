@@ -14,6 +14,7 @@ from collections import Counter, defaultdict
 from itertools import accumulate, pairwise
 from pathlib import Path
 
+from phases import phases
 from scenarios import AT_S, EARLY_S, RIVAL_AFTER_S
 
 GATEWAY_LEGS = ["request", "queue", "screen", "forward", "wait", "pack", "send", "answers", "check", "reply"]
@@ -44,6 +45,7 @@ def judge(run, programs):
             report["violations"] = report["check"]["violations"]
         if f"--rival-after-s={RIVAL_AFTER_S}" in scenario["load"]:
             report["late_rivals"] = late_rivals(folder, report, scenario)
+        report["phases"] = phases(folder, report["start"] // 10**6, scenario["seconds"], scenario["faults"])
         report["stages_ms"], report["counters"] = metrics(folder)
         report["stages_p99_ms"], report["slowest_nodes"] = tails(folder)
         report["readers_slow_until_s"] = [slow_until(path, report) for path in sorted(folder.glob("watch-*.json"))]
@@ -52,6 +54,7 @@ def judge(run, programs):
     # A reader or a machine whose results are missing would take what it saw with it.
     is_whole = not any(key.startswith("missing") for notes in machines.values() for key in notes)
     is_whole &= report["check"]["readers"] == len(report["readers"]) == scenario["readers"]
+    is_whole &= len(machines) == scenario["hosts"]
     is_whole &= len(report["shard_p99_ms"]) == scenario["shards"]
     is_whole &= not scenario["banks"] or report.get("books") is not None
     passed = holds and is_whole
@@ -166,6 +169,10 @@ def ms(*values):
     return "/".join("inf" if value is None else f"{value:.0f}" for value in values)
 
 
+def waits(phase):
+    return ", ".join(f"{who} {ms(it['p50_ms'], it['p99_ms'])}" for who in ("payer", "till", "credit") if (it := phase.get(who)))
+
+
 def share(part, whole):
     return f"{part}/s" + (f" ({part / whole:.0%} of {whole:.0f})" if whole and whole > 0 else "")
 
@@ -191,6 +198,7 @@ def brief(name, report):
         "till after payer p50/p99": way and ms(way["after_payer"]["p50_ms"], way["after_payer"]["p99_ms"]),
         "feed/check/page/till": way and ms(*(way[f"{leg}_ms"] for leg in ("feed", "check", "page", "till"))),
         "credit p99": scenario["banks"] and ms(report.get("credit_p99_ms")),
+        **{f"{phase['from_s']}..{phase['to_s']} s p50/p99": waits(phase) for phase in report["phases"]},
         "TILLS DISAGREE": scenario["banks"] and not report.get("tills_agree"),
         "BOOKS DIFFER": report.get("books") and report["books"]["differences"][:3],
         "gateway mean/p99": ", ".join(

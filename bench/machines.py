@@ -10,6 +10,7 @@ can be run. Needs Linux, ss, tar and zstd.
 """
 
 import argparse
+import http.client
 import json
 import math
 import os
@@ -22,6 +23,7 @@ import subprocess
 import sys
 import threading
 import time
+import traceback
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -30,12 +32,10 @@ from pathlib import Path
 import scenarios
 from layout import Layout, speed
 from meeting import Venue, Visitor
-from scenarios import SAVING_S
+from scenarios import SAVING_S, TILLS_S
 
 #: How long the nodes get to be ready. A run goes on without those that are not, and its report names them.
 READY_S = 15
-#: How much longer a shard may wait for its tills than for its receipts.
-TILLS_S = 30
 LOG_TAIL_BYTES = 30_000
 #: Gateways' certificates are self-signed.
 OPENER = urllib.request.build_opener(
@@ -44,7 +44,7 @@ OPENER = urllib.request.build_opener(
 
 
 def get(url):
-    with suppress(OSError), OPENER.open(url, timeout=1) as answer:
+    with suppress(OSError, http.client.HTTPException), OPENER.open(url, timeout=1) as answer:
         return answer.read()
 
 
@@ -98,6 +98,8 @@ class Run:
         self.processes, self.notes, self.placed, self.start = {}, {}, {}, 0
         #: How many payments this machine's archive had confirmed before the load.
         self.funding = 0
+        #: Processes that no longer need the network, and so go on beside the next run.
+        self.lingering = []
 
     def lab(self, command, *options):
         """Starts one of the lab's commands."""
@@ -118,10 +120,12 @@ class Run:
         if place:
             # Faults strike the lowest indexes, and the even and the odd ones in different ways.
             options += [f"--reader={self.host}", f"--log={place - 1}", f"--log={scenario.validators - place}"]
-            # One audit is of a cut before any fault, and one of a cut just after the early faults have struck.
-            # The whole scheme's funding has been pruned by then, and takes too long to audit beside the load.
-            at_s = scenario.seconds if scenario.banks else 2 if place % 2 else scenarios.EARLY_S + 1
-            options.append(f"--audit-at-s={at_s}")
+            if scenario.banks:
+                # The funding takes too long to audit beside the load.
+                options.append(f"--audit-archive={place % len(self.layout.archives)}")
+            else:
+                # One audit is of a cut before any fault, and one of a cut just after the early faults have struck.
+                options.append(f"--audit-at-s={2 if place % 2 else scenarios.EARLY_S + 1}")
             # A small load leaves the reader enough, and an audit that gave way to strangers would miss its handshakes' time.
             options += ["--nice=0"] * (scenario.rate < 1000)
         else:
@@ -137,6 +141,10 @@ class Run:
         output = self.processes[command].stdout
         return output.readline() if select.select([output], [], [], max(0, deadline - time.time()))[0] else ""
 
+    def says(self, command, word, deadline):
+        """Whether the command prints that line by then. Earlier ones, which came too late, are passed over."""
+        return any(line.strip() == word for line in iter(lambda: self.next_line(command, deadline), ""))
+
     def tell(self, command, number):
         with suppress(KeyError, OSError):
             print(number, file=self.processes[command].stdin, flush=True)
@@ -144,13 +152,17 @@ class Run:
     def wait(self, command, until):
         """Whether the command has ended by then."""
         with suppress(subprocess.TimeoutExpired):
-            self.processes[command].communicate(timeout=max(0.01, until - time.time()))
+            if self.processes[command].poll() is None:
+                self.processes[command].communicate(timeout=max(0.01, until - time.time()))
         return self.processes[command].poll() is not None
 
     def meet(self, stage, value, needed, patience_s):
         meeting = self.visitor.meet(f"{self.name}/{stage}", value, needed, patience_s)
         if meeting["missing"]:
             self.notes[f"missing_at_{stage}"] = meeting["missing"]
+        if self.host == self.layout.readers[0]:
+            missing = [f"without {host}" for host in meeting["missing"]]
+            print(f"{self.name}: {stage} after {meeting['time'] - self.seed:.0f} s", *missing, file=sys.stderr, flush=True)
         return meeting
 
     def saving(self, command):
@@ -162,7 +174,7 @@ class Run:
 
     def workload(self):
         scenario = self.scenario
-        built_in = [f"--rate={scenario.rate}", f"--seconds={scenario.seconds}"]
+        built_in = [f"--rate={scenario.rate}", f"--seconds={scenario.seconds}", f"--wallets={scenario.payers}"]
         source = [f"--trace={scenario.trace}"] if scenario.trace else built_in
         return [*source, *scenario.load]
 
@@ -190,28 +202,32 @@ class Run:
             self.lab("host", *options, *self.scenario.host)
 
     def fund(self):
-        """Lets the shards have their accounts funded and their tills opened, and then settles for that."""
+        """Lets the shards have their accounts funded and their tills opened. Settlement keeps up with that."""
+        deadline = time.time() + self.scenario.funding_s
         if self.host in self.layout.loads:
             self.start_load("--start-when-told")
-            if not self.next_line("load", time.time() + self.scenario.funding_s):
-                self.notes["load_not_ready"] = True
-        self.agree("funded", "load_not_ready" not in self.notes)
-        if self.host in self.layout.archives:
-            # It has all of the funding once its count stands still.
-            while self.funding != (archived := self.archived()):
-                self.funding = archived
-                time.sleep(1)
         if self.host in self.layout.books:
+            while get(self.url("archive-0") + "/ready") is None and time.time() < deadline:
+                time.sleep(0.5)
             self.lab("books", f"--dir={self.net}", self.saving("books"))
-            if not self.next_line("books", time.time() + self.scenario.funding_s):
-                self.notes["books_not_ready"] = True
-        self.meet("settled", None, self.layout.everyone, self.scenario.funding_s + 10)
+        if self.host in self.layout.loads and not self.next_line("load", deadline):
+            self.notes["load_not_ready"] = True
+        self.agree("funded", "load_not_ready" not in self.notes)
+
+    def count_funding(self, deadline):
+        """This machine's archive has all of it once its count stands still."""
+        while (archived := self.archived()) != self.funding or not archived:
+            self.funding = max(self.funding, archived)
+            if time.time() > deadline:
+                self.notes["archive_not_ready"] = True
+                return
+            time.sleep(1)
 
     def agree(self, stage, is_ready):
         """Ends the run on every machine if some shard is not ready."""
         log = self.results / f"load-{self.host}.log"
         trouble = None if is_ready else f"{self.host}'s shard is not {stage}: {log.read_text()[-500:]}"
-        met = self.meet(stage, trouble, self.layout.everyone, self.scenario.funding_s + 10)
+        met = self.meet(stage, trouble, self.layout.loads, self.scenario.funding_s + 10)
         for trouble in filter(None, met["values"].values()):
             raise Abandoned(trouble)
 
@@ -236,11 +252,15 @@ class Run:
             self.lab("watch", *self.recording(), f"--name={self.host}", self.saving("watch"), *options)
         if self.host in self.recorders[:1]:
             self.start_recorder()
-        deadline = time.time() + READY_S
-        for command in {"host", "watch", "record"} & set(self.processes):
+        # Readers and archives may first have to catch up with the funding.
+        ready_s = READY_S * (3 if self.scenario.banks else 1)
+        deadline = time.time() + ready_s
+        if self.scenario.banks and self.host in self.layout.archives:
+            self.count_funding(deadline)
+        for command in {"host", "watch", "record", "books"} & set(self.processes):
             if not self.next_line(command, deadline):
                 self.notes[f"{command}_not_ready"] = True
-        met = self.meet("ready", None, self.layout.everyone, READY_S + 10)
+        met = self.meet("ready", None, self.layout.everyone, ready_s + 10)
         self.start = math.ceil(met["time"] + self.scenario.lead_s)
         self.tell("host", self.start)
         self.tell("record", self.start)
@@ -306,15 +326,14 @@ class Run:
         with suppress(FileNotFoundError):
             saved = json.loads((self.results / f"load-{self.host}.json").read_text())
             receipts = saved["paid"]["tally"]["honest_confirmed"]
-            self.visitor.offer(self.name, self.own_rivals.read_bytes())
+            if scenario.hides_votes:
+                self.visitor.offer(f"{self.name}-rivals", self.own_rivals.read_bytes())
+            if scenario.banks:
+                self.visitor.offer(f"{self.name}-books", (self.folder / "books").read_bytes())
         if self.host in self.recorders[:1]:
-            self.next_line("record", paid_by)
+            self.says("record", "paid", paid_by)
         payers = self.layout.loads + self.layout.attackers + self.recorders[:1]
         paid = self.meet("paid", receipts, payers, paid_by + SAVING_S + 1 - time.time())
-        if scenario.banks:
-            saved = self.folder / "books"
-            books = self.meet("books", json.loads(saved.read_text()) if saved.exists() else {}, payers, SAVING_S)
-            self.tell("books", json.dumps(list(books["values"].values())))
         self.tell("record", math.ceil(paid["time"]))
         receipts, read_by = sum(paid["values"].values()), time.time() + scenario.catch_up_s
         self.notes["traffic"] = traffic()
@@ -322,32 +341,48 @@ class Run:
             with ThreadPoolExecutor(4) as pool:
                 list(pool.map(self.take_rivals, self.layout.loads))
         self.tell("watch", receipts)
+        if scenario.banks and self.host in self.layout.books + self.recorders[:1]:
+            self.close_books(read_by - scenarios.BOOKS_S / 3)
         if self.host in self.layout.archives:
             self.await_archive(receipts, read_by)
         if "watch" in self.processes and not self.wait("watch", read_by):
             self.notes["reader_cut_short"] = True
             self.processes["watch"].terminate()
             self.wait("watch", read_by + SAVING_S)
+        if self.host in self.recorders[1:] and self.says("record", "read", read_by):
+            self.lingering.append(self.processes.pop("record"))
         if "record" in self.processes and not self.wait("record", read_by):
             self.notes["record_cut_short"] = True
             self.processes["record"].terminate()
             self.wait("record", read_by + SAVING_S)
         if "books" in self.processes and not self.wait("books", read_by):
             self.notes["missing_books"] = True
-        followers = self.layout.readers + self.layout.archives + self.layout.books + self.recorders
-        self.meet("read", None, followers, read_by + SAVING_S + 1 - time.time())
+        self.await_followers(read_by + SAVING_S + 1 - time.time())
         self.keep_all_last_words()
         self.stop()
 
+    def close_books(self, deadline):
+        """Gives the bookkeeper the shards' sums, once the recorder's customers have emptied their accounts."""
+        if self.host in self.recorders[:1]:
+            self.wait("record", deadline)
+        self.meet("emptied", None, self.recorders[:1], deadline - time.time())
+        if "books" in self.processes:
+            books = [json.loads(self.visitor.take(f"{self.name}-books", host) or "{}") for host in self.layout.loads]
+            self.tell("books", json.dumps(books))
+
+    def await_followers(self, patience_s):
+        self.meet("read", None, self.layout.readers + self.layout.archives + self.layout.books + self.recorders, patience_s)
+
     def take_rivals(self, host):
         """Fetches a shard's receipts of double spends, in which a liar may have a vote that it put in no log."""
-        if receipts := self.visitor.take(self.name, host):
+        if receipts := self.visitor.take(f"{self.name}-rivals", host):
             (self.rivals / host).write_bytes(receipts)
 
     def url(self, node):
         config = (self.net / "config" / f"{node}.toml").read_text()
         port = config.split("[http]")[1].split('"')[1].split(":")[1]
-        return f"{'https' if '[http.tls]' in config else 'http'}://{self.host}:{port}"
+        host = next(host for host, nodes in self.placed.items() if node in nodes)
+        return f"{'https' if '[http.tls]' in config else 'http'}://{host}:{port}"
 
     def archived(self):
         """How many payments this machine's archive has confirmed."""
@@ -382,12 +417,14 @@ class Run:
 
     def hand_in(self):
         """Leaves the results with the first reader's machine, and returns a seed for the next run."""
-        counts = {"readers": len(self.layout.readers), "shards": len(self.layout.loads)}
+        counts = {"readers": len(self.layout.readers), "shards": len(self.layout.loads), "hosts": len(self.layout.everyone)}
         scenario = {**vars(self.scenario), "text": self.text, **counts}
         notes = {"scenario": scenario, "nodes": self.placed.get(self.host, []), **self.notes}
         (self.results / f"{self.host}.notes").write_text(json.dumps(notes))
-        packed = subprocess.run(["tar", "-c", "--zstd", "-C", self.results, "."], check=True, stdout=subprocess.PIPE)
-        self.visitor.leave(self.name, packed.stdout)
+        packed = subprocess.run(["tar", "-c", "--zstd", "-C", self.results, "."], check=False, stdout=subprocess.PIPE)
+        # The report then says that a part is missing.
+        with suppress(TimeoutError):
+            self.visitor.leave(self.name, packed.stdout)
         shutil.rmtree(self.folder, ignore_errors=True)
         return int(self.meet("done", None, self.layout.everyone, 15)["time"])
 
@@ -402,6 +439,8 @@ def check(args, layout, texts):
             sys.exit(f"{scenario.name} needs a layout with attackers")
         if scenario.record and (len(layout.recorders) < 2 or not layout.archives):
             sys.exit("record=1 needs a layout with an archive and at least two recorders")
+        if scenario.record and scenario.banks and (len(layout.recorders) < 3 or len(layout.archives) < 2):
+            sys.exit("a record of the whole scheme needs a layout with at least two archives and three recorders")
 
 
 def begin(args, layout):
@@ -424,7 +463,7 @@ def begin(args, layout):
 
 
 def run_one(args, layout, text, seed, speeds):
-    """Returns a seed for the next run, and the process that judges this one, if that is this machine's task."""
+    """Returns a seed for the next run, and the processes that are still auditing or judging this one."""
     run = Run(args, layout, text, seed)
     try:
         run.plan(speeds)
@@ -433,27 +472,33 @@ def run_one(args, layout, text, seed, speeds):
             print(f"{run.name} starts at {run.start}", flush=True)
         run.pay()
         run.finish()
-    except (Abandoned, OSError) as error:
+    except Abandoned as error:
         run.notes["missing_the_end"] = str(error)
+        run.keep_all_last_words()
+    except Exception:
+        run.notes["missing_the_end"] = traceback.format_exc()[-600:]
+        # Its nodes serve on until the others have ended, and it must not begin the next run alone.
+        with suppress(TimeoutError):
+            run.await_followers(run.scenario.limit_s + (run.start - time.time() if run.start else run.scenario.funding_s))
         run.keep_all_last_words()
     finally:
         run.stop()
     seed = run.hand_in()
     if args.host != layout.readers[0]:
-        return seed, None
+        return seed, run.lingering
     # In a process of its own, so that it neither delays nor ends the runs that follow.
     command = ["nice", sys.executable, Path(__file__).with_name("judge.py"), run.scenario.programs or args.programs]
-    return seed, subprocess.Popen([*command, args.out / run.name])
+    return seed, [*run.lingering, subprocess.Popen([*command, args.out / run.name])]
 
 
 def run_all(args, layout):
     check(args, layout, args.scenarios)
-    (seed, speeds), judges = begin(args, layout), []
+    (seed, speeds), lingering = begin(args, layout), []
     for text in args.scenarios:
-        seed, judge = run_one(args, layout, text, seed, speeds)
-        judges.append(judge)
-    for judge in filter(None, judges):
-        judge.wait()
+        seed, processes = run_one(args, layout, text, seed, speeds)
+        lingering += processes
+    for process in lingering:
+        process.wait()
 
 
 def resume(args, layout):

@@ -5,6 +5,7 @@ Only numbers, receipts and result files pass this way. Nothing is authenticated,
 
 import http.client
 import json
+import math
 import re
 import threading
 import time
@@ -12,24 +13,27 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 #: A request is answered within this long, so that a broken connection is soon noticed.
 POLL_S = 2
+#: How long a file may take, since all machines send theirs at once.
+FILE_S = 15
 
 
 class Venue(ThreadingHTTPServer):
-    """The one machine's side. A meeting ends when all who are needed have come, or its patience has run out."""
+    """The one machine's side. A meeting ends when all who are needed have come, or the patience of any has run out."""
 
     request_queue_size = 1024
 
     def __init__(self, port, folder):
         super().__init__(("", port), Visit)
         self.folder, self.meetings, self.changed = folder, {}, threading.Condition()
-        #: What each machine last offered to the others, and in which run.
+        #: What machines have offered, by name and machine. Unlike a meeting's values, it goes only to whoever asks.
         self.offers = {}
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def attend(self, name, host, value, needed, patience_s):
         with self.changed:
-            meeting = self.meetings.setdefault(name, {"values": {}, "deadline": time.monotonic() + patience_s})
+            meeting = self.meetings.setdefault(name, {"values": {}, "deadline": math.inf})
             if "time" not in meeting:
+                meeting["deadline"] = min(meeting["deadline"], time.monotonic() + patience_s)
                 meeting["values"][host] = value
                 missing = sorted(set(needed) - set(meeting["values"]))
                 if not missing or time.monotonic() >= meeting["deadline"]:
@@ -49,7 +53,7 @@ class Visit(BaseHTTPRequestHandler):
     def do_PUT(self):
         kind, run, host = self.subject()
         if kind == "offer":
-            self.server.offers[host] = run, self.body()
+            self.server.offers[run, host] = self.body()
         else:
             (self.server.folder / run).mkdir(parents=True, exist_ok=True)
             (self.server.folder / run / f"{host}.tar.zst").write_bytes(self.body())
@@ -57,8 +61,7 @@ class Visit(BaseHTTPRequestHandler):
 
     def do_GET(self):
         _, run, host = self.subject()
-        offered_in, offer = self.server.offers.get(host, (None, None))
-        self.answer(offer if offered_in == run else b"")
+        self.answer(self.server.offers.get((run, host), b""))
 
     def subject(self):
         return re.fullmatch(r"/(offer|results)/(\w[\w.-]*)/(\w[\w.-]*)", self.path).groups()
@@ -88,22 +91,22 @@ class Visitor:
     def meet(self, name, value, needed, patience_s):
         """Returns the meeting's `time` by the venue's clock, everybody's `values`, and who was `missing`."""
         visit = {"name": name, "host": self.host, "value": value, "needed": needed, "patience_s": patience_s}
-        return json.loads(self.ask("POST", "/", json.dumps(visit).encode(), patience_s + 30))
+        return json.loads(self.ask("POST", "/", json.dumps(visit).encode(), patience_s + 30, 5 * POLL_S))
 
-    def offer(self, run, data):
-        self.ask("PUT", f"/offer/{run}/{self.host}", data, 15)
+    def offer(self, name, data):
+        self.ask("PUT", f"/offer/{name}/{self.host}", data)
 
-    def take(self, run, host):
-        """What `host` has offered in this run, which may be nothing."""
-        return self.ask("GET", f"/offer/{run}/{host}", None, 15)
+    def take(self, name, host):
+        """What `host` has offered under this name, which may be nothing."""
+        return self.ask("GET", f"/offer/{name}/{host}", None)
 
     def leave(self, run, results):
-        self.ask("PUT", f"/results/{run}/{self.host}", results, 15)
+        self.ask("PUT", f"/results/{run}/{self.host}", results)
 
-    def ask(self, method, path, body, patience_s):
+    def ask(self, method, path, body, patience_s=FILE_S, attempt_s=FILE_S):
         deadline = time.monotonic() + patience_s
         while time.monotonic() < deadline:
-            connection = http.client.HTTPConnection(*self.address, timeout=2 * POLL_S)
+            connection = http.client.HTTPConnection(*self.address, timeout=attempt_s)
             try:
                 connection.request(method, path, body)
                 # A meeting that is not over yet is answered with null.

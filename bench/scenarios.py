@@ -12,6 +12,7 @@ from pathlib import Path
 
 FLOODS = """forged-links forged-churn forged-http forged-bundles forged-listed replays replays-http scraps status deaf
 old-bodies rewinds handshakes idle""".split()
+LIES = {"backdate", "postdate", "equivocate", "deny", "withhold"}
 RETENTION = "validator.retention_s=10"
 #: All of a shard's tills and customers have one address.
 SHARED_ADDRESSES = [f"{role}.http.requests_per_second=0" for role in ("gateway", "bank", "archive", "delivery")]
@@ -26,6 +27,8 @@ class Scenario:
     gateways: int
     rate: float = 120_000
     seconds: float = 30
+    #: How many accounts may pay. In the whole scheme at the peak, each million that do take 24 s to fund.
+    payers: int = 14_000_000
     #: With any banks, the whole scheme runs: they fund the accounts within `funding_s`, and so many merchants have tills.
     banks: int = 0
     tills: int = 60_000
@@ -40,7 +43,7 @@ class Scenario:
     patience_s: float = 10
     #: How long readers and archives then get to catch up with the shards.
     catch_up_s: float = 10
-    #: How much longer than usual a recorder's wallet, till and audits may take to end. It must fit within both of those.
+    #: How much longer than usual a recorder's wallet, till, reader and early audits may take to end. It must fit within both of those.
     overtime_s: float = 0
     #: The highest rate with no fault at which p99 is under 300 ms, on these machines. Some figures are shares of it.
     capacity: float = 0
@@ -72,15 +75,22 @@ class Scenario:
         return (self.validators - 1) // 5
 
     @property
+    def hides_votes(self):
+        """Whether a receipt may have a vote that no reader can get, since a validator lies or never comes back."""
+        return any(fault["kind"] in LIES or fault.get("for_s") is None for fault in self.faults)
+
+    @property
     def limit_s(self):
         """By this long after the start, whatever is still running is killed."""
-        return self.seconds + self.patience_s + self.catch_up_s + 2 * SAVING_S
+        return self.seconds + self.patience_s + self.catch_up_s + 4 * SAVING_S + TILLS_S * bool(self.banks)
 
 
 #: When most faults strike, and for how long. Where the recovery is what counts, they strike early.
 AT_S, FOR_S, EARLY_S = 10, 10, 5
 #: How long a shard or a reader gets to save its figures.
 SAVING_S = 5
+#: How much longer a shard may wait for its tills than for its receipts.
+TILLS_S = 30
 #: How long the last statement and the reading of every balance may take.
 BOOKS_S = 120
 #: A shard reads a trace through before it signs, at about this many rows a second.
@@ -129,6 +139,8 @@ def catalogue(n, f, gateways):
     # A shard's wallets all have one address.
     unlimited = ["gateway.http.requests_per_second=0", "gateway.http.max_connections=200000"]
     wallets = {"load": ["--standalone-percent=100"], "set": [RETENTION, *unlimited]}
+    # Two phases. The first one's last payments are over before the pause.
+    then_paused = {"seconds": 19, "lead_s": 6, "faults": [fault("pause", nearest, 10.5, 8.5)]}
 
     def frozen(seconds, at_s, for_s):
         killing = fault("kill_entry_point", (), seconds // 2, None, entry_points=[min(3, gateways - 1)])
@@ -152,6 +164,8 @@ def catalogue(n, f, gateways):
         **{name: {"seconds": 15, **changes} for name, changes in shapes.items()},
         "reference": {"seconds": 120},
         "whole-scheme": {"seconds": 20, "banks": n},
+        "whole-scheme-paused": {**then_paused, "banks": n},
+        "wallets-paused": {**then_paused, **wallets},
         "trace": {"patience_s": 60, "catch_up_s": 60},
         "outage": outage,
         "rebound": rebound,

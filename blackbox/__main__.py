@@ -17,8 +17,6 @@ def _record(options) -> bool:
     keys, tallyline = options.keys or options.network.parent / "keys", str(options.bin / "tallyline")
     session = new_session(options.network, keys, options.out, tallyline, options.seed)
     session.suspects = set(options.suspect)
-    if sys.version_info < (3, 12):  # Before that, the event loop stops to start a thread for every command.
-        asyncio.set_child_watcher(asyncio.PidfdChildWatcher())
     asyncio.run(Recording(session, options.also).run(options.seconds, options.rate, options.until_told))
     return True
 
@@ -29,9 +27,8 @@ def _beside(options) -> bool:
     # So that a recording that is cut short still stops its reader.
     signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
     if options.reader:
-        asyncio.run(
-            beside.reader(session, options.reader, options.log, options.audit_at_s, options.overtime_s, options.nice)
-        )
+        audits = options.audit_at_s, options.audit_archive
+        asyncio.run(beside.reader(session, options.reader, options.log, *audits, options.overtime_s, options.nice))
     else:
         faults = json.loads(options.faults.read_text()) if options.faults else []
         asyncio.run(
@@ -113,6 +110,7 @@ def main() -> int:
     command.add_argument("--reader", metavar="NAME", help="run a full reader, instead of the customers")
     command.add_argument("--log", type=int, action="append", default=[], help="a reader copies this validator's log")
     command.add_argument("--audit-at-s", type=float, help="a reader audits the log as it is then, from two sources")
+    command.add_argument("--audit-archive", type=int, help="a reader audits the whole run at its end, from this one")
     command.add_argument("--nice", type=int, default=10, help="how far a reader's audits give way to other processes")
     command.add_argument("--faults", type=path, help="what `tallyline-lab host` was given")
     command.add_argument("--seconds", type=float, default=30)
@@ -133,6 +131,8 @@ def main() -> int:
     command.add_argument("folders", type=path, nargs="+")
 
     options = parser.parse_args()
+    if sys.version_info < (3, 12):  # Before that, the event loop stops to start a thread for every command.
+        asyncio.set_child_watcher(asyncio.PidfdChildWatcher())
     return 0 if options.run(options) else 1
 
 

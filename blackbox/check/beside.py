@@ -18,14 +18,12 @@ from ..protocol.payment import Payment
 from ..protocol.proof import Death, Endorsement, Vote, decode_endorsement
 from ..protocol.wire import decode
 from ..record.beside import PREFIX, balances
-from ..watch import CLOCKS_DIFFER, TIMEOUT_S
+from ..watch import CLOCKS_DIFFER
 from . import finality, liveness, money, validators, wallets
 from .endings import ENDS_WITHIN
 from .history import History
 from .ledger import rival_pairs
 from .registry import SLOW, STUCK, check, share
-
-ON_TIME = (TIMEOUT_S + 0.25) * SECOND
 
 
 class Sample(History):
@@ -53,9 +51,12 @@ class Sample(History):
             self.export.logs[page["validator"]] += [decode(base64.b64decode(r), Record.decode) for r in page["records"]]
         # bench/machines.py leaves the lab's report in a folder beside this one.
         self.background = journal.read(Path(str(folder.resolve()).removesuffix("-record"), "report.json"))
-        self.lapses = self._lapses()
+        self.lapses, faults = self._lapses(), History.faults.func(self)
         for validator, polls in self.lapses:
-            self.events["away"] += [{"nodes": [f"validator-{validator}"], **span} for span in _certainly_away(polls)]
+            node = f"validator-{validator}"
+            pauses = [(it.start, it.end) for it in faults if it.kind == "pause" and node in it.nodes]
+            spans = _certainly_away(polls, pauses if faults else [(0, math.inf)])
+            self.events["away"] += [{"nodes": [node], **span} for span in spans]
 
     def _lapses(self) -> list[tuple[int, list[dict]]]:
         """Each run of polls that a validator failed, with the good one that ended it."""
@@ -146,13 +147,17 @@ share(
 )
 
 
-def _certainly_away(polls: list[dict]):
+def _certainly_away(polls: list[dict], pauses: list[tuple[int, float]]):
     """From the end of one poll that was refused or unanswered, to the beginning of a later one.
 
-    A time-out that came late is the recorder's own stall, and says nothing either way.
+    Silence counts only within `pauses`, since a validator whose line is full is silent too, and votes all the while.
     """
-    telling = (poll for poll in polls if poll["state"] != "silent" or poll["at"] - poll["asked"] < ON_TIME)
-    for away, run in itertools.groupby(telling, lambda poll: poll["state"] in ("refused", "silent")):
+
+    def is_away(poll: dict) -> bool:
+        is_paused = any(start <= poll["asked"] <= end for start, end in pauses)
+        return poll["state"] == "refused" or (poll["state"] == "silent" and is_paused)
+
+    for away, run in itertools.groupby(polls, is_away):
         run = list(run)
         start, end = run[0]["at"] + CLOCKS_DIFFER, run[-1]["asked"] - CLOCKS_DIFFER
         if away and start < end:
@@ -291,17 +296,25 @@ def each_copied_log_is_one_signed_chain_with_every_vote_given_out(h: Sample):
                 yield f"validator {validator}'s log lacks its vote at {vote.sequence} for {id}"
 
 
+def _audits_of(h: Sample, cut: dict) -> list[dict]:
+    return [it for it in h.commands("cut") if it["auditor"] in h.cuts and h.cuts[it["auditor"]][0] == cut]
+
+
 @check("B11 D24", STUCK)
 def every_reader_audited_a_cut_from_two_sources(h: Sample):
     yield from (f"{' '.join(c['arguments'])}: {c['error']}" for c in h.commands("cut") if c["code"])
     yield from (f"{name} made no audit" for name in h.readers if name.removeprefix("reader-") not in h.cuts)
+    for name, (cut, _) in h.cuts.items():
+        sources = {it["arguments"][it["arguments"].index("--from") + 1] for it in _audits_of(h, cut) if it["lines"]}
+        if len(sources) < 2:
+            yield f"{name}'s cut was audited only from {sorted(sources)}"
 
 
 @check("B11 D24")
 def a_cut_has_one_digest_and_every_vote_under_it(h: Sample):
     for name, (cut, rows) in h.cuts.items():
-        if len({line["digest"] for c in h.commands("cut") if c["auditor"] == name for line in c["lines"]}) > 1:
-            yield f"{name}'s two sources gave two digests"
+        if len({line["digest"] for audit in _audits_of(h, cut) for line in audit["lines"]}) > 1:
+            yield f"{name}'s cut has two digests"
         lengths, counted, known = cut_lengths(cut), {row["id"]: row["votes"] for row in rows}, defaultdict(set)
         for validator, votes in h.votes.items():
             for vote, id, _ in votes:
@@ -375,22 +388,36 @@ def the_banks_end_with_the_balances_that_the_payments_give(h: Sample):
 
 @check("E1", STUCK)
 def no_double_spend_is_left_pending(h: Sample):
+    """Unless it never had a yes, as when gateways turned it away in an outage. An archive calls that pending too."""
+    stamped = {event.get("id") for events in h.readers.values() for event in events}
+    stamped |= {it["payment"].id for it in h.events["lookup"] if it["body"].get("votes") != 0 and "state" in it["body"]}
     calm = max((end for _, end in h.outages()), default=0) + liveness.RECOVERY
     due = {sent["payment"]: max(calm, sent["at"]) + ENDS_WITHIN for sent in h.events["sent"] if sent["kind"] == "rival"}
     for it in (it for it in h.events["lookup"] if it.get("last") and it["body"].get("state") == "pending"):
-        if it["asked"] > due.get(it["payment"], math.inf) and not it["payment"].is_cancel:
+        if (
+            it["asked"] > due.get(it["payment"], math.inf)
+            and it["payment"].id in stamped
+            and not it["payment"].is_cancel
+        ):
             yield f"archive-{it['archive']} ends with {it['payment'].id} pending"
+
+
+def _timed_while_paused(h: Sample) -> int:
+    """It is few or none if others stalled meanwhile, so that more than f were out."""
+    pauses = [fault for fault in h.faults if fault.kind == "pause"]
+    return sum(any(pause.start <= due < pause.end for pause in pauses) for _, due, _ in h.timed)
 
 
 def tried(h: Sample) -> list[str]:
     conditions = {
-        "B1 B2 B3 B4 B5 B6 B8 B11 B14 D1 D2 D3 D5 D6 D7 D12 D24 D32 D43 E1": True,
+        "B1 B2 B3 B4 B5 B8 B11 B14 D1 D2 D3 D5 D6 D7 D12 D24 D32 D43 E1": True,
+        "B6": h.timed,
         "B7 D40": h.outages(),
         "B12": _at_the_peak(h),
         "D25 D27 D29 E2": h.events["emptying"],
         "B9": h.validators_in("equivocate"),
         "B10 B18 D13": validators.absences(h),
-        "B15": h.validators_in("pause") and h.validators_in("skew"),
+        "B15": _timed_while_paused(h) and h.validators_in("skew"),
         "B19": h.validators_in("old_disk", "empty_disk"),
         "B20 D10": h.validators_in("old_disk", "empty_disk", "power_loss"),
         "D16": h.validators_in("kill", "power_loss"),
@@ -424,6 +451,7 @@ def figures(h: Sample) -> dict:
         "wallets_slowest_ms": max((took for what, _, took in h.timed if what.startswith("pay")), default=0) // 1000,
         "readers_ended_s": [round(event.get("took", 0) / SECOND, 1) for event in h.events["read"]],
         "timed": len(timed),
+        "timed_while_paused": _timed_while_paused(h),
         "median_ms": round(timed[len(timed) // 2] / 1000, 0) if timed else None,
         "slowest_ms": round(timed[-1] / 1000, 0) if timed else None,
         "slowest_of_all_ms": round(max((latency for _, latency in liveness.latencies(h)), default=0) / 1000, 0),

@@ -47,6 +47,12 @@ class Seal(NamedTuple):
     def decode(d: Decoder) -> "Seal":
         return Seal.by(d.integer(32), d.integer(), d.integer(), d.raw(32), d.raw(32), decode_gap(d), d.raw(64))
 
+    def to_json(self) -> dict[str, Any]:
+        """As a cut writes it."""
+        header = self._asdict() | {"previous": self.previous.hex(), "stamps": self.stamps.hex()}
+        header["gap"] = self.gap and dict(zip(("from", "to"), self.gap))
+        return {"signature": header.pop("signature").hex(), "header": header}
+
     def hash(self, network: Network) -> bytes:
         numbers = b"".join(map(integer, (self.validator, self.sequence, self.timestamp)))
         gap = b"\1" + b"".join(map(integer, self.gap)) if self.gap else b"\0"

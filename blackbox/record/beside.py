@@ -7,6 +7,7 @@ of everybody else's that happen to begin so too, and every event that is not abo
 import asyncio
 import base64
 import contextlib
+import json
 import os
 import shutil
 import sys
@@ -14,21 +15,23 @@ import tempfile
 import tomllib
 import traceback
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Awaitable, Iterable
 from pathlib import Path
 
-from ..journal import SECOND, json_lines, liars, now, read
+from ..journal import ABSENT, SECOND, json_lines, liars, now, read
 from ..protocol.account import Account
 from ..protocol.allowance import Allowance
+from ..protocol.log import cut_lengths
 from ..protocol.payment import Payment
 from ..protocol.signatures import SecretKey
 from ..protocol.wire import decode
-from ..watch import state_of
+from . import roll_call
 from .books import save_evidence
 from .customer import insist, withdraw
 from .http import call
 from .impostors import server
 from .impostors.accounts import standing
+from .last_cut import cut_before
 from .observers import Observers, archives_have_passed, past_perfect
 from .session import Session, encoded
 from .stories import Stories
@@ -46,6 +49,10 @@ LOOKUPS_AT_ONCE = 32
 PAGE = 300
 # How long after the load the wallet may hold up the end, and how long its till or an audit may after that.
 GRACE_S, LAST_STEPS_S = 3, 8
+# How long readers and archives get to catch up. Afterwards the recording goes on without them.
+CATCH_UP_S = 10
+# For an audit of a whole run at the peak.
+LAST_AUDIT_S = 360
 # No fault strikes this early, so the validators alone can give a cut.
 NO_FAULT_S = 3
 # The retry rule (protocol.md, section 9).
@@ -120,6 +127,11 @@ async def _softly(session: Session, what: str, until: float | None = None):
         session.journal.write("broken", what=what, error=traceback.format_exc()[-600:])
 
 
+async def _within(session: Session, what: str, seconds: float, step: Awaitable) -> None:
+    async with _softly(session, what, now() + seconds * SECOND):
+        await step
+
+
 class LargeWallets(Wallets):
     """The product's wallet and till. Where no bank runs, the checker answers for one."""
 
@@ -141,8 +153,8 @@ class LargeWallets(Wallets):
         allowance = Allowance(FUNDS).signed(self.session.network, self.session.bank_keys[account.bank], account)
         server.respond(writer, 200, standing(str(account), FUNDS, allowance.signature))
 
-    async def close(self) -> None:
-        """Looks up all that the archive has from the wallet, and lets the till show it."""
+    async def look_up(self) -> None:
+        """All that the archive has from the wallet."""
         session, rows, cursor = self.session, [], ""
         url = f"{session.network.archives[0]}/v1/accounts/{self.payer}/payments?direction=outgoing"
         while cursor is not None:
@@ -151,15 +163,17 @@ class LargeWallets(Wallets):
         for row in rows:
             payment = decode(base64.b64decode(row["payment"]), lambda d: Payment.decode(session.network, d))
             await session.look_up(payment, 0, last=True)
-        while len(read(session.folder / "till.jsonl")) < len(self.bills):
+
+    async def await_the_till(self) -> None:
+        while len(read(self.session.folder / "till.jsonl")) < len(self.bills):
             await asyncio.sleep(0.1)
 
 
 class Customers:
-    def __init__(self, session: LargeSession):
+    def __init__(self, session: LargeSession, faults: list[dict]):
         self.session, self.stories, self.observers = session, Stories(session), Observers(session)
         self.wallets = LargeWallets(session)
-        self.first_absence: int | None = None
+        self.faults, self.polls = faults, session.folder / "faults.jsonl"
 
     async def pay(self, rate: float, patience_s: float, overtime_s: float) -> None:
         session, stories = self.session, self.stories
@@ -173,17 +187,25 @@ class Customers:
             (1.5, stories.pay_by_a_wrong_clock),
             *[(1.0, stories.spend_received_money), (2.0, stories.deposit_twice)] * bool(session.tokens),
         ]
+
+        async def every(interval_s: float, story, until: int | None = None) -> None:
+            async def tell(due: int) -> None:
+                async with _softly(session, story.__name__):
+                    await story(due)
+
+            await session.every(interval_s, tell, until)
+
         try:
             async with asyncio.timeout((session.until - now()) / SECOND + patience_s):
                 await asyncio.sleep((session.began - now()) / SECOND)
                 await asyncio.gather(
-                    session.every(1 / rate, stories.pay),
-                    *(session.every(interval_s, story, quiet) for interval_s, story in mischief),
+                    every(1 / rate, stories.pay),
+                    *(every(interval_s, story, quiet) for interval_s, story in mischief),
                     self._try_their_memory(quiet),
                     self._use_the_wallet(overtime_s),
-                    session.every(0.5, self.observers.ask_archives, quiet),
-                    session.every(0.2, self.observers.ask_status, quiet),
-                    session.every(0.1, self.observers.note_load),
+                    every(0.5, self.observers.ask_archives, quiet),
+                    every(0.2, self.observers.ask_status, quiet),
+                    every(0.1, self.observers.note_load),
                 )
         except TimeoutError:
             session.journal.write("out of patience")
@@ -195,29 +217,36 @@ class Customers:
             await self.wallets.run()
 
     async def _try_their_memory(self, at: int) -> None:
-        session = self.session
+        """Of the last payments before any validator was seen away, and before each absence of the schedule."""
+        session, at_risk = self.session, list[Payment]()
         await asyncio.sleep((at - now()) / SECOND)
-        if self.first_absence:
-            before = [p for p in session.confirmed if session.confirmed_at[p.id] < self.first_absence]
-            at_risk = [payment for payment in before if payment.payer in self.stories.signers][-AT_RISK:]
-            gateway = session.random.randrange(len(session.network.gateways))
-            rivals = [self.stories.spend_once_more(payment) for payment in at_risk]
-            await asyncio.gather(*rivals, *(session.submit(payment, gateway, "retry") for payment in at_risk[-5:]))
+        polls = (it for it in read(self.polls) if it["state"] != "ready" and it["asked"] > session.began)
+        failures = Counter((poll["last_good"], poll["validator"]) for poll in polls)
+        first_seen = sorted(last_good for (last_good, _), count in failures.items() if count > 1)[:1]
+        planned = [session.began + fault["at_s"] * SECOND for fault in self.faults if fault["kind"] in ABSENT]
+        for absence in sorted(first_seen + planned):
+            before = [p for p in session.confirmed if session.confirmed_at[p.id] < absence + SECOND]
+            last = [payment for payment in before if payment.payer in self.stories.signers][-AT_RISK:]
+            at_risk += [payment for payment in last if payment not in at_risk]
+        gateway = session.random.randrange(len(session.network.gateways))
+        rivals = [self.stories.spend_once_more(payment) for payment in at_risk]
+        await asyncio.gather(*rivals, *(session.submit(payment, gateway, "retry") for payment in at_risk[-5:]))
 
-    async def poll(self, validator: int, url: str) -> None:
-        """Writes down each change in what a validator's `/ready` says, and each answer but the usual one."""
-        await asyncio.sleep(POLL_S * validator / self.session.network.quorum.n)
-        was, last_good = "ready", now()
-        while True:
-            asked, state = now(), await state_of(url)
-            if state != "ready" or was != "ready":
-                self.session.journal.write("poll", validator=validator, asked=asked, state=state, last_good=last_good)
-            if state == "ready":
-                last_good = asked
-            elif was != "ready" and asked > self.session.began:
-                self.first_absence = self.first_absence or last_good + int(2 * POLL_S * SECOND)
-            was = state
-            await asyncio.sleep(POLL_S)
+    async def open(self) -> None:
+        command = [sys.executable, "-m", roll_call.__name__, self.polls, *self.session.network.validators]
+        pipes = dict.fromkeys(("stdin", "stdout"), asyncio.subprocess.PIPE)
+        self.roll_call = await asyncio.create_subprocess_exec(*command, **pipes, cwd=Path(__file__).parents[2])
+        await asyncio.gather(self.stories.open(), self.roll_call.stdout.readline())
+
+    @contextlib.asynccontextmanager
+    async def calling_the_roll(self):
+        self.roll_call.stdin.write(b"\n")
+        try:
+            yield
+        finally:
+            self.roll_call.stdin.close()
+            if code := await self.roll_call.wait():
+                self.session.journal.write("broken", what="the roll call", error=f"it ended with {code}")
 
     async def ask_about_everything(self) -> None:
         session, turns = self.session, asyncio.Semaphore(LOOKUPS_AT_ONCE)
@@ -283,28 +312,30 @@ async def customers(
     session: LargeSession, faults: list[dict], seconds: float, rate: float, patience_s: float, overtime_s: float
 ) -> None:
     """Says `ready`, is told the start, says `paid` when it has, and ends when it has asked the archives."""
-    actors, journal = Customers(session), session.journal
+    actors, journal = Customers(session, faults), session.journal
     session.suspects = liars(faults)
-    await actors.stories.open()
+    await actors.open()
     print("ready", flush=True)
     session.began = await _told() * SECOND
     session.until = session.began + int(seconds * SECOND)
     journal.write("started", at=session.began, until=session.until, extras=["beside"])
     journal.write("schedule", zero=session.began, faults=[f | {"for_s": f.get("for_s") or seconds} for f in faults])
     try:
-        async with _meanwhile(*(actors.poll(*validator) for validator in enumerate(session.network.validators))):
+        async with actors.calling_the_roll():
             await actors.pay(rate, patience_s, overtime_s)
         print("paid", flush=True)
-        await archives_have_passed(session, now())
-        await actors.ask_about_everything()
-        journal.write("finished")
+        await _within(session, "the archives", CATCH_UP_S + overtime_s, archives_have_passed(session, now()))
+        async with _softly(session, "asking the archives"):
+            await actors.ask_about_everything()
+            journal.write("finished")
         until = now() + (LAST_STEPS_S + overtime_s) * SECOND
-        async with _softly(session, "the archive's evidence, or the till", until):
+        async with _softly(session, "the archive's evidence, or the wallet's history", until):
             await save_evidence(session)
-            await actors.wallets.close()
+            await actors.wallets.look_up()
+        steps = [_within(session, "the till", (until - now()) / SECOND, actors.wallets.await_the_till())]
         if session.tokens:
-            async with _softly(session, "emptying the accounts", now() + (LAST_STEPS_S + overtime_s) * SECOND):
-                await _empty_the_accounts(session)
+            steps += [_within(session, "emptying accounts", LAST_STEPS_S + overtime_s, _empty_the_accounts(session))]
+        await asyncio.gather(*steps)
     finally:
         await actors.observers.stop()
 
@@ -336,17 +367,54 @@ async def _empty_the_accounts(session: Session) -> None:
     await asyncio.gather(*map(empty, due))
 
 
-async def _audit(session: Session, name: str, start: int, at_s: float, overtime_s: float) -> None:
-    """One cut from two sources. Of its payments it keeps the same sample as of a reader's."""
+async def _audit_the_cut(session: Session, *options: str, **notes) -> None:
+    """Of its payments it keeps the same sample as of a reader's. All of them would take gigabytes."""
+    out, into = os.pipe()
+    with (session.folder / "audit.jsonl").open("w") as kept:
+        grep = await asyncio.create_subprocess_exec(*SIEVE, stdin=out, stdout=kept, env=BYTEWISE)
+    try:
+        listing = f"/proc/{os.getpid()}/fd/{into}"
+        await session.command("audit", *options, "--cut", "cut.json", "--jsonl", listing, **notes)
+    finally:
+        os.close(out)
+        os.close(into)
+        await grep.wait()
+
+
+async def _audit_early(session: Session, name: str, start: int, at_s: float, overtime_s: float) -> None:
+    """One cut from two sources."""
     first, second = ("validators", "archive-0") if at_s < NO_FAULT_S else ("archive-0", "network")
     await asyncio.sleep((start - now()) / SECOND + at_s)
     notes = {"step": "cut", "auditor": name, "timeout_s": 60 + overtime_s}
     async with _softly(session, "an audit"):
-        with tempfile.TemporaryDirectory() as folder, (session.folder / "audit.jsonl").open("w") as kept:
-            await session.command("audit", "--from", first, "--save-cut", "cut.json", **notes)
-            options = ["--from", second, "--cut", "cut.json", "--jsonl", f"{folder}/all"]
-            await session.command("audit", *options, **notes)
-            await (await asyncio.create_subprocess_exec(*SIEVE, f"{folder}/all", stdout=kept, env=BYTEWISE)).wait()
+        await session.command("audit", "--from", first, "--save-cut", "cut.json", **notes)
+        await _audit_the_cut(session, "--from", second, **notes)
+
+
+@contextlib.asynccontextmanager
+async def _auditing_it_all(session: Session, name: str, archive: int | None, until: int):
+    """Each reader audits the same cut from another archive. This says `read` once it needs the network no more."""
+
+    async def audit(export: str) -> None:
+        async with _softly(session, "an audit", now() + LAST_AUDIT_S * SECOND):
+            cut = await cut_before(session.network, archive, until)
+            (session.folder / "cut.json").write_text(json.dumps(cut))
+            notes = {"step": "cut", "auditor": name, "timeout_s": LAST_AUDIT_S}
+            await _audit_the_cut(session, "--from", f"archive-{archive}", "--export", export, **notes)
+
+    def is_fetched(manifest: Path) -> bool:
+        return manifest.exists() and any(cut_lengths(json.loads(manifest.read_text())["cut"]))
+
+    if archive is None:
+        yield
+        return
+    with tempfile.TemporaryDirectory() as export:
+        async with _meanwhile(audit(export)) as [auditing]:
+            yield
+            while not (auditing.done() or is_fetched(Path(export, "export.json"))):
+                await asyncio.sleep(0.1)
+            print("read", flush=True)
+            await auditing
 
 
 async def _await_receipts(session: Session, file: Path) -> None:
@@ -364,7 +432,13 @@ async def _await_receipts(session: Session, file: Path) -> None:
 
 
 async def reader(
-    session: Session, name: str, validators: list[int], audit_at_s: float | None, overtime_s: float, nice: int
+    session: Session,
+    name: str,
+    validators: list[int],
+    audit_at_s: float | None,
+    audit_archive: int | None,
+    overtime_s: float,
+    nice: int,
 ) -> None:
     """Says `ready`, is told the start, and is told a time up to which it must read."""
     file, (out, into) = session.folder / f"reader-{name}.jsonl", os.pipe()
@@ -375,21 +449,28 @@ async def reader(
     os.close(into)
     os.nice(nice)  # Beside a large load, the audits take only what the reader leaves.
     logs = Logs(session, validators if session.network.archives else [])
+
+    async def catch_up(until: int) -> None:
+        while follow.returncode is None and past_perfect(file) < until:
+            await asyncio.sleep(0.1)
+        await archives_have_passed(session, until)
+
     try:
         print("ready", flush=True)
         start = await _told() * SECOND
-        audits = [_audit(session, name, start, audit_at_s, overtime_s)] if audit_at_s else []
-        async with _meanwhile(logs.follow(), *audits) as (_, *audits):
-            until = await _told() * SECOND
-            while follow.returncode is None and past_perfect(file) < until:
-                await asyncio.sleep(0.1)
-            await archives_have_passed(session, until)
-            async with _softly(session, "an audit", until + (LAST_STEPS_S + overtime_s) * SECOND):
-                await asyncio.gather(*audits)
-        await logs.catch_up()
-        async with _softly(session, "the wait for receipts"):
-            await _await_receipts(session, file)
-        session.journal.write("read", name=name, code=follow.returncode, took=now() - until)
+        audits = [_audit_early(session, name, start, audit_at_s, overtime_s)] if audit_at_s else []
+        async with contextlib.AsyncExitStack() as to_the_end:
+            async with _meanwhile(logs.follow(), *audits) as (_, *audits):
+                until = await _told() * SECOND
+                await to_the_end.enter_async_context(_auditing_it_all(session, name, audit_archive, until))
+                await _within(session, f"{name}, or an archive", CATCH_UP_S + overtime_s, catch_up(until))
+                async with _softly(session, "an audit", until + (LAST_STEPS_S + overtime_s) * SECOND):
+                    await asyncio.gather(*audits)
+            await _within(session, "copying logs", CATCH_UP_S + overtime_s, logs.catch_up())
+            await _within(session, "the wait for receipts", CATCH_UP_S + overtime_s, _await_receipts(session, file))
+            session.journal.write("read", name=name, code=follow.returncode, took=now() - until)
+            with contextlib.suppress(ProcessLookupError):
+                follow.kill()
     finally:
         with contextlib.suppress(ProcessLookupError):
             follow.kill()

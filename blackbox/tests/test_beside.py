@@ -8,7 +8,7 @@ from pathlib import Path
 
 from .. import machines
 from ..check import History
-from ..check.beside import Sample
+from ..check.beside import Sample, _certainly_away
 from ..check.registry import SLOW, checks_of
 from ..journal import SECOND
 from ..protocol.bounds import Quorum
@@ -118,6 +118,11 @@ def fail_an_audit(h: Sample) -> None:
     h.commands("cut")[1]["code"] = 1
 
 
+def audit_from_one_source(h: Sample) -> None:
+    for command in h.commands("cut"):
+        command["arguments"][command["arguments"].index("--from") + 1] = "archive-0"
+
+
 def change_a_digest(h: Sample) -> None:
     h.commands("cut")[1]["lines"][0]["digest"] = "00"
 
@@ -160,7 +165,7 @@ SPOILERS = {
     "the_banks_end_with_the_balances_that_the_payments_give": [mint_a_cent, unbalance_the_books],
     "no_double_spend_is_left_pending": [leave_a_rival_pending],
     "the_wallet_pays_and_the_till_shows_every_bill": [lose_a_taking],
-    "every_reader_audited_a_cut_from_two_sources": [fail_an_audit],
+    "every_reader_audited_a_cut_from_two_sources": [fail_an_audit, audit_from_one_source],
     "a_cut_has_one_digest_and_every_vote_under_it": [change_a_digest, audit_one_vote_fewer],
     "every_reader_and_archive_ends_with_every_confirmed_payment": [lose_a_payment],
     "what_is_called_confirmed_has_a_quorum": [confirm_a_loser],
@@ -172,6 +177,17 @@ SPOILERS = {
     "each_copied_log_is_one_signed_chain_with_every_vote_given_out": [cut_a_log_short, drop_a_seal],
     "every_absence_is_shown_as_a_gap_and_has_no_vote_in_it": [hide_the_gap, vote_in_a_gap],
 }
+
+
+class Absences(unittest.TestCase):
+    def test_silence_shows_one_only_in_a_pause_and_refusal_always(self):
+        def spans(state, pauses):
+            polls = [{"state": state, "asked": at * SECOND, "at": (at + 1) * SECOND} for at in (0, 2, 4)]
+            return [(span["start"], span["end"]) for span in _certainly_away(polls, pauses)]
+
+        self.assertEqual(spans("silent", []), [])
+        self.assertEqual(spans("silent", [(SECOND, 9 * SECOND)]), [(3_100_000, 3_900_000)])
+        self.assertEqual(spans("refused", []), [(1_100_000, 3_900_000)])
 
 
 class EveryCheckCanFail(unittest.TestCase):
@@ -189,6 +205,16 @@ class EveryCheckCanFail(unittest.TestCase):
             if check.failure != SLOW:
                 with self.subTest(name):
                     self.assertEqual(list(check.run(sample))[:3], [])
+
+    def test_a_rival_that_nobody_stamped_need_not_end(self):
+        sample, check = pickle.loads(self.saved), BESIDE["no_double_spend_is_left_pending"]
+        leave_a_rival_pending(sample)
+        lookup = sample.events["lookup"][-1]
+        lookup["payment"] = replace(lookup["payment"], salt=bytes(16))
+        sample.events["sent"].append({"payment": lookup["payment"], "kind": "rival", "at": 0})
+        for votes in (0, 1):
+            lookup["body"]["votes"] = votes
+            self.assertEqual(len(list(check.run(sample))), votes)
 
     def test_each_spoiled_record_has_a_new_finding(self):
         for name, spoilers in SPOILERS.items():
