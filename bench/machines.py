@@ -68,7 +68,7 @@ class Abandoned(Exception):
 
 def traffic():
     """For each node on this machine, the bytes sent and received on those of its connections that are still open."""
-    listing = subprocess.run(["ss", "-tinpHO"], capture_output=True, text=True, check=False).stdout
+    listing = subprocess.run(["timeout", "3", "ss", "-tinpHO"], capture_output=True, text=True, check=False).stdout
     by_pid, by_node = {}, {}
     for line in listing.splitlines():
         if pid := re.search(r"pid=(\d+)", line):
@@ -161,7 +161,7 @@ class Run:
         if meeting["missing"]:
             self.notes[f"missing_at_{stage}"] = meeting["missing"]
         if self.host == self.layout.readers[0]:
-            missing = [f"without {host}" for host in meeting["missing"]]
+            missing = [f"without {len(meeting['missing'])}:", *meeting["missing"][:8]] if meeting["missing"] else []
             print(f"{self.name}: {stage} after {meeting['time'] - self.seed:.0f} s", *missing, file=sys.stderr, flush=True)
         return meeting
 
@@ -336,7 +336,7 @@ class Run:
         paid = self.meet("paid", receipts, payers, paid_by + SAVING_S + 1 - time.time())
         self.tell("record", math.ceil(paid["time"]))
         receipts, read_by = sum(paid["values"].values()), time.time() + scenario.catch_up_s
-        self.notes["traffic"] = traffic()
+        self.notes["traffic"] = traffic() if self.host in self.placed else {}
         if "watch" in self.processes:
             with ThreadPoolExecutor(4) as pool:
                 list(pool.map(self.take_rivals, self.layout.loads))
