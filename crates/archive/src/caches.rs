@@ -49,7 +49,7 @@ const MAX_KEPT: usize = 512;
 
 /// A bundle's votes of round 0.
 pub(crate) struct Certified {
-    /// As [`Parcel::certificates`].
+    /// As [`tallyline_protocol::Parcel::certificates`].
     pub certificates: Bytes,
     /// The payments that have a quorum among them.
     pub confirmed: Bitmap,

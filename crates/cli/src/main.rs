@@ -47,6 +47,6 @@ fn main() {
     tallyline_service::logging::init_at(cli.command.log_level());
     tallyline_service::raise_descriptor_limit();
     let outcome = cli.command.run().and_then(|()| output::check());
-    tallyline_service::amendments::finish_canvasses(commands::pay::time_to_linger(began));
+    tallyline_service::amendments::finish_canvasses(commands::paying::time_to_linger(began));
     exit::now(outcome.map_or_else(|error| exit::report(&error), |()| 0))
 }

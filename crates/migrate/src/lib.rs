@@ -5,7 +5,7 @@
 //! | A validator's or witness's [`log`], an [`archive`] | The nodes read the old files, so the folder only gets its number. |
 //! | Statements | A [`Closing`] names the last one of format 1. |
 //! | A [`Bank`] | Its journal and the closing give one opening order for each account. |
-//! | A [`wallet`], and [`tills`] | They are written anew, by the wallet's own code. |
+//! | A [`wallet()`], and [`tills`] | They are written anew, by the wallet's own code. |
 //!
 //! Each step can be killed and repeated. Whatever is replaced is kept, unchanged, in a folder named `format-1` beside it.
 

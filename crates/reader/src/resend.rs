@@ -69,7 +69,7 @@ impl Backoff {
         self.due
     }
 
-    /// It has been given to a [`Resender`].
+    /// It has been given to a `Resender`.
     pub fn handle_sent(&mut self, now: Timestamp) {
         self.due = now + self.age(now).min(MAX_BACKOFF * CONFIRMATION_DEADLINE);
     }

@@ -4,7 +4,7 @@
 //! For each payment, `step` says what the validators are to be asked next. `proposals` puts the votes that support that
 //! together, and `lanes` paces what is sent. Nothing need survive a restart, since the logs show how far each payment has got.
 //!
-//! [`expiry`] decides whether a payment request can still be paid.
+//! [`expiry()`] decides whether a payment request can still be paid.
 
 mod expiry;
 mod lanes;

@@ -6,7 +6,7 @@
 //!
 //! While a delivery node or another archive brings the proofs, the first feed only names its payments: see [`Delivered`].
 //!
-//! [`Bookmark`] and [`CatchUp`] decide; this file does the I/O.
+//! [`Bookmark`] and [`CatchUp`](catch_up::CatchUp) decide; this file does the I/O.
 
 mod bookmark;
 mod catch_up;

@@ -3,9 +3,9 @@
 //! A process's disks may be an old copy, or another process may be running, and nothing local shows either. So every decision
 //! is a payment, and validators confirm a payment only if its signer knew all the earlier ones of that line.
 //!
-//! - Deposits and orders are payments of the [`treasury`]. A process has *started* once one of its own has a receipt, and is
+//! - Deposits and orders are payments of the `treasury`. A process has *started* once one of its own has a receipt, and is
 //!   *superseded* once its books show a higher one that is not its own.
-//! - Withdrawals and pay-backs are payments on the customer's own line, made at that account's [`desk`]. They spend the money
+//! - Withdrawals and pay-backs are payments on the customer's own line, made at that account's `desk`. They spend the money
 //!   that they move, so no disk's age can make any.
 //! - An answer that a later order could make false is given only with the receipt of a treasury run that was signed after the
 //!   request came. A superseded process gets none.

@@ -18,7 +18,7 @@ use tallyline_protocol::{Currency, MAX_RUN_BILLS, Network, Retry};
 use tallyline_service::{Clock, SystemClock, write_atomic};
 use tallyline_wallet::{Bill, Declined, Error, PaymentState, Pending, Wallet};
 
-use super::pay::{HAND_OVER, Paying, explain};
+use super::paying::{HAND_OVER, Paying, explain};
 use crate::exit::Usage;
 
 /// How many runs the wallet is given at once. The next is then ready whenever one ends.

@@ -6,7 +6,7 @@ use anyhow::Result;
 use tallyline_protocol::{Amount, PayBack, PaymentId, Reference};
 use tallyline_wallet::{Error, Pending, Refund, Requests, Wallet};
 
-use super::pay::{Paying, explain};
+use super::paying::{Paying, explain};
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:

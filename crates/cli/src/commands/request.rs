@@ -13,7 +13,7 @@ use tallyline_protocol::{Amount, Network, PaymentRequest, Timestamp};
 use tallyline_service::{Clock, SystemClock, write_atomic};
 use tallyline_wallet::{Error, Inquirer, Mark, RequestState, Requests, Till};
 
-use super::pay::explain;
+use super::paying::explain;
 use crate::exit::Usage;
 use crate::tills;
 use crate::wallets::WalletLocation;

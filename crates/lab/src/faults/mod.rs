@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `pause`, `kill`, `kill_entry_point`, `reboot`, `old_disk`, `empty_disk` | The [driver](crate::nodes::driver), from outside, to the real program. |
 //! | `cut`, `slow` | A TCP [`proxy`] between the validator and its clients. Its witness stays in reach. |
-//! | `skew`, `slow_disk`, `power_loss` | The clock and the [`disk`] that the [`wrapper`] gives the validator. A witness can lose power too. |
+//! | `skew`, `slow_disk`, `power_loss` | The clock and the disk that the [`wrapper`] gives the validator. A witness can lose power too. |
 //! | `backdate`, `postdate`, `equivocate`, `deny`, `withhold` | A [`liar`] that holds the validator's keys, in front of it. |
 
 mod kind;

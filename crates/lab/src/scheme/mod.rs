@@ -1,7 +1,7 @@
 //! The whole scheme around the fleet: real banks, merchants' tills, money that is spent again, and settlement.
 //!
 //! Before the load, a shard's [`customers`] get their [`funding`] from the [`banks`]. During it, their [`tills`] hear of
-//! payments and spend them [`onward`]. The [`bookkeeper`] settles beside it, and ends by checking the [`books`].
+//! payments and spend them [`onward`]. The [`bookkeeper`] settles beside it, and ends by checking the [books](crate::books).
 
 mod banks;
 mod bookkeeper;

@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use smallvec::SmallVec;
 use tallyline_protocol::{PaymentId, Terms, Timestamp};
 
-use super::signing::Draft;
+use super::draft::Draft;
 use super::{PATIENCE, Payer};
 use crate::judging::{Judge, Verdict};
 use crate::{Action, Bill, Declined, Now, Task, Ticket, Topic, TopicalTask, Wait};

@@ -2,6 +2,7 @@
 
 mod answers;
 mod bank;
+mod draft;
 mod filing;
 mod jobs;
 mod old_line;
@@ -285,7 +286,8 @@ impl Payer {
             self.list.want();
             if self.list.age(now) >= PROMISED {
                 self.news.want();
-                // Its allowance may be revoked, and nothing proves a cancel dead where others' yeses hold its range.
+                // Ask the bank, since the cancel's allowance may be revoked, and nothing proves a cancel dead where others' yeses
+                // hold its range.
                 self.bank.question.want();
             }
         }

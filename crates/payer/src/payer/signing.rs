@@ -7,11 +7,12 @@ use foldhash::HashSet;
 use rayon::prelude::*;
 use sha2::{Digest, Sha256};
 use tallyline_protocol::{
-    Account, Amount, Invalid, MAX_LIFETIME, MAX_RUN_BILLS, Offset, PROMISED, Payment, PaymentId, Range,
-    Reference, RequestReference, Run, Salt, SecretKey, Terms, Timestamp,
+    MAX_LIFETIME, MAX_RUN_BILLS, Offset, PROMISED, Payment, PaymentId, Range, RequestReference, Run, Salt,
+    SecretKey, Terms, Timestamp,
 };
 
 use super::Payer;
+use super::draft::Draft;
 use super::jobs::Job;
 use crate::line::Names;
 use crate::{Bill, Declined, Entry, Now, Record, Task, Ticket, Topic};
@@ -49,15 +50,6 @@ pub(super) struct OpenRun {
     closes_at: Timestamp,
 }
 
-/// A payment that has yet to be given its range.
-pub(super) struct Draft {
-    payee: Account,
-    amount: Amount,
-    reference: Reference,
-    issued_at: Timestamp,
-    deadline: Timestamp,
-}
-
 /// The drafts that are signed together. Each was judged without the others, so none may bear on another.
 #[derive(Default)]
 struct Plan {
@@ -76,7 +68,8 @@ impl Signer {
         self.random.iter_mut().zip(fresh).for_each(|(byte, fresh)| *byte = byte.wrapping_add(fresh));
     }
 
-    /// Two devices whose payments keep killing each other must get out of step. An id is as good as random.
+    /// Pauses for a random time after repeated deaths, so that two devices whose payments keep killing each other get out of
+    /// step. The id supplies the randomness.
     pub fn handle_death(&mut self, now: Timestamp, id: PaymentId) {
         self.open_run = None;
         if let Some(doublings) = self.tries.checked_sub(2) {
@@ -85,7 +78,7 @@ impl Signer {
         }
     }
 
-    /// The bytes are shown to others, so they must say nothing of the next.
+    /// Draws random bytes. Others will see them, so they must reveal nothing of the next draw.
     fn draw(&mut self) -> [u8; 16] {
         let hash = |label: u8| {
             <[u8; 32]>::from(Sha256::new().chain_update([label]).chain_update(self.random).finalize())
@@ -93,23 +86,6 @@ impl Signer {
         let drawn = hash(0);
         self.random = hash(1);
         drawn.as_chunks().0[0]
-    }
-}
-
-impl Draft {
-    pub fn new(
-        payee: Account,
-        amount: Amount,
-        reference: Reference,
-        (issued_at, deadline): (Timestamp, Timestamp),
-    ) -> Result<Self, Declined> {
-        if amount.0 == 0 {
-            return Err(Declined::Invalid(Invalid::ZeroAmount));
-        }
-        if payee.key.has_small_order() {
-            return Err(Declined::Invalid(Invalid::WeakKey));
-        }
-        Ok(Self { payee, amount, reference, issued_at, deadline })
     }
 }
 
@@ -199,7 +175,7 @@ impl Payer {
             let Some(draft) = self.consider(now, ticket) else { continue };
             let bill = self.jobs.get(ticket).topics.first().copied();
             let room = self.line.limit().0.saturating_sub(start.0);
-            // If later payments kept joining, the run would never end, and this bill would wait for ever.
+            // Let nothing behind a bill join the open run. Otherwise the run might never end, and the bill would wait for ever.
             if is_joining && bill.is_some() {
                 break;
             }

@@ -112,7 +112,7 @@ impl Archives {
                 return Ok(visit.find_old(question).await?.then_some(None));
             }
             let statement = if question.is_over { Some(visit.expiry(question.request).await?) } else { None };
-            // After the statement, so that no payment can come between the two unseen.
+            // Search only after getting the statement, so that no payment can be confirmed unseen between the two.
             try_join(visit.find_order(question), visit.find_former(question)).await?;
             Ok(statement.transpose().inspect_err(|&reason| reasons.lock().push(reason)).ok())
         };
@@ -286,7 +286,8 @@ impl Visit<'_> {
         self.find(&format!("pays_back={original}"), order, is_ours).await.map(drop)
     }
 
-    /// The list starts at the highest range. Whatever lies below a confirmed payment was signed before that was confirmed.
+    /// The payments that the account has paid back since this time, unless too many pages would have to be read. The list starts
+    /// at the highest range. Whatever lies below a confirmed payment was signed before that was confirmed.
     async fn paid_back_since(&self, since: Timestamp) -> Result<Option<Vec<PaymentId>>, CallError> {
         let path = format!("accounts/{}/payments?direction=outgoing&limit={PAGE}", self.archives.account);
         let (mut cursor, mut originals) = (None, Vec::new());

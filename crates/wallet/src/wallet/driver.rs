@@ -34,9 +34,9 @@ struct Write {
     log: Log,
     records: Vec<Record>,
     receipts: HashMap<PaymentId, Proven>,
-    /// One that is due, and whether the payer was idle.
+    /// The checkpoint to file afterwards, if one is due, and whether the payer was idle.
     checkpoint: Option<(Checkpoint, bool)>,
-    /// It outlasts the log.
+    /// Declared after the log so that it is dropped later, since the wallet counts as closed once this is gone.
     shared: Arc<Shared>,
 }
 
@@ -276,7 +276,8 @@ fn file(shared: &Shared, checkpoint: &Checkpoint, is_idle: bool) {
         // With no name, it would be freed while the lock is held.
         let forgotten = shared.state.lock().payer.handle_filed(checkpoint);
         drop(forgotten);
-        // The program may be about to end, and its runtime waits for this thread but not for a merge's.
+        // An idle wallet waits for the merges here. The program may be about to end, and its runtime waits for this thread but
+        // not for a merge's.
         if is_idle { shared.storage.finish_merges() } else { Ok(()) }
     });
     if let Err(error) = filed {
@@ -337,7 +338,8 @@ async fn ask_news(shared: Arc<Shared>) {
     shared.tell(|state, now| state.payer.handle_news(now, News { network: shared.inquirer.amended(), time }));
 }
 
-/// It stops when the bank cannot answer. Whoever waits for the money asks the bank again, and so brings more.
+/// Gives the bank the void votes that were saved with these entries, and stops if it cannot answer. Whoever waits for the money
+/// asks the bank again, which starts another try.
 async fn hand_to_bank(shared: Arc<Shared>, entries: Vec<u64>) {
     for entry in entries {
         let hand = async {

@@ -31,7 +31,8 @@ use crate::lazy_client::LazyClient;
 
 /// How many parcels may wait for the caller. Beyond that the streams are not read.
 const MAX_UNTAKEN: usize = 256;
-/// A process with thousands of watches that is short of time finds every node late. If they all fetched, it would never catch up.
+/// How many fetches may be under way at once. A process with thousands of watches that is short of time finds every node late. If
+/// they all fetched, it would never catch up.
 const MAX_FETCHES: usize = 128;
 
 /// Where each archive's list resumes, by the archive's base URL.

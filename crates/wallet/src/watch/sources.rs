@@ -42,7 +42,7 @@ pub(super) async fn follow_nodes(shared: Arc<Shared>, lane: usize) {
         // A stream that had served well is resumed, since only its node can tell whether this device has missed anything.
         if stream.has_answered && began.elapsed() > PROMISED && !matches!(error, CallError::Malformed(_)) {
             backoff.reset();
-            // All the tills of a node that has died are here at once.
+            // Pause for a random time, since all the tills of a node that has died get here at once.
             let (pause, mut roles) = (random::within(Duration::ZERO..SPARED_FOR), shared.roles.subscribe());
             drop(timeout(pause, roles.wait_for(|roles| !roles.can_spare(lane))).await);
         } else {
@@ -81,7 +81,7 @@ pub(super) async fn follow_archive(shared: Arc<Shared>, index: usize, mut cursor
         };
         let is_needed = |roles: &Roles| roles.holds_archives() || roles.summons != summons;
         drop(timeout(pause, roles.wait_for(is_needed)).await);
-        // A delivery node can give any number of reasons.
+        // Keep visits some time apart, since a delivery node can cause any number of summonses.
         if !roles.borrow().holds_archives() {
             sleep(Backoff::LONGEST.saturating_sub(began.elapsed())).await;
         }

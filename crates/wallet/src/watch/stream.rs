@@ -201,8 +201,8 @@ impl<'a> Stream<'a> {
             if lacking.is_empty() {
                 return Ok(ControlFlow::Continue(()));
             }
-            // An archive has then taken its word back, and will name them again if they are the account's. A delivery node has
-            // dropped them, or made them up.
+            // The last fetch brought nothing, so stop. An archive has then taken its word back, and will name them again if they
+            // are the account's. A delivery node has dropped them, or made them up.
             if lacking == asked {
                 self.shared.change(|roles| roles.summons += u64::from(matches!(self.seat, Seat::Node(_))));
                 return Ok(ControlFlow::Continue(()));

@@ -15,7 +15,7 @@ use tallyline_protocol::{BankIndex, PaymentId, ProofFile, SecretKey, Terms};
 use tallyline_service::write_atomic;
 use tallyline_wallet::{Error, Fate, Mark, Wallet, WalletOptions};
 
-use super::pay::explain;
+use super::paying::explain;
 use crate::exit::Usage;
 use crate::wallets::RouteArgs;
 

@@ -10,7 +10,7 @@ use tallyline_wallet::{Declined, Error};
 use utoipa::ToSchema;
 
 use super::Shop;
-use crate::commands::pay::explain;
+use crate::commands::paying::explain;
 
 /// Minor units, in decimal digits. A request may also give a JSON integer.
 #[derive(Clone, Copy, ToSchema)]
