@@ -14,9 +14,10 @@ use tallyline_protocol::{PaymentId, Quorum, ValidatorSet};
 use crate::address::{Address, Bitmap, Location};
 use crate::tally::{HeldBallot, confirms};
 
-/// A generation of ids lasts this long, which outlasts a hedge's delay, within these bounds on its size.
-const GENERATION: Duration = Duration::from_secs(1);
-const GENERATION_PAYMENTS: RangeInclusive<usize> = 110_000..=450_000;
+/// Ids are kept in two tables, each for a span of time. A span lasts this long, which
+/// outlasts a hedge's delay, within these bounds on its size.
+const SPAN: Duration = Duration::from_secs(1);
+const SPAN_PAYMENTS: RangeInclusive<usize> = 110_000..=450_000;
 /// Five seconds, with a tenth of the peak hedged.
 const MAX_COPIES: usize = 1 << 17;
 /// Later copies of one payment are counted, but not listed.
@@ -24,9 +25,9 @@ const MAX_LISTED: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Splits {
-    /// Where each id was last seen. The newer generation is first.
+    /// Where each id was last seen. The newer span is first.
     seen: [HashMap<PaymentId, Location>; 2],
-    generation_ends: Duration,
+    span_ends: Duration,
     now: Duration,
     copies: BTreeMap<Location, Share>,
     /// By their oldest copy, with which they are forgotten.
@@ -60,13 +61,9 @@ impl Splits {
 
     /// Returns the earlier bundles that share a payment with this one. Their ballots are now to be counted.
     pub fn handle_bundle(&mut self, bundle: Address, ids: &[PaymentId]) -> Vec<Address> {
-        let most = if self.now < self.generation_ends {
-            GENERATION_PAYMENTS.end()
-        } else {
-            GENERATION_PAYMENTS.start()
-        };
+        let most = if self.now < self.span_ends { SPAN_PAYMENTS.end() } else { SPAN_PAYMENTS.start() };
         if self.seen[0].len() >= *most {
-            self.generation_ends = self.now + GENERATION;
+            self.span_ends = self.now + SPAN;
             self.seen.swap(0, 1);
             self.seen[0].clear();
         }

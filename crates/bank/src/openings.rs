@@ -37,7 +37,7 @@ pub async fn run(bank: Arc<Bank>, config: Config) -> Result<Infallible> {
         let path = file.clone();
         let hash = spawn_blocking(move || hash_of(&path)).await.map_err(io::Error::other)?;
         let hash = hash.map_err(|error| ConfigError::new(&file, error))?;
-        if bank.with(move |writer| Ok(writer.teller.books.head().openings != Some(hash))).await? {
+        if bank.with(move |writer| Ok(writer.teller.books.overview().openings != Some(hash))).await? {
             read(&bank, &file).await?;
             bank.with(move |writer| writer.take([Fact::Opened(hash)])).await?;
         }

@@ -191,12 +191,12 @@ impl Writer {
         }
         self.teller.books.handle_saved(|account, row| self.directory.show(account, row));
         self.count(&facts);
-        let (head, calendar) = (self.teller.books.head(), self.teller.calendar());
-        let restore = head.restore.map(|point| point.0);
+        let (overview, calendar) = (self.teller.books.overview(), self.teller.calendar());
+        let restore = overview.restore.map(|point| point.0);
         self.status.send_replace(Status {
             phase: self.teller.phase(),
             has_opened: self.has_opened,
-            has_accounts: head.accounts > 0,
+            has_accounts: overview.accounts > 0,
             calendar,
             recovery: Recovery { restore, missing_accounts: 0, waiting_orders: self.callers.len() },
             journal_entries: self.journal.count(),
@@ -224,9 +224,9 @@ impl Writer {
                 }
             }
         }
-        let head = self.teller.books.head();
-        metrics.accounts.set(head.accounts as i64);
-        metrics.incomplete.set(head.restore.is_some().into());
+        let overview = self.teller.books.overview();
+        metrics.accounts.set(overview.accounts as i64);
+        metrics.incomplete.set(overview.restore.is_some().into());
         metrics.failed_pay_backs.inc_by(self.teller.failed_pay_backs() - metrics.failed_pay_backs.get());
     }
 

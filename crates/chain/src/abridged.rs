@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{Body, Network, Payment, Round, wire};
 
-use crate::payload::MARK;
+use crate::payload::FORMAT_TAG;
 use crate::{Cast, Entry, Kept, Salt, Yes};
 
 /// An entry with stretches cut out of its payload.
@@ -32,7 +32,7 @@ impl Abridged {
     /// `None` if nothing can be left out.
     pub(crate) fn new(entry: &Entry, salt: Salt) -> Option<Self> {
         let (_, mut unread): (usize, _) =
-            postcard::take_from_bytes(entry.payload.strip_prefix(&MARK)?).ok()?;
+            postcard::take_from_bytes(entry.payload.strip_prefix(&FORMAT_TAG)?).ok()?;
         let (mut kept, mut omissions, mut uncopied) = (Vec::new(), Vec::new(), &entry.payload[..]);
         for (position, (stamp, body)) in entry.head.stamps.iter().zip(&entry.bodies).enumerate() {
             let (casts, after): (Vec<Cast>, _) = postcard::take_from_bytes(unread).ok()?;

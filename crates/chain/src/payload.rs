@@ -7,7 +7,7 @@ use tallyline_protocol::wire;
 use crate::{Cast, Entry, Error};
 
 /// How a payload begins. A payload of format 1 began with its number of stamps, which was never as high as these bytes would say.
-pub(crate) const MARK: [u8; 2] = [0xff, 0x7f];
+pub(crate) const FORMAT_TAG: [u8; 2] = [0xff, 0x7f];
 
 /// An entry's payload.
 #[derive(Deserialize)]
@@ -24,13 +24,13 @@ impl<'a> Payload<'a> {
         let count = wire::encode(&casts.len());
         let slices = slices(count.len() + casts.iter().map(Bytes::len).sum::<usize>());
         let length = wire::encode(&slices.len());
-        let parts = [&MARK[..], &count].into_iter().chain(casts.iter().map(|casts| &casts[..]));
+        let parts = [&FORMAT_TAG[..], &count].into_iter().chain(casts.iter().map(|casts| &casts[..]));
         parts.chain([&length[..], &slices]).collect::<Vec<_>>().concat().into()
     }
 
     /// The lines of format 1 are closed, so its entries add nothing to the table.
     pub fn decode(entry: &'a Entry) -> Result<Self, Error> {
-        let payload = match entry.payload.strip_prefix(&MARK) {
+        let payload = match entry.payload.strip_prefix(&FORMAT_TAG) {
             Some(payload) => wire::decode(payload).ok(),
             None => Some(Self { casts: vec![Vec::new(); entry.head.stamps.len()], slices: &[] }),
         };
@@ -40,5 +40,5 @@ impl<'a> Payload<'a> {
 
 /// Whether the table was still empty after this entry, because it is the first of its log or is of format 1.
 pub fn precedes_every_vote(entry: &Entry) -> bool {
-    !entry.payload.starts_with(&MARK)
+    !entry.payload.starts_with(&FORMAT_TAG)
 }

@@ -5,7 +5,7 @@ use tallyline_protocol::Retry;
 use crate::Error;
 
 /// Set in the length prefix of a farewell.
-pub(crate) const MARK: u32 = 1 << 31;
+pub(crate) const FLAG: u32 = 1 << 31;
 pub(crate) const MAX_BYTES: usize = 512;
 
 /// The frame that tells the peer of `error`, prefix included, unless the link is past telling.
@@ -15,7 +15,7 @@ pub(crate) fn encode(error: &Error) -> Option<Vec<u8>> {
     }
     let reason = error.to_string();
     let reason = &reason.as_bytes()[..reason.floor_char_boundary(MAX_BYTES - 1)];
-    let prefix = (MARK | (1 + reason.len() as u32)).to_be_bytes();
+    let prefix = (FLAG | (1 + reason.len() as u32)).to_be_bytes();
     Some([&prefix[..], &[u8::from(error.retry() == Retry::Later)], reason].concat())
 }
 

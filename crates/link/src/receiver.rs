@@ -107,7 +107,7 @@ impl<S: AsyncRead + Unpin> Receiver<S> {
         }
         let bytes = u32::from_be_bytes(self.prefix);
         if self.is_farewell() {
-            return Ok((bytes - farewell::MARK) as usize);
+            return Ok((bytes - farewell::FLAG) as usize);
         }
         let bytes = bytes as usize;
         if bytes > self.max_frame {
@@ -117,7 +117,7 @@ impl<S: AsyncRead + Unpin> Receiver<S> {
     }
 
     fn is_farewell(&self) -> bool {
-        let length = u32::from_be_bytes(self.prefix).checked_sub(farewell::MARK);
+        let length = u32::from_be_bytes(self.prefix).checked_sub(farewell::FLAG);
         length.is_some_and(|length| length as usize <= farewell::MAX_BYTES)
     }
 

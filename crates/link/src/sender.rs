@@ -78,7 +78,7 @@ impl Sender {
     }
 
     fn announce(&mut self, frame: &[u8]) -> Result<()> {
-        let (bytes, max_bytes) = (frame.len(), farewell::MARK as usize - 1);
+        let (bytes, max_bytes) = (frame.len(), farewell::FLAG as usize - 1);
         if bytes > max_bytes {
             return Err(Error::Oversized { bytes, max_bytes });
         }

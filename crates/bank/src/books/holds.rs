@@ -14,7 +14,7 @@ impl<R: Rows> Books<R> {
         let is_to_a_customer = payee.bank == self.treasury.bank && !payee.is_the_banks();
         let is_received =
             format == Format::Two && is_to_a_customer && payer != payee && payer != self.treasury;
-        if Some(issued_at) > self.head.lost_until || !is_received {
+        if Some(issued_at) > self.overview.lost_until || !is_received {
             return Ok(false);
         }
         let standing = self.standing(&payee.key)?;
@@ -51,8 +51,8 @@ impl<R: Rows> Books<R> {
 
     /// Raises `lost_until`, and counts the payments in the books that this puts in doubt.
     pub(super) fn hold_until(&mut self, time: Timestamp) -> Result<()> {
-        let from = self.head.lost_until.map_or(Timestamp::ZERO, |until| Timestamp(until.0 + 1));
-        self.head.lost_until = self.head.lost_until.max(Some(time));
+        let from = self.overview.lost_until.map_or(Timestamp::ZERO, |until| Timestamp(until.0 + 1));
+        self.overview.lost_until = self.overview.lost_until.max(Some(time));
         let mut next = Some(Key::posting(from, &PaymentId([0; 32])));
         let last = Key::posting(time, &PaymentId([0xff; 32]));
         while let Some(first) = next.filter(|&first| first <= last)

@@ -31,7 +31,7 @@ pub use unclaimed::Unclaimed;
 
 use crate::{Error, Result};
 
-const HEAD: &str = "head";
+const OVERVIEW: &str = "head";
 
 /// One bank's books.
 #[derive(Clone, Debug)]
@@ -39,7 +39,7 @@ pub struct Books<R> {
     rows: R,
     quorum: Quorum,
     treasury: Account,
-    head: Head,
+    overview: Overview,
     /// The accounts that have changed since [`Self::handle_saved`].
     changed: HashMap<PublicKey, Standing>,
     unsaved: Vec<Fact>,
@@ -49,7 +49,7 @@ pub struct Books<R> {
 
 /// What the books know of the bank as a whole.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Head {
+pub struct Overview {
     /// The end of the treasury's highest confirmed deposit or order.
     pub treasury_end: Offset,
     /// The latest time in any [`Order::Check`].
@@ -71,13 +71,17 @@ pub struct Head {
 impl<R: Rows> Books<R> {
     /// The books of `bank` that `rows` hold.
     pub fn open(rows: R, quorum: Quorum, bank: BankIndex) -> Result<Self> {
-        let head = rows.get(&Key::note(HEAD))?.map(|head| decode(&head)).transpose()?.unwrap_or_default();
+        let overview = rows
+            .get(&Key::note(OVERVIEW))?
+            .map(|overview| decode(&overview))
+            .transpose()?
+            .unwrap_or_default();
         let treasury = Account::treasury(bank);
         Ok(Self {
             rows,
             quorum,
             treasury,
-            head,
+            overview,
             changed: HashMap::default(),
             unsaved: Vec::new(),
             has_met_a_repeat: false,
@@ -103,15 +107,15 @@ impl<R: Rows> Books<R> {
                 let awaited = self.made(account, Movement::Deposit, name)?.is_none().then(|| name.clone());
                 self.standing_mut(account)?.unsettled.insert(*payment, awaited.clone()) != Some(awaited)
             }
-            Fact::Opened(hash) => self.head.openings.replace(*hash) != Some(*hash),
+            Fact::Opened(hash) => self.overview.openings.replace(*hash) != Some(*hash),
             &Fact::Skipped(point) => {
                 let treasury = self.standing_mut(&self.treasury().key)?;
                 treasury.settled.insert(Range::below(point));
                 treasury.floor = point;
-                self.head.restore.replace(point) != Some(point)
+                self.overview.restore.replace(point) != Some(point)
             }
             Fact::Complete(time) => {
-                self.head.restore.take().map(|_| self.head.kept_until = Some(*time)).is_some()
+                self.overview.restore.take().map(|_| self.overview.kept_until = Some(*time)).is_some()
             }
         };
         if let Fact::Confirmed(entry) = &mut fact {
@@ -136,7 +140,7 @@ impl<R: Rows> Books<R> {
                 show(account, &row);
             }
         }
-        self.rows.set(Key::note(HEAD), Some(&wire::encode(&self.head)));
+        self.rows.set(Key::note(OVERVIEW), Some(&wire::encode(&self.overview)));
     }
 
     /// The bank's treasury.
@@ -145,8 +149,8 @@ impl<R: Rows> Books<R> {
     }
 
     /// What they know of the bank as a whole.
-    pub fn head(&self) -> &Head {
-        &self.head
+    pub fn overview(&self) -> &Overview {
+        &self.overview
     }
 
     /// Where the rows are kept.

@@ -157,7 +157,7 @@ impl<R: Rows> Books<R> {
         }
         standing.paid += amount;
         if entry.payer == treasury {
-            self.head.treasury_end = self.head.treasury_end.max(entry.range.end);
+            self.overview.treasury_end = self.overview.treasury_end.max(entry.range.end);
         } else if !entry.by_bank {
             standing.count_for_the_day(entry.timestamp, amount);
         } else if let Some(PayBack { original, .. }) = PayBack::from_reference(&entry.reference) {
@@ -212,14 +212,14 @@ impl<R: Rows> Books<R> {
             crate::Error::Inconsistent("its treasury has given an order that this version cannot read");
         match Order::from_reference(&entry.reference).ok_or(unknown)? {
             Order::Check { paid_back_until } => {
-                self.head.paid_back_until = self.head.paid_back_until.max(paid_back_until);
-                if let Some(time) = paid_back_until.filter(|_| self.head.restore.is_some()) {
+                self.overview.paid_back_until = self.overview.paid_back_until.max(paid_back_until);
+                if let Some(time) = paid_back_until.filter(|_| self.overview.restore.is_some()) {
                     self.hold_until(time)?;
                 }
             }
             Order::PayBack { payment } => self.write(Key::returning(&payment), &()),
             Order::Open { account, paid_before, paid_back_until } => {
-                let lost_until = self.head.lost_until;
+                let lost_until = self.overview.lost_until;
                 let standing = self.standing_mut(&account)?;
                 // What is held stays held, even if this opening is an old one that has turned up.
                 let paid_back_until = paid_back_until.max(lost_until.filter(|_| standing.held > 0));
@@ -227,7 +227,7 @@ impl<R: Rows> Books<R> {
                 standing.paid_before = standing.paid_before.max(paid_before);
                 standing.paid_back_until = standing.paid_back_until.max(paid_back_until);
                 let is_first = !std::mem::replace(&mut standing.was_opened, true);
-                self.head.accounts += u64::from(is_first);
+                self.overview.accounts += u64::from(is_first);
             }
             Order::Change { account, control, .. } => self.change_generations(&account, |standing| {
                 let generation = Generation(entry.range.start.0);

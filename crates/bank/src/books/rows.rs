@@ -26,7 +26,7 @@ pub trait Rows {
 /// What a row is about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Table {
-    /// The books' head, and the feeds' cursors.
+    /// The books' overview, and the feeds' cursors.
     Notes,
     /// Each account's standing.
     Accounts,

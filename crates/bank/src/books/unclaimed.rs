@@ -100,7 +100,7 @@ impl<R: Rows> Books<R> {
             let unclaimed =
                 Unclaimed { id, issued_at, payer, payee: payee.key, amount: entry.range.amount() };
             self.write(Key::unclaimed(&payer, &id), &unclaimed);
-            self.head.unclaimed += 1;
+            self.overview.unclaimed += 1;
         }
         Ok(())
     }

@@ -186,10 +186,10 @@ impl<R: Rows> Teller<R> {
 
     /// The operator says that every order has been repeated since the skip to `restore`. Says whether no skip now awaits that.
     pub fn handle_complete(&mut self, now: Now, restore: Option<Offset>) -> Result<bool> {
-        if self.phase() == Phase::Started && restore == self.books.head().restore {
+        if self.phase() == Phase::Started && restore == self.books.overview().restore {
             self.books.handle_fact(Fact::Complete(self.calendar().date(now) + MAX_ISSUED_AHEAD))?;
         }
-        Ok(self.books.head().restore.is_none())
+        Ok(self.books.overview().restore.is_none())
     }
 
     /// Does all that can be done now. `random` must be fresh, since salts and runs are named by it.
@@ -234,7 +234,7 @@ impl<R: Rows> Teller<R> {
     pub fn phase(&self) -> Phase {
         match self.treasury.own_end {
             None => Phase::Starting,
-            Some(end) if end < self.books.head().treasury_end => Phase::Superseded,
+            Some(end) if end < self.books.overview().treasury_end => Phase::Superseded,
             Some(_) => Phase::Started,
         }
     }

@@ -56,9 +56,9 @@ impl PayBacks {
 impl<R: Rows> Teller<R> {
     /// After a skip any account may be open, so nothing goes back until the operator has repeated its orders.
     pub(super) fn pay_backs_due(&self) -> Option<Timestamp> {
-        let (head, pay_backs) = (self.books.head(), &self.pay_backs);
-        let may_have_work = pay_backs.none_at != Some(head.unclaimed);
-        (head.restore.is_none() && may_have_work).then_some(pay_backs.next_batch)
+        let (overview, pay_backs) = (self.books.overview(), &self.pay_backs);
+        let may_have_work = pay_backs.none_at != Some(overview.unclaimed);
+        (overview.restore.is_none() && may_have_work).then_some(pay_backs.next_batch)
     }
 
     pub(super) fn find_pay_backs(&mut self, now: Now) -> Result<()> {
@@ -67,7 +67,7 @@ impl<R: Rows> Teller<R> {
         }
         self.pay_backs.next_batch = now.steady + BETWEEN_BATCHES;
         let mut banks = VecDeque::from(self.books.banks_with_unclaimed()?);
-        self.pay_backs.none_at = banks.is_empty().then_some(self.books.head().unclaimed);
+        self.pay_backs.none_at = banks.is_empty().then_some(self.books.overview().unclaimed);
         self.pay_backs.after.retain(|bank, _| banks.binary_search(bank).is_ok());
         banks.rotate_left(banks.partition_point(|&bank| Some(bank) <= self.pay_backs.last_bank));
         let mut turns = 0;
@@ -87,7 +87,7 @@ impl<R: Rows> Teller<R> {
                 let is_due = self.books.is_due_back(&owed.payee, &owed.id)?;
                 if (standing.was_opened && !is_due)
                     || is_absurd
-                    || Some(owed.issued_at) <= self.books.head().kept_until
+                    || Some(owed.issued_at) <= self.books.overview().kept_until
                 {
                     self.books.keep(&owed);
                 } else if (self.pay_backs.is_on || is_due)
@@ -105,7 +105,7 @@ impl<R: Rows> Teller<R> {
 
     /// Whether a payment may go back now. If not, the treasury is asked for the orders that will allow it.
     pub(super) fn may_pay_back(&mut self, arrival: Arrival, owed: &Unclaimed, is_ordered: bool) -> bool {
-        let is_covered = is_ordered && Some(owed.issued_at) <= self.books.head().paid_back_until;
+        let is_covered = is_ordered && Some(owed.issued_at) <= self.books.overview().paid_back_until;
         if !is_covered {
             self.treasury.wanted_until = self.treasury.wanted_until.max(Some(owed.issued_at));
             self.treasury.wants_a_check |= !self.treasury.spender.is_busy();

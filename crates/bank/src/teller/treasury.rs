@@ -182,7 +182,7 @@ impl<R: Rows> Teller<R> {
     fn sign_treasury_run(&mut self, now: Now) -> Result<()> {
         let (account, is_starting) = (self.books.treasury(), self.phase() == Phase::Starting);
         let standing = self.books.standing(&account.key)?;
-        if is_starting && self.books.head().restore.is_some() {
+        if is_starting && self.books.overview().restore.is_some() {
             // A check that is lost may have allowed any payment so far to go back.
             self.treasury.wanted_until = Some(self.calendar().date(now) + MAX_ISSUED_AHEAD);
         }
@@ -203,7 +203,8 @@ impl<R: Rows> Teller<R> {
         self.order_pay_backs(pay_backs, &mut plan)?;
         let paid_back_until = self.paid_back_until();
         let needs_a_run = std::mem::take(&mut self.treasury.wants_a_check) || is_starting;
-        if (needs_a_run && plan.drafts.is_empty()) || paid_back_until > self.books.head().paid_back_until {
+        if (needs_a_run && plan.drafts.is_empty()) || paid_back_until > self.books.overview().paid_back_until
+        {
             plan.drafts.push(self.draft(Order::Check { paid_back_until }));
         }
         if !plan.drafts.is_empty() {
@@ -313,9 +314,9 @@ impl<R: Rows> Teller<R> {
             .map(|it| if it.amount == amount { Ok(()) } else { Err(Refused::Conflict(movement, it.amount)) }))
     }
 
-    /// What the books' head will say once the next run is confirmed.
+    /// What the books' overview will say once the next run is confirmed.
     fn paid_back_until(&self) -> Option<Timestamp> {
-        self.books.head().paid_back_until.max(self.treasury.wanted_until)
+        self.books.overview().paid_back_until.max(self.treasury.wanted_until)
     }
 
     fn draft(&self, order: Order) -> Draft {

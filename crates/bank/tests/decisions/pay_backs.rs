@@ -131,7 +131,7 @@ fn after_a_skip(world: &mut World) -> Process {
 }
 
 fn complete(world: &World, bank: &mut Process) {
-    let restore = bank.teller.books.head().restore;
+    let restore = bank.teller.books.overview().restore;
     assert!(bank.teller.handle_complete(world.now, restore).unwrap());
 }
 

@@ -16,13 +16,13 @@ export class BrowserJournal implements Journal {
 
   private constructor(
     private readonly database: IDBDatabase,
-    private readonly release: () => Promise<void>,
+    private readonly unlock: () => Promise<void>,
   ) {}
 
   /** Opens or makes the journal. It throws `in_use` while any tab has it open. */
   static async open(name: string): Promise<BrowserJournal> {
     const key = `tallyline/${name}`;
-    const release = await lock(key);
+    const unlock = await lock(key);
     try {
       const opening = indexedDB.open(key, 1);
       opening.onupgradeneeded = (event) => {
@@ -30,9 +30,9 @@ export class BrowserJournal implements Journal {
         // Chromium reports lost data only once, so add a line that fails its checksum, which reports it for good.
         if ("dataLoss" in event && event.dataLoss === "total") lines.add("the browser lost this journal");
       };
-      return new BrowserJournal(await result(opening), release);
+      return new BrowserJournal(await result(opening), unlock);
     } catch (error) {
-      await release();
+      await unlock();
       throw error;
     }
   }
@@ -76,7 +76,7 @@ export class BrowserJournal implements Journal {
 
   async close(): Promise<void> {
     this.database.close();
-    await this.release();
+    await this.unlock();
   }
 }
 
@@ -92,9 +92,9 @@ function lock(key: string): Promise<() => Promise<void>> {
   return new Promise((resolve, reject) => {
     const held: Promise<unknown> = navigator.locks.request(key, { ifAvailable: true }, (granted) => {
       if (!granted) return reject(new TallylineError("in_use", `another tab has ${key} open`, true));
-      return new Promise<void>((release) =>
+      return new Promise<void>((unlock) =>
         resolve(async () => {
-          release();
+          unlock();
           await held;
         }),
       );

@@ -38,7 +38,7 @@ export class FileJournal implements Journal {
   private constructor(
     private readonly path: string,
     private readonly file: FileHandle,
-    private readonly release: () => Promise<void>,
+    private readonly unlock: () => Promise<void>,
     readonly identity: string,
   ) {
     this.#rows = new RowFiles(`${path}.index`);
@@ -50,16 +50,16 @@ export class FileJournal implements Journal {
     // The lock and the notes lie beside the file itself, whichever link leads there. Only a file that exists has a real path.
     await (await open(name, "a", 0o600)).close();
     const path = await realpath(name);
-    const release = await lock(path);
+    const unlock = await lock(path);
     try {
       // The new file needs a lock of its own.
-      if (await renewIfOverwritten(path)) return await release().then(() => FileJournal.open(path));
+      if (await renewIfOverwritten(path)) return await unlock().then(() => FileJournal.open(path));
       const file = await open(path, "a+", 0o600);
       await syncFolder(dirname(path));
       const { ino, birthtimeNs } = await file.stat({ bigint: true });
-      return new FileJournal(path, file, release, `${ino}-${birthtimeNs}`);
+      return new FileJournal(path, file, unlock, `${ino}-${birthtimeNs}`);
     } catch (error) {
-      await release();
+      await unlock();
       throw error;
     }
   }
@@ -123,7 +123,7 @@ export class FileJournal implements Journal {
   async close(): Promise<void> {
     this.#rows.close();
     await this.file.close();
-    await this.release();
+    await this.unlock();
   }
 
   async #resume(kind: string): Promise<string | undefined> {

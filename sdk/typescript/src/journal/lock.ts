@@ -12,28 +12,28 @@ import { ensure, TallylineError } from "../error.js";
 const MAX_SOCKET_PATH_BYTES = 103;
 
 /** Gives a lock back. */
-type Release = () => Promise<void>;
+type Unlock = () => Promise<void>;
 
 /**
  * Locks a file twice. The lock in the folder beside it holds across containers, but only for one of the file's names. The lock on
  * its inode holds for every name, hard links and mounts included, but only within a container.
  */
-export async function lock(path: string): Promise<Release> {
-  const releases: Release[] = [];
-  const release = async () => void (await Promise.all(releases.splice(0).map((it) => it())));
+export async function lock(path: string): Promise<Unlock> {
+  const unlocks: Unlock[] = [];
+  const unlock = async () => void (await Promise.all(unlocks.splice(0).map((it) => it())));
   try {
-    if (process.platform !== "win32") releases.push(await lockFolder(`${path}.lock`));
+    if (process.platform !== "win32") unlocks.push(await lockFolder(`${path}.lock`));
     const { dev, ino } = await stat(path, { bigint: true });
-    releases.push(await lockName(`tallyline-${dev}-${ino}`, path));
-    return release;
+    unlocks.push(await lockName(`tallyline-${dev}-${ino}`, path));
+    return unlock;
   } catch (error) {
-    await release();
+    await unlock();
     throw error;
   }
 }
 
 /** Each claimant announces itself and only then looks for others that are alive, so of two that race at least one backs off. */
-async function lockFolder(folder: string): Promise<Release> {
+async function lockFolder(folder: string): Promise<Unlock> {
   await mkdir(folder, { recursive: true });
   const handle = await open(folder, "r");
   const shortPath = (name: string) => {
@@ -43,7 +43,7 @@ async function lockFolder(folder: string): Promise<Release> {
   };
   const own = randomBytes(8).toString("hex");
   let server: Server | undefined;
-  const release = async () => {
+  const unlock = async () => {
     server?.close();
     await rm(join(folder, own), { force: true });
   };
@@ -60,9 +60,9 @@ async function lockFolder(folder: string): Promise<Release> {
       if (await isAlive(shortPath(other))) throw inUse(folder);
       await rm(join(folder, other), { force: true });
     }
-    return release;
+    return unlock;
   } catch (error) {
-    await release();
+    await unlock();
     throw error;
   } finally {
     await handle.close();
@@ -70,7 +70,7 @@ async function lockFolder(folder: string): Promise<Release> {
 }
 
 /** Linux and Windows let only one process listen on a name that is in no folder. */
-async function lockName(name: string, path: string): Promise<Release> {
+async function lockName(name: string, path: string): Promise<Unlock> {
   const prefixes: Partial<Record<NodeJS.Platform, string>> = { linux: "\0", win32: "\\\\.\\pipe\\" };
   const prefix = prefixes[process.platform];
   if (!prefix) return lockFolder(join("/tmp", name));

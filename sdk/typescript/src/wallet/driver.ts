@@ -113,7 +113,7 @@ export class Driver {
     this.#courier = new Courier(network, options);
     [this.archives, this.patienceMs] = [this.#courier.archives, options.patienceMs ?? 30_000];
     const onFailure = (error: unknown) => this.stop(error);
-    const onEnd = (id: Hex) => this.#release(id);
+    const onEnd = (id: Hex) => this.#letGo(id);
     this.store = new Store({ ...options, account, archives: this.archives, onEnd, onFailure });
     this.ledger = this.store.ledger;
     this.#open.showing(this.store.passes);
@@ -135,7 +135,7 @@ export class Driver {
     this.#failure ??= error;
     this.#open.end();
     for (const waiter of this.#waiters) waiter.reject(error);
-    for (const id of this.#wanted.keys()) this.#release(id);
+    for (const id of this.#wanted.keys()) this.#letGo(id);
   }
 
   /** What is left of the patience of a caller who has waited for its turn since then. */
@@ -508,7 +508,7 @@ export class Driver {
   }
 
   /** Stops working on a payment, and tells its callers. */
-  #release(id: Hex): void {
+  #letGo(id: Hex): void {
     for (const tell of this.#wanted.get(id)?.callers ?? []) tell(this.#verified.get(id));
     this.#deliveries.get(id)?.scope.end();
     const together = this.#together.get(id);
