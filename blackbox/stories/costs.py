@@ -1,6 +1,7 @@
 """What a lying validator, a lying archive or a customer can cost the real processes, in time, memory and disk."""
 
 import asyncio
+import contextlib
 import hashlib
 import os
 import time
@@ -19,11 +20,13 @@ from ..record.auditor import key_in
 from ..record.customer import Customer
 from ..record.direct import Direct, greet
 from ..record.impostors import server
+from ..record.impostors.link import Link
 from ..record.impostors.validator import Packed, Validator, pack
 from ..rig import Node
+from ..rig.lines import BACK, Line
 from .archives import give
 from .registry import story
-from .stage import Stage, comes_true, expect, need, resident_mib, verdict
+from .stage import Broken, Stage, comes_true, expect, need, resident_mib, verdict
 
 ALL, NONE = Ballot(), Ballot(b"\xff" * 128)
 
@@ -351,3 +354,44 @@ async def a_bank_crowds_anothers_pay_backs(stage: Stage) -> str:
     await expect(has_gone_back, "the payer is paid back", 45)
     flooding.cancel()
     return "the payer is paid back"
+
+
+@story("B11 D26", is_timed=True)
+async def a_liar_breaks_its_log_beside_a_slow_one(stage: Stage) -> str:
+    """An honest validator answers at 2 kB/s. One of two settlements in a row must succeed, in 28 s."""
+    liar, line = await liar_at(stage, 5), Line(stage.named("validator")[4].settings()["listen"])
+    await stage.pay(*await stage.customers())
+    liar.previous, line.harm = bytes(32), {BACK: "narrows"}
+    await asyncio.sleep(25)
+    slow = stage.session.network_with("slow", validators=[{}] * 4 + [{"address": line.address}])
+    for attempt in ("first", "second"):
+        done = await stage.session.command("settle", "--statements", "books", network=slow, timeout_s=28)
+        if not done["code"]:
+            return f"the {attempt} settlement is made"
+    raise Broken(f"two settlements failed: {done}")
+
+
+@story("D48", is_in_ci=False)
+async def a_liar_sends_answers_that_swell(stage: Stage) -> str:
+    """Each of 1 MiB decodes to 16. First it fills its log's queue, with stamps on a bundle that it withholds."""
+    rig, liar = stage.rig, await liar_at(stage, 5)
+    reader = rig.spawn("reader", [rig.tallyline, "follow", "--network", rig.network, "--json", "--memory-mib", 64])
+    payment, victims = await stage.pay(*await stage.customers()), (reader.pid, stage.named("archive")[0].pid)
+    await need(lambda: payment.id in (rig.folder / "logs" / "reader.log").read_text(), "the reader follows")
+    await need(lambda: len(liar.followers) > len(stage.named("archive")), "they all follow the liar")
+    before = list(map(resident_mib, victims))
+    for stamps in [pack([Stamp(b"\7" * 32, ALL)] * 1024)] * 47:
+        liar.seal(stamps)
+    await asyncio.sleep(1)
+    answer = b"\1" + bytes(32) + b"\0\0" + listed([b"\0\0"] * 524_000)
+
+    async def flood(link: Link, writer: asyncio.StreamWriter) -> None:
+        with contextlib.suppress(OSError):
+            for _ in range(70):
+                link.send(answer)
+                await asyncio.wait_for(writer.drain(), 3)
+
+    await asyncio.gather(*(flood(*follower) for follower in liar.followers.items()))
+    await asyncio.sleep(15)
+    grown = [resident_mib(pid) - mib for pid, mib in zip(victims, before)]
+    return verdict(max(grown) <= 300, f"a reader and an archive grew by {grown} MiB")

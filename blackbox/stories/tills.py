@@ -8,15 +8,17 @@ from collections.abc import AsyncIterator
 from typing import Any
 
 from ..journal import SECOND, now
+from ..processes import Pid
 from ..protocol.account import Account
 from ..protocol.payment import Payment
 from ..record.customer import Customer
 from ..record.direct import Direct
-from ..rig import amending
+from ..rig import Node, amending
+from ..rig.disks import SmallDisk
 from ..rig.lines import BACK, OUT, Line
 from .clocks import restart_with_a_clock
 from .registry import story
-from .stage import Stage, expect, need, verdict
+from .stage import Stage, comes_true, expect, need, verdict
 
 BOTH: dict[str, Any] = {"variants": ("cli", "sdk"), "is_in_ci": False}
 PRICE = 100
@@ -324,3 +326,31 @@ async def a_request_ends_though_clocks_differ(stage: Stage, variant: str) -> str
     await shop.pays_back([latecomer])
     await expect(lambda: stage.has_balance(racer, 0 if has_paid else PRICE), "only a sale's money stays")
     return f"the request is {state}, and the late payment goes back"
+
+
+@story("D17 D33", is_in_ci=False)
+async def a_tills_disk_fills_before_a_sale(stage: Stage) -> str:
+    """The till is killed before the expiry, and started after it while the archives are down."""
+    rig, shop, archives = stage.rig, Shop(stage, "cli"), stage.named("archive")
+    argv = [rig.tallyline, "wallet", "watch", "--network", rig.network, "--wallet", shop.folder, "--json"]
+    _, first = await shop.pay(await shop.open("cake", 60))
+    request = await shop.open("tea", 12)
+    disk = SmallDisk(rig, till := Node("till", 0, Pid(0), list(map(str, argv)), str(shop.folder / "till"), ""))
+    running = rig.spawn("till", till.argv)
+    await need(lambda: first in (rig.folder / "logs" / "till.log").read_text(), "the till runs")
+    disk.fill()
+    buyer, _ = await shop.pay(request)
+    await comes_true(running.poll, 2)
+    running.kill()
+    running.wait()
+    await stage.stop(*archives)
+    disk.make_room()
+    disk.leave()
+    await asyncio.sleep((request["expires_at"] - now()) / SECOND + 0.2)
+    async with shop.till():
+        await asyncio.sleep(3)
+        rig.start(archives)
+        await stage.ready(*archives)
+        await shop.ends_as("tea", "paid")
+        await asyncio.sleep(5)
+    return verdict(await stage.has_balance(buyer, 0), "the request is paid, and the money stays")

@@ -4,6 +4,7 @@ import asyncio
 import shutil
 from pathlib import Path
 
+from ..record.http import call
 from ..rig import Node, amending
 from ..rig.disks import SmallDisk
 from .registry import story
@@ -92,3 +93,29 @@ async def the_record_of_drafts_rots(stage: Stage) -> str:
     rig.start([validator])
     await stage.ready(validator, witness)
     return verdict(not signs(east) and signs(west), "it signs only the first draft")
+
+
+@story("B20 D22 D25 D31", is_in_ci=False)
+async def every_copy_of_a_sales_bundle_rots(stage: Stage) -> str:
+    """Before any archive has read it, and behind the checkpoints. Its payee then posts the receipt."""
+    rig, (payer, shop), (filler, sink) = stage.rig, await stage.customers(), await stage.customers()
+    stage.prune_soon(3600)
+    await stage.stop(*stage.named("bank"), *stage.named("delivery"), *stage.named("archive"))
+    sale = await stage.pay(payer, shop, 100)
+    for _ in range(600):
+        await stage.pay(filler, sink)
+    await stage.stop(*(pairs := stage.named("validator") + stage.named("witness")), *stage.named("gateway"))
+    for file in (file for node in pairs for file in Path(node.data).glob("*.log")):
+        if (at := file.read_bytes().find(sale.signature)) >= 0:
+            flip(file, at)
+    rig.start(list(rig.nodes.values()))
+    await need(lambda: stage.has_balance(sink, filler.offset), "the later payments are credited", 30)
+    await need(lambda: stage.has_balance(shop, 0), "the sale is not", 0)
+
+    async def is_taken() -> bool:
+        url = f"{stage.session.network.archives[0]}/v1/receipts"
+        return (await call("POST", url, {"proof": stage.session.receipts[sale]})).status == 200
+
+    await expect(is_taken, "an archive takes the receipt")
+    await expect(lambda: stage.has_balance(shop, 100), "the sale is credited")
+    return "the sale is credited"

@@ -13,15 +13,17 @@ Each script's description was read, and then the first test in its row: all of a
 The verdicts are model-labelled. [A second reading](review-of-changed-tests.md#the-retired-reproductions) of 32 rows found six tests narrower than their scripts.
 A third reading took every other row that had said `test`, `counted` or `gone`. It set each script's description beside the whole of its tests, but not their helpers, and for `counted` and `gone` beside their names.
 Cases were restored in this order: those that could lose money or give a wrong answer, those that a stranger or a customer can cause, and those that need one liar.
+A fourth reading set each of the 21 `counted` scripts' descriptions beside the whole of its tests. For 15 the test sets up the case and bounds its cost. One test did not have its script's case at all, and two had only a helper function, so those three became stories.
+The rows of the other three say what is left out. Of the 23 `narrower` scripts, 20 became stories too.
 The restored stories all held. They were not run on the programs that had the bugs, which are of format 1, so they have not been seen to fail.
 
 | Verdict | Scripts | Meaning |
 |---|---|---|
 | test | 126 | That test sets up the same case and asserts the same outcome. It may use scripted peers or a simulated disk where the script had processes. |
-| narrower | 23 | The test covers the fix, and leaves out the part of the script that the row names. |
-| counted | 21 | The script measured a real process's time or memory under attack. The test sets up that attack on the part that was at fault, and bounds its work, bytes or virtual time. **It would miss a new cost in another part.** |
+| narrower | 3 | The test covers the fix, and leaves out the part of the script that the row names. |
+| counted | 18 | The script measured a real process's time or memory under attack. The test sets up that attack on the part that was at fault, and bounds its work, bytes or virtual time. **It would miss a new cost in another part.** |
 | ported | 30 | The same faults, workload and limits on time and memory, unless a note says otherwise. Waits that only tell late from never are now two minutes. Scripts' `--control` cases are dropped. |
-| restored | 39 | Its test was narrower or only counted, so a story now runs the case with real processes, under the script's limits on time, memory and disk. Waits that only tell late from never are two minutes. |
+| restored | 62 | Its test was narrower or only counted, so a story now runs the case with real processes, under the script's limits on time, memory and disk. Waits that only tell late from never are two minutes. |
 | gone | 12 | The mechanism that is named no longer exists. The test shows what happens in its place. |
 | moved | 7 | These time the lab on pinned cores, and are in [bench/overload](../../bench/overload), on their own small rig. Only `splitting-gateway` changed, to sign format 2. |
 
@@ -41,8 +43,8 @@ A name with a slash is a run of `python3 -m blackbox promises`. One in quotes is
 | bank/junk-is-archived, security/unknown-bank-fills-archives | restored | `stories/a-stranger-posts-from-an-unknown-bank`, `of_a_suspended_bank_s_payments_only_the_backlog_is_kept_from_the_validators_and_doubtful_ones_go_apart`. It has the second script's workload. |
 | bank/liars-copies, bank/repeated-stamps | restored | `stories/a-liar-votes-for-copies`, `stories/a-liar-repeats-stamps`, `a_double_voters_copies_are_not_gathered_for_each_other_and_its_vote_still_counts`, `a_copy_that_was_set_aside_counts_again_with_a_new_vote_and_not_with_a_repeated_stamp` |
 | security/lying-archive-bank-memory | restored | `stories/an-archive-gives-a-bank-a-huge-page`, `a_page_with_more_items_or_bytes_than_an_honest_one_is_not_read` |
-| bank/lying-archive-floods-a-bank | counted | `an_extract_that_repeats_stamps_places_and_payments_takes_no_longer_than_to_read` |
-| bank/one-archive-stops-a-bank, bank/stranded-payment | narrower | `a_bank_that_was_moved_needs_one_archive_and_neither_a_gateway_nor_its_operator`. **Not tried:** an archive that lies to the moved bank. |
+| bank/lying-archive-floods-a-bank | counted | `an_extract_that_repeats_stamps_places_and_payments_takes_no_longer_than_to_read`. **Not tried:** a bank that is made to start many such checks. The test has no limit on time or work, so only a hang would fail it. |
+| bank/one-archive-stops-a-bank, bank/stranded-payment | restored | `stories/a-moved-bank-is-lied-to`, `a_bank_that_was_moved_needs_one_archive_and_neither_a_gateway_nor_its_operator` |
 | bank/padded-history | restored | `stories/liars-pad-a-history`, `liars_fresh_forgeries_do_not_lengthen_a_history` |
 | bank/pay-backs-starved | restored | `stories/a-bank-crowds-anothers-pay-backs`, `no_bank_keeps_anothers_payer_from_being_paid_back` |
 | bank/receipt-not-refilled | test | `receipts_outlive_the_loss_of_each_archives_disk_in_turn` |
@@ -57,28 +59,28 @@ A name with a slash is a run of `python3 -m blackbox promises`. One in quotes is
 | known/bank-restarts-with-no-archive | test | `a_bank_that_restarts_with_no_archive_answers_with_a_horizon_and_is_not_ready` |
 | known/default-mirror-shares-the-disk | test | `a_bank_s_mirror_must_be_named_and_on_another_disk` |
 | known/init-again-replaces-moved-keys | test | `init_makes_no_key_for_a_role_that_has_moved_to_its_own_machine` |
-| known/old-draft-stops-an-added-bank | narrower | `a_bank_whose_key_has_two_indexes_takes_the_one_in_use_or_asks`. **Not tried:** a bank that starts; it shows only which index is chosen. |
+| known/old-draft-stops-an-added-bank | restored | `stories/a-banks-old-draft-is-completed`, `a_bank_whose_key_has_two_indexes_takes_the_one_in_use_or_asks` |
 | known/one-archive-halts-the-network | test | `one_of_three_archives_does_not_hold_up_pruning_and_is_filled_by_the_others` |
-| known/one-of-two-archives-returns, validator/full-disk-wedges | narrower | `a_full_validator_starts_without_writing_and_prunes_once_both_archives_hold_its_log`. **Not tried:** a disk that is really full, and stamping afterwards. |
+| known/one-of-two-archives-returns, validator/full-disk-wedges | restored | `stories/full-disk-is-pruned-by-a-validator`, `a_full_validator_starts_without_writing_and_prunes_once_both_archives_hold_its_log` |
 | known/one-part-many-validators | test | `a_member_gets_one_vote_and_no_say_over_the_others_screens` |
 | known/paused-signer-stops-a-validator | test | `a_validator_votes_while_a_paused_signer_holds_the_lock` |
-| known/rot-in-the-drafts | narrower | `a_copy_that_rots_or_cannot_be_read_is_mended_while_both_nodes_run`. **Not tried:** the rival draft after the loss of a disk. |
+| known/rot-in-the-drafts | restored | `stories/the-record-of-drafts-rots`, `a_copy_that_rots_or_cannot_be_read_is_mended_while_both_nodes_run` |
 | known/secret-in-config-error | test | `no_error_quotes_a_secret_file_that_was_given_by_mistake` |
 | known/signer-outlives-a-witness | test | `a_signer_that_outlives_a_witness_s_disk_leaves_the_draft_on_the_new_one` |
 | known/signing-again-forgets-a-draft | test | `a_signed_copy_goes_back_into_an_empty_record_even_if_its_draft_could_not_be_signed_now` |
-| known/status-aborts-on-a-long-answer | counted | `a_stranger_s_long_text_is_cut_short` |
+| known/status-aborts-on-a-long-answer | restored | `stories/commands-outlast-a-closed-pipe-and-a-long-answer`, `a_stranger_s_long_text_is_cut_short` |
 | known/status-says-cannot-pay | test | `status_fails_without_any_gateway_or_any_bank_and_not_for_less` |
 | known/suspended-bank-second-index | test | `no_draft_lets_a_bank_pay_until_its_index_is_in_effect` |
 | known/suspension-locks-a-payer | test | `a_bill_behind_a_suspended_payment_has_that_cancelled_and_is_paid` |
 | known/unreadable-drafts-stop-a-validator | test | `a_validator_votes_while_either_copy_cannot_be_opened` |
-| known/unwritable-output-aborts, wallet/closed-output-aborts | narrower | `a_node_serves_and_a_payment_gets_its_receipt_with_nowhere_to_print`. **Not tried:** a closed pipe. |
+| known/unwritable-output-aborts, wallet/closed-output-aborts | restored | `stories/commands-outlast-a-closed-pipe-and-a-long-answer`, `a_node_serves_and_a_payment_gets_its_receipt_with_nowhere_to_print` |
 | known/witness-never-ready-with-a-rival-draft | test | `a_witness_that_comes_back_with_a_rival_draft_turns_ready_and_the_rival_is_never_signed` |
 | known/witness-ready-without-drafts | test | `a_witness_is_not_ready_while_either_disk_lacks_a_later_amendment`, `signing_makes_no_witness_ready` |
 | money/better-backup | test | `a_bank_refuses_the_shorter_books_of_another_journal` |
 | money/books-ahead-of-the-journal | test | `a_bank_whose_books_are_ahead_of_its_journal_says_what_to_do_and_keeps_them` |
 | money/check-with-a-slash | test | `the_check_passes_urls_that_end_in_a_slash` |
 | money/damage-is-pruned | test | `an_archive_lets_no_validator_prune_a_bundle_that_it_knows_to_be_damaged` |
-| money/full-witness-after-an-amendment | narrower | `a_validator_starts_with_an_amendment_that_it_or_its_witness_cannot_save`. **Not tried:** a full disk, and pruning afterwards. |
+| money/full-witness-after-an-amendment | restored | `stories/full-disk-is-pruned-by-a-witness`, `a_validator_starts_with_an_amendment_that_it_or_its_witness_cannot_save` |
 | money/hung-archive-raises-no-alert | restored | `stories/hung-disk-of-a-archive`, `an_archive_whose_syncs_do_not_finish_is_not_ready` |
 | money/hung-disks-raise-alerts | ported | `stories/hung-disk-of-a-*` |
 | money/large-deposit-after-a-restore, wallet/deposit-beyond-the-line | test | `a_deposit_that_was_acknowledged_is_never_refused_whatever_has_filled_the_line_since`, `a_deposit_counts_once_for_its_name_and_never_passes_the_end_of_the_line` |
@@ -117,13 +119,14 @@ A name with a slash is a run of `python3 -m blackbox promises`. One in quotes is
 | promises/reader-lacks-history | ported | `heavy/reader-restarts` |
 | promises/ready-before-refilled, validator/ready-before-whole | test | `an_empty_or_old_disk_has_the_whole_log_before_anything_is_signed`, `heavy/both-disks-in-turn` |
 | promises/rebound | test | `heavy/rebound`, `overload/outage-rebound`. The first has the same faults, at a rate that follows the machine. |
-| promises/request-never-ends | narrower | `a_timely_payment_pays_though_the_till_was_off_and_a_late_one_goes_back`. **Not tried:** validators' clocks that differ. |
+| promises/request-never-ends | restored | `stories/a-request-ends-though-clocks-differ-*`, `a_timely_payment_pays_though_the_till_was_off_and_a_late_one_goes_back` |
 | promises/slow-validator | ported | `heavy/slow-validator` |
 | promises/snapshot-pays-twice, wallet/snapshot-pays-again | test | `no_bill_passes_the_first_payment_of_a_wallet_that_has_gone_back_in_time` |
 | reader/archive-rewinds-a-starting-reader | test | `an_archive_cannot_rewind_a_starting_reader` |
 | reader/archive-stalls-lookups | counted | `an_archive_that_dawdles_is_left_for_the_next` |
 | reader/liar-stalls-audit-of-a-cut | restored | `stories/a-liar-drips-its-log`, `a_source_that_drips_is_left_for_the_next_with_or_without_a_cut` |
-| reader/archive-stalls-settlement, reader/slow-validator-and-liar-block-settlement | counted | `a_source_that_drips_is_left_for_the_next_with_or_without_a_cut` |
+| reader/archive-stalls-settlement | counted | `a_source_that_drips_is_left_for_the_next_with_or_without_a_cut` |
+| reader/slow-validator-and-liar-block-settlement | restored | `stories/a-liar-breaks-its-log-beside-a-slow-one` |
 | reader/archive-that-hangs-up-paces-a-backlog, reader/slow-archive-paces-a-backlog | counted | `an_archive_that_is_slow_or_hangs_up_is_not_asked_first` |
 | reader/audit-disagrees-with-readers | test | `a_vote_on_a_forged_copy_counts_once_a_true_copy_is_stamped` |
 | reader/customer-stalls-every-reader, security/lone-bundles | restored | `stories/a-customer-sends-lone-bundles`, `strangers_add_no_more_to_the_log_than_readers_fetch_and_a_single_payment_gets_past_them`, `a_backlog_of_lone_bundles_is_read_as_fast_as_the_other_logs`. It sends each bundle once the last is answered, as the second script did, for the first one's 14 s. |
@@ -136,18 +139,18 @@ A name with a slash is a run of `python3 -m blackbox promises`. One in quotes is
 | reader/liar-exhausts-follow | restored | `stories/a-liar-pads-a-reader`, `small_bundles_keep_no_more_of_a_liars_large_records_than_its_share` |
 | reader/liar-makes-audits-quadratic | ported | `votes_cast_one_stamp_at_a_time_cost_little_more_than_any_others`. It judges time, so it is `ignore`d. |
 | reader/liar-paces-a-backlog | counted | `a_validator_that_gives_bodies_late_does_not_set_the_pace` |
-| reader/liar-pins-a-gigabyte | counted | `a_frame_is_not_decoded_until_there_is_room_for_its_bytes` |
+| reader/liar-pins-a-gigabyte | restored | `stories/a-liar-sends-answers-that-swell`, `a_frame_is_not_decoded_until_there_is_room_for_its_bytes` |
 | reader/liar-starves-recovery | counted | `a_liars_payments_hold_up_neither_a_well_voted_one_nor_another_validators`, `a_payment_with_many_votes_goes_before_those_of_liars` |
 | reader/liars-saturate-signature-checks | counted | `a_convicted_forgers_bundles_are_hardly_checked_and_hold_back_no_past_perfect_time` |
 | reader/long-log-blocks-archive-audits | test | `an_endless_log_does_not_hold_up_the_others` |
 | reader/lost-bundles-end-a-log-for-settlement | test | `each_extension_gets_past_more_lost_bodies_even_one_that_fails` |
-| reader/lost-payment-is-never-settled | narrower | `a_payment_whose_every_body_is_lost_is_listed_asked_about_and_settled_once`. **Not tried:** the credit. |
+| reader/lost-payment-is-never-settled | restored | `stories/every-copy-of-a-sales-bundle-rots`, `a_payment_whose_every_body_is_lost_is_listed_asked_about_and_settled_once` |
 | reader/reader-forgets-confirmed-payment | test | `a_confirmed_payment_is_never_listed_again_however_little_memory_there_is` |
 | reader/restarted-reader-loses-payments | test | `every_log_is_read_from_a_start_that_nobody_can_move` |
 | reader/search-omits-a-confirmed-payment | test | `a_contested_cancel_is_listed_at_once_whatever_copy_a_known_forger_votes_for`, `a_payment_that_was_ruled_out_is_listed_once_it_is_confirmed_after_all` |
 | security/crowd-around-a-bundle | ported | `stories/crowd-beside-a-payer` |
 | security/crowd-delays-a-courier | ported | `stories/crowd-beside-a-courier` |
-| security/crowd-fills-the-allowance, security/forger-or-crowd-has-the-payment | counted | `a_crowd_around_a_payment_neither_shuts_out_its_payer_nor_has_it_bundled_twice`, `a_payment_is_not_shed_with_a_forgers_copy_of_it` |
+| security/crowd-fills-the-allowance, security/forger-or-crowd-has-the-payment | counted | `a_crowd_around_a_payment_neither_shuts_out_its_payer_nor_has_it_bundled_twice`, `a_payment_is_not_shed_with_a_forgers_copy_of_it`. **Not tried:** a crowd that awaits undecidable payments. |
 | security/forged-amendments | ported | `stories/amendments-are-forged` |
 | security/lone-bundles-pay-twice, storage/restore-ignores-horizon, wallet/lagging-archives | restored | `stories/a-backup-meets-*`, `a_restored_wallet_with_a_hole_in_its_line_pays_no_bill_twice_whatever_the_archives_list`, `a_restore_is_not_over_while_a_list_is_short`, `no_run_of_clones_old_copies_and_late_payments_pays_a_bill_twice_or_strands_money` |
 | security/oversized-checkpoint | counted | `accounts_that_fill_one_shard_with_holes_leave_it_small_enough_for_the_witness` |
@@ -160,7 +163,7 @@ A name with a slash is a run of `python3 -m blackbox promises`. One in quotes is
 | storage/audit-of-no-statements | test | `one_cut_gives_one_digest_from_every_source` |
 | storage/bank-copies-whole-together | test | `a_damaged_header_in_one_copy_hides_nothing_that_the_other_has_lost` |
 | storage/bank-denies-a-credit | test | `a_bank_denies_no_credit_without_a_horizon_while_it_may_lack_some` |
-| storage/busy-bank-ends-no-scrub | narrower | `a_round_ends_though_the_log_grows_at_every_step`. **Not tried:** a running bank whose journal has several files. |
+| storage/busy-bank-ends-no-scrub | restored | `stories/a-busy-banks-mirror-loses-two-files`, `a_round_ends_though_the_log_grows_at_every_step` |
 | storage/checkout-shows-expired | test | "the SDK's checkout example: requested, paid, refunded" |
 | storage/confirmed-payment-refused-for-good | restored | `stories/a-forgotten-payment-is-sent-again`, `an_overlap_that_nothing_proves_is_not_final` |
 | storage/cut-from-two-sources, storage/export-past-a-hole | test | `sources_that_each_have_a_part_of_the_log_give_all_of_it` |
@@ -172,23 +175,23 @@ A name with a slash is a run of `python3 -m blackbox promises`. One in quotes is
 | storage/flood-stops-a-validator-with-many-files, storage/flood-stops-a-validator | restored | `stories/connections-outrun-a-validator`, `a_passing_lack_of_descriptors_is_no_failure_of_the_disk`. Strangers hold 16 links, not 48. |
 | storage/hole-ends-settlement | test | `statements_go_on_after_holes_and_a_payment_in_one_is_settled_once_by_its_receipt` |
 | storage/leapt-log-is-level-too-early | narrower | `a_log_that_ends_in_the_future_is_level_only_once_its_validator_is_reached`. **Not tried:** the cases `--sole` and `--empty`. |
-| storage/lost-file-floods-the-link | counted | `a_lost_file_is_seldom_asked_for_again_while_it_is_on_its_way` |
+| storage/lost-file-floods-the-link | counted | `a_lost_file_is_seldom_asked_for_again_while_it_is_on_its_way`. **Not tried:** a witness that has lost the file, and seals during the copying. |
 | storage/lying-archive-makes-a-hole | test | `a_log_is_not_skipped_on_another_archives_word_while_its_validator_is_away`, `another_archives_word_only_shortens_a_skip` |
 | storage/mended-line-delays-a-credit | ported | `stories/credit-after-a-cut-of-*` |
 | storage/mended-line-stays-silent | ported | `stories/payment-after-a-cut-of-*` |
-| storage/mirror-loses-two-files | narrower | `any_number_of_files_that_are_lost_while_the_log_is_open_are_repaired`. **Not tried:** a running bank whose journal has several files. |
+| storage/mirror-loses-two-files | restored | `stories/a-busy-banks-mirror-loses-two-files`, `any_number_of_files_that_are_lost_while_the_log_is_open_are_repaired` |
 | storage/mirror-unmounted-while-running | restored | `stories/folder-is-replaced-under-a-bank`, `a_folder_that_takes_the_place_of_the_one_in_use_is_not_used`. The folder is renamed, not unmounted. |
 | storage/narrow-line-never-catches-up | ported | `stories/narrow-line-to-the-*` |
 | storage/new-folder-not-synced | narrower | `a_member_s_keys_outlast_a_power_cut`. **Not tried:** the SDK's journal. |
 | storage/old-archive-on-a-slow-clock | restored | `stories/an-old-archive-is-ten-minutes-slow-*`, `a_slow_clock_makes_no_log_of_an_old_disk_level_even_with_a_liars_help`, `an_archive_whose_clock_is_behind_does_not_take_an_old_log_for_a_level_one` |
-| storage/oldest-file-is-lost, storage/oldest-file-passes-for-pruned, storage/ready-without-its-oldest-file | narrower | `a_node_that_starts_without_some_files_is_ready_once_it_has_all_that_the_other_can_give`, `lost_oldest_files_read_as_damaged_and_not_as_pruned`. **Not tried:** a validator that is put back from a backup which has the file. |
+| storage/oldest-file-is-lost, storage/oldest-file-passes-for-pruned, storage/ready-without-its-oldest-file | restored | `stories/a-witness-loses-its-oldest-file`, `a_node_that_starts_without_some_files_is_ready_once_it_has_all_that_the_other_can_give`, `lost_oldest_files_read_as_damaged_and_not_as_pruned` |
 | storage/pages-across-a-new-disk | test | `a_historys_cursor_outlasts_a_restart_and_is_refused_after_a_refill` |
 | storage/prune-with-no-inode-left | test | `a_disk_with_no_room_for_a_name_is_still_pruned` |
 | storage/ready-after-split-payments | ported | `stories/an-archive-keeps-coming-back`. Twelve starts, where it had 60 s. |
 | storage/refill-stops-at-a-hole | test | `a_refill_skips_only_the_hole_that_the_other_archive_has` |
 | storage/refilling-archive-answers-less | test | `an_archive_that_is_not_ready_says_so_on_every_route` |
 | storage/rot-in-an-open-bundle | test | `rot_that_the_writer_meets_before_the_scrubber_is_mended_without_an_exit` |
-| storage/saved-in-time-but-expired | narrower | `a_payment_that_was_saved_pays_its_request_however_late_that_is_asked_and_is_not_fetched_again`. **Not tried:** a disk that fills between the two writes. |
+| storage/saved-in-time-but-expired | restored | `stories/a-tills-disk-fills-before-a-sale`, `a_payment_that_was_saved_pays_its_request_however_late_that_is_asked_and_is_not_fetched_again` |
 | storage/sdk-journal-damage | test | "a journal with any byte changed, or its end zeroed, is refused and left as it is" |
 | storage/skip-among-scattered-bundles | ported | `stories/scattered-bundles-*` |
 | storage/skip-of-a-bundle-that-is-away | test | `a_refill_skips_no_record_whose_bundle_is_at_a_validator_that_is_away` |
@@ -206,7 +209,7 @@ A name with a slash is a run of `python3 -m blackbox promises`. One in quotes is
 | wallet/accept-denies-a-sale | restored | `stories/a-timely-receipt-is-handed-over-late`, `a_till_with_no_archive_says_so_and_is_paid_by_a_receipt` |
 | wallet/archive-stalls-payment | counted | "gives up on an archive that repeats itself" |
 | wallet/archive-strands-money | gone | Contested transfers, and wallets' own floors: "keeps a payment that a gateway and an archive call dead with no proof", `a_lying_archive_cannot_make_a_wallet_wait_for_or_sweep_what_is_not_on_its_line` |
-| wallet/archive-that-missed-a-suspension | narrower | `a_node_gives_an_archive_the_amendment_that_it_has_missed`. **Not tried:** the till. |
+| wallet/archive-that-missed-a-suspension | restored | `stories/the-only-archive-has-missed-a-suspension-*`, `a_node_gives_an_archive_the_amendment_that_it_has_missed` |
 | wallet/archives-restart-with-a-validator-out | ported | `stories/restart-with-a-validator-*`. It allows each step two minutes, so that CI can run it. `heavy/services` times credits. |
 | wallet/balance-ignores-horizon | test | `a_balance_has_the_banks_horizon_for_as_long_as_the_bank_has`, "keeps its highest allowance, and passes on the horizon of a bank that gives a lower one" |
 | wallet/cancel-counted-twice | test | `a_cancel_that_wins_without_a_quorum_is_counted_once` |
@@ -228,8 +231,8 @@ A name with a slash is a run of `python3 -m blackbox promises`. One in quotes is
 | wallet/payment-in-flight-at-restore | test | `a_held_payment_is_not_confirmed_beside_a_backups` |
 | wallet/pending-payment-holds-a-request, wallet/reference-flood | counted | `what_a_stranger_pays_with_a_shops_reference_neither_lengthens_nor_holds_back_its_searches` |
 | wallet/received-though-paid-back | test | `a_till_does_not_show_as_received_what_the_bank_has_paid_back` |
-| wallet/refund-by-hand-is-refused | narrower | `a_payment_is_refunded_by_hand_while_there_is_no_quorum`. **Not tried:** the SDK. |
-| wallet/refund-from-a-backup | narrower | `a_refund_waits_for_what_the_wallet_has_cancelled`. **Not tried:** a wallet that has only its key. |
+| wallet/refund-by-hand-is-refused | restored | `stories/a-late-payment-is-refunded-by-hand-*`, `a_payment_is_refunded_by_hand_while_there_is_no_quorum` |
+| wallet/refund-from-a-backup | restored | `stories/a-refund-is-paid-from-the-key-alone-*`, `a_refund_waits_for_what_the_wallet_has_cancelled` |
 | wallet/refund-on-a-snapshot | test | `a_refund_with_no_number_is_not_made_again_by_this_wallet_or_by_a_snapshot` |
 | wallet/refund-waits-for-no-cancel | test | `a_refund_that_is_being_cancelled_counts_for_nothing` |
 | wallet/repeats-fill-till | test | `an_archive_that_repeats_a_receipt_adds_nothing_to_a_tills_folder` |

@@ -41,13 +41,14 @@ class Validator:
         # How long a new follower waits after each record.
         self.drip_s = 0.0
         self.is_gone = False
+        self.followers: dict[Link, asyncio.StreamWriter] = {}
 
     async def open(self, port: int) -> "Validator":
         for url in self.session.network.archives:
             url += f"/v1/validators/{self.index}/log?limit=2000&from="
             while page := (await call("GET", f"{url}{len(self.log)}")).body.get("records"):
                 self.log += [(base64.b64decode(record), b"") for record in page]
-        self._previous = decode(self.log[-1][0], Record.decode).seal.hash(self.session.network)
+        self.previous = decode(self.log[-1][0], Record.decode).seal.hash(self.session.network)
         await server.listen(self._talk, port)
         self._beating = asyncio.create_task(self._beat())
         return self
@@ -58,10 +59,10 @@ class Validator:
         return root
 
     def seal(self, stamps: Packed) -> None:
-        seal = Seal(self.index, len(self.log), now(), self._previous, stamps[0], None, b"")
-        header = b"".join(map(integer, seal[:3])) + self._previous + stamps[0] + b"\0"
-        self._previous = seal.hash(self.session.network)
-        self.log.append((header + self._signing.sign(b"tl/seal", self._previous), stamps[1]))
+        seal = Seal(self.index, len(self.log), now(), self.previous, stamps[0], None, b"")
+        header = b"".join(map(integer, seal[:3])) + self.previous + stamps[0] + b"\0"
+        self.previous = seal.hash(self.session.network)
+        self.log.append((header + self._signing.sign(b"tl/seal", self.previous), stamps[1]))
 
     async def _beat(self) -> None:
         while not self.is_gone:
@@ -92,6 +93,7 @@ class Validator:
                     self.on_submit(root)
                     link.send(b"\1" + root + b"\0\0\0")
                 elif kind == FOLLOW:
+                    self.followers[link] = writer
                     first = d.integer() if d.integer() == 0 else 0
                     streams.append(asyncio.create_task(self._stream(link, writer, first, self.drip_s)))
                     for earlier in streams[:-1]:
