@@ -75,6 +75,13 @@ fn an_edge_whose_bundlers_all_lie_bundles_for_itself() {
 }
 
 #[test]
+fn so_does_one_whose_bundlers_all_hang() {
+    let hung = Trouble::GatewaysFrozen((0..BUNDLERS).collect());
+    let figures = run(edges(3000).with(ms(1000)..ms(9000), hung));
+    assert!(figures.latency_ms(100, ..) < 1000 && figures.latency_ms(99, 1700..) < 200);
+}
+
+#[test]
 fn so_does_one_whose_bundlers_are_all_dead() {
     let dead = Trouble::GatewaysKilled((0..BUNDLERS).collect());
     let figures = unaided(edges(4000).with(ms(1000)..ms(2000), dead));
