@@ -211,8 +211,10 @@ impl Edge {
         if let Some(bundler) = bundler.filter(|_| is_drawn && self.audits.len() < MAX_QUEUED_AUDITS) {
             self.audits.push_back(Work::Audit { bundler, choice, batch });
         }
-        for stopped in self.race.handle_proof(now, way, newest) {
-            self.move_from(now, stopped);
+        let stopped = self.race.handle_proof(now, way, newest);
+        stopped.iter().for_each(|&way| self.ways[way].pulse.handle_lost_race());
+        for way in stopped {
+            self.move_from(now, way);
         }
     }
 
@@ -264,11 +266,12 @@ impl Edge {
         }
     }
 
-    /// Watches the bundlers that hold payments, and those that are being avoided.
+    /// Watches the bundlers that hold payments, and all of them while any falters.
     fn take_pulses(&mut self, now: Timestamp) {
+        let any_falters = self.ways.iter().any(|way| way.pulse.falters(now));
         for (&bundler, way) in self.bundlers.iter().zip(&mut self.ways).filter(|(_, way)| way.is_usable()) {
             self.outputs.extend(way.pulse.look(now).then_some(Output::Measure(Measure::BundlerFaltered)));
-            if (way.len() > 0 || way.pulse.falters(now)) && way.pulse.poll_question(now) {
+            if (way.len() > 0 || any_falters || !way.pulse.has_answered()) && way.pulse.poll_question(now) {
                 self.outputs.push_back(Output::Forward(bundler, Vec::new()));
             }
         }

@@ -18,6 +18,8 @@ pub(super) struct Pulse {
     round_trip: Quickest,
     /// Until when the bundler is avoided, since a machine that has stalled is likely to do so again.
     falters_until: Timestamp,
+    /// It has lost a race while it owed a sign of life, so no payment need find out when it is back.
+    pub has_stopped: bool,
 }
 
 impl Pulse {
@@ -26,14 +28,18 @@ impl Pulse {
         now < self.falters_until
     }
 
+    /// Whether its distance is known.
+    pub fn has_answered(&self) -> bool {
+        self.round_trip.get().is_some()
+    }
+
     /// Lets time pass, and returns whether the bundler has begun to falter.
     pub fn look(&mut self, now: Timestamp) -> bool {
         // Count only a little of a long pause between two looks, since the edge itself may have stood still, with the answer
         // unread.
         let passed = now.since(std::mem::replace(&mut self.looked_at, now)).min(MARGIN / 2);
         self.waited = self.waited.map(|waited| waited + passed);
-        let is_late = self.waited > Some(self.round_trip.get().unwrap_or(ROUND) + MARGIN);
-        is_late && std::mem::replace(&mut self.falters_until, now + OUTAGE) <= now
+        self.is_late() && std::mem::replace(&mut self.falters_until, now + OUTAGE) <= now
     }
 
     /// Whether to ask for a sign of life now.
@@ -45,10 +51,19 @@ impl Pulse {
         is_due
     }
 
+    pub fn handle_lost_race(&mut self) {
+        self.has_stopped = self.is_late();
+    }
+
     pub fn handle_answer(&mut self, now: Timestamp) {
+        self.has_stopped = false;
         if self.waited.take().is_some() {
             self.round_trip.add(now, now.since(self.asked_at), OUTAGE);
         }
+    }
+
+    fn is_late(&self) -> bool {
+        self.waited > Some(self.round_trip.get().unwrap_or(ROUND) + MARGIN)
     }
 }
 

@@ -23,7 +23,7 @@ pub(super) struct Way {
 
 impl Way {
     pub fn is_usable(&self) -> bool {
-        self.is_connected && !self.has_lied
+        self.is_connected && !self.has_lied && !self.pulse.has_stopped
     }
 
     pub fn len(&self) -> usize {
