@@ -1,5 +1,6 @@
 //! A till's takings on disk: a log with one record for each, and an index of their ids.
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::JoinHandle;
@@ -19,7 +20,7 @@ type Result<T> = std::result::Result<T, Error>;
 
 /// The index's one table, from an id to its taking's number.
 const IDS: u8 = 0;
-/// Ids go to the index once there are so many. Opening reads those that have not.
+/// Ids go to the index once there are so many. The first save after opening reads those that have not.
 const MAX_UNFILED: usize = 4096;
 
 /// A payment as a till keeps it.
@@ -57,6 +58,8 @@ struct Writer {
     log: Log,
     /// The takings that the index may lack.
     unfiled: HashMap<PaymentId, u64>,
+    /// Those that have yet to be read into `unfiled`.
+    unread: Range<u64>,
     /// Ends with how many takings the index then has.
     filing: Option<JoinHandle<Result<u64>>>,
 }
@@ -72,16 +75,18 @@ impl TillStore {
             index: Arc::new(LogIndex::open(folder.join("index"), 1, log.reader())?),
             proofs: Proofs::new(network, log.reader()),
             log: log.reader(),
-            writer: Mutex::new(Writer { log, unfiled: HashMap::default(), filing: None }),
+            writer: Mutex::new(Writer { log, unfiled: HashMap::default(), unread: 0..0, filing: None }),
             open: watch::Sender::new(()),
         };
         let mut writer = store.writer.lock();
         // A predecessor may have been killed before it noted its last write, which is about to be shown.
         writer.log.note_length().map_err(|error| explain(folder, error))?;
-        for number in store.index.read(|_| Ok(()))?.0..store.count() {
-            writer.unfiled.insert(store.head(number)?.id, number);
+        writer.unread = store.index.read(|_| Ok(()))?.0..store.count();
+        // So many, as after the loss of the index, must not hold up the first payment.
+        if writer.unread.clone().nth(2 * MAX_UNFILED).is_some() {
+            store.read_unfiled(&mut writer)?;
+            store.file(&mut writer)?;
         }
-        store.file(&mut writer)?;
         drop(writer);
         Ok(store)
     }
@@ -149,6 +154,7 @@ impl TillStore {
         before: impl FnOnce(&[Saved]) -> Result<()>,
     ) -> Result<u64> {
         let (mut writer, mut seen) = (self.writer.lock(), HashSet::default());
+        self.read_unfiled(&mut writer)?;
         payments.retain(|it| !writer.unfiled.contains_key(&it.proven.id()) && seen.insert(it.proven.id()));
         let (_, filed) =
             self.index.read(|view| disk::search(&payments, |it| view.get(IDS, &it.proven.id().0)))?;
@@ -183,8 +189,17 @@ impl TillStore {
         self.file(&mut writer).map(|()| proven.len() as u64)
     }
 
+    fn read_unfiled(&self, writer: &mut Writer) -> Result<()> {
+        for number in writer.unread.clone() {
+            writer.unfiled.insert(self.head(number)?.id, number);
+        }
+        writer.unread = 0..0;
+        Ok(())
+    }
+
     /// Moves ids to the index in the background, if it is time to.
     fn file(&self, writer: &mut Writer) -> Result<()> {
+        assert!(writer.unread.is_empty(), "the index would cover takings that it lacks");
         if let Some(thread) = writer.filing.take_if(|thread| thread.is_finished()) {
             let filed = thread.join().expect("filing does not panic")?;
             writer.unfiled.retain(|_, number| *number >= filed);
