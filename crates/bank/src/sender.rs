@@ -27,6 +27,7 @@ pub async fn run(bank: Arc<Bank>, actions: Receiver<Vec<Action>>) -> Result<Infa
     };
     let (network, key) = (bank.network.clone(), bank.key.clone());
     let (courier, mut deliveries) = Courier::start(network.clone(), Route::gateways(&network), options);
+    courier.shun_removed(bank.amendments.clone());
     std::thread::Builder::new()
         .name("signer".into())
         .spawn(move || send(&network, &key, &courier, actions))?;

@@ -147,6 +147,15 @@ impl Passes {
         }
     }
 
+    /// Call it before showing a node anything else that a closed network hides, such as a receipt. It refuses a removed node, and
+    /// asks for amendments as showing a pass does.
+    pub fn vet(&self, node: &str) -> Result<(), CallError> {
+        let Some(shared) = self.0.as_ref().filter(|shared| shared.network.is_closed()) else { return Ok(()) };
+        let url = Url::parse(&format!("{node}/")).ok().filter(|url| !shared.is_removed(url));
+        shared.to_canvass(&url.ok_or(CallError::Silent)?).inspect(|amendments| amendments.canvass());
+        Ok(())
+    }
+
     /// Starts from a pass that was handed over, unless it has a newer one.
     pub fn adopt(&self, pass: Pass) {
         if let Some(mut held) = self.0.as_ref().map(|shared| shared.held.lock()) {

@@ -192,6 +192,7 @@ impl Inquirer {
 
     /// Whether an archive says that a payment is confirmed. That costs it far less than checking a receipt.
     pub(crate) async fn has_confirmed(&self, archive: &str, id: PaymentId) -> Result<bool, CallError> {
+        self.passes.vet(archive)?;
         match call::<VeiledStatus>(self.http().await?.get(format!("{archive}/v1/payments/{id}")), PATIENCE)
             .await
         {
@@ -212,6 +213,7 @@ impl Inquirer {
 
     /// Gives an archive a receipt.
     pub(crate) async fn hand_over(&self, archive: &str, receipt: &Receipt) -> Result<(), CallError> {
+        self.passes.vet(archive)?;
         let http = self.http().await?;
         let proof = Proof { proof: Base64(ProofFile::Receipt(receipt.clone()).encode(&self.network)) };
         let status: PaymentStatus =
@@ -222,6 +224,7 @@ impl Inquirer {
 
     /// Gives an archive a release.
     pub(crate) async fn hand_in_release(&self, archive: &str, release: &ProofFile) -> Result<(), CallError> {
+        self.passes.vet(archive)?;
         let proof = Proof { proof: Base64(release.encode(&self.network)) };
         call::<Filed>(self.http().await?.post(format!("{archive}/v1/releases")).json(&proof), PATIENCE)
             .await

@@ -41,7 +41,7 @@ test("they learn a validator's and a bank's new keys, and keep them", {
     stops.push(() => child.kill() && once(child, "exit"));
     await eventually("it is back", async () => (await status()) === 200);
   };
-  const [key, lines] = [await devnet.customer(), [] as string[]];
+  const [key, lines, takings] = [await devnet.customer(), [] as string[], [] as string[]];
   const [phone, shop] = [
     await devnet.wallet(key, { network: founding(), journal: inMemory(lines) }),
     await devnet.wallet(await devnet.customer(1n, 1), { bank: 1 }),
@@ -50,7 +50,7 @@ test("they learn a validator's and a bank's new keys, and keep them", {
     network: devnet.network,
     account: shop.account,
     wallet: shop,
-    journal: inMemory(),
+    journal: inMemory(takings),
   });
   stops.push(() => till.close());
   const sell = async (reference: string) => {
@@ -60,6 +60,17 @@ test("they learn a validator's and a bank's new keys, and keep them", {
   await sell("tea");
   await change("validator", 5, "new-key --config config/validator-5.toml");
   await devnet.pausing("validator", [0], () => sell("cake"));
+  // The till's journal has the key of that receipt, so a copy of it needs no server.
+  const [offline, requestSecret, warrant] = [founding(), await shop.requestSecret(), shop.warrant()];
+  const copy = await Till.open({
+    network: offline,
+    account: shop.account,
+    requestSecret,
+    warrant,
+    journal: inMemory([...takings]),
+  });
+  stops.push(() => copy.close());
+  ok(offline.amendment("key-5-1"));
   await change(
     "bank",
     0,

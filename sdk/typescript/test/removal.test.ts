@@ -9,18 +9,19 @@ import { promisify } from "node:util";
 import { Network, Till } from "@tallyline/sdk";
 import { Devnet, inMemory, PATIENCE_MS, TALLYLINE } from "./devnet.js";
 
-test("short runs learn of a removal, and then show those nodes no pass", {
+test("short runs learn of a removal, and then show those nodes no pass, payment or receipt", {
   timeout: 3 * PATIENCE_MS,
 }, async (t) => {
   const devnet = await Devnet.start("--private");
   t.after(() => devnet.stop());
   const founding = () => Network.fromToml(readFileSync(join(devnet.dir, "network.toml"), "utf8"));
-  const removed = [...devnet.network.archives.slice(0, 1), ...devnet.network.delivery.slice(0, 1)];
+  const { archives, delivery, gateways } = devnet.network;
+  const removed = [archives, delivery, gateways].flatMap((nodes) => nodes.slice(0, 1));
   const fetched = t.mock.method(globalThis, "fetch").mock;
   const [payer, payee] = [await devnet.customer(), await devnet.customer(1n, 1)];
   const lines = { phone: [], shop: [], till: [] };
   let sales = 0;
-  const passesShownInASale = async () => {
+  const shownInASale = async () => {
     fetched.resetCalls();
     const phone = await devnet.wallet(payer, { network: founding(), journal: inMemory(lines.phone) });
     const shop = await devnet.wallet(payee, { network: founding(), bank: 1, journal: inMemory(lines.shop) });
@@ -40,10 +41,10 @@ test("short runs learn of a removal, and then show those nodes no pass", {
     return fetched.calls.filter(
       ({ arguments: [url, init] }) =>
         removed.some(({ http }) => String(url).startsWith(`${http}/`)) &&
-        new Headers(init?.headers).has("authorization"),
+        (new Headers(init?.headers).has("authorization") || init?.method === "POST"),
     ).length;
   };
-  ok((await passesShownInASale()) > 0);
+  ok((await shownInASale()) > 0);
 
   const run = (line: string) =>
     promisify(execFile)(TALLYLINE, `amendment ${line}`.split(" "), { cwd: devnet.dir });
@@ -54,6 +55,6 @@ test("short runs learn of a removal, and then show those nodes no pass", {
     await run(`publish --network network.toml ${link_key}`);
   }
   // Closing does not wait long for the answer, which a busy machine can miss.
-  for (let tries = 1; (await passesShownInASale()) > 0; tries++) ok(tries < 5, "they have not learned of it");
-  for (const _ of [1, 2, 3]) equal(await passesShownInASale(), 0);
+  for (let tries = 1; (await shownInASale()) > 0; tries++) ok(tries < 5, "they have not learned of it");
+  for (const _ of [1, 2, 3]) equal(await shownInASale(), 0);
 });

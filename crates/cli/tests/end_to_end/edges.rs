@@ -5,6 +5,7 @@ use tallyline_protocol::{ProofFile, Verdict, wire};
 use tallyline_relay::{BUNDLERS, bundlers_of};
 use tallyline_service::api::{BINARY, client};
 
+use crate::amending::enact;
 use crate::program::eventually;
 use crate::rig::Rig;
 
@@ -59,4 +60,23 @@ fn an_edge_cuts_bundles_only_while_its_bundlers_fail_it() {
     rig.restart(Role::Gateway, 0..5);
     pay_until(&rig, "forwarded_payments_total");
     rig.assert_audit(paid);
+}
+
+#[test]
+fn a_closed_network_s_edge_forwards_nothing_to_bundlers_that_are_removed() {
+    let plan = Plan { closed: true, gateways: EDGE + 1, banks: 0, key_only_banks: 2, ..Plan::default() };
+    let (rig, mut offsets) = (Rig::start(&plan), 0..);
+    let mut forwarded_of_ten = || {
+        let before = figure(&rig, "forwarded_payments_total");
+        offsets.by_ref().take(10).for_each(|offset| pay(&rig, offset));
+        figure(&rig, "forwarded_payments_total") - before
+    };
+    eventually("it forwards", || (forwarded_of_ten() > 0).then_some(()));
+    for bundler in bundlers_of(EDGE) {
+        let link_key = rig.devnet.network().file().gateways[bundler].link_key;
+        enact(&rig, &format!("--remove {link_key}")).expect(0);
+        let edge = &rig.node(Role::Gateway.node(EDGE)).http;
+        rig.await_page(&format!("{edge}/v1/amendments/node-{link_key}"));
+    }
+    assert!((0..3).any(|_| forwarded_of_ten() == 0));
 }

@@ -28,11 +28,6 @@ fn founding(rig: &Rig) -> Arc<Network> {
     tallyline_service::load_network(rig.devnet.network_file()).unwrap().into()
 }
 
-pub fn await_page(rig: &Rig, url: &str) {
-    let ask = async || rig.http().get(url).send().await?.error_for_status();
-    eventually(url, || rig.runtime.block_on(ask()).ok());
-}
-
 #[test]
 fn short_commands_wait_for_a_key_that_they_lack() {
     let mut rig = Rig::whole();
@@ -47,7 +42,7 @@ fn short_commands_wait_for_a_key_that_they_lack() {
     };
     let id = rig.run("verify --network network.toml tea --json").json()["id"].as_str().unwrap().to_owned();
     for archive in 0..3 {
-        await_page(&rig, &format!("{}/v1/payments/{id}/receipt", rig.node(Archive.node(archive)).http));
+        rig.await_page(&format!("{}/v1/payments/{id}/receipt", rig.node(Archive.node(archive)).http));
     }
     let answers = json!({
         "accepted": on_a_new_device("bob", "accept tea").stdout.contains(&id),
@@ -105,7 +100,7 @@ fn a_folder_that_lacks_a_key_is_not_called_damaged() {
     let receipt = fs::read(rig.devnet.dir().join("cake")).unwrap();
     Inbox::new(wallets.join("bob/till"), founding(&rig), bob).put(&receipt).unwrap();
     for gateway in 0..2 {
-        await_page(&rig, &format!("{}/v1/amendments/key-1-1", rig.node(Gateway.node(gateway)).http));
+        rig.await_page(&format!("{}/v1/amendments/key-1-1", rig.node(Gateway.node(gateway)).http));
     }
     rig.kill(Archive, 0..3);
     assert!(rig.run(&format!("{watch} 2")).expect(0).stdout.contains("cake"));

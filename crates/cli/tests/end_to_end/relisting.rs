@@ -128,6 +128,6 @@ fn an_archive_takes_no_veiled_body_for_a_whole_one() {
     enact(&rig, "--add part.toml --role archive").expect(0);
     rig.wait_ready();
     let url = format!("{}/v1/payments/{}/receipt", archive.http, paid["id"].as_str().unwrap());
-    crate::learning_keys::await_page(&rig, &url);
+    rig.await_page(&url);
     assert!(!fs::read_to_string(&rig.node(Archive.node(0)).log).unwrap().contains("panicked"));
 }

@@ -86,6 +86,12 @@ impl Rig {
         reqwest::Client::builder().no_proxy().default_headers(header.into_iter().collect()).build().unwrap()
     }
 
+    /// Waits until a node serves this URL.
+    pub fn await_page(&self, url: &str) {
+        let ask = async || self.http().get(url).send().await?.error_for_status();
+        eventually(url, || self.runtime.block_on(ask()).ok());
+    }
+
     pub fn kill(&mut self, role: Role, indexes: Range<usize>) {
         indexes.for_each(|index| self.processes.kill(role.node(index)).unwrap());
     }

@@ -1,11 +1,12 @@
-//! Keeping an edge's link to one bundler for ever.
+//! Keeping an edge's link to one bundler.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 
 use tallyline_link::{Backoff, Error, Outbox, Receiver, SharedRate, connect, outbox};
 use tallyline_protocol::wire::{self, Forwarded, FromGateway, MAX_FRAME_BYTES};
-use tallyline_protocol::{SecretKey, ServiceInfo};
-use tokio::sync::mpsc;
+use tallyline_protocol::{Network, SecretKey, ServiceInfo};
+use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
 use super::validator_link::{BYTES_PER_FRAME, LIARS_BYTES_PER_S, OUTBOX_BYTES};
@@ -26,7 +27,16 @@ pub(super) struct BundlerLink {
 }
 
 impl BundlerLink {
-    pub async fn run(self) {
+    /// It ends only if a closed network removes the bundler, which may then see no more payments.
+    pub async fn run(self, mut amended: watch::Receiver<Arc<Network>>) {
+        let is_shut_out = |network: &Arc<Network>| !network.sight_of(Some(self.info.link_key)).is_whole();
+        tokio::select! {
+            true = async { amended.wait_for(is_shut_out).await.is_ok() } => self.report(Event::Down).await,
+            () = self.redial() => {}
+        }
+    }
+
+    async fn redial(&self) {
         let (mut backoff, rate) = (Backoff::new(), SharedRate::new(LIARS_BYTES_PER_S));
         loop {
             let Err(error) = self.connect_and_serve(&rate).await;

@@ -104,7 +104,9 @@ impl Driver {
         let (tell, mut heard) = mpsc::channel(QUEUED_EVENTS);
         for (gateway, identity) in bundlers.into_iter().filter_map(|it| Some((it, identity.clone()?))) {
             let info = network.file().gateways[gateway].clone();
-            links.spawn(BundlerLink { gateway, info, identity, events: tell.clone() }.run());
+            links.spawn(
+                BundlerLink { gateway, info, identity, events: tell.clone() }.run(self.network.clone()),
+            );
         }
         let (mut events, mut submissions, mut echoes) = (Vec::new(), Vec::new(), Vec::new());
         let mut timer = pin!(sleep_until(self.epoch));

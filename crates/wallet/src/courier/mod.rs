@@ -27,7 +27,8 @@ use parking_lot::Mutex;
 pub use route::Route;
 use tallyline_protocol::wire::{Attempt, Failure};
 use tallyline_protocol::{Network, Payment, PaymentId, Timestamp};
-use tokio::sync::{Notify, OnceCell, mpsc, watch};
+use tallyline_service::amendments::Amendments;
+use tokio::sync::{Notify, OnceCell, SetOnce, mpsc, watch};
 use tokio::task::JoinSet;
 
 /// How many frames may wait for one route.
@@ -65,6 +66,7 @@ struct Shared {
     unread: Arc<AtomicUsize>,
     connected: watch::Sender<usize>,
     has_timers: Notify,
+    amendments: SetOnce<Amendments>,
     /// Made when a gateway is first tried over HTTP.
     http: OnceCell<reqwest::Client>,
 }
@@ -87,6 +89,7 @@ impl Courier {
             unread: Arc::default(),
             connected: watch::Sender::new(0),
             has_timers: Notify::new(),
+            amendments: SetOnce::new(),
             http: OnceCell::new(),
         });
         let mut tasks = JoinSet::new();
@@ -97,6 +100,11 @@ impl Courier {
         tasks.spawn(shared.clone().keep_time());
         let deliveries = Deliveries { news: received, unread: shared.unread.clone() };
         (Self { shared, max_in_flight, _tasks: Arc::new(tasks) }, deliveries)
+    }
+
+    /// On a closed network, a gateway that these amendments remove is sent nothing more.
+    pub fn shun_removed(&self, amendments: Amendments) {
+        let _the_first_stay = self.shared.amendments.set(amendments);
     }
 
     /// Starts delivering all of these payments, or none. It never waits, and needs no runtime.

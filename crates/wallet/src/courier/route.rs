@@ -5,7 +5,9 @@ use std::sync::Arc;
 use futures_util::FutureExt;
 use tallyline_link::{Backoff, Link, Receiver, Sender};
 use tallyline_protocol::wire::{self, Attempt, FromGateway, LONGEST_BACKOFF, MAX_FRAME_BYTES, ToGateway};
-use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Network, Payment, ProofError, ReceiptBatch, ServiceInfo};
+use tallyline_protocol::{
+    MAX_BUNDLE_PAYMENTS, Network, Payment, ProofError, PublicKey, ReceiptBatch, ServiceInfo,
+};
 use tallyline_relay::{OUTAGE, Relay, Replies};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
@@ -48,6 +50,11 @@ impl Route {
 
     pub(super) async fn run(self, index: usize, queue: Queue, shared: Arc<Shared>) {
         match self {
+            Self::Gateway(gateway) if shared.network.is_closed() => tokio::select! {
+                biased;
+                () = removal(gateway.link_key, &shared) => {}
+                () = through_gateway(gateway, index, queue, &shared) => {}
+            },
             Self::Gateway(gateway) => through_gateway(gateway, index, queue, &shared).await,
             Self::Direct(relay) => through_relay(relay, index, queue, &shared).await,
         }
@@ -73,6 +80,14 @@ impl Drop for Connected<'_> {
     fn drop(&mut self) {
         self.shared.set_connected(self.index, false);
     }
+}
+
+async fn removal(link_key: PublicKey, shared: &Shared) {
+    let mut amended = shared.amendments.wait().await.watch();
+    // A caller may name a gateway that was never listed.
+    let is_removed =
+        |now: &Arc<Network>| shared.network.role_of(&link_key).is_some() && now.role_of(&link_key).is_none();
+    _ = amended.wait_for(is_removed).await;
 }
 
 async fn through_gateway(gateway: ServiceInfo, index: usize, mut queue: Queue, shared: &Shared) {

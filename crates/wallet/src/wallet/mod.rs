@@ -121,6 +121,7 @@ impl Wallet {
             ..Default::default()
         };
         let courier = Courier::start(network.clone(), routes, delivery);
+        courier.0.shun_removed(amendments.clone());
         let passes = Passes::of_account(
             network.clone(),
             Applicant::of_signer(account, &key),

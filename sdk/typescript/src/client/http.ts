@@ -90,15 +90,16 @@ async function exchange<T>(
 /** As `answerTo`, with the signal's pass, and with another if the server wants one. A gateway is shown none. */
 async function reach(base: string, path: string, init: RequestInit): Promise<Response> {
   const isToGateway = init.method === "POST" && /^\/v1\/payments(\/batch)?(\?|$)/.test(path);
-  const passes = init.signal && !isToGateway && credentials.get(init.signal);
+  const passes = init.signal && credentials.get(init.signal);
   if (!passes) return answerTo(base, path, init);
   const send = (pass?: string) => {
-    passes.vet(base, pass);
+    passes.vet(base, Boolean(pass));
     return answerTo(base, path, {
       ...init,
       headers: { ...init.headers, ...(pass && { authorization: `Bearer ${pass}` }) },
     });
   };
+  if (isToGateway) return send();
   const held = passes.current();
   return send(held).catch(async (error) => {
     if (error?.code !== "pass_needed") throw error;

@@ -4,7 +4,7 @@
 // pass is also renewed a week into its four, so that there are weeks in hand when the bank is down.
 //
 // A node that an amendment has removed is not called. To learn of one, the archives and a gateway are canvassed in the background when
-// a node is first shown a pass, and at most hourly after that.
+// a node is first shown a pass or offered a receipt, and at most hourly after that.
 
 import { ensure, TallylineError } from "../error.js";
 import { type Account, parseAccount } from "../protocol/account.js";
@@ -82,14 +82,14 @@ export class Passes implements Credentials {
     return work(scope.signal).finally(scope.end);
   }
 
-  vet(base: string, pass: string | undefined): void {
+  vet(base: string, canvass: boolean): void {
     if (this.#options.network.hasRemoved(base))
       throw new TallylineError(
         "unreachable",
         `${base} has been removed from the network; get a newer network file`,
         true,
       );
-    if (pass && !this.#isBank(base) && Math.abs(Date.now() - this.#canvass.beganMs) >= CANVASS_EVERY_MS)
+    if (canvass && !this.#isBank(base) && Math.abs(Date.now() - this.#canvass.beganMs) >= CANVASS_EVERY_MS)
       this.#canvass = { beganMs: Date.now(), ended: this.#askForAmendments() };
   }
 

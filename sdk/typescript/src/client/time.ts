@@ -43,8 +43,8 @@ const ENDED = new DOMException("This operation was aborted", "AbortError");
 /** The passes that a request shows. */
 export interface Credentials {
   current(): string | undefined;
-  /** Called before each request. It throws if the server is to be shown nothing. */
-  vet(base: string, pass: string | undefined): void;
+  /** Called before each request. It throws if the server has been removed, and with `canvass` it sees that removals are asked for. */
+  vet(base: string, canvass: boolean): void;
   /** Resolves once it is no longer being asked whether this server has been removed. */
   vetted(base: string): Promise<void>;
   /** A pass in place of one that a server has refused, or of none. */

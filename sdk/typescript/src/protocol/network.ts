@@ -78,7 +78,7 @@ export class Network {
   /** The newest of each topic, in an order in which they can be checked. */
   amendments: readonly SignedAmendment[] = [];
   readonly #amendments = new Map<string, SignedAmendment>();
-  /** The URLs of the archives and delivery nodes that amendments have taken off the lists. */
+  /** The URLs of the nodes that amendments have taken off the lists. */
   readonly #removed = new Set<string>();
 
   constructor(file: NetworkFile) {
@@ -204,7 +204,8 @@ export class Network {
       ...nodes.filter(({ link_key }) => keyOf(link_key) !== key),
       ...(role === node.role && !suspended ? [{ name, link_key: key, http: http ?? "" }] : []),
     ];
-    const urls = () => [...this.archives, ...this.delivery].map(({ http }) => trimUrl(http));
+    const urls = () =>
+      [...this.gateways, ...this.archives, ...this.delivery].map(({ http }) => trimUrl(http));
     for (const url of urls()) this.#removed.add(url);
     this.gateways = relist("gateway", this.gateways);
     this.archives = relist("archive", this.archives);
@@ -212,7 +213,7 @@ export class Network {
     for (const url of urls()) this.#removed.delete(url);
   }
 
-  /** Whether an archive or a delivery node was listed here with this base URL, and is no longer. */
+  /** Whether a node was listed here with this base URL, and is no longer. */
   hasRemoved(url: string): boolean {
     return this.#removed.has(trimUrl(url));
   }

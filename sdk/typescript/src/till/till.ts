@@ -138,9 +138,7 @@ export class Till {
       network,
       account,
       archives,
-      saveAmendments: () => {
-        for (const entry of this.#amendments.takeUnsaved()) this.#writer.write(entry).catch(() => {});
-      },
+      saveAmendments: () => this.#saveAmendments(),
       applicant: () => {
         const warrant = wallet?.warrant() ?? options.warrant?.trim();
         return this.#secret && warrant ? { requestSecret: this.#secret, warrant } : undefined;
@@ -184,8 +182,9 @@ export class Till {
       });
     this.#forwarding = archives.map((archive) =>
       queue(archive, async ({ id, line }, signal) => {
-        if (!(await this.#streams.isListed(archive, id, signal)))
-          await forward(archive, await this.#writer.recall(line), signal);
+        if (await this.#streams.isListed(archive, id, signal)) return;
+        this.#passes.vet(archive, network.isClosed);
+        await forward(archive, await this.#writer.recall(line), signal);
       }),
     );
     const payingBack = wallet
@@ -336,6 +335,10 @@ export class Till {
     for (const queue of this.#queues) void queue.run(0);
   }
 
+  #saveAmendments(): void {
+    for (const entry of this.#amendments.takeUnsaved()) this.#writer.write(entry).catch(() => {});
+  }
+
   /** Says whether the payment was news. */
   async #take(paid: Paid, handed: boolean): Promise<boolean> {
     this.#ensureOpen();
@@ -344,6 +347,8 @@ export class Till {
     if (isCancel(payment.terms)) return this.#cancels.add(id).has(id);
     const encoded = { proof: base64.encode(proof), payment: base64.encode(encode(Payment, payment)) };
     const entry = { id, ...encoded, handed, cursors: { ...this.#streams.cursors } };
+    // The receipt may rest on a key that has just been learned.
+    this.#saveAmendments();
     try {
       const written = this.#writer.write(entry);
       this.#returns.handlePayment(this.#remember(paid));

@@ -75,7 +75,10 @@ export class Store {
         new WorkQueue({
           ...queue,
           name,
-          work: (owed, signal) => this.#forward(name, owed, signal),
+          work: async (owed, signal) => {
+            this.passes.vet(name, network.isClosed);
+            await this.#forward(name, owed, signal);
+          },
         }),
     );
   }

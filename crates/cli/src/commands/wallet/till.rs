@@ -25,7 +25,8 @@ pub(super) async fn accept(common: &CommonArgs, file: &Path, patience: Duration)
         // The till that is running takes it from here, unless that is about to exit. The bank's credit must not wait for the next.
         Err(Error::InUse(_)) => {
             let paid = Inbox::new(&folder, network.clone(), account).put(&receipt)?;
-            let forwarded = timeout(patience, Inquirer::new(network.clone()).forward(&paid.receipt)).await;
+            let inquirer = Inquirer::new(network.clone()).showing(tills::passes(&common.location, &network)?);
+            let forwarded = timeout(patience, inquirer.forward(&paid.receipt)).await;
             (paid, forwarded)
         }
         till => {
