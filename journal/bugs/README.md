@@ -278,3 +278,4 @@ The scripts that they name are gone, and [a table](../testing/reproductions-reti
 |  | [Copying a lost file over a slow link stopped the voting](N-witness-lost-file-floods-the-link.md) | fixed |
 |  | [A witness or validator was ready before it had copied a lost file again](N-witness-ready-without-a-file.md) | fixed |
 |  | [A witness was ready without its validator's drafts](N-witness-ready-without-drafts.md) | fixed |
+|  | [A veiled body crashed an archive; removed nodes were sent payments; commands went wrong at a new key](../testing/removals-keys-and-archives.md#faults) | fixed |

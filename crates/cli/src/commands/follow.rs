@@ -5,13 +5,14 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde::Serialize;
 use tallyline_paperwork::dates;
 use tallyline_protocol::{Account, Currency, Network, Payment, Timestamp};
 use tallyline_reader::{Begin, Event, Line, Options, Reader, Seen, Timing};
 use tallyline_service::api::delivery::Audience;
 use tallyline_service::{Clock, Shutdown, SystemClock, load_network};
+use tokio::sync::watch;
 
 use crate::membership::{self, Membership};
 
@@ -98,9 +99,10 @@ pub async fn run(args: Args) -> Result<()> {
     }
     // A validator with a new link key cannot be dialled until that is known.
     let amendments = tallyline_service::amendments::Amendments::new(network.clone());
+    let amended = amendments.watch();
     tokio::spawn(async move { amendments.follow().await });
     let shutdown = Shutdown::on_signals()?;
-    match shutdown.until(follow(&args, network)).await {
+    match shutdown.until(follow(&args, network, amended)).await {
         // A broken pipe is no error: whoever read the output has seen enough.
         Some(Err(error)) if error.downcast_ref().map(io::Error::kind) == Some(ErrorKind::BrokenPipe) => {
             Ok(())
@@ -109,7 +111,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
 }
 
-async fn follow(args: &Args, network: Arc<Network>) -> Result<()> {
+async fn follow(args: &Args, network: Arc<Network>, amended: watch::Receiver<Arc<Network>>) -> Result<()> {
     let options = Options {
         begin: args.from.clone(),
         memory_bytes: (args.memory_mib as usize) << 20,
@@ -121,6 +123,7 @@ async fn follow(args: &Args, network: Arc<Network>) -> Result<()> {
     if args.payee.is_some() && !options.sight(&network).is_whole() {
         return Err(membership::needed_for("--payee"));
     }
+    let auditor = options.identity.as_ref().map(|key| key.public());
     let mut reader = Reader::start(network.clone(), options);
     let mut out = BufWriter::with_capacity(1 << 20, io::stdout());
     let (mut summary, mut seconds) = (Summary::default(), tokio::time::interval(Duration::from_secs(1)));
@@ -134,7 +137,11 @@ async fn follow(args: &Args, network: Arc<Network>) -> Result<()> {
                 summary.count(event);
                 args.print(network.currency(), event, &mut out)?;
             },
-            _ = seconds.tick() => summary.print(args, &mut out)?,
+            _ = seconds.tick() => {
+                let is_listed = auditor.is_none_or(|key| amended.borrow().is_member(&key));
+                ensure!(is_listed, "an amendment has removed this auditor, so it is shown no more payments");
+                summary.print(args, &mut out)?;
+            }
         }
         out.flush()?;
     }

@@ -9,7 +9,6 @@ use tallyline_devnet::Role::{Archive, Gateway, Validator};
 use tallyline_protocol::{Amount, Network, Reference};
 use tallyline_wallet::{Inbox, Mark, Till, Wallet, WalletOptions};
 
-use crate::program::eventually;
 use crate::rekeying::{pay, publish_new_key};
 use crate::rig::Rig;
 

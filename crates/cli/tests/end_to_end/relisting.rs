@@ -131,3 +131,11 @@ fn an_archive_takes_no_veiled_body_for_a_whole_one() {
     rig.await_page(&url);
     assert!(!fs::read_to_string(&rig.node(Archive.node(0)).log).unwrap().contains("panicked"));
 }
+
+#[test]
+fn a_removed_auditor_s_reader_stops_and_says_why() {
+    let rig = Rig::start(&Plan { closed: true, ..Plan::default() });
+    enact(&rig, &format!("--remove {}", rig.devnet.network().file().auditors[0].link_key)).expect(0);
+    let reader = rig.run("follow --network network.toml --keys keys/auditor.key --summary");
+    assert!(reader.expect(1).stderr.contains("has removed this auditor"));
+}
