@@ -5,7 +5,7 @@
 use tallyline_protocol::{Account, Amount, Network, PayBack, PaymentId, Reference, Terms, Timestamp};
 
 use crate::line::Line;
-use crate::{Bill, Declined, OutgoingPayment, Return, Topic};
+use crate::{Bill, Declined, Dossier, OutgoingPayment, Return};
 
 /// What a task comes to.
 pub(crate) enum Verdict {
@@ -37,7 +37,7 @@ impl Judge<'_> {
     pub fn bill(
         &self,
         bill: &Bill,
-        topic: Option<Topic>,
+        dossier: Option<Dossier>,
         is_returned: impl Fn(PaymentId) -> bool,
     ) -> Result<Verdict, Declined> {
         if PayBack::from_reference(&bill.reference).is_some() {
@@ -48,7 +48,7 @@ impl Judge<'_> {
         }
         let is_same =
             |it: &OutgoingPayment| (amount(it), it.payment.terms.reference) == (bill.amount, bill.reference);
-        let counted = self.line.alive(topic).filter(|it| is_same(it) || !is_returned(it.id));
+        let counted = self.line.alive(dossier).filter(|it| is_same(it) || !is_returned(it.id));
         let Some(known) = counted.min_by_key(|it| (it.state.is_open(), !is_same(it))) else {
             return Ok(Verdict::Sign(bill.amount, bill.reference));
         };

@@ -8,6 +8,7 @@
 //! it knows a payment that is not dead, and a run of bills is named by a hash of its bills and ranges, so nobody can extend it.
 
 mod clock;
+mod dossier;
 mod entry;
 mod judging;
 mod line;
@@ -16,14 +17,13 @@ mod payer;
 mod proofs;
 mod question;
 mod task;
-mod topic;
 mod tracker;
 
 pub use clock::Now;
+pub use dossier::{Dossier, PreparedTask};
 pub use entry::{Balance, Entry, InvalidEntry, Opening, OutgoingPayment, PaymentState, Record};
 pub use line::{Checkpoint, Filed, Snapshot};
 pub use messages::{Action, BankAnswer, Inquiry, ListQuestion, Listed, Listing, News};
 pub use payer::{LEAST_LIFETIME, Payer, Stale};
 pub use proofs::{Fate, Paid, Settlement};
 pub use task::{Bill, Declined, Refund, Return, Task, Ticket, Wait};
-pub use topic::{Topic, TopicalTask};

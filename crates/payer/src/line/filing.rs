@@ -5,15 +5,15 @@ use serde::{Deserialize, Serialize};
 use tallyline_protocol::{Allowance, Offset, PaymentId, Range, RangeSet};
 
 use super::{Line, OldLine};
-use crate::{OutgoingPayment, PaymentState, Topic};
+use crate::{Dossier, OutgoingPayment, PaymentState};
 
 /// What replaces the entries so far, together with the `ended` of every earlier checkpoint.
 #[derive(Clone, Debug)]
 pub struct Checkpoint {
     /// See [`crate::Payer::restore`].
     pub snapshot: Snapshot,
-    /// The payments that have ended for good, and have not been filed yet. A dead one has no topic.
-    pub ended: Vec<(PaymentId, Option<Topic>, Filed)>,
+    /// The payments that have ended for good, and have not been filed yet. A dead one has no dossier.
+    pub ended: Vec<(PaymentId, Option<Dossier>, Filed)>,
 }
 
 /// All of an [`OutgoingPayment`] that the entry which added it does not say.
@@ -52,7 +52,7 @@ impl Line {
             if state.is_open() || self.void.contains(&(payment.terms.range().end, id)) {
                 payments.push(held.outgoing);
             } else {
-                ended.push((id, held.topic, Filed { entry, state, proof, is_adopted }));
+                ended.push((id, held.dossier, Filed { entry, state, proof, is_adopted }));
             }
         }
         payments.sort_by_cached_key(|it| it.entry);
@@ -86,7 +86,7 @@ impl Line {
             called_off: snapshot.called_off.into_iter().collect(),
             void: snapshot.void.into_iter().collect(),
             payments: Default::default(),
-            topics: Default::default(),
+            dossiers: Default::default(),
             old: snapshot.old,
         };
         snapshot.payments.into_iter().for_each(|outgoing| line.hold(outgoing, false));
@@ -103,18 +103,20 @@ impl Line {
     /// Forgets the filed payments but for these, and returns their memory. All that a snapshot which is `just_filed` leaves out counts as filed.
     pub fn forget_all_but(
         &mut self,
-        topics: &HashSet<Topic>,
+        dossiers: &HashSet<Dossier>,
         ids: &HashSet<PaymentId>,
         just_filed: Option<&Snapshot>,
     ) -> impl Sized + use<> {
         let unwanted = self.payments.extract_if(|id, held| {
             held.is_filed |= just_filed.is_some_and(|snapshot| snapshot.leaves_out(held.outgoing.entry));
-            held.is_filed && !ids.contains(id) && !held.topic.is_some_and(|topic| topics.contains(&topic))
+            held.is_filed
+                && !ids.contains(id)
+                && !held.dossier.is_some_and(|dossier| dossiers.contains(&dossier))
         });
         let forgotten = Vec::from_iter(unwanted);
         for (id, held) in &forgotten {
             assert!(held.outgoing.state.is_settled(), "only what has ended is forgotten");
-            self.leave(held.topic, *id);
+            self.leave(held.dossier, *id);
         }
         forgotten
     }

@@ -13,25 +13,25 @@ use tallyline_protocol::{
     Account, Allowance, Amount, Network, Offset, PayBack, Payment, PaymentId, Range, RangeSet, Terms,
 };
 
-use crate::{Balance, Entry, OutgoingPayment, PaymentState, Topic};
+use crate::{Balance, Dossier, Entry, OutgoingPayment, PaymentState};
 
 /// The hashes by which a payment is found.
 #[derive(Clone, Copy)]
 pub(crate) struct Names {
     pub id: PaymentId,
-    topic: Option<Topic>,
+    dossier: Option<Dossier>,
 }
 
 impl Names {
     pub fn of(network: &Network, terms: &Terms) -> Self {
-        Self { id: terms.id(network), topic: Topic::of(terms.payee, &terms.reference) }
+        Self { id: terms.id(network), dossier: Dossier::of(terms.payee, &terms.reference) }
     }
 }
 
 #[derive(Clone, Debug)]
 struct Held {
     outgoing: OutgoingPayment,
-    topic: Option<Topic>,
+    dossier: Option<Dossier>,
     /// Whether the shell has filed the payment and can give it back, so that it may be forgotten.
     is_filed: bool,
 }
@@ -57,7 +57,7 @@ pub(crate) struct Line {
     void: BTreeSet<(Offset, PaymentId)>,
     payments: HashMap<PaymentId, Box<Held>>,
     /// Those of them that are not dead, oldest first.
-    topics: HashMap<Topic, SmallVec<[PaymentId; 1]>>,
+    dossiers: HashMap<Dossier, SmallVec<[PaymentId; 1]>>,
     pub old: OldLine,
     pub entries: u64,
 }
@@ -106,15 +106,15 @@ impl Line {
         self.void.iter().map(|(_, id)| &self.payments[id].outgoing).filter(|it| it.state.is_open())
     }
 
-    /// The payments of a topic that are not dead.
-    pub fn alive(&self, topic: Option<Topic>) -> impl Iterator<Item = &OutgoingPayment> {
-        let ids = topic.and_then(|topic| self.topics.get(&topic));
+    /// The payments of a dossier that are not dead.
+    pub fn alive(&self, dossier: Option<Dossier>) -> impl Iterator<Item = &OutgoingPayment> {
+        let ids = dossier.and_then(|dossier| self.dossiers.get(&dossier));
         ids.into_iter().flatten().map(|id| &self.payments[id].outgoing)
     }
 
     /// The pay-backs of a payment by `payer` that are not dead, in the order of their numbers.
     pub fn pay_backs(&self, payer: Account, original: PaymentId) -> Vec<(u16, &OutgoingPayment)> {
-        let alive = self.alive(Some(Topic::pay_backs(payer, original)));
+        let alive = self.alive(Some(Dossier::pay_backs(payer, original)));
         let mut numbered: Vec<_> = alive
             .filter_map(|it| Some((PayBack::from_reference(&it.payment.terms.reference)?.number, it)))
             .collect();
@@ -216,10 +216,10 @@ impl Line {
         self.entries += 1;
     }
 
-    fn add(&mut self, Names { id, topic }: Names, payment: &Payment, is_adopted: bool) {
+    fn add(&mut self, Names { id, dossier }: Names, payment: &Payment, is_adopted: bool) {
         let (terms, state, entry) = (&payment.terms, PaymentState::Pending, self.entries);
         self.hold_under(
-            topic,
+            dossier,
             OutgoingPayment { id, payment: *payment, state, entry, proof: None, is_adopted },
             false,
         );
@@ -244,30 +244,32 @@ impl Line {
 
     fn hold(&mut self, outgoing: OutgoingPayment, is_filed: bool) {
         let Terms { payee, reference, .. } = &outgoing.payment.terms;
-        self.hold_under(Topic::of(*payee, reference), outgoing, is_filed);
+        self.hold_under(Dossier::of(*payee, reference), outgoing, is_filed);
     }
 
-    fn hold_under(&mut self, topic: Option<Topic>, outgoing: OutgoingPayment, is_filed: bool) {
-        let topic = topic
+    fn hold_under(&mut self, dossier: Option<Dossier>, outgoing: OutgoingPayment, is_filed: bool) {
+        let dossier = dossier
             .filter(|_| outgoing.state != PaymentState::Dead && !outgoing.payment.terms.is_self_payment());
-        if let Some(topic) = topic {
-            let alive = self.topics.entry(topic).or_default();
+        if let Some(dossier) = dossier {
+            let alive = self.dossiers.entry(dossier).or_default();
             let place = alive.partition_point(|id| self.payments[id].outgoing.entry < outgoing.entry);
             alive.insert(place, outgoing.id);
         }
-        self.payments.insert(outgoing.id, Box::new(Held { outgoing, topic, is_filed }));
+        self.payments.insert(outgoing.id, Box::new(Held { outgoing, dossier, is_filed }));
     }
 
     fn let_go(&mut self, id: PaymentId) {
-        let topic = self.payments.remove(&id).and_then(|held| held.topic);
-        self.leave(topic, id);
+        let dossier = self.payments.remove(&id).and_then(|held| held.dossier);
+        self.leave(dossier, id);
     }
 
-    fn leave(&mut self, topic: Option<Topic>, id: PaymentId) {
-        let Some((topic, alive)) = topic.and_then(|it| Some((it, self.topics.get_mut(&it)?))) else { return };
+    fn leave(&mut self, dossier: Option<Dossier>, id: PaymentId) {
+        let Some((dossier, alive)) = dossier.and_then(|it| Some((it, self.dossiers.get_mut(&it)?))) else {
+            return;
+        };
         alive.retain(|other| *other != id);
         if alive.is_empty() {
-            self.topics.remove(&topic);
+            self.dossiers.remove(&dossier);
         }
     }
 
@@ -276,7 +278,7 @@ impl Line {
         assert!(held.outgoing.state.is_open(), "a payment ends once");
         (held.outgoing.state, held.outgoing.proof) = (state, Some(self.entries));
         let (terms, left) =
-            (held.outgoing.payment.terms, held.topic.take_if(|_| state == PaymentState::Dead));
+            (held.outgoing.payment.terms, held.dossier.take_if(|_| state == PaymentState::Dead));
         self.leave(left, id);
         self.open.remove(&(terms.offset, id));
         self.called_off.remove(&id);

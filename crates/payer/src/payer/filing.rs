@@ -28,7 +28,7 @@ impl Payer {
         self.line.checkpoint()
     }
 
-    /// The shell can now find a checkpoint's payments by id and by topic. The payer forgets those that no task needs, and returns their
+    /// The shell can now find a checkpoint's payments by id and by dossier. The payer forgets those that no task needs, and returns their
     /// memory, which the shell may free when that holds up nothing.
     pub fn handle_filed(&mut self, checkpoint: &Checkpoint) -> impl Sized + use<> {
         self.filing.entries = checkpoint.snapshot.entries;
@@ -43,7 +43,7 @@ impl Payer {
         self.drop_anothers_allowance();
     }
 
-    /// Filed payments that are needed again: for a task, all those of its [topics](crate::TopicalTask::topics). `searched` is the
+    /// Filed payments that are needed again: for a task, all those of its [dossiers](crate::PreparedTask::dossiers). `searched` is the
     /// number of entries of the last checkpoint that the search covered.
     pub fn handle_recalled(&mut self, searched: u64, payments: Vec<OutgoingPayment>) -> Result<(), Stale> {
         if searched < self.filing.entries {
@@ -58,10 +58,10 @@ impl Payer {
     }
 
     fn forget(&mut self, just_filed: Option<&Snapshot>) -> impl Sized + use<> {
-        let topics = self.jobs.all().flat_map(|job| &job.topics).copied().collect();
+        let dossiers = self.jobs.all().flat_map(|job| &job.dossiers).copied().collect();
         self.filing.recalled = 0;
         self.line.forget_all_but(
-            &topics,
+            &dossiers,
             &self.jobs.all().filter_map(|job| job.payment).collect(),
             just_filed,
         )

@@ -10,7 +10,7 @@ use tallyline_protocol::{PaymentId, Terms, Timestamp};
 use super::draft::Draft;
 use super::{PATIENCE, Payer};
 use crate::judging::{Judge, Verdict};
-use crate::{Action, Bill, Declined, Now, Task, Ticket, Topic, TopicalTask, Wait};
+use crate::{Action, Bill, Declined, Dossier, Now, PreparedTask, Task, Ticket, Wait};
 
 /// How often waiting tasks are looked at for the passing of time alone.
 const REVIEW: Duration = Duration::from_millis(250);
@@ -21,8 +21,8 @@ type Followers = SmallVec<[Ticket; 1]>;
 #[derive(Clone, Debug)]
 pub(super) struct Job {
     pub task: Task,
-    /// See [`TopicalTask::topics`].
-    pub topics: SmallVec<[Topic; 1]>,
+    /// See [`PreparedTask::dossiers`].
+    pub dossiers: SmallVec<[Dossier; 1]>,
     /// The first question to the bank after it arrived.
     pub bank_serial: u64,
     /// When it arrived.
@@ -53,7 +53,7 @@ pub(super) struct Jobs {
     followers: HashMap<PaymentId, Followers>,
     waiting: BTreeSet<Ticket>,
     /// Those that wait for every point to be settled.
-    pub in_line: BTreeSet<Ticket>,
+    pub queued: BTreeSet<Ticket>,
     /// Those that have not been considered since they began to wait.
     fresh: Vec<Ticket>,
     review_at: Timestamp,
@@ -66,7 +66,7 @@ enum Step {
     /// It needs nothing to be signed or cancelled.
     Aside(Wait),
     /// It needs its turn, and then this payment, if that is known.
-    InLine(Option<Box<Draft>>),
+    Queued(Option<Box<Draft>>),
 }
 
 impl Jobs {
@@ -83,12 +83,12 @@ impl Jobs {
     }
 
     pub fn want_a_turn(&self) -> bool {
-        !self.in_line.is_empty()
+        !self.queued.is_empty()
     }
 
-    /// The first task in line after `ticket`.
+    /// The first queued task after `ticket`.
     pub fn after(&self, ticket: Ticket) -> Option<Ticket> {
-        self.in_line.range(Ticket(ticket.0 + 1)..).next().copied()
+        self.queued.range(Ticket(ticket.0 + 1)..).next().copied()
     }
 
     pub fn review_all(&mut self) {
@@ -132,7 +132,7 @@ impl Jobs {
 
     fn remove(&mut self, ticket: Ticket) {
         self.waiting.remove(&ticket);
-        self.in_line.remove(&ticket);
+        self.queued.remove(&ticket);
         if let Some(followers) =
             self.all.remove(&ticket).and_then(|job| self.followers.get_mut(&job.payment?))
         {
@@ -144,11 +144,15 @@ impl Jobs {
 impl Payer {
     /// A caller wants something done. It gets one [`Action::Answered`], unless it is withdrawn first.
     pub fn handle_task(&mut self, now: Now, task: Task) -> Ticket {
-        self.handle_topical_task(now, TopicalTask::new(&self.network, task))
+        self.handle_prepared_task(now, PreparedTask::new(&self.network, task))
     }
 
-    /// The same for a task whose topics have been worked out already.
-    pub fn handle_topical_task(&mut self, now: Now, TopicalTask { task, topics }: TopicalTask) -> Ticket {
+    /// The same for a task whose dossiers have been worked out already.
+    pub fn handle_prepared_task(
+        &mut self,
+        now: Now,
+        PreparedTask { task, dossiers }: PreparedTask,
+    ) -> Ticket {
         match task {
             Task::Restore => self.handle_doubt(),
             Task::Look => self.pursue_what_has_lapsed(now),
@@ -157,7 +161,7 @@ impl Payer {
         self.jobs.tickets += 1;
         let (ticket, list_serial) = (Ticket(self.jobs.tickets), self.list.next_serial());
         let job = Job {
-            topics,
+            dossiers,
             task,
             bank_serial: self.bank.question.next_serial(),
             asked_at: now.steady,
@@ -178,10 +182,10 @@ impl Payer {
 
     /// What a bill comes to as things stand: the payment that it has, if any, or why it would be declined. It starts nothing.
     pub fn foresee(&self, now: Now, bill: &Bill) -> Result<Option<PaymentId>, Declined> {
-        let topic = Topic::of(bill.payee, &bill.reference);
-        match self.judge(now).bill(bill, topic, |id| self.returned.contains(&id))? {
+        let dossier = Dossier::of(bill.payee, &bill.reference);
+        match self.judge(now).bill(bill, dossier, |id| self.returned.contains(&id))? {
             Verdict::Follow(id) => Ok(Some(id)),
-            Verdict::Undecided => Ok(self.line.alive(topic).find(|it| it.state.is_open()).map(|it| it.id)),
+            Verdict::Undecided => Ok(self.line.alive(dossier).find(|it| it.state.is_open()).map(|it| it.id)),
             Verdict::Sign(amount, reference) => {
                 self.network.clears(self.account.bank, bill.payee.bank).map_err(Declined::Barred)?;
                 Draft::new(bill.payee, amount, reference, Default::default()).map(|_| None)
@@ -229,7 +233,7 @@ impl Payer {
             Ok(Step::Done) => self.answer(ticket, Ok(None)),
             Ok(Step::Follow(id)) => self.follow(now, ticket, id),
             Ok(Step::Aside(wait)) => {
-                self.jobs.in_line.remove(&ticket);
+                self.jobs.queued.remove(&ticket);
                 self.jobs.get_mut(ticket).wait = Some(wait);
                 match wait {
                     Wait::History | Wait::OldReceipts => self.list.want(),
@@ -238,8 +242,8 @@ impl Payer {
                     _ => {}
                 }
             }
-            Ok(Step::InLine(draft)) => {
-                self.jobs.in_line.insert(ticket);
+            Ok(Step::Queued(draft)) => {
+                self.jobs.queued.insert(ticket);
                 self.jobs.get_mut(ticket).wait = None;
                 return draft;
             }
@@ -256,7 +260,7 @@ impl Payer {
             return self.answer(ticket, Ok(Some(id)));
         }
         self.jobs.waiting.remove(&ticket);
-        self.jobs.in_line.remove(&ticket);
+        self.jobs.queued.remove(&ticket);
         self.jobs.followers.entry(id).or_default().push(ticket);
         let job = self.jobs.get_mut(ticket);
         (job.ends_at, job.payment) = (job.end_of_time(now.steady), Some(id));
@@ -280,12 +284,12 @@ impl Payer {
             Task::Reclaim | Task::Restore if job.recovery.released.is_some() => {
                 return Ok(Step::Aside(Wait::Release));
             }
-            Task::Reclaim | Task::Restore => return self.get_in_line(now, job, None),
+            Task::Reclaim | Task::Restore => return self.queue_up(now, job, None),
             Task::Pay(bill) => match self.equal_payment(bill) {
                 Some(id) => return Ok(Step::Follow(id)),
                 None => (
                     bill.payee,
-                    judge.bill(bill, job.topics.first().copied(), |id| self.returned.contains(&id))?,
+                    judge.bill(bill, job.dossiers.first().copied(), |id| self.returned.contains(&id))?,
                 ),
             },
             Task::PayBack(pay_back) => match judge.pay_back(pay_back) {
@@ -294,7 +298,7 @@ impl Payer {
                 // Catch up first. An old copy of the wallet would quote a wrong remainder, or reuse the number of a refund that
                 // it has lost.
                 _ if self.line.is_behind || self.line.old.is_short() => {
-                    return self.get_in_line(now, job, None);
+                    return self.queue_up(now, job, None);
                 }
                 _ if pay_back.refund.number.is_none() && !has_looked => {
                     return Ok(Step::Aside(Wait::History));
@@ -304,19 +308,19 @@ impl Payer {
         };
         let (amount, reference) = match verdict {
             Verdict::Follow(id) => return Ok(Step::Follow(id)),
-            Verdict::Undecided => return self.get_in_line(now, job, None),
+            Verdict::Undecided => return self.queue_up(now, job, None),
             Verdict::Sign(amount, reference) => (amount, reference),
         };
         self.network.clears(self.account.bank, payee.bank).map_err(Declined::Barred)?;
         match (self.dates(now, job), job.payment) {
             (Ok(dates), _) if !job.is_cancelled => {
-                self.get_in_line(now, job, Some(Box::new(Draft::new(payee, amount, reference, dates)?)))
+                self.queue_up(now, job, Some(Box::new(Draft::new(payee, amount, reference, dates)?)))
             }
             // Look at the history before reporting the death, since another device may have paid the bill.
             (_, Some(_)) if self.line.is_behind && !has_looked => Ok(Step::Aside(Wait::History)),
             (_, Some(dead)) => Err(Declined::Dead(dead)),
             (Err(Declined::Expired), None) if !has_looked => Ok(Step::Aside(Wait::History)),
-            (Err(Declined::Expired), None) if self.line.is_behind => self.get_in_line(now, job, None),
+            (Err(Declined::Expired), None) if self.line.is_behind => self.queue_up(now, job, None),
             (Err(Declined::Expired), None) if let Some(wait) = self.await_old_bills(job) => {
                 Ok(Step::Aside(wait))
             }
@@ -333,7 +337,7 @@ impl Payer {
         self.list.has_answered(job.list_serial.max(self.behind_until))
     }
 
-    fn get_in_line(&self, now: Now, job: &Job, draft: Option<Box<Draft>>) -> Result<Step, Declined> {
+    fn queue_up(&self, now: Now, job: &Job, draft: Option<Box<Draft>>) -> Result<Step, Declined> {
         if let Some(refusal) = self.refusal_by_bank()
             && (draft.is_some() || matches!(job.task, Task::Reclaim | Task::Restore))
         {
@@ -346,7 +350,7 @@ impl Payer {
         if self.line.is_behind && self.has_looked(job) && in_vain_for >= PATIENCE {
             return Err(Declined::NoList);
         }
-        Ok(Step::InLine(draft))
+        Ok(Step::Queued(draft))
     }
 
     /// See [`Bill::finishes_equal`].

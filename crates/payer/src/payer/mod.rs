@@ -29,7 +29,7 @@ use crate::line::Line;
 use crate::question::Question;
 use crate::tracker::Tracker;
 use crate::{
-    Action, Balance, Entry, Inquiry, InvalidEntry, ListQuestion, Now, OutgoingPayment, Record, Topic,
+    Action, Balance, Dossier, Entry, Inquiry, InvalidEntry, ListQuestion, Now, OutgoingPayment, Record,
 };
 
 /// The pause before a bank or an archive is asked again. People do not notice it.
@@ -210,7 +210,7 @@ impl Payer {
 
     /// The payments with just this payee and reference that are not dead. An empty reference has none.
     pub fn payments_for(&self, payee: Account, reference: Reference) -> Vec<OutgoingPayment> {
-        let alive = self.line.alive(Topic::of(payee, &reference));
+        let alive = self.line.alive(Dossier::of(payee, &reference));
         alive.filter(|it| it.payment.terms.reference == reference).copied().collect()
     }
 

@@ -120,7 +120,7 @@ impl Payer {
             self.list.want();
         }
         if obstacle == Wait::Sweep && !self.cancel(now, &[Range::below(self.line.goal())]) {
-            for ticket in self.jobs.in_line.clone() {
+            for ticket in self.jobs.queued.clone() {
                 self.await_money(now, ticket, 0);
             }
         }
@@ -131,7 +131,7 @@ impl Payer {
         let known = self.line.known();
         let is_recovery =
             |&ticket: &Ticket| matches!(self.jobs.get(ticket).task, Task::Reclaim | Task::Restore);
-        for ticket in self.jobs.in_line.iter().copied().filter(is_recovery).collect::<Vec<_>>() {
+        for ticket in self.jobs.queued.iter().copied().filter(is_recovery).collect::<Vec<_>>() {
             let job = self.jobs.get_mut(ticket);
             if job.task == Task::Restore
                 && !job.recovery.probe.is_some_and(|it| covers(&self.line.released, it))

@@ -15,7 +15,7 @@ use super::Payer;
 use super::draft::Draft;
 use super::jobs::Job;
 use crate::line::Names;
-use crate::{Bill, Declined, Entry, Now, Record, Task, Ticket, Topic};
+use crate::{Bill, Declined, Dossier, Entry, Now, Record, Task, Ticket};
 
 /// A bill must have this long left when it is asked for. Catching up with another device may use all of it but [`PROMISED`].
 pub const LEAST_LIFETIME: Duration = Duration::from_secs(5);
@@ -54,7 +54,7 @@ pub(super) struct OpenRun {
 #[derive(Default)]
 struct Plan {
     drafts: Vec<(Ticket, Draft, Range)>,
-    bills: HashSet<Topic>,
+    bills: HashSet<Dossier>,
     /// The payments that some draft pays back.
     returned: BTreeSet<PaymentId>,
 }
@@ -122,7 +122,7 @@ impl Payer {
         Ok((issued_at, issued_at + lifetime))
     }
 
-    /// Signs the tasks in line as one run, from the first point that is not settled.
+    /// Signs the queued tasks as one run, from the first point that is not settled.
     pub(super) fn sign_run(&mut self, now: Now) {
         assert!(
             self.line.open.is_empty() && self.line.known() == self.line.goal(),
@@ -173,7 +173,7 @@ impl Payer {
         while let Some(next) = self.jobs.after(ticket).filter(|_| plan.drafts.len() < MAX_RUN_BILLS) {
             ticket = next;
             let Some(draft) = self.consider(now, ticket) else { continue };
-            let bill = self.jobs.get(ticket).topics.first().copied();
+            let bill = self.jobs.get(ticket).dossiers.first().copied();
             let room = self.line.limit().0.saturating_sub(start.0);
             // Let nothing behind a bill join the open run. Otherwise the run might never end, and the bill would wait for ever.
             if is_joining && bill.is_some() {

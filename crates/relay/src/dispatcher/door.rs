@@ -64,7 +64,7 @@ impl Dispatcher {
                 refused.push((copy.id, Failure::NoQuorum));
                 continue;
             }
-            // It can only die, and that is in no hurry.
+            // A payment past its deadline can only die, which is not urgent, so it joins the backlog.
             let attempt =
                 if copy.payment.terms.deadline < time_of_day { Attempt::Backlog } else { copy.attempt };
             let copy = Waiting { attempt, since: now, ..copy };
@@ -94,8 +94,8 @@ impl Dispatcher {
         new
     }
 
-    /// It says how much longer the first copy may take, if that fares like the payments here. A wallet that has no answer by then has a
-    /// gateway that hangs. If it came back any sooner, a whole backlog would be parked twice.
+    /// The refusal of a hedge, which says how much longer the first copy may take, if that fares like the payments here. A wallet
+    /// that has no answer by then has a gateway that hangs. If it came back any sooner, a whole backlog would be parked twice.
     fn refusal_of_a_hedge(&self, now: Timestamp) -> Failure {
         let is_soon =
             self.window.keeps_promise(now) && self.edge.as_ref().is_none_or(|edge| edge.keeps_promise(now));

@@ -135,7 +135,8 @@ impl Driver {
                 // A wallet's idle link must stay idle, so that a validator can give its place to another.
                 _ = keepalives.tick(), if identity.is_some() => self.send_keepalives(),
             }
-            // Lone wallets submit one payment each, and their turn should be worth as much as that of a few links.
+            // Take more submissions if these are small. Lone wallets submit one payment each, and their turn should be worth as
+            // much as that of a few links.
             let room = (2 * TURN).saturating_sub(submissions.iter().map(Submission::cost).sum());
             if submissions.len() == TURN / 8 {
                 submissions.extend(more_within(room, &mut submitted));
@@ -269,7 +270,7 @@ impl Driver {
             }
         }
         for same in sends.chunk_by(|(_, one), (_, next)| std::ptr::eq(&one[..], &next[..])) {
-            // Only a new bundle goes to several validators at once.
+            // Time the sending of new bundles, which are the only frames that go to several validators at once.
             let frame = same[0].1.clone();
             let frame = if same.len() > 1 { self.stopwatches.sending(frame) } else { frame };
             same.iter().for_each(|&(validator, _)| self.send(validator, frame.clone()));

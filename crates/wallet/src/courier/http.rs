@@ -15,7 +15,7 @@ use tallyline_service::api::gateway::{SubmitQuery, failure, proof_of_death};
 use tokio::time::sleep;
 
 use super::Shared;
-use super::route::{Connected, Queue, take_reply};
+use super::connection::{Connected, Queue, take_reply};
 use crate::retry;
 
 /// The most requests that are under way at once. Each takes a connection.

@@ -10,6 +10,7 @@
 //! votes. It sends no hedge to a gateway that has been slow or busy since the payment left.
 
 mod backlog;
+mod connection;
 mod delivery;
 mod dispatcher;
 mod http;

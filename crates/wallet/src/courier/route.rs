@@ -4,20 +4,16 @@ use std::sync::Arc;
 
 use futures_util::FutureExt;
 use tallyline_link::{Backoff, Link, Receiver, Sender};
-use tallyline_protocol::wire::{self, Attempt, FromGateway, LONGEST_BACKOFF, MAX_FRAME_BYTES, ToGateway};
-use tallyline_protocol::{
-    MAX_BUNDLE_PAYMENTS, Network, Payment, ProofError, PublicKey, ReceiptBatch, ServiceInfo,
-};
+use tallyline_protocol::wire::{self, FromGateway, LONGEST_BACKOFF, MAX_FRAME_BYTES, ToGateway};
+use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Network, ProofError, PublicKey, ReceiptBatch, ServiceInfo};
 use tallyline_relay::{OUTAGE, Relay, Replies};
-use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-use super::{Shared, VerifiedDeaths, http};
+use super::connection::{Connected, Queue, take_reply};
+use super::{Shared, http};
 
 /// Receipts that have already arrived are verified together, up to this many bundles.
 const MAX_POOLED_CERTIFICATES: usize = 8;
-
-pub(super) type Queue = mpsc::Receiver<(Attempt, Vec<Payment>)>;
 
 /// A way to the validators.
 #[derive(Clone)]
@@ -58,27 +54,6 @@ impl Route {
             Self::Gateway(gateway) => through_gateway(gateway, index, queue, &shared).await,
             Self::Direct(relay) => through_relay(relay, index, queue, &shared).await,
         }
-    }
-}
-
-/// Tells the dispatcher that a route is connected, until it is dropped.
-pub(super) struct Connected<'a> {
-    index: usize,
-    shared: &'a Shared,
-}
-
-impl<'a> Connected<'a> {
-    pub fn new(index: usize, queue: &mut Queue, shared: &'a Shared) -> Self {
-        // What was queued for an earlier connection has taken another route by now.
-        while queue.try_recv().is_ok() {}
-        shared.set_connected(index, true);
-        Self { index, shared }
-    }
-}
-
-impl Drop for Connected<'_> {
-    fn drop(&mut self) {
-        self.shared.set_connected(self.index, false);
     }
 }
 
@@ -201,24 +176,4 @@ fn pool(batch: &mut ReceiptBatch, mut more: ReceiptBatch) {
     }
     batch.certificates.append(&mut more.certificates);
     batch.entries.append(&mut more.entries);
-}
-
-pub(super) fn take_reply(reply: FromGateway, index: usize, shared: &Shared) -> Result<(), ProofError> {
-    match reply {
-        FromGateway::Receipts(batch) if shared.dispatcher.lock().awaits(&batch) => {
-            let batch = Arc::new(batch.verify(&shared.network)?);
-            shared.decide(|dispatcher, now| dispatcher.handle_receipts(now, index, &batch));
-        }
-        FromGateway::Deaths(batch) if shared.dispatcher.lock().awaits(&batch.0) => {
-            let deaths = Arc::new(VerifiedDeaths::new(&shared.network, batch)?);
-            shared.decide(|dispatcher, now| dispatcher.handle_deaths(now, index, &deaths));
-        }
-        FromGateway::Receipts(_) | FromGateway::Alive | FromGateway::Deaths(_) => {
-            shared.decide(|dispatcher, _| dispatcher.handle_alive(index))
-        }
-        FromGateway::Failed(failures) => {
-            shared.decide(|dispatcher, now| dispatcher.handle_failures(now, index, failures));
-        }
-    }
-    Ok(())
 }

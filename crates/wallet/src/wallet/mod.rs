@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 pub use pending::Pending;
 use shared::{Shared, State};
 use storage::{Storage, Wanted};
-use tallyline_payer::{Entry, Payer, Task, Topic};
+use tallyline_payer::{Dossier, Entry, Payer, Task};
 use tallyline_protocol::{
     Account, Amount, Applicant, BankIndex, BankRefusal, Network, PaymentId, PaymentRequest, Range, SecretKey,
     Terms, random, wire,
@@ -179,7 +179,7 @@ impl Wallet {
     /// Asks the bank for the allowance and the archives for other devices' payments, and returns the balance. It signs nothing.
     pub async fn refresh(&self) -> Result<Balance, Error> {
         let mut is_checked = self.look().await?;
-        // Last, so that the limit covers every release and payment that the archives have shown.
+        // Ask the bank last, so that the limit covers every release and payment that the archives have shown.
         let answer = driver::account(&self.shared).await?;
         self.shared.tell(|state, _| state.payer.handle_account(answer));
         self.refusal_by_bank().map_or(Ok(()), Err)?;
@@ -191,7 +191,7 @@ impl Wallet {
 
     /// Learns what the archives know of the account's payments, and says whether a majority answered. It signs nothing.
     pub async fn look(&self) -> Result<bool, Error> {
-        // It ends by itself, and a long history takes as long as it takes.
+        // Set no time limit: the task ends by itself, and a long history may take any time to read.
         Pending::new(&Self { patience: Duration::MAX, ..self.clone() }, Task::Look).end().await?;
         Ok(self.shared.state.lock().is_checked)
     }
@@ -308,8 +308,8 @@ impl Wallet {
 
     /// The sum of the confirmed pay-backs of a payment to this account. Call [`Self::look`] first to learn other devices'.
     pub fn paid_back(&self, original: &Terms) -> Result<Amount, Error> {
-        let topic = Topic::pay_backs(original.payer, original.id(self.network()));
-        self.shared.recalling(Wanted::Topics(&[topic]), |state, _| state.payer.paid_back(original))
+        let dossier = Dossier::pay_backs(original.payer, original.id(self.network()));
+        self.shared.recalling(Wanted::Dossiers(&[dossier]), |state, _| state.payer.paid_back(original))
     }
 
     /// Drops this handle, and waits until every other has gone and the folder can be opened again. Dropping is as safe, but a

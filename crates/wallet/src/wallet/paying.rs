@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use tallyline_payer::{Return, Task, Topic};
+use tallyline_payer::{Dossier, Return, Task};
 use tallyline_protocol::{
     Account, Amount, BankIndex, PaymentId, PaymentRequest, Range, Reference, ReleaseProof, Terms,
 };
@@ -63,9 +63,9 @@ impl Wallet {
         self.learn_amendments(bills.iter().map(|bill| bill.payee.bank).collect()).await;
         let (shared, bills) = (self.shared.clone(), bills.to_vec());
         let foresee = move || {
-            let topics =
-                Vec::from_iter(bills.iter().filter_map(|bill| Topic::of(bill.payee, &bill.reference)));
-            shared.recalling(Wanted::Topics(&topics), |state, now| {
+            let dossiers =
+                Vec::from_iter(bills.iter().filter_map(|bill| Dossier::of(bill.payee, &bill.reference)));
+            shared.recalling(Wanted::Dossiers(&dossiers), |state, now| {
                 let with_state = |id: Option<_>| state.payer.outgoing(id?).map(|it| (it.id, it.state));
                 bills.iter().map(|bill| state.payer.foresee(now, bill).map(with_state)).collect()
             })
@@ -75,8 +75,8 @@ impl Wallet {
 
     /// The payments with just this payee and reference that are not dead. An empty reference has none.
     pub fn payments_for(&self, payee: Account, reference: Reference) -> Result<Vec<OutgoingPayment>, Error> {
-        let topic = Topic::of(payee, &reference);
-        self.shared.recalling(Wanted::Topics(topic.as_slice()), |state, _| {
+        let dossier = Dossier::of(payee, &reference);
+        self.shared.recalling(Wanted::Dossiers(dossier.as_slice()), |state, _| {
             state.payer.payments_for(payee, reference)
         })
     }

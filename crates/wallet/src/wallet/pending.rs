@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_payer::{Task, Ticket, TopicalTask};
+use tallyline_payer::{PreparedTask, Task, Ticket};
 use tallyline_protocol::PaymentId;
 use tokio::time::timeout;
 
@@ -35,8 +35,8 @@ impl Pending {
 
     /// Gives the payer all these tasks at once, with the filed payments that they are judged by. It reads the disk.
     pub(super) fn each(wallet: &Wallet, tasks: Vec<Task>) -> Vec<Self> {
-        let tasks: Vec<_> = tasks.into_iter().map(|task| TopicalTask::new(wallet.network(), task)).collect();
-        let topics: Vec<_> = tasks.iter().flat_map(TopicalTask::topics).copied().collect();
+        let tasks: Vec<_> = tasks.into_iter().map(|task| PreparedTask::new(wallet.network(), task)).collect();
+        let dossiers: Vec<_> = tasks.iter().flat_map(PreparedTask::dossiers).copied().collect();
         let unstarted = |_| {
             let (wallet, progress) = (wallet.clone(), Arc::<Reports>::default());
             let reporter = Reporter(progress.clone());
@@ -46,10 +46,10 @@ impl Pending {
             )
         };
         let (mut all, reporters): (Vec<_>, Vec<_>) = tasks.iter().map(unstarted).unzip();
-        let started = wallet.shared.recalling(Wanted::Topics(&topics), |state, now| {
+        let started = wallet.shared.recalling(Wanted::Dossiers(&dossiers), |state, now| {
             for ((pending, reporter), task) in all.iter_mut().zip(reporters).zip(tasks) {
                 (pending.ticket, pending.entries) =
-                    (state.payer.handle_topical_task(now, task), state.payer.entries());
+                    (state.payer.handle_prepared_task(now, task), state.payer.entries());
                 state.callers.as_mut().map(|callers| callers.tasks.insert(pending.ticket, reporter));
             }
         });

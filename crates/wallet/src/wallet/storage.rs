@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use tallyline_payer::{Checkpoint, Entry, Filed, InvalidEntry, Payer, Record, Snapshot, Topic};
+use tallyline_payer::{Checkpoint, Dossier, Entry, Filed, InvalidEntry, Payer, Record, Snapshot};
 use tallyline_protocol::{Account, Network, NetworkId, Payment, PaymentId, ProofFile, VoidVotes, wire};
 use tallyline_service::amendments::once_learned_blocking;
 use tallyline_store::{Direction, Error as StoreError, Log, LogReader, TablesError, View, copy_check};
@@ -25,10 +25,10 @@ const INDEX_FOLDER: &str = "index";
 const SNAPSHOT: u8 = 0;
 /// The start of a payment's id, and then its [`Filed`].
 const BY_ID: u8 = 1;
-/// The start of its topic, and then the same.
-const BY_TOPIC: u8 = 2;
+/// The start of its dossier, and then the same.
+const BY_DOSSIER: u8 = 2;
 const TABLES: u8 = 3;
-/// Two ids or topics that start alike only cost a needless read.
+/// Two ids or dossiers that start alike only cost a needless read.
 const KEY_BYTES: usize = 8;
 const ALL_KEYS: RangeInclusive<&[u8]> = RangeInclusive::new(&[], &[u8::MAX; 64]);
 
@@ -47,7 +47,7 @@ pub(crate) struct Storage {
     account: Account,
     pub(super) index: LogIndex,
     sieve: Mutex<Option<Sieve>>,
-    /// How many topics have been wanted.
+    /// How many dossiers have been wanted.
     look_ups: AtomicU64,
     pub(super) proofs: Proofs,
     log: LogReader,
@@ -57,7 +57,7 @@ pub(crate) struct Storage {
 #[derive(Clone, Copy)]
 pub(crate) enum Wanted<'a> {
     Payment(PaymentId),
-    Topics(&'a [Topic]),
+    Dossiers(&'a [Dossier]),
 }
 
 /// Opens the log of the wallet in `folder`, and locks it against every other process.
@@ -155,12 +155,12 @@ impl Storage {
         let tables = [
             vec![(vec![0], wire::encode(&(self.network.id(), self.account, snapshot)).into())],
             ended.iter().map(|(id, _, filed)| row(&id.0, filed)).collect(),
-            ended.iter().filter_map(|(_, topic, filed)| Some(row(&topic.as_ref()?.0, filed))).collect(),
+            ended.iter().filter_map(|(_, dossier, filed)| Some(row(&dossier.as_ref()?.0, filed))).collect(),
         ];
         self.index.add::<{ TABLES as usize }>(snapshot.entries, tables)?;
         // Update the sieve if there is one. A sieve that is made later finds these payments in the index.
         if let Some(sieve) = &mut *self.sieve.lock() {
-            ended.iter().filter_map(|(_, topic, _)| *topic).for_each(|topic| sieve.insert(&topic.0));
+            ended.iter().filter_map(|(_, dossier, _)| *dossier).for_each(|dossier| sieve.insert(&dossier.0));
             sieve.entries = snapshot.entries;
         }
         Ok(())
@@ -175,9 +175,9 @@ impl Storage {
     pub fn recall(&self, wanted: Wanted) -> Result<(u64, Vec<OutgoingPayment>), Error> {
         let (sifted, (searched, mut found)) = match wanted {
             Wanted::Payment(id) => (u64::MAX, self.search(BY_ID, [id.0])?),
-            Wanted::Topics(topics) => {
-                let (sifted, topics) = self.sift(topics)?;
-                (sifted, self.search(BY_TOPIC, topics.iter().map(|topic| topic.0))?)
+            Wanted::Dossiers(dossiers) => {
+                let (sifted, dossiers) = self.sift(dossiers)?;
+                (sifted, self.search(BY_DOSSIER, dossiers.iter().map(|dossier| dossier.0))?)
             }
         };
         // In this order, each file of the log is visited once.
@@ -252,22 +252,22 @@ impl Storage {
         }
     }
 
-    /// Those of these topics that may have been filed by the checkpoints up to so many entries.
-    fn sift(&self, topics: &[Topic]) -> Result<(u64, Vec<Topic>), Error> {
-        let (mut sieve, count) = (self.sieve.lock(), topics.len() as u64);
+    /// Those of these dossiers that may have been filed by the checkpoints up to so many entries.
+    fn sift(&self, dossiers: &[Dossier]) -> Result<(u64, Vec<Dossier>), Error> {
+        let (mut sieve, count) = (self.sieve.lock(), dossiers.len() as u64);
         let look_ups = count + self.look_ups.fetch_add(count, Ordering::Relaxed);
         if sieve.is_none() && look_ups > self.look_ups_per_scan() {
             let mut new = Sieve::new();
             let fill = |view: &View| {
-                view.scan(BY_TOPIC, ALL_KEYS, Direction::Ascending)
+                view.scan(BY_DOSSIER, ALL_KEYS, Direction::Ascending)
                     .try_for_each(|row| row.map(|(key, _)| new.insert(&key)))
             };
             new.entries = self.index.read(fill)?.0;
             *sieve = Some(new);
         }
-        let mut topics = topics.to_vec();
-        topics.retain(|topic| sieve.as_ref().is_none_or(|sieve| sieve.may_have(&topic.0)));
-        Ok((sieve.as_ref().map_or(u64::MAX, |sieve| sieve.entries), topics))
+        let mut dossiers = dossiers.to_vec();
+        dossiers.retain(|dossier| sieve.as_ref().is_none_or(|sieve| sieve.may_have(&dossier.0)));
+        Ok((sieve.as_ref().map_or(u64::MAX, |sieve| sieve.entries), dossiers))
     }
 
     fn entry(&self, number: u64) -> Result<Entry, StoreError> {

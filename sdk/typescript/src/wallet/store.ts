@@ -65,7 +65,7 @@ export class Store {
       archives,
       saveAmendments: () => this.saveAmendments(),
       applicant: () => applicantOf(account, options.key),
-      // If it is lost, the bank gives another.
+      // A failure to save a pass is ignored, since the bank gives another.
       save: (entry) => void this.#writer.write(entry).catch(() => {}),
     });
     this.#amendments = new SavedAmendments(network);
@@ -155,7 +155,7 @@ export class Store {
     const { rows } = this.#writer;
     if ("identity" in entry) this.#notes.set("identity", entry);
     else if ("amendment" in entry) {
-      // It must come after the keys that signed it.
+      // A newer amendment goes last, so that it comes after those whose keys signed it.
       const name = `amendment ${topicOf(entry.amendment.amendment)}`;
       this.#notes.delete(name);
       this.#notes.set(name, entry);
@@ -163,7 +163,7 @@ export class Store {
     else if ("confirmed" in entry) {
       const [line, { confirmed }] = [this.#writer.keep(entry), entry];
       for (const id of confirmed) rows.set(`fate ${id}`, String(line));
-      // It is drawn, so that nobody can hide the others from an archive by handing in its receipt.
+      // The sample is drawn at random, so that nobody can hide the other payments from an archive by handing in its receipt.
       this.#owed.push({ line, sample: confirmed[Math.floor(Math.random() * confirmed.length)] });
     } else if ("proof" in entry) {
       const line = this.#writer.keep(entry);

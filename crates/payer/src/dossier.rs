@@ -8,10 +8,10 @@ use crate::Task;
 
 /// One bill, or all the pay-backs of one payment. References that look alike name the same bill.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Topic(pub [u8; 32]);
+pub struct Dossier(pub [u8; 32]);
 
-impl Topic {
-    /// The topic of a payment. One with no reference has none.
+impl Dossier {
+    /// The dossier of a payment. One with no reference has none.
     pub fn of(payee: Account, reference: &Reference) -> Option<Self> {
         match PayBack::from_reference(reference) {
             Some(pay_back) => Some(Self::pay_backs(payee, pay_back.original)),
@@ -20,7 +20,7 @@ impl Topic {
         }
     }
 
-    /// The topic of the pay-backs of a payment by `payer`.
+    /// The dossier of the pay-backs of a payment by `payer`.
     pub fn pay_backs(payer: Account, original: PaymentId) -> Self {
         Self::hash(payer, 1, &original.0)
     }
@@ -31,29 +31,29 @@ impl Topic {
     }
 }
 
-/// A task and its topics.
+/// A task and its dossiers.
 #[derive(Clone, Debug)]
-pub struct TopicalTask {
+pub struct PreparedTask {
     pub(crate) task: Task,
-    pub(crate) topics: SmallVec<[Topic; 1]>,
+    pub(crate) dossiers: SmallVec<[Dossier; 1]>,
 }
 
-impl TopicalTask {
-    /// Works the topics out.
+impl PreparedTask {
+    /// Works the dossiers out.
     pub fn new(network: &Network, task: Task) -> Self {
-        let topics = match &task {
-            Task::Pay(bill) => Topic::of(bill.payee, &bill.reference).into_iter().collect(),
+        let dossiers = match &task {
+            Task::Pay(bill) => Dossier::of(bill.payee, &bill.reference).into_iter().collect(),
             Task::PayBack(pay_back) => {
                 let originals = [&pay_back.original].into_iter().chain(&pay_back.while_kept);
-                originals.map(|terms| Topic::pay_backs(terms.payer, terms.id(network))).collect()
+                originals.map(|terms| Dossier::pay_backs(terms.payer, terms.id(network))).collect()
             }
             Task::Look | Task::Reclaim | Task::Restore => SmallVec::new(),
         };
-        Self { task, topics }
+        Self { task, dossiers }
     }
 
-    /// The topics whose payments it is judged by. The first is that of its own payment.
-    pub fn topics(&self) -> &[Topic] {
-        &self.topics
+    /// The dossiers whose payments it is judged by. The first is that of its own payment.
+    pub fn dossiers(&self) -> &[Dossier] {
+        &self.dossiers
     }
 }
