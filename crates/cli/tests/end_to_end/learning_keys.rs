@@ -63,7 +63,8 @@ fn a_wallet_and_a_till_in_one_process_each_save_the_keys_of_their_receipts() {
         let network = founding(&rig);
         let (alice, mut till) = (open("alice", network.clone()).await.unwrap(), open_till(network.clone()));
         // What is opened last does the fetching.
-        let _last = open("bob", network).await.unwrap();
+        let last = open("bob", network).await.unwrap();
+        till.pay_back_with(move || std::future::ready(Ok(last.clone())));
         let id = alice.pay(bob, Amount(7), Reference::EMPTY).await.unwrap().confirmation.id();
         while till.next().await.unwrap().paid.confirmation.id() != id {}
         till.close().await;
