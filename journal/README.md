@@ -81,6 +81,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 
 ## Gateways
 
+- [Starved gateways](gateways/starved-gateways.md): a tail of 639 ms was one full path to the wallets, and edges now avoid a bundler that stutters.
 - [Edges and bundlers](gateways/edges-and-bundlers.md): few gateways talk to the validators, and how a sender leaves a slow one without herds.
 - [Bundle timing](gateways/bundle-timing.md): adapting to load, against fixed intervals. *Partly superseded.*
 - [Fewer bundles before fewer payments](gateways/self-clocking.md): when bundles are what is scarce, answers set the cadence.

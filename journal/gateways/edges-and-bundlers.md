@@ -64,4 +64,4 @@ A draft whose edges verified every receipt confirmed 50,000 to 65,000 of 120,000
 An overload through edges outlasted its cause by over a second. [That has been mended](../overload/noisy-paths.md#an-overload-through-edges).
 
 An edge does not look for the nearest bundler: it keeps its own until that is slower than it was. A busy one now [spreads its payments](legs.md#each-change).
-It notices a silent bundler about 50 ms after a proof was due, and moves a round trip later; signs of life could save some 150 ms of that.
+[Signs of life](starved-gateways.md#signs-of-life) now keep new payments from a silent bundler.

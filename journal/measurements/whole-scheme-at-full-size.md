@@ -99,7 +99,7 @@ The programs were those of `241fc412`, and [docs/performance.md](../../docs/perf
 - **With no fault the main job was met, in its one run:** 252 ms for the payer, 281 for the till and 438 for a credit. Both the code and the layout had changed, so neither's share is known.
 - **With 29 out it was not.** Moving each witness to its validator's machine took a run with no tills to 254 ms, where the fifth run's had 453 and 590. Those were other machines, and no run here differed in that alone.
 - **150 gateways took 639 ms,** where the fifth run had 181. One bundler's machine had 10,581 TCP timeouts and one shard's 5,126, and 33,000 payments were hedged. Half of the shards had under 190 ms.
-  The retry rule and the lab's sockets had changed too, so a regression is not ruled out.
+  That was [one full tunnel to the wallets](../gateways/starved-gateways.md), and no regression.
 - **The outage went better, and still failed.** It had no doubled payments this time, so the two runs do not compare. The backlog drained at 39,000 a second, while 7.8 million requests were answered `busy`.
   New payments' median fell from 1.9 s to 0.7 over 16 s. Near the end only 13,000 to 40,000 a second were confirmed, with nothing new to do.
 
