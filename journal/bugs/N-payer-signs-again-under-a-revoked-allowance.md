@@ -15,4 +15,4 @@ Status: fixed
 **Cost.** If such a death had another cause and the bank hangs, the bill takes up to 300 ms longer.
 
 **The SDK** got the same rule later. It had asked its bank only in the pause after a second death. A user could see that: `pay` left more dead payments, and after `prepare` and `fate` had given `dead`, nothing fetched the new allowance.
-Its wait is for `allowance` and not for `bank`, since a bank's failure fails every bill that waits for the bank. Its tests are `asks its bank once a payment has died under a revoked allowance` and `needs no bank to pay after another device`.
+Its wait is for `allowance` and not for `bank`, since a bank's refusal fails every bill that waits for the bank. Its tests are `asks its bank once a payment has died under a revoked allowance` and `needs no bank to pay after another device`.

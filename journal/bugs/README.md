@@ -222,6 +222,7 @@ The scripts that they name are gone, and [a table](../testing/reproductions-reti
 |  | [A false signature kept a wallet from hearing of its holes](N-relay-liars-hide-holes.md) | fixed |
 |  | [A payer signed again under a revoked allowance](N-payer-signs-again-under-a-revoked-allowance.md) | fixed |
 |  | [A long history failed a new bill](N-wallet-long-history-fails-a-bill.md) | fixed |
+|  | [An SDK bill failed at its bank's first error](N-sdk-bill-fails-with-its-bank.md) | fixed |
 |  | [An SDK till that was killed while it copied its mirror skipped pay-backs](N-sdk-killed-while-copying-mirror.md) | fixed |
 |  | [A `FileJournal` had a second lock behind a symbolic link](N-sdk-linked-journal.md) | fixed |
 |  | [The SDK paid for a caller who had given up](N-sdk-pays-after-an-abort.md) | fixed |

@@ -99,16 +99,39 @@ describe("a wallet that catches up", { timeout: 5 * PATIENCE_MS }, () => {
     equal(await attempt(), "confirmed");
   });
 
+  const withBank = (url: string) =>
+    Network.fromToml(
+      readFileSync(`${devnet.dir}/network.toml`, "utf8").replace(
+        `"${devnet.node("bank", 0).http}"`,
+        `"${url}"`,
+      ),
+    );
+
+  test("waits for a bank that is restarting, but not for ever, and not for one that refuses", async (t) => {
+    const failures = [says(502, ""), says(503, { code: "catching_up", retry: true })];
+    const restarting = await liar(t, async (response) =>
+      (failures.shift() ?? says(200, await call(devnet.node("bank", 0).http, response.req.url ?? "")))(
+        response,
+      ),
+    );
+    const key = await devnet.customer();
+    const pay = async (bank: string, patienceMs = PATIENCE_MS) =>
+      (await devnet.wallet(key, { network: withBank(bank), journal: inMemory(), patienceMs })).pay(
+        bill("rent"),
+      );
+    await rejects(pay(await liar(t, says(502, "")), 300), { code: "not_signed", wait: { for: "bank" } });
+    await rejects(pay(await liar(t, says(404, { code: "unknown_account" }))), { code: "unknown_account" });
+    equal((await pay(restarting)).verdict, "confirmed");
+  });
+
   test("needs no bank to pay after another device", async (t) => {
     const [key, lines] = [await devnet.customer(), [] as string[]];
     const other = await devnet.wallet(key, { journal: inMemory(lines) });
     await other.pay(bill("rent"));
     const backup = [...lines];
     await devnet.archived((await other.pay(bill("gas"))).id);
-    const file = readFileSync(`${devnet.dir}/network.toml`, "utf8");
     for (const [name, answer] of Object.entries({ hung: () => {}, down: says(502, "") })) {
-      const banks = [devnet.node("bank", 0).http, await liar(t, answer)];
-      const network = Network.fromToml(file.replace(`"${banks[0]}"`, `"${banks[1]}"`));
+      const network = withBank(await liar(t, answer));
       const old = await devnet.wallet(key, { network, journal: inMemory([...backup]) });
       equal((await old.pay(bill(name))).verdict, "confirmed");
     }

@@ -458,9 +458,10 @@ export class Driver {
       await this.askBank(this.#open.signal);
     } catch (error) {
       isBarred = error instanceof TallylineError && REFUSALS.includes(error.code);
-      for (const { wait, reject } of this.#waiters)
-        if (wait?.for === "bank" || (isBarred && wait?.for !== "payment" && wait?.for !== "history"))
-          reject(error);
+      const isPassing = error instanceof TallylineError && error.retry;
+      const isRefused = (wait?: Wait) =>
+        isBarred ? wait?.for !== "payment" && wait?.for !== "history" : wait?.for === "bank" && !isPassing;
+      for (const { wait, reject } of this.#waiters) if (isRefused(wait)) reject(error);
       throw error;
     } finally {
       if (!isBarred) this.payer.handleBankEnd(this.#askedAbout);
