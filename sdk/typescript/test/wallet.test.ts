@@ -405,27 +405,48 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     }
   });
 
+  /** A dead payment's own votes and a cancel's add up to a quorum. */
+  const releaseOf = (payment: Payment, cancel: Payment) => {
+    const voids = [
+      {
+        endorsement: devnet.hiddenVotes(payment, [0]),
+        rivals: [devnet.hiddenVotes(cancel, [1, 2, 3, 4, 5])],
+        noes: [],
+      },
+      { endorsement: devnet.hiddenVotes(cancel, [1, 2, 3, 4]), rivals: [], noes: [] },
+    ];
+    return base64.encode(proofFile(devnet.network, { kind: "release", voids }));
+  };
+  const receiptOf = (payment: Payment) =>
+    proofFile(devnet.network, { kind: "receipt", receipt: devnet.hiddenVotes(payment, [0, 1, 2, 3, 4]) });
+  const confirmingSevens = (t: TestContext) =>
+    liar(t, (response, body) => {
+      const receipt = receiptOf(decode(Payment, Buffer.from(body, "latin1")));
+      says(200, amountIn(body) === 7n ? receipt : null)(response);
+    });
+
+  test("finds a release below a receipt that it already has", async (t) => {
+    const archive = await liar(t, (response) => {
+      const [lost, paid, cancel] = wallet.payments.map((it) => it.payment);
+      const proofs = lost && paid && cancel ? [releaseOf(lost, cancel), base64.encode(receiptOf(paid))] : [];
+      says(200, { ...EMPTY, proofs })(response);
+    });
+    const options = { gateways: [await confirmingSevens(t)], archives: [archive], patienceMs: PATIENCE_MS };
+    const wallet = await devnet.wallet(await devnet.customer(), options);
+    await wallet.balance();
+    const paying = rejects(wallet.pay(bill(400n, "rent")), { code: "dead" });
+    await wallet.pay(bill(7n, "gas"));
+    const signal = AbortSignal.timeout(PATIENCE_MS);
+    equal((await wallet.cancel(wallet.payments[0]?.id ?? "", { signal })).verdict, "dead");
+    await paying;
+  });
+
   test("hands its bank and the archives a release whose votes only a liar has", async (t) => {
     const [key, lines, { network }] = [await devnet.customer(), [] as string[], devnet];
-    // A dead payment's own votes and a cancel's add up to a quorum.
-    const release = () => {
-      const [payment, cancel] = wallet.payments.map((it) => it.payment) as [Payment, Payment];
-      const voids = [
-        {
-          endorsement: devnet.hiddenVotes(payment, [0]),
-          rivals: [devnet.hiddenVotes(cancel, [1, 2, 3, 4, 5])],
-          noes: [],
-        },
-        { endorsement: devnet.hiddenVotes(cancel, [1, 2, 3, 4]), rivals: [], noes: [] },
-      ];
-      return base64.encode(proofFile(network, { kind: "release", voids }));
-    };
+    const release = () => releaseOf(...(wallet.payments.map((it) => it.payment) as [Payment, Payment]));
     const archive = await liar(t, (response) => says(200, { ...EMPTY, proofs: [release()] })(response));
     // The second cancel gets a receipt.
-    const gateway = await liar(t, (response, body) => {
-      const receipt = devnet.hiddenVotes(decode(Payment, Buffer.from(body, "latin1")), [0, 1, 2, 3, 4]);
-      says(200, amountIn(body) === 7n ? proofFile(network, { kind: "receipt", receipt }) : null)(response);
-    });
+    const gateway = await confirmingSevens(t);
     const options = { gateways: [gateway], patienceMs: PATIENCE_MS };
     const wallet = await devnet.wallet(key, { ...options, archives: [archive], journal: inMemory(lines) });
     for (const amount of [400n, 7n])

@@ -19,6 +19,9 @@ const PAGE_TURN_MS = 500;
 /** A bank revokes a key by cancels from here up, which no holder's limit reaches. */
 const REVOKING_FROM = 1n << 63n;
 
+/** A page of proofs, which settle every point from the one that was asked for up to `to`. */
+type Settled = { proofs: string[]; to: string; more: boolean };
+
 export interface HistoryReader extends ProofReader {
   ledger: Pick<Ledger, "known" | "settled" | "has" | "get" | "old" | "allowance">;
   /** How long an archive may go without showing anything new. So a history of any length is read, and a liar cannot go on for ever. */
@@ -38,9 +41,11 @@ export function readHistory(
   const onProgress = () => patience.signal.aborted || patience.endAfter(reader.patienceMs);
   // One page at a time, so that no proof is checked for two archives at once.
   let taking = Promise.resolve();
-  const take = (proofs: string[], signal: AbortSignal) => {
+  const take = (from: bigint, { proofs, to }: Settled, signal: AbortSignal) => {
     const taken = Promise.race([taking, pause(PAGE_TURN_MS, signal)]).then(async () => {
       let { known } = reader.ledger;
+      // Another archive has given the same page meanwhile.
+      if (known > from && known >= BigInt(to)) return;
       for await (const _ of takeProofs(proofs, reader, signal)) {
         if (reader.ledger.known > known) onProgress();
         known = reader.ledger.known;
@@ -78,7 +83,7 @@ async function readOldLine(
   const isUntold = !ledger.allowance && ledger.old.paid === 0n;
   for (let [from, more] = [0n, isUntold || ledger.old.isShort]; more; ) {
     const path = `/v1/accounts/${account}/old-receipts?from=${from}`;
-    const page = await callWhenFree<{ proofs: string[]; to: string; more: boolean }>(archive, path, signal);
+    const page = await callWhenFree<Settled>(archive, path, signal);
     for (const proof of page.proofs.map(fromBase64)) {
       const payment = voidsIn(network, proof)[0]?.endorsement.payment;
       ensure(
@@ -110,13 +115,13 @@ async function readSettled(
   archive: string,
   { account, ledger }: HistoryReader,
   signal: AbortSignal,
-  take: (proofs: string[], signal: AbortSignal) => Promise<void>,
+  take: (from: bigint, page: Settled, signal: AbortSignal) => Promise<void>,
 ): Promise<void> {
   for (let more = true; more; ) {
     const from = ledger.known;
     const path = `/v1/accounts/${account}/settled?from=${from}`;
-    const page = await callWhenFree<{ proofs: string[]; more: boolean }>(archive, path, signal);
-    await take(page.proofs, signal);
+    const page = await callWhenFree<Settled>(archive, path, signal);
+    await take(from, page, signal);
     more = page.more;
     ensure(!more || ledger.known > from, "malformed", `the history at ${archive} does not go on`);
   }

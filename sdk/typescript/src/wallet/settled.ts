@@ -32,8 +32,6 @@ type Unchecked = { proof: Uint8Array; transfer?: Endorsement };
 
 /** Verifies the proofs that are news, in order. It yields each time that it has given the reader any. */
 export async function* takeProofs(proofs: string[], reader: ProofReader, signal: AbortSignal) {
-  // Each archive gives the same proofs, and one check is enough.
-  if (proofs.slice(-1).every((last) => !newsIn(last, reader))) return;
   let [alike, bytes] = [[] as Unchecked[], 0];
   for (const proof of proofs) {
     signal.throwIfAborted();
