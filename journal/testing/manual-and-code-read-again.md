@@ -35,37 +35,51 @@ That found an incomplete list of what the network id covers, a doubled sentence,
 
 A script followed every `use` and `import`, and listed the circles among modules of the same parent. Python has none, and neither have the crates. Rust had 28, and TypeScript one.
 
-Ten are gone, in `archive`, `bank`, `cli`, `link`, `paperwork`, `reader` and `store`. Each took moving one or two items. These are the main ones that are left:
+A first pass broke ten, and guessed that the protocol's 15 modules and the archive's 7 needed a redesign. That was wrong: moving about five items was enough for each,
+such as `Invalid`, `Reference` and `Sight`, or the archive's caches. The crates' public paths stayed the same. TypeScript's circle is gone too. What is left:
 
 | Where | Why it stays |
 |---|---|
-| `protocol`, 15 modules | `Network` verifies amendments, and every format is verified against a `Network`. Breaking that means splitting the type. |
-| `archive`, 7 | `Store` holds the caches and state of the modules that read it. |
-| `service`, 7; `relay`, 7; `sim`, 16; `lab`, two of 3 | Each needs types moved across many files. |
-| Pairs in `archive`, `bank`, `cli`, `gateway`, `payer`, `sim`, `validator` and `wallet` | Most were being changed for other reasons. |
-| The SDK's `ledger.ts` and `old-line.ts` | One direction imports only a type, so there is no circle at run time. |
+| `sim` | The world holds the nodes, and each node acts on the world through a `Context`. Breaking that needs a trait between them, with one implementation. |
+| `relay` | `BUNDLERS` has yet to move to `cadence`, and `Key` to `intake`. |
+| `service` | `PAGES` has yet to move to `http`. |
+
+The script does not count a module and its own children, nor a call of a method that another file defines. CI does not run it.
 
 ## Words
 
-Three types took a word of the glossary, and were renamed: the store's `Round` to `Scan`, the command line's `Proposal` to `DraftArgs`, and the audit's `Mark` to `Contender`.
-These still have a second meaning, mostly in a stored format or a public name:
+| Word | Its second meaning | Now |
+|---|---|---|
+| Release | A validator's signed entry; a reader's forgetting a bundle; giving a lock back | Publication; let go; unlock |
+| Credit | What a link may have unanswered | Allotment |
+| Feed | A validator's log as readers get it | Served log |
+| Run | A sorted file of an index, or of an audit; some entries of a log | Layer, spill; portion |
+| Line | A queue in an archive or a payer | Queue |
+| Topic | A key of the wallet's index | Dossier |
+| Round | A scrubber's pass; a batch of work; a try at fetching a body | Scan; batch; wave |
+| Head | What a bank's books know of the whole bank | Overview |
+| Generation | Half of an archive's cache | Half, span |
+| Proposal, mark | An amendment's options; a payment in an audit | `DraftArgs`; `Contender` |
+
+These keep a second meaning, since a stored format, a public name or the field's own usage has it:
 
 | Word | In the glossary | Also |
 |---|---|---|
 | Order | An instruction to a bank | A till's sale; before, after or concurrent |
-| Release | The proof that frees points | A validator's signed entry |
 | Hole | In an account's line | In a log |
-| Credit | Raising a limit | What a link may have unanswered |
-| Run | Payments signed together | A sorted file of an index |
-| Line | An account's points | A queue; a row of text |
+| Line | An account's points | A row of text or of a statement |
 | Transfer | Any payment but a cancel | A deposit or a withdrawal, in the bank's API |
-| Topic | Of an amendment | A key of the wallet's index |
+| Head | A reader's last record | The first part of a stored record |
+| Run | Payments signed together | The ending of a layer's file name; one run of a program or a test |
+| Cut | One head for each log | To make a bundle; a fault of the network |
+
+A few internal names are left too: the relay's `Line` is a queue and its `ROUND` a round trip, a reader's `credit` is a log's budget, and a gateway's `POINTS` are reputation.
 
 ## Comments
 
-Some 6,500 comments are new since format 1. About 300 that stand inside the product's functions were read, and the others only searched. None is a diary.
+Some 6,500 comments are new since format 1. Those in the crates' and the SDK's source were read, but not those of tests, the explorer or Python. None is a diary.
 The usual riddle is a sentence whose subject is "it" or "one", with a reason and no conclusion: "A longer one would cost the link."
-28 were rewritten, in `archive`, `audit`, `bank`, `cli`, `paperwork` and `reader`. Others remain, most of them in `relay`, `payer` and `wallet`.
+About 350 were rewritten to say what the code does, and then why. Many short comments still say "it" for the item that they stand on, or "the same" for the item above.
 
 ## Invariants
 

@@ -6,9 +6,7 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
-use tallyline_protocol::{Network, explain_toml, pasted};
-
-use crate::amendments::learn_keys_on_demand;
+use tallyline_protocol::{explain_toml, pasted};
 
 /// A config, key or network file that cannot be used. Retrying does not help; the operator must mend it.
 #[derive(Debug, thiserror::Error)]
@@ -71,15 +69,7 @@ pub fn resolve(config_file: impl AsRef<Path>, path: impl AsRef<Path>) -> PathBuf
     config_file.as_ref().parent().unwrap_or(Path::new("")).join(path)
 }
 
-/// Reads and checks a network file. The network [learns](learn_keys_on_demand) any later key that it meets.
-pub fn load_network(path: impl AsRef<Path>) -> Result<Network, ConfigError> {
-    let path = path.as_ref();
-    let network = Network::from_toml(&read(path)?).map_err(|error| ConfigError::new(path, error))?;
-    learn_keys_on_demand(&network, None);
-    Ok(network)
-}
-
-fn read(path: &Path) -> Result<String, ConfigError> {
+pub(crate) fn read(path: &Path) -> Result<String, ConfigError> {
     read_text(path, File::open(path).map_err(|error| ConfigError::new(path, error))?)
 }
 

@@ -4,6 +4,7 @@
 
 pub mod amendments;
 pub mod api;
+pub mod client;
 mod clock;
 pub mod config;
 mod descriptors;
@@ -13,17 +14,19 @@ pub mod http;
 mod keys;
 pub mod logging;
 mod monitor;
+mod network_file;
 mod own_thread;
 mod passes;
 mod shutdown;
 
 pub use clock::{Clock, SystemClock};
-pub use config::{ConfigError, NodeConfig, load_network};
+pub use config::{ConfigError, NodeConfig};
 pub use descriptors::raise_descriptor_limit;
 pub use file::{create_private, write_atomic, write_private};
 pub use http::{HttpConfig, Problem};
 pub use keys::{NodeKeys, read_private};
 pub use monitor::{Monitor, VERSION, VERSION_HEADER};
+pub use network_file::load_network;
 pub use own_thread::OwnThread;
 pub use passes::Passes;
 pub use shutdown::Shutdown;

@@ -11,14 +11,15 @@ use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use reqwest::{Client, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
     Account, Applicant, BankIndex, Holder, Network, Pass, SecretKey, Timestamp, Viewer,
 };
 use tokio::time::{Instant, timeout};
+use utoipa::ToSchema;
 
 use crate::amendments::{Amendments, latest};
-use crate::api::bank::IssuedPass;
-use crate::api::client::{self, CallError};
+use crate::client::{self, CallError};
 use crate::doors::PASS_NEEDED;
 use crate::{Clock, SystemClock, read_private, write_private};
 
@@ -266,4 +267,14 @@ impl Shared {
         }
         pass.filter(holds).ok_or_else(|| CallError::Malformed("its pass does not hold".to_owned()))
     }
+}
+
+/// A pass for one account. It has no `Debug`, since it is a secret.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct IssuedPass {
+    /// Send it as `Authorization: Bearer …`, or as `?pass=…`.
+    pub pass: String,
+    /// When it stops working.
+    #[schema(value_type = u64)]
+    pub expires_at: Timestamp,
 }

@@ -10,9 +10,8 @@ use serde::de::DeserializeOwned;
 use tallyline_protocol::{ServiceInfo, SignedAmendment};
 use tokio::task::spawn_blocking;
 
-use super::Amendments;
-use crate::api::archive::Amended;
-use crate::api::client::{self, CallError};
+use super::{Amended, Amendments};
+use crate::client::{self, CallError};
 
 /// One archive is asked this often, and gets this long to answer. It is how late a node learns what it missed.
 pub(super) const INTERVAL: Duration = Duration::from_secs(1);

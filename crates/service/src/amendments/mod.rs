@@ -5,6 +5,7 @@
 //! An amendment carries a quorum's signatures, so it does not matter who brings it. A validator also keeps its witness in
 //! step, so that losing a disk while the archives are down does not make it forget a suspension.
 
+mod amended;
 mod asking;
 mod canvass;
 pub mod drafts;
@@ -26,7 +27,7 @@ use tallyline_protocol::{Amendment, AmendmentError, Network, PublicKey, SignedAm
 use tokio::sync::{OnceCell, watch};
 use tokio::task::spawn_blocking;
 
-use crate::api::archive::Amended;
+pub use self::amended::Amended;
 use crate::{Problem, write_atomic};
 
 /// Within a node's data folder.

@@ -26,6 +26,7 @@ use tallyline_protocol::{
 use utoipa::{IntoParams, ToSchema};
 
 use super::text;
+pub use crate::passes::IssuedPass;
 
 /// The `detail` of the 503 with which a restored bank answers for an account that it lacks, while it serves others.
 pub const PARTLY_RESTORED: &str =
@@ -350,14 +351,4 @@ impl AccountState {
             .then_some(allowance)
             .ok_or(Invalid::ForgedAllowance)
     }
-}
-
-/// A pass for one account. It has no `Debug`, since it is a secret.
-#[derive(Clone, Serialize, Deserialize, ToSchema)]
-pub struct IssuedPass {
-    /// Send it as `Authorization: Bearer …`, or as `?pass=…`.
-    pub pass: String,
-    /// When it stops working.
-    #[schema(value_type = u64)]
-    pub expires_at: Timestamp,
 }

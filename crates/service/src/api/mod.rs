@@ -2,10 +2,11 @@
 
 pub mod archive;
 pub mod bank;
-pub mod client;
 pub mod delivery;
 pub mod gateway;
 pub mod text;
+
+pub use crate::client;
 
 /// The content type of an encoded payment or a proof file, with no JSON around it.
 pub const BINARY: &str = "application/octet-stream";

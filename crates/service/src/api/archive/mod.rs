@@ -29,7 +29,6 @@
 //! at all.
 
 mod accounts;
-mod amendments;
 mod expiry;
 mod feed;
 mod logs;
@@ -39,8 +38,8 @@ mod settled;
 mod status;
 mod survey;
 
+pub use crate::amendments::Amended;
 pub use accounts::{CursorQuery, Direction, History, HistoryQuery, Incoming, SearchQuery};
-pub use amendments::Amended;
 pub use expiry::{Awaited, ExpiryQuery, RequestState};
 pub use feed::{Feed, FeedError, FeedPage, FeedQuery, MAX_FEED_PAGE_BYTES};
 pub use logs::{Accusation, BundleBody, LogPage, LogQuery};
