@@ -226,7 +226,7 @@ def the_recording_is_whole(h: Sample):
         voters = {v for v, vote in during if cut.start + SECOND < vote.timestamp < cut.end - SECOND}
         yield from (f"validator {v} voted while it should have been cut off" for v in voters)
     yield from (f"{event['what']} broke or overran: {event['error']}" for event in h.events["broken"])
-    if not (away or h.faults):
+    if not (away or h.faults or _at_the_peak(h)):
         yield "nothing went wrong, so the record shows little"
 
 

@@ -323,16 +323,16 @@ async def customers(
     try:
         async with actors.calling_the_roll():
             await actors.pay(rate, patience_s, overtime_s)
-        print("paid", flush=True)
-        await _within(session, "the archives", CATCH_UP_S + overtime_s, archives_have_passed(session, now()))
-        until = now() + (LAST_STEPS_S + overtime_s) * SECOND
-        async with _softly(session, "the archive's evidence, or the wallet's history", until):
-            await save_evidence(session)
-            await actors.wallets.look_up()
-        left_s = (until - now()) / SECOND
-        async with _softly(session, "asking the archives"):
-            await actors.ask_about_everything()
-            journal.write("finished")
+            print("paid", flush=True)
+            await _within(session, "the archives", CATCH_UP_S + overtime_s, archives_have_passed(session, now()))
+            until = now() + (LAST_STEPS_S + overtime_s) * SECOND
+            async with _softly(session, "the archive's evidence, or the wallet's history", until):
+                await save_evidence(session)
+                await actors.wallets.look_up()
+            left_s = (until - now()) / SECOND
+            async with _softly(session, "asking the archives"):
+                await actors.ask_about_everything()
+                journal.write("finished")
         steps = [_within(session, "the till", left_s, actors.wallets.await_the_till())]
         if session.tokens:
             steps += [_within(session, "emptying accounts", LAST_STEPS_S + overtime_s, _empty_the_accounts(session))]

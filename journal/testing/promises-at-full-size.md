@@ -39,6 +39,8 @@ They had 150 validators and 22 or 150 banks at 30 to 100 payments a second, with
 | The customers' process also polled 150 validators. When it fell behind, its time-outs became 317 undeclared gaps and outages that excused nearly every payment. | Polls have a process of their own, and the kernel times them. Silence proves an absence only in a scheduled pause. B6 and B15 count as tried only if some payment was timed. |
 | Ten rivals that gateways had refused in an outage were called stuck. An archive calls a valid payment with no votes pending. | E1 is about payments with a yes. |
 | Rivals were sent only for payments from before the first fault, and not from just before the power cut. | Both. |
+| Polls ended with the payments, so a validator that was slow just then made the record not whole. | They go on through the last lookups. |
+| By reading, a run for B12 was not whole either, since it has no fault. | At the peak it needs none. |
 | By reading, a machine that failed would end the others' last meeting early, and begin the next run alone. | It serves on and waits. |
 
 With an archive, a validator or the customers' process killed for good, a run of six validators still ended in time and was judged, as not whole.
