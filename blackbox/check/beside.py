@@ -51,12 +51,16 @@ class Sample(History):
             self.export.logs[page["validator"]] += [decode(base64.b64decode(r), Record.decode) for r in page["records"]]
         # bench/machines.py leaves the lab's report in a folder beside this one.
         self.background = journal.read(Path(str(folder.resolve()).removesuffix("-record"), "report.json"))
-        self.lapses, faults = self._lapses(), History.faults.func(self)
+        self.lapses = self._lapses()
         for validator, polls in self.lapses:
-            node = f"validator-{validator}"
-            pauses = [(it.start, it.end) for it in faults if it.kind == "pause" and node in it.nodes]
-            spans = _certainly_away(polls, pauses if faults else [(0, math.inf)])
-            self.events["away"] += [{"nodes": [node], **span} for span in spans]
+            spans = _certainly_away(polls, self._planned_absences(validator))
+            self.events["away"] += [{"nodes": [f"validator-{validator}"], **span} for span in spans]
+
+    def _planned_absences(self, validator: int) -> list[tuple[int, float]]:
+        """With no schedule, faults come from outside, at any time."""
+        faults = [(it["zero"] + f["at_s"] * SECOND, f) for it in self.events["schedule"] for f in it["faults"]]
+        own = [(start, f) for start, f in faults if f["kind"] in ABSENT and validator in f["validators"]]
+        return [(start, start + f["for_s"] * SECOND) for start, f in own] if faults else [(0, math.inf)]
 
     def _lapses(self) -> list[tuple[int, list[dict]]]:
         """Each run of polls that a validator failed, with the good one that ended it."""
@@ -147,15 +151,15 @@ share(
 )
 
 
-def _certainly_away(polls: list[dict], pauses: list[tuple[int, float]]):
+def _certainly_away(polls: list[dict], planned: list[tuple[int, float]]):
     """From the end of one poll that was refused or unanswered, to the beginning of a later one.
 
-    Silence counts only within `pauses`, since a validator whose line is full is silent too, and votes all the while.
+    Silence counts only within `planned`, since a validator whose line is full is silent too, and votes all the while.
     """
 
     def is_away(poll: dict) -> bool:
-        is_paused = any(start <= poll["asked"] <= end for start, end in pauses)
-        return poll["state"] == "refused" or (poll["state"] == "silent" and is_paused)
+        is_planned = any(start <= poll["asked"] <= end for start, end in planned)
+        return poll["state"] == "refused" or (poll["state"] == "silent" and is_planned)
 
     for away, run in itertools.groupby(polls, is_away):
         run = list(run)

@@ -1,7 +1,7 @@
 """Asks every validator twice a second whether it is ready, from the first line of its standard input to its end.
 
 It is a process of its own, with a thread for each validator, so that busy customers cannot delay it. The kernel times
-each wait, so `silent` means that nothing came for a second, however long this process itself has stalled.
+each wait, so `silent` means a reset or a second with no answer, however long this process itself has stalled.
 """
 
 import socket
@@ -25,10 +25,8 @@ def state_of(url: str) -> str:
             return "ready" if b" 200 " in connection.recv(4096).partition(b"\n")[0] else "not ready"
     except ConnectionRefusedError:
         return "refused"
-    except TimeoutError:
-        return "silent"
     except OSError:
-        return "not ready"
+        return "silent"
 
 
 def poll(journal: Journal, validator: int, url: str, after_s: float) -> None:

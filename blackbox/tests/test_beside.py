@@ -180,10 +180,10 @@ SPOILERS = {
 
 
 class Absences(unittest.TestCase):
-    def test_silence_shows_one_only_in_a_pause_and_refusal_always(self):
-        def spans(state, pauses):
+    def test_silence_shows_one_only_when_planned_and_refusal_always(self):
+        def spans(state, planned):
             polls = [{"state": state, "asked": at * SECOND, "at": (at + 1) * SECOND} for at in (0, 2, 4)]
-            return [(span["start"], span["end"]) for span in _certainly_away(polls, pauses)]
+            return [(span["start"], span["end"]) for span in _certainly_away(polls, planned)]
 
         self.assertEqual(spans("silent", []), [])
         self.assertEqual(spans("silent", [(SECOND, 9 * SECOND)]), [(3_100_000, 3_900_000)])

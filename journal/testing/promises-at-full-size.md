@@ -36,7 +36,7 @@ They had 150 validators and 22 or 150 banks at 30 to 100 payments a second, with
 | A meeting sent 200 kB of books to every machine. Answers timed out and were asked for again, until the run was lost. | Only the bookkeeper fetches them. |
 | By arithmetic, 190 MB of double spends' receipts had to pass within the same time-out. | They go only where a vote can be hidden, since the reader uses them for nothing else. |
 | The bookkeeper gave up 30 s after the load, while the customers were still making 12,000 lookups and had not emptied their accounts. | It waits for them. |
-| The customers' process also polled 150 validators. When it fell behind, its time-outs became 317 undeclared gaps and outages that excused nearly every payment. | Polls have a process of their own, and the kernel times them. Silence proves an absence only in a scheduled pause. B6 and B15 count as tried only if some payment was timed. |
+| The customers' process also polled 150 validators. When it fell behind, its time-outs became 317 undeclared gaps and outages that excused nearly every payment. | Polls have a process of their own, and the kernel times them. Silence proves an absence only in a scheduled one. (A first version allowed only pauses, and missed four starved validators that froze for seconds as they lost power.) B6 and B15 count as tried only if some payment was timed. |
 | Ten rivals that gateways had refused in an outage were called stuck. An archive calls a valid payment with no votes pending. | E1 is about payments with a yes. |
 | Rivals were sent only for payments from before the first fault, and not from just before the power cut. | Both. |
 | Polls ended with the payments, so a validator that was slow just then made the record not whole. | They go on through the last lookups. |
@@ -47,6 +47,6 @@ With an archive, a validator or the customers' process killed for good, a run of
 Such a record can also have findings that only follow from what it lacks: no gap for a validator that never returned, or no receipts for the wallet's bills.
 
 Six validators at 20,000 a second, with as many double spends as the peak has, ended with balanced books and one digest for 1.9 million payments.
-That run and the last ones with 150 validators missed B6, B15, D29 and D40 on time alone, at load averages of 150 to 400, which shows nothing either way.
+That run and the last ones with 150 validators missed B6, B15, D29 and D40 on time alone, at load averages of 150 to 470, which shows nothing either way.
 
 **A wrong guess.** 150 banks seemed to fit on one machine. Each resolves host names on about 100 threads as it starts, and the machine ran out of thread ids. With addresses in place of names they fit.
