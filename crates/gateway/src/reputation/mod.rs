@@ -17,7 +17,7 @@
 mod tests;
 
 use std::collections::HashSet;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tallyline_protocol::wire::{Attempt, Failure};
 use tallyline_protocol::{BatchEntry, Payment, ReceiptBatch, Timestamp};
@@ -25,9 +25,6 @@ use tallyline_relay::PROBE;
 
 /// More wasted payments than this in a second are a flood. One bad bundle does not pass for that.
 const FLOOD: usize = 200;
-
-/// A receipt is for a replay if even its last vote is this much older than the newest receipt seen.
-const STALE: Duration = Duration::from_millis(500);
 
 /// What a first attempt costs. A retry costs one point.
 pub(crate) const POINTS: usize = 32;
@@ -77,8 +74,9 @@ impl Alarm {
         sample.sort_unstable();
         let median = sample.get(sample.len() / 2).copied().unwrap_or_default();
         self.newest_receipt = self.newest_receipt.max(median.min(time_of_day));
-        let stale = self.newest_receipt - STALE;
-        let new = batch.entries.iter().filter(|entry| times(entry).any(|time| time >= stale)).count();
+        // A receipt is for a replay if even its last vote is this old.
+        let stale = self.newest_receipt - tallyline_protocol::PROMISED;
+        let new = batch.entries.iter().filter(|entry| times(entry).any(|time| time > stale)).count();
         self.handle_waste(now, batch.entries.len() - new);
         new
     }
