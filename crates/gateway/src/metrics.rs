@@ -16,6 +16,7 @@ pub(crate) struct Metrics {
     send: Histogram,
     answers: Histogram,
     check: Histogram,
+    path: Histogram,
     whole: Histogram,
     reply: Histogram,
     bundle_payments: Histogram,
@@ -51,6 +52,7 @@ impl Metrics {
             send: stage("send", "Encrypting a bundle and writing it to every validator's link"),
             answers: stage("answers", "From sending a bundle to a quorum's answers"),
             check: stage("check", "From a quorum's answers to a bundle's first receipts"),
+            path: stage("path", "What a bundle is believed to take with no queue, and at least 200 ms"),
             whole: stage("bundle", "From the arrival of a bundle's oldest payment to its last reply"),
             reply: stage("reply", "From making replies until the last of their clients' tasks has its own"),
             bundle_payments: monitor.register("gateway_bundle_payments", "Payments in a bundle", sizes),
@@ -121,6 +123,7 @@ impl Metrics {
             Stage::Send => &self.send,
             Stage::Answers => &self.answers,
             Stage::Check => &self.check,
+            Stage::Path => &self.path,
             Stage::Whole => &self.whole,
             Stage::Reply => &self.reply,
         }

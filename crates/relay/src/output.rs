@@ -45,6 +45,8 @@ pub enum Stage {
     Answers,
     /// From then to its first proofs.
     Check,
+    /// What the window believes that those two take with no queue.
+    Path,
     /// From the arrival of its oldest payment to the end of its last.
     Whole,
     /// From making replies until the last of their sessions has taken its own.

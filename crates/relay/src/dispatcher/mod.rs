@@ -169,6 +169,7 @@ impl Dispatcher {
                         self.window.handle_timed(now, flight.sent);
                         let took = now.since(flight.answered_at.unwrap_or(now));
                         self.measure(Measure::Took(Stage::Check, took));
+                        self.measure(Measure::Took(Stage::Path, self.window.path(100)));
                     }
                 }
                 self.collector.advance(now, id.flight, &self.fanout);
