@@ -14,7 +14,7 @@ from ..record.session import encoded
 from .registry import story
 from .stage import Stage, expect, need, verdict
 
-BUNDLERS, EDGES = 16, 4
+BUNDLERS, EDGES = 32, 4
 T = TypeVar("T")
 
 

@@ -17,7 +17,7 @@ use crate::timing::{INTERVAL, LATE, ROUND};
 
 /// How many payments make a bundle worth its votes.
 const ENOUGH: usize = 64;
-/// How many of those all bundlers together cut in a second, unless they are full.
+/// How many of those all bundlers together cut in a second, unless they are full or would wait longer than smaller ones.
 const BUNDLES_PER_S: u32 = 1000;
 /// How many smaller bundles all gateways together may cut in a second.
 const SMALL_BUNDLES_PER_S: u32 = 2000;
@@ -57,7 +57,7 @@ impl Cadence {
         let price = share.clamp(3 * INTERVAL, 12 * INTERVAL);
         // More gateways than there are bundlers are small ones, which seldom fill a bundle.
         let busy = if gateways <= BUNDLERS { gateways as u64 } else { 1 };
-        let interval = INTERVAL.max(Duration::from_secs(busy) / BUNDLES_PER_S);
+        let interval = (Duration::from_secs(busy) / BUNDLES_PER_S).clamp(INTERVAL, price);
         let most_unanswered = (UNANSWERED_BUNDLES / gateways.max(1)).max(LEAST_UNANSWERED);
         let never = Timestamp::ZERO;
         Self {
@@ -100,7 +100,9 @@ impl Cadence {
             // While the validators stay prompt, the limit rises one by one. All at once would bring the queue back.
             excess => (self.slow_at + LATE * excess).min(self.last_cut + self.price + ROUND),
         };
-        held_until.max(if payments >= ENOUGH {
+        held_until.max(if payments >= 2 * ENOUGH {
+            self.last_cut + self.interval.min(2 * INTERVAL)
+        } else if payments >= ENOUGH {
             self.last_cut + self.interval
         } else {
             (self.paid_until - self.price * SAVED_CUTS)

@@ -1,6 +1,7 @@
 //! The network, as TCP shows it: each link is in order, and loss appears as delay or as the end of the link.
 //! Different links overtake each other freely.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::dice::{Dice, ms};
@@ -31,6 +32,8 @@ pub(crate) struct Cut {
 #[derive(Default)]
 pub(crate) struct Links {
     links: Vec<Link>,
+    /// Each machine's links that have not ended, oldest first.
+    open: BTreeMap<Address, Vec<LinkId>>,
     pub cuts: Vec<Cut>,
     pub latency: Duration,
     pub loss_percent: u64,
@@ -39,7 +42,9 @@ pub(crate) struct Links {
 impl Links {
     pub fn open(&mut self, ends: [Process; 2]) -> LinkId {
         self.links.push(Link { ends, busy_until: [Duration::ZERO; 2], ends_at: None });
-        LinkId(self.links.len() as u64 - 1)
+        let id = LinkId(self.links.len() as u64 - 1);
+        ends.iter().for_each(|end| self.open.entry(end.address).or_default().push(id));
+        id
     }
 
     pub fn clear_at(&self, from: Address, to: Address, now: Duration) -> Duration {
@@ -80,12 +85,11 @@ impl Links {
     pub fn end(&mut self, id: LinkId, at: Duration) -> Option<[Process; 2]> {
         let link = Some(&mut self.links[id.0 as usize]).filter(|link| link.ends_at.is_none())?;
         link.ends_at = Some(at);
+        link.ends.iter().for_each(|end| self.open.entry(end.address).or_default().retain(|&it| it != id));
         Some(link.ends)
     }
 
     pub fn of(&self, address: Address) -> Vec<LinkId> {
-        let is_its =
-            |link: &Link| link.ends_at.is_none() && link.ends.iter().any(|end| end.address == address);
-        (0..).map(LinkId).zip(&self.links).filter(|(_, link)| is_its(link)).map(|(id, _)| id).collect()
+        self.open.get(&address).cloned().unwrap_or_default()
     }
 }

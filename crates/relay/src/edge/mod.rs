@@ -28,13 +28,13 @@ use crate::job::{Screened, Work};
 use crate::output::{Measure, Output, Stage};
 use crate::race::Race;
 
-/// How many gateways cut bundles as a rule. At 120,000 payments a second each sends 2 Gbit/s.
-pub const BUNDLERS: usize = 16;
+/// How many gateways cut bundles as a rule. At 120,000 payments a second each sends 1 Gbit/s, or twice that in a rebound with a quarter of them dead.
+pub const BUNDLERS: usize = 32;
 /// How many of them an edge has links to.
 const PEERS: usize = 3;
 /// How many payments may be at all its ways together. It is what a bundler's queues hold.
 const MAX_HELD: usize = 1 << 16;
-/// An edge that has this many payments at a bundler turns to the next. That is about 4,000 a second, or half a bundler's share of the peak.
+/// An edge that has this many payments at a bundler turns to the next. That is about 4,000 a second, or a bundler's share of the peak.
 const SHARE: usize = 512;
 /// One batch of proofs in so many is audited, unless too many wait for that.
 const BATCHES_PER_AUDIT: u64 = 8;

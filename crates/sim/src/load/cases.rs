@@ -119,6 +119,33 @@ impl Size {
         Load { drain: s(20), ..load }
     }
 
+    /// 150 gateways, and a wallet for each payment. The first 16 have two fifths of the payers, and each further 16 two fifths of the rest.
+    /// A gateway's link carries 10,500 payments a second to every validator, and a quorum checks about 200,000.
+    ///
+    /// Half the validators are down from second 1. As they return, the load rises by half for 3 s, and one gateway in four dies for 5 s.
+    pub fn uneven_rebound(self, outage_s: u64, then_s: u64) -> Load {
+        let back = s(1 + outage_s);
+        let phases = [Phase::new(back, PEAK), Phase::new(s(3), PEAK * 3 / 2), Phase::new(s(then_s), PEAK)];
+        let whole = Self { gateways: Self::FULL.gateways, scale: 1, ..self };
+        let mut load = by_http(Load { scale: self.scale, ..whole.reference(phases) });
+        let mut gateway = load.gateways[0];
+        gateway.machine.bytes_per_s = 10_500 * 220 * self.validators as u64;
+        let weight = |place: i32| (1000.0 * 0.6f64.powi(place / 16)) as u32;
+        load.gateways = (0..150).map(|place| Gateway { weight: weight(place), ..gateway }).collect();
+        load.validators.iter_mut().for_each(|validator| validator.cores = 2.6);
+        load.validators.iter_mut().for_each(|validator| validator.witness_round_trip = ms(10));
+        Load { listed_gateways: 150, drain: s(10), ..load }
+            .with(s(1)..back, Trouble::Killed((0..self.validators / 2).collect()))
+            .with(back..back + s(5), Trouble::GatewaysKilled((1..150).step_by(4).collect()))
+    }
+
+    /// The same, but a quorum checks only about 165,000 payments a second.
+    pub fn weak_uneven_rebound(self, outage_s: u64, then_s: u64) -> Load {
+        let mut load = self.uneven_rebound(outage_s, then_s);
+        load.validators.iter_mut().for_each(|validator| validator.cores = 2.1);
+        load
+    }
+
     /// Every named run.
     pub fn cases(self) -> Vec<(String, Load)> {
         let named =
@@ -150,6 +177,8 @@ impl Size {
             ("gateways-150", self.with_many_gateways(self.steady(6, PEAK))),
             ("wallets", by_http(self.steady(6, PEAK))),
             ("wallets-outage", by_http(self.outage_with_rebound())),
+            ("wallets-150", self.uneven_rebound(10, 15)),
+            ("wallets-150-weak", self.weak_uneven_rebound(6, 12)),
             ("twice-capacity", self.reference([Phase::new(s(20), 2 * CAPACITY), Phase::new(s(5), PEAK)])),
             ("one-machine", one_machine(self.scale)),
         ]

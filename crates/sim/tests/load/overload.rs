@@ -1,5 +1,6 @@
 //! Offering more never confirms less, and when the trouble ends, so does the delay.
 
+use tallyline_relay::BUNDLERS;
 use tallyline_sim::load::{Conduct, Load, PEAK, Phase, Size, Trouble};
 
 use crate::networks::{ms, run, small};
@@ -102,6 +103,7 @@ fn a_lone_payment_whose_gateway_hangs_behind_a_queue_is_sent_again_when_its_seco
 #[should_panic(expected = "a lone payment was late")]
 fn a_lone_payment_whose_gateway_withholds_behind_a_queue_is_as_quick() {
     let figures = behind_a_queue(Trouble::GatewaysLie(vec![0], Conduct::Withholds)).run().unwrap();
+    println!("{figures}");
     assert_eq!(figures.unconfirmed(), 0);
     assert!(figures.latency_ms(100, 1500..) < 2000, "a lone payment was late");
 }
@@ -112,7 +114,7 @@ fn a_courier_leaves_a_gateway_that_hangs_however_far_the_validators_are() {
     load.validators.iter_mut().for_each(|validator| validator.witness_round_trip += ms(250));
     let figures = run(load.with(ms(2000)..ms(20_000), Trouble::GatewaysLie(vec![0], Conduct::Withholds)));
     // The first hedge, its own way, and a round trip for the body of the earlier bundle.
-    assert!(figures.latency_ms(100, ..) < 500 + figures.latency_ms(100, ..1000) + 100);
+    assert!(figures.latency_ms(100, ..) < 1000.min(500 + figures.latency_ms(100, ..1000) + 100));
 }
 
 /// One validator of six is frozen, and the network is nearly idle.
@@ -237,11 +239,40 @@ fn so_they_do_when_one_gateway_has_six_times_the_payers_of_most() {
     lone_wallets_rebound(load);
 }
 
-#[test]
-fn so_they_do_through_uneven_edges() {
-    let mut load = Load { listed_gateways: 150, ..small(6, 32, 10, 0, 13_000) };
+/// The busiest gateways have nine times the payers of the quietest.
+fn uneven(gateways: usize) -> Load {
+    let mut load = small(6, gateways, 10, 0, 13_000);
     for (place, gateway) in (0..).zip(&mut load.gateways) {
         gateway.weight = 4000 / (4 + 13 * place % 32);
     }
-    lone_wallets_rebound(load);
+    load
+}
+
+#[test]
+fn so_they_do_through_uneven_bundlers() {
+    lone_wallets_rebound(uneven(BUNDLERS));
+}
+
+#[test]
+fn so_they_do_through_uneven_edges() {
+    lone_wallets_rebound(Load { listed_gateways: 150, ..uneven(2 * BUNDLERS) });
+}
+
+#[test]
+fn three_bundlers_in_four_carry_the_rebound_of_150_uneven_gateways() {
+    let load = Size { validators: 6, gateways: 16, scale: 8 }.uneven_rebound(3, 1);
+    let figures = Load { drain: ms(1000), ..load }.run().unwrap();
+    println!("{figures}");
+    assert!(figures.latency_ms(100, 5000..) < 1000);
+}
+
+/// The rebound is more than the validators can check, and the gateways that then return have never seen the path empty.
+#[test]
+fn many_gateways_do_not_take_their_backlog_s_queue_for_the_path() {
+    let load = Size { validators: 11, gateways: 16, scale: 8 }.weak_uneven_rebound(6, 8);
+    let figures = Load { drain: ms(1000), ..load }.run().unwrap();
+    println!("{figures}");
+    // Wallets send second copies after 500 ms.
+    assert!(figures.latency_ms(90, 11_000..) < 500 && figures.latency_ms(100, 11_000..) < 1000);
+    assert!(figures.work(11..18).useful >= 7 * (120_000 + 45_000 * 9 / 10));
 }
