@@ -16,6 +16,7 @@ from pathlib import Path
 
 from phases import phases
 from scenarios import AT_S, EARLY_S, RIVAL_AFTER_S
+from series import by_second
 
 GATEWAY_LEGS = ["request", "queue", "screen", "forward", "wait", "pack", "send", "answers", "check", "reply"]
 
@@ -47,6 +48,7 @@ def judge(run, programs):
             report["late_rivals"] = late_rivals(folder, report, scenario)
         report["phases"] = phases(folder, report["start"] // 10**6, scenario["seconds"], scenario["faults"])
         report["stages_ms"], report["counters"] = metrics(folder)
+        report["by_second"] = by_second(folder)
         report["stages_p99_ms"], report["slowest_nodes"] = tails(folder)
         report["readers_slow_until_s"] = [slow_until(path, report) for path in sorted(folder.glob("watch-*.json"))]
     report["bytes_per_payment"] = bytes_per_payment(machines, report["honest_confirmed"])

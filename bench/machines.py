@@ -30,6 +30,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import scenarios
+import series
 from layout import Layout, speed
 from meeting import Venue, Visitor
 from scenarios import SAVING_S, TILLS_S
@@ -278,6 +279,8 @@ class Run:
         state = {"text": self.text, "seed": self.seed, "start": self.start, "placed": self.placed, "funding": self.funding}
         (self.folder / "state.json").write_text(json.dumps(state))
         threading.Thread(target=self.meter, daemon=True).start()
+        if scenario.quorum_at_s:
+            threading.Thread(target=self.meter_each_second, daemon=True).start()
         subprocess.run(["sync", "--file-system", self.folder], check=True)
         if scenario.reader_pause_s and self.host == self.layout.readers[-1]:
             self.pause_reader()
@@ -294,6 +297,15 @@ class Run:
         total, idle, stolen = (now - then for now, then in zip(processor_ticks(), before))
         self.notes.update(busy=round(1 - idle / total, 2), stolen=round(stolen / total, 2))
         self.notes["lost"] = {name: count - lost[name] for name, count in losses().items() if count > lost[name]}
+
+    def meter_each_second(self):
+        urls = {node: self.url(node) for node in self.placed.get(self.host, []) if node.startswith(series.ROLES)}
+        with suppress(OSError), open(self.results / f"{self.host}.series", "w", buffering=1) as file:
+            for at_s in range(int(self.scenario.seconds + self.scenario.patience_s)):
+                time.sleep(max(0, self.start + at_s - time.time()))
+                machine = dict(zip(("ticks", "idle", "stolen"), processor_ticks())) | losses()
+                nodes = {node: series.chosen(get(url + "/metrics") or b"") for node, url in urls.items()}
+                print(json.dumps({"machine": machine, "nodes": nodes, "pays": self.host in self.layout.loads}), file=file)
 
     def pause_reader(self):
         time.sleep(max(0, self.start + scenarios.EARLY_S - time.time()))
