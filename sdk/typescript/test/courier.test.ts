@@ -80,3 +80,20 @@ test("copies go to the archives as well only while no gateway answers", async (t
   deepEqual(await timesAtArchives(() => Promise.reject(new Error("refused"))), [[0, 500, 600, 700], 2]);
   deepEqual(await timesAtArchives((url) => (url.endsWith("first") ? hang() : busy())), [[], 0]);
 });
+
+test("the payers of a gateway that is out of reach scatter over all the others", async (t) => {
+  const listed = Object.create(network, { gateways: { value: [..."abcd"].map((http) => ({ http })) } });
+  const [payment, pairs] = [decode(Payment, hex.decode(cases("payments.jsonl")[0].bytes)), new Set<string>()];
+  let [tried, stop] = ["", new AbortController()];
+  t.mock.method(globalThis, "fetch", (url: string) => {
+    tried += url[0];
+    if (tried.length === 2) stop.abort();
+    return Promise.reject(new Error("refused"));
+  });
+  for (let payer = 0; payer < 400; payer++) {
+    [tried, stop] = ["", new AbortController()];
+    await rejects(new Courier(listed, { archives: [] }).deliver(payment, { id: "", signal: stop.signal }));
+    pairs.add(tried.slice(0, 2));
+  }
+  deepEqual(pairs.size, 4 * 3);
+});

@@ -19,6 +19,7 @@ import {
   type Attempt,
   attemptAt,
   FIRST_DEADLINE_MS,
+  fromARandomOne,
   patienceAfterBusyHedgeMs,
   patienceMs,
   pauseMs,
@@ -90,9 +91,7 @@ export class Courier {
     private readonly network: Network,
     private readonly options: CourierOptions = {},
   ) {
-    const listed = network.gateways.map(({ http }) => http);
-    const first = Math.floor(Math.random() * listed.length);
-    this.#gateways = options.gateways ?? [...listed.slice(first), ...listed.slice(0, first)];
+    this.#gateways = options.gateways ?? fromARandomOne(network.gateways.map(({ http }) => http));
     this.archives = options.archives ?? network.archives.map(({ http }) => http);
     this.#lastResorts = options.gateways ? [] : this.archives;
     learnKeysOnDemand(network, options);
@@ -101,10 +100,10 @@ export class Courier {
 
   /**
    * Opens a connection to the gateway that the next payment will use, so that the payment does not wait for the handshakes. If that
-   * gateway is out of reach or not ready, the next in the list takes its place. It never throws. A gateway keeps an idle connection for 30 s.
+   * gateway is out of reach or not ready, another takes its place. It never throws. A gateway keeps an idle connection for 30 s.
    */
   async connect(signal?: AbortSignal): Promise<void> {
-    for (const gateway of this.#gateways.slice(0, MAX_CONNECTED)) {
+    for (const gateway of this.#afterALeap(this.#gateways).slice(0, MAX_CONNECTED)) {
       try {
         await touch(gateway, "/ready", signal);
         return this.#prefer(gateway);
@@ -177,7 +176,8 @@ export class Courier {
     delivery: DeliveryOptions & { signal: AbortSignal },
     ask: (server: string, attempt: Attempt) => Promise<T>,
   ): Promise<T> {
-    const [gateways, started] = [this.#gateways, performance.now() - (delivery.ageMs ?? 0)];
+    let gateways = this.#gateways;
+    const started = performance.now() - (delivery.ageMs ?? 0);
     const age = () => performance.now() - started;
     let [copies, timer] = [0, undefined as ReturnType<typeof setTimeout> | undefined];
     // The unanswered copy that is no hedge.
@@ -220,6 +220,7 @@ export class Courier {
           }
           awaited = undefined;
           isAsNew = failure?.code === "unreachable" && attempt === "first" && copies < gateways.length;
+          if (isAsNew && copies === 1) gateways = this.#afterALeap(gateways);
           schedule(pauseMs(attempt, age(), failure?.members.retry_after_ms));
         }
       };
@@ -270,6 +271,11 @@ export class Courier {
       }
       await paused;
     }
+  }
+
+  /** The order for when the first is out of reach. Its payers scatter, so that its neighbour in the network file does not get them all. */
+  #afterALeap(gateways: readonly string[]): readonly string[] {
+    return this.options.gateways ? gateways : [...gateways.slice(0, 1), ...fromARandomOne(gateways.slice(1))];
   }
 
   #prefer(gateway: string): void {

@@ -47,3 +47,9 @@ export function patienceAfterBusyHedgeMs(ageMs: number, askedMs: unknown): numbe
     return undefined;
   return Math.max(askedMs, PROMISED_MS + EARLY_MS - ageMs);
 }
+
+/** The same gateways in the same circle, starting anywhere. */
+export function fromARandomOne(gateways: readonly string[]): string[] {
+  const first = Math.floor(Math.random() * gateways.length);
+  return [...gateways.slice(first), ...gateways.slice(0, first)];
+}
