@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{Failure, FromGateway, ToGateway};
-use tallyline_protocol::{Payment, SecretKey, Terms};
+use tallyline_protocol::{Payment, PaymentId, SecretKey, Terms};
+use tallyline_relay::ROUND;
 use tallyline_wallet::{CourierOptions, Dispatcher, Outcome, Submission};
 
 use super::dialer::{Dialer, News};
@@ -28,6 +29,8 @@ pub(super) struct Fleet {
     /// Each payer's next payment.
     payers: BTreeMap<u64, (Terms, SecretKey)>,
     open: BTreeSet<u64>,
+    /// Those whose votes validators have forgotten. Their payers keep asking an archive, which has a receipt once a quorum has voted.
+    at_archives: Vec<(PaymentId, u64)>,
     /// The routes that have unread replies, next in turn first.
     replies: VecDeque<(usize, VecDeque<FromGateway>)>,
     /// The reply whose votes are being checked, with when that is done and its route.
@@ -69,6 +72,7 @@ impl Fleet {
             due: due.into(),
             payers: BTreeMap::new(),
             open: BTreeSet::new(),
+            at_archives: Vec::new(),
             replies: VecDeque::new(),
             checking: None,
         }
@@ -184,16 +188,24 @@ impl Node for Fleet {
         }
         for delivery in self.courier.poll_deliveries() {
             if delivery.outcome.is_final() && self.open.remove(&delivery.tag) {
-                // Validators forget their votes, and the payer then asks an archive, which has those of a quorum.
-                let is_archived =
-                    matches!(delivery.outcome, Outcome::Overlaps) && context.meter().has_quorum(&delivery.id);
-                context.meter().work(now).from_archives += u64::from(is_archived);
-                let is_confirmed = is_archived || matches!(delivery.outcome, Outcome::Confirmed(_));
-                context.meter().ended(delivery.tag as usize, is_confirmed, now);
+                match delivery.outcome {
+                    Outcome::Overlaps => self.at_archives.push((delivery.id, delivery.tag)),
+                    outcome => context.meter().ended(
+                        delivery.tag as usize,
+                        matches!(outcome, Outcome::Confirmed(_)),
+                        now,
+                    ),
+                }
             }
         }
+        let meter = context.meter();
+        for (_, tag) in Vec::from_iter(self.at_archives.extract_if(.., |(id, _)| meter.has_quorum(id))) {
+            meter.work(now).from_archives += 1;
+            meter.ended(tag as usize, true, now);
+        }
+        let inquiry = self.at_archives.first().map(|_| now + ROUND);
         let timeout = self.courier.poll_timeout().map(|at| at.since(Sample::EPOCH));
         let queued = [self.due.front().map(|due| due.0), self.checking.as_ref().map(|reply| reply.0)];
-        Ok(queued.into_iter().flatten().chain(timeout).min())
+        Ok(queued.into_iter().flatten().chain(timeout).chain(inquiry).min())
     }
 }
