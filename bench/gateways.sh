@@ -6,7 +6,7 @@
 #   TLS=1 bench/gateways.sh 1 7500 --standalone-percent 100 --connect late
 #
 # The arguments are the number of gateways, the payments a second, and any options for `tallyline-lab load`.
-# The first example is a sixteenth of the peak: one bundler and its nine edges, beside 140 idle gateways.
+# The first example is a sixteenth of the peak: two bundlers and their eight edges, beside 140 idle gateways.
 # CORES, such as 0-3, confines the gateways to those. STUTTER='16 0.15 0.3' stops gateway 16 for 0.15 s after each 0.3 s that it runs.
 set -euo pipefail
 

@@ -65,6 +65,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 ## Overload
 
 - [A window for validators that stutter](overload/noisy-paths.md): why a backlog starved with 29 out, uneven gateways, and the count of timing constants.
+- [The rebound at full size](overload/rebound-at-full-size.md): full links, a queue that passed for the path, and 32 bundlers.
 - [Parking before refusing](overload/parking.md): shorter rules, and the ways in which their first draft collapsed.
 - [One design for overload](overload/overload.md): why the network did not recover from an outage, and the four rules that replaced some 35.
 - [Why stand-alone wallets did not recover](overload/stand-alone-collapse.md): descriptors, pruned bundles and a storm of refusals, and not the cause that we had blamed.

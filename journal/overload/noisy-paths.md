@@ -76,9 +76,9 @@ Rules use small multiples, so there are more thresholds than constants.
 
 ## Still marginal
 
-[Later changes](rebound-at-full-size.md) let the first and the third pass with offsets 2 and 3 too, narrowly, and left 18 timing constants.
+[Later changes](rebound-at-full-size.md) let the first and the third pass with offsets 2 and 3 too (924 and 857 ms; 1,390 and 3,175), and left 18 timing constants.
 
-Three tests pass on their own seeds and with `LOAD_SEED_OFFSET=1`, and fail with others. **None is mended.**
+Three tests pass on their own seeds and with `LOAD_SEED_OFFSET=1`, and fail with others. None was mended then.
 
 | Test, and its limit in ms | Offset 2 | Offset 3 |
 |---|---|---|
