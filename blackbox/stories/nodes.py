@@ -119,14 +119,17 @@ async def nodes_are_added_and_removed(stage: Stage) -> str:
 
 @story("D62", is_timed=True, options=("--private",))
 async def removed_nodes_are_shown_no_pass(stage: Stage) -> str:
-    """A listener takes the places of an archive and a delivery node. A command may show its pass in one more run."""
+    """A listener takes the places of an archive and a delivery node. A command may show its pass in one more run.
+
+    Whatever is posted counts as a pass does, since it may be a payment or a receipt.
+    """
     rig, removed, seen = stage.rig, stage.named("archive", 0) + stage.named("delivery", 0), Counter[str]()
     purses, bills = [await Purse(stage.session, "payer", sdk).open() for sdk in (False, True)], itertools.count()
     bob = await stage.account("bob")
 
     async def listen(node: Node) -> None:
         async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-            if "tlpass." in (head := (await server.raw_request(reader))[0]):
+            if "tlpass." in (head := (await server.raw_request(reader))[0]) or head.startswith("POST"):
                 seen[f"{node}: {head.split()[1].partition('?')[0]}"] += 1
             server.respond(writer, 503, {"code": "catching_up", "retry": True})
 
