@@ -10,12 +10,15 @@ Each was made once, at load averages of 50 to 870 on 32 cores, so lateness shows
 | Run | Finding | What was done |
 |---|---|---|
 | `stories/narrow-line-to-the-*` | Could not start: their shell stops at the first error, and they began by removing a queue that was not there. | Mended. All three then held. |
-| `local/closed-splits-and-crashes` | **STUCK, E2.** The SDK's `pay` threw the bank's first `catching_up`, on a new device whose bank was restarting. The Rust wallet waits. | Reported. |
+| `local/closed-splits-and-crashes` | **STUCK, E2.** The SDK's `pay` threw the bank's first `catching_up`, on a new device whose bank was restarting. The Rust wallet waits. | Mended in the SDK. |
 | `stories/nodes-are-added-and-removed` (new) | **WRONG, B18.** An archive that was removed from a closed network panicked on a veiled body. | Mended in the product, and the story then held. |
-| `heavy/memory`, `local/closed-splits-and-crashes`, `stories/crowd-beside-a-payer`, `typescript/sdk-timed` | Late. | Left to the quiet machine. |
+| `heavy/memory`, `local/closed-splits-and-crashes`, `stories/crowd-beside-a-payer`, `typescript/sdk-timed` | Late. | The last three were made once more on 16 quiet cores, to tell the cause, and held. |
 | `stories/feeds-are-flooded` | Late: a credit took 13.5 s, where 3 are allowed. | Once more on 16 quiet cores, to tell the cause: 0.7 s. |
 
 The rest held. A few runs had to be started again with no verdict, because the disk had filled, the machine had run out of thread ids, or the checker had deleted a live record.
+
+Some runs were made again with the programs of `a2a303d7`, at load averages of 300 to 1,160. None had a wrong answer or was stuck, two did not start, and half were late.
+`pay-needs-no-archive-or-gateway` (1,056 ms) and `crowd-beside-a-payer` (3.5 s) were then late even at a high priority on 16 cores.
 
 ## New promises
 
@@ -50,7 +53,7 @@ These changes by others had not been reviewed:
 
 | Change | Verdict |
 |---|---|
-| `a_courier_leaves_a_gateway_that_hangs_however_far…` | **Weaker than its draft.** That failed at 1,008 ms against 1,000, and the limit became the path plus 600 ms. This is D39's bound, and not B6's. |
+| `a_courier_leaves_a_gateway_that_hangs_however_far…` | **Weaker than its draft.** That failed at 1,008 ms against 1,000, and the limit became the path plus 600 ms. That is D39's bound. After this review it asserts B6's too. |
 | `no_plot_breaks_a_promise` searches up to seed 600 for a device that is refused for holes | As strict. The same 60 seeds are judged, and the case must still occur in a judged one. |
 | The lab's sockets for stand-alone wallets, enlarged after a failure | Accepted. Real wallets share no sockets, more load now reaches the gateways, and no limit changed. Figures from before and after cannot be compared. |
 | `a_lone_payment_whose_gateway_hangs…` went from a withholding gateway to a frozen one | Accepted, since the first case is kept as a known miss. Its 2 s is not B6. |
@@ -63,3 +66,15 @@ These changes by others had not been reviewed:
 | The archive's open `POST /v1/payments` in `privacy::doors` | As strict. The route is still searched for leaks. |
 | The heavy judge as named checks, and its spoilers | As strict, by its limits and its list of findings. The checks' bodies were not compared line by line. |
 | A hosted node's return is dated by the schedule; late readers must show every death | The first corrects the judge, and both tighten a limit. |
+
+And these were made after `f2d89ccc`:
+
+| Change | Verdict |
+|---|---|
+| `so_they_do_through_uneven_edges` has 64 gateways, and its old 32 are no longer among 150 listed | **Weaker.** The old set-up is a valid network, and was changed after a draft failed it, with 86% of the spare capacity against 90%. |
+| At full size, a silent validator counts as away only in a scheduled pause | The old rule was wrong, since a full line is silent too. **A freeze that nobody scheduled now needs no gap.** |
+| At full size with banks, two readers audit one cut of the whole run from two archives | More is audited, and two sources must agree. **No audit there reads from validators.** |
+| The documented run with outages has 2 million payers, where it had 14 | **An easier load.** The run for B12 keeps its 14 million, but the judge does not check that number. |
+| At full size, a rival with no vote need not end; polls go on to the end; a record of B12's size needs no fault | The judge was wrong in each. No limit of a promise changed. |
+| A simulated payer asks the archives until a quorum has its payment | Accepted, though it followed a failure. Real wallets go on asking, and the wait counts in the payment's time. |
+| Tests of edges follow 32 bundlers; the SDK's tests of slow histories, releases and removals; `shunning.rs`; the tests of hedging | As strict, or stricter. |
