@@ -57,9 +57,9 @@ impl Load {
     pub async fn start(devnet: &Devnet, options: &Options) -> Self {
         let (network, bodies, offered) = (devnet.network().clone(), Bodies::default(), Arc::default());
         let keys = |role: Role, index| devnet.keys(role.node(index)).unwrap();
-        let listen = async |role: Role, index| {
-            let address = devnet.node(role.node(index)).unwrap().listen;
-            Listener::bind(address, &keys(role, index).link, wire::MAX_FRAME_BYTES).await.unwrap()
+        let listen = |role: Role, index| {
+            let (address, key) = (devnet.node(role.node(index)).unwrap().listen, keys(role, index).link);
+            async move { Listener::bind(address, &key, wire::MAX_FRAME_BYTES).await.unwrap() }
         };
         let (mut signers, mut logs, mut gateways) = (Vec::new(), Vec::new(), Vec::new());
         for (index, _) in network.validators() {
@@ -79,13 +79,17 @@ impl Load {
             });
         }
         for index in 0..GATEWAYS {
-            let (frames, listener) = (broadcast::Sender::new(256), listen(Role::Gateway, index).await);
+            let (frames, listening) = (broadcast::Sender::new(256), listen(Role::Gateway, index));
             gateways.push(frames.clone());
-            tokio::spawn(async move {
+            let serve = async move {
+                let listener = listening.await;
                 loop {
                     tokio::spawn(feed(listener.accept().await, frames.subscribe()));
                 }
-            });
+            };
+            // A busy machine is shared out by the thread, so each gateway needs one that no validator uses.
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+            std::thread::spawn(move || runtime.block_on(serve));
         }
         std::thread::spawn({
             let offered = Arc::clone(&offered);

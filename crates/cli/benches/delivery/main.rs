@@ -107,7 +107,14 @@ fn main() {
     if let (Some(first), None) = (options.pin_from, &options.child_of) {
         pin(rustix::process::getpid(), 0..first);
     }
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build().unwrap();
+    let knob = |name, usual| std::env::var(name).map_or(usual, |it| it.parse().unwrap());
+    let threads = match (&options.child_of, options.first_till) {
+        (Some(_), None) => knob("BT", 8),
+        (Some(_), _) => knob("TT", 4),
+        _ => 4,
+    };
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build().unwrap();
     match &options.child_of {
         Some(dir) => runtime.block_on(payees::run(dir, &options)),
         None => runtime.block_on(run(&options)),
@@ -233,11 +240,12 @@ async fn run(options: &Options) {
         println!("{}: {}", bank.id, banks::credits_of(&bank.http).await);
     }
     println!("of which the scripted gateways were late: {to_tills}");
+    let all: f64 = used.iter().sum();
     let cores = meters
         .iter()
         .zip(used)
         .map(|((name, pids, _), cores)| format!("{name} {cores:.2} ({} MiB)", peak_mib(pids)));
-    println!("cores: {}", Vec::from_iter(cores).join(", "));
+    println!("cores: {all:.1} in all, {}", Vec::from_iter(cores).join(", "));
     if let Some(last) = nodes.last() {
         let metrics = Probe::new().metrics(&last.http).await.unwrap_or_default();
         println!(
