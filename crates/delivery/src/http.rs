@@ -1,5 +1,6 @@
 //! The public API. Its types are in `tallyline_service::api::delivery`.
 
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,19 +10,20 @@ use axum::extract::{Path, Query, State};
 use axum::response::Response;
 use axum::routing::get;
 use futures_util::stream;
+use parking_lot::Mutex;
 use tallyline_protocol::{Account, BankIndex, Network, PublicKey};
 use tallyline_service::Problem;
 use tallyline_service::api::archive::KEEP_ALIVE;
 use tallyline_service::api::delivery::{Audience, Binary, Page, StreamQuery, wanted};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, Sleep, sleep, sleep_until};
 use utoipa::OpenApi;
 
-use crate::hedging::report_pause;
+use crate::hedging::{Peers, report_pause};
 use crate::metrics::{Counted, Metrics};
 use crate::shelf::{Carries, Cursor, Reading, Shelf};
 
-/// Ids only check another node's work, so they are gathered for this long.
-const IDS_GATHERED: Duration = Duration::from_millis(350);
+/// Ids only check another node's work, so they are gathered until the first is this old.
+const IDS_GATHERED: Duration = Duration::from_millis(400);
 /// None is sent sooner. Otherwise a short stall of the other node would send all its tills here at once, each with three new connections.
 const IDS_LEAST_AGE: Duration = Duration::from_millis(200);
 /// A node that is short of time holds ids back for so many times its lag. That leaves the time to proofs, and it draws no tills from
@@ -29,7 +31,7 @@ const IDS_LEAST_AGE: Duration = Duration::from_millis(200);
 const IDS_WAIT_LAGS: u32 = 20;
 const LONGEST_IDS_WAIT: Duration = Duration::from_secs(4);
 /// A busy shop's receipts are gathered, since a write costs more than its bytes.
-const TILL_PAUSE: Duration = Duration::from_millis(10);
+const TILL_PAUSE: Duration = Duration::from_millis(5);
 /// One page in so many is timed.
 const TIMED_ONE_IN: u64 = 16;
 /// A bank checks a page's signatures in batches and syncs its disks once for it, so its receipts are gathered for longer.
@@ -49,6 +51,7 @@ struct Api;
 struct Node {
     network: Arc<Network>,
     shelf: Arc<Shelf>,
+    peers: Arc<Mutex<Peers>>,
     metrics: Arc<Metrics>,
 }
 
@@ -61,6 +64,8 @@ struct Stream {
     level_at: Option<Instant>,
     /// When the next is to be made, if there is news for it.
     due_at: Option<Instant>,
+    /// Putting a timer off takes no lock, and setting a new one for each page would.
+    keep_alive: Pin<Box<Sleep>>,
     _open: Option<Counted>,
 }
 
@@ -73,13 +78,18 @@ enum Pace {
     Checking,
 }
 
-pub(crate) fn routes(network: Arc<Network>, shelf: Arc<Shelf>, metrics: Arc<Metrics>) -> Router {
+pub(crate) fn routes(
+    network: Arc<Network>,
+    shelf: Arc<Shelf>,
+    peers: Arc<Mutex<Peers>>,
+    metrics: Arc<Metrics>,
+) -> Router {
     let monitor = metrics.monitor.router();
     Router::new()
         .route("/v1/accounts/{account}/receipts", get(follow_account).post(account_receipts))
         .route("/v1/banks/{bank}/receipts", get(follow_bank).post(bank_receipts))
         .route("/v1/parcels", get(follow_parcels))
-        .with_state(Node { network, shelf, metrics })
+        .with_state(Node { network, shelf, peers, metrics })
         .merge(monitor)
         .merge(tallyline_service::http::openapi(Api::openapi()))
 }
@@ -166,6 +176,7 @@ impl Node {
             audience,
             level_at: None,
             due_at: None,
+            keep_alive: Box::pin(sleep(KEEP_ALIVE)),
             _open: (audience != Audience::Nodes).then(|| Counted::new(&self.metrics.streams)),
             metrics: self.metrics,
         };
@@ -174,7 +185,15 @@ impl Node {
 
     fn fetch(self, audience: Audience, ids: &[u8]) -> Result<Page, Problem> {
         self.metrics.fetches.inc();
-        Ok(count(&self.metrics, self.shelf.fetch(audience, &wanted(ids)?)))
+        let ids = wanted(ids)?;
+        if let Some(missed) = ids.first().and_then(|id| self.shelf.missed(audience, id)) {
+            let node = &self.network.file().delivery[missed.lead].name;
+            if self.peers.lock().handle_fetch(missed, Instant::now().into_std()) {
+                tracing::warn!(node, "a crowd of tills lacks receipts from another delivery node");
+                self.metrics.exoduses.inc();
+            }
+        }
+        Ok(count(&self.metrics, self.shelf.fetch(audience, &ids)))
     }
 }
 
@@ -199,13 +218,16 @@ impl Stream {
                         return Some(page);
                     }
                 }
-                () = sleep_until(self.due_at.unwrap_or(level_at + KEEP_ALIVE)) => if self.due_at.is_none() {
+                () = async { sleep_until(self.due_at.unwrap_or(level_at)).await }, if self.due_at.is_some() => {}
+                () = &mut self.keep_alive, if self.due_at.is_none() => {
                     self.metrics.monitor.readiness().ok()?;
                     break self.page();
-                },
+                }
             }
         };
-        self.level_at = (!page.more).then(Instant::now);
+        let now = Instant::now();
+        self.level_at = (!page.more).then_some(now);
+        self.keep_alive.as_mut().reset(now + KEEP_ALIVE);
         Some(if self.audience == Audience::Nodes { page } else { count(&self.metrics, page) })
     }
 
@@ -213,7 +235,7 @@ impl Stream {
         match self.pace {
             Pace::Prompt(pause) => level_at + pause,
             Pace::Checking => {
-                Instant::now()
+                self.reading.left_since.map_or_else(Instant::now, Instant::from_std)
                     + (IDS_WAIT_LAGS * self.metrics.serious_lag()).clamp(IDS_GATHERED, LONGEST_IDS_WAIT)
             }
         }
@@ -240,4 +262,42 @@ fn count(metrics: &Metrics, page: Page) -> Page {
     metrics.ids_sent.inc_by(page.ids.len() as u64);
     metrics.gaps.inc_by(page.gap.into());
     page
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::StreamExt;
+    use tallyline_protocol::sample::Sample;
+    use tallyline_protocol::{Bundle, Parcel, wire};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn each_payment_is_named_between_200_and_400_ms_after_it_was_heard() {
+        let (sample, shelf) = (Sample::new(1, 6), Arc::new(Shelf::new(1 << 20)));
+        let node = Node {
+            network: sample.network.clone().into(),
+            shelf: shelf.clone(),
+            peers: Mutex::new(Peers::new(0..0)).into(),
+            metrics: Metrics::new().into(),
+        };
+        let till = Audience::Account(sample.account(1));
+        let answer = node.stream(till, None, Carries::Ids { lead: None }, Pace::Checking);
+        let named = answer.into_body().into_data_stream().flat_map(|frame| {
+            let page: Page = wire::decode(&frame.unwrap()[4..]).unwrap();
+            stream::iter(vec![Instant::now(); page.ids.len()])
+        });
+        let pay = async |number: u64| {
+            sleep(Duration::from_millis(number * number % 311)).await;
+            let bundle = Bundle::new(&sample.network, vec![sample.payment(0, 1, number, 1)]);
+            let parcel = Parcel::new(&sample.batch(&bundle), bundle.payments());
+            shelf.add(parcel.clone(), &parcel.verify(&sample.network).unwrap(), Instant::now().into_std());
+            Instant::now()
+        };
+        let (heard, named): (Vec<_>, Vec<_>) =
+            tokio::join!(stream::iter(0..200).then(&pay).collect(), named.take(200).collect());
+        for age_ms in heard.into_iter().zip(named).map(|(heard, named)| (named - heard).as_millis()) {
+            assert!((200..=400).contains(&age_ms), "{age_ms}");
+        }
+    }
 }

@@ -26,7 +26,7 @@ use tallyline_service::amendments::{Amendments, latest};
 use tallyline_service::api::client::{self, CallError};
 use tallyline_service::api::delivery::Threads;
 use tallyline_service::http::Server;
-use tallyline_service::{ConfigError, NodeKeys, OwnThread, Shutdown, doors, load_network};
+use tallyline_service::{ConfigError, NodeKeys, OwnThread, Passes, Shutdown, doors, load_network};
 use tokio::runtime::{Builder, Handle};
 
 use crate::intake::Intake;
@@ -86,10 +86,19 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
     let (upkeep, intake, http) = (own_thread("upkeep")?, intake(Threads::Blocking), client::new()?);
     upkeep.spawn(sources::follow(amendments.clone(), hearing, intake.clone()));
     upkeep.spawn(keep_up(intake, Handle::current()));
-    upkeep.spawn(hedging::run(amendments.clone(), identity, http.clone(), shelf.clone(), metrics.clone()));
+    let peers = hedging::peers(&network, &identity);
+    let passes = Passes::of_member(network.clone(), identity).shunning_removed(amendments.clone());
+    upkeep.spawn(hedging::run(
+        network.clone(),
+        peers.clone(),
+        http.clone(),
+        passes,
+        shelf.clone(),
+        metrics.clone(),
+    ));
     let keeper = AskingArchives { amendments: amendments.clone(), http };
     upkeep.spawn(async move { amendments.follow().await });
-    let routes = http::routes(network, shelf, metrics);
+    let routes = http::routes(network, shelf, peers, metrics);
     Ok(server.serve(doors::guard(routes, doors::DELIVERY, keeper), shutdown).await?)
 }
 

@@ -28,6 +28,7 @@ pub(crate) struct Metrics {
     pub gaps: Counter,
     pub streams_opened: Counter,
     pub fetches: Counter,
+    pub exoduses: Counter,
     pub hear: Histogram,
     check: Histogram,
     usual_check: Mutex<Duration>,
@@ -67,6 +68,10 @@ impl Metrics {
             ),
             streams_opened: monitor.counter("delivery_streams_opened", "Streams that clients have opened"),
             fetches: monitor.counter("delivery_fetches", "Requests for receipts that no stream had brought"),
+            exoduses: monitor.counter(
+                "delivery_exoduses",
+                "Times that a crowd of another node's tills fetched here at once",
+            ),
             hear: monitor
                 .histogram("delivery_hear_seconds", "From a bundle's timestamp until its receipts are held"),
             check: monitor.histogram("delivery_check_seconds", "The part of that from their arrival on"),

@@ -4,9 +4,13 @@
 //! has sent out. When a lead has not done so a few milliseconds after this node, this node sends that parcel's receipts on those
 //! tills' open streams. So a lead that stalls or dies costs its tills no timeout, no request and no new connection.
 //!
-//! Nothing rests on a node's word. If one says that it has sent what it hides, its tills find that out from the ids.
+//! Nothing rests on a node's word. If one says that it has sent what it hides, its tills find that out from the ids. Each then
+//! fetches here and changes nodes, which takes three connections. Thousands cannot do that within their second. So the first crowd
+//! begins an *exodus*: this node hedges for all that lead's tills, and then for ever fewer, which leave it in turn.
 
 mod peers;
+#[cfg(test)]
+mod tests;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -17,19 +21,18 @@ use parking_lot::Mutex;
 use tallyline_link::Backoff;
 use tallyline_protocol::{Network, SecretKey};
 use tallyline_service::Passes;
-use tallyline_service::amendments::Amendments;
 use tallyline_service::api::client::CallError;
 use tallyline_service::api::delivery::{Audience, Source, StreamQuery};
 use tokio::time::sleep;
 
-use self::peers::Peers;
+pub(crate) use self::peers::Peers;
 use crate::metrics::{Counted, Metrics};
 use crate::shelf::{Carries, Shelf};
 
 /// How much later than this node a lead may be, besides the pause between its reports.
-const HEAD_START: Duration = Duration::from_millis(8);
-/// It also gets so many times this node's own delay. Busy nodes differ by more, and have less time to spare.
-const DELAYS_OF_HEAD_START: u32 = 3;
+const HEAD_START: Duration = Duration::from_millis(12);
+/// Or so many times this node's own delay, if that is more. Busy nodes differ by more, and have less time to spare.
+const DELAYS_OF_HEAD_START: u32 = 4;
 const TICK: Duration = Duration::from_millis(3);
 
 /// The pause between a node's reports to each other node. It keeps them to about a thousand a second in all.
@@ -37,19 +40,22 @@ pub(crate) fn report_pause(network: &Network) -> Duration {
     Duration::from_millis(network.file().delivery.len().max(5) as u64)
 }
 
+/// Every node but the one with this key.
+pub(crate) fn peers(network: &Network, identity: &SecretKey) -> Arc<Mutex<Peers>> {
+    let nodes = &network.file().delivery;
+    Mutex::new(Peers::new((0..nodes.len()).filter(|&place| nodes[place].link_key != identity.public())))
+        .into()
+}
+
 /// Follows the other nodes' reports, and hedges for those that are late.
 pub(crate) async fn run(
-    amendments: Amendments,
-    identity: SecretKey,
+    network: Arc<Network>,
+    peers: Arc<Mutex<Peers>>,
     http: reqwest::Client,
+    passes: Passes,
     shelf: Arc<Shelf>,
     metrics: Arc<Metrics>,
 ) {
-    let network = amendments.network();
-    let nodes = network.file().delivery.iter().enumerate();
-    let others = Vec::from_iter(nodes.filter(|(_, node)| node.link_key != identity.public()));
-    let peers = Mutex::new(Peers::new(others.iter().map(|(place, _)| *place)));
-    let passes = Passes::of_member(network.clone(), identity).shunning_removed(amendments);
     let follow = async |place, url| {
         let (source, mut backoff) =
             (Source { http: &http, passes: &passes, url, audience: Audience::Nodes }, Backoff::new());
@@ -62,23 +68,24 @@ pub(crate) async fn run(
     let hedge = async {
         let mut own = shelf.read(Audience::Nodes, None, Carries::Ids { lead: None }, Instant::now());
         loop {
-            own.news().await;
-            sleep(TICK).await;
-            let patience = report_pause(&network)
-                + HEAD_START
-                + DELAYS_OF_HEAD_START * (metrics.usual_check() + metrics.serious_lag());
-            let (now, mut more) = (Instant::now(), true);
-            while more {
-                let (page, _) = own.page(now.checked_sub(patience));
-                for parcel in &page.ids {
-                    let late = peers.lock().handle_due(parcel);
-                    shelf.hedge(parcel, &late);
-                }
-                more = page.more;
+            if peers.lock().is_idle() {
+                own.news().await;
             }
+            sleep(TICK).await;
+            let delay = metrics.usual_check() + metrics.serious_lag();
+            let patience = report_pause(&network) + HEAD_START.max(DELAYS_OF_HEAD_START * delay);
+            while let (page, Some(heard)) = own.page(None)
+                && !page.ids.is_empty()
+            {
+                peers.lock().handle_own(page.ids, heard);
+            }
+            let hedges = peers.lock().poll_hedges(patience, Instant::now());
+            hedges.iter().for_each(|(parcel, owed)| shelf.hedge(parcel, owed));
         }
     };
-    tokio::join!(join_all(others.iter().map(|(place, node)| follow(*place, &node.http))), hedge);
+    let reports =
+        join_all(peers.lock().places().map(|place| follow(place, &network.file().delivery[place].http)));
+    tokio::join!(reports, hedge);
 }
 
 async fn hear_reports(
@@ -91,6 +98,6 @@ async fn hear_reports(
     let _heard = Counted::new(&metrics.peers);
     loop {
         let page = pages.next().await?;
-        peers.lock().handle_report(place, page.ids);
+        peers.lock().handle_report(place, page.ids, Instant::now());
     }
 }

@@ -77,6 +77,8 @@ struct List {
 struct Listener {
     bells: Arc<Bells>,
     carries: Carries,
+    /// A random number below 1. The stream is among any larger share of the streams.
+    draw: f64,
     /// The numbers of the payments that are to be hedged. It may take in others between them.
     hedges: Range<u64>,
 }
@@ -95,6 +97,19 @@ pub(crate) enum Carries {
     Ids {
         lead: Option<usize>,
     },
+}
+
+/// A share of the tills whose lead is the node at this place of the network file.
+#[derive(Clone, Copy)]
+pub(crate) struct Owed {
+    pub lead: usize,
+    pub share: f64,
+}
+
+/// A payment that a till has not had from its lead, and when this node heard of it.
+pub(crate) struct Missed {
+    pub lead: usize,
+    pub heard: Instant,
 }
 
 struct Sharded<K, V>(RandomState, Vec<Mutex<HashMap<K, V>>>);
@@ -122,6 +137,8 @@ pub(crate) struct Reading {
     /// Payments below this number are only named.
     proofs_from: u64,
     has_gap: bool,
+    /// When the first payment was heard that was too young for the last page.
+    pub left_since: Option<Instant>,
     bells: Arc<Bells>,
 }
 
@@ -178,19 +195,18 @@ impl Shelf {
         count
     }
 
-    /// Has the parcel with this payment sent to the tills whose lead is one of the `late` nodes.
-    pub fn hedge(&self, id: &PaymentId, late: &[usize]) {
-        let Some(Item(held, _)) = self.by_id.lock(id).get(id).filter(|_| !late.is_empty()).cloned() else {
+    /// Has the parcel with this payment sent to these tills.
+    pub fn hedge(&self, id: &PaymentId, owed: &[Owed]) {
+        let Some(Item(held, _)) = self.by_id.lock(id).get(id).cloned() else {
             return;
         };
-        let is_owed = |carries| matches!(carries, Carries::Ids { lead: Some(lead) } if late.contains(&lead));
+        let is_owed =
+            |it: &Listener| owed.iter().any(|owed| it.lead() == Some(owed.lead) && it.draw < owed.share);
         let end = held.first + held.keys.len() as u64;
         for till in held.keys.iter().filter_map(|(_, [till, ..])| till.as_ref()) {
             let mut lists = self.lists.lock(till);
             let streams = lists.get_mut(till).into_iter().flat_map(|list| &mut list.streams);
-            for Listener { bells, hedges, .. } in
-                streams.filter(|it| is_owed(it.carries) && it.hedges.end < end)
-            {
+            for Listener { bells, hedges, .. } in streams.filter(|it| is_owed(it) && it.hedges.end < end) {
                 *hedges = if hedges.is_empty() { held.first..end } else { hedges.start..end };
                 bells.hedge.notify_one();
             }
@@ -224,6 +240,13 @@ impl Shelf {
         fill(items.iter(), 0).0
     }
 
+    /// What it means that this audience fetches this payment, if the payment is held and a stream of the audience names a lead.
+    pub fn missed(&self, audience: Audience, id: &PaymentId) -> Option<Missed> {
+        let heard = self.by_id.lock(id).get(id)?.0.heard;
+        let lead = self.lists.lock(&audience).get(&audience)?.streams.iter().find_map(Listener::lead)?;
+        Some(Missed { lead, heard })
+    }
+
     /// Starts a stream. With no cursor it first names what is [`RECENT`].
     pub fn read(
         self: &Arc<Self>,
@@ -233,7 +256,12 @@ impl Shelf {
         now: Instant,
     ) -> Reading {
         let (order, bells) = (self.order.lock(), Arc::<Bells>::default());
-        let listener = Listener { bells: bells.clone(), carries, hedges: 0..0 };
+        let listener = Listener {
+            bells: bells.clone(),
+            carries,
+            draw: tallyline_protocol::random::value(),
+            hedges: 0..0,
+        };
         self.lists.lock(&audience).entry(audience).or_default().streams.push(listener);
         let end = self.end.load(Ordering::Relaxed);
         let first_of = |position| order.parcels.get(position).map_or(end, |held: &Arc<Held>| held.first);
@@ -241,7 +269,7 @@ impl Shelf {
         let recent = first_of(order.parcels.partition_point(|held| held.heard + RECENT < now));
         let proofs_from = if carries == Carries::Proofs { resumed.map_or(end, |_| 0) } else { u64::MAX };
         let (next, has_gap) = (resumed.map_or(recent, |it| it.next), resumed != cursor);
-        Reading { shelf: self.clone(), audience, next, proofs_from, has_gap, bells }
+        Reading { shelf: self.clone(), audience, next, proofs_from, has_gap, left_since: None, bells }
     }
 
     fn drop_oldest(&self, order: &mut Order, now: Instant) {
@@ -322,7 +350,9 @@ impl Reading {
         let List { items, dropped_to, .. } = &lists[&self.audience];
         let first = position(items, self.next);
         let is_too_young = |item: &&Item| until.is_some_and(|until| item.0.heard > until);
-        if let Some(young) = items.range(first..).rev().take_while(is_too_young).last() {
+        let young = items.range(first..).rev().take_while(is_too_young).last();
+        self.left_since = young.map(|item| item.0.heard);
+        if let Some(young) = young {
             end = end.min(young.number());
             self.bells.news.notify_one();
         }
@@ -368,6 +398,12 @@ impl Drop for Reading {
     fn drop(&mut self) {
         let is_another = |stream: &Listener| !Arc::ptr_eq(&stream.bells, &self.bells);
         self.shelf.change_list(self.audience, |list| list.streams.retain(is_another));
+    }
+}
+
+impl Listener {
+    fn lead(&self) -> Option<usize> {
+        if let Carries::Ids { lead } = self.carries { lead } else { None }
     }
 }
 

@@ -137,7 +137,8 @@ fn a_parcel_is_hedged_once_for_tills_whose_lead_is_late_and_is_still_named() {
     let cursor = readings[0].page(None).0.cursor;
     let prompt = scene.add([(1, 0)]).0;
     let late = [1..1001, 1001..2001].map(|offsets| scene.add(offsets.map(|offset| (1, offset))).0);
-    late.iter().for_each(|parcel| scene.shelf.hedge(&parcel[0], &[3, 5]));
+    late.iter()
+        .for_each(|parcel| scene.shelf.hedge(&parcel[0], &[3, 5].map(|lead| Owed { lead, share: 1.0 })));
     let hedged = |reading: &Reading| {
         Vec::from_iter(std::iter::repeat_with(|| reading.hedges()).take_while(|page| !page.is_empty()))
     };
@@ -146,4 +147,17 @@ fn a_parcel_is_hedged_once_for_tills_whose_lead_is_late_and_is_still_named() {
     let proved = pages.map(|pages| Vec::from_iter(pages.iter().flat_map(|page| scene.proved(page))));
     assert_eq!(proved, [late.concat(), vec![], vec![]]);
     assert_eq!(readings[0].page(None).0.ids[..2], [prompt[0], late[0][0]]);
+}
+
+#[test]
+fn a_till_that_is_left_out_of_a_share_is_left_out_of_every_smaller_one() {
+    let scene = Scene::new(1 << 20);
+    let read = |_| scene.shelf.read(scene.till(1), None, Carries::Ids { lead: Some(3) }, scene.now);
+    let readings = Vec::from_iter((0..1000).map(read));
+    let [most, few] = [(0, 0.8), (1, 0.2)].map(|(offset, share)| {
+        scene.shelf.hedge(&scene.add([(1, offset)]).0[0], &[Owed { lead: 3, share }]);
+        Vec::from_iter((0..1000).filter(|&at| !readings[at].hedges().is_empty()))
+    });
+    assert!((700..900).contains(&most.len()) && (100..300).contains(&few.len()));
+    assert!(few.iter().all(|till| most.contains(till)));
 }

@@ -241,6 +241,40 @@ fn the_second_node_sends_unasked_what_a_paused_one_owes() {
 }
 
 #[test]
+fn once_a_crowd_has_fetched_what_its_node_hides_the_other_tills_get_it_with_no_request() {
+    let mut scene = Scene::new(2);
+    let (file, http, passes) = (scene.file(), &client::new().unwrap(), &scene.rig.passes());
+    let (order, network) = (scene.order(&file), scene.rig.devnet.network().clone());
+    let source =
+        Source { http, passes, url: &file.delivery[order[1]].http, audience: Audience::Account(scene.shop) };
+    let of_second = |scene: &Scene, name| scene.metric(Role::Delivery, order[1], name);
+    eventually("it hears the first", || (of_second(&scene, "delivery_peers") == 1).then_some(()));
+    // This till gets nothing from its lead, which tells the second node that it has sent everything.
+    let lead = Some(file.delivery[order[0]].link_key.to_string());
+    let mut pages =
+        scene.payee.block_on(source.open(&StreamQuery { cursor: None, ids: true, lead })).unwrap();
+    let record = Record::default();
+    let heard = record.0.clone();
+    scene.payee.spawn(async move {
+        while let Ok(page) = pages.next().await {
+            for parcel in page.parcels.iter().map(|it| it.verify(&network).unwrap()) {
+                heard.lock().unwrap().extend(parcel.iter().map(|(it, _)| (it.id(), Instant::now())));
+            }
+        }
+    });
+    // A starved machine may spread a crowd too thinly, so more come until one counts.
+    eventually("the till has what a crowd has fetched", || {
+        let ids = Vec::from_iter(scene.pay(2).into_keys());
+        scene.payee.block_on(join_all((0..128).map(|_| source.fetch(&ids))));
+        std::thread::sleep(PROMISED);
+        let heard = BTreeMap::from_iter(record.0.lock().unwrap().iter().copied());
+        (ids.iter().all(|id| heard.contains_key(id)) && of_second(&scene, "delivery_exoduses_total") > 0)
+            .then_some(())
+    });
+    assert_eq!(of_second(&scene, "delivery_streams_opened_total"), 1);
+}
+
+#[test]
 fn a_node_that_hides_or_lies_costs_under_a_second() {
     let mut scene = Scene::new(2);
     let mut all = BTreeSet::new();
