@@ -14,14 +14,17 @@ use tokio::sync::OnceCell;
 use super::{BATCHED_AT_ONCE, Batches, Threads};
 use crate::amendments::while_learning;
 
-/// A quarter of a second of bundles at the peak. Decoded votes take about four times as much again.
-const MAX_KEPT_BYTES: usize = 4 << 20;
+/// Three seconds of bundles at the peak. Decoded votes take about four times as much again. Watches that drift further apart than
+/// this each decode their own votes, which adds to each payment's cost just when the process is behind.
+const MAX_KEPT_BYTES: usize = 32 << 20;
+/// A lone till or bank gets each certificate once, and has no use for that memory.
+const KEPT_BYTES_PER_HOLDER: usize = 256 << 10;
 /// Encoded certificates end in a signature, which tells them apart.
 const KEY_BYTES: usize = 16;
 
 type Verdict = Result<VerifiedCertificates, ParcelError>;
 
-/// Verifies parcels. It keeps the last few hundred certificates decoded, and checks no signature twice within about a minute.
+/// Verifies parcels. It keeps the last certificates decoded for those who share it, and checks no signature twice within about a minute.
 pub struct Checker {
     /// The network.
     pub network: Arc<Network>,
@@ -51,14 +54,21 @@ impl Checker {
     }
 
     /// Verifies the parcels that still have a payment. Signatures are checked on blocking threads.
-    pub async fn verify_all(&self, mut parcels: Vec<OpenParcel>) -> Result<Vec<VerifiedParcel>, ParcelError> {
+    pub async fn verify_all(
+        self: &Arc<Self>,
+        mut parcels: Vec<OpenParcel>,
+    ) -> Result<Vec<VerifiedParcel>, ParcelError> {
         parcels.retain(|parcel| parcel.payments().len() > 0);
+        if parcels.len() == 1 {
+            return Ok(vec![self.verify(parcels.remove(0)).await?]);
+        }
         stream::iter(parcels).map(|parcel| self.verify(parcel)).buffered(BATCHED_AT_ONCE).try_collect().await
     }
 
-    async fn verify(&self, parcel: OpenParcel) -> Result<VerifiedParcel, ParcelError> {
+    async fn verify(self: &Arc<Self>, parcel: OpenParcel) -> Result<VerifiedParcel, ParcelError> {
         let encoded = parcel.certificates();
-        let check = encoded.last_chunk().map(|key| self.kept.lock().find_or_add(*key, encoded));
+        let room = MAX_KEPT_BYTES.min(KEPT_BYTES_PER_HOLDER.saturating_mul(Arc::strong_count(self)));
+        let check = encoded.last_chunk().map(|key| self.kept.lock().find_or_add(*key, encoded, room));
         let run = || while_learning(|| self.signatures.run(encoded.clone()), ParcelError::lacks_a_key);
         // The key only finds a candidate. A verdict is shared only if every byte is the same.
         let certificates = match check.filter(|check| check.encoded == encoded) {
@@ -70,14 +80,14 @@ impl Checker {
 }
 
 impl Kept {
-    fn find_or_add(&mut self, key: [u8; KEY_BYTES], encoded: &Bytes) -> Arc<Check> {
+    fn find_or_add(&mut self, key: [u8; KEY_BYTES], encoded: &Bytes, max_bytes: usize) -> Arc<Check> {
         let add = || {
             self.order.push_back(key);
             self.bytes += encoded.len();
             Arc::new(Check { encoded: encoded.clone(), verdict: OnceCell::new() })
         };
         let check = self.checks.entry(key).or_insert_with(add).clone();
-        while self.bytes > MAX_KEPT_BYTES
+        while self.bytes > max_bytes
             && let Some(oldest) = self.order.pop_front().and_then(|key| self.checks.remove(&key))
         {
             self.bytes -= oldest.encoded.len();
@@ -97,7 +107,8 @@ mod tests {
     #[tokio::test]
     async fn in_a_batch_each_certificate_gets_its_own_verdict() {
         let sample = Sample::new(1, 6);
-        let (checker, is_false) = (Checker::new(Arc::new(sample.network.clone())), |number| number % 23 == 7);
+        let (checker, is_false) =
+            (Arc::new(Checker::new(Arc::new(sample.network.clone()))), |number| number % 23 == 7);
         let parcel = |number| {
             let bundle = Bundle::new(&sample.network, vec![sample.payment(0, 1, number, 1)]);
             let Parcel { certificates, payments } = Parcel::new(&sample.batch(&bundle), bundle.payments());

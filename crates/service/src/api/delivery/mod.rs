@@ -17,6 +17,7 @@ mod source;
 use std::time::Duration;
 
 use axum::body::{Body, Bytes};
+use axum::http::Version;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 pub use batches::{BATCHED_AT_ONCE, Batches, Threads};
@@ -147,9 +148,14 @@ impl Page {
     }
 
     /// The answer that sends these pages as they come. The next is made only once the client has room for it.
+    ///
+    /// It is HTTP/1.0, so that it has no chunks. HTTP clients hand over one chunk for each turn of their event loop, and a busy
+    /// shop in a busy process gets more pages than turns.
     pub fn stream(pages: impl Stream<Item = Self> + Send + 'static) -> Response {
         let body = Body::from_stream(pages.map(|page| Ok::<_, std::convert::Infallible>(page.encode())));
-        ([(CONTENT_TYPE, PAGES)], body).into_response()
+        let mut answer = ([(CONTENT_TYPE, PAGES)], body).into_response();
+        *answer.version_mut() = Version::HTTP_10;
+        answer
     }
 }
 

@@ -1,11 +1,12 @@
 //! The client's side: opening a stream, and reading pages from a server that may lie or stall.
 
+use std::pin::Pin;
 use std::time::Duration;
 
 use axum::body::Bytes;
 use reqwest::header::{CONNECTION, CONTENT_TYPE};
 use tallyline_protocol::{Parcel, ParcelError, PaymentId, wire};
-use tokio::time::timeout;
+use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use super::{Audience, MAX_PAGE_BYTES, MAX_WANTED, PATIENCE, Page, StreamQuery};
 use crate::Passes;
@@ -45,6 +46,8 @@ pub struct Pages {
     decoder: PageDecoder,
     /// How long the server may be silent.
     patience: Duration,
+    /// Ends that silence. One timer serves every read, since putting it off takes no lock.
+    alarm: Pin<Box<Sleep>>,
     /// The pages that were read ahead, as one, and the error that followed them.
     ahead: Option<Page>,
     failure: Option<CallError>,
@@ -94,6 +97,7 @@ impl PageDecoder {
             if Some(piece.len()) == length {
                 return Self::decode(&piece[4..]).map(Some);
             }
+            self.partial.reserve_exact(length.unwrap_or(4) - self.partial.len());
             self.partial.extend_from_slice(&piece);
             if Some(self.partial.len()) == length {
                 return Self::decode(&std::mem::take(&mut self.partial)[4..]).map(Some);
@@ -118,7 +122,14 @@ impl Pages {
     }
 
     fn new(response: reqwest::Response) -> Self {
-        Self { response, decoder: PageDecoder::default(), patience: PATIENCE, ahead: None, failure: None }
+        Self {
+            response,
+            decoder: PageDecoder::default(),
+            patience: PATIENCE,
+            alarm: Box::pin(sleep(PATIENCE)),
+            ahead: None,
+            failure: None,
+        }
     }
 
     /// The next page. Cancel-safe.
@@ -158,7 +169,8 @@ impl Pages {
                 self.patience = KEEP_ALIVE + PATIENCE;
                 return Ok(page);
             }
-            let chunk = timeout(self.patience, self.response.chunk()).await.unwrap_or(Ok(None))?;
+            self.alarm.as_mut().reset(Instant::now() + self.patience);
+            let chunk = tokio::select! { biased; chunk = self.response.chunk() => chunk?, () = &mut self.alarm => None };
             self.decoder.handle_bytes(chunk.ok_or(CallError::Silent)?);
         }
     }
