@@ -107,12 +107,8 @@ fn main() {
     if let (Some(first), None) = (options.pin_from, &options.child_of) {
         pin(rustix::process::getpid(), 0..first);
     }
-    let knob = |name, usual| std::env::var(name).map_or(usual, |it| it.parse().unwrap());
-    let threads = match (&options.child_of, options.first_till) {
-        (Some(_), None) => knob("BT", 8),
-        (Some(_), _) => knob("TT", 4),
-        _ => 4,
-    };
+    // One process has all the banks.
+    let threads = if options.child_of.is_some() && options.first_till.is_none() { 8 } else { 4 };
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build().unwrap();
     match &options.child_of {
