@@ -69,5 +69,5 @@ and the busiest shop, at about 5,000 a second, was as prompt as the rest. The se
 
 ## Still open
 
-- A node that hides everything from thousands of tills sends them all to fetch at once. Dead and slow nodes are [hedged for](hedging.md).
+- [A node that hides everything](exodus.md#still-open) still costs over a second on starved cores. Dead and slow nodes are [hedged for](hedging.md).
 - The SDK fetches for one page at a time, where Rust joins the pages that are due.
