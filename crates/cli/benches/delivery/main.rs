@@ -137,14 +137,10 @@ async fn run(options: &Options) {
     let load = Load::start(&devnet, options).await;
     let mut processes = Processes::new(env!("CARGO_BIN_EXE_tallyline")).unwrap();
     let of_role = |role| devnet.nodes().iter().filter(move |node| node.id.role == role);
-    let mut nodes = Vec::from_iter(of_role(Role::Delivery).cloned());
+    let nodes = Vec::from_iter(of_role(Role::Delivery).cloned());
     for node in &nodes {
         let config = std::fs::read_to_string(&node.config).unwrap();
         std::fs::write(&node.config, config.replace(&loopback(0), "0.0.0.0")).unwrap();
-    }
-    if options.tls {
-        tls::list(&devnet);
-        nodes.iter_mut().for_each(|node| tls::secure(&mut node.http));
     }
     of_role(Role::Archive).chain(&nodes).for_each(|node| processes.start(node).unwrap());
     processes.wait_ready(Duration::from_secs(60)).await.unwrap();

@@ -3,9 +3,6 @@
 use std::path::Path;
 use std::process::Command;
 
-use tallyline_devnet::Devnet;
-use tallyline_protocol::Network;
-
 const CERTIFICATE: &str = "certificate.pem";
 const KEY: &str = "key.pem";
 
@@ -24,15 +21,4 @@ pub fn run_trusting() {
 pub fn setting(folder: &Path) -> toml::Value {
     let [certificate, key] = [CERTIFICATE, KEY].map(|name| folder.join(name).display().to_string());
     toml::Table::from_iter([("certificate".into(), certificate.into()), ("key".into(), key.into())]).into()
-}
-
-pub fn secure(url: &mut String) {
-    url.insert("http".len(), 's');
-}
-
-/// Puts the nodes' HTTPS addresses in the network file.
-pub fn list(devnet: &Devnet) {
-    let mut file = devnet.network().file().clone();
-    file.delivery.iter_mut().for_each(|node| secure(&mut node.http));
-    std::fs::write(devnet.network_file(), Network::new(file).unwrap().to_toml()).unwrap();
 }
