@@ -109,7 +109,6 @@ impl RouteArgs {
     pub async fn wait_for(&self, pending: &Pending, deadline: Duration) -> Result<Paid, Error> {
         let patience = self.patience_beyond(deadline);
         if self.timeout_s.is_none() {
-            pending.signed().await?;
             return pending.paid_unless_stalled(patience).await;
         }
         let signed =

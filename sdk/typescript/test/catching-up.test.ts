@@ -56,6 +56,17 @@ describe("a wallet that catches up", { timeout: 5 * PATIENCE_MS }, () => {
     await rejects((await open()).pay(bill("gas")), { code: "not_signed", wait: { for: "history" } });
   });
 
+  test("gives up a bill that another device always beats", async (t) => {
+    const key = await devnet.customer();
+    const other = await devnet.wallet(key, { patienceMs: PATIENCE_MS });
+    const slow = await liar(t, async (response) => {
+      await other.pay(bill("")).catch(() => {});
+      says(409, { code: "overlaps" })(response);
+    });
+    const wallet = await devnet.wallet(key, { journal: inMemory(), gateways: [slow], patienceMs: 10_000 });
+    await rejects(wallet.pay(bill("rent"), { signal: AbortSignal.timeout(PATIENCE_MS) }), { code: "dead" });
+  });
+
   test("saves the votes of a bundle once, and gives each of its receipts", async () => {
     const [{ key, wages }, lines] = [await afterWages(300), [] as string[]];
     const wallet = await devnet.wallet(key, { journal: inMemory(lines) });

@@ -88,14 +88,15 @@ impl Pending {
         self.paid().await
     }
 
-    /// [`Self::paid_within`], but the time starts anew with each proof that the wallet takes in. So it outlasts reading any number of
-    /// another device's receipts.
+    /// [`Self::signed`], and then [`Self::paid_within`]. Until the bill is signed again, the time starts anew with each proof that the
+    /// wallet takes in. So it outlasts reading any number of another device's receipts, but not losing to that device again and again.
     pub async fn paid_unless_stalled(&self, patience: Duration) -> Result<Paid, Error> {
-        let (shared, mut left) = (&self.wallet.shared, patience);
+        let (shared, first, mut left) = (&self.wallet.shared, self.signed().await?, patience);
+        let has_moved_on = |it: &Progress| (it.end.is_some() || it.payment != Some(first)).then_some(());
         while !left.is_zero() {
-            if let Ok(id) = timeout(left, self.confirmed()).await {
-                id?;
-                return self.paid().await;
+            if let Ok(moved_on) = timeout(left, self.until(has_moved_on)).await {
+                moved_on?;
+                return self.paid_within(patience).await;
             }
             left = patience.saturating_sub(shared.state.lock().payer.stalled_for(shared.now()));
         }

@@ -176,6 +176,28 @@ async fn a_bill_waits_for_as_long_as_another_devices_receipts_come() {
 }
 
 #[tokio::test]
+async fn a_bill_that_another_device_always_beats_is_given_up() {
+    let (world, folder) = (World::new().await, tempfile::tempdir().unwrap());
+    world.create(folder.path());
+    let (sample, paid) = (world.sample.clone(), world.paid.clone());
+    let route = gateway(move |payment| {
+        let mut paid = paid.lock();
+        if !paid.iter().any(|paid| paid.terms.overlaps(&payment.terms)) {
+            let rival = Terms { reference: Reference::EMPTY, ..payment.terms };
+            paid.push(rival.sign(&sample.network, &sample.wallet(0)));
+        }
+        FromGateway::Failed(vec![(payment.id(&sample.network), Failure::Overlaps)])
+    });
+    let options = WalletOptions { routes: vec![route.await], patience: PATIENCE, ..WalletOptions::default() };
+    let wallet = Wallet::open(folder.path(), world.network.clone(), options).await.unwrap();
+    let rent = Bill::new(world.sample.account(1), Amount(5), Reference::new(b"rent").unwrap());
+    let rent = wallet.start(rent).await;
+    rent.signed().await.unwrap();
+    let ended = timeout(PATIENCE, rent.paid_unless_stalled(Duration::from_secs(6))).await.unwrap();
+    assert!(matches!(ended, Err(Error::TimedOut { .. } | Error::Declined(Declined::Waiting(_)))));
+}
+
+#[tokio::test]
 async fn a_copy_of_a_wallet_signs_nothing_until_it_has_heard_from_an_archive() {
     let (world, scratch) = (World::new().await, tempfile::tempdir().unwrap());
     let [original, old] = ["original", "old"].map(|name| scratch.path().join(name));

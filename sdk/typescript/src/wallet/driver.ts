@@ -138,11 +138,6 @@ export class Driver {
     for (const id of this.#wanted.keys()) this.#letGo(id);
   }
 
-  /** What is left of the patience of a caller who has waited for its turn since then. */
-  patienceLeftMs(sinceMs: number): number {
-    return Math.max(sinceMs, this.#progressMs) + this.patienceMs - performance.now();
-  }
-
   /** The payment for a task, once it has one and that is saved. */
   sign(task: Task, signal?: AbortSignal): Promise<Hex> {
     return this.#wait({ task, wantsTurn: true }, signal);
@@ -285,7 +280,7 @@ export class Driver {
         );
       };
       const review = () => {
-        const leftMs = needsBank(waiter.wait) ? 0 : this.patienceLeftMs(0);
+        const leftMs = needsBank(waiter.wait) ? 0 : this.#progressMs + this.patienceMs - performance.now();
         if (leftMs > 0) timer = setTimeout(review, leftMs);
         else giveUp();
       };

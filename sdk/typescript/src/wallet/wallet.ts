@@ -282,12 +282,13 @@ export class Wallet {
     const [driver, { payer, ledger }] = [this.#driver, this.#driver];
     return this.#signing(async () => {
       let id = await this.#sign(task, waiting);
-      for (let [firstSentMs, firstDeathMs] = [performance.now(), Infinity]; ; ) {
+      for (let [first, firstSentMs, giveUpMs] = [id, performance.now(), Infinity]; ; ) {
         if (ledger.held.has(id)) payer.record({ sent: id });
         const fate = await this.#follow(id, waiting, firstSentMs);
         if (fate.verdict === "confirmed") return fate;
-        firstDeathMs = Math.min(firstDeathMs, performance.now());
-        if (ledger.calledOff.get(id) === "owner" || driver.patienceLeftMs(firstDeathMs) < 0)
+        // The first death starts no clock, since a history of any length may have to be read after it.
+        if (id !== first) giveUpMs = Math.min(giveUpMs, performance.now() + driver.patienceMs);
+        if (ledger.calledOff.get(id) === "owner" || performance.now() > giveUpMs)
           throw new Died(id, fate.proof);
         id = await this.#sign(task, waiting).catch((error) => {
           throw error?.code === "expired" ? new Died(fate.id, fate.proof) : error;
