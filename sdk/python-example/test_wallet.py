@@ -12,6 +12,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest.mock import patch
+from urllib.request import Request, urlopen
 
 from amendments import amend
 from formats import HOUR, Account, Invalid, Network, Payment, Reader, holds
@@ -90,10 +91,12 @@ class Upgraded(unittest.TestCase):
 
 
 class Devnet(unittest.TestCase):
+    options = ()
+
     def setUp(self):
         self.dir = Path(self.enterContext(tempfile.TemporaryDirectory())) / "net"
         devnet = self.enterContext(
-            subprocess.Popen([TALLYLINE, "devnet", "--dir", self.dir], stdout=subprocess.DEVNULL)
+            subprocess.Popen([TALLYLINE, "devnet", "--dir", self.dir, *self.options], stdout=subprocess.DEVNULL)
         )
         self.addCleanup(devnet.terminate)
         while not (self.dir / "devnet.json").exists():
@@ -151,6 +154,17 @@ class Devnet(unittest.TestCase):
         self.assertEqual(stale.pay(self.bob, 100, b"rent", now() + HOUR).payment.id(self.network).hex(), paid)
         self.assert_paid([(100, "rent")])
 
+    def test_a_new_key_pays_from_the_old_account(self):
+        paid, alice = self.python_pays(100, "rent"), self.device().account
+        key = self.run_program(TALLYLINE, "wallet", "create", "--dir", self.dir, "--name", "new", "--account", alice)
+        token = (self.dir / "keys/bank-0.token").read_text().strip()
+        headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        url, order = f"{self.network.urls['banks'][0]}/v1/accounts/{alice}/signer", {"key": key.split()[0]}
+        urlopen(Request(url, json.dumps(order).encode(), headers, method="PUT")).close()
+        rent, gas = (self.device("new").pay(self.bob, *bill, now() + HOUR) for bill in ((100, b"rent"), (7, b"gas")))
+        self.assertEqual((rent.payment.id(self.network).hex(), type(gas), gas.payment.payer), (paid, Confirmed, alice))
+        self.assertRaisesRegex(Refused, "another key", self.python_pays, 1, "tea")
+
     def test_races_with_the_rust_wallet(self):
         nodes = json.loads((self.dir / "devnet.json").read_text())["nodes"]
         validators = [node["pid"] for node in nodes if node["role"] == "validator"]
@@ -168,3 +182,7 @@ class Devnet(unittest.TestCase):
                 self.assertEqual(python.result() == rust.result(), ours == theirs)
                 bills |= {ours, theirs}
         self.assert_paid(bills)
+
+
+class ClosedDevnet(Devnet):
+    options = ("--private",)

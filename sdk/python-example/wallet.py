@@ -24,19 +24,24 @@ from urllib.parse import quote, urlencode
 from urllib.request import Request, urlopen
 
 from amendments import amend
-from formats import HOUR, Account, Allowance, Invalid, Network, Payment, Reader, public_key, require, sign
+from formats import HOUR, Account, Allowance, Invalid, Network, Payment, Reader, digest, public_key, require, sign
 from proofs import Confirmed, Dead, Range, Released, merged, verify
+
+REPLACED = "The bank has given this account another key."
 
 
 class Refused(Exception):
     """The wallet will not sign, or has stopped waiting."""
 
 
-def call(url: str, **body: bytes) -> Any:
+def call(url: str, bearer: str = "", /, **body: bytes | str | int) -> Any:
     """Returns a server's JSON, which may be a problem document. With a body, the request is a POST."""
-    data = json.dumps({name: b64encode(value).decode() for name, value in body.items()}).encode() if body else None
+    data = json.dumps(body, default=lambda value: b64encode(value).decode()).encode() if body else None
+    request = Request(url, data, {"Content-Type": "application/json"})
+    if bearer:
+        request.add_unredirected_header("Authorization", f"Bearer {bearer}")
     try:
-        with urlopen(Request(url, data, {"Content-Type": "application/json"}), timeout=2) as answer:
+        with urlopen(request, timeout=2) as answer:
             return json.load(answer)
     except HTTPError as problem:
         return json.load(problem)
@@ -59,7 +64,10 @@ class Wallet:
     def __init__(self, network: Network, key_file: Path, timeout_s: float) -> None:
         key = tomllib.loads(key_file.read_text(encoding="utf-8-sig"))
         self.network, self.seed = network, bytes.fromhex(key["secret"])
-        self.account = Account(key["bank"], public_key(self.seed))
+        self.account = (
+            Account.parse(key["account"]) if "account" in key else Account(key["bank"], public_key(self.seed))
+        )
+        self.account_pass = ""
         self.give_up_at = time.monotonic() + timeout_s
         self.payments: dict[bytes, Payment] = {}
         self.proofs: dict[bytes, Confirmed | Dead] = {}
@@ -115,29 +123,52 @@ class Wallet:
         url = self.network.urls["banks"][self.account.bank]
         while True:
             with untrusted(url):
-                answer = call(f"{url}/v1/accounts/{self.account}")
+                answer = self.ask(f"{url}/v1/accounts/{self.account}")
                 require("limit" in answer, answer.get("code"))
                 if int(answer.get("paid_before") or 0) or answer.get("unsettled"):
                     raise Refused("This account has paid in format 1. This wallet cannot read which bills those were.")
                 limit, floor, generation, term = (int(answer[key]) for key in ("limit", "floor", "generation", "term"))
-                allowance = Allowance(limit, floor, None, generation, term, bytes.fromhex(answer["signature"]))
+                signer = bytes.fromhex(answer["signer"]) if answer.get("signer") else None
+                allowance = Allowance(limit, floor, signer, generation, term, bytes.fromhex(answer["signature"]))
                 allowance.check(self.network, self.account)
+                if (signer or self.account.key) != public_key(self.seed):
+                    raise Refused(REPLACED)
                 return allowance
             self.pause(1, "the bank")
+
+    def ask(self, url: str, **body: bytes) -> Any:
+        """Calls the bank or an archive, and gets a pass from the bank if a closed network wants one."""
+        answer = call(url, self.account_pass, **body)
+        if answer.get("code") != "pass_needed":
+            return answer
+        # This wallet has no terminals, so any key will do for applying.
+        seed, date = os.urandom(32), now()
+        issued = call(
+            f"{self.network.urls['banks'][self.account.bank]}/v1/accounts/{self.account}/pass",
+            key=public_key(seed).hex(),
+            warrant=sign(self.seed, "tl/warrant", digest("tl/warrant", *self.account, public_key(seed))).hex(),
+            time=date,
+            signature=sign(seed, "tl/apply", digest("tl/apply", self.network.id, *self.account, date)).hex(),
+        )
+        if issued.get("code") == "not_the_signer":
+            raise Refused(REPLACED)
+        require("pass" in issued, issued.get("code"))
+        self.account_pass = issued["pass"]
+        return call(url, self.account_pass, **body)
 
     def read_line(self, url: str) -> bool:
         """Learns the account's payments from one archive, and says whether it came to the end of them."""
         base = f"{url}/v1/accounts/{self.account}"
         with untrusted(url):
             while True:
-                known, page = self.known, call(f"{base}/settled?from={self.known}")
+                known, page = self.known, self.ask(f"{base}/settled?from={self.known}")
                 for proof in page["proofs"]:
                     self.take(proof)
                 if not page["more"] or self.known == known:
                     break
             query = {"direction": "outgoing", "above": self.known}
             for _ in range(100):
-                page = call(f"{base}/payments?{urlencode(query)}")
+                page = self.ask(f"{base}/payments?{urlencode(query)}")
                 for entry in page["payments"]:
                     with untrusted(url):
                         payment = Reader(b64decode(entry["payment"])).whole(Payment.read)
@@ -184,7 +215,7 @@ class Wallet:
                 self.take(proof)
             for archive in self.network.urls["archives"] if "receipt" in answer else []:
                 with untrusted(archive):
-                    call(f"{archive}/v1/receipts", proof=b64decode(proof))
+                    self.ask(f"{archive}/v1/receipts", proof=b64decode(proof))
 
     def finish(self, payment: Payment) -> Confirmed | Dead:
         """Sends a payment, and asks the archives about it, until it has a proof. No refusal counts as one."""
@@ -195,7 +226,7 @@ class Wallet:
                 if name not in self.proofs:
                     with untrusted(url):
                         body = payment.terms() + payment.signature
-                        if proof := call(f"{url}/v1/payments/lookup?wait_ms=300", payment=body).get("proof"):
+                        if proof := self.ask(f"{url}/v1/payments/lookup?wait_ms=300", payment=body).get("proof"):
                             self.take(proof)
             if name not in self.proofs:
                 age = time.monotonic() - started
