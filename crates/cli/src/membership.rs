@@ -1,10 +1,12 @@
 //! The key by which a command that reads the whole log is known to a closed network.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::Result;
 use tallyline_protocol::{Network, SecretKey};
 use tallyline_service::NodeKeys;
+use tallyline_service::amendments::latest;
 
 use crate::exit::Usage;
 
@@ -17,6 +19,11 @@ pub struct Membership {
 }
 
 impl Membership {
+    /// `network`, with the archives' amendments if it does not list this auditor, whom one may have added.
+    pub async fn listing_in(&self, network: Arc<Network>) -> Arc<Network> {
+        if self.identity(&network).is_ok() { network } else { latest(network).await }
+    }
+
     /// The link key to show, if the network is closed and one was given.
     pub fn identity(&self, network: &Network) -> Result<Option<SecretKey>> {
         let given = || std::env::var_os("TALLYLINE_KEYS").filter(|it| !it.is_empty()).map(PathBuf::from);

@@ -144,7 +144,14 @@ impl Passes {
                 require_listed()?;
                 send(Some(renewed)).await
             }
-            answer => answer,
+            answer => answer.inspect_err(|error| shared.handle_failure(request.url(), error)),
+        }
+    }
+
+    /// Call it when a request with no pass has failed. If the node is gone, an account asks whether an amendment has replaced it.
+    pub fn handle_failure(&self, node: &str, error: &CallError) {
+        if let (Some(shared), Ok(url)) = (&self.0, Url::parse(&format!("{node}/"))) {
+            shared.handle_failure(&url, error);
         }
     }
 
@@ -198,6 +205,13 @@ impl Shared {
         self.amendments
             .get()
             .filter(|_| matches!(self.issuer, Issuer::Bank(..)) && lists_node(&self.network, url))
+    }
+
+    /// On an open network, which needs no passes, nothing else makes a short command learn of new nodes.
+    fn handle_failure(&self, url: &Url, error: &CallError) {
+        if matches!(error, CallError::Unreachable(_) | CallError::Intercepted(_)) {
+            self.to_canvass(url).inspect(|amendments| amendments.canvass());
+        }
     }
 
     /// Replaces `old`, unless another request has done that already.
@@ -265,7 +279,8 @@ impl Shared {
             // The bank may have a new key.
             latest(network.clone()).await;
         }
-        pass.filter(holds).ok_or_else(|| CallError::Malformed("its pass does not hold".to_owned()))
+        let flaw = "its pass does not hold under any key that the bank is known to have";
+        pass.filter(holds).ok_or_else(|| CallError::Malformed(flaw.to_owned()))
     }
 }
 

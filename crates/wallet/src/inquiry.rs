@@ -195,6 +195,7 @@ impl Inquirer {
         self.passes.vet(archive)?;
         match call::<VeiledStatus>(self.http().await?.get(format!("{archive}/v1/payments/{id}")), PATIENCE)
             .await
+            .inspect_err(|error| self.passes.handle_failure(archive, error))
         {
             Err(error @ CallError::Unreachable(_)) => Err(error),
             answer => Ok(answer.is_ok_and(|status| status.state == State::Confirmed)),
@@ -216,8 +217,9 @@ impl Inquirer {
         self.passes.vet(archive)?;
         let http = self.http().await?;
         let proof = Proof { proof: Base64(ProofFile::Receipt(receipt.clone()).encode(&self.network)) };
-        let status: PaymentStatus =
-            call(http.post(format!("{archive}/v1/receipts")).json(&proof), PATIENCE).await?;
+        let status: PaymentStatus = call(http.post(format!("{archive}/v1/receipts")).json(&proof), PATIENCE)
+            .await
+            .inspect_err(|error| self.passes.handle_failure(archive, error))?;
         let unmoved = || CallError::Malformed("it takes a receipt, and confirms nothing".to_owned());
         (status.state == State::Confirmed).then_some(()).ok_or_else(unmoved)
     }

@@ -92,7 +92,7 @@ fn parse_begin(text: &str) -> Result<Begin, &'static str> {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let network = Arc::new(load_network(&args.network)?);
+    let network = args.membership.listing_in(Arc::new(load_network(&args.network)?)).await;
     if let Some(folder) = &args.evidence {
         // A folder that cannot be made is better found now than when there is evidence to lose.
         crate::evidence::save(&network, folder, &[])?;
@@ -100,7 +100,10 @@ pub async fn run(args: Args) -> Result<()> {
     // A validator with a new link key cannot be dialled until that is known.
     let amendments = tallyline_service::amendments::Amendments::new(network.clone());
     let amended = amendments.watch();
-    tokio::spawn(async move { amendments.follow().await });
+    tokio::spawn(async move {
+        amendments.catch_up().await;
+        amendments.follow().await
+    });
     let shutdown = Shutdown::on_signals()?;
     match shutdown.until(follow(&args, network, amended)).await {
         // A broken pipe is no error: whoever read the output has seen enough.

@@ -33,6 +33,7 @@ pub async fn run(args: Args) -> Result<()> {
     let passes = if args.location.names_a_wallet() {
         crate::tills::passes(&args.location, &network)?
     } else {
+        let network = args.membership.listing_in(network).await;
         let key = args.membership.identity(&network)?;
         Passes::of_member(
             network,

@@ -13,7 +13,7 @@ use crate::rekeying::{pay, publish_new_key};
 use crate::rig::Rig;
 
 /// Five of six validators make a receipt, so each one now has a vote by a new key.
-fn change_two_keys(rig: &mut Rig) {
+pub fn change_two_keys(rig: &mut Rig) {
     for validator in 0..2 {
         publish_new_key(rig, validator);
         rig.kill(Validator, validator..validator + 1);
@@ -23,7 +23,7 @@ fn change_two_keys(rig: &mut Rig) {
 }
 
 /// As a new process has it.
-fn founding(rig: &Rig) -> Arc<Network> {
+pub fn founding(rig: &Rig) -> Arc<Network> {
     tallyline_service::load_network(rig.devnet.network_file()).unwrap().into()
 }
 

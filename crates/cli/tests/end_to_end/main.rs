@@ -24,6 +24,7 @@ mod examples;
 mod folder_formats;
 mod following;
 mod forming;
+mod founding_file;
 mod gateway;
 mod holes;
 mod learning_keys;

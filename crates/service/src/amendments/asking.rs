@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use tallyline_protocol::{ServiceInfo, SignedAmendment};
+use tallyline_protocol::{ServiceInfo, SignedAmendment, random};
 use tokio::task::spawn_blocking;
 
 use super::{Amended, Amendments};
@@ -19,14 +19,30 @@ pub(super) const INTERVAL: Duration = Duration::from_secs(1);
 const MAX_ANSWER_BYTES: usize = 2 << 20;
 /// So many amendments are fetched in one round trip.
 const AT_ONCE: usize = 16;
+/// So many gateways are asked when no archive answers, since one may be down or have restarted.
+const GATEWAYS_FOR_ARCHIVES: usize = 3;
 
 impl Amendments {
-    /// Asks every archive at once. Returns whether any gave all that it has, and did not say that it may lack some.
+    /// Asks every archive at once, and some gateways if none answers. Returns whether any archive gave all that it has, and did not
+    /// say that it may lack some.
     pub async fn catch_up(&self) -> bool {
-        self.ask_all(INTERVAL).await.iter().any(|answer| matches!(answer, Ok((true, _))))
+        let answers = self.ask_all(INTERVAL).await;
+        if !answers.is_empty() && answers.iter().all(Result::is_err) {
+            self.ask_gateways(GATEWAYS_FOR_ARCHIVES).await;
+        }
+        answers.iter().any(|answer| matches!(answer, Ok((true, _))))
     }
 
-    /// The same, with this much `patience` for each answer, and content with an archive that may lack some. One says that for
+    /// Asks up to `count` gateways at once, from a random place in the list.
+    pub(super) async fn ask_gateways(&self, count: usize) {
+        let network = self.network();
+        let gateways = &network.file().gateways;
+        let first = usize::from(random::value::<u16>()) % gateways.len().max(1);
+        let chosen = gateways[first..].iter().chain(&gateways[..first]).take(count);
+        join_all(chosen.map(|gateway| self.ask(&gateway.http, INTERVAL))).await;
+    }
+
+    /// Asks only the archives, with this much `patience` for each answer, and is content with an archive that may lack some. One says that for
     /// as long as another is away.
     pub async fn catch_up_with(&self, patience: Duration) -> bool {
         self.ask_all(patience).await.iter().any(Result::is_ok)

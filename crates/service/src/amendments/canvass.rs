@@ -35,7 +35,7 @@ impl Amendments {
         let (this, ended) = (self.clone(), CancellationToken::new());
         let (ending, mut under_way) = (ended.clone().drop_guard(), UNDER_WAY.0.lock());
         let ask = move || {
-            block_on(async { tokio::join!(this.catch_up(), this.ask_a_gateway()) });
+            block_on(async { tokio::join!(this.catch_up(), this.ask_gateways(1)) });
             drop(ending);
             *UNDER_WAY.0.lock() -= 1;
             UNDER_WAY.1.notify_all();

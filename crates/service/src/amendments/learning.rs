@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use tallyline_protocol::{Network, random};
+use tallyline_protocol::Network;
 use tokio::time::sleep;
 
 use super::Amendments;
@@ -146,14 +146,6 @@ impl Amendments {
             sleep(if gateways.is_empty() { Duration::ZERO } else { PAUSE }).await;
             network.keys().count() > keys || self.catch_up().await
         };
-        tokio::join!(self.ask_a_gateway(), from_archives);
-    }
-
-    pub(super) async fn ask_a_gateway(&self) {
-        let network = self.network();
-        let gateways = &network.file().gateways;
-        if let Some(gateway) = gateways.get(usize::from(random::value::<u16>()) % gateways.len().max(1)) {
-            let _the_archives_are_asked_too = self.ask(&gateway.http, INTERVAL).await;
-        }
+        tokio::join!(self.ask_gateways(1), from_archives);
     }
 }

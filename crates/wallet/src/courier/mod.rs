@@ -103,7 +103,7 @@ impl Courier {
         (Self { shared, max_in_flight, _tasks: Arc::new(tasks) }, deliveries)
     }
 
-    /// On a closed network, a gateway that these amendments remove is sent nothing more.
+    /// On a closed network, a gateway that these amendments remove is sent nothing more. The last resort adds new keys to them.
     pub fn shun_removed(&self, amendments: Amendments) {
         let _the_first_stay = self.shared.amendments.set(amendments);
     }

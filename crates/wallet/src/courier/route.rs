@@ -124,7 +124,12 @@ pub(super) async fn as_last_resort(index: usize, mut queue: Queue, shared: Arc<S
                 next = timeout(2 * LONGEST_BACKOFF, queue.recv()).await.unwrap_or(None);
             }
         };
-        tokio::select! { () = send => {}, () = take_replies(replies, index, &shared) => {} }
+        // A validator with a new link key cannot be dialled until that is known.
+        let learn = async {
+            shared.amendments.wait().await.catch_up().await;
+            std::future::pending().await
+        };
+        tokio::select! { () = send => {}, () = take_replies(replies, index, &shared) => {}, () = learn => {} }
     }
 }
 
