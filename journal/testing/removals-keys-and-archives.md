@@ -44,6 +44,6 @@ If one of those hangs, the command stays until 850 ms after its start. The remov
 
 ## Left as it is
 
-- With every gateway dead, and a founding file whose validators had all changed keys, a Rust wallet's first payment took 1.2 to 1.3 s. It learns the new link keys only once the payment is late.
+- With every gateway dead, and a founding file whose validators had all changed keys, a Rust wallet's first payment took 1.2 to 1.3 s. It learned the new link keys only once the payment was late. That has [since been fixed](every-command-after-amendments.md#faults).
 - `migrate --dir`, run again after a bank's change of key, asks for `amendment fetch`.
 - `0a29ac7d` was only read. Holes with a liar were not tried on real processes.
