@@ -17,8 +17,9 @@ Each was made once, at load averages of 50 to 870 on 32 cores, so lateness shows
 
 The rest held. A few runs had to be started again with no verdict, because the disk had filled, the machine had run out of thread ids, or the checker had deleted a live record.
 
-Some runs were made again with the programs of `a2a303d7`, at load averages of 300 to 1,160. None had a wrong answer or was stuck, two did not start, and half were late.
+27 runs were made again with the programs of `a2a303d7`, at load averages of 300 to 1,160. None had a wrong answer or was stuck, two did not start, and eight were late.
 `pay-needs-no-archive-or-gateway` (1,056 ms) and `crowd-beside-a-payer` (3.5 s) were then late even at a high priority on 16 cores.
+Once the load had fallen to about 250 they were made a third time, on newer programs with 32 bundlers, and held (877 ms and 0.75 s). So did the stories of edges and of the overlap.
 
 ## New promises
 
