@@ -35,14 +35,12 @@ That found an incomplete list of what the network id covers, a doubled sentence,
 
 A script followed every `use` and `import`, and listed the circles among modules of the same parent. Python has none, and neither have the crates. Rust had 28, and TypeScript one.
 
-A first pass broke ten, and guessed that the protocol's 15 modules and the archive's 7 needed a redesign. That was wrong: moving about five items was enough for each,
+A first pass broke ten, and guessed that the protocol's 15 modules and the archive's 7 needed a redesign. That was wrong: moving a handful of types was enough for each,
 such as `Invalid`, `Reference` and `Sight`, or the archive's caches. The crates' public paths stayed the same. TypeScript's circle is gone too. What is left:
 
 | Where | Why it stays |
 |---|---|
 | `sim` | The world holds the nodes, and each node acts on the world through a `Context`. Breaking that needs a trait between them, with one implementation. |
-| `relay` | `BUNDLERS` has yet to move to `cadence`, and `Key` to `intake`. |
-| `service` | `PAGES` has yet to move to `http`. |
 
 The script does not count a module and its own children, nor a call of a method that another file defines. CI does not run it.
 
@@ -54,7 +52,7 @@ The script does not count a module and its own children, nor a call of a method 
 | Credit | What a link may have unanswered | Allotment |
 | Feed | A validator's log as readers get it | Served log |
 | Run | A sorted file of an index, or of an audit; some entries of a log | Layer, spill; portion |
-| Line | A queue in an archive or a payer | Queue |
+| Line | A queue in an archive or a payer; the forgers' part of a relay's intake | Queue; track |
 | Topic | A key of the wallet's index | Dossier |
 | Round | A scrubber's pass; a batch of work; a try at fetching a body | Scan; batch; wave |
 | Head | What a bank's books know of the whole bank | Overview |
@@ -73,7 +71,7 @@ These keep a second meaning, since a stored format, a public name or the field's
 | Run | Payments signed together | The ending of a layer's file name; one run of a program or a test |
 | Cut | One head for each log | To make a bundle; a fault of the network |
 
-A few internal names are left too: the relay's `Line` is a queue and its `ROUND` a round trip, a reader's `credit` is a log's budget, and a gateway's `POINTS` are reputation.
+A few internal names are left too: the relay's `ROUND` is a round trip, a reader's `credit` is a log's budget, and a gateway's `POINTS` are reputation.
 
 ## Comments
 

@@ -163,7 +163,7 @@ impl Node {
         if !query.ids {
             return Ok(self.stream(audience, cursor, Carries::Proofs, Pace::Prompt(pause)));
         }
-        // The client's network file may list a node that this one's does not.
+        // An unknown lead is no error, since the client's network file may list a node that this one's does not.
         let key = query.lead.and_then(|key| key.parse::<PublicKey>().ok());
         let lead = self.network.file().delivery.iter().position(|node| Some(node.link_key) == key);
         Ok(self.stream(audience, cursor, Carries::Ids { lead }, Pace::Checking))

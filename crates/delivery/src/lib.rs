@@ -4,7 +4,7 @@
 //! whatever no gateway has brought. It verifies all of that, and keeps the last minute in memory.
 //!
 //! Every node hears everything, so any node can serve any account. Clients spread themselves over the nodes by a hash of their
-//! account, and each node does the [`hedging`] for others that are late. A node is trusted with nothing and stores nothing: clients verify each receipt, and check at the archives that
+//! account, and each node does the `hedging` for others that are late. A node is trusted with nothing and stores nothing: clients verify each receipt, and check at the archives that
 //! none is missing.
 
 mod archives;
@@ -108,7 +108,7 @@ async fn keep_up(Intake { shelf, metrics, .. }: Intake, serving: Handle) {
         let began = Instant::now();
         shelf.forget_old(began);
         metrics.show(shelf.holdings(began));
-        // With no queue a wait means only that the whole process has stalled, and that is over.
+        // A wait counts as lag only if tasks are queued. Otherwise the whole process had stalled, and that is over.
         let is_queued = serving.metrics().global_queue_depth() >= LONG_QUEUE;
         let waited = serving.spawn(async move { began.elapsed() }).await;
         metrics.handle_lag(waited.ok().filter(|_| is_queued).unwrap_or_default());

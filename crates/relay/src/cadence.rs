@@ -12,8 +12,10 @@ use std::time::Duration;
 
 use tallyline_protocol::{LEAST_COST, Timestamp};
 
-use crate::edge::BUNDLERS;
 use crate::timing::{INTERVAL, LATE, ROUND};
+
+/// How many gateways cut bundles as a rule. At 120,000 payments a second each sends 1 Gbit/s, or twice that in a rebound with a quarter of them dead.
+pub const BUNDLERS: usize = 32;
 
 /// How many payments make a bundle worth its votes.
 const ENOUGH: usize = 64;
@@ -55,7 +57,8 @@ impl Cadence {
     pub fn new(gateways: usize) -> Self {
         let share = Duration::from_secs(gateways as u64) / SMALL_BUNDLES_PER_S;
         let price = share.clamp(3 * INTERVAL, 12 * INTERVAL);
-        // More gateways than there are bundlers are small ones, which seldom fill a bundle.
+        // If more gateways than `BUNDLERS` cut bundles, they are small ones, which seldom fill a bundle. So they need not share
+        // this budget.
         let busy = if gateways <= BUNDLERS { gateways as u64 } else { 1 };
         let interval = (Duration::from_secs(busy) / BUNDLES_PER_S).clamp(INTERVAL, price);
         let most_unanswered = (UNANSWERED_BUNDLES / gateways.max(1)).max(LEAST_UNANSWERED);
@@ -71,12 +74,13 @@ impl Cadence {
         }
     }
 
-    /// For an edge's messages to its bundlers. Each is only one, so payments wait just to be checked together.
+    /// The cadence of an edge's messages to its bundlers. A batch costs one message, and not one for each validator, so payments
+    /// wait only long enough to be checked together.
     pub fn for_forwarding() -> Self {
         Self { price: Duration::ZERO, interval: INTERVAL / 2, ..Self::new(1) }
     }
 
-    /// From now on it is one of so many gateways.
+    /// The relay now shares the network's budget with so many gateways, itself included.
     pub fn share_among(&mut self, gateways: usize) {
         let Self { price, interval, most_unanswered, .. } = Self::new(gateways);
         (self.price, self.interval, self.most_unanswered) = (price, interval, most_unanswered);
@@ -97,7 +101,8 @@ impl Cadence {
         let of_tiny = if payments < LEAST_COST { (tiny + 1).saturating_sub(LEAST_UNANSWERED) } else { 0 };
         let held_until = match of_all.max(of_tiny) as u32 {
             0 => Timestamp::ZERO,
-            // While the validators stay prompt, the limit rises one by one. All at once would bring the queue back.
+            // While the validators stay prompt, allow one more unanswered bundle after each `LATE`. Lifting the limit at once
+            // would bring the queue back.
             excess => (self.slow_at + LATE * excess).min(self.last_cut + self.price + ROUND),
         };
         held_until.max(if payments >= 2 * ENOUGH {

@@ -14,8 +14,8 @@ use tallyline_protocol::wire::{Attempt, Failure, FromGateway};
 use tallyline_protocol::{Choice, DeathBatch, PaymentId, ReceiptBatch, Timestamp};
 
 use crate::Certified;
-use crate::flight::{Ended, Flight, Key, Positions};
-use crate::intake::{Origin, Waiting};
+use crate::flight::{Ended, Flight, Positions};
+use crate::intake::{Key, Origin, Waiting};
 use crate::output::{Measure, Output};
 
 /// How many sessions may always await one payment, and the most that one origin may have there.

@@ -16,8 +16,8 @@ use tallyline_protocol::{
 use crate::budget::{Budgets, Loan};
 use crate::fanout::FanOut;
 use crate::fetch::Fetches;
-use crate::flight::{Ended, Flight, FlightId, HeldVote, Key, OWN, voters};
-use crate::intake::Origin;
+use crate::flight::{Ended, Flight, FlightId, HeldVote, OWN, voters};
+use crate::intake::{Key, Origin};
 use crate::job::{SourceId, Work};
 use crate::output::{Measure, Output, Stage};
 use crate::shelf::Shelf;

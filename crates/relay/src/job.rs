@@ -11,8 +11,8 @@ use tallyline_protocol::{
     ReceiptBatch, SignatureCheck, Timestamp, ValidatorIndex,
 };
 
-use crate::flight::{FlightId, HeldVote, Key};
-use crate::intake::{Conduct, Origin, Waiting};
+use crate::flight::{FlightId, HeldVote};
+use crate::intake::{Conduct, Key, Origin, Waiting};
 
 /// Work for another thread. Its [`Done`] must go back to [`crate::Dispatcher::handle_done`].
 #[derive(Debug)]

@@ -40,10 +40,11 @@ mod shell;
 mod timing;
 mod window;
 
+pub use cadence::BUNDLERS;
 pub use certified::Certified;
 pub use clients::Client;
 pub use dispatcher::Dispatcher;
-pub use edge::{BUNDLERS, bundlers_of};
+pub use edge::bundlers_of;
 pub use intake::Origin;
 pub use job::{Done, Job};
 pub use output::{Measure, Output, Stage};

@@ -10,9 +10,9 @@ use std::time::Duration;
 use tallyline_protocol::sample::{Sample, key};
 use tallyline_protocol::{Allowance, Amendment, BankIndex, Drafts, Network, SecretKey, SignedAmendment};
 
+use crate::address::Address;
 use crate::dice::Dice;
-use crate::host::Address;
-use crate::scenario::{RECOVERY, Setting, WARM_UP};
+use crate::setting::{RECOVERY, Setting, WARM_UP};
 use crate::traffic::{Kind, Planned};
 
 const FOUNDER: BankIndex = BankIndex(0);

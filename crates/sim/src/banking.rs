@@ -10,7 +10,7 @@ use tallyline_protocol::{Account, Amount};
 
 use crate::dice::Dice;
 use crate::holders::{Holder, LANDLORD};
-use crate::scenario::{Setting, WARM_UP};
+use crate::setting::{Setting, WARM_UP};
 
 /// Accounts at the real bank that spend nothing. The first is opened at some time, and the second never.
 const STRAYS: [u64; 2] = [33, 36];

@@ -14,8 +14,9 @@ use tallyline_store::FaultyDisk;
 use tallyline_validator::rules::Stamper;
 
 use crate::Scenario;
+use crate::address::{Address, Process};
 use crate::dice::{Dice, ms};
-use crate::host::{Address, Host, Process};
+use crate::host::Host;
 use crate::judge::Judge;
 use crate::links::LinkId;
 use crate::load::meter::Meter;

@@ -7,7 +7,7 @@ use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{Account, Amount, PaymentRequest, Reference, Timestamp};
 
 use crate::dice::{Dice, ms};
-use crate::scenario::{RECOVERY, Setting, WARM_UP};
+use crate::setting::{RECOVERY, Setting, WARM_UP};
 
 const FIRST_WALLET: u64 = 30;
 const SHOP: u64 = 40;

@@ -13,6 +13,7 @@
 //! A [`load::Load`] puts the same nodes on machines with finite processors and links, and measures what payers see:
 //! `cargo run --release -p tallyline-sim --example load -- outage`.
 
+mod address;
 mod amending;
 mod banking;
 mod context;
@@ -28,6 +29,7 @@ mod plots;
 mod rekeying;
 mod scenario;
 mod services;
+mod setting;
 mod traffic;
 mod world;
 

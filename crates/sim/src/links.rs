@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::address::{Address, Process};
 use crate::dice::{Dice, ms};
-use crate::host::{Address, Process};
 
 const RETRANSMISSION: Duration = ms(200);
 

@@ -9,13 +9,13 @@ use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{Amount, Reference};
 
 use crate::Scenario;
+use crate::address::Address;
 use crate::banking::{Banking, Order};
 use crate::dice::ms;
 use crate::fault::Fault;
 use crate::holders::{self, Bill, LANDLORD};
-use crate::host::Address;
 use crate::links::Cut;
-use crate::scenario::WARM_UP;
+use crate::setting::WARM_UP;
 
 /// The wallets whose bank signs whatever floor and generation the schemers like.
 const CROOKS: [u64; 4] = [50, 51, 52, 53];

@@ -10,7 +10,8 @@ use tallyline_protocol::{Amendment, BankIndex, Grant, Subject, Term, Terms, Time
 use tallyline_validator::rules::Identity;
 
 use crate::amending::Amending;
-use crate::scenario::{Scenario, WARM_UP};
+use crate::scenario::Scenario;
+use crate::setting::WARM_UP;
 use crate::traffic::{Kind, Planned};
 
 /// No other payment of a run is from this bank.

@@ -8,7 +8,7 @@ use tallyline_protocol::{
 };
 
 use crate::dice::{Dice, ms};
-use crate::scenario::{RECOVERY, Setting, WARM_UP};
+use crate::setting::{RECOVERY, Setting, WARM_UP};
 
 const HONEST_PAYERS: usize = 3;
 const CHEATS: [u64; 2] = [10, 11];

@@ -8,10 +8,11 @@ use std::time::Duration;
 use tallyline_protocol::ValidatorIndex;
 use tallyline_relay::SLACK;
 
+use crate::address::{Address, Process};
 use crate::context::Context;
 use crate::dice::{Dice, ms};
 use crate::fault::Fault;
-use crate::host::{Address, Host, Process};
+use crate::host::Host;
 use crate::judge::{Judge, Violation};
 use crate::links::{LinkId, Links};
 use crate::load::Figures;

@@ -28,7 +28,7 @@ pub(crate) const RECENT: Duration = Duration::from_secs(5);
 const MAX_AGE: Duration = Duration::from_secs(60);
 /// What a payment takes in the tables below, besides its encoding.
 const OVERHEAD_BYTES: usize = 330;
-/// So many that no table is large enough for its growth to stall a stream.
+/// The tables are split into so many shards that none is large enough for its growth to stall a stream.
 const SHARDS: usize = 256;
 const NEAR_END: usize = 256;
 

@@ -9,7 +9,7 @@ use super::Dispatcher;
 use crate::cadence::Unanswered;
 use crate::clients::{Client, Registered};
 use crate::edge::Edge;
-use crate::intake::{Line, Waiting};
+use crate::intake::{Track, Waiting};
 use crate::job::{Kind, Work};
 use crate::output::Measure;
 use crate::timing::LATE;
@@ -118,7 +118,7 @@ impl Dispatcher {
         let (may_park, mut parked, mut has_shed_new) = (self.has_quorum(now), 0, false);
         let mut expired = self.intake.expire(now, may_park);
         expired.retain(|copy| {
-            let is_new = copy.attempt == Attempt::First && self.intake.line_of(copy.origin) == Line::Trusted;
+            let is_new = copy.attempt == Attempt::First && self.intake.line_of(copy.origin) == Track::Trusted;
             if !is_new || !self.clients.has_place(copy) {
                 return true;
             }
@@ -133,14 +133,15 @@ impl Dispatcher {
         self.count(Measure::Parked, parked);
     }
 
-    /// Cuts a line's next bundle, if it is due and the window has room.
-    pub(super) fn admit(&mut self, now: Timestamp, line: Line) -> Option<Work> {
-        let due = self.dues(now, line).filter(|&(_, due)| due <= now);
-        let size = due.filter_map(|(last, _)| self.bundle_size(now, line, last)).max()?.max(LEAST_COST);
-        let copies = self.intake.waiting(line, Attempt::Backlog) - self.intake.waiting(line, Attempt::First);
+    /// Cuts a track's next bundle, if it is due and the window has room.
+    pub(super) fn admit(&mut self, now: Timestamp, track: Track) -> Option<Work> {
+        let due = self.dues(now, track).filter(|&(_, due)| due <= now);
+        let size = due.filter_map(|(last, _)| self.bundle_size(now, track, last)).max()?.max(LEAST_COST);
+        let copies =
+            self.intake.waiting(track, Attempt::Backlog) - self.intake.waiting(track, Attempt::First);
         let size = size + if copies <= FEW_COPIES { copies.min(size / FEW_COPIES) } else { 0 };
         let is_overloaded = self.window.is_overloaded(now);
-        let batch = self.intake.cut(now, line, size, is_overloaded, |copy| self.clients.admit(copy));
+        let batch = self.intake.cut(now, track, size, is_overloaded, |copy| self.clients.admit(copy));
         self.packing += batch.len();
         (!batch.is_empty()).then_some(Work::Pack { batch, cut_at: now, time_of_day: self.time_of_day(now) })
     }
@@ -149,13 +150,13 @@ impl Dispatcher {
     pub(super) fn dues(
         &self,
         now: Timestamp,
-        line: Line,
+        track: Track,
     ) -> impl Iterator<Item = (Attempt, Timestamp)> + use<> {
         let mut dues = [None; 3];
-        if self.intake.waiting(line, Attempt::Backlog) > 0 {
+        if self.intake.waiting(track, Attempt::Backlog) > 0 {
             let (unanswered, served) = (self.unanswered(), self.last_served(now));
-            dues =
-                Attempt::ALL.map(|last| (last <= served).then(|| self.intake.due(line, last, unanswered))?);
+            dues = Attempt::ALL
+                .map(|last| (last <= served).then(|| self.intake.due(track, last, unanswered))?);
         }
         Attempt::ALL.into_iter().zip(dues).filter_map(|(last, due)| Some((last, due?)))
     }
@@ -172,11 +173,11 @@ impl Dispatcher {
     }
 
     /// The size of a bundle of the attempts up to `last`, if the window has room for one that is worth cutting.
-    fn bundle_size(&self, now: Timestamp, line: Line, last: Attempt) -> Option<usize> {
-        let (waiting, room) = (self.intake.waiting(line, last), self.room(now, last));
+    fn bundle_size(&self, now: Timestamp, track: Track, last: Attempt) -> Option<usize> {
+        let (waiting, room) = (self.intake.waiting(track, last), self.room(now, last));
         let share =
             self.window.size(now, last).div_ceil(BUNDLES_PER_WINDOW.min(self.intake.most_unanswered()));
-        (waiting > 0 && room >= share.min(waiting).clamp(1, line.full_bundle()))
+        (waiting > 0 && room >= share.min(waiting).clamp(1, track.full_bundle()))
             .then(|| waiting.min(share.min(room) + share.min(OVERDRAFT)))
     }
 

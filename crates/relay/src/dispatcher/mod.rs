@@ -21,7 +21,7 @@ use crate::collector::{Collector, Progress};
 use crate::edge::Edge;
 use crate::fanout::FanOut;
 use crate::flight::Flight;
-use crate::intake::{Intake, Line};
+use crate::intake::{Intake, Track};
 use crate::job::{Done, Job, Kind, Outcome, Packed, Work};
 use crate::output::{Measure, Output, Stage};
 use crate::timing::{INTERVAL, ROUND, SLACK};
@@ -205,8 +205,8 @@ impl Dispatcher {
         let sweep = (self.pending() > 0).then_some(sweep.max(self.polled_at))?;
         // A cut that was due at the last poll is waiting for a worker or the window, not for time.
         let cuts =
-            Line::BOTH.into_iter().flat_map(|line| self.dues(self.polled_at, line)).map(|(_, due)| due);
-        let cuts = cuts.chain(Line::BOTH.into_iter().filter_map(|line| self.edge.as_ref()?.due(line)));
+            Track::BOTH.into_iter().flat_map(|track| self.dues(self.polled_at, track)).map(|(_, due)| due);
+        let cuts = cuts.chain(Track::BOTH.into_iter().filter_map(|track| self.edge.as_ref()?.due(track)));
         Some(cuts.filter(|&due| due > self.polled_at).fold(sweep, Ord::min))
     }
 
@@ -219,11 +219,11 @@ impl Dispatcher {
             }
             let work = match kind {
                 Kind::OwnVotes => self.collector.poll_own_work(),
-                Kind::Payments => self.take_payments(now, Line::Trusted),
+                Kind::Payments => self.take_payments(now, Track::Trusted),
                 Kind::EarlierVotes => {
                     self.collector.poll_earlier_work().or_else(|| self.edge.as_mut()?.poll_audit())
                 }
-                Kind::SuspectPayments => self.take_payments(now, Line::Suspect),
+                Kind::SuspectPayments => self.take_payments(now, Track::Suspect),
             }?;
             self.running[kind as usize] += 1;
             self.take_progress(now);
@@ -249,8 +249,8 @@ impl Dispatcher {
         answering.count() >= self.network.quorum().size()
     }
 
-    fn take_payments(&mut self, now: Timestamp, line: Line) -> Option<Work> {
-        self.admit(now, line).or_else(|| self.edge.as_mut()?.poll_screening(now, line))
+    fn take_payments(&mut self, now: Timestamp, track: Track) -> Option<Work> {
+        self.admit(now, track).or_else(|| self.edge.as_mut()?.poll_screening(now, track))
     }
 
     fn launch(&mut self, now: Timestamp, packed: Packed) {

@@ -20,16 +20,14 @@ use tallyline_protocol::wire::{Attempt, Failure, Forwarded, FromGateway};
 use tallyline_protocol::{Choice, MAX_BUNDLE_PAYMENTS, PROMISED, ReceiptBatch, Timestamp};
 use way::Way;
 
-use crate::cadence::{Cadence, Unanswered};
+use crate::cadence::{BUNDLERS, Cadence, Unanswered};
 use crate::clients::{Clients, Registered};
 use crate::flight::MAX_HOLES;
-use crate::intake::{Intake, Line, Waiting};
+use crate::intake::{Intake, Track, Waiting};
 use crate::job::{Screened, Work};
 use crate::output::{Measure, Output, Stage};
 use crate::race::Race;
 
-/// How many gateways cut bundles as a rule. At 120,000 payments a second each sends 1 Gbit/s, or twice that in a rebound with a quarter of them dead.
-pub const BUNDLERS: usize = 32;
 /// How many of them an edge has links to.
 const PEERS: usize = 3;
 /// How many payments may be at all its ways together. It is what a bundler's queues hold.
@@ -93,7 +91,7 @@ impl Edge {
         self.race.is_slow(now)
     }
 
-    /// Whether they still have their proofs within a second.
+    /// Whether the edge's payments still get their proofs within a second.
     pub fn keeps_promise(&self, now: Timestamp) -> bool {
         self.race.keeps_promise(now)
     }
@@ -102,15 +100,15 @@ impl Edge {
         self.clients.register(session, copy, |copy| self.intake.push(copy))
     }
 
-    /// When a line's next batch should be checked, if there is one.
-    pub fn due(&self, line: Line) -> Option<Timestamp> {
+    /// When a track's next batch should be checked, if there is one.
+    pub fn due(&self, track: Track) -> Option<Timestamp> {
         let has_room = self.ways.iter().map(Way::len).sum::<usize>() < MAX_HELD;
-        self.intake.due(line, Attempt::Backlog, Unanswered::default()).filter(|_| has_room)
+        self.intake.due(track, Attempt::Backlog, Unanswered::default()).filter(|_| has_room)
     }
 
-    pub fn poll_screening(&mut self, now: Timestamp, line: Line) -> Option<Work> {
-        self.due(line).filter(|&due| due <= now)?;
-        let batch = self.intake.cut(now, line, usize::MAX, false, |copy| self.clients.admit(copy));
+    pub fn poll_screening(&mut self, now: Timestamp, track: Track) -> Option<Work> {
+        self.due(track).filter(|&due| due <= now)?;
+        let batch = self.intake.cut(now, track, usize::MAX, false, |copy| self.clients.admit(copy));
         (!batch.is_empty()).then_some(Work::Screen(batch))
     }
 
@@ -141,7 +139,7 @@ impl Edge {
         self.leave(now, way);
     }
 
-    /// One of its proofs was false.
+    /// A bundler has sent a false proof.
     pub fn handle_lie(&mut self, now: Timestamp, bundler: usize) {
         let way = self.way_to(bundler);
         if !std::mem::replace(&mut self.ways[way].has_lied, true) {
@@ -206,7 +204,7 @@ impl Edge {
         }
         self.clients.pass_on(choice, &batch, &keys);
         self.time(now, Stage::Forward, bundler.map(|_| oldest));
-        // A bundler cannot choose the microsecond in which its batch is read.
+        // Draw the batches to audit from the clock, since a bundler cannot choose the microsecond in which its batch is read.
         let is_drawn = (now.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32).is_multiple_of(BATCHES_PER_AUDIT);
         if let Some(bundler) = bundler.filter(|_| is_drawn && self.audits.len() < MAX_QUEUED_AUDITS) {
             self.audits.push_back(Work::Audit { bundler, choice, batch });
@@ -238,7 +236,8 @@ impl Edge {
         let (home, mut by_way) = (self.home(now), vec![Vec::new(); self.ways.len()]);
         let may_falter = self.ways[home].pulse.falters(now);
         for copy in copies {
-            // Ways answer by id, so a payment that is signed in two ways goes once at a time. The retry will find its votes.
+            // Ways answer by id, so refuse a second signature of a payment that is already under way. Its retry will find the
+            // votes.
             if self.ways.iter().any(|way| way.holds(&copy.id)) {
                 self.clients.fail([(copy.key(), Failure::BUSY)]);
                 continue;

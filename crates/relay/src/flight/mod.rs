@@ -27,12 +27,12 @@ pub(crate) use tally::Ended;
 use tally::Tally;
 use tallyline_protocol::wire::{Answer, Failure, PlacesWanted};
 use tallyline_protocol::{
-    Bundle, BundleRoot, Choice, PaymentId, Place, Quorum, Round, Sequence, Signature, Stamp, Timestamp,
-    ValidatorIndex, ValidatorSet, Vote,
+    Bundle, BundleRoot, Choice, PaymentId, Place, Quorum, Round, Sequence, Stamp, Timestamp, ValidatorIndex,
+    ValidatorSet, Vote,
 };
 
 use crate::budget::{Budget, Budgets, Loan};
-use crate::intake::Origin;
+use crate::intake::{Key, Origin};
 use crate::shelf::Shelf;
 use crate::timing::ROUND;
 use crate::window::Sent;
@@ -46,10 +46,6 @@ const LAST_VOTES: usize = 24;
 /// Counts up, so flights sort by age.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct FlightId(pub u64);
-
-/// What tells one submitted payment from another. The id leaves out the signature, so alone it would let a forged copy
-/// take the place of the real one.
-pub(crate) type Key = (PaymentId, Signature);
 
 #[derive(Debug)]
 pub(crate) struct Flight {

@@ -20,7 +20,9 @@ use tower_http::cors::{AllowOrigin, CorsLayer};
 use super::rate::RateLimit;
 use super::waiting::AwaitedBody;
 use super::{HttpConfig, Problem};
-use crate::api::delivery::PAGES;
+
+/// The content type of a stream of pages.
+pub const PAGES: &str = "application/vnd.tallyline.pages";
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(15);
 pub(super) const MAX_BODY_BYTES: usize = 256 << 10;

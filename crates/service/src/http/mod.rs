@@ -17,6 +17,7 @@ pub use axum::extract::{Json, Path, Query};
 use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
 pub use config::{HttpConfig, TlsFiles};
+pub use guard::PAGES;
 pub(crate) use guard::is_stream;
 pub use problem::Problem;
 pub use server::Server;

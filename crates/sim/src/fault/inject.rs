@@ -5,7 +5,8 @@
 //! events and never from the disks' contents, which would excuse a seal that was signed too soon.
 
 use super::Fault;
-use crate::host::{Address, Image};
+use crate::address::Address;
+use crate::host::Image;
 use crate::world::{Event, World};
 use std::time::Duration;
 use tallyline_protocol::ValidatorIndex;

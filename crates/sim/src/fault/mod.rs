@@ -8,7 +8,7 @@ use std::time::Duration;
 pub(crate) use plan::{around_holders, disks_in_turn, of_devices, plan};
 use tallyline_protocol::ValidatorIndex;
 
-use crate::host::Address;
+use crate::address::Address;
 use crate::links::Cut;
 use crate::nodes::Conduct;
 

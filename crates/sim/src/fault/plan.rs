@@ -1,10 +1,10 @@
 //! Drawing the faults of a run.
 
 use super::Fault;
+use crate::address::Address;
 use crate::dice::{Dice, ms};
-use crate::host::Address;
 use crate::links::Cut;
-use crate::scenario::{Setting, WARM_UP};
+use crate::setting::{Setting, WARM_UP};
 use std::time::Duration;
 use tallyline_protocol::ValidatorIndex;
 

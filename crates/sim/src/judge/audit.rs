@@ -13,7 +13,7 @@ use tallyline_reader::{Death, Followed};
 
 use super::reports::Report;
 use super::{Judge, Promise};
-use crate::host::Address;
+use crate::address::Address;
 
 /// Each log as far as it is one chain, and the bodies.
 #[derive(Default)]

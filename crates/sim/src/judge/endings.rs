@@ -7,9 +7,9 @@ use tallyline_protocol::{Fate, PaymentId, Release, Round, Standing};
 
 use super::reports::Report;
 use super::{Judge, Promise};
+use crate::address::Address;
 use crate::dice::ms;
-use crate::host::Address;
-use crate::scenario::RECOVERY;
+use crate::setting::RECOVERY;
 
 /// How long a payment may stay open after its deadline, or after a rival's first vote.
 const ENDING: Duration = ms(5000);

@@ -7,11 +7,11 @@ use tallyline_protocol::sample::Sample;
 
 use super::reports::Reporter;
 use super::{Judge, Promise, Violation};
+use crate::address::{Address, Process};
 use crate::dice::ms;
 use crate::fault::Fault;
-use crate::host::{Address, Process};
 use crate::nodes::Exit;
-use crate::scenario::RECOVERY;
+use crate::setting::RECOVERY;
 use crate::traffic::{Kind, Planned};
 
 const PROMPT: Duration = ms(1000);

@@ -13,8 +13,8 @@ use tallyline_protocol::{
 
 use super::votes::{HonestVote, Position};
 use super::{Judge, Promise};
+use crate::address::Process;
 use crate::dice::ms;
-use crate::host::Process;
 
 /// A validator that has made no seal for this long was away.
 const ABSENCE: Duration = ms(1000);

@@ -29,7 +29,7 @@ pub use self::promise::{Promise, Violation};
 use self::reports::{Report, Reporter};
 use self::votes::Votes;
 use crate::Scenario;
-use crate::host::{Address, Process};
+use crate::address::{Address, Process};
 
 pub(crate) struct Judge {
     scenario: Arc<Scenario>,

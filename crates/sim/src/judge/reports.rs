@@ -7,7 +7,7 @@ use tallyline_protocol::{Confirmation, Evidence, Gap, PaymentId, Round, Sway, Ti
 use tallyline_reader::{Event, Seen, Timing};
 
 use super::{Judge, Promise};
-use crate::host::{Address, Process};
+use crate::address::{Address, Process};
 
 /// A claim that can be judged only once every vote is in.
 #[derive(Debug)]

@@ -14,10 +14,10 @@ use tallyline_relay::Measure;
 
 use super::{Load, START, Validator};
 use crate::Scenario;
+use crate::address::Address;
 use crate::context::Context;
 use crate::dice::ms;
 use crate::fault::Fault;
-use crate::host::Address;
 use crate::links::{Cut, LinkId};
 use crate::nodes::{Conduct, Exit, Input, Node};
 use crate::world::World;

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::{Load, START, Validator};
+use crate::address::Address;
 use crate::dice::{Dice, ms};
-use crate::host::Address;
 
 /// From a gateway to any payer.
 const TO_PAYERS: Duration = Duration::from_micros(250);

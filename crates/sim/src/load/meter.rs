@@ -11,7 +11,7 @@ use tallyline_relay::Measure;
 
 use super::figures::{Figures, Work};
 use super::{Load, START};
-use crate::host::Address;
+use crate::address::Address;
 
 /// A validator knows this many real payments to be valid, as [`tallyline_protocol::KnownValid`] does.
 const KNOWN_PAYMENTS: u64 = 1 << 18;

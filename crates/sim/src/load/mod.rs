@@ -21,9 +21,9 @@ pub use bench::{Bench, Reply};
 pub use cases::{CAPACITY, PEAK, STEADY, Size};
 pub use figures::{Figures, Work};
 
+use crate::address::Address;
 use crate::dice::ms;
 use crate::fault::Fault;
-use crate::host::Address;
 use crate::links::Cut;
 pub use crate::nodes::Conduct;
 use crate::world::World;

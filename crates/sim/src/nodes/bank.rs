@@ -15,10 +15,10 @@ use tallyline_wallet::{CourierOptions, Dispatcher};
 
 use super::dialer::Dialer;
 use super::{Exit, Input, Node, decode, wallet};
+use crate::address::Address;
 use crate::banking::Banking;
 use crate::context::Context;
 use crate::dice::ms;
-use crate::host::Address;
 use crate::services::{Ledger, allowed_floor};
 
 const CHORES_INTERVAL: Duration = ms(50);

@@ -7,8 +7,8 @@ use tallyline_protocol::wire::{self, FromGateway};
 use tallyline_stand_in::{Conduct, Liar};
 
 use super::{Input, decode};
+use crate::address::Address;
 use crate::context::Context;
-use crate::host::Address;
 
 impl Context<'_> {
     /// Deals with an input, if the production code is not to see it.

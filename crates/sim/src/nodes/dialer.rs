@@ -8,8 +8,8 @@ use tallyline_protocol::{BundleRoot, ValidatorIndex, Vote};
 use tallyline_reader::Follower;
 
 use super::{Input, decode};
+use crate::address::Address;
 use crate::context::Context;
-use crate::host::Address;
 use crate::links::LinkId;
 
 /// Peers are numbered in the order given.

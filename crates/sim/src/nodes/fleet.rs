@@ -12,8 +12,8 @@ use tallyline_wallet::{CourierOptions, Dispatcher, Outcome, Submission};
 
 use super::dialer::{Dialer, News};
 use super::{Exit, Input, Node, decode};
+use crate::address::Address;
 use crate::context::Context;
-use crate::host::Address;
 use crate::judge::Promise;
 use crate::load::START;
 

@@ -10,9 +10,9 @@ use tallyline_relay::{Client, Dispatcher, Job, Origin, Output, SLACK, bundlers_o
 
 use super::dialer::{Dialer, News};
 use super::{Exit, Input, Node, decode};
+use crate::address::Address;
 use crate::context::Context;
 use crate::dice::ms;
-use crate::host::Address;
 use crate::links::LinkId;
 use crate::load::Costs;
 

@@ -28,8 +28,8 @@ use tallyline_validator::rules::{ReconcileError, Stamper};
 
 pub(crate) use self::device::Memory;
 use crate::Scenario;
+use crate::address::Address;
 use crate::context::Context;
-use crate::host::Address;
 use crate::links::LinkId;
 
 #[derive(Debug)]

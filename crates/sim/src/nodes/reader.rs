@@ -8,9 +8,9 @@ use tallyline_reader::{Begin, Core, Event, Follower, Options};
 use super::archive::Archivist;
 use super::dialer::{Dialer, News, follow};
 use super::{Exit, Input, Node, decode};
+use crate::address::Address;
 use crate::context::Context;
 use crate::dice::ms;
-use crate::host::Address;
 use crate::judge::Promise;
 
 pub(super) struct Reader {

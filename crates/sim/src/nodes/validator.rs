@@ -17,9 +17,9 @@ use tallyline_validator::rules::{
 
 use super::dialer::{Dialer, News};
 use super::{Exit, Input, Node, decode, open_chain};
+use crate::address::Address;
 use crate::context::Context;
 use crate::dice::ms;
-use crate::host::Address;
 use crate::links::LinkId;
 use crate::load::Load;
 

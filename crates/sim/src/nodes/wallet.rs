@@ -13,9 +13,9 @@ use tallyline_wallet::{
 
 use super::dialer::{Dialer, News};
 use super::{Exit, Input, Node, decode};
+use crate::address::Address;
 use crate::context::Context;
 use crate::dice::ms;
-use crate::host::Address;
 use crate::judge::Promise;
 use crate::scenario::READERS;
 use crate::traffic::{BUSY_PAYER, Kind};

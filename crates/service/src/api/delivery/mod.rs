@@ -31,9 +31,8 @@ use tallyline_protocol::{Account, BankIndex, DeliveryInfo, Network, Parcel, Paym
 use utoipa::{IntoParams, ToSchema};
 
 use crate::Problem;
+pub use crate::http::PAGES;
 
-/// The content type of a run of pages.
-pub const PAGES: &str = "application/vnd.tallyline.pages";
 /// The most ids on one page, and in one request for receipts.
 pub const MAX_WANTED: usize = wire::MAX_RECEIPT_REQUESTS;
 /// A server adds no parcel to a page that has reached this length.

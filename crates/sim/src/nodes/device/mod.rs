@@ -18,10 +18,10 @@ use self::questions::{Asker, Reply};
 use self::till::Till;
 use super::dialer::Dialer;
 use super::{Exit, Input, Node, decode, wallet};
+use crate::address::Address;
 use crate::context::Context;
 use crate::dice::ms;
 use crate::holders::{Holder, LANDLORD};
-use crate::host::Address;
 use crate::judge::Promise;
 use crate::plots::Plot;
 

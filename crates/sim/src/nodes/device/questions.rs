@@ -7,9 +7,9 @@ use tallyline_payer::{
 };
 use tallyline_protocol::{Choice, PaymentId, ProofFile, ReleaseProof, Round, VoidVotes};
 
+use crate::address::Address;
 use crate::context::Context;
 use crate::holders::Holder;
-use crate::host::Address;
 use crate::judge::Promise;
 use crate::services::Voted;
 

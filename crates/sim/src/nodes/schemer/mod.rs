@@ -15,11 +15,11 @@ use tallyline_protocol::{
 
 use super::dialer::{Dialer, News};
 use super::{Exit, Input, Node};
+use crate::address::Address;
 use crate::context::Context;
 use crate::dice::ms;
 use crate::holders::{Holder, LANDLORD};
-use crate::host::Address;
-use crate::scenario::WARM_UP;
+use crate::setting::WARM_UP;
 
 /// Honest archives need some rounds after the schemer's last, and each may wait twice as long as the one before.
 const LAST_ROUND: u32 = 4;
