@@ -31,6 +31,7 @@ These entries record what was tried against the system, and what that found. [Th
 - [The tests that changed with format 2](review-of-changed-tests.md): a verdict on each, and three faults of the bank that restored tests show.
 - [Attacks on new keys, floors and the faster clients](attacks-keys-and-clients.md): two leaks and four other faults, all fixed, and the changed tests reviewed.
 - [Removed nodes, new keys and paying through archives](removals-keys-and-archives.md): a crash, a leak and wrong answers, all fixed, and what held.
+- [Abridged entries, patience and streams](witnesses-patience-and-streams.md): a cancel that never ended, and a bill that was never given up.
 - [Every command after new keys and new nodes](every-command-after-amendments.md): five more faults, all fixed, and the manual's procedures as written.
 - [Money, by chance and by the book](money-by-chance.md): a randomised test on real processes, and each recovery procedure under load.
 - [Attacks on the operator's procedures](attacks-operators-procedures.md): backups, full disks, skips and new network files, each with a crash or a slip.
