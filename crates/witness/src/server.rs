@@ -178,6 +178,8 @@ impl Server {
                 tracing::warn!(?entries, "entries are damaged or missing; asking the validator for its copy");
             }
             self.prune()?;
+            // Probes and the signal to stop share this thread, and behind a slow disk the next request is always waiting.
+            tokio::task::yield_now().await;
         }
     }
 
