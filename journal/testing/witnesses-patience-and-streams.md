@@ -23,6 +23,9 @@ Both came with `5b96c309`, and are fixed. Each test failed on the old code.
 | 38 gateways: four bundlers are paused, then all 32, then 16 are killed, and then three validators for 3 s | All 34,922 honest payments were confirmed, with no violation, and within 0.74 s until the validators died. Five rivals took **over 5 s** to end, at most 5.6 s. |
 | A closed network with four banks, 500 tills and a validator that equivocates. One delivery node is paused, two are killed, and then all three. | The tills agreed, and the books balanced. Of 14,936 payments, 47 took a till **over a second**. |
 | A delivery stream without chunks, direct and through nginx with its defaults, with 33 s of silence | Both got the same number of bytes within half a second. The node let go of both once their clients were killed. |
+| Tills in Chromium whose archives hang: direct, by the node's own TLS, through nginx with TLS, and through a proxy that cuts streams inside a page. A Rust till also used that proxy. | Each took all 40 payments once, across 21 cuts. |
+| Floods of forgeries with a gateway's key, of replays, of repeats and of empty bundles | Every honest payment was confirmed, within 0.56 s. |
+| The validators share one core. One gateway gets 20,000 valid payments a second, and the other 500. | All of the quiet one's were confirmed. Its p99 was 338 and 373 ms, against 512 and 664 at `f2d89ccc`. Its **median rose** to 220 and 216 ms, from 141 and 110. |
 | A closed network removes both gateways, and later an archive | Deposits, `pay` and six wallet commands all worked. |
 
 ## Left as it is
@@ -31,4 +34,5 @@ Both came with `5b96c309`, and are fixed. Each test failed on the old code.
 - A device that pays without a pause can shut out a slower one. The manual now lists that among the limits.
 - A bank that has seen a gateway removed does not return to it if it is listed again, until it restarts. With no gateway left, its deposits took 0.42 s.
 - On a closed network, an SDK bill failed with `pass_needed` while its account was being frozen and unfrozen again and again.
-- The store's reading of its index, the till's later reading of its ids and the naming of holes were only read. No delivery node hid payments, so no exodus was provoked. Nothing was loaded beyond the validators' capacity on purpose.
+- The store's reading of its index, the till's later reading of its ids and the naming of holes were only read. No delivery node hid payments, so no exodus was provoked. No gateway ignored its window with valid payments.
+- In my first seven runs with a flooded gateway, 17 or 18% of the quiet one's payments got no receipt, in both builds. I had given both loads one seed and one start, which probably made them rivals. With different ones, none was missing.
