@@ -73,10 +73,11 @@ pub(super) fn hear_gateways(
 fn later_receipt(context: &mut Context, id: &PaymentId) -> Option<Confirmation> {
     let network = context.scenario.network.clone();
     let ledger = &context.services().ledgers[0];
-    // The archive may also have one of round 0, with a yes that a liar denies to gateways.
-    let mut later = ledger.get(id)?.all.counts().filter(|count| count.round > Round::FIRST);
-    later.find_map(|it| {
-        ledger.attempt(id, it.round, Choice::Yes).into_receipt(&network).ok()?.verify(&network).ok()
+    // The archive may also have one of round 0, with a yes that a liar denies to gateways. A payer may need that only after a
+    // later round has begun, since a validator with a later yes says no in round 0.
+    let later = ledger.get(id)?.all.counts().map(|count| count.round).filter(|&round| round > Round::FIRST);
+    later.flat_map(|round| [round, Round::FIRST]).find_map(|round| {
+        ledger.attempt(id, round, Choice::Yes).into_receipt(&network).ok()?.verify(&network).ok()
     })
 }
 
