@@ -55,9 +55,17 @@ Always cutting to 100 ms made a pause of 2 s cost 2,361 ms, where its test allow
 Edges had evened out the 16 bundlers' loads, and do less of that for 32. A validator measured each gateway's queue against the mean, and gave none less than one share. So the quiet majority saw no queue, and sent backlog while the busy ones' new payments waited.
 Now the longest queue gets four shares, and the others theirs in proportion. Through 64 uneven gateways the slowest new payment went from 2,178 ms, with a draft of the cut, to 660.
 
+## Real processes
+
+These ran once each on a busy machine, and **do not confirm the gain.** In `stand-alone-rebound.py`, which has four gateways, the slowest new payment took 701 ms, against 761 before. On starved cores it took 4.1 s.
+
+With 150 gateways, six validators and one shard, new payments kept their second only from 2 to 3 s after the quorum's return, at 3,000 and 6,000 a second. In six runs at 12,000 a second or on busier cores, they stayed late until the load ended.
+Gateways' mean answers mostly took 100 to 300 ms, so the wait was before or after them. One cause is that the lab's wallets share threads, which a backlog keeps busy.
+Making those look for new payments at every turn took the median from 6.6 s to 1.2 s, in one pair of runs.
+
 ## Left
 
-- If 150 gateways are listed and only the 32 uneven bundlers have payers, each cuts as few bundles as a small gateway. In a late draft new payments then kept their second, but the backlog got 86% of the spare capacity.
+- If 150 gateways are listed and only the 32 uneven bundlers have payers, each cuts as few bundles as a small gateway. New payments then keep their second, but the backlog gets 89% of the spare capacity. With 16 bundlers that test passed.
 - `an_overload_that_comes_through_edges…` passes, but failed with five of the drafts above, when new payments were still parked a second after the overload.
 - Simulated lone wallets are a courier that compares nothing. They have no sockets to wait for, and their requests take nothing of a gateway's link.
 - A gateway that withholds receipts behind a queue has few payers, so it sees little of that queue and serves its neighbour's hedges. In the test that is 8% more work at 96% load, so its payers wait as in any overload.

@@ -253,6 +253,13 @@ fn so_they_do_through_uneven_bundlers() {
     lone_wallets_rebound(uneven(BUNDLERS));
 }
 
+/// A known miss: the backlog takes 89%.
+#[test]
+#[should_panic(expected = "figures.confirmed(7000..13_000)")]
+fn so_they_do_when_all_the_edges_are_idle() {
+    lone_wallets_rebound(Load { listed_gateways: 150, ..uneven(32) });
+}
+
 #[test]
 fn so_they_do_through_uneven_edges() {
     lone_wallets_rebound(Load { listed_gateways: 150, ..uneven(2 * BUNDLERS) });
