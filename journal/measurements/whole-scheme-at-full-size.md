@@ -103,6 +103,11 @@ The programs were those of `241fc412`, and [docs/performance.md](../../docs/perf
 - **The outage went better, and still failed.** It had no doubled payments this time, so the two runs do not compare. The backlog drained at 39,000 a second, while 7.8 million requests were answered `busy`.
   New payments' median fell from 1.9 s to 0.7 over 16 s. Near the end only 13,000 to 40,000 a second were confirmed, with nothing new to do.
 
+## The seventh question, written before the run
+
+Do the promises hold at full size, with real banks and tills, through 29 validators out, an outage and a power cut? One machine can rehearse that at 100 payments a second, but not at 120,000.
+The same machines then say what abridged entries buy with 29 out, and whether 32 bundlers let stand-alone wallets recover from an outage.
+
 ## What to try next
 
 1. Fewer bytes to the witness. Ids and account keys are a sixth of them, and it could work out both.
