@@ -60,6 +60,21 @@ Liars cannot cause an outage, though. So an archive that has heard no quorum for
 A liar that voted differently on each payment used to break up its lot. A lot now ignores up to β such validators, as long as the others that are up make a quorum. Ignoring votes is always safe.
 `liars_who_vote_unevenly_break_up_no_lot` counts the messages and deaths, and fails if nobody is ignored. It was not timed.
 
+## Beside the capacity
+
+`1c9bc70a` ran the capacity and the cases on one machine, with 32 quiet cores and no IFMA. [The results](../../docs/performance.md#ending-payments) replaced these, which came from earlier builds on several machines.
+
+| | Earlier runs |
+|---|---|
+| `splits`, ms | 822, 467, 451 |
+| `deadline-outage`: deaths a second; the slowest new payment, ms | **36,000**, 48,000, 50,000; 652, 553, 498 |
+| 150 validators, format 1: p99; a validator's µs | 103, 94, 86; 104, 101, 95 |
+| The same in format 2 | 94, 84, 82; 102, 102, 96 |
+| Six validators, format 1 | 70, 69, 70; 45.1, 46.5, 45.6 |
+| The same in format 2 | 71, 72, 71; 48.1, 50.0, 47.1 |
+
+That machine confirmed 89,800, 92,200 and 82,300 a second when offered 120,000, and 86,200, 94,300 and 81,000 when offered 160,000.
+
 ## Limits
 
 - Payments end one by one, at about 4,000 a second, if a quorum needs the uneven liar, or if a liar contradicts itself on each of them. Deaths also do once any validator has forked. The last two leave evidence.
