@@ -71,13 +71,17 @@ pub(super) fn hear_gateways(
 
 /// Gateways bring only the receipts of round 0, and a payer asks an archive for the others.
 fn later_receipt(context: &mut Context, id: &PaymentId) -> Option<Confirmation> {
-    let network = context.scenario.network.clone();
-    let ledger = &context.services().ledgers[0];
-    // The archive may also have one of round 0, with a yes that a liar denies to gateways. A payer may need that only after a
-    // later round has begun, since a validator with a later yes says no in round 0.
-    let later = ledger.get(id)?.all.counts().map(|count| count.round).filter(|&round| round > Round::FIRST);
-    later.flat_map(|round| [round, Round::FIRST]).find_map(|round| {
-        ledger.attempt(id, round, Choice::Yes).into_receipt(&network).ok()?.verify(&network).ok()
+    let scenario = context.scenario.clone();
+    let (network, ledger) = (&scenario.network, &context.services().ledgers[0]);
+    let votes = &ledger.get(id)?.all;
+    let later = || votes.counts().map(|count| count.round).filter(|&round| round > Round::FIRST);
+    // The archive may also have one of round 0, with a yes that a liar denies to gateways. A payer may need that only if an
+    // honest validator's first yes came in a later round, since that bars its yes in round 0.
+    let first = votes.voters(Round::FIRST, Choice::Yes);
+    let is_barred = |voter| !first.contains(voter) && !scenario.setting.liars.contains(&voter);
+    let needs_first = later().any(|round| votes.voters(round, Choice::Yes).iter().any(is_barred));
+    later().chain(needs_first.then_some(Round::FIRST)).find_map(|round| {
+        ledger.attempt(id, round, Choice::Yes).into_receipt(network).ok()?.verify(network).ok()
     })
 }
 
