@@ -74,7 +74,7 @@ impl<'a> Context<'a> {
         if self.world.services.overheard.get(&id).is_none() {
             self.trace(&(id, payment.terms.claim(), payment.terms.allowance.floor, payment.terms.deadline));
         }
-        self.world.judge.signed(id, payment);
+        self.world.judge.signed(self.me.address, self.now, id, payment);
         self.world.services.overhear_payment(&self.scenario, id, payment);
         id
     }

@@ -206,3 +206,9 @@ fn no_plot_breaks_a_promise() {
         met.extend(counts(further.next().expect("no seed had devices refused for holes")).into_keys());
     }
 }
+
+/// When the seed was chosen, a till sent three payments at once on points that the shop's other till had just spent.
+#[test]
+fn a_device_that_has_missed_a_payment_may_lose_all_that_it_sends_at_once() {
+    run(Scenario::with_a_plot(41_001_707, None), false).unwrap_or_else(|violation| panic!("{violation}"));
+}

@@ -14,7 +14,7 @@ use crate::nodes::Exit;
 use crate::setting::RECOVERY;
 use crate::traffic::{Kind, Planned};
 
-const PROMPT: Duration = ms(1000);
+pub(super) const PROMPT: Duration = ms(1000);
 
 impl Judge {
     /// A failing disk is a reason to stop, and so is a twin. Nothing else is.

@@ -6,21 +6,27 @@
 //! Once all else is done, each holder *empties* its account: it pays out what the judge says that it has, in a few bills.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use tallyline_protocol::{Account, Amount, Offset, Payment, PaymentId, Range, RangeSet, Terms};
 
+use super::liveness::PROMPT;
 use super::{Judge, Promise, Violation};
+use crate::address::Address;
 use crate::holders::{Bill, Holder};
 
 /// A device that has slept may lose one payment to what it has missed, and have one held up by a dead payment's yeses.
+/// The payments that it sends at one instant are lost together, and count as one if each task is still done in time.
 const SLOW_PAYMENTS: usize = 2;
 
 #[derive(Default)]
 pub(super) struct Money {
     /// The bills that each device has yet to answer for, by their numbers among its holder's.
     unanswered: BTreeMap<usize, BTreeSet<usize>>,
-    /// What has been signed since the holders began to empty their accounts, if they have.
-    emptying: Option<BTreeSet<PaymentId>>,
+    /// What has been signed since the holders began to empty their accounts, if they have, with who first sent it and when.
+    emptying: Option<BTreeMap<PaymentId, (Address, Duration)>>,
+    /// When each device has told its caller that a payment did a task.
+    finished: Vec<(Address, Duration, PaymentId)>,
     /// The payments for which a device has had a receipt of round 0. Liars may have helped.
     pub prompt: BTreeSet<PaymentId>,
 }
@@ -31,12 +37,16 @@ impl Judge {
     }
 
     /// A valid payment has left its signer.
-    pub fn signed(&mut self, id: PaymentId, payment: Payment) {
+    pub fn signed(&mut self, by: Address, now: Duration, id: PaymentId, payment: Payment) {
         if !self.votes.is_valid(&id, &payment) {
             self.note_first_sending(id, &payment.terms);
-            self.money.emptying.iter_mut().for_each(|signed| _ = signed.insert(id));
+            self.money.emptying.iter_mut().for_each(|signed| _ = signed.insert(id, (by, now)));
         }
         self.votes.meet(id, payment);
+    }
+
+    pub fn finished_task(&mut self, by: Address, now: Duration, paid_by: PaymentId) {
+        self.money.finished.push((by, now, paid_by));
     }
 
     /// A device says which payment has paid a bill, or that its time ran out.
@@ -97,18 +107,38 @@ impl Judge {
     pub(super) fn check_emptying(&mut self) {
         let scenario = self.scenario.clone();
         for holder in &scenario.holders {
-            let is_slow = |id: &&PaymentId| {
+            let is_slow = |id: &PaymentId| {
                 let (terms, yeses) = (self.votes.terms(id), self.votes.yeses_of_round_0(id).count());
                 terms.payer == holder.account
                     && !terms.is_self_payment()
                     && yeses < scenario.network.quorum().size()
                     && !self.money.prompt.contains(id)
             };
-            let slow: Vec<_> = self.money.emptying.iter().flatten().filter(is_slow).copied().collect();
+            let (mut slow, mut losses) = (Vec::new(), BTreeSet::new());
+            for (id, &(by, at)) in self.money.emptying.iter().flatten().filter(|(id, _)| is_slow(id)) {
+                if !self.was_replaced_in_time(id, by, at) || losses.insert((by, at)) {
+                    slow.push(*id);
+                }
+            }
             self.require(slow.len() <= SLOW_PAYMENTS, Promise::P4, || {
                 format!("round 0 confirmed none of {slow:?}")
             });
         }
+    }
+
+    /// Whether a payment's sender did the same task with another, which has a receipt of round 0, within P4's second.
+    fn was_replaced_in_time(&self, id: &PaymentId, sender: Address, sent_at: Duration) -> bool {
+        let task = |id| {
+            let terms = self.votes.terms(id);
+            (terms.payee, terms.amount, terms.reference)
+        };
+        !self.votes.is_confirmable(id)
+            && self.money.finished.iter().any(|(by, at, other)| {
+                *by == sender
+                    && (sent_at..sent_at + PROMPT).contains(at)
+                    && self.money.prompt.contains(other)
+                    && task(other) == task(id)
+            })
     }
 
     /// What a healed network has yet to do about money.

@@ -256,6 +256,10 @@ impl Device {
         answer: Result<Option<PaymentId>, Declined>,
     ) {
         let errand = self.memory.errands.remove(&ticket).expect("a task is answered once");
+        if let Ok(Some(id)) = answer {
+            let (me, now) = (context.me.address, context.now);
+            context.judge().finished_task(me, now, id);
+        }
         match (errand, answer) {
             (Errand::Bill(number), Ok(Some(id))) => {
                 context.judge().answered_bill(self.number, number, Some(id))
