@@ -31,3 +31,23 @@ Then 100,000 fresh seeds ran, from 20,000,000: 78% plain, 6% with disks, 8% with
 
 After lots and parking, 100,200 fresh seeds ran on `2115763f`: 39,000 plain, 6,000 each with amendments, holes, rot and a stranger, 7,200 with disks, 15,000 with wallets, and 7,500 each with a bank and with plots.
 Two failed, `--plots` 32900637 and `--wallets` 33700638, both by P4: round 0 confirmed none of a bill's payments.
+Both were the product's fault: [one](../bugs/N-relay-liars-hide-holes.md), [the other](../bugs/N-payer-signs-again-under-a-revoked-allowance.md).
+
+## Two later failures, both the simulator's
+
+**`--plots` 41001707 broke P4.** One of a shop's two tills made two pay-backs. Half a second later the other, which knew of neither, sent the same two and a bill at one instant, starting on the spent points.
+All three died. It adopted the first till's pay-backs, signed the bill again, and had all three receipts after 214 ms. So P4 held, and only a round trip before every payment could have spared the three.
+
+The judge allows two slow payments, and took it that a device has one in flight. Now the payments that a device sends at one instant count as one, but only those that cannot be confirmed and whose task it finished within a second, with a receipt of round 0.
+Every other slow payment counts as before. With `holes-not-filled` planted and the payer's wait for its bank removed, this check failed 5 of 500 seeds with plots, and 32900637. Seed 33700638 no longer replays its bug: no device loses more than two payments there.
+
+**`--keys` 228 left a scripted payer without its receipt.** Round 0 had five yeses, but one was a liar's, who denied it to gateways. The sixth validator's first yes came in round 1, which bars its yes in round 0, and round 1 stopped at four.
+So only the archive had a receipt, of round 0, and the model took only later ones from it.
+
+Real payers take an archive's receipt of any round. They ask as soon as a gateway says `overlaps`, or else after a second, and go on asking: `Tracker` in Rust, and `Courier` in the SDK. That is from reading them; no test arranges these very votes for a real payer.
+
+The first mend let the model take it once any vote of a later round existed. A review found that too lenient, since liars invent rounds. It now needs an honest validator with a later yes and none in round 0.
+
+After both changes 2,400 seeds passed: 1,000 plain, 600 with keys, 400 with plots, 300 with wallets and 100 with a bank.
+
+The same review covered the SDK's test `hands its bank and the archives a release whose votes only a liar has`. Its votes and its gateway only moved into two helpers, so it is as strict.
