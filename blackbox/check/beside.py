@@ -406,6 +406,18 @@ def no_double_spend_is_left_pending(h: Sample):
             yield f"archive-{it['archive']} ends with {it['payment'].id} pending"
 
 
+@check("E1", SLOW)
+def the_loads_double_spends_end_in_five_seconds_or_with_the_backlog(h: Sample):
+    """The lab's report has only the longest wait, so that is given the most that outages could excuse."""
+    outages = h.outages()
+    limit = ENDS_WITHIN + (liveness.drained(outages) - outages[0][0] if outages else 0)
+    for endings in (report["check"]["endings"] for report in h.background if report["check"]):
+        if endings["unended"]:
+            yield f"the lab saw no end of {endings['unended']}"
+        if (longest := endings["double_spends"]["max_ms"]) * 1000 > limit:
+            yield f"one took {longest:.0f} ms, where {limit / 1000:.0f} are allowed"
+
+
 def _timed_while_paused(h: Sample) -> int:
     """It is few or none if others stalled meanwhile, so that more than f were out."""
     pauses = [fault for fault in h.faults if fault.kind == "pause"]

@@ -137,6 +137,14 @@ def hold_up_the_load(h: Sample) -> None:
     h.background[0]["seconds"][0]["max_ms"] = 10**6
 
 
+def leave_the_loads_rival_open(h: Sample) -> None:
+    h.background[0]["check"]["endings"]["unended"] += 1
+
+
+def end_the_loads_rival_late(h: Sample) -> None:
+    h.background[0]["check"]["endings"]["double_spends"]["max_ms"] = 10**6
+
+
 def miss_the_peak(h: Sample) -> None:
     h.quorum = Quorum(150, 29, 1)
     h.background[0] |= {"scenario": {"rate": 120_000}, "tills": 60_000, "p99_ms": 200, "till_p99_ms": 301}
@@ -161,6 +169,10 @@ def leave_a_rival_pending(h: Sample) -> None:
 
 SPOILERS = {
     "the_loads_payments_take_a_second_and_its_backlog_drains": [hold_up_the_load],
+    "the_loads_double_spends_end_in_five_seconds_or_with_the_backlog": [
+        leave_the_loads_rival_open,
+        end_the_loads_rival_late,
+    ],
     "at_the_peak_payers_and_tills_wait_300_ms": [miss_the_peak],
     "the_banks_end_with_the_balances_that_the_payments_give": [mint_a_cent, unbalance_the_books],
     "no_double_spend_is_left_pending": [leave_a_rival_pending],
