@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tallyline_protocol::wire::{Answer, Refusal};
 use tallyline_protocol::{Bundle, Grant, Offset, PaymentId, Signature, ValidatorIndex};
-use tallyline_reader::{Event, Followed};
+use tallyline_reader::{Event, Followed, Options};
 
 use crate::stage::{Stage, at, no, stamp};
 
@@ -46,6 +46,23 @@ fn a_cancel_whose_vote_is_split_is_contested_and_then_dead_with_a_proof() {
     };
     assert_eq!(death.proof().verify(&stage.sample.network).unwrap().id(), id);
     assert_eq!(stage.convictions(), []);
+}
+
+/// The second case is among the README's known issues.
+#[test]
+fn a_loser_is_reported_dead_only_while_it_is_remembered() {
+    let story = |pending_retention| {
+        let retention = Duration::from_secs(5);
+        let mut stage = Stage::with(&Options { pending_retention, retention, ..Options::default() });
+        let [loser, winner] = [2, 3].map(|payee| stage.bundle(&[stage.sample.payment(1, payee, 0, 10)]));
+        stage.seal(0..2, at(1), &[stamp(&loser, &[])]);
+        (0..15).for_each(|_| stage.settle());
+        stage.seal(2..11, at(30), &[stamp(&winner, &[])]);
+        (0..30).for_each(|_| stage.settle());
+        stage.story(loser.ids()[0])
+    };
+    assert_eq!(story(Options::default().pending_retention), ["pending", "dead"]);
+    assert_eq!(story(Duration::ZERO), ["pending"]);
 }
 
 #[test]
