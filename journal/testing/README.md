@@ -3,7 +3,7 @@
 These entries record what was tried against the system, and what that found. [The journal](../README.md#testing) lists the decisions about testing.
 
 - [The independent check](independent-check.md): each promise against what clients got, here and beside the peak load, and the misses.
-- [The promise check at full size](promises-at-full-size.md): what each step costs, and what rehearsals with 150 validators found in the check itself.
+- [The promise check at full size](promises-at-full-size.md): what each step costs, what rehearsals found in the check itself, and what the one run showed.
 - [The check after the first fixes](check-after-first-fixes.md): each promise of the list, as held, broken or not checked.
 - [The check after the second fixes](check-after-second-fixes.md): the same, with four new bugs.
 - [The check after the third fixes](check-after-third-fixes.md): the same, with no new bug.

@@ -50,3 +50,61 @@ Six validators at 20,000 a second, with as many double spends as the peak has, e
 That run and the last ones with 150 validators missed B6, B15, D29 and D40 on time alone, at load averages of 150 to 470, which shows nothing either way.
 
 **A wrong guess.** 150 banks seemed to fit on one machine. Each resolves host names on about 100 threads as it starts, and the machine ran out of thread ids. With addresses in place of names they fit.
+
+## The run
+
+It ran once, with the programs of `7e163d95`, and **did not pass**. Here are [the report](../../docs/runs/format-2/205550-promises.json) and [the black box's verdict](../../docs/runs/format-2/205550-promises-verdict.txt) as it was first given.
+The machines had no IFMA, and carried about 90,000 of the 120,000 payments a second that were offered for a minute. **Two things made it easier than planned:** 600,000 payers, and 100 s for receipts in place of 60.
+Times count from the load's start. Clocks were wrong from 2 to 13 s, 29 validators were paused from 5 to 13, 75 were killed at 18, and all lost power at 38. The quorum was back by 43.
+
+All 7,156,789 honest payments had receipts by about 86 s, and the tills agreed. Of 14,243 double spends, 14,242 had one winner, and both payments of the other died.
+Two audits of a cut at 161 s, from two archives, gave one digest, nothing pending, and 8,494,457 confirmed, which is each archive's count at that time.
+
+| Promise | The verdict | What the records show |
+|---|---|---|
+| B5 | held | **The lab reported 17 violations of P3** by its own reader. The verdict's "held" covers only the black box's two readers and their sample. |
+| D1 | broken | It held. The black box files any violation that the lab reports under D1, and these were the same 17. |
+| E1 | held | **Missed, by over 100 s.** See below. The verdict covered only the recorder's rivals. |
+| B2 | held | **The lab's reader lacked one confirmation when it was stopped.** See below. |
+| B6, B15 | late | **Missed.** The median was 877 ms, p99 80 s and the slowest 86 s. Of the recorder's 860 timed payments, 120 took over a second, and one 18.9 s. The load was beyond capacity (X8), so the run does not show whether they hold within it. |
+| D40 | late | **Missed on time.** All that was shed confirmed, but the payments that were admitted had a p99 of 3.5 s. |
+| D29 | late | **Missed.** Six of the recorder's 56 credits were found late, at 1.1 to 1.4 s. The slowest of all took 6.7 s. |
+| E2, B20, D25, D27 | broken | **Not judged for the load,** since its books are missing. The recorder's own accounts ended with the right balances. |
+
+### Double spends ended late
+
+When the last honest payment had its receipt, 11,017 of the 28,486 rivals still had no proof. They belonged to 6,719 payers, and most needed a later round. Proofs then came at about 140 a second, and the longest wait was 156 s.
+The load left at 160 s with 542 unanswered. The lab's reader had seen 506 of those end, which leaves the report's 36 `unended`.
+None was stuck: the audit has nothing pending, and no archive was left with an open bundle. (`rivals_due: 0` shows nothing. The lab sets it to zero where archives may lack votes.)
+
+**The cause is not established, and nothing is fixed.** The archives' machines kept about seven of their eight cores busy to the end, while the validator that was looked at was nearly idle.
+The three archives made 74,171 reviews in all, each on one thread that gives reviews at most half of its time. No profile was taken.
+The black box now judges the load's endings too, and finds E1 late in this record.
+
+### What a reader forgets
+
+Rivals waited so long that the lab's reader forgot many of them to stay within its memory.
+
+- **One confirmation was missing.** The reader had seen 118 of its votes at 9 s, and forgotten them. The other 29 came at 141 s. A reader goes on asking archives about such a payment, but up to 64 s apart, and this one was stopped at 162 s.
+  So by the code it was late and not lost. The run did not show it arriving.
+- **630 losers stayed pending in its output.** A reader asks for proofs of death only for payments that it remembers. That is a known issue, with the test `a_loser_is_reported_dead_only_while_it_is_remembered`.
+  A fix must report the death of a payment whose bundle is gone, which is no small change.
+
+### The missing books
+
+The bookkeeper was stopped at its deadline, about two minutes after the load left, and had saved nothing and logged no error. The records do not say whether it was settling or comparing then. An audit took 125 and 145 s at that time.
+It could not have balanced in any case. It adds up the payers' receipts, and 317 rivals were confirmed whose payers had left without one. That is a fault of the check.
+
+Counts are all that is left, and they agree. During the load the archives confirmed 7,227,631 payments. The banks credited 7,227,524 and made 87 of their own, and the recorder has receipts for 20 cancels.
+The archives confirmed 80 more after the cut, when the recorder was emptying its accounts, and those were not matched. All three ended with the same 150 net positions, which sum to zero.
+
+Each archive warned of logs that stood still, and while they started, banks warned 68 times that an archive might lack history. No log was stuck at the end, and no bank had a horizon.
+
+### What this run does not show
+
+- That any promise about time holds at full size, B12 included.
+- That the load's accounts ended with the right amounts, or that the statements were right.
+- Anything about 14 million accounts, or about liars, of which it had none.
+- A real power cut. The lab's wrapper undid the unsynced writes of validators and witnesses. Kernels and disks were not tested, and gateways, archives, banks and delivery nodes never failed.
+- Each payment's history. The lab and the black box check samples in full, and the rest by counts and sums.
+- Any change made after `7e163d95`.
