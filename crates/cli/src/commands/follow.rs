@@ -29,9 +29,9 @@ Runs until Ctrl-C. It lists every payment that is first stamped after the stated
 stated. What the validators no longer have comes from an archive; if none has it, it waits and says so. To go on after a
 restart, give --from the last past-perfect time.
 
-A payment is confirmed once, and its range only narrows. One issued at or before the stated horizon is marked historical: it
-is final all the same, but its range is what a receipt alone gives. One that proves to be from before the start, and to lie below
-a past-perfect time already reported, is called earlier in place of confirmed.")]
+A payment is confirmed once, and its range only narrows. One issued at or before the stated horizon, or forgotten while it was
+pending, is marked historical: it is final all the same, but its range is what a receipt alone gives. One that proves to be
+from before the start, and to lie below a past-perfect time already reported, is called earlier in place of confirmed.")]
 pub struct Args {
     /// The network file
     #[arg(long)]

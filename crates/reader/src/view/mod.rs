@@ -313,7 +313,7 @@ impl View {
         }
         counter.coverage.heads.handle_seal(header);
         self.crosscheck.handle_record(record, &mut counter.report);
-        counter.report.handle_gap(header.validator, header.gap, !record.stamps.is_empty());
+        counter.report.handle_gap(header, !record.stamps.is_empty());
     }
 
     fn take_loss(&mut self, lost: &LostBody, now: Timestamp) {

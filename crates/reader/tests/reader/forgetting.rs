@@ -240,3 +240,26 @@ fn a_payment_that_was_forgotten_undecided_is_listed_again_and_says_so() {
     assert_eq!(stage.story(bundle.ids()[0]), ["pending", "pending historical", "historical"]);
     assert_eq!((stage.view.horizon(), stage.timings(bundle.ids()[0])[0].sway.min), (None, at(4)));
 }
+
+/// A known issue: the range is true, but wider than it need be.
+#[test]
+#[should_panic(expected = "the range reaches below")]
+fn a_forgotten_payments_range_starts_at_the_past_perfect_time_of_its_first_listing() {
+    let mut stage = Stage::with(&Options {
+        pending_retention: Duration::ZERO,
+        retention: Duration::from_secs(5),
+        ..Options::default()
+    });
+    let bundle = stage.bundle(&[stage.payment_at(1, at(0))]);
+    stage.seal([0], at(1), &[]);
+    stage.seal(1..VALIDATORS, at(3), &[]);
+    stage.settle();
+    assert_eq!(stage.view.past_perfect(), at(3));
+    stage.seal(1..3, at(4), &[stamp(&bundle, &[])]);
+    (0..15).for_each(|_| stage.settle());
+    stage.seal([0], at(2), &[stamp(&bundle, &[])]);
+    stage.seal(3..VALIDATORS, at(5), &[stamp(&bundle, &[])]);
+    let timing = stage.timings(bundle.ids()[0])[0];
+    assert!(timing.historical && timing.timestamp >= at(3));
+    assert!(timing.sway.min >= at(3), "the range reaches below that time");
+}
