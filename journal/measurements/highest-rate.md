@@ -24,6 +24,6 @@ With that line out of the way, the limit is the eight shared cores: a validator 
 | | |
 |---|---|
 | Dropping the log's older files from the page cache, since these hosts back memory only when it is first touched | The 504 and the 224 above. The threads that write took as long as without, so it was not built. |
-| Sending the witness no ids, which it could work out from the bodies | By arithmetic a tenth of that line's bytes, for 0.6 µs of hashing at the witness. Not built. |
+| Sending the witness no ids, which it could work out from the bodies | By arithmetic a tenth of that line's bytes, for 0.6 µs of hashing at the witness. [Built later](../validators/the-slowest-validator.md), with the rest of each vote. |
 
 The reports are those named `165…` in [docs/runs/format-2](../../docs/runs/format-2) and [runs/format-2](runs/format-2).

@@ -108,9 +108,13 @@ The programs were those of `241fc412`, and [docs/performance.md](../../docs/perf
 Do the promises hold at full size, with real banks and tills, through 29 validators out, an outage and a power cut? One machine can rehearse that at 100 payments a second, but not at 120,000.
 The same machines then say what abridged entries buy with 29 out, and whether 32 bundlers let stand-alone wallets recover from an outage.
 
+The programs were those of `7e163d95`. **Only the first question was answered, and that in part.** None of the machines had IFMA, unlike all those of the earlier full-size runs.
+A validator took 43 µs a payment, and with no fault its six cores carried 93,000 a second. Those machines were given back after that warm-up. Two small ones then had IFMA, but a second full set had none either.
+
+What could still be afforded was one run. It went to [the check](../testing/promises-at-full-size.md), at the full rate and so in overload, since a lower rate would have left the stated size untried.
+Asking again was a mistake in hindsight: it cost as much as the check at a rate that these machines carry would have.
+
 ## What to try next
 
-1. Fewer bytes to the witness. Ids and account keys are a sixth of them, and it could work out both.
-2. Find why new payments wait after an outage at this size, when the simulator's do not. Bundles took 475 ms on average, so most wallets hedged.
-   By reading, a queue that new payments keep full for 5 s passes for the path's own delay, and the backlog may then fill half as much again. Two bundlers also took over a second to send, at p99.
-3. Let a starved bundler's own wallets leave it sooner than their hedge.
+1. Repeat the check, the whole scheme with 29 out, and the wallets' rebound on machines with IFMA. Look at the processors before anything else.
+2. Let a starved bundler's own wallets leave it sooner than their hedge.

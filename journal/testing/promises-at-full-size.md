@@ -62,7 +62,7 @@ Two audits of a cut at 161 s, from two archives, gave one digest, nothing pendin
 
 | Promise | The verdict | What the records show |
 |---|---|---|
-| B5 | held | **The lab reported 17 violations of P3** by its own reader. The verdict's "held" covers only the black box's two readers and their sample. |
+| B5 | held | **The lab reported 17 violations of P3** by its own reader, which the verdict omits. They are [wide ranges, and no timestamp was too low](#ranges-below-a-past-perfect-time). |
 | D1 | broken | It held. The black box files any violation that the lab reports under D1, and these were the same 17. |
 | E1 | held | **Missed, by over 100 s.** See below. The verdict covered only the recorder's rivals. |
 | B2 | held | **The lab's reader lacked one confirmation when it was stopped.** See below. |
@@ -108,3 +108,15 @@ Each archive warned of logs that stood still, and while they started, banks warn
 - A real power cut. The lab's wrapper undid the unsynced writes of validators and witnesses. Kernels and disks were not tested, and gateways, archives, banks and delivery nodes never failed.
 - Each payment's history. The lab and the black box check samples in full, and the rest by counts and sums.
 - Any change made after `7e163d95`.
+
+## Ranges below a past-perfect time
+
+The lab's judge demands that a reader's own range starts no lower than the past-perfect time at which it first listed the payment, unless that was issued below its stated horizon. It found 17 in its sample that did not.
+The reader's whole history has 196, up to 1.8 s too low. All are marked `historical`, and 195 are the load's double spends. Most had been listed, forgotten while they stayed pending, and listed again.
+For such a payment a reader takes every head as 0, so its range is a receipt's, and that reaches down to the validators whose clocks had been set 2 s slow.
+
+P3 and B5 speak of timestamps. Of the 98,631 payments that this reader or a payer dated, none lies below that time, and the nearest of the 196 is 257 ms above. So the ranges are true, and only wider than they need be.
+The simulator's judge has always allowed them, but the protocol and `follow --help` gave the horizon as the only cause. They now give this one too.
+
+The fix is to remember that time with each forgotten payment, and start its range there. It was not made: a mistake in it would make a range too narrow, which is a wrong answer, and no run at this size was left to try it.
+The lab's judge is unchanged, so this run stays failed.
