@@ -62,18 +62,26 @@ A liar that voted differently on each payment used to break up its lot. A lot no
 
 ## Beside the capacity
 
-`1c9bc70a` ran the capacity and the cases on one machine, with 32 quiet cores and no IFMA. [The results](../../docs/performance.md#ending-payments) replaced these, which came from earlier builds on several machines.
+`1c9bc70a` ran `splits`, `deadline-outage` and honest payments on one machine, and `65fea1df` ran `overdue` and `splits-liars` on another. Each had 32 quiet cores and no IFMA.
+[The results](../../docs/performance.md#ending-payments) replaced these, which came from earlier builds on several machines.
 
 | | Earlier runs |
 |---|---|
-| `splits`, ms | 822, 467, 451 |
+| `splits`; `splits-liars`, ms | 822, 467, 451; 1,443 |
+| `overdue --stampers 4`: ended a second; the slowest new payment, ms | 54,000; 242 |
+| `--stampers 2` | 45,000, 45,000, 47,000; 359, 403, 332 |
+| `--stampers 1` | 44,000; 282 |
 | `deadline-outage`: deaths a second; the slowest new payment, ms | **36,000**, 48,000, 50,000; 652, 553, 498 |
 | 150 validators, format 1: p99; a validator's µs | 103, 94, 86; 104, 101, 95 |
 | The same in format 2 | 94, 84, 82; 102, 102, 96 |
 | Six validators, format 1 | 70, 69, 70; 45.1, 46.5, 45.6 |
 | The same in format 2 | 71, 72, 71; 48.1, 50.0, 47.1 |
 
-That machine confirmed 89,800, 92,200 and 82,300 a second when offered 120,000, and 86,200, 94,300 and 81,000 when offered 160,000.
+With [the command above](#the-machines-own-capacity), the first machine confirmed 89,800, 92,200 and 82,300 a second when offered 120,000, and 86,200, 94,300 and 81,000 when offered 160,000.
+The second confirmed 89,400, 87,500 and 90,700 when offered 120,000.
+
+- `overdue` was slower than before in every run: by the medians, 11% with four stampers, 3% with two and 17% with one. The builds did not run in turn, so the cause may be the code or the machine.
+- In `deadline-outage`, about 1,058,600 died of the 1,060,000 that fell due in the outage. So about 40,000 died whose deadlines came up to 4 s after the quorum's return. In one run, so did at least one that was due in the second of the restart.
 
 ## Limits
 

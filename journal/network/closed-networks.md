@@ -47,4 +47,5 @@ And 200 copies of one terminal, first started while their bank was down, could r
 
 With 6 validators, 500 tills and 10,000 payments a second, the payer's p99 in five alternating runs was 35.8, 36.9, 34.8, 37.9 and 37.6 ms on an open network,
 and 38.1, 35.6, 38.9, 41.2 and 37.6 ms on a closed one. The medians differ by 3.5%, and the processor time by 2%, but single pairs differ by up to 12%.
+The till's median p99 was 39.7 ms (37.4 to 40.4) and 40.2 (38.7 to 43.3). [Later runs](../../docs/performance.md#a-closed-network) showed no cost in p99.
 Nothing was measured with 60,000 tills, whose streams' checks would ask the archives 4,000 times a second.

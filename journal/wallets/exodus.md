@@ -63,4 +63,4 @@ With 5 of 31 paused at 2,000 a second, a till's median was 1.4 to 3.1 ms after i
 - The slowest till of a hiding node takes 200 to 280 ms more than the 600 that its timers explain. The cause was not found.
 - On starved cores it takes over a second. A node that is short of time holds its ids back for up to 4 s, on purpose.
 - A stuttering node still misses 30 ms without IFMA.
-- Nothing was timed with `--tls`, which made wrong URLs until after these runs. On a devnet, the new streams worked over TLS.
+- `--tls` made wrong URLs until after these runs. Only a killed node was [timed with it](../../docs/performance.md#delivery), later and on another machine.
