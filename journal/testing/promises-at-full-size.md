@@ -77,9 +77,49 @@ When the last honest payment had its receipt, 11,017 of the 28,486 rivals still 
 The load left at 160 s with 542 unanswered. The lab's reader had seen 506 of those end, which leaves the report's 36 `unended`.
 None was stuck: the audit has nothing pending, and no archive was left with an open bundle. (`rivals_due: 0` shows nothing. The lab sets it to zero where archives may lack votes.)
 
-**The cause is not established, and nothing is fixed.** The archives' machines kept about seven of their eight cores busy to the end, while the validator that was looked at was nearly idle.
-The three archives made 74,171 reviews in all, each on one thread that gives reviews at most half of its time. No profile was taken.
 The black box now judges the load's endings too, and finds E1 late in this record.
+
+### Why they ended late
+
+There were two queues in each archive. **Nothing is fixed, and a factor of eight in the first is not explained.** The run has no profile, and no archive's metrics over time.
+
+**Split votes waited for the one thread that reviews.** About 7,500 of the 11,017 were still open in the logs. A *race* is two rivals with a split vote. The timestamps in 4,915 losers' proofs show when round 1 ended each.
+
+| Seconds | Races begun a second | Ended a second | When most of those had been due |
+|---|---|---|---|
+| 0 to 60 | 82 | 19 | Up to about 15 s before |
+| 60 to 90 | 0 | 17 | 31 to 60 s |
+| 90 to 120 | 0 | 57 | 40 to 60 s, oldest first |
+| 120 to 150 | 0 | 50 | Before the power cut, oldest first |
+
+That is the review queue's order, in which an outage's backlog comes last. 3,750 races at 53 a second take 70 s.
+
+- [Lots](../endings/lots.md) drive only overdue payments that are most of their bundle. So each race took ordinary reviews, and a proposal had two payments on average.
+- Three archives were little faster than one. After 2 s every archive's turn has come, and all go through the same queue in the same order. They proposed 4,020, 8,199 and 4,763 payments, where about 10,000 needed it.
+- By the code, while records wait, reviews get at most one slice of 5 ms for each batch of them, however long that batch took. Half of the thread's time is a ceiling, and there is no floor. This fits the lower rate under load.
+
+A throwaway test counted the work. It had 150 validators, and 40 races in bundles of 190, which was the run's mean. Each bundle had two rivals, and was no longer in memory.
+For each race an archive made two reviews, read 105 records and 7.5 bodies, hashed two bodies, and decoded 11 tallies. The three archives ran in step, and each proposed all 80 payments.
+A race took about 2.3 ms there, in a test build with a tiny index and no other work. In the run one ended every 19 ms. Those archives kept seven of their eight cores busy, and had 8.5 million payments in the index, but neither effect was measured.
+
+**Proofs waited for the two threads that answer lookups.** About 3,500 of the 11,017 had ended already. Of the deaths in round 0 from 50 to 60 s, the median reached its payer 59 s later. In round 1 the median delay was 9 s.
+The 16 load processes keep up to 4,096 lookups of rivals under way, each at every archive. An archive holds one for a second, and judges the payment afresh every 20 to 100 ms, about 27 times.
+In the test a look at a pending rival read two bodies in 0.2 ms, and a proof read 150 records in 3 to 4 ms. So the held lookups ask for up to 22 cores, and share one queue and two threads with the proofs.
+A payer who gets no proof then waits up to 30 s to ask again. Lookups do not run on the reviewing thread, but compete with it for cores and locks.
+
+| Other suspects | Why not |
+|---|---|
+| Validators' quotas | All 150 ended at 0% of both. A proposal's body has only the payments that it asks about, so all came to about 6 MB, of a log budget of 384 MiB for each archive. |
+| Validators' CPU and intake | From 90 to 150 s, the one that was looked at spent 31 s checking, on four threads. |
+| The archive's window | It holds 120 such proposals. At under 100 a second, answers would have had to take over a second, from validators with almost no queue. They were not timed. |
+| Rounds that split again | One loser died in round 2, and none later. |
+
+Ending 3,750 races in 5 s needs 14 times the rate, and is beyond even the test's 430 a second. No small change gives that, and no run at this size was left to try one. These are worth trying, after a profile:
+
+1. Judge a held lookup again only when its payer has gained a vote. That removes up to 26 looks of 27.
+2. Have an archive that is behind take its own turns first, as it does with lots. That gains at most three times.
+3. Give reviews a floor on their share of the thread. That slows honest payments in an overload.
+4. Look up several bundles and build their proposals on all cores, and put many races in one proposal.
 
 ### What a reader forgets
 
