@@ -34,6 +34,8 @@ async def full_disk_is_pruned_by_a(stage: Stage, variant: str) -> str:
     await stage.load(4000, 5)
     async with stage.trading():
         rig.kill([validator])
+        if node is validator:  # Its log has set aside more than the reserve, and would give that back.
+            disk.release_what_is_reserved()
         disk.fill()
         rig.start([validator])
         await expect(lambda: stage.metric_is(validator, "validator_first_sequence", 0), "it starts, and prunes nothing")
