@@ -174,6 +174,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [Fuzzing](testing/fuzzing.md): the targets, their runs and their findings.
 - [Three ways to test the whole](testing/ways-of-testing.md): one scripted validator, one liar and one model of a power cut, and what stays beside them.
 - [One rig and one judge](testing/one-rig-one-judge.md) for the black box.
+- [The check before the release](testing/release-check.md): which promises held on one machine, and each finding.
 - [Retiring the reproductions](testing/reproductions-retired.md): where the story of each of 258 scripts is now.
 - [A closed network, delivery nodes and bad lines, from outside](testing/closed-networks-from-outside.md): two leaks, and a link that was never dialled again.
 - [A bank's core system, the new feed and edges, from outside](testing/core-systems-from-outside.md): deposits booked twice after a skip, and a cut-off that took a later payment.

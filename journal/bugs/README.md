@@ -67,11 +67,11 @@ The scripts that they name are gone, and [a table](../testing/reproductions-reti
 | | Bug | Status |
 |---|---|---|
 | Z1 | [An idle network collapsed once the quorum took over 350 ms](Z1-slow-quorum.md) | fixed |
-| Z2 | [New payments took 6 s after an outage](Z2-new-payments-after-an-outage.md) | fixed |
+| Z2 | [New payments took 6 s after an outage](Z2-new-payments-after-an-outage.md) | partly fixed |
 | Z3 | [Lying validators stalled every gateway with large frames](Z3-garbage-from-validators.md) | fixed |
 | Z4 | [One lying gateway held payments for 10 s](Z4-splitting-gateway.md) | fixed |
 | Z5 | [Two hung gateways cost the second, and with none a wallet waited](Z5-hung-gateways.md) | fixed |
-| Z6 | [Stand-alone wallets take seconds after an outage](Z6-stand-alone-rebound.md) | fixed |
+| Z6 | [Stand-alone wallets take seconds after an outage](Z6-stand-alone-rebound.md) | partly fixed |
 | Z7 | [A courier's backlog waited with room to spare](Z7-courier-backlog.md) | fixed |
 | Z8 | [With f liars hiding votes, readers take 2.2 s](Z8-hidden-votes.md) | fixed |
 | Z9 | [Eight simulated fault tests miss their limits](Z9-simulated-misses.md) | fixed |

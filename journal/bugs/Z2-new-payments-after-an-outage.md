@@ -1,6 +1,6 @@
 # Z2. New payments took 6 s after an outage
 
-Status: fixed
+Status: partly fixed. Its script missed the second again in [the check before the release](../testing/release-check.md#findings).
 
 **Found by.** The review of 0.1.0 that made the first list of bugs.
 

@@ -13,6 +13,7 @@ These entries record what was tried against the system, and what that found. [Th
 - [The check after the last fixes](check-after-the-last-fixes.md): outcomes, times on quiet cores, seeds and fuzzing.
 - [The check after new keys](check-after-keys.md): nothing wrong, three late runs, one fault of a test, and five promises that have no number.
 - [Preparing the check before a release](preparing-the-release-check.md): each of its runs made once, seven new promises, two bugs, and the changed tests reviewed.
+- [The check before the release](release-check.md): 135 runs, of which four were late, with a gateway's growth and one fault of a test.
 - [The black box on format 2](black-box-on-format-2.md): split votes, a lying archive, and devices that share a key.
 - [One black box](one-black-box.md): two checks under one command, what became stricter, and the first runs of the new scenarios.
 - [The black box's changed tests, reviewed](attacks-second-blackbox.md): nine places tightened, and three changes not shown to be as strict.
