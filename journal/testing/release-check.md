@@ -72,3 +72,17 @@ These were reviewed by reading.
 | E5's `_keep_asking` | Stricter. Every earlier turn is still made, and the judge now fails if any visitor had no answer from any HTTP route. |
 | The lying archive | Stricter. It used to keep an answer that was no page of the feed, and crash when it later drew that for a lie. It hangs up on other questions, as it did. |
 | Timed runs share the machine | No limit or fault changed, and no run was dropped. But **"sharing can only make them fail" is not true of the two rebounds.** They choose their load by measuring their cores, so a neighbour, or an earlier run's judge, can lower it. Both failed here all the same. |
+
+## Afterwards
+
+Did the last changes to overload cause the stand-alone rebound's miss? It ran three times each with `d1ddd189` and `7e163d95`, in turn, beside another network at 8,000 a second. The script chooses its own rate, so **this does not settle it.**
+
+| | Payments a second | The slowest new payment, ms |
+|---|---|---|
+| Before | 4,383; 4,050; 4,155 | 696; 809; 639 |
+| After | 4,705; 5,423; 6,274 | 736; 576; **1,227** |
+
+Both misses came at the two highest rates, which the older build was never given.
+
+Someone who did not write it read the mend of the full-disk story. It only makes the disk fuller, and changes no assertion.
+A fresh clone of `c31f9980` ran the demo, and so did the program that `cargo install --git` made from it.
