@@ -51,3 +51,14 @@ The first mend let the model take it once any vote of a later round existed. A r
 After both changes 2,400 seeds passed: 1,000 plain, 600 with keys, 400 with plots, 300 with wallets and 100 with a bank.
 
 The same review covered the SDK's test `hands its bank and the archives a release whose votes only a liar has`. Its votes and its gateway only moved into two helpers, so it is as strict.
+
+## The last seeds
+
+Each of two runs had 100,000 fresh seeds: 70,000 plain, 6,000 with wallets, 4,000 each with plots, keys and amendments, 3,000 each with a bank and with disks, and 2,000 each with holes, rot and a stranger.
+In the first, from 41,000,000, two failed. One is above. In 42027556 a late reader skipped three seals that shared a time, and joined two gaps over a stamp, which was the product's fault. After both fixes, all of the second run passed, from 51,000,000.
+
+All 83 planted bugs were caught, on builds from somewhat before that. `drop-votes-early` took until seed 3348 of `--plots`.
+
+**That hunt met a real bug, which is open: `--plots` 2073 fails with nothing planted.** A dead payment's point is taken at two validators. Its cancel gets one honest yes, and by the trace the other two refuse it for too many holes, of which the simulator allows 34.
+Two overlaps are more than a quorum can spare, so every gateway answers `overlaps` at once, and the payer never fills the holes. Its bill was still waiting after two minutes. Nothing false was said.
+The likely fix is for the relay to name holes for a cancel even when it overlaps. It was not tried.

@@ -86,3 +86,6 @@ Both misses came at the two highest rates, which the older build was never given
 
 Someone who did not write it read the mend of the full-disk story. It only makes the disk fuller, and changes no assertion.
 A fresh clone of `c31f9980` ran the demo, and so did the program that `cargo install --git` made from it.
+
+The reader's fix for gaps came after the check. So `heavy/readers`, `heavy/late-readers` and `local/clocks-and-cuts` then ran on the last code, side by side, with the heavy rates halved.
+48 promises held. D29 did not: one credit took 1,154 ms during a cut. Its cause was not sought.
