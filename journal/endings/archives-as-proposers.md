@@ -1,6 +1,6 @@
 # How archives end what round 0 leaves open
 
-This entry was written from the code and its commits, by someone who had not written them. Options that were tried and left no trace are missing.
+This entry was written from the code and its commits, by a model that had not written them. Options that were tried and left no trace are missing.
 
 ## The problem
 

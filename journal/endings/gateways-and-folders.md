@@ -1,6 +1,6 @@
 # Noes at gateways, and numbers on folders and links
 
-This entry was written from the code and its commits, by someone who had not written them. Options that were tried and left no trace are missing.
+This entry was written from the code and its commits, by a model that had not written them. Options that were tried and left no trace are missing.
 
 ## Gateways
 

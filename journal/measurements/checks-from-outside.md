@@ -36,7 +36,7 @@ On one machine, every log, answer and metric is then searched for the secret key
 
 ## Results
 
-Commit `cb7a3dd` was checked once, on one machine, by someone who wrote none of the system and has not read it. `upgrade` started on the programs of `4690bb8`.
+Commit `cb7a3dd` was checked once, on one machine, by a model that wrote none of the system and has not read it. `upgrade` started on the programs of `4690bb8`.
 **All 100 checks passed in all 20 scenarios: no answer was wrong, nothing was stuck, and no timed payment took over 1 s.**
 **It was not checked on separate machines**: the [last such run](#on-separate-machines) is of `8c7f37d`. A check of a fault that a run
 lacks passes trivially. "Sent" are the payments recorded in full, 33,596 in all, and "confirmed", 247,037, includes the lab's. "Timed" are the honest ones of those sent that

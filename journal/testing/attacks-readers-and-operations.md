@@ -1,6 +1,6 @@
 # Attacks on the fixes to readers, audits, the relay and operations
 
-By someone who did not write them. None found lost data or a wrong verdict on a payment. Four smaller faults were shown by a failing test, and fixed.
+By a model that did not write them. None found lost data or a wrong verdict on a payment. Four smaller faults were shown by a failing test, and fixed.
 
 | Fix | What was tried | How it ended |
 |---|---|---|

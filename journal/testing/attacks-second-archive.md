@@ -1,6 +1,6 @@
 # Attacks on the second fixes: archive, reader, audit and settlement
 
-By someone who wrote none of them. "Ran" means that a test now holds it, and "read" that it is only reasoning.
+By a model that wrote none of them. "Ran" means that a test now holds it, and "read" that it is only reasoning.
 
 ## What broke
 

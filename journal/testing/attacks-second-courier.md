@@ -1,6 +1,6 @@
 # Attacks on the fixes of the one second (Z4 to Z8)
 
-By someone who wrote none of them, on a crowded machine. Nothing here measures speed.
+By a model that wrote none of them, on a crowded machine. Nothing here measures speed.
 
 ## What broke
 

@@ -1,6 +1,6 @@
 # Attacks on batches, on a bank's names and on its horizon
 
-By someone who wrote none of these fixes. No bill was paid twice, and no money was made.
+By a model that wrote none of these fixes. No bill was paid twice, and no money was made.
 
 ## What broke
 

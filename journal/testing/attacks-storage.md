@@ -1,6 +1,6 @@
 # Attacks on the storage fixes
 
-The fixes to the validator, the witness, the log and the archive were read by someone who did not write them. The reproductions were not run again.
+The fixes to the validator, the witness, the log and the archive were read by a model that did not write them. The reproductions were not run again.
 
 ## Shown by a test, and mended
 

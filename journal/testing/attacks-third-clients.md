@@ -1,6 +1,6 @@
 # Attacks on wallets, tills, the SDK and a bank's API
 
-By someone who wrote none of them, on the release programs of `2fd76a4`. Each run had a devnet of its own, with six validators, on a shared and busy machine.
+By a model that wrote none of them, on the release programs of `2fd76a4`. Each run had a devnet of its own, with six validators, on a shared and busy machine.
 No bill with a reference was paid twice, and no money was made.
 
 ## What broke

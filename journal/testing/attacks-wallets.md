@@ -1,6 +1,6 @@
 # Attacks on the wallet's turn
 
-A review of [a bill's turn](../wallets/taken-points.md) in Rust and TypeScript, by someone who did not write it.
+A review of [a bill's turn](../wallets/taken-points.md) in Rust and TypeScript, by a model that did not write it.
 
 ## Shown by tests
 

@@ -1,7 +1,7 @@
 # The check after the last fixes
 
 The black box and its scripts were run against [the list of promises](../../docs/promise-list.md), with every node its own process on one machine of 32 cores without IFMA. The commands were those that
-[the last independent check](check-after-sixth-fixes.md) had left, and they were run by someone who wrote some of the last fixes. The last change to the product is `9f969268`.
+[the last independent check](check-after-sixth-fixes.md) had left, and they were run by a model that wrote some of the last fixes. The last change to the product is `9f969268`.
 
 **No run lost a confirmed payment, confirmed money twice or paid a bill twice.** The broken promises are the README's known issues, and limits of time on starved cores.
 

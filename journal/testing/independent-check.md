@@ -1,6 +1,6 @@
 # The independent check
 
-The promises were checked against a record of what clients sent and got back while nodes failed, by someone who had not read the implementation.
+The promises were checked against a record of what clients sent and got back while nodes failed, by a model that had not read the implementation.
 These are the results on the final code, `3e542cb`. Each scenario ran once, and none was repeated.
 
 - **No answer was wrong, and every honest payment was confirmed.**

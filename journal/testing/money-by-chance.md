@@ -1,6 +1,6 @@
 # Money, by chance and by the book
 
-`reproductions/money`, [since retired](reproductions-retired.md), had three scripts, by someone who wrote none of the code that they test. Each forms a network with `member init`:
+`reproductions/money`, [since retired](reproductions-retired.md), had three scripts, by a model that wrote none of the code that they test. Each forms a network with `member init`:
 six validators, three archives, two gateways and two banks, every one a process. Four payers and four shops use it, half of them on the SDK. Two shops have a mirror.
 
 ## What is judged
