@@ -69,9 +69,17 @@ const ISO_20022: [&str; 5] =
 pub fn lint() -> Result<()> {
     let tools = install(&["ruff==0.17.8", MYPY, CRYPTOGRAPHY])?;
     install(&ISO_20022)?;
-    tool(&tools, "ruff", "format --no-cache --check blackbox crates/paperwork upgrade sdk/python-example")?;
-    tool(&tools, "ruff", "check --no-cache blackbox crates/paperwork upgrade sdk/python-example")?;
-    tool(&tools, "mypy", "--strict --follow-imports silent --cache-dir /dev/null crates/paperwork upgrade")?;
+    tool(
+        &tools,
+        "ruff",
+        "format --no-cache --check blackbox crates/paperwork open-bugs upgrade sdk/python-example",
+    )?;
+    tool(&tools, "ruff", "check --no-cache blackbox crates/paperwork open-bugs upgrade sdk/python-example")?;
+    tool(
+        &tools,
+        "mypy",
+        "--strict --follow-imports silent --cache-dir /dev/null crates/paperwork open-bugs/run.py upgrade",
+    )?;
     let typed = TYPED.iter().map(|module| format!("blackbox/{module}.py")).collect::<Vec<_>>().join(" ");
     let lenient_with_the_rest = "--follow-imports silent --allow-untyped-calls";
     tool(&tools, "mypy", &format!("--strict {lenient_with_the_rest} --cache-dir /dev/null {typed}"))

@@ -1,0 +1,130 @@
+"""What the scripts about load share, beside rig.py and core_rig.py."""
+
+import collections
+
+from core_rig import *
+from record_wire import account, address
+
+
+class Load:
+    """`tallyline-lab load`, whose payers use the wallet's own courier. The banks are stopped, since they have not opened its accounts."""
+
+    def __init__(self, net, *options, lead=4):
+        (keys := DIR / "keys").mkdir(exist_ok=True)
+        for bank in net.banks:
+            shutil.copy(bank.home / "bank.key", keys / f"{bank.name}.key"), bank.lives() and bank.stop()
+        shutil.copy(net.banks[0].home / "auditor.key", keys)
+        self.start, self.history = int(time.time() + lead), DIR / f"history-{now()}"
+        words = ["load", "--network", net.file, "--start-at", self.start, "--history", self.history, "--json", *options]
+        self.kid = spawn(
+            [T + "-lab", *words], stdout=open(f"{self.history}.json", "w"), stderr=open(f"{self.history}.log", "w")
+        )
+
+    def at(self, second):
+        time.sleep(max(0, self.start + second - time.time()))
+
+    def payments(self):
+        """Each has `due`, `deadline`, and if it ended `end` (receipt or death) and `at`, in seconds of the load."""
+        self.kid.wait(200)
+        found, second = collections.defaultdict(dict), lambda us: us / 1e6 - self.start
+        for it in (json.loads(line) for file in self.history.glob("*.jsonl") for line in file.open()):
+            if it["event"] == "sent":
+                found[it["id"]].update(due=second(it["due_us"]), deadline=second(it["deadline_us"]), kind=it["kind"])
+            elif it["event"] in ("receipt", "death"):
+                found[it["id"]].update(end=it["event"], at=second(it["at_us"]), voted=second(it["timestamp"]))
+        return need(
+            [it for it in found.values() if "due" in it],
+            "no history: " + Path(f"{self.history}.log").read_text()[-500:],
+        )
+
+
+class Customer(Payer):
+    """Signs many payments under one allowance. Each is its id and its encoding."""
+
+    def __init__(self, net, like=None):
+        self.id, self.bank = (
+            (like.id, like.bank) if like else (network_id(net), signing_key(net.banks[0].home / "bank.key"))
+        )
+        self.key, self.run, grant = Ed25519PrivateKey.generate(), os.urandom(16), enc(1 << 30, 0, 0, 1, 0)
+        self.account, self.payee = (
+            enc(0, public(self.key)),
+            like.payee if like else enc(0, public(Ed25519PrivateKey.generate())),
+        )
+        self.allowance = grant + self.bank.sign(label("tl/allowance", H("tl/allowance", self.id, self.account, grant)))
+
+    def sign(self, offset, known=None, lifetime_s=3600, amount=1, reference=b"", payee=None):
+        date = now()
+        terms = enc(
+            self.id[:4],
+            self.account,
+            payee or self.payee,
+            offset,
+            amount,
+            offset if known is None else known,
+            date,
+            37 + len(reference),
+            reference,
+            date + int(lifetime_s * 1e6),
+            1,
+            self.run,
+            os.urandom(16),
+            self.allowance,
+        )
+        id = H("tl/payment", date, H("tl/terms", self.id, terms))
+        return id.hex(), terms + self.key.sign(label("tl/payment", id))
+
+    def open(self, net):
+        """Has the bank open and fund it, so that the allowance is one that the bank would give."""
+        url, token = f"{net.banks[0].http}/v1/accounts/{address(0, public(self.key))}", net.banks[0].token
+        need(
+            until(
+                lambda: (
+                    call(url, "PUT", None, token)[0] == 200
+                    and call(url + "/deposits/first", "PUT", {"amount": str(1 << 30)}, token)[0] == 200
+                ),
+                30,
+            ),
+            "no account",
+        )
+        return self
+
+
+def beside(work, *arguments):
+    (thread := threading.Thread(target=work, args=arguments, daemon=True)).start()
+    return thread
+
+
+def post(gateway, payments):
+    link = http.client.HTTPConnection(gateway.http.removeprefix("http://"), timeout=20)
+    try:
+        link.request(
+            "POST",
+            "/v1/payments/batch",
+            enc(len(payments), *(it for _, it in payments)),
+            {"Content-Type": "application/octet-stream"},
+        )
+        link.getresponse().read()
+    except OSError:
+        pass
+
+
+def split(net, pairs):
+    """On a network that is `spread`: each town's gateway gets one payment of each pair, so the vote goes four to two."""
+    return [beside(post, gateway, side) for gateway, side in zip(net.gateways, zip(*pairs))]
+
+
+def ending(archive, id, patience):
+    """The seconds from the payment's first vote until the archive calls it confirmed or dead. None if it got no yes."""
+    state = lambda: call(f"{archive.http}/v1/payments/{id}", timeout=10)[1].get("state")
+    if until(state, 8, 0.25):
+        until(lambda: state() in ("confirmed", "dead"), patience, 0.25)
+        at, found = (
+            now(),
+            until(lambda: (it := call(f"{archive.http}/v1/payments/{id}/votes", timeout=10))[0] == 200 and it[1], 20),
+        )
+        return (at - min(it["timestamp"] for it in found["votes"])) / 1e6 if found and found["votes"] else None
+
+
+def memory(node):
+    """MiB, without mapped files."""
+    return next(int(it.split()[1]) / 1024 for it in open(f"/proc/{node.kid.pid}/status") if it.startswith("RssAnon"))
