@@ -39,6 +39,17 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
   const gateway = (index: number) => devnet.node("gateway", index).http;
   const bill = (amount: bigint, reference = "") => ({ payee, amount, reference });
 
+  test("refuses a reference or a refund's number of the wrong type, and signs nothing", async () => {
+    const wallet = await devnet.wallet(await devnet.customer());
+    const shop = await devnet.wallet(await devnet.customer());
+    const paid = await wallet.pay({ payee: shop.account, amount: 100n, reference: Buffer.from("sofa") });
+    for (const reference of [20270117, 17n, true, {}, ["sofa"], new ArrayBuffer(4), null] as never[])
+      await rejects(shop.pay({ payee, amount: 5n, reference }), { code: "malformed" });
+    for (const number of [null, "1", 1n, 1.5, Number.NaN] as never[])
+      await rejects(shop.refund(paid, { amount: 5n, number }), { code: "malformed" });
+    equal(shop.payments.length, 0);
+  });
+
   test("learns of an added bank by itself, and signs nothing for one that is not", async (t) => {
     const run = (line: string) =>
       execFileSync(TALLYLINE, line.split(" "), { cwd: devnet.dir, stdio: "ignore" });

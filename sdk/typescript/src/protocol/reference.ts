@@ -1,6 +1,8 @@
 // References as people see them: how one is shown, and when two look the same.
 
+import { isBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
+import { ensure } from "../error.js";
 import type { Hex } from "./codec.js";
 
 const INVISIBLE = /\p{Default_Ignorable_Code_Point}/gu;
@@ -17,7 +19,9 @@ const CAPITAL_DIGITS = Array.from({ length: 0x7f }, (_, byte) =>
 );
 
 export function referenceBytes(reference: string | Uint8Array): Uint8Array {
-  return typeof reference === "string" ? new TextEncoder().encode(reference) : Uint8Array.from(reference);
+  if (typeof reference === "string") return new TextEncoder().encode(reference);
+  ensure(isBytes(reference), "malformed", 'a reference is a string, such as "17", or a Uint8Array');
+  return Uint8Array.from(reference);
 }
 
 /** Its content, unless that is binary: not UTF-8, or with a control character that is not white space. */

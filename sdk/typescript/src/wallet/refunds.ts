@@ -40,6 +40,11 @@ export class RefundTask implements Task {
       `payment ${original.id} is itself a pay-back, or a cancel`,
     );
     if (refund.amount !== undefined) ensureAmount(refund.amount);
+    ensure(
+      refund.number === undefined || Number.isInteger(refund.number),
+      "malformed",
+      "a refund's `number` is a whole number, such as 1, or is left out",
+    );
   }
 
   judge({ time }: Now, run: ReadonlyMap<string, Draft>): Judgement {
