@@ -416,6 +416,52 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     }
   });
 
+  for (const between of ["`resume`", "a repeat that is given up"])
+    test(`knows the repeat of a payment with no reference after ${between}`, async (t) => {
+      let isOpen = false;
+      const leaving = new AbortController();
+      const gate = await liar(t, async (response, body) => {
+        leaving.abort();
+        await eventually("it may pass", () => isOpen);
+        says(200, await passOn(body))(response);
+      });
+      const [key, options] = [await devnet.customer(), { gateways: [gate], archives: [] }];
+      const lines: string[] = [];
+      let onWrite = async () => {};
+      const journal: Journal = {
+        read: async () => [...lines],
+        append: (line) => onWrite().then(() => void lines.push(line)),
+        close: async () => {},
+      };
+      let wallet = await devnet.wallet(key, { ...options, journal });
+      await wallet.balance();
+      await rejects(wallet.pay(bill(5n), leaving), { name: "AbortError" });
+      if (between === "`resume`") {
+        wallet = await wallet.close().then(() => devnet.wallet(key, { ...options, journal }));
+        isOpen = true;
+        await wallet.resume();
+      } else {
+        isOpen = true;
+        await eventually("it is paid", () => wallet.payments[0]?.state === "confirmed");
+        // The journal stalls on another bill's line until the repeat has been given up.
+        let goOn: (() => void) | undefined;
+        onWrite = () => new Promise((resolve) => (goOn = resolve));
+        const other = wallet.prepare(bill(1n, "other"));
+        await eventually("the journal stalls", () => goOn !== undefined);
+        const signal = AbortSignal.timeout(200);
+        const repeat = rejects(wallet.pay(bill(5n), { signal }));
+        await eventually("its time is up", () => signal.aborted);
+        onWrite = async () => {};
+        goOn?.();
+        await repeat;
+        await wallet.fate(await other);
+      }
+      // Only one call is the repeat.
+      const both = await Promise.all([wallet.pay(bill(5n)), wallet.pay(bill(5n))]);
+      equal(both.filter(({ id }) => id === wallet.payments[0]?.id).length, 1);
+      notEqual((await wallet.pay(bill(5n))).id, wallet.payments[0]?.id);
+    });
+
   /** A dead payment's own votes and a cancel's add up to a quorum. */
   const releaseOf = (payment: Payment, cancel: Payment) => {
     const voids = [

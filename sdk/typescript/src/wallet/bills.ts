@@ -156,15 +156,21 @@ export class BillTask implements Task {
 
   /** Takes over an equal payment whose caller has left. With no reference, nothing else tells a retry from a new bill. */
   #takeOver(now: Now): Judgement | undefined {
-    for (const id of this.ledger.abandoned) {
+    const { abandoned, takenOver } = this.ledger;
+    takenOver.delete(this);
+    const taken = new Set(takenOver.values());
+    for (const id of abandoned) {
+      if (taken.has(id)) continue;
       const {
         state,
         payment: { terms },
       } = this.ledger.get(id);
       const isCurrent =
         state === "pending" || (state === "confirmed" && now.time < terms.issuedAt + MAX_LIFETIME);
-      if (isCurrent && terms.payee === this.payee && terms.amount === this.#amount)
+      if (isCurrent && terms.payee === this.payee && terms.amount === this.#amount) {
+        takenOver.set(this, id);
         return follow(this.ledger, this.ledger.get(id));
+      }
     }
     return undefined;
   }

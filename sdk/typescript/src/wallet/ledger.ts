@@ -84,6 +84,8 @@ export class Ledger {
     has: (id: Hex): boolean => this.#live.get(id)?.isAdopted ?? this.rows.has(`adopted ${id}`),
   };
   readonly abandoned = new Set<Hex>();
+  /** The abandoned payment that each running call has taken for its own. It is never saved, since no call outlives the wallet. */
+  readonly takenOver = new Map<object, Hex>();
   readonly calledOff = new Map<Hex, "owner" | "wallet">();
   /** The payments that are in any set above. The others are only rows. */
   readonly #live = new Map<Hex, { outgoing: OutgoingPayment; encoded: string; isAdopted: boolean }>();

@@ -450,7 +450,6 @@ export class Payer {
     const old = this.#oldPaymentOf(judgement);
     if (old && !this.#askedBank.has(task)) return { wait: { for: "bank" } };
     if (old) return this.ledger.old.isShort ? { wait: { for: "old_receipts" } } : { refusal: heldBack(old) };
-    if ("follow" in judgement) this.setAbandoned(judgement.follow, false);
     if (!("sign" in judgement)) return judgement;
     const [draft, { drafts, bySubject, obstacle }] = [judgement.sign, plan];
     const refusal = this.#refusal(draft.payee);

@@ -198,7 +198,11 @@ export class Wallet {
   /** Signs and saves a payment without sending it, and returns its id. Later bills wait for its end, so follow it with `fate` or `cancel`. */
   async prepare(bill: Bill, waiting: Waiting = {}): Promise<Hex> {
     const task = await this.#taskFor(bill, true, waiting);
-    return this.#signing(() => this.#sign(task, waiting));
+    return this.#running(task, async () => {
+      const id = await this.#sign(task, waiting);
+      await this.#handOver(id);
+      return id;
+    });
   }
 
   /**
@@ -206,18 +210,14 @@ export class Wallet {
    * times out throws `TimedOut`. For a cancel it may throw `released`.
    */
   async fate(payment: Hex, waiting: Waiting = {}): Promise<Fate> {
-    const [id, driver] = [parseId(payment), this.#driver];
-    if (driver.ledger.held.has(id)) {
-      driver.ensureOpen();
-      waiting.signal?.throwIfAborted();
-      driver.payer.record({ sent: id });
-    }
-    return this.#follow(id, waiting);
+    const fate = await this.#send(parseId(payment), waiting);
+    await this.#handOver(fate.id);
+    return fate;
   }
 
-  /** Finishes every pending payment. */
+  /** Finishes every pending payment. The call that began one can still be repeated, and pays nothing more. */
   async resume(waiting: Waiting = {}): Promise<Fate[]> {
-    return Promise.all([...this.#driver.ledger.transfers].map(({ id }) => this.fate(id, waiting)));
+    return Promise.all([...this.#driver.ledger.transfers].map(({ id }) => this.#send(id, waiting)));
   }
 
   /** Races a payment with a cancel, and returns the payment's fate: `dead` if the cancel won, or `confirmed` if it came too late. */
@@ -226,7 +226,9 @@ export class Wallet {
     driver.ensureOpen();
     driver.payer.callOff(id, "owner");
     driver.payer.sweep(now(), false);
-    return this.#follow(id, waiting);
+    const fate = await this.#follow(id, waiting);
+    await this.#handOver(id);
+    return fate;
   }
 
   /** For a journal that was lost, or may be an old copy. It takes on all that the archives have of the account, and then reclaims. */
@@ -280,11 +282,12 @@ export class Wallet {
   /** Signs a task, and again after each death, until it has a receipt. */
   #complete(task: Task, waiting: Waiting): Promise<Paid> {
     const [driver, { payer, ledger }] = [this.#driver, this.#driver];
-    return this.#signing(async () => {
+    return this.#running(task, async () => {
       let id = await this.#sign(task, waiting);
       for (let [first, firstSentMs, giveUpMs] = [id, performance.now(), Infinity]; ; ) {
         if (ledger.held.has(id)) payer.record({ sent: id });
         const fate = await this.#follow(id, waiting, firstSentMs);
+        await this.#handOver(id);
         if (fate.verdict === "confirmed") return fate;
         // The first death starts no clock, since a history of any length may have to be read after it.
         if (id !== first) giveUpMs = Math.min(giveUpMs, performance.now() + driver.patienceMs);
@@ -311,17 +314,41 @@ export class Wallet {
     }
   }
 
+  async #send(id: Hex, waiting: Waiting): Promise<Fate> {
+    const driver = this.#driver;
+    if (driver.ledger.held.has(id)) {
+      driver.ensureOpen();
+      waiting.signal?.throwIfAborted();
+      driver.payer.record({ sent: id });
+    }
+    return this.#follow(id, waiting);
+  }
+
   async #follow(id: Hex, { signal }: Waiting, firstSentMs?: number): Promise<Fate> {
     const { payer, ledger } = this.#driver;
     const wasPending = ledger.get(id).state === "pending";
     try {
-      const fate = await this.#signing(() => until(this.#driver.fate(id, firstSentMs), signal));
-      if (ledger.abandoned.has(id)) payer.setAbandoned(id, false);
-      return fate;
+      return await this.#signing(() => until(this.#driver.fate(id, firstSentMs), signal));
     } catch (error) {
       if (wasPending) payer.setAbandoned(id, true);
       throw error === signal?.reason && signal?.reason?.name === "TimeoutError" ? new TimedOut(id) : error;
     }
+  }
+
+  /**
+   * The last step before a caller is given a payment, after which an equal bill is a new one. It takes no signal, since a call
+   * that failed from here on could not be repeated safely.
+   */
+  async #handOver(id: Hex): Promise<void> {
+    const { payer, ledger, store } = this.#driver;
+    if (!ledger.abandoned.has(id)) return;
+    payer.setAbandoned(id, false);
+    await store.saved();
+  }
+
+  /** However a call ends, a payment that it took over and was not handed is left for the next repeat. */
+  #running<T>(task: Task, work: () => Promise<T>): Promise<T> {
+    return this.#signing(work).finally(() => this.#driver.ledger.takenOver.delete(task));
   }
 
   /** Lets the wallet sign cancels for as long as `work` takes. */
