@@ -47,6 +47,25 @@ test("a journal with any byte changed, or its end zeroed, is refused and left as
   deepEqual(await visit(path), ENTRIES);
 });
 
+test("no line is acknowledged into a file that was removed or renamed over", async (t) => {
+  const renameOver = (path: string) => {
+    writeFileSync(`${path}.copy`, readFileSync(path));
+    renameSync(`${path}.copy`, path);
+  };
+  for (const lose of [renameOver, rmSync, (path: string) => renameSync(path, `${path}.moved`)]) {
+    const path = newPath(t);
+    const journal = await FileJournal.open(path);
+    try {
+      await journal.read();
+      await journal.append("first");
+      lose(path);
+      for (const line of ["second", "third"]) await rejects(journal.append(line), { code: "in_use" });
+    } finally {
+      await journal.close();
+    }
+  }
+});
+
 test("a journal of any kind with a line missing, repeated or moved is refused", async () => {
   const over = (lines: string[]) =>
     new JournalWriter<object>({

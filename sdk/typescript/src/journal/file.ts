@@ -110,6 +110,7 @@ export class FileJournal implements Journal {
     ensure(isAsLeft, "in_use", `something else has written to ${this.path}: close it, and open it again`);
     await this.file.appendFile(`${line}\n`);
     await this.file.datasync();
+    await this.#ensureInPlace();
     const before = note(this.path, this.#length);
     this.#length += Buffer.byteLength(line) + 1;
     this.#edges.push(this.#length);
@@ -124,6 +125,21 @@ export class FileJournal implements Journal {
     this.#rows.close();
     await this.file.close();
     await this.unlock();
+  }
+
+  /** A line is saved only if the next `open` will find it. */
+  async #ensureInPlace(): Promise<void> {
+    const [own, named] = await Promise.all([
+      this.file.stat({ bigint: true }),
+      stat(this.path, { bigint: true }).catch((error) => {
+        if (error.code !== "ENOENT") throw error;
+      }),
+    ]);
+    ensure(
+      named?.ino === own.ino && named.dev === own.dev,
+      "in_use",
+      `something else has removed or replaced ${this.path}: close it, and open it again`,
+    );
   }
 
   async #resume(kind: string): Promise<string | undefined> {
