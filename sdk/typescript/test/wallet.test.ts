@@ -39,6 +39,17 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
   const gateway = (index: number) => devnet.node("gateway", index).http;
   const bill = (amount: bigint, reference = "") => ({ payee, amount, reference });
 
+  test("refuses a reference or a refund's number of the wrong type, and signs nothing", async () => {
+    const wallet = await devnet.wallet(await devnet.customer());
+    const shop = await devnet.wallet(await devnet.customer());
+    const paid = await wallet.pay({ payee: shop.account, amount: 100n, reference: Buffer.from("sofa") });
+    for (const reference of [20270117, 17n, true, {}, ["sofa"], new ArrayBuffer(4), null] as never[])
+      await rejects(shop.pay({ payee, amount: 5n, reference }), { code: "malformed" });
+    for (const number of [null, "1", 1n, 1.5, Number.NaN] as never[])
+      await rejects(shop.refund(paid, { amount: 5n, number }), { code: "malformed" });
+    equal(shop.payments.length, 0);
+  });
+
   test("learns of an added bank by itself, and signs nothing for one that is not", async (t) => {
     const run = (line: string) =>
       execFileSync(TALLYLINE, line.split(" "), { cwd: devnet.dir, stdio: "ignore" });
@@ -404,6 +415,52 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
       equal(await wallet.balance(), 990n, after);
     }
   });
+
+  for (const between of ["`resume`", "a repeat that is given up"])
+    test(`knows the repeat of a payment with no reference after ${between}`, async (t) => {
+      let isOpen = false;
+      const leaving = new AbortController();
+      const gate = await liar(t, async (response, body) => {
+        leaving.abort();
+        await eventually("it may pass", () => isOpen);
+        says(200, await passOn(body))(response);
+      });
+      const [key, options] = [await devnet.customer(), { gateways: [gate], archives: [] }];
+      const lines: string[] = [];
+      let onWrite = async () => {};
+      const journal: Journal = {
+        read: async () => [...lines],
+        append: (line) => onWrite().then(() => void lines.push(line)),
+        close: async () => {},
+      };
+      let wallet = await devnet.wallet(key, { ...options, journal });
+      await wallet.balance();
+      await rejects(wallet.pay(bill(5n), leaving), { name: "AbortError" });
+      if (between === "`resume`") {
+        wallet = await wallet.close().then(() => devnet.wallet(key, { ...options, journal }));
+        isOpen = true;
+        await wallet.resume();
+      } else {
+        isOpen = true;
+        await eventually("it is paid", () => wallet.payments[0]?.state === "confirmed");
+        // The journal stalls on another bill's line until the repeat has been given up.
+        let goOn: (() => void) | undefined;
+        onWrite = () => new Promise((resolve) => (goOn = resolve));
+        const other = wallet.prepare(bill(1n, "other"));
+        await eventually("the journal stalls", () => goOn !== undefined);
+        const signal = AbortSignal.timeout(200);
+        const repeat = rejects(wallet.pay(bill(5n), { signal }));
+        await eventually("its time is up", () => signal.aborted);
+        onWrite = async () => {};
+        goOn?.();
+        await repeat;
+        await wallet.fate(await other);
+      }
+      // Only one call is the repeat.
+      const both = await Promise.all([wallet.pay(bill(5n)), wallet.pay(bill(5n))]);
+      equal(both.filter(({ id }) => id === wallet.payments[0]?.id).length, 1);
+      notEqual((await wallet.pay(bill(5n))).id, wallet.payments[0]?.id);
+    });
 
   /** A dead payment's own votes and a cancel's add up to a quorum. */
   const releaseOf = (payment: Payment, cancel: Payment) => {
