@@ -10,6 +10,8 @@ use crate::{Faults, respelling};
 /// The header is looked for in so many rows, since a title may come first.
 const HEADER_WITHIN: usize = 50;
 const DELIMITERS: [u8; 4] = *b",;\t|";
+const HIDDEN_ROW: &str =
+    "two quotation marks enclose what looks like another row, which would be lost; remove them";
 /// Without it, some spreadsheets do not take a file for UTF-8.
 pub(crate) const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
@@ -85,8 +87,11 @@ impl<'a> Sheet<'a> {
                 reader.read_byte_record(&mut cells).ok()?;
                 let columns: Vec<_> = cells.iter().take(1024).map(column_name).collect();
                 if columns.iter().filter(|it| known.contains(&it.as_str())).count() >= 2 {
+                    if hides_a_row(&cells, delimiter) {
+                        return Some(Err(format!("the header: {HIDDEN_ROW}")));
+                    }
                     let (head, body) = file.split_at(end_of_row(file, &reader));
-                    return Some(Self { titles, body, delimiter, columns, lines: line_ends(head) });
+                    return Some(Ok(Self { titles, body, delimiter, columns, lines: line_ends(head) }));
                 }
             }
             None
@@ -97,7 +102,7 @@ impl<'a> Sheet<'a> {
                 known.join(", ")
             )
         };
-        DELIMITERS.into_iter().find_map(with).ok_or_else(missing)
+        DELIMITERS.into_iter().find_map(with).ok_or_else(missing)?
     }
 
     /// The rows above the header, as if they were below it.
@@ -152,6 +157,10 @@ impl<'a> Sheet<'a> {
             } else if line_ends(text.trim_ascii()) > 0 && !has_whole_quotes(text, self.delimiter) {
                 Err("a quotation mark is not closed, so the rows after it would be lost in its cell"
                     .to_owned())
+            } else if end == self.body.len() && ends_inside_a_cell(text, self.delimiter) {
+                Err("a quotation mark is not closed, so the file may have been cut short".to_owned())
+            } else if hides_a_row(&cells, self.delimiter) {
+                Err(HIDDEN_ROW.to_owned())
             } else if !is_blank(cells.iter().skip(self.columns.len())) {
                 let delimiter = char::from(self.delimiter);
                 Err(format!(
@@ -215,6 +224,27 @@ fn has_whole_quotes(row: &[u8], delimiter: u8) -> bool {
     let pieces: Vec<_> = row.split(|&byte| byte == b'"').collect();
     let mut after_closing = pieces.iter().step_by(2).skip(1).filter_map(|piece| piece.first());
     pieces.len() % 2 == 1 && after_closing.all(|byte| [delimiter, b'\r', b'\n'].contains(byte))
+}
+
+/// Whether a row ends inside a quoted cell, which would then take in a further line. The reader accepts that silently.
+fn ends_inside_a_cell(row: &[u8], delimiter: u8) -> bool {
+    reader(&[row, b"\nmore"].concat(), delimiter).into_byte_records().count() == 1
+}
+
+/// Whether a cell of several lines has one that is itself divided into cells, with a payee among them.
+fn hides_a_row(cells: &ByteRecord, delimiter: u8) -> bool {
+    let is_line_end = |byte: &u8| b"\r\n".contains(byte);
+    (cells.iter().filter(|cell| cell.iter().any(is_line_end)))
+        .flat_map(|cell| cell.split(is_line_end))
+        .any(|line| line.contains(&delimiter) && line.split(|&byte| byte == delimiter).any(starts_as_a_payee))
+}
+
+/// Whether a cell starts as an address or an IBAN does.
+fn starts_as_a_payee(cell: &[u8]) -> bool {
+    match pasted::code(&String::from_utf8_lossy(cell)).to_ascii_lowercase().as_bytes() {
+        [b'a'..=b'z', b'a'..=b'z', b'0'..=b'9', b'0'..=b'9', ..] => true,
+        code => code.starts_with(b"tl1"),
+    }
 }
 
 fn is_blank<'a>(mut cells: impl Iterator<Item = &'a [u8]>) -> bool {

@@ -325,3 +325,19 @@ fn a_status_report_says_how_far_each_group_got() {
         assert!(xml.contains(&format!("<GrpSts>{code}<")) && xml.contains("<OrgnlCtrlSum>1234.57<"), "{xml}");
     }
 }
+
+#[test]
+fn quotation_marks_neither_shorten_a_cell_nor_hide_a_row() {
+    for file in [
+        "address,amount,reference\nANN,1,\"wage 20",
+        "address,reference,amount\nANN,wage,\"12\n",
+        "address;amount;reference;note\nANN;1;a;\"urgent\nBEN;1;b;screen 27\"\n",
+        "name;iban;amount;reference\nA;DE02;1;a\n\";DE02;1;b\n\";DE02;1;c\n",
+        "address;amount;reference;\"note\nANN;1;a;27\"\nBEN;1;b;\n",
+    ] {
+        assert!(read(file).map(drop).expect_err(file).contains("quotation mark"), "{file}");
+    }
+    for note in ["screen 27\"", "\"27\"\"\"", "\"Big\" Ben", "\"1 High St\nLeeds, Yorkshire, England, UK\""] {
+        read(&format!("address,amount,reference,note\nANN,1,a,{note}")).expect(note);
+    }
+}
