@@ -36,6 +36,15 @@ pub fn day(date: &str) -> Result<Range<Timestamp>, String> {
     day.ok_or_else(|| format!("{} is not a date such as 2027-01-31", quoted(date)))
 }
 
+/// The [`day`] of an XML date or time. A time with an offset may fall on another day here than the one that it spells.
+pub(crate) fn day_of(text: &str) -> Result<Range<Timestamp>, String> {
+    match text.parse::<jiff::Timestamp>() {
+        Ok(time) => day(&time.to_zoned(TimeZone::system()).date().to_string()),
+        Err(_) if text.contains('T') => day(text),
+        Err(_) => day(text.get(..10).unwrap_or(text)),
+    }
+}
+
 /// A whole [`day`], or one moment: microseconds since 1970, or a time such as `2027-01-31 16:00` or `2027-01-31T16:00:00+01:00`.
 pub fn span(text: &str) -> Result<Range<Timestamp>, String> {
     let text = text.trim();

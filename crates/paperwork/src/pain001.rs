@@ -218,7 +218,8 @@ impl Group {
             Ok(debtor) if debtor != payer => {
                 return Err(format!("it is to be paid from {debtor}, which is not this wallet"));
             }
-            Err(_) if self.dbtr_acct != first.dbtr_acct => {
+            Ok(_) if first.dbtr_acct.account(directory).is_ok() => {}
+            _ if self.dbtr_acct != first.dbtr_acct => {
                 return Err(
                     "its DbtrAcct is not that of the first PmtInf, and a batch is paid from one account"
                         .to_owned(),
@@ -228,7 +229,7 @@ impl Group {
         }
         let When { text, dt, dt_tm } = &self.reqd_exctn_dt;
         let date = dt.as_ref().or(dt_tm.as_ref()).or(text.as_ref()).map_or("", |date| date.trim());
-        if dates::day(date.get(..10).unwrap_or(date))?.start > now {
+        if dates::day_of(date)?.start > now {
             return Err(format!(
                 "its ReqdExctnDt is {}, and payments are made at once; run it on that day",
                 quoted(date)

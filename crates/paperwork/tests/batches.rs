@@ -341,3 +341,30 @@ fn quotation_marks_neither_shorten_a_cell_nor_hide_a_row() {
         read(&format!("address,amount,reference,note\nANN,1,a,{note}")).expect(note);
     }
 }
+
+#[test]
+fn a_message_has_one_debtor_in_whichever_order() {
+    let xml = pain001().replace(">2<", ">4<").replace("1234.57", "2469.14");
+    let group = &xml[xml.find("<PmtInf>").unwrap()..xml.find("</CstmrCdtTrfInitn>").unwrap()];
+    let own = format!("DE98</IBAN></Id><Prxy><Id>{}</Id></Prxy>", accounts()[0]);
+    let second = group.replace("<EndToEndId>", "<EndToEndId>second ");
+    let ours = second.replace("DE99</IBAN></Id>", &own);
+    for groups in [[group, &ours], [&ours, group]] {
+        assert!(read(&xml.replace(group, &groups.concat())).map(drop).unwrap_err().contains("one account"));
+    }
+    read(&xml.replace(group, &[group, &second].concat())).unwrap();
+}
+
+#[test]
+fn a_time_of_execution_counts_by_its_local_day() {
+    let midnight = dates::day(&dates::date(NOW)).unwrap().end.0 as i64;
+    for hours in [-12, 0, 14] {
+        for (micros, is_due) in [(midnight, false), (midnight - 1_000_000, true)] {
+            let time = jiff::Timestamp::from_microsecond(micros)
+                .unwrap()
+                .display_with_offset(jiff::tz::offset(hours));
+            let xml = pain001().replace("<Dt>2027-01-01</Dt>", &format!("<DtTm>{time}</DtTm>"));
+            assert_eq!(read(&xml).is_ok(), is_due, "{time}");
+        }
+    }
+}
