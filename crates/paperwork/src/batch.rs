@@ -1,7 +1,7 @@
 //! A file of payments to make.
 
 use foldhash::HashMap;
-use tallyline_protocol::{Account, Currency, Reference, Timestamp, pasted};
+use tallyline_protocol::{Account, Currency, Reference, Timestamp, appearance, pasted};
 
 use crate::pain001::{self, Origin};
 use crate::sheet::{Row, Sheet};
@@ -41,7 +41,8 @@ impl Batch {
         }
         let (mut faults, mut bills) = (Faults::default(), HashMap::default());
         for it in &batch.transfers {
-            if let Some(earlier) = bills.insert((it.payee, it.reference.appearance()), it) {
+            let name = appearance(respelling::unmarked(&String::from_utf8_lossy(it.reference.as_bytes())));
+            if let Some(earlier) = bills.insert((it.payee, name), it) {
                 let (place, earlier) = (batch.place(it), batch.place(earlier));
                 faults.add(format_args!("{place}: it has the payee and reference of {earlier}, so only one would be paid; give each its own reference"));
             }
@@ -49,10 +50,15 @@ impl Batch {
         faults.check().map(|()| batch)
     }
 
-    /// The date that a spreadsheet may have turned into a transfer's reference, such as `2027-01-05` for `46392`.
-    pub fn date_behind(&self, transfer: &Transfer) -> Option<Reference> {
-        let text = transfer.reference.as_text().filter(|_| self.origin.is_none())?;
-        Reference::new(respelling::date_of_serial(text)?.as_bytes())
+    /// The references that a spreadsheet may have turned into a transfer's, such as `2027-01-05` for `46392`, or `'1001` for
+    /// `1001` and the reverse. A transfer is not new if one of them has a payment.
+    pub fn other_spellings(&self, transfer: &Transfer) -> Vec<Reference> {
+        let Some(text) = transfer.reference.as_text().filter(|_| self.origin.is_none()) else {
+            return Vec::new();
+        };
+        let spellings =
+            respelling::marked_otherwise(text).chain(respelling::date_of_serial(respelling::unmarked(text)));
+        spellings.filter_map(|it| Reference::new(it.as_bytes())).collect()
     }
 
     /// Where a transfer is in the file, for a message.

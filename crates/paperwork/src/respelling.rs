@@ -27,7 +27,7 @@ pub(crate) fn is_a_value(text: &str) -> bool {
 /// Fails if a spreadsheet has probably rewritten this reference, or could do so and leave no sign.
 pub(crate) fn check(text: &str) -> Result<(), String> {
     let is_rounded = text.contains("E+") && text.replace(',', ".").parse::<f64>().is_ok();
-    let why = if is_rounded || is_local_date(text) {
+    let why = if is_rounded || has_lost_digits(text) || is_local_date(text) {
         "is what a spreadsheet makes of a number or a date, so it may have been paid under its old spelling; put that back, or if it is new"
     } else if may_lose_a_part(text) {
         "is a number that a spreadsheet may shorten, and it would then be paid again; to keep it as text"
@@ -35,6 +35,28 @@ pub(crate) fn check(text: &str) -> Result<(), String> {
         return Ok(());
     };
     Err(format!("the reference {} {why}, add a word", quoted(text)))
+}
+
+/// A reference without what keeps it as text in a spreadsheet: `0042` for `'0042` or `="0042"`.
+pub(crate) fn unmarked(text: &str) -> &str {
+    let text = text.trim_start_matches('\'');
+    text.strip_prefix("=\"").and_then(|rest| rest.strip_suffix('"')).unwrap_or(text).trim()
+}
+
+/// The same reference with each other mark of text, or with none. A mark hides leading zeros from the wallet's check for
+/// look-alikes, so a number also comes without them.
+pub(crate) fn marked_otherwise(text: &str) -> impl Iterator<Item = String> {
+    let bare = unmarked(text);
+    let short = Some(bare.trim_start_matches('0')).filter(|&short| is_digits(bare) && short != bare);
+    (std::iter::once(bare).chain(short).filter(|it| !it.is_empty()))
+        .flat_map(|it| [it.to_owned(), format!("'{it}"), format!("=\"{it}\"")])
+        .filter(move |it| it != text)
+}
+
+/// Such as `2100000000031390000`. A spreadsheet keeps 15 digits of a number, and writes zeros for the rest.
+fn has_lost_digits(text: &str) -> bool {
+    let rest = text.trim_start_matches('0').get(15..).unwrap_or_default();
+    is_digits(text) && !rest.is_empty() && rest.bytes().all(|digit| digit == b'0')
 }
 
 /// The date, as ISO writes it, that a spreadsheet saves as this number if its cell has lost its format.

@@ -368,3 +368,15 @@ fn a_time_of_execution_counts_by_its_local_day() {
         }
     }
 }
+
+#[test]
+fn a_rounded_reference_is_refused_and_a_mark_of_text_makes_no_new_bill() {
+    let with = |rows: &str| read(&format!("address;amount;reference\nANN;1;{rows}")).map(drop);
+    assert!(with("2100000000031390000").unwrap_err().contains("a spreadsheet"));
+    for text in ["2100000000031394714", "'2100000000031390000", "0000210000000003000"] {
+        with(text).expect(text);
+    }
+    for marked in ["'1001", "=\"1001\""] {
+        assert!(with(&format!("1001\nANN;1;{marked}")).unwrap_err().contains("of row 2"));
+    }
+}

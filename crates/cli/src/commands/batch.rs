@@ -74,30 +74,29 @@ pub async fn run(paying: &Paying, files: Files, within: Option<Duration>) -> Res
 impl Payroll<'_> {
     /// Fails unless the wallet can pay every bill that it has not paid.
     async fn check(&mut self, path: &Path) -> Result<()> {
-        let (wallet, currency) = (self.wallet, self.wallet.network().currency());
+        let (wallet, batch, currency) = (self.wallet, self.batch, self.wallet.network().currency());
         // A bank that is down stops no batch that the saved allowance covers.
         let refreshed = wallet.refresh().await;
         let (balance, mut faults, mut due) = (wallet.balance(), Faults::default(), 0);
         let parts = stream::iter(self.batch.transfers.chunks(CHECKED_TOGETHER)).map(|transfers| async move {
             let bills =
                 Vec::from_iter(transfers.iter().map(|it| Bill::new(it.payee, it.amount, it.reference)));
-            (transfers, wallet.foresee(&bills).await)
+            let foreseen = wallet.foresee(&bills).await?;
+            let new = transfers.iter().zip(&foreseen).filter(|(_, known)| matches!(known, Ok(None)));
+            let respelled = respelled(wallet, batch, new.map(|(transfer, _)| transfer).collect()).await?;
+            Ok::<_, Error>((transfers, foreseen, respelled))
         });
         let mut parts = parts.buffered(CHECKED_AT_ONCE);
-        while let Some((transfers, foreseen)) = parts.next().await {
-            for (transfer, foreseen) in transfers.iter().zip(foreseen?) {
+        while let Some(part) = parts.next().await {
+            let (transfers, foreseen, respelled) = part?;
+            respelled.iter().for_each(|fault| faults.add(fault));
+            for (transfer, foreseen) in transfers.iter().zip(foreseen) {
                 let known = foreseen
                     .inspect_err(|why| faults.add(format_args!("{}: {why}", self.batch.place(transfer))));
                 self.statuses.push(match known {
                     Ok(Some((id, PaymentState::Confirmed))) => Status::PaidBefore(id),
                     Ok(Some((id, _))) => Status::Pending(id),
                     _ => {
-                        if let Some(date) = self.batch.date_behind(transfer)
-                            && !wallet.payments_for(transfer.payee, date)?.is_empty()
-                        {
-                            let (place, number) = (self.batch.place(transfer), transfer.reference);
-                            faults.add(format_args!("{place}: the reference \"{number}\" is a spreadsheet's number for \"{date}\", which has a payment; put that back, or if it is new, add a word"));
-                        }
                         due += u128::from(transfer.amount.0);
                         Status::NotSigned(String::new())
                     }
@@ -196,6 +195,30 @@ impl Files {
             format!("{} was not written; run the batch again, which pays nothing twice", path.display())
         })
     }
+}
+
+/// A fault for each of these transfers that has a payment under another spelling. The wallet would pay each as it stands, so
+/// any other answer for a spelling comes from an earlier payment.
+async fn respelled(wallet: &Wallet, batch: &Batch, new: Vec<&Transfer>) -> Result<Vec<String>, Error> {
+    let (mut transfers, mut bills) = (Vec::new(), Vec::new());
+    for transfer in new {
+        for spelling in batch.other_spellings(transfer) {
+            transfers.push(transfer);
+            bills.push(Bill::new(transfer.payee, transfer.amount, spelling));
+        }
+    }
+    if bills.is_empty() {
+        return Ok(Vec::new());
+    }
+    let foreseen = wallet.foresee(&bills).await?;
+    let fault = |at: usize| {
+        let (place, text, other) = (batch.place(transfers[at]), transfers[at].reference, bills[at].reference);
+        let what = if text.as_bytes().iter().all(u8::is_ascii_digit) { "number" } else { "spelling" };
+        format!(
+            "{place}: the reference \"{text}\" is a spreadsheet's {what} for \"{other}\", which has a payment; put that back, or if it is new, add a word"
+        )
+    };
+    Ok((0..bills.len()).filter(|&at| !matches!(foreseen[at], Ok(None))).map(fault).collect())
 }
 
 fn status(network: &Network, error: Error) -> Status {
