@@ -325,3 +325,58 @@ fn a_status_report_says_how_far_each_group_got() {
         assert!(xml.contains(&format!("<GrpSts>{code}<")) && xml.contains("<OrgnlCtrlSum>1234.57<"), "{xml}");
     }
 }
+
+#[test]
+fn quotation_marks_neither_shorten_a_cell_nor_hide_a_row() {
+    for file in [
+        "address,amount,reference\nANN,1,\"wage 20",
+        "address,reference,amount\nANN,wage,\"12\n",
+        "address;amount;reference;note\nANN;1;a;\"urgent\nBEN;1;b;screen 27\"\n",
+        "name;iban;amount;reference\nA;DE02;1;a\n\";DE02;1;b\n\";DE02;1;c\n",
+        "address;amount;reference;\"note\nANN;1;a;27\"\nBEN;1;b;\n",
+    ] {
+        assert!(read(file).map(drop).expect_err(file).contains("quotation mark"), "{file}");
+    }
+    for note in ["screen 27\"", "\"27\"\"\"", "\"Big\" Ben", "\"1 High St\nLeeds, Yorkshire, England, UK\""] {
+        read(&format!("address,amount,reference,note\nANN,1,a,{note}")).expect(note);
+    }
+}
+
+#[test]
+fn a_message_has_one_debtor_in_whichever_order() {
+    let xml = pain001().replace(">2<", ">4<").replace("1234.57", "2469.14");
+    let group = &xml[xml.find("<PmtInf>").unwrap()..xml.find("</CstmrCdtTrfInitn>").unwrap()];
+    let own = format!("DE98</IBAN></Id><Prxy><Id>{}</Id></Prxy>", accounts()[0]);
+    let second = group.replace("<EndToEndId>", "<EndToEndId>second ");
+    let ours = second.replace("DE99</IBAN></Id>", &own);
+    for groups in [[group, &ours], [&ours, group]] {
+        assert!(read(&xml.replace(group, &groups.concat())).map(drop).unwrap_err().contains("one account"));
+    }
+    read(&xml.replace(group, &[group, &second].concat())).unwrap();
+}
+
+#[test]
+fn a_time_of_execution_counts_by_its_local_day() {
+    let midnight = dates::day(&dates::date(NOW)).unwrap().end.0 as i64;
+    for hours in [-12, 0, 14] {
+        for (micros, is_due) in [(midnight, false), (midnight - 1_000_000, true)] {
+            let time = jiff::Timestamp::from_microsecond(micros)
+                .unwrap()
+                .display_with_offset(jiff::tz::offset(hours));
+            let xml = pain001().replace("<Dt>2027-01-01</Dt>", &format!("<DtTm>{time}</DtTm>"));
+            assert_eq!(read(&xml).is_ok(), is_due, "{time}");
+        }
+    }
+}
+
+#[test]
+fn a_rounded_reference_is_refused_and_a_mark_of_text_makes_no_new_bill() {
+    let with = |rows: &str| read(&format!("address;amount;reference\nANN;1;{rows}")).map(drop);
+    assert!(with("2100000000031390000").unwrap_err().contains("a spreadsheet"));
+    for text in ["2100000000031394714", "'2100000000031390000", "0000210000000003000"] {
+        with(text).expect(text);
+    }
+    for marked in ["'1001", "=\"1001\""] {
+        assert!(with(&format!("1001\nANN;1;{marked}")).unwrap_err().contains("of row 2"));
+    }
+}
