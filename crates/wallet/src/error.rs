@@ -46,6 +46,8 @@ pub enum Error {
     NoWallet,
     #[error("the till has no request with this reference")]
     UnknownRequest,
+    #[error("the sale is not given up, since too few archives have shown whether it was paid; retry later")]
+    MayBePaid,
     #[error("the bank gave no allowance: {0}")]
     Bank(#[source] CallError),
     #[error("the network file gives no address for the account's bank")]
@@ -122,7 +124,7 @@ impl Error {
             Self::Declined(declined) => declined.retry(),
             Self::Bank(CallError::Refused(problem)) if !problem.retry => Retry::No,
             Self::Bank(_) | Self::NotKnownOpen(_) | Self::Archive(_) | Self::InUse(_) => Retry::Later,
-            Self::BankUnchecked(_) | Self::DailyLimit { .. } => Retry::Later,
+            Self::BankUnchecked(_) | Self::DailyLimit { .. } | Self::MayBePaid => Retry::Later,
             Self::TimedOut { .. } | Self::NotCredited(_) | Self::NoReceipt(_) => Retry::Later,
             _ => Retry::No,
         }

@@ -88,6 +88,8 @@ pub(super) struct Question<'a> {
     pub secret: &'a [u8; 32],
     /// Whether to ask if the request has expired.
     pub is_over: bool,
+    /// An archive's answer counts only once it has all of the order's payments up to this time.
+    pub up_to: Timestamp,
     pub patience: Duration,
 }
 
@@ -222,7 +224,7 @@ impl Visit<'_> {
 
     async fn find_order(
         &self,
-        Question { request, order, secret, .. }: &Question<'_>,
+        Question { request, order, secret, up_to, .. }: &Question<'_>,
     ) -> Result<(), CallError> {
         let PaymentRequest { payee, amount, reference, .. } = request;
         let stem = RequestReference::parse(reference).expect("the till made the request").stem;
@@ -232,18 +234,25 @@ impl Visit<'_> {
                 && RequestReference::parse(&it.reference).is_some_and(|it| it.stem == stem)
         };
         let search = format!("label={}&payee={payee}&amount={amount}", hex::encode(stem));
-        let (found, _) = self.find(&search, order, is_right).await?;
-        self.find_returns_of_all(found, order).await
+        let mut backoff = Backoff::new();
+        loop {
+            let (found, caught_up_to) = self.find(&search, order, is_right).await?;
+            if !found.is_empty() || caught_up_to >= *up_to {
+                return self.find_returns_of_all(found, order).await;
+            }
+            backoff.wait().await;
+        }
     }
 
     /// The same for a request of format 1, and whether the archive has come as far as the question needs. No archive signs for such
     /// a request. Its word will do, since the till shows whatever is confirmed after all as unrequested.
     async fn find_old(
         &self,
-        Question { request, order, is_over, .. }: &Question<'_>,
+        Question { request, order, is_over, up_to, .. }: &Question<'_>,
     ) -> Result<bool, CallError> {
         let (found, caught_up_to) = self.find_named(request, order).await?;
-        self.find_returns_of_all(found, order).await.map(|()| !is_over || caught_up_to > request.expires_at)
+        self.find_returns_of_all(found, order).await?;
+        Ok(caught_up_to >= *up_to && (!is_over || caught_up_to > request.expires_at))
     }
 
     /// What shows whether the order was paid under a request of format 1 that this till lacks.

@@ -186,10 +186,21 @@ impl Requests {
         Ok(self.read(latest.ok_or(Error::UnknownRequest)?).await?.0)
     }
 
-    /// Gives up a request's sale, durably, and returns [`RequestState::GivenUp`]. If the till knows it to be paid, it returns
-    /// that, and changes nothing. Only this till knows, so ask no other about the same label.
+    /// Gives up a request's sale, durably, and returns [`RequestState::GivenUp`]. If it has ended otherwise, it returns
+    /// how, and changes nothing. Only this till knows, so ask no other about the same label.
+    ///
+    /// A till cannot tell a restart from an old disk, which may have forgotten a payment. So this fails with
+    /// [`Error::MayBePaid`] unless a majority of the archives answers, and has caught up to when the till started.
     pub async fn give_up(&self, reference: Reference) -> Result<RequestState, Error> {
-        let (request, _) = self.read(reference).await?;
+        let (request, order) = self.read(reference).await?;
+        let (state, verdict) = match order.state(&request) {
+            RequestState::Open => self.learn(request, &order, false, self.started_at, PATIENCE).await?,
+            ended => return Ok(ended),
+        };
+        if state != RequestState::Open {
+            return Ok(state);
+        }
+        verdict.map_err(|_| Error::MayBePaid)?;
         let give_up = |order: &mut Order| {
             order.give_up();
             Ok(())
@@ -333,11 +344,26 @@ impl Requests {
     }
 
     async fn ask(&self, reference: Reference, patience: Duration) -> Result<RequestState, Error> {
-        let ((request, order), secret) = (self.read(reference).await?, self.secret().await?);
+        let (request, order) = self.read(reference).await?;
         let is_over = order.state(&request) == RequestState::Open && SystemClock.now() >= request.expires_at;
         // Before the expiry, wait only briefly: there is nearly always no news, and a customer is waiting.
         let patience = if is_over { patience } else { PROMISED };
-        let question = Question { request: &request, order: &order, secret: &secret, is_over, patience };
+        let (state, verdict) = self.learn(request, &order, is_over, Timestamp(0), patience).await?;
+        self.report(reference, verdict.err().filter(|_| is_over && state == RequestState::Open));
+        Ok(state)
+    }
+
+    /// Puts a [`Question`] to the archives, and saves what they show. Returns the new state and their [verdict](Findings::verdict).
+    async fn learn(
+        &self,
+        request: PaymentRequest,
+        order: &Order,
+        is_over: bool,
+        up_to: Timestamp,
+        patience: Duration,
+    ) -> Result<(RequestState, Result<bool, Holdup>), Error> {
+        let (reference, secret) = (request.reference, self.secret().await?);
+        let question = Question { request: &request, order, secret: &secret, is_over, up_to, patience };
         let Findings { payments, verdict } = self.archives.ask(&question).await;
         let learn = move |order: &mut Order| {
             let shown =
@@ -361,9 +387,7 @@ impl Requests {
             }
             Ok(())
         };
-        let state = self.files.orders.update(&key(&reference)?, learn).await?.state(&request);
-        self.report(reference, verdict.err().filter(|_| is_over && state == RequestState::Open));
-        Ok(state)
+        Ok((self.files.orders.update(&key(&reference)?, learn).await?.state(&request), verdict))
     }
 
     fn report(&self, reference: Reference, holdup: Option<Holdup>) {

@@ -131,8 +131,8 @@ pub async fn show(
 
 /// Gives a sale up. If the customer pays it all the same, the till pays that back.
 #[utoipa::path(delete, path = "/v1/sales/{label}", params(("label" = String, Path)), responses(
-    (status = 200, description = "The sale is given up", body = Sale),
-    (status = "default", description = "`already_paid`, with the `payment` to refund, or `unknown_sale`", body = Problem, content_type = "application/problem+json"),
+    (status = 200, description = "The sale is given up, or had expired", body = Sale),
+    (status = "default", description = "`already_paid`, with the `payment` to refund, `unavailable` if too few archives answer, or `unknown_sale`", body = Problem, content_type = "application/problem+json"),
 ))]
 pub async fn give_up(State(shop): Shared, Path(label): Path<String>) -> Result<Json<Sale>, Problem> {
     let give_up = async {
