@@ -1,5 +1,6 @@
 //! Finding out what one received payment is to a till, and how much of it has gone back.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
@@ -101,6 +102,13 @@ impl Requests {
             Box::pin(self.archives.returns(id, patience)).await
         };
         let mut judgement = self.judge_by(order.filter(|_| has_none), id, terms, found, is_whole).await?;
+        if judgement.disposition == Disposition::Duplicate {
+            let _turn = OptionFuture::from(company.map(|it| it.questions.acquire())).await;
+            let is_checked = Box::pin(self.check_kept(&mut judgement, id, terms, patience)).await?;
+            if !is_checked && judgement.returned < Some(terms.amount) {
+                return Ok(None);
+            }
+        }
         if judgement.disposition == Disposition::Paid && !is_since_start && !is_heard {
             return Ok(None);
         }
@@ -108,6 +116,28 @@ impl Requests {
             judgement.disposition = Disposition::Doubtful;
         }
         Ok(Some(judgement))
+    }
+
+    /// A payment is a duplicate only of one that the shop has kept, and a refund or another till may have returned that. This asks,
+    /// and judges again, until the judgement rests on a payment that was asked about. Returns false if no archive answered for it.
+    pub(super) async fn check_kept(
+        &self,
+        judgement: &mut Judgement,
+        id: PaymentId,
+        terms: Terms,
+        patience: Duration,
+    ) -> Result<bool, Error> {
+        let mut asked = BTreeMap::new();
+        while let Some(kept) = judgement.owed.as_ref().and_then(|it| it.first()) {
+            let kept = kept.id(self.inquirer.network());
+            if let Some(&is_heard) = asked.get(&kept) {
+                return Ok(is_heard);
+            }
+            let Returns { found, is_heard, .. } = self.archives.returns(kept, patience).await;
+            asked.insert(kept, is_heard);
+            *judgement = self.judge(id, terms, found, judgement.returned.is_some()).await?;
+        }
+        Ok(true)
     }
 
     /// Judges a payment by its order and these pay-backs, which are all that it has if `is_whole`. It asks nobody.

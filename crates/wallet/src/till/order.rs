@@ -35,8 +35,8 @@ pub enum Disposition {
     /// It names no request, and the bank does not pay it back.
     Unrequested,
     /// It may have gone back. Deliver nothing for it, and ask again later. Either it names no request, and the bank has not
-    /// ruled out that it came before the account was opened; or it was made before the till started, and no archive says
-    /// whether it was a duplicate. [`Takings`](super::Takings) waits for an archive instead.
+    /// ruled out that it came before the account was opened; or it was made before the till started or after another for
+    /// its order, and no archive says whether it is a duplicate. [`Takings`](super::Takings) waits for an archive instead.
     Doubtful,
     /// It pays the order that it names. Deliver once for each label.
     Paid,

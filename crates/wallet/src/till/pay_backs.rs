@@ -29,14 +29,15 @@ impl PayBacks {
         receipt: impl FnOnce() -> Result<Proven, Error>,
     ) -> Result<(), Error> {
         let Terms { payer, payee, amount, .. } = terms;
-        let judgement = self.requests.judge(id, terms, Vec::new(), false).await?;
-        let Some(kept) = judgement.owed else { return Ok(()) };
-        // Another till may have returned this payment, or the one that this till takes for the sale.
-        let mut returns = Vec::new();
-        for id in kept.iter().map(|terms| terms.id(self.inquirer.network())).chain([id]).collect::<Vec<_>>() {
-            returns.extend(self.requests.archives.returns(id, PROMISED).await.found);
+        if self.requests.judge(id, terms, Vec::new(), false).await?.owed.is_none() {
+            return Ok(());
         }
-        let Judgement { owed, returned, .. } = self.requests.judge(id, terms, returns, false).await?;
+        // Another till may have returned this payment, or the one that this till takes for the sale.
+        let returns = self.requests.archives.returns(id, PROMISED).await.found;
+        let mut judgement = self.requests.judge(id, terms, returns, false).await?;
+        // No archive need answer, since the wallet checks what is kept before it signs.
+        self.requests.check_kept(&mut judgement, id, terms, PROMISED).await?;
+        let Judgement { owed, returned, .. } = judgement;
         let Some(while_kept) = owed.filter(|_| returned < Some(amount)) else { return Ok(()) };
         let paid = &receipt()?.paid(self.inquirer.network());
         // Check the credit and the banks first. The wallet would do so too, but need not be opened if they fail.

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use axum::Json;
 use axum::routing::get;
 use parking_lot::Mutex;
-use tallyline_protocol::{Expiry, PayBack, PaymentRequest, RequestReference, Stamp};
+use tallyline_protocol::{Expiry, PayBack, PaymentRequest, RequestReference, Stamp, Timestamp};
 use tallyline_service::api::archive::{self, Awaited, History, Proof};
 use tallyline_service::{Clock, SystemClock};
 use tallyline_wallet::{Disposition, Holdup, Paid, RequestState, Requests};
@@ -28,6 +28,8 @@ struct Shown {
     delay: Duration,
     /// How many receipts it has been asked for.
     fetched: usize,
+    /// Whether its lists end before any till started.
+    lags: bool,
 }
 
 /// Wallet 0's till, with three archives that are down until they are told otherwise.
@@ -49,7 +51,8 @@ fn archive_routes(sample: &Sample, index: usize, shown: &Arc<Mutex<Shown>>) -> R
         let (shown, at) = (listed.lock(), query.get("cursor").map_or(0, |it| it.parse().unwrap()));
         let payments = Vec::from_iter(shown.receipts.get(at).map(|it| disks::status(&own, it.payment())));
         let next = (at + 1 < shown.receipts.len()).then(|| (at + 1).to_string());
-        up(&shown).map(|()| Json(History { payments, next, caught_up_to: Sample::EPOCH, horizon: None }))
+        let caught_up_to = if shown.lags { Timestamp(0) } else { SystemClock.now() };
+        up(&shown).map(|()| Json(History { payments, next, caught_up_to, horizon: None }))
     };
     let (network, held) = (sample.network.clone(), shown.clone());
     let receipt = async move |axum::extract::Path(id): axum::extract::Path<String>| {
@@ -345,6 +348,37 @@ async fn a_sale_does_not_expire_when_a_snapshot_and_one_archive_hide_it() {
     assert!(shop.requests().pay_back(&sale).await.unwrap().is_none());
 }
 
+#[tokio::test]
+async fn a_snapshot_gives_up_no_sale_that_was_paid() {
+    let shop = Shop::new().await;
+    let (request, unpaid) = (shop.open(LONG).await, shop.requests().open(PRICE, "cake", LONG).await.unwrap());
+    let (put_back, sale) = (shop.snapshot(), shop.pay(1, &request, right));
+    shop.take(&[&sale]).await;
+    put_back();
+    let give_up = async |it: &PaymentRequest| shop.requests().give_up(it.reference).await;
+    shop.show(0..1, &[]);
+    assert_eq!(give_up(&request).await.unwrap_err().retry(), tallyline_protocol::Retry::Later);
+    shop.show(1..2, &[]);
+    shop.archives[1].lock().lags = true;
+    assert!(give_up(&request).await.is_err());
+    shop.show(1..2, &[&sale]);
+    until(async || give_up(&request).await.ok() == Some(paid_by(&sale))).await;
+    until(async || give_up(&unpaid).await.ok() == Some(RequestState::GivenUp)).await;
+    shop.take(&[&sale]).await;
+    shop.assert_paid_back(&[]);
+    shop.archives.iter().for_each(|it| it.lock().is_up = false);
+    assert_eq!(give_up(&unpaid).await.unwrap(), RequestState::GivenUp);
+}
+
+#[tokio::test]
+async fn a_sale_that_has_expired_stays_so_when_it_is_given_up() {
+    let shop = Shop::new().await;
+    let (requests, request) = (shop.requests(), shop.open(Duration::ZERO).await);
+    shop.show(0..3, &[]);
+    assert_eq!(requests.outcome(request.reference).await.unwrap(), RequestState::Expired);
+    assert_eq!(requests.give_up(request.reference).await.unwrap(), RequestState::Expired);
+}
+
 /// The second request really has expired unpaid, but the first paid the order.
 #[tokio::test]
 async fn a_paid_order_that_a_backup_lacks_is_paid_when_it_is_opened_again() {
@@ -469,6 +503,25 @@ async fn a_snapshot_that_reaches_no_archive_calls_no_earlier_payment_the_sale() 
     shop.show(0..1, &[]);
     assert_eq!(timeout(PATIENCE, till.next()).await.unwrap().unwrap().disposition, Disposition::Duplicate);
     assert_eq!(shop.state(&request).await, paid_by(&sale));
+}
+
+/// The first has gone back as another till's duplicate, or by the merchant's refund.
+#[tokio::test]
+async fn a_payment_is_no_duplicate_of_one_that_has_gone_back() {
+    for number in [PayBack::AUTOMATIC, 1] {
+        let shop = Shop::new().await;
+        let (requests, request) = (shop.requests(), shop.open(LONG).await);
+        let [first, second] = [1, 2].map(|payer| shop.just_confirmed(shop.pay(payer, &request, right)));
+        assert_eq!(requests.disposition(&first).await.unwrap(), Disposition::Paid);
+        let refund = tallyline_wallet::Refund { amount: None, number: Some(number) };
+        shop.wallet.receipt(shop.wallet.begin_refund(&first, refund).await.unwrap()).await.unwrap();
+        assert_eq!(requests.disposition(&second).await.unwrap(), Disposition::Doubtful);
+        shop.show(0..3, &[&first, &second]);
+        until(async || requests.disposition(&second).await.unwrap() != Disposition::Doubtful).await;
+        assert_eq!(requests.disposition(&second).await.unwrap(), Disposition::Paid);
+        shop.take(&[&first, &second]).await;
+        shop.assert_paid_back(&[&first]);
+    }
 }
 
 #[tokio::test]

@@ -42,11 +42,15 @@ pub(super) async fn accept(common: &CommonArgs, file: &Path, patience: Duration)
     let (id, terms) = (paid.confirmation.id(), &paid.receipt.payment().terms);
     let (mut json, requests) = (describe(id, terms), tills::requests(&common.location, &network)?);
     let disposition = requests.disposition(&paid).await?;
-    let is_paid = matches!(requests.known_state(terms.reference).await, Ok(RequestState::Paid(_)));
+    let state = requests.known_state(terms.reference).await.ok();
     let (pays_request, remark) = match disposition {
-        Disposition::Doubtful if is_paid => (
+        Disposition::Doubtful if state == Some(RequestState::Paid(id)) => (
             Some(true),
             "\n  That request is paid, so deliver once for it. No archive says whether this payment is the one that the shop has kept.",
+        ),
+        Disposition::Doubtful if matches!(state, Some(RequestState::Paid(_))) => (
+            Some(false),
+            "\n  Another payment has paid that request. No archive says whether the shop has kept that one.",
         ),
         Disposition::Unrequested | Disposition::Doubtful => (None, ""),
         Disposition::Paid => (Some(true), "\n  It pays that request."),
