@@ -45,7 +45,7 @@ pub async fn run(bank: Arc<Bank>, config: Config) -> Result<Infallible> {
     // The file goes first, since it may say that these were made in format 1.
     carry_out(&bank, requests).await?;
     bank.tell(|writer| {
-        writer.has_opened = true;
+        writer.teller.handle_opened();
         Ok(())
     })?;
     std::future::pending().await

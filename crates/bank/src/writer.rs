@@ -34,8 +34,6 @@ pub struct Writer {
     pub journal: Journal,
     /// Who waits for the answer to each request.
     pub callers: HashMap<Ticket, oneshot::Sender<Result<(), Refused>>>,
-    /// Whether the config's opening orders have been carried out.
-    pub has_opened: bool,
     pub status: watch::Sender<Status>,
     pub directory: Arc<Directory>,
     pub began: Instant,
@@ -144,8 +142,8 @@ impl Writer {
             incomplete: monitor
                 .gauge("bank_incomplete", "1 while the bank waits for its operator after a skip"),
         };
-        let (callers, has_opened, status) = Default::default();
-        Self { teller, journal, callers, has_opened, status, directory, began: Instant::now(), metrics }
+        let (callers, status) = Default::default();
+        Self { teller, journal, callers, status, directory, began: Instant::now(), metrics }
     }
 
     pub fn now(&self) -> Now {
@@ -195,7 +193,7 @@ impl Writer {
         let restore = overview.restore.map(|point| point.0);
         self.status.send_replace(Status {
             phase: self.teller.phase(),
-            has_opened: self.has_opened,
+            has_opened: self.teller.has_opened(),
             has_accounts: overview.accounts > 0,
             calendar,
             recovery: Recovery { restore, missing_accounts: 0, waiting_orders: self.callers.len() },

@@ -58,6 +58,7 @@ pub struct Teller<R> {
     /// The desks that have news.
     stirred: BTreeSet<PublicKey>,
     pay_backs: PayBacks,
+    has_opened: bool,
     tickets: u64,
     review_at: Timestamp,
 }
@@ -104,9 +105,20 @@ impl<R: Rows> Teller<R> {
             desks: BTreeMap::new(),
             stirred: BTreeSet::new(),
             pay_backs: PayBacks::new(pays_back),
+            has_opened: false,
             tickets: 0,
             review_at: Timestamp::ZERO,
         }
+    }
+
+    /// The bank's opening orders have all been carried out, so an account that the books lack was never opened.
+    pub fn handle_opened(&mut self) {
+        self.has_opened = true;
+    }
+
+    /// Whether [`Self::handle_opened`] has been called.
+    pub fn has_opened(&self) -> bool {
+        self.has_opened
     }
 
     /// The operator wants something done. It gets one [`Action::Answer`], unless the process is superseded.

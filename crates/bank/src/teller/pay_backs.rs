@@ -54,11 +54,12 @@ impl PayBacks {
 }
 
 impl<R: Rows> Teller<R> {
-    /// After a skip any account may be open, so nothing goes back until the operator has repeated its orders.
+    /// Nothing goes back while the books may lack an open account: until the opening orders have been carried out, and after a
+    /// skip until the operator has repeated its orders.
     pub(super) fn pay_backs_due(&self) -> Option<Timestamp> {
         let (overview, pay_backs) = (self.books.overview(), &self.pay_backs);
         let may_have_work = pay_backs.none_at != Some(overview.unclaimed);
-        (overview.restore.is_none() && may_have_work).then_some(pay_backs.next_batch)
+        (self.has_opened && overview.restore.is_none() && may_have_work).then_some(pay_backs.next_batch)
     }
 
     pub(super) fn find_pay_backs(&mut self, now: Now) -> Result<()> {

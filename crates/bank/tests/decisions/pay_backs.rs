@@ -45,6 +45,25 @@ fn a_payment_goes_back_once_whatever_is_restored_and_is_no_part_of_a_later_balan
 }
 
 #[test]
+fn nothing_goes_back_until_the_opening_orders_are_carried_out() {
+    for (is_a_customer, returned) in [(true, vec![]), (false, vec![7])] {
+        let mut world = World::new();
+        let mut bank = world.boot_with_openings_due(None);
+        world.pay(1, CAROL, 7);
+        world.until(&mut bank, |it| it.teller.phase() == tallyline_bank::teller::Phase::Started);
+        world.run(&mut bank, 5);
+        assert!(world.paid_to(1).is_empty());
+        if is_a_customer {
+            world.order(&mut bank, CAROL, Request::OPEN).unwrap();
+        }
+        bank.teller.handle_opened();
+        world.run(&mut bank, 5);
+        assert_eq!(world.paid_to(1), returned);
+        assert_eq!(world.standing(&bank, CAROL).balance(), if is_a_customer { 7 } else { 0 });
+    }
+}
+
+#[test]
 fn neither_a_pay_back_nor_a_payment_to_the_bank_itself_goes_back() {
     let mut world = World::new();
     let mut bank = world.start(None);

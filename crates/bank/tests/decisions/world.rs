@@ -70,6 +70,12 @@ impl World {
 
     /// A process on a copy of another's disks, or on empty ones.
     pub fn boot(&self, disks: Option<&Process>) -> Process {
+        let mut process = self.boot_with_openings_due(disks);
+        process.teller.handle_opened();
+        process
+    }
+
+    pub fn boot_with_openings_due(&self, disks: Option<&Process>) -> Process {
         let network = &self.sample.network;
         let empty = || Books::open(Memory::default(), network.quorum(), BankIndex(0)).unwrap();
         let books = disks.map_or_else(empty, |it| it.teller.books.clone());

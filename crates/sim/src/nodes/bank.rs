@@ -67,7 +67,11 @@ impl Bank {
         let options =
             CourierOptions { seed: context.dice().seed(), stop_on_overlaps: false, ..Default::default() };
         Ok(Self {
-            teller: Teller::new(network.clone(), scenario.sample.bank_key(bank), books, true),
+            teller: {
+                let mut teller = Teller::new(network.clone(), scenario.sample.bank_key(bank), books, true);
+                teller.handle_opened();
+                teller
+            },
             journal,
             courier: Dispatcher::new(network.clone(), routes, options),
             gateways: Dialer::new(context, (0..routes).map(Address::Gateway)),
