@@ -280,3 +280,20 @@ The scripts that they name are gone, and [a table](../testing/reproductions-reti
 |  | [A witness or validator was ready before it had copied a lost file again](N-witness-ready-without-a-file.md) | fixed |
 |  | [A witness was ready without its validator's drafts](N-witness-ready-without-drafts.md) | fixed |
 |  | [A veiled body crashed an archive; removed nodes were sent payments; commands went wrong at a new key](../testing/removals-keys-and-archives.md#faults) | fixed |
+
+## Rows of the open bugs
+
+These are numbered as in [open-bugs](../../open-bugs), which lists the rest.
+
+| | Bug | Status |
+|---|---|---|
+| M1 | [An upgraded bank paid back what was sent to its own customers](R2-M1-pay-backs-before-the-opening.md) | fixed |
+| M2 | [A batch paid a row again once its reference was marked as text, or rounded](R2-M2-marks-of-text.md) | fixed, but for the case that it names |
+| M15 | [M15. The SDK pays again when a call with no reference is repeated](R2-M15-repeat-pays-again.md) | fixed, but for the case that it names |
+| M16 | [M16. The SDK drops a reference that is a number](R2-M16-numeric-reference.md) | fixed |
+| M18 | [A CSV file that was cut off was paid, and stray quotation marks hid rows](R2-M18-quotation-marks.md) | fixed, but for the case that it names |
+| M19 | [A pain.001 paid another debtor's transfers, or tomorrow's](R2-M19-debtor-and-day.md) | fixed |
+| T1 | [T1. An old copy of a till gave up a paid sale](R2-T1-restored-till-gives-up-a-paid-sale.md) | fixed |
+| T2 | [T2. A payment was called a duplicate, and was kept](R2-T2-duplicate-after-a-refund-is-kept.md) | fixed, but for the case that it names |
+| T3 | [T3. A till called both payments of a sale duplicates](R2-T3-both-payments-are-duplicates.md) | fixed |
+| T10 | [T10. A `FileJournal` acknowledges into a file that was removed or renamed over](R2-T10-removed-journal.md) | fixed |
