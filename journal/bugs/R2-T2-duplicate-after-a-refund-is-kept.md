@@ -1,6 +1,6 @@
 # T2. A payment was called a duplicate, and was kept
 
-Status: fixed
+Status: partly fixed
 
 **Found by.** A tester of the till (a model).
 

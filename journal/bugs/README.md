@@ -297,3 +297,5 @@ These are numbered as in [open-bugs](../../open-bugs), which lists the rest.
 | T2 | [T2. A payment was called a duplicate, and was kept](R2-T2-duplicate-after-a-refund-is-kept.md) | fixed, but for the case that it names |
 | T3 | [T3. A till called both payments of a sale duplicates](R2-T3-both-payments-are-duplicates.md) | fixed |
 | T10 | [T10. A `FileJournal` acknowledges into a file that was removed or renamed over](R2-T10-removed-journal.md) | fixed |
+
+[Leads, and plans for open bugs](R2-leads-and-plans.md) are kept apart.
