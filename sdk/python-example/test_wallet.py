@@ -113,6 +113,12 @@ class Devnet(unittest.TestCase):
         self.assertEqual(done.returncode, 0, done.stdout + done.stderr)
         return done.stdout
 
+    def order(self, what, **fields):
+        token = (self.dir / "keys/bank-0.token").read_text().strip()
+        headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        url = f"{self.network.urls['banks'][0]}/v1/accounts/{self.device().account}/{what}"
+        urlopen(Request(url, json.dumps(fields).encode(), headers, method="PUT")).close()
+
     def rust_pays(self, amount, reference):
         bill = "--to", self.bob, "--amount", amount, "--reference", reference, "--timeout-s", 120
         return json.loads(self.run_program(TALLYLINE, "pay", "--dir", self.dir, "--from", "alice", "--json", *bill))[
@@ -157,13 +163,19 @@ class Devnet(unittest.TestCase):
     def test_a_new_key_pays_from_the_old_account(self):
         paid, alice = self.python_pays(100, "rent"), self.device().account
         key = self.run_program(TALLYLINE, "wallet", "create", "--dir", self.dir, "--name", "new", "--account", alice)
-        token = (self.dir / "keys/bank-0.token").read_text().strip()
-        headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
-        url, order = f"{self.network.urls['banks'][0]}/v1/accounts/{alice}/signer", {"key": key.split()[0]}
-        urlopen(Request(url, json.dumps(order).encode(), headers, method="PUT")).close()
+        self.order("signer", key=key.split()[0])
         rent, gas = (self.device("new").pay(self.bob, *bill, now() + HOUR) for bill in ((100, b"rent"), (7, b"gas")))
         self.assertEqual((rent.payment.id(self.network).hex(), type(gas), gas.payment.payer), (paid, Confirmed, alice))
         self.assertRaisesRegex(Refused, "another key", self.python_pays, 1, "tea")
+
+    def test_a_gap_that_ends_beyond_a_daily_limit_is_cancelled(self):
+        wallet = self.device()
+        wallet.finish(wallet.sign(wallet.catch_up(), self.bob, (50_000, 50_001), b"sofa", now() + HOUR))
+        self.order("daily-limit", amount="20")
+        wallet = self.device()
+        self.assertIsInstance(wallet.pay(self.bob, 3, b"tea", now() + HOUR), Confirmed)
+        for cancel in wallet.cancels.values():
+            cancel.check(self.network)
 
     def test_races_with_the_rust_wallet(self):
         nodes = json.loads((self.dir / "devnet.json").read_text())["nodes"]

@@ -115,8 +115,8 @@ class Wallet:
                 if self.known >= max(allowance.floor, *edges):
                     return allowance
                 for start, end in pairwise(sorted(edges)):
-                    if start >= allowance.floor and not any(a <= start < b for a, b in self.settled):
-                        self.cancel(allowance, (start, end))
+                    if allowance.floor <= start <= allowance.limit and not any(a <= start < b for a, b in self.settled):
+                        self.cancel(allowance, (start, min(end, allowance.limit + 1)))
             self.pause(0.1, f"an archive's proof of the point {self.known}")
 
     def allowance(self) -> Allowance:

@@ -5,7 +5,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tallyline_protocol::{Account, BankIndex, Grant, Network, PublicKey, SecretKey, Term, Timestamp};
+use tallyline_protocol::{Account, BankIndex, Grant, Network, PublicKey, SecretKey, Term};
 use tallyline_service::amendments::{Amendments, latest_blocking};
 use tallyline_service::api::archive::Feed;
 use tallyline_service::api::bank::{AccountState, Unsettled};
@@ -16,6 +16,7 @@ use tokio::sync::{oneshot, watch};
 use crate::books::{Books, Entry, Fact, Key, Rows, Standing};
 use crate::directory::Directory;
 use crate::disk::{Database, Journal, JournalReader};
+use crate::feed::Knowledge;
 use crate::floor_schedule::Floors;
 use crate::teller::{Refused, Request, Teller};
 use crate::writer::{self, Status, Work, Writer};
@@ -180,11 +181,18 @@ impl Bank {
         &self,
         key: PublicKey,
         standing: &Standing,
-        horizon: Option<Timestamp>,
+        Knowledge { horizon, read_until }: Knowledge,
         signs: bool,
     ) -> AccountState {
         let account = Account { bank: self.index, key };
-        let grant = standing.grant(self.status.borrow().calendar.date(writer::now(self.began)));
+        let (calendar, now) = (self.status.borrow().calendar, writer::now(self.began));
+        let grant = standing.grant(calendar.today(now, &self.network, read_until));
+        if signs && standing.is_out_of_reach(calendar.date(now)) {
+            let _the_bank_is_stopping = self.tell(move |writer| {
+                writer.teller.clear_line(key);
+                Ok(())
+            });
+        }
         let &Standing { control, deposited, received, paid, withdrawn, released, paid_back_until, .. } =
             standing;
         AccountState {

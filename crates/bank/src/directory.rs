@@ -8,7 +8,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use parking_lot::RwLock;
 use tallyline_protocol::PublicKey;
 
-use crate::books::{Standing, decode};
+use crate::books::Standing;
 
 /// With millions of accounts, a shard's tree has two or three levels.
 const SHARD_BITS: u32 = 14;
@@ -29,7 +29,7 @@ fn shard_of(account: &PublicKey) -> usize {
 }
 
 fn standing(row: &[u8]) -> Standing {
-    decode(row).expect("the directory holds only whole rows")
+    Standing::decode(row).expect("the directory holds only whole rows")
 }
 
 impl Directory {

@@ -53,10 +53,11 @@ pub async fn list(
     Query(query): Query<ListQuery>,
 ) -> Result<Json<Accounts>, Problem> {
     api.check_caught_up()?;
-    let (most, horizon) = (query.limit.unwrap_or(USUAL_PAGE).clamp(1, LONGEST_PAGE) as usize, api.horizon());
+    let (most, knowledge) =
+        (query.limit.unwrap_or(USUAL_PAGE).clamp(1, LONGEST_PAGE) as usize, api.knowledge());
     let found = api.bank.directory.list(query.after.map(|account| account.key), most + 1);
     let accounts: Vec<_> =
-        found.iter().take(most).map(|(key, it)| api.bank.describe(*key, it, horizon, false)).collect();
+        found.iter().take(most).map(|(key, it)| api.bank.describe(*key, it, knowledge, false)).collect();
     let next = accounts.last().filter(|_| found.len() > most).map(|last| last.account);
     Ok(Json(Accounts { accounts, next }))
 }

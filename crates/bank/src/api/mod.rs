@@ -35,7 +35,7 @@ use self::turns::Turns;
 use crate::Error;
 use crate::bank::Bank;
 use crate::books::Standing;
-use crate::feed::Follower;
+use crate::feed::{Follower, Knowledge};
 use crate::teller::{Refused, Request};
 
 const MIN_TOKEN_BYTES: usize = 16;
@@ -198,6 +198,10 @@ impl Api {
         self.follower.horizon().max(status.check_complete().is_err().then(|| status.horizon()))
     }
 
+    fn knowledge(&self) -> Knowledge {
+        Knowledge { horizon: self.horizon(), read_until: self.follower.coverage().borrow().read_until() }
+    }
+
     /// How to answer the refusal of an order that is given now. One that rests on what the books may lack is not final.
     fn doubt(&self) -> impl Fn(Refused) -> Problem + use<> {
         let (incomplete, may_lack_payments) =
@@ -233,7 +237,7 @@ impl Api {
 
     /// A holder who can get no allowance is told why.
     fn show(&self, key: PublicKey, to_operator: bool) -> Result<Json<AccountState>, Problem> {
-        let (horizon, standing) = (self.horizon(), self.standing(key)?);
+        let (knowledge, standing) = (self.knowledge(), self.standing(key)?);
         let barred = |code, detail| Err(Problem::new(StatusCode::FORBIDDEN, code, Retry::No, detail));
         match standing.control.state {
             State::Frozen if !to_operator => {
@@ -242,7 +246,7 @@ impl Api {
             State::Closed if !to_operator => {
                 barred("account_closed", "the bank has closed this account, so it cannot pay; ask the bank")
             }
-            _ => Ok(Json(self.bank.describe(key, &standing, horizon, true))),
+            _ => Ok(Json(self.bank.describe(key, &standing, knowledge, true))),
         }
     }
 }

@@ -1,4 +1,4 @@
-//! The operator's orders. Each is answered only once it is in effect, and repeating one changes nothing.
+//! The operator's orders. Each is answered only once it is in effect, and it is safe to repeat one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -207,7 +207,7 @@ impl<R: Rows> Books<R> {
 }
 
 fn saved_standing(rows: &impl Rows, account: &PublicKey) -> Result<Standing> {
-    rows.get(&Key::account(account))?.map_or(Ok(Standing::default()), |row| decode(&row))
+    rows.get(&Key::account(account))?.map_or(Ok(Standing::default()), |row| Standing::decode(&row))
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(value: &[u8]) -> Result<T> {

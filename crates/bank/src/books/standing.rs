@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use tallyline_protocol::{Amount, Generation, Grant, Offset, PaymentId, REVOKING_FROM, RangeSet, Timestamp};
 use tallyline_service::api::bank::State;
 
-use super::Control;
+use super::{Control, decode};
+use crate::Result;
 
 /// The generation of an account that has had no order but its opening. It is not that order's offset, which would add up to eight
 /// bytes to every payment. Only pay-backs are signed under a lower one, and every later order has a higher offset than this.
@@ -59,9 +60,16 @@ pub struct Standing {
     pub(super) has_stand_ins: bool,
     /// Where its holder's lowest confirmed transfer, or its lowest withdrawal, starts. No pay-back of the bank's can be confirmed above that.
     pub(super) first_spent: Option<Offset>,
+    /// What its holder paid on the day before [`Self::last_day`], if that is known.
+    pub(super) day_before: Option<u128>,
 }
 
 impl Standing {
+    /// Reads a row. One that was written without `day_before` lacks just the byte that says `None`.
+    pub(crate) fn decode(row: &[u8]) -> Result<Self> {
+        decode(row).or_else(|_| decode(&[row, &[0]].concat()))
+    }
+
     /// [`Self::was_opened`] of an encoded one, which is its first field.
     pub(crate) fn is_of_an_opened_account(row: &[u8]) -> bool {
         row.first() == Some(&1)
@@ -82,17 +90,30 @@ impl Standing {
         self.funded().saturating_sub(HIGHEST_LIMIT.into())
     }
 
-    /// What its holder may be allowed at the time `now`, if anything.
-    pub fn grant(&self, now: Timestamp) -> Option<Grant> {
+    /// What its holder may be allowed, if anything. A daily limit counts all that is dated on the day of `today`, or later.
+    /// See [`Calendar::today`](crate::teller::Calendar::today).
+    pub fn grant(&self, today: Timestamp) -> Option<Grant> {
         let Control { state, signer, daily_limit } = self.control;
-        let paid_today = if self.last_day.0 >= now.0 / DAY_MICROS { self.last_day.1 } else { 0 };
+        let paid_today = match (self.last_day.0.checked_sub(today.0 / DAY_MICROS), self.day_before) {
+            (None, _) => 0,
+            (Some(0), _) => self.last_day.1,
+            (Some(1), Some(day_before)) => day_before + self.last_day.1,
+            _ => self.paid,
+        };
         // A payment of an earlier day that the books still lack only makes this lower.
         let used_before = self.paid - paid_today + self.withdrawn + self.released;
         let for_today =
             daily_limit.map_or(u128::MAX, |most| self.less_what_lies_above(used_before + u128::from(most.0)));
-        let limit = Offset(for_today.min(self.limit().0.into()) as u64);
+        // A limit below the settled points would allow no cancel either.
+        let limit = Offset(for_today.max(self.known().0.into()).min(self.limit().0.into()) as u64);
         let grant = Grant { floor: self.floor, signer, generation: self.generation, ..Grant::up_to(limit) };
         (self.was_opened && state == State::Open).then_some(grant)
+    }
+
+    /// Whether its holder must cancel points before it pays again, and a daily limit keeps it from reaching them.
+    pub fn is_out_of_reach(&self, today: Timestamp) -> bool {
+        self.control.daily_limit.is_some()
+            && self.grant(today).is_some_and(|grant| grant.limit.0 + 1 < self.top().min(self.ceiling()).0)
     }
 
     /// Every point below this is settled.
@@ -127,9 +148,14 @@ impl Standing {
 
     pub(super) fn count_for_the_day(&mut self, timestamp: Timestamp, amount: u128) {
         let day = timestamp.0 / DAY_MICROS;
-        self.last_day = self.last_day.max((day, 0));
-        if self.last_day.0 == day {
-            self.last_day.1 += amount;
+        if day > self.last_day.0 {
+            let (last, paid) = std::mem::replace(&mut self.last_day, (day, 0));
+            self.day_before = Some(if last + 1 == day { paid } else { 0 });
+        }
+        match (self.last_day.0 - day, &mut self.day_before) {
+            (0, _) => self.last_day.1 += amount,
+            (1, Some(paid)) => *paid += amount,
+            _ => {}
         }
     }
 
@@ -155,6 +181,17 @@ mod tests {
     use tallyline_protocol::Range;
 
     use super::*;
+
+    #[test]
+    fn a_row_without_the_day_before_is_read_whole() {
+        let row = [1, 0, 0, 1, 30, 7, 7, 0, 0, 0, 100, 0, 0, 0, 9, 0, 0, 0, 0, 0, 5, 4, 0, 1, 0];
+        let standing = Standing::decode(&row).unwrap();
+        assert_eq!(
+            (standing.balance(), standing.last_day, standing.first_spent),
+            (91, (5, 4), Some(Offset(0)))
+        );
+        assert_eq!([4, 5].map(|day| standing.grant(Timestamp(day * DAY_MICROS)).unwrap().limit.0), [30, 35]);
+    }
 
     #[test]
     fn points_that_were_cancelled_ahead_do_not_widen_a_daily_limit() {

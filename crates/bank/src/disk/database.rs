@@ -143,7 +143,7 @@ fn load_accounts(view: &View, directory: &Directory) -> Result<Sieve> {
         last[0] = first[0] + (PART - 1);
         for row in view.scan(Table::Accounts as u8, &first[..]..=&last[..], Direction::Ascending) {
             let (key, row) = row?;
-            if decode::<Standing>(&row)?.was_opened {
+            if Standing::decode(&row)?.was_opened {
                 directory.show(decode(&key)?, &row);
             } else {
                 unopened.lock().insert(&key);

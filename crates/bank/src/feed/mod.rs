@@ -58,6 +58,15 @@ pub struct Follower {
     node_changes: Counter,
 }
 
+/// How far the books are complete. Take it before reading them.
+#[derive(Clone, Copy, Debug)]
+pub struct Knowledge {
+    /// They may lack payments that were issued by this time.
+    pub horizon: Option<Timestamp>,
+    /// See [`Coverage::read_until`].
+    pub read_until: Timestamp,
+}
+
 /// One feed of one archive.
 struct Subscription {
     follower: Follower,

@@ -46,6 +46,13 @@ impl Coverage {
         self.archives.entry(archive).and_modify(|it| it.exceptions = caught_up_to);
     }
 
+    /// The time up to which both feeds of a majority of the archives have been read.
+    pub fn read_until(&self) -> Timestamp {
+        let mut times = Vec::from_iter(self.archives.values().map(|it| it.credits.min(it.exceptions)));
+        times.sort_unstable();
+        times.iter().rev().nth(times.len() / 2).copied().unwrap_or_default()
+    }
+
     /// Fails, with the reason, unless the period is complete.
     pub fn check(&self, period: &Range<Timestamp>) -> Result<(), String> {
         let is_whole = |feeds: &Feeds| feeds.horizon < Some(period.start);

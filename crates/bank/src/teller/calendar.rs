@@ -1,7 +1,7 @@
 //! The dates of the bank's own payments. Its clock may be wrong, so it is held to times that validators have signed.
 
 use tallyline_payer::Now;
-use tallyline_protocol::Timestamp;
+use tallyline_protocol::{MAX_ISSUED_AHEAD, Network, Timestamp};
 
 /// The median time of the last votes on one of the bank's payments, and the steady time at which they came.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -14,6 +14,15 @@ impl Calendar {
         self.0.map_or(Timestamp::ZERO, |then| {
             now.wall.clamp(then.wall, then.wall + now.steady.since(then.steady))
         })
+    }
+
+    /// The time whose day daily limits go by. The books have every payment that can yet be dated before `read_until`.
+    ///
+    /// A day ends only once no payment can be dated in it any more, or each such payment would make room for another. If the archives
+    /// do not show that, the calendar does in the end, since all honest yeses for one payment lie within its lifetime.
+    pub fn today(&self, now: Now, network: &Network, read_until: Timestamp) -> Timestamp {
+        let date = self.date(now);
+        read_until.clamp(date - (network.longest_deadline() + MAX_ISSUED_AHEAD), date)
     }
 
     pub(super) fn is_set(&self) -> bool {

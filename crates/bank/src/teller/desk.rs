@@ -1,4 +1,4 @@
-//! The bank's work on one customer's line: revoking cancels, withdrawals and pay-backs. A desk exists only while it has any.
+//! The bank's work on one customer's line: cancels, withdrawals and pay-backs. A desk exists only while it has any.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -101,6 +101,7 @@ impl<R: Rows> Teller<R> {
             desk.spender.handle_trouble();
         }
         let is_revoking = desk.needs_to_revoke(&standing);
+        let must_clear = standing.is_out_of_reach(self.calendar().date(now));
         // A dead revoking cancel is replaced only after a pause, since all those of a superseded process die.
         let is_stale = |&mut (id, since): &mut (PaymentId, Timestamp)| {
             let patience = if self.outbox.payer_of(&id).is_some() { CANCEL_AGAIN } else { REVIEW };
@@ -112,7 +113,7 @@ impl<R: Rows> Teller<R> {
         if is_revoking {
             let address = self.address(account);
             desk.revoking.get_or_insert_with(|| (self.outbox.revoke(now, address, &standing), now.steady));
-        } else if (desk.has_payments() || desk.spender.is_busy())
+        } else if (must_clear || desk.has_payments() || desk.spender.is_busy())
             && desk.spender.clear(now, &self.books, &mut self.outbox)?
         {
             let drafts = self.plan_at_desk(&mut desk, &standing);
@@ -120,7 +121,7 @@ impl<R: Rows> Teller<R> {
                 desk.spender.sign(now, &standing, drafts, &mut self.outbox);
             }
         }
-        if is_revoking || !desk.errands.is_empty() || desk.spender.is_busy() {
+        if is_revoking || must_clear || !desk.errands.is_empty() || desk.spender.is_busy() {
             self.desks.insert(account, desk);
         }
         Ok(())

@@ -196,6 +196,11 @@ impl<R: Rows> Teller<R> {
         }
     }
 
+    /// Cancels what [is out of its holder's reach](crate::books::Standing::is_out_of_reach) on an account's line, if anything.
+    pub fn clear_line(&mut self, account: PublicKey) {
+        self.desk(account);
+    }
+
     /// The operator says that every order has been repeated since the skip to `restore`. Says whether no skip now awaits that.
     pub fn handle_complete(&mut self, now: Now, restore: Option<Offset>) -> Result<bool> {
         if self.phase() == Phase::Started && restore == self.books.overview().restore {

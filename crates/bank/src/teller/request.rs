@@ -12,7 +12,7 @@ pub const MAX_DEPOSIT: Amount = Amount(1 << 48);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub u64);
 
-/// Something that the operator wants done to an account. Asking again changes nothing.
+/// Something that the operator wants done to an account. Asking again changes no balance and no control.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
     /// Opens it.

@@ -53,6 +53,8 @@ struct Job {
     arrival: Arrival,
     account: PublicKey,
     request: Request,
+    /// The generation that its order was last meant to replace.
+    ordered_over: Option<Generation>,
 }
 
 /// What a request comes to, by the books.
@@ -129,7 +131,7 @@ impl<R: Rows> Teller<R> {
         account: PublicKey,
         request: Request,
     ) -> Result<()> {
-        let job = Job { arrival, account, request };
+        let job = Job { arrival, account, request, ordered_over: None };
         match self.judge(&job, Offset(0))? {
             Verdict::Final(answer) => self.answer(ticket, answer),
             _ => _ = self.treasury.jobs.insert((!matches!(job.request, Request::Change(..)), ticket), job),
@@ -192,10 +194,10 @@ impl<R: Rows> Teller<R> {
         // A process first pays only a check, since its books may be far behind. So no change has an offset as low as `OPENING`.
         while !is_starting
             && !plan.is_full(pay_backs)
-            && let Some((place @ (_, ticket), job)) = self.treasury.jobs.pop_first()
+            && let Some((place @ (_, ticket), mut job)) = self.treasury.jobs.pop_first()
         {
             let start = Offset(standing.known().0 + plan.amount);
-            if !self.consider(ticket, &job, start, &mut plan)? {
+            if !self.consider(ticket, &mut job, start, &mut plan)? {
                 waiting.push((place, job));
             }
         }
@@ -229,7 +231,7 @@ impl<R: Rows> Teller<R> {
     }
 
     /// Adds what a request needs to the plan, and says whether the treasury is done with it.
-    fn consider(&mut self, ticket: Ticket, job: &Job, start: Offset, plan: &mut Plan) -> Result<bool> {
+    fn consider(&mut self, ticket: Ticket, job: &mut Job, start: Offset, plan: &mut Plan) -> Result<bool> {
         match self.judge(job, start)? {
             Verdict::Final(answer) => self.answer(ticket, answer),
             Verdict::Refuse(_) | Verdict::Revoke(_) if !self.is_current(job.arrival) => return Ok(false),
@@ -242,6 +244,9 @@ impl<R: Rows> Teller<R> {
                 return Ok(false);
             }
             Verdict::Order(order) => {
+                if let Order::Change { replaces, .. } = order {
+                    job.ordered_over = Some(replaces);
+                }
                 let opens = matches!(order, Order::Open { .. });
                 self.treasury.opening.extend(opens.then_some(job.account));
                 let desk = self.desks.get(&job.account).filter(|_| opens);
@@ -255,7 +260,8 @@ impl<R: Rows> Teller<R> {
     }
 
     /// `start` is where its payment would begin on the treasury's line.
-    fn judge(&self, &Job { account, ref request, .. }: &Job, start: Offset) -> Result<Verdict> {
+    fn judge(&self, job: &Job, start: Offset) -> Result<Verdict> {
+        let &Job { account, ref request, ordered_over, .. } = job;
         let standing = self.books.standing(&account)?;
         let is_closed = standing.control.state == State::Closed;
         if let Request::Move(movement, name, amount) = request
@@ -269,7 +275,12 @@ impl<R: Rows> Teller<R> {
                 Verdict::Order(Order::Open { account, paid_before, paid_back_until })
             }
             _ if !standing.was_opened => Verdict::Refuse(Refused::NotOpen),
-            Request::Change(change, _) if change.applied(account, standing.control) == standing.control => {
+            // Even a change to what holds already must begin a generation, or an older order that names this one could undo it.
+            Request::Change(change, replaces)
+                if change.applied(account, standing.control) == standing.control
+                    && (is_closed
+                        || replaces.or(ordered_over).is_some_and(|it| it < standing.generation)) =>
+            {
                 Verdict::Revoke(standing.generation)
             }
             _ if is_closed => Verdict::Refuse(Refused::Closed),

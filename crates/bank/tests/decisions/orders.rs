@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use proptest::prelude::*;
-use tallyline_bank::books::{Control, Fact, Movement, Order};
+use tallyline_bank::books::{Control, Fact, Movement, OPENING, Order};
 use tallyline_bank::teller::{Change, MAX_DEPOSIT, Phase, Refused, Request};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{
-    Account, Amount, BankIndex, Generation, PublicKey, REVOKING_FROM, Reference, Terms,
+    Account, Amount, BankIndex, Generation, Offset, PublicKey, REVOKING_FROM, Range, Reference, Terms,
+    ValidatorIndex,
 };
 use tallyline_service::api::bank::State;
 
@@ -19,6 +20,10 @@ const DAY: Duration = Duration::from_secs(86_400);
 
 fn withdraw(name: &str, amount: u64) -> Request {
     Request::Move(Movement::Withdrawal, name.to_owned(), Amount(amount))
+}
+
+fn daily_limit(amount: u64) -> Request {
+    Request::Change(Change::DailyLimit(Some(Amount(amount))), None)
 }
 
 /// Carol has 100.
@@ -50,7 +55,8 @@ fn a_deposit_counts_once_for_its_name_and_never_passes_the_end_of_the_line() {
 #[test]
 fn a_bank_on_old_or_empty_disks_starts_only_once_it_knows_every_order_and_repeats_none() {
     let (mut world, mut bank) = start();
-    let (backup, orders) = (bank.clone(), [deposit("more", 5), withdraw("rent", 30), FREEZE]);
+    let freeze = Request::Change(Change::State(State::Frozen), Some(OPENING));
+    let (backup, orders) = (bank.clone(), [deposit("more", 5), withdraw("rent", 30), freeze]);
     orders.iter().for_each(|order| world.order(&mut bank, CAROL, order.clone()).unwrap());
     for disks in [Some(&backup), None] {
         let mut restored = world.boot(disks);
@@ -157,6 +163,69 @@ fn a_daily_limit_counts_what_the_holder_has_paid_that_day_whatever_the_banks_clo
     assert_eq!(spendable(&mut world, &mut bank), 20);
     world.wait(3 * DAY);
     assert_eq!(spendable(&mut world, &mut bank), 30);
+}
+
+#[test]
+fn an_order_that_changes_nothing_still_fences_an_older_one_that_comes_late() {
+    let same =
+        |key| [Change::State(State::Frozen), Change::Signer(key), Change::DailyLimit(None)].into_iter();
+    for (kind, names_the_generation) in (0..3).flat_map(|kind| [(kind, true), (kind, false)]) {
+        let (mut world, mut bank) = start();
+        world.order(&mut bank, CAROL, FREEZE).unwrap();
+        let read = Some(world.standing(&bank, CAROL).generation);
+        let change = same(world.sample.account(CAROL).key).nth(kind).unwrap();
+        world
+            .order(&mut bank, CAROL, Request::Change(change, read.filter(|_| names_the_generation)))
+            .unwrap();
+        let (fenced, mut bank) = (world.standing(&bank, CAROL), world.start(None));
+        let late = world.order(&mut bank, CAROL, Request::Change(Change::State(State::Open), read));
+        assert_eq!(late, Err(Refused::Stale(fenced.generation)));
+        world.order(&mut bank, CAROL, Request::Change(change, read)).unwrap();
+        assert_eq!(world.standing(&bank, CAROL), fenced, "a copy changes nothing");
+    }
+}
+
+#[test]
+fn a_day_that_has_begun_at_some_validators_gives_no_second_limit_for_the_last() {
+    let (mut world, mut bank) = start();
+    world.order(&mut bank, CAROL, daily_limit(30)).unwrap();
+    let evening = world.now.wall;
+    for (time, amount) in [(evening, 10), (evening + DAY, 1), (evening, 15)] {
+        world.now.wall = time;
+        world.pay(CAROL, 1, amount);
+    }
+    world.think(&mut bank);
+    let room = |time| world.standing(&bank, CAROL).grant(time).unwrap().limit.0 - 26;
+    assert_eq!([evening - DAY, evening, evening + DAY, evening + 2 * DAY].map(room), [4, 4, 29, 30]);
+
+    let today = |world: &World| bank.teller.calendar().today(world.now, &world.sample.network, evening);
+    world.wait(Duration::from_secs(3600));
+    assert_eq!(today(&world), evening, "the day waits for the archives");
+    world.wait(Duration::from_secs(60));
+    assert!(today(&world) > evening, "but not for ever");
+}
+
+#[test]
+fn a_daily_limit_below_what_was_paid_today_still_lets_the_holder_cancel() {
+    let (mut world, mut bank) = start();
+    world.pay(CAROL, 1, 50);
+    world.order(&mut bank, CAROL, daily_limit(30)).unwrap();
+    assert_eq!(world.standing(&bank, CAROL).grant(world.now.wall).unwrap().limit.0, 50);
+}
+
+#[test]
+fn the_bank_cancels_what_a_daily_limit_puts_out_of_the_holders_reach_and_nothing_else() {
+    for (end, known) in [(6, 0), (90, 90)] {
+        let (mut world, mut bank) = start();
+        world.order(&mut bank, CAROL, daily_limit(5)).unwrap();
+        let (carol, voters) = (world.sample.account(CAROL), [0, 1].map(ValidatorIndex).into_iter().collect());
+        bank.teller.handle_fact(world.now, Fact::Void(carol, Range::below(Offset(end)), voters)).unwrap();
+        bank.teller.clear_line(carol.key);
+        world.run(&mut bank, 2);
+        let standing = world.standing(&bank, CAROL);
+        assert_eq!((standing.known().0, standing.grant(world.now.wall).unwrap().limit.0), (known, known + 5));
+        assert_eq!(bank.teller.poll_timeout(), None);
+    }
 }
 
 #[test]

@@ -48,7 +48,7 @@ async fn a_frozen_or_closed_account_gets_no_allowance_and_its_money_can_be_withd
     };
     assert!(rig.lines.lock().values().any(revokes));
     assert_eq!(code(rig.state(0).await), "account_frozen");
-    assert_eq!(rig.order(Method::PUT, "/frozen", None).await.unwrap(), frozen);
+    assert_eq!(rig.order(Method::PUT, "/frozen?replaces=1", None).await.unwrap(), frozen);
     assert_eq!(rig.order(Method::GET, "", None).await.unwrap(), frozen);
     assert_eq!(code(rig.order(Method::DELETE, "/frozen?replaces=1", None).await), "stale_generation");
     rig.order(Method::DELETE, &format!("/frozen?replaces={}", frozen.generation), None).await.unwrap();

@@ -193,6 +193,7 @@ impl Payer {
     }
 
     /// Sees that each unsettled piece of these ranges has a cancel on its way. Returns whether the allowance permits them all.
+    /// A piece is cut where the allowance ends, since the bank then raises that by as much as was released.
     fn cancel(&mut self, now: Now, ranges: &[Range]) -> bool {
         let (date, latest) = (self.clock.date(now), self.latest_date(now));
         let cancels = self.line.open_cancels().map(|it| (&it.payment.terms, it.id));
@@ -202,7 +203,11 @@ impl Payer {
         let timely = unrevoked.filter(|(terms, _)| terms.issued_at <= latest && date <= terms.deadline);
         let mut live: BTreeMap<_, _> = timely.map(|(terms, id)| (terms.range(), id)).collect();
         let (before, mut is_permitted) = (live.len(), true);
-        for piece in self.line.pieces(ranges) {
+        let reach = Offset(self.line.limit().0.saturating_add(1));
+        for mut piece in self.line.pieces(ranges) {
+            if piece.start < reach && reach < piece.end && !live.contains_key(&piece) {
+                (piece.end, is_permitted) = (reach, false);
+            }
             if !live.contains_key(&piece) && self.signer.paused_until.is_none() {
                 let Some(cancel) = self.sign_cancel(now, piece) else {
                     is_permitted = false;

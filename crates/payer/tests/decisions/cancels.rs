@@ -47,6 +47,17 @@ fn a_cancel_ends_whoever_has_how_many_votes_and_nothing_is_stuck() {
 }
 
 #[test]
+fn a_dead_payment_that_ends_beyond_a_lowered_limit_is_cancelled_in_steps() {
+    let mut world = World::new();
+    let mut phone = world.device();
+    let id = world.strand(&mut phone, 90, "sofa");
+    world.stamp(phone.payment(id), 0..2);
+    (world.withheld, world.generation.0) = (90, 7);
+    let tea = world.pay(&mut phone, 10, "tea").unwrap();
+    assert_eq!(phone.range(tea), 90..100);
+}
+
+#[test]
 fn a_cancel_that_has_expired_gives_way_to_a_fresh_one_after_a_restart() {
     let mut world = World::new();
     let mut phone = world.device();

@@ -39,6 +39,8 @@ pub struct World {
     pub network: Arc<Network>,
     pub now: Timestamp,
     pub deposit: u64,
+    /// So much of that is left out of the allowance, as by a daily limit.
+    pub withheld: u64,
     pub floor: u64,
     /// Validators say no to any earlier one.
     pub generation: Generation,
@@ -101,6 +103,7 @@ impl World {
             sample,
             now: Sample::EPOCH,
             deposit: 100,
+            withheld: 0,
             floor: 0,
             generation: Generation(0),
             gateway_is_up: true,
@@ -435,7 +438,7 @@ impl World {
         let grant = Grant {
             floor: Offset(self.floor),
             generation: self.generation,
-            ..Grant::up_to(limit(Amount(self.deposit), &released))
+            ..Grant::up_to(limit(Amount(self.deposit - self.withheld), &released))
         };
         let allowance = grant.sign(&self.network, &self.sample.banks[0], &self.sample.account(0));
         BankAnswer::Account { allowance, released: released.amount().0.into(), horizon: None }

@@ -16,7 +16,7 @@
 //! | `GET /v1/recovery`; `POST …/skip`, `…/complete` | the operator | [`Recovery`], for when every archive has lost some of the treasury's history |
 //!
 //! The operator sends `Authorization: Bearer <token>`. An order is answered with the [`AccountState`] once it is in effect, and
-//! repeating it changes nothing. One that gets 503 may still take effect.
+//! it is safe to repeat it. One that gets 503 may still take effect.
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{

@@ -1,0 +1,15 @@
+# A late unfreeze undid a newer freeze
+
+**Found by** a tester of the bank (a model).
+
+**How it showed.** A frozen account was frozen again, with 200. An older unfreeze with `replaces` then arrived, and was carried out.
+
+**Cause.** A change that changed nothing began no generation, so the older order's `replaces` still fitted. Keys and limits were the same.
+
+**Fix.** A change is in effect only once the generation is beyond the one that it names or, if it names none, beyond the one that it found.
+One that names an earlier generation and changes nothing is a copy of an older order. It fences nothing, or any late copy could void a newer order.
+
+**Test.** `an_order_that_changes_nothing_still_fences_an_older_one_that_comes_late` in `crates/bank`. Two tests required a repeat without `replaces` to keep the generation, which is the bug.
+They now require that of a repeat with `replaces`.
+
+**Cost.** A repeat without `replaces` is a new order, and revokes the account's allowances and passes.
