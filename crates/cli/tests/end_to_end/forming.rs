@@ -275,6 +275,24 @@ fn init_makes_no_key_for_a_role_that_has_moved_to_its_own_machine() {
 }
 
 #[test]
+fn init_keeps_a_member_s_first_keys_and_its_bank_s_opening_orders() {
+    let folder = tempfile::tempdir().unwrap();
+    let (dir, north) = (folder.path(), folder.path().join("north"));
+    two_members(dir);
+    let read = |file: &str| fs::read_to_string(north.join(file)).unwrap();
+    let before = ["public.toml", "witness.toml"].map(read);
+    run(dir, &format!("member init --dir next --name next {EVERY_ROLE}")).expect(0);
+    for file in ["validator.key", "bank.key"] {
+        fs::rename(dir.join("next").join(file), north.join(file)).unwrap();
+    }
+    let line = "opening_orders = \"bank.opening.jsonl\"\n";
+    fs::write(north.join("bank.toml"), format!("{line}{}", read("bank.toml"))).unwrap();
+    run(dir, &format!("member init --dir north --name north --overwrite {EVERY_ROLE}")).expect(0);
+    assert_eq!(["public.toml", "witness.toml"].map(read), before);
+    assert!(read("bank.toml").contains(line));
+}
+
+#[test]
 fn a_bank_s_mirror_must_be_named_and_on_another_disk() {
     let folder = tempfile::tempdir().unwrap();
     let dir = folder.path();

@@ -18,6 +18,9 @@ use super::PUBLIC_PART;
 use crate::commands::network::PublicPart;
 use crate::exit::Usage;
 
+const NETWORK_FILE: &str = "network.toml";
+/// These keys of a bank's config say which bank it is, and what its accounts began with, so they are never discarded.
+const KEPT_FOR_A_BANK: [&str; 2] = ["index", "opening_orders"];
 const BANK_PORT: u16 = 7501;
 const DELIVERY_PORT: u16 = 7601;
 
@@ -151,13 +154,18 @@ pub fn run(args: Args) -> Result<()> {
 
 /// What others have been told of this member: its own public part, and its entries in the network file.
 fn published(args: &Args) -> Result<PublicPart> {
-    let (own, network) = (args.dir.join(PUBLIC_PART), args.dir.join("network.toml"));
+    let (own, network) = (args.dir.join(PUBLIC_PART), args.dir.join(NETWORK_FILE));
     let mut part: PublicPart = if own.exists() { config::load(own)? } else { PublicPart::default() };
     if network.exists() {
         let network = load_network(network)?;
         let (file, name) = (network.file(), &args.name);
-        part.validators.extend(file.validators.iter().filter(|it| it.name == *name).cloned());
+        // The part may have later keys, where the network has the first.
+        part.validators.splice(..0, file.validators.iter().filter(|it| it.name == *name).cloned());
         part.banks.extend(network.banks().map(|(_, it)| it).filter(|it| it.name == *name).cloned());
+        for bank in &mut part.banks {
+            let joined = network.indexes_of(&bank.key).into_iter().find_map(|index| network.bank(index));
+            bank.key = joined.map_or(bank.key, |it| it.key);
+        }
         part.gateways.extend(file.gateways.iter().filter(|it| it.name == *name).cloned());
         part.archives.extend(file.archives.iter().filter(|it| it.name == *name).cloned());
         part.delivery.extend(file.delivery.iter().filter(|it| it.name == *name).cloned());
@@ -207,7 +215,7 @@ impl Member<'_> {
     fn add_validator(&mut self, host: &Host, witness: &Host) -> Result<()> {
         let published = self.published.validators.first().map(|it| (it.key, it.link_key));
         let (key, link_key) =
-            self.public_keys("validator", published, |keys| (keys.signing.public(), keys.link.public()))?;
+            self.first_keys("validator", published, |keys| (keys.signing.public(), keys.link.public()))?;
         let witness_key = self.witness_key(published.is_some())?;
         let (port, witness_port) = (host.port.unwrap_or(7100), witness.port.unwrap_or(7200));
         // A validator's HTTP is for its operator alone, who opens it further if its monitoring is elsewhere.
@@ -291,7 +299,7 @@ impl Member<'_> {
 
     fn add_bank(&mut self, host: &Host) -> Result<()> {
         let published = self.published.banks.first().map(|it| it.key);
-        let key = self.public_keys("bank", published, |keys| keys.signing.public())?;
+        let key = self.first_keys("bank", published, |keys| keys.signing.public())?;
         if !self.is_away("bank") {
             self.secret("bank.token".into(), |path| {
                 Ok(create_private(path, hex::encode(SecretKey::generate().seed()))?)
@@ -306,15 +314,15 @@ impl Member<'_> {
         } else {
             self.public_http(host, port)
         };
-        self.configure(
-            "bank",
-            toml! {
-                mirror = mirror
-                one_disk = (self.args.one_disk)
-                operator_token = "bank.token"
-                http = table
-            },
-        );
+        let mut config = toml! {
+            mirror = mirror
+            one_disk = (self.args.one_disk)
+            operator_token = "bank.token"
+            http = table
+        };
+        let earlier: Table = config::load(self.args.dir.join("bank.toml")).unwrap_or_default();
+        config.extend(earlier.into_iter().filter(|(key, _)| KEPT_FOR_A_BANK.contains(&key.as_str())));
+        self.configure("bank", config);
         self.part.banks.push(BankInfo { name: self.args.name.clone(), key, http: Some(http) });
         Ok(())
     }
@@ -335,7 +343,7 @@ impl Member<'_> {
             return;
         }
         config.extend(toml! {
-            network = "network.toml"
+            network = NETWORK_FILE
             keys = (format!("{role}.key"))
             data = (format!("{}/{role}", self.args.data))
         });
@@ -347,6 +355,17 @@ impl Member<'_> {
 
     fn is_away(&self, role: &str) -> bool {
         self.away.iter().any(|away| away == role)
+    }
+
+    /// The keys by which a network knows a validator or a bank for good, whichever its key file has now.
+    fn first_keys<T: Copy>(
+        &mut self,
+        role: &str,
+        published: Option<T>,
+        public: fn(&NodeKeys) -> T,
+    ) -> Result<T> {
+        let present = self.public_keys(role, published, public)?;
+        Ok(published.filter(|_| self.args.dir.join(NETWORK_FILE).exists()).unwrap_or(present))
     }
 
     /// What is public of a role's keys. They are made only if they are neither here nor `published`.
