@@ -1,7 +1,7 @@
 //! The handle by which the API, the feeds and the chores reach the books.
 
-use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -13,7 +13,7 @@ use tallyline_service::{Monitor, NodeKeys, Passes, Shutdown, load_network};
 use tallyline_store::DataFolder;
 use tokio::sync::{oneshot, watch};
 
-use crate::books::{Books, Entry, Fact, Key, Rows, Standing};
+use crate::books::{Books, Entry, Fact, Key, LostBefore, Rows, Standing};
 use crate::directory::Directory;
 use crate::disk::{Database, Journal, JournalReader};
 use crate::feed::Knowledge;
@@ -36,6 +36,8 @@ pub struct Bank {
     /// The term of its key.
     pub term: Term,
     pub amendments: Amendments,
+    /// It is set before the bank answers anyone.
+    pub lost_before: OnceLock<LostBefore>,
     began: Instant,
     writer: Sender<Option<Work>>,
 }
@@ -81,6 +83,7 @@ impl Bank {
             floors,
             status,
             repaired_at_start,
+            lost_before: OnceLock::new(),
             began,
             writer: sender,
         };
@@ -193,6 +196,9 @@ impl Bank {
                 Ok(())
             });
         }
+        let lost = self.lost_before.get();
+        let highest = lost.map_or(standing.limit(), |it| it.highest_limit(&key, standing));
+        let grant = grant.map(|it| Grant { limit: it.limit.min(highest.max(it.floor)), ..it });
         let &Standing { control, deposited, received, paid, withdrawn, released, paid_back_until, .. } =
             standing;
         AccountState {
@@ -202,6 +208,7 @@ impl Bank {
             paid,
             withdrawn,
             paid_before: standing.paid_before.map(|total| total.0.into()),
+            lost_history_before: standing.paid_before.is_some() && lost.is_some_and(|it| it.history),
             daily_limit: control.daily_limit.map(|most| most.0),
             deposited,
             received: received - standing.held,

@@ -16,6 +16,10 @@ pub enum Error {
     #[error("the opening order for {0} cannot be carried out: {1}")]
     Opening(tallyline_protocol::Account, String),
     #[error(
+        "this bank dates from format 1, and has not carried out the orders that `tallyline migrate` writes; name that file, unchanged, as `opening_orders`, or if there is none, see \"From format 1\" in docs/operations.md"
+    )]
+    OpeningOwed,
+    #[error(
         "another process has started with this bank's key, so this one has stopped for good; once that one is stopped, remove {} to use this one again", .0.display()
     )]
     Superseded(std::path::PathBuf),

@@ -20,6 +20,7 @@ mod feed;
 mod floor_schedule;
 mod floors;
 mod openings;
+pub mod owed;
 mod scrub;
 mod sender;
 mod statements;
@@ -30,6 +31,7 @@ use std::io;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+pub use api::lines;
 pub use config::{Config, OpeningDeposit};
 pub use disk::Journal;
 pub use error::{Error, Result};
@@ -114,14 +116,14 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
             match amendments.follow().await {}
         });
         tasks.spawn(openings::run(bank.clone(), config));
-        tasks.spawn(floors::run(bank.clone(), http, monitor.clone()));
+        tasks.spawn(floors::run(bank.clone(), http.clone(), monitor.clone()));
         tasks.spawn(scrub::run(bank.clone(), monitor.clone()));
     }
 
     let server = server
         .allowing_bodies_of(Release::max_bytes(bank.network.quorum().validators()))
         .allowing_some_bodies_of(api::MAX_BULK_BYTES, move |headers| token.is_in(headers));
-    let routes = api::router(bank.clone(), follower, token, shelf).merge(monitor.router());
+    let routes = api::router(bank.clone(), follower, http, token, shelf).merge(monitor.router());
     // If the writer stops, so does the sender.
     let outcome = tokio::select! {
         served = server.serve(routes, shutdown) => served.map_err(Error::from),

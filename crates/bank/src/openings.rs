@@ -1,12 +1,10 @@
 //! The openings and deposits in a bank's config, which it carries out before it answers anyone.
 
 use std::convert::Infallible;
-use std::fs::File;
-use std::io::{self, BufRead, BufReader};
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use sha2::{Digest, Sha256};
 use tallyline_protocol::{Account, PublicKey};
 use tallyline_service::ConfigError;
 use tokio::io::AsyncBufReadExt;
@@ -16,7 +14,9 @@ use crate::api::lines::{self, Line};
 use crate::bank::Bank;
 use crate::books::{Fact, Movement};
 use crate::bulk::{self, AT_ONCE};
+use crate::owed::{Owed, hash_of};
 use crate::teller::{Refused, Request};
+use crate::writer::Writer;
 use crate::{Config, Error, OpeningDeposit, Result};
 
 /// The name under which a deposit from the config file is made.
@@ -33,15 +33,27 @@ pub async fn run(bank: Arc<Bank>, config: Config) -> Result<Infallible> {
             (amount.0 > 0).then(|| (key, Request::Move(Movement::Deposit, OPENING.to_owned(), amount))),
         );
     }
+    let owed = Owed::read([&config.data, &config.mirror])?;
     if let Some(file) = config.opening_orders {
         let path = file.clone();
         let hash = spawn_blocking(move || hash_of(&path)).await.map_err(io::Error::other)?;
         let hash = hash.map_err(|error| ConfigError::new(&file, error))?;
-        if bank.with(move |writer| Ok(writer.teller.books.overview().openings != Some(hash))).await? {
+        let done = bank.with(|writer| Ok(writer.teller.books.overview().openings)).await?;
+        if done.is_none() && !owed.is_met_by(hash) {
+            return Err(Error::OpeningOwed);
+        }
+        if done != Some(hash) {
             read(&bank, &file).await?;
             bank.with(move |writer| writer.take([Fact::Opened(hash)])).await?;
         }
     }
+    let look_back = move |writer: &mut Writer| {
+        if owed.is_upgraded || writer.teller.books.date_from_format_1()? {
+            writer.teller.handle_upgraded()?;
+        }
+        writer.teller.books.lost_before()
+    };
+    bank.lost_before.set(bank.with(look_back).await?).expect("a process opens once");
     // The file goes first, since it may say that these were made in format 1.
     carry_out(&bank, requests).await?;
     bank.tell(|writer| {
@@ -96,14 +108,4 @@ async fn carry_out(bank: &Bank, mut requests: Vec<(PublicKey, Request)>) -> Resu
         }
     }
     Ok(())
-}
-
-fn hash_of(file: &Path) -> io::Result<[u8; 32]> {
-    let (mut reader, mut hasher) = (BufReader::with_capacity(1 << 20, File::open(file)?), Sha256::new());
-    while let bytes @ [_, ..] = reader.fill_buf()? {
-        let length = bytes.len();
-        hasher.update(bytes);
-        reader.consume(length);
-    }
-    Ok(hasher.finalize().into())
 }

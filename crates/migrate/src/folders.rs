@@ -8,10 +8,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
+use tallyline_bank::owed::KEPT;
 use tallyline_store::{DataFolder, FolderLock, create_folder_durably};
 
-/// Where old data is kept. A backup that is upgraded later goes to `format-1.2`, and so on.
-const KEPT: &str = "format-1";
 const SCRATCH: &str = "migrating";
 /// A process that has just been killed may still hold its locks.
 const LOCK_PATIENCE: Duration = Duration::from_secs(3);
@@ -114,17 +113,21 @@ pub(crate) fn set_aside(folder: &Path, kind: DataFolder) -> Result<()> {
     // Data goes last, so the folder is of format 1 until all of it has gone.
     paths.retain(|path| kind.is_data(name(path)) || name(path).ends_with(".owed"));
     paths.sort_by_key(|path| kind.is_data(name(path)));
-    paths.iter().try_for_each(|path| {
-        rename(path, &places_for(path).find(|it| !it.exists()).expect("there is no last place"))
-    })
+    paths.iter().try_for_each(|path| move_aside(path))
 }
 
+/// Moves one old file or folder to where such things are kept.
+pub(crate) fn move_aside(path: &Path) -> Result<()> {
+    rename(path, &places_for(path).find(|it| !it.exists()).expect("there is no last place"))
+}
+
+/// Where old data is kept. A backup that is upgraded later goes to `format-1.2`, and so on.
 fn places_for(old: &Path) -> impl Iterator<Item = PathBuf> {
     let folders = [KEPT.to_owned()].into_iter().chain((2..).map(|number| format!("{KEPT}.{number}")));
     folders.map(|folder| old.with_file_name(folder).join(name(old)))
 }
 
-fn rename(from: &Path, to: &Path) -> Result<()> {
+pub(crate) fn rename(from: &Path, to: &Path) -> Result<()> {
     create_folder_durably(to.parent().expect("it is in a folder"))
         .and_then(|()| fs::rename(from, to))
         .with_context(|| format!("cannot move {} to {}", from.display(), to.display()))?;

@@ -13,10 +13,11 @@ mod bank;
 mod closing;
 mod folders;
 mod nodes;
+mod overlay;
 mod till;
 mod wallet;
 
-pub use bank::{Bank, Opened};
+pub use bank::{Bank, Opened, Summary};
 pub use closing::{ClosedLog, Closing};
 pub use folders::lock;
 pub use nodes::{archive, log};

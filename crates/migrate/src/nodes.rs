@@ -1,12 +1,17 @@
 //! The folders that are upgraded in place. Their nodes read what format 1 wrote, and add to it in a way that format 1 cannot read.
 //! So they refuse an old folder until its operator has taken this step.
 
+use std::fs::File;
 use std::path::Path;
 
 use anyhow::Result;
 use tallyline_store::DataFolder;
 
 use crate::folders::{list, lock, name};
+
+/// An archive of format 1 knows no folder's number, and would salvage the journal as damaged. It takes this empty file for the
+/// journal's last, seeks it in small letters, and stops.
+const STOP: &str = "FFFFFFFFFFFFFFFF.journal";
 
 /// Upgrades a validator's or a witness's folder, and says whether it was of format 1.
 pub fn log(data: &Path) -> Result<bool> {
@@ -22,6 +27,10 @@ pub fn log(data: &Path) -> Result<bool> {
 pub fn archive(data: &Path) -> Result<bool> {
     let mut was_old = DataFolder::Archive.is_old(data)?;
     for journal in list(data)?.iter().filter(|path| DataFolder::Archive.is_data(name(path))) {
+        if DataFolder::Log.is_old(journal)? {
+            let _lock = lock(journal)?;
+            File::create(journal.join(STOP))?;
+        }
         was_old |= log(journal)?;
     }
     Ok(was_old)

@@ -14,10 +14,11 @@ use tallyline_protocol::{
     Account, Amount, BankIndex, Network, PaymentId, PaymentRequest, ProofFile, Reference, Timestamp, wire,
 };
 use tallyline_service::write_private;
-use tallyline_store::{DataFolder, Layout, Tables};
+use tallyline_store::{DataFolder, Layout, Tables, create_folder_durably};
 use tallyline_wallet::{Fate, Inbox, OldEnd, Order, Paid, import};
 
-use crate::folders::{Scratch, list, lock, name, replace};
+use crate::folders::{Scratch, list, lock, move_aside, name, replace};
+use crate::overlay::{Keep, sort_out};
 use crate::wallet::is_forwarding_note;
 
 const LAYOUT: Layout = Layout { names: &["takings", "ids", "positions"], log_bytes: 16 << 20 };
@@ -27,6 +28,8 @@ const POSITIONS: u8 = 2;
 const AT_ONCE: u64 = 1024;
 /// What the bank has said of the account. These files are the same in both formats.
 const NOTES: [&str; 2] = ["account-open", "paid-back-until"];
+/// In format 1, this file had the path of a second folder of requests.
+const MIRROR: &str = "mirror";
 
 #[derive(Deserialize)]
 struct OldRequest {
@@ -44,12 +47,10 @@ struct OldRequest {
 pub fn tills(folder: &Path, network: &Arc<Network>) -> Result<bool> {
     let mut was_old = false;
     for home in list(folder)? {
-        if let Some(account) = account_of(&home, network)
-            && DataFolder::Till.is_old(&home)?
-        {
-            till(folder, &home, network, account)
+        if let Some(account) = account_of(&home, network) {
+            let upgrade = if DataFolder::Till.is_old(&home)? { till } else { take_in };
+            was_old |= upgrade(folder, &home, network, account)
                 .with_context(|| format!("cannot upgrade {}", home.display()))?;
-            was_old = true;
         }
     }
     Scratch::clear(folder).map(|()| was_old)
@@ -60,7 +61,32 @@ fn account_of(home: &Path, network: &Network) -> Option<Account> {
     Some(Account { bank: BankIndex(bank.parse().ok()?), key: key.parse().ok()? })
 }
 
-fn till(folder: &Path, home: &Path, network: &Arc<Network>, account: Account) -> Result<()> {
+/// Gives an upgraded till the requests that a backup or the old program has put there since. Says whether there were any.
+fn take_in(folder: &Path, home: &Path, network: &Arc<Network>, account: Account) -> Result<bool> {
+    sort_out(&home.join("takings/log"), Keep::New, folder)?;
+    let requests = lock(&home.join("requests"))?;
+    if requests.is_some() {
+        copy_requests(home, folder, network, account)?;
+        move_aside(&home.join("requests"))?;
+    }
+    if home.join(MIRROR).is_file() {
+        move_aside(&home.join(MIRROR))?;
+    }
+    shut_out_format_1(home).map(|()| requests.is_some())
+}
+
+/// Its `request` knows no folder's number, but fails if it cannot read this note.
+fn shut_out_format_1(home: &Path) -> Result<()> {
+    Ok(create_folder_durably(&home.join(MIRROR))?)
+}
+
+fn copy_requests(home: &Path, tills: &Path, network: &Network, account: Account) -> Result<()> {
+    let orders = requests(home)?.into_values().map(|request| request.into_order(account));
+    let orders = orders.collect::<Option<Vec<_>>>().context("a request has a malformed reference")?;
+    Ok(import::orders(tills, network, account, orders.into_iter())?)
+}
+
+fn till(folder: &Path, home: &Path, network: &Arc<Network>, account: Account) -> Result<bool> {
     let _locks = [lock(&home.join("takings/log"))?, lock(&home.join("requests"))?];
     let scratch = Scratch::within(folder)?;
     let (new, new_home) = (scratch.0.join("new"), scratch.0.join("new").join(name(home)));
@@ -70,13 +96,8 @@ fn till(folder: &Path, home: &Path, network: &Arc<Network>, account: Account) ->
         copy_takings(&scratch.copy(&home.join("takings"), "takings")?, &new, network, account)
             .context(advice)?;
     }
-    let orders = requests(home)?.into_values().map(|request| request.into_order(account));
-    import::orders(
-        &new,
-        network,
-        account,
-        orders.collect::<Option<Vec<_>>>().context("a request has a malformed reference")?.into_iter(),
-    )?;
+    shut_out_format_1(&new_home)?;
+    copy_requests(home, &new, network, account)?;
     for note in list(home)?.iter().filter(|path| NOTES.contains(&name(path)) || is_forwarding_note(path)) {
         write_private(new_home.join(name(note)), fs::read(note)?)?;
     }
@@ -86,7 +107,7 @@ fn till(folder: &Path, home: &Path, network: &Arc<Network>, account: Account) ->
             .put(&fs::read(path)?)
             .with_context(|| format!("cannot take {}; if it is damaged, move it aside", path.display()))?;
     }
-    replace(home, &new_home, DataFolder::Till)
+    replace(home, &new_home, DataFolder::Till).map(|()| true)
 }
 
 fn copy_takings(old: &Path, new: &Path, network: &Arc<Network>, account: Account) -> Result<()> {
@@ -116,8 +137,8 @@ fn copy_takings(old: &Path, new: &Path, network: &Arc<Network>, account: Account
 /// The requests in the till's own folder and in its mirror, by the names of their files. Either may be old or damaged.
 fn requests(home: &Path) -> Result<BTreeMap<String, OldRequest>> {
     let mut paths = list(&home.join("requests"))?;
-    if home.join("mirror").exists() {
-        let mirror = PathBuf::from(OsString::from_vec(fs::read(home.join("mirror"))?));
+    if home.join(MIRROR).is_file() {
+        let mirror = PathBuf::from(OsString::from_vec(fs::read(home.join(MIRROR))?));
         ensure!(
             mirror.is_dir(),
             "its mirror {} is not there; mount that disk, or if it is lost, make the folder again",

@@ -17,6 +17,7 @@ use tallyline_store::{DataFolder, Error as StoreError, Log, LogReader, Options, 
 use tallyline_wallet::{Identity, PaymentState, import};
 
 use crate::folders::{Scratch, list, lock, name, replace};
+use crate::overlay::{Keep, sort_out};
 
 #[derive(Deserialize)]
 #[allow(dead_code, reason = "a field must be decoded to reach the end")]
@@ -47,6 +48,7 @@ struct Saved {
 pub fn wallet(folder: &Path, network: &Arc<Network>) -> Result<bool> {
     let (identity, old) = (Identity::load(folder)?, folder.join("log"));
     DataFolder::Wallet.is_old(folder)?;
+    sort_out(&old, Keep::Old, folder)?;
     if !DataFolder::Log.is_old(&old)? {
         return Scratch::clear(folder).map(|()| false);
     }

@@ -57,7 +57,7 @@ pub fn till(
     in_chunks(saved, |saved| store.save(saved, &Default::default(), |_| Ok(())).map(drop))
 }
 
-/// Sets these orders, each under its label's stem, at the till of `account` under `folder`.
+/// Sets these orders, each under its label's stem, at the till of `account` under `folder`. One that it knows already stays as it is.
 pub fn orders(
     folder: &Path,
     network: &Network,
@@ -67,7 +67,9 @@ pub fn orders(
     let table = OrderTable::new(crate::till::home(folder, network, account));
     let changes = orders.map(|(stem, order)| {
         (stem, |saved: &mut Order| {
-            *saved = order;
+            if *saved == Order::default() {
+                *saved = order;
+            }
             Ok(())
         })
     });

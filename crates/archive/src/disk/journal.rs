@@ -60,7 +60,9 @@ pub(crate) struct Appender {
 
 impl Journal {
     pub fn open(disk: Arc<dyn Disk>) -> Result<Self> {
-        let start = |name: &String| u64::from_str_radix(name.strip_suffix(SUFFIX)?, 16).ok();
+        let start = |it: &String| {
+            u64::from_str_radix(it.strip_suffix(SUFFIX)?, 16).ok().filter(|&at| name(at) == *it)
+        };
         let names = disk.list()?;
         let starts: BTreeSet<_> = names.iter().filter_map(start).collect();
         let length = Watermark::recover(&*disk, &names, "synced").map_err(std::io::Error::other)?;

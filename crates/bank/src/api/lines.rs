@@ -4,24 +4,26 @@ use tallyline_protocol::{Account, Amount, BankIndex, Generation, PaymentId, Publ
 use tallyline_service::Problem;
 use tallyline_service::api::bank::{OrderLine, State, THIS_IS_BANK};
 
-use crate::books::{Fact, Movement};
+use crate::books::{Fact, LostBefore, Movement};
 use crate::teller::{Change, Request};
 
 const MAX_NAME_BYTES: usize = 64;
 const ONE_KIND: &str = "an order has exactly one of `open`, `deposit`, `withdraw`, `freeze`, `unfreeze`, `close`, `signer` and `daily_limit`, and only the fields that go with it";
 
+/// What a line says.
 pub enum Line {
+    /// An order for an account.
     Order(PublicKey, Request),
     /// Something that an account brings along from format 1.
     Carried(Box<Fact>),
 }
 
-pub fn malformed(detail: impl std::fmt::Display) -> Problem {
+pub(crate) fn malformed(detail: impl std::fmt::Display) -> Problem {
     Problem::bad_request("malformed", detail)
 }
 
 /// The key in a customer's address at this bank.
-pub fn key_of(bank: BankIndex, address: &str) -> Result<PublicKey, Problem> {
+pub(crate) fn key_of(bank: BankIndex, address: &str) -> Result<PublicKey, Problem> {
     let account: Account = address.parse().map_err(malformed)?;
     let key = strong(account.key)?;
     if account.is_the_banks() {
@@ -31,12 +33,12 @@ pub fn key_of(bank: BankIndex, address: &str) -> Result<PublicKey, Problem> {
     (account.bank == bank).then_some(key).ok_or_else(elsewhere)
 }
 
-pub fn strong(key: PublicKey) -> Result<PublicKey, Problem> {
+pub(crate) fn strong(key: PublicKey) -> Result<PublicKey, Problem> {
     if key.has_small_order() { Err(malformed("anyone can sign for that key")) } else { Ok(key) }
 }
 
 /// An id is one name, in capitals too.
-pub fn name(name: String) -> Result<String, Problem> {
+pub(crate) fn name(name: String) -> Result<String, Problem> {
     if name.is_empty() || name.len() > MAX_NAME_BYTES {
         return Err(malformed(format!(
             "a deposit or a withdrawal has a `name` of 1 to {MAX_NAME_BYTES} bytes"
@@ -45,7 +47,7 @@ pub fn name(name: String) -> Result<String, Problem> {
     Ok(name.parse::<PaymentId>().map_or(name, |id| id.to_string()))
 }
 
-pub fn amount(amount: u64) -> Result<Amount, Problem> {
+pub(crate) fn amount(amount: u64) -> Result<Amount, Problem> {
     if amount == 0 { Err(malformed("this order needs an `amount` above zero")) } else { Ok(Amount(amount)) }
 }
 
@@ -93,6 +95,11 @@ fn interpret(bank: BankIndex, mut line: OrderLine) -> Result<Line, Problem> {
     } else if let Some((address, payment)) = line.held_back.take().zip(line.payment.take()) {
         let name = name(line.name.take().unwrap_or_default())?;
         Ok(Line::Carried(Fact::HeldBack(key_of(bank, &address)?, payment, name).into()))
+    } else if let Some(payment) = line.went_back.take() {
+        Ok(Line::Carried(Fact::WentBackBefore(payment).into()))
+    } else if let Some((history, overdrawn)) = line.lost_history.take().zip(line.overdrawn.take()) {
+        let overdrawn = overdrawn.into_iter().map(|(account, amount)| (account.key, amount)).collect();
+        Ok(Line::Carried(Fact::LostBefore(LostBefore { history, overdrawn }).into()))
     } else {
         Err(malformed(ONE_KIND))
     };

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod events;
+mod held_back;
 pub mod lines;
 mod no_fields;
 mod orders;
@@ -47,6 +48,7 @@ const MAX_READERS: usize = 2;
 struct Api {
     bank: Arc<Bank>,
     follower: Follower,
+    http: reqwest::Client,
     token: Token,
     lookups: Semaphore,
     /// Anyone may hand in votes, so they are checked one request at a time.
@@ -92,10 +94,17 @@ impl Modify for OperatorToken {
     }
 }
 
-pub fn router(bank: Arc<Bank>, follower: Follower, token: Token, shelf: Shelf) -> Router {
+pub fn router(
+    bank: Arc<Bank>,
+    follower: Follower,
+    http: reqwest::Client,
+    token: Token,
+    shelf: Shelf,
+) -> Router {
     let api = Api {
         bank,
         follower,
+        http,
         token,
         lookups: Semaphore::new(MAX_LOOKUPS),
         checking: Turns::default(),
@@ -216,6 +225,7 @@ impl Api {
     }
 
     async fn carry_out(&self, key: PublicKey, request: Request) -> Result<(), Problem> {
+        self.check_held_back(&key, &request).await?;
         let doubt = self.doubt();
         self.bank.order(vec![(key, request)]).await?.remove(0).map_err(doubt)
     }

@@ -218,18 +218,25 @@ pub async fn many(api: Shared, _: Query<NoFields>, body: Bytes) -> Result<impl I
         let detail = format!("a request may hold {MAX_LINES} orders; none of these was carried out");
         return Err(Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", Retry::No, detail));
     }
-    let (mut requests, mut has_skipped) = (Vec::new(), false);
+    let mut has_skipped = false;
     let sort = |line: Result<Line, Problem>| match line.inspect_err(|_| has_skipped = true)? {
         Line::Order(_, request) if has_skipped && request.is_unfreeze() => Err(lines::malformed(
             "an earlier line could not be read, and may have been this account's new key, so it was not unfrozen",
         )),
-        Line::Order(key, request) => {
-            requests.push((key, request));
-            Ok(requests.len() - 1)
-        }
+        Line::Order(key, request) => Ok((key, request)),
         Line::Carried(_) => Err(lines::malformed("such a line belongs only in `opening_orders`")),
     };
-    let places: Vec<Result<_, Problem>> = parsed.into_iter().map(sort).collect();
+    let (mut requests, mut places) = (Vec::new(), Vec::new());
+    for order in parsed.into_iter().map(sort) {
+        let checked = match &order {
+            Ok((key, request)) => api.check_held_back(key, request).await.and(order),
+            Err(_) => order,
+        };
+        places.push(checked.map(|order| {
+            requests.push(order);
+            requests.len() - 1
+        }));
+    }
     let (answers, mut text) = (bulk::carry_out(&api.bank, requests).await?, Vec::new());
     for place in places {
         let result = match place.and_then(|place| answers[place].map_err(&doubt)) {

@@ -1,10 +1,14 @@
 //! What the journal holds. The books are a function of these.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
     Account, Amount, Confirmation, Format, Generation, Network, Offset, PaymentId, PublicKey, Range,
     Reference, Terms, Timestamp, ValidatorSet, Void,
 };
+
+use super::Standing;
 
 /// Something that the bank has verified, or has been told by its operator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +32,29 @@ pub enum Fact {
     Complete(Timestamp),
     /// A statement has been given up to this time, so no later fact is booked before it. No balance depends on this.
     BookedUntil(Timestamp),
+    /// This payment went back under format 1.
+    WentBackBefore(PaymentId),
+    /// What the upgrade from format 1 had to do without.
+    LostBefore(LostBefore),
+}
+
+/// What the upgrade from format 1 had to do without.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostBefore {
+    /// Whether the closing may lack confirmed payments.
+    pub history: bool,
+    /// How much each account had spent of deposits that the bank's records lacked. If those are repeated, that much is only for
+    /// the bank to withdraw.
+    pub overdrawn: BTreeMap<PublicKey, Amount>,
+}
+
+impl LostBefore {
+    /// The highest limit that an account's holder may be given.
+    pub fn highest_limit(&self, account: &PublicKey, standing: &Standing) -> Offset {
+        let spent =
+            self.overdrawn.get(account).map_or(0, |it| u128::from(it.0).saturating_sub(standing.withdrawn));
+        Offset(standing.limit().0.saturating_sub(spent as u64))
+    }
 }
 
 /// As much of a confirmed payment as a bank keeps.

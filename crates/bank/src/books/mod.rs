@@ -17,7 +17,7 @@ mod unclaimed;
 use std::collections::hash_map;
 use std::ops::RangeInclusive;
 
-pub use fact::{Entry, Fact};
+pub use fact::{Entry, Fact, LostBefore};
 use foldhash::HashMap;
 pub use order::{Control, Order};
 pub use payments::{Made, Posting};
@@ -26,12 +26,13 @@ pub use rows::{Key, Memory, Movement, Rows};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 pub use standing::{OPENING, Standing};
-use tallyline_protocol::{Account, BankIndex, Offset, PublicKey, Quorum, Range, Timestamp, wire};
+use tallyline_protocol::{Account, BankIndex, Format, Offset, PublicKey, Quorum, Range, Timestamp, wire};
 pub use unclaimed::Unclaimed;
 
 use crate::{Error, Result};
 
 const OVERVIEW: &str = "head";
+const LOST_BEFORE: &str = "lost before";
 
 /// One bank's books.
 #[derive(Clone, Debug)]
@@ -107,6 +108,8 @@ impl<R: Rows> Books<R> {
                 let awaited = self.made(account, Movement::Deposit, name)?.is_none().then(|| name.clone());
                 self.standing_mut(account)?.unsettled.insert(*payment, awaited.clone()) != Some(awaited)
             }
+            Fact::WentBackBefore(payment) => self.note_once(Key::returned(payment), &())?,
+            Fact::LostBefore(lost) => self.note_once(Key::note(LOST_BEFORE), lost)?,
             Fact::Opened(hash) => self.overview.openings.replace(*hash) != Some(*hash),
             &Fact::Skipped(point) => {
                 let treasury = self.standing_mut(&self.treasury().key)?;
@@ -166,6 +169,24 @@ impl<R: Rows> Books<R> {
     /// The accounts whose latest order has yet to take effect.
     pub fn awaiting_revocation(&self) -> Result<Vec<PublicKey>> {
         self.read_all(Table::Unrevoked.keys(&[]), usize::MAX)
+    }
+
+    /// See [`Fact::LostBefore`].
+    pub fn lost_before(&self) -> Result<LostBefore> {
+        Ok(self.read(&Key::note(LOST_BEFORE))?.unwrap_or_default())
+    }
+
+    /// Whether their earliest payment is of format 1.
+    pub fn date_from_format_1(&self) -> Result<bool> {
+        let first = self.read_all::<Posting>(Table::Postings.keys(&[]), 1)?.pop();
+        Ok(first.is_some_and(|it| it.format == Format::One))
+    }
+
+    /// Says whether the row is new.
+    fn note_once(&mut self, key: Key, value: &impl Serialize) -> Result<bool> {
+        let is_new = self.rows.get(&key)?.is_none();
+        self.write(key, value);
+        Ok(is_new)
     }
 
     fn standing_mut(&mut self, account: &PublicKey) -> Result<&mut Standing> {

@@ -66,8 +66,11 @@ impl<R: Rows> Books<R> {
         let payee = Account { key: *account, ..self.treasury };
         let counts = match self.posting(issued_at, id)?.filter(|it| it.payee == payee && it.payer != payee) {
             None => false,
-            // Format 1's pay-backs are not in these books, so one of its payments that may have gone back does not count.
-            Some(it) if it.format == Format::One => Some(issued_at) > self.standing(account)?.paid_back_until,
+            // Only an opening from format 1 brings that format's payments along, and not those that may have gone back.
+            Some(it) if it.format == Format::One => {
+                let standing = self.standing(account)?;
+                standing.paid_before.is_some() && Some(issued_at) > standing.paid_back_until
+            }
             Some(it) => !self.is_held(issued_at, id, &it)?,
         };
         Ok(counts || self.made(account, Movement::Deposit, &id.to_string())?.is_some())

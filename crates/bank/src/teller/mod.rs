@@ -26,7 +26,8 @@ pub use calendar::Calendar;
 pub use request::{Change, MAX_DEPOSIT, Refused, Request, Ticket};
 use tallyline_payer::Now;
 use tallyline_protocol::{
-    Account, Death, MAX_ISSUED_AHEAD, Network, Offset, PaymentId, PublicKey, SecretKey, Terms, Timestamp,
+    Account, Death, Format, MAX_ISSUED_AHEAD, Network, Offset, PaymentId, PublicKey, SecretKey, Terms,
+    Timestamp,
 };
 pub use tallyline_service::api::bank::State;
 use tallyline_wallet::{Delivery, Outcome};
@@ -35,8 +36,8 @@ use self::desk::{Desk, Errand};
 use self::outbox::Outbox;
 use self::pay_backs::PayBacks;
 use self::treasury::Treasury;
-use crate::Result;
 use crate::books::{Books, Entry, Fact, Movement, Rows};
+use crate::{Error, Result};
 
 /// A request that has waited this long is answered with [`Refused::Undecided`], and nothing more is signed for it. That is enough
 /// for the run in flight and then its own, even if that is split.
@@ -59,6 +60,8 @@ pub struct Teller<R> {
     stirred: BTreeSet<PublicKey>,
     pay_backs: PayBacks,
     has_opened: bool,
+    /// Whether the bank is known to date from format 1.
+    is_upgraded: bool,
     tickets: u64,
     review_at: Timestamp,
 }
@@ -106,6 +109,7 @@ impl<R: Rows> Teller<R> {
             stirred: BTreeSet::new(),
             pay_backs: PayBacks::new(pays_back),
             has_opened: false,
+            is_upgraded: false,
             tickets: 0,
             review_at: Timestamp::ZERO,
         }
@@ -114,6 +118,12 @@ impl<R: Rows> Teller<R> {
     /// The bank's opening orders have all been carried out, so an account that the books lack was never opened.
     pub fn handle_opened(&mut self) {
         self.has_opened = true;
+    }
+
+    /// The bank dates from format 1, and has read whatever file of opening orders it has. It fails if there was none.
+    pub fn handle_upgraded(&mut self) -> Result<()> {
+        self.is_upgraded = true;
+        self.books.overview().openings.map(drop).ok_or(Error::OpeningOwed)
     }
 
     /// Whether [`Self::handle_opened`] has been called.
@@ -152,7 +162,10 @@ impl<R: Rows> Teller<R> {
         {
             self.stirred.insert(payer.key);
         }
-        self.books.handle_fact(fact)
+        let is_old = matches!(fact, Fact::Confirmed(Entry { format: Format::One, .. }));
+        let is_new = self.books.handle_fact(fact)?;
+        self.is_upgraded |= is_old && is_new;
+        Ok(is_new)
     }
 
     /// A courier's news of one of the bank's payments.
@@ -213,6 +226,10 @@ impl<R: Rows> Teller<R> {
     pub fn advance(&mut self, now: Now, random: [u8; 32]) -> Result<()> {
         if self.phase() == Phase::Superseded {
             return Ok(());
+        }
+        // A bank that has lost both disks learns of its past only from the archives.
+        if self.has_opened && self.is_upgraded {
+            self.handle_upgraded()?;
         }
         self.outbox.stir(random);
         if now.steady >= self.review_at {

@@ -82,7 +82,9 @@ async fn serve_archive(index: usize, archive: Archive) -> ServiceInfo {
             void: Vec::new(),
         }))
     };
-    let routes = axum::Router::new().route("/v1/banks/0/{route}", get(feed));
+    let unknown = async || tallyline_service::Problem::not_found("unknown_payment", "");
+    let routes =
+        axum::Router::new().route("/v1/banks/0/{route}", get(feed)).route("/v1/payments/{id}", get(unknown));
     tokio::spawn(async { axum::serve(listener, routes).await });
     let link_key = key(1, "archive", index as u64).public();
     ServiceInfo { name: format!("archive-{index}"), link_key, address: String::new(), http }

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tallyline_protocol::{
@@ -26,8 +27,21 @@ pub(super) struct Credit {
     pub issued_by: Timestamp,
     /// Its place in the journal, if the bank heard of it.
     pub heard_at: Option<u64>,
-    /// Whether the bank credited it as it came, so that it cannot have gone back.
-    pub was_credited: bool,
+    pub treatment: Treatment,
+}
+
+/// What the old bank is known to have done with a payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Treatment {
+    /// It credited it as it came, so it cannot have gone back.
+    Credited,
+    /// The same, and it is part of a sum in the books, which keep no amount for it.
+    Summed,
+    /// The books leave it out of the balance.
+    Held,
+    /// The books show that it has gone back.
+    PaidBack,
+    Undecided,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -59,7 +73,7 @@ pub(super) enum Why {
 pub(super) struct OldAccount {
     pub is_open: bool,
     pub deposits: BTreeMap<String, Deposit>,
-    deposited: u128,
+    pub deposited: u128,
     /// Deposits and credits.
     pub paid_in: u128,
     /// Its confirmed payments to others.
@@ -72,6 +86,8 @@ pub(super) struct OldAccount {
     pub early: Vec<Credit>,
     /// Payments to it that are not in `paid_in`, and have not gone back.
     pub undecided: Vec<(Why, PaymentId, Amount)>,
+    /// Payments to it that have gone back.
+    pub returned: Vec<PaymentId>,
     /// Its place in the journal.
     opened_at: u64,
 }
@@ -97,12 +113,14 @@ impl Accounts {
     pub fn handle_news(&mut self, news: News) -> Option<Credit> {
         self.place += 1;
         let heard_at = Some(self.place);
-        let heard = |id, to, amount, issued_by, was_credited| {
-            Some(Credit { id, to, amount, issued_by, heard_at, was_credited })
+        let heard = |id, to, amount, issued_by, treatment| {
+            Some(Credit { id, to, amount, issued_by, heard_at, treatment })
         };
         match news {
-            News::Paid { issued_at, id, to, amount, .. } => return heard(id, to, amount, issued_at, true),
-            News::Doubtful(to, it) => return heard(it.id, to, it.amount, it.issued_at, false),
+            News::Paid { issued_at, id, to, amount, .. } => {
+                return heard(id, to, amount, issued_at, Treatment::Credited);
+            }
+            News::Doubtful(to, it) => return heard(it.id, to, it.amount, it.issued_at, Treatment::Undecided),
             News::Ordered(order) => self.waiting.push_back(order),
             News::CarriedOut(count) => self.carry_out(count),
             News::PaidBack(payment) => _ = self.paid_back.insert(payment.id),
@@ -110,7 +128,7 @@ impl Accounts {
                 for (marker, proved) in markers {
                     self.known_markers = self.known_markers.max(Some(marker.offset));
                     if let (Purpose::Skip, Proved::Confirmed(time)) = (marker.purpose, proved) {
-                        self.skips.push((self.place, time + MAX_ISSUED_AHEAD));
+                        self.handle_skip(time + MAX_ISSUED_AHEAD);
                     }
                 }
             }
@@ -126,12 +144,34 @@ impl Accounts {
         self.carry_out(self.waiting.len());
     }
 
+    /// A payment that was issued by this time, and is not credited yet, may have gone back in history that is lost.
+    pub fn handle_skip(&mut self, until: Timestamp) {
+        self.skips.push((self.place, until));
+    }
+
+    /// An order from the operator's own records, which the journal may lack. Give it after the journal's end.
+    pub fn repeat(&mut self, order: Order) -> Result<()> {
+        self.waiting.push_back(order.clone());
+        self.carry_out(1);
+        let Order::Deposit(key, name, amount) = order else { return Ok(()) };
+        let account = self.account(key);
+        ensure!(account.is_open, "the account has not been opened");
+        let made = account.deposits.get(&name).map(|it| it.amount);
+        ensure!(made == Some(amount), "that deposit was made with another amount, or is too large");
+        Ok(())
+    }
+
+    /// Whether the bank has had orders confirmed that these accounts may lack.
+    pub fn is_an_old_copy(&self) -> bool {
+        self.logged_markers > self.known_markers
+    }
+
     /// Takes each confirmed payment to the bank's accounts once.
     pub fn handle_credit(&mut self, credit: Credit) {
-        if credit.was_credited {
-            self.account(credit.to).receive(&credit)
-        } else {
-            self.doubtful.push(credit)
+        match credit.treatment {
+            Treatment::Credited => self.account(credit.to).receive(&credit),
+            Treatment::Summed => {}
+            Treatment::Held | Treatment::PaidBack | Treatment::Undecided => self.doubtful.push(credit),
         }
     }
 
@@ -145,13 +185,20 @@ impl Accounts {
         bank_key: &SecretKey,
         heard: impl Iterator<Item = Result<Credit, E>>,
     ) -> Result<Vec<(PublicKey, OldAccount)>, E> {
-        for credit in std::mem::take(&mut self.doubtful) {
-            let returner = self.all.remove(&returner_of(bank_key, credit.id)).unwrap_or_default();
-            let has_gone_back = returner.paid > 0 || self.paid_back.contains(&credit.id);
+        let returners = self.doubtful.iter().map(|it| self.all.remove(&returner_of(bank_key, it.id)));
+        let returners: Vec<_> = returners.map(Option::unwrap_or_default).collect();
+        if self.is_an_old_copy() {
+            // Validators vote only on an allowance, which only an open account got.
+            self.all.values_mut().for_each(|it| it.is_open |= it.paid > 0 || !it.unsettled.is_empty());
+        }
+        for (credit, returner) in std::mem::take(&mut self.doubtful).into_iter().zip(returners) {
+            let has_gone_back = returner.paid > 0
+                || credit.treatment == Treatment::PaidBack
+                || self.paid_back.contains(&credit.id);
             let account = self.all.entry(credit.to).or_default();
             let due_at = credit.heard_at.unwrap_or(u64::MAX).max(account.opened_at);
-            let is_skipped =
-                self.skips.iter().any(|&(place, until)| place < due_at && credit.issued_by <= until);
+            let is_skipped = credit.treatment == Treatment::Held
+                || self.skips.iter().any(|&(place, until)| place < due_at && credit.issued_by <= until);
             let why = if is_skipped || !returner.unsettled.is_empty() {
                 Why::MayHaveGoneBack
             } else {
@@ -167,7 +214,8 @@ impl Accounts {
         for credit in heard {
             let credit = credit?;
             let account = self.account(credit.to);
-            if credit.was_credited && Some(credit.issued_by) <= account.paid_back_until {
+            let was_credited = matches!(credit.treatment, Treatment::Credited | Treatment::Summed);
+            if was_credited && Some(credit.issued_by) <= account.paid_back_until {
                 account.early.push(credit);
             }
         }
@@ -186,7 +234,7 @@ impl Accounts {
                 Order::Deposit(_, name, amount) if account.takes(&name, amount) => {
                     account.deposited += u128::from(amount.0);
                     account.paid_in += u128::from(amount.0);
-                    account.deposits.insert(name, Deposit { amount, made_at });
+                    account.name_deposit(name, amount, made_at);
                 }
                 Order::Open(_) | Order::Deposit(..) => {}
             }
@@ -195,6 +243,11 @@ impl Accounts {
 }
 
 impl OldAccount {
+    /// Notes a deposit that is in its sums.
+    pub fn name_deposit(&mut self, name: String, amount: Amount, made_at: u64) {
+        self.deposits.insert(name, Deposit { amount, made_at });
+    }
+
     fn takes(&self, name: &str, amount: Amount) -> bool {
         self.is_open
             && !self.deposits.contains_key(name)
@@ -224,7 +277,10 @@ impl OldAccount {
             self.paid_in -= u128::from(refused.amount.0);
         }
         self.paid_back_until = self.paid_back_until.max(Some(credit.issued_by));
-        self.undecided.extend(why.map(|why| (why, credit.id, credit.amount)));
+        match why {
+            Some(why) => self.undecided.push((why, credit.id, credit.amount)),
+            None => self.returned.push(credit.id),
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! The journal of a bank of format 1. Only what decides a balance has a name here, and the rest is decoded to be passed over.
 
-use std::path::Path;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -75,20 +75,25 @@ pub(super) enum Proved {
     Dead,
 }
 
-/// Visits the whole journal in order. Either copy makes good what the other lacks.
-pub(super) fn read(
-    [one, other]: [&Path; 2],
-    owner: (NetworkId, BankIndex),
-    mut visit: impl FnMut(News) -> Result<()>,
-) -> Result<()> {
-    let (one, other) = (RealDisk::open(one)?, RealDisk::open(other)?);
-    let options = Options { segment_bytes: 16 << 20 };
-    let log = MirroredLog::open([Arc::new(one), Arc::new(other)], options, &wire::encode(&owner))?;
-    // Record 0 names the owner.
-    for number in 1..log.next() {
-        let (_tag, news): ([u8; 16], Vec<News>) = wire::decode(&log.read(number)?.payload)
-            .with_context(|| format!("record {number} is not of format 1"))?;
-        news.into_iter().try_for_each(&mut visit)?;
+/// Both copies. Either makes good what the other lacks.
+pub(super) struct Journal(MirroredLog);
+
+impl Journal {
+    pub fn open([one, other]: [PathBuf; 2], owner: (NetworkId, BankIndex)) -> Result<Self> {
+        let (one, other) = (RealDisk::open(one)?, RealDisk::open(other)?);
+        let options = Options { segment_bytes: 16 << 20 };
+        Ok(Self(MirroredLog::open([Arc::new(one), Arc::new(other)], options, &wire::encode(&owner))?))
     }
-    Ok(())
+
+    /// Record 0 names the owner, and is no entry.
+    pub fn entries(&self) -> u64 {
+        self.0.next() - 1
+    }
+
+    pub fn read(&self, entry: u64) -> Result<Vec<News>> {
+        let number = entry + 1;
+        let (_tag, news): ([u8; 16], _) = wire::decode(&self.0.read(number)?.payload)
+            .with_context(|| format!("record {number} is not of format 1"))?;
+        Ok(news)
+    }
 }

@@ -1,12 +1,16 @@
 //! A bank's upgrade. The new bank reads nothing of format 1: it starts on empty disks, with a file of orders.
 //!
-//! 1. The orders are worked out from the old journal and the closing, and written beside the config file.
+//! 1. The orders are worked out from the old records and the closing, and written beside the config file with a [`Summary`].
 //! 2. The config file gets `opening_orders`. From then on the old bank refuses to start, and the orders never change.
-//! 3. The old journal and books are set aside. Until then the new bank refuses to start.
+//! 3. Both folders are marked as owing those orders. From then on the new bank starts with no others.
+//! 4. The old journal and books are set aside. Until then the new bank refuses to start.
 
 mod accounts;
+mod books;
+mod count;
 mod journal;
 mod orders;
+mod records;
 #[cfg(test)]
 mod tests;
 
@@ -16,19 +20,19 @@ use std::io::{BufWriter, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use accounts::{Accounts, Credit, OldAccount, Why, anchor_of};
+use accounts::{OldAccount, Why, anchor_of};
 use anyhow::{Context, Result, bail, ensure};
+use count::Count;
 pub use orders::Opened;
-use serde::Serialize;
-use tallyline_audit::{Entry, Item, Sorter};
-use tallyline_protocol::{
-    Account, BankIndex, Fate, Kind, MAX_ISSUED_AHEAD, Network, PaymentId, PublicKey, Quorum, SecretKey,
-    pasted,
-};
+use records::Records;
+use serde::{Deserialize, Serialize};
+use tallyline_audit::json;
+use tallyline_bank::owed::{self, hash_of};
+use tallyline_protocol::{Account, BankIndex, Network, PublicKey, SecretKey, pasted};
 use tallyline_service::write_atomic;
-use tallyline_store::DataFolder;
+use tallyline_store::{DataFolder, FolderLock};
 
-use crate::folders::{Scratch, lock, name, set_aside, sync_name};
+use crate::folders::{lock, name, set_aside, sync_name};
 use crate::{ClosedLog, Closing};
 
 /// A bank, as its config file describes it.
@@ -45,6 +49,16 @@ pub struct Bank {
     pub index: BankIndex,
     /// Its signing key.
     pub key: SecretKey,
+    /// A file of the openings and deposits that its operator gave under format 1, if its disks may lack any.
+    pub repeated_orders: Option<PathBuf>,
+}
+
+/// What a bank's opening orders were made from, and what they come to.
+#[derive(Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the types say it")]
+pub struct Summary {
+    pub closing: Closing,
+    pub opened: Opened,
 }
 
 impl Bank {
@@ -58,65 +72,115 @@ impl Bank {
         self.config.with_extension("undecided.jsonl")
     }
 
-    /// Upgrades it. `closed` is called, and the orders' sums are returned, unless an earlier run has written the orders.
+    /// Whether there is anything to upgrade. A bank that has no data at all may have lost its disks of format 1.
+    pub fn needs_upgrade(&self) -> Result<bool> {
+        let has_started = DataFolder::is_claimed(&self.data) || DataFolder::is_claimed(&self.mirror);
+        let lacks_orders = self.opening_orders.is_none() && (!has_started || self.repeated_orders.is_some());
+        Ok(self.is_old()? || lacks_orders)
+    }
+
+    /// Fails for whatever would stop [`Self::upgrade`] and does not depend on the closing. The old bank can still start afterwards.
+    pub fn check(&self, network: &Network) -> Result<()> {
+        let _locks = self.lock()?;
+        if !self.names_its_orders()? {
+            Records::of(self, network)?;
+            Lines::create(&self.draft_file())?.finish()?;
+            fs::remove_file(self.draft_file())?;
+        }
+        Ok(())
+    }
+
+    /// Upgrades it. `closed` is called unless an earlier run has written the orders.
     pub fn upgrade<'a>(
         &self,
         network: &Network,
         closed: impl FnOnce() -> Result<&'a ClosedLog>,
-    ) -> Result<Option<Opened>> {
-        let _locks = [lock(&self.data.join("orders"))?, lock(&self.mirror)?];
-        let opened = match &self.opening_orders {
-            None => Some(self.write_orders(network, closed()?)?),
-            Some(orders) if *orders == self.orders_file() && orders.exists() => None,
-            Some(_) => bail!(
-                "{} has `opening_orders` that the upgrade did not write; take that line out",
-                self.config.display()
-            ),
-        };
+    ) -> Result<()> {
+        let _locks = self.lock()?;
+        if !self.names_its_orders()? {
+            self.write_orders(network, Records::of(self, network)?, closed()?)?;
+        }
+        owed::mark([&self.data, &self.mirror], &self.orders_file())
+            .context("cannot mark the bank's folders")?;
         for (folder, kind) in [(&self.data, DataFolder::Bank), (&self.mirror, DataFolder::Log)] {
             if kind.is_old(folder)? {
                 set_aside(folder, kind)?;
             }
         }
-        Ok(opened)
+        Ok(())
+    }
+
+    /// That of the run which wrote its orders, once it is upgraded.
+    pub fn summary(&self) -> Result<Option<Summary>> {
+        let is_there = !self.is_old()? && self.summary_file().try_exists()?;
+        Ok(is_there.then(|| json::read(&self.summary_file())).transpose()?)
+    }
+
+    fn lock(&self) -> Result<[Option<FolderLock>; 2]> {
+        Ok([lock(&self.data.join("orders"))?, lock(&self.mirror)?])
+    }
+
+    fn names_its_orders(&self) -> Result<bool> {
+        match &self.opening_orders {
+            None => Ok(false),
+            Some(orders) if *orders == self.orders_file() && orders.exists() => Ok(true),
+            Some(_) => bail!(
+                "{} has `opening_orders` that the upgrade did not write; take that line out",
+                self.config.display()
+            ),
+        }
     }
 
     fn orders_file(&self) -> PathBuf {
         self.config.with_extension("opening.jsonl")
     }
 
-    fn write_orders(&self, network: &Network, closed: &ClosedLog) -> Result<Opened> {
-        let accounts = self.count(network, closed)?;
-        let (path, mut opened) = (self.orders_file(), Opened::default());
-        let (mut orders, mut undecided) = (Lines::create(&path)?, Lines::create(&self.undecided_file())?);
-        for (key, account) in accounts {
+    fn draft_file(&self) -> PathBuf {
+        self.config.with_extension("opening.part")
+    }
+
+    fn summary_file(&self) -> PathBuf {
+        self.config.with_extension("closing.json")
+    }
+
+    fn write_orders(&self, network: &Network, records: Records, closed: &ClosedLog) -> Result<()> {
+        let (path, draft, mut opened) = (self.orders_file(), self.draft_file(), Opened::default());
+        let (mut orders, mut undecided) = (Lines::create(&draft)?, Vec::new());
+        for (key, account) in self.count(network, records, closed)? {
             let lines = opened.add(Account { bank: self.index, key }, account);
             orders.write(&lines.0)?;
-            undecided.write(&lines.1)?;
+            undecided.extend(lines.1);
+        }
+        let overdrawn = undecided.iter().filter(|it| it.why == Why::Overdrawn);
+        let overdrawn: Vec<_> = overdrawn.map(|it| (it.account, it.amount)).collect();
+        let lost_history = closed.closing.may_miss_payments(network.quorum());
+        if lost_history || !overdrawn.is_empty() {
+            orders.write(&[serde_json::json!({ "lost_history": lost_history, "overdrawn": overdrawn })])?;
         }
         orders.finish()?;
-        undecided.finish()?;
+        ensure!(
+            !path.try_exists()? || hash_of(&path)? == hash_of(&draft)?,
+            "{} has other orders, from an earlier run. If the bank has ever started with them, name that file as \
+             `opening_orders` in {}, and otherwise move it aside. Then run this again",
+            path.display(),
+            self.config.display()
+        );
+        let mut lines = Lines::create(&self.undecided_file())?;
+        lines.write(&undecided).and_then(|()| lines.finish())?;
+        json::write(&self.summary_file(), &Summary { closing: closed.closing.clone(), opened })?;
+        fs::rename(&draft, &path).context(path.display().to_string()).and_then(|()| sync_name(&path))?;
         // A key that comes before every table is at the top level, and the operator's own text stays as it is.
         let line = format!("opening_orders = {}\n", serde_json::to_string(name(&path))?);
         let text = [line.as_bytes(), &pasted::file(&fs::read(&self.config)?)].concat();
-        write_atomic(&self.config, text).context(self.config.display().to_string())?;
-        Ok(opened)
+        write_atomic(&self.config, text).context(self.config.display().to_string())
     }
 
     fn count(
         &self,
         network: &Network,
+        Records { mut accounts, heard }: Records,
         ClosedLog { closing, cut, log }: &ClosedLog,
     ) -> Result<Vec<(PublicKey, OldAccount)>> {
-        let scratch = Scratch::within(&self.data)?;
-        let (one, other) =
-            (scratch.copy(&self.mirror, "mirror")?, scratch.copy(&self.data.join("orders"), "orders")?);
-        let (mut accounts, heard) = (Accounts::default(), Sorter::new());
-        journal::read([&one, &other], (network.id(), self.index), |news| {
-            Ok(accounts.handle_news(news).map_or(Ok(()), |credit| heard.push(credit))?)
-        })
-        .with_context(|| format!("cannot read the journal in {} and its mirror", self.data.display()))?;
-        accounts.end_journal();
         let mut lost_votes = HashMap::new();
         cut.losses.iter().flat_map(|it| &it.lost.ids).for_each(|&id| *lost_votes.entry(id).or_default() += 1);
         let count = Count {
@@ -128,110 +192,12 @@ impl Bank {
         };
         let heard = heard.finish()?;
         count.payments(&mut accounts, log.entries(), heard.iter())?;
-        if accounts.logged_markers > accounts.known_markers {
+        if accounts.is_an_old_copy() && self.repeated_orders.is_none() {
             tracing::warn!(
                 "the journal is an old copy, and may lack accounts and deposits; repeat your orders once the bank has started"
             );
         }
         Ok(accounts.finish(&self.key, heard.iter())?)
-    }
-}
-
-impl Item for Credit {
-    fn shard(&self) -> u8 {
-        self.id.0[0]
-    }
-
-    fn key(&self) -> impl Ord {
-        &self.id
-    }
-}
-
-/// Goes through the closed log and the journal's credits side by side, in the order of their ids. Neither need fit in memory.
-struct Count<'a> {
-    bank: BankIndex,
-    quorum: Quorum,
-    closing: &'a Closing,
-    lost_votes: HashMap<PaymentId, usize>,
-    anchor: PublicKey,
-}
-
-impl Count<'_> {
-    fn payments(
-        &self,
-        accounts: &mut Accounts,
-        log: impl Iterator<Item = Result<Entry, tallyline_audit::Error>>,
-        mut heard: impl Iterator<Item = Result<Credit, tallyline_audit::Error>>,
-    ) -> Result<()> {
-        let mut next = heard.next().transpose()?;
-        for entry in log.map(|entry| entry.map(Some)).chain([Ok(None)]) {
-            let (entry, mut is_heard) = (entry?, false);
-            while let Some(credit) = next.filter(|credit| entry.is_none_or(|entry| credit.id <= entry.id)) {
-                let logged = entry.filter(|entry| entry.id == credit.id);
-                self.check_credit(&credit, logged)?;
-                accounts.handle_credit(credit);
-                (is_heard, next) = (logged.is_some(), heard.next().transpose()?);
-            }
-            if let Some(entry) = entry.filter(|it| it.kind == Kind::Old) {
-                self.take(accounts, &entry, is_heard);
-            }
-        }
-        Ok(())
-    }
-
-    fn take(
-        &self,
-        accounts: &mut Accounts,
-        entry @ &Entry { id, payer, payee, range, .. }: &Entry,
-        is_heard: bool,
-    ) {
-        let (is_from_here, is_news_here) = (payer.bank == self.bank, payee.bank == self.bank && !is_heard);
-        let amount = range.amount();
-        if payer == payee {
-            if payer.key == self.anchor && entry.state == Fate::Confirmed {
-                accounts.logged_markers = accounts.logged_markers.max(Some(range.start));
-            }
-        } else if entry.state == Fate::Confirmed {
-            if is_from_here {
-                accounts.account(payer.key).paid += u128::from(amount.0);
-            }
-            if is_news_here {
-                let issued_by = entry.timestamp.expect("it is confirmed") + MAX_ISSUED_AHEAD;
-                accounts.handle_credit(Credit {
-                    id,
-                    to: payee.key,
-                    amount,
-                    issued_by,
-                    heard_at: None,
-                    was_credited: false,
-                });
-            }
-        } else if self.is_unsettled(entry) {
-            if is_from_here {
-                accounts.account(payer.key).unsettled.push((range, id));
-            }
-            if is_news_here {
-                accounts.account(payee.key).undecided.push((Why::MayBePaid, id, amount));
-            }
-        }
-    }
-
-    fn is_unsettled(&self, entry: &Entry) -> bool {
-        self.closing.is_unsettled(self.quorum, entry, self.lost_votes.get(&entry.id).copied().unwrap_or(0))
-    }
-
-    /// The bank has verified a proof of each credit, so a closing that rules one out is wrong.
-    fn check_credit(&self, Credit { id, .. }: &Credit, logged: Option<Entry>) -> Result<()> {
-        if logged.is_none_or(|entry| entry.state != Fate::Confirmed) {
-            let may_be_missed =
-                self.closing.may_miss_payments(self.quorum) || self.lost_votes.contains_key(id);
-            ensure!(
-                logged.map_or(may_be_missed, |entry| self.is_unsettled(&entry)),
-                "the bank has verified payment {id}, which this closing rules out; do not use it, and tell whoever drew it up"
-            );
-            tracing::warn!(%id, "a payment to this bank is in no statement; have it settled by its receipt");
-        }
-        Ok(())
     }
 }
 

@@ -1,8 +1,8 @@
 //! The orders with which the new bank opens an old account, and what is left for its operator to decide. No I/O.
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use tallyline_protocol::{Account, PaymentId, Range};
+use tallyline_protocol::{Account, Amount, PaymentId, Range};
 use tallyline_service::api::bank::UPGRADE_DEPOSIT;
 use tallyline_service::api::text;
 
@@ -25,7 +25,7 @@ pub(super) struct Undecided {
 }
 
 /// What a bank's opening orders come to.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Opened {
     /// How many accounts they open.
     pub accounts: u64,
@@ -65,8 +65,10 @@ impl Opened {
             old.paid_back_until.inspect(|until| orders[0]["paid_back_until"] = json!(until));
             // The bank doubts every payment up to that date, unless a deposit is named by its id.
             let early = old.early.iter().filter(|_| old.paid_back_until.is_some());
+            // Such a line moves no money, so any amount will do where the old books kept none.
+            let early = early.map(|it| (it.id.to_string(), it.amount.max(Amount(1))));
             let deposits = old.deposits.iter().map(|(name, deposit)| (name.clone(), deposit.amount));
-            for (name, amount) in deposits.chain(early.map(|it| (it.id.to_string(), it.amount))) {
+            for (name, amount) in deposits.chain(early) {
                 orders.push(
                     json!({ "deposited_before": account, "name": name, "amount": amount.0.to_string() }),
                 );
@@ -95,6 +97,7 @@ impl Opened {
             self.balances += balance;
             self.large += balance.saturating_sub(MAX_DEPOSIT);
         }
+        orders.extend(old.returned.iter().map(|id| json!({ "went_back": id })));
         self.undecided += undecided.len() as u64;
         (orders, undecided)
     }

@@ -1,9 +1,12 @@
 //! Histories that the committed sample does not have, among six validators of which five confirm and one may lie.
 
 use serde_json::Value;
-use tallyline_protocol::{Amount, Digest, Offset, PublicKey, Range, Round, Timestamp, ValidatorIndex};
+use tallyline_audit::Entry;
+use tallyline_protocol::{
+    Amount, Digest, Fate, Kind, Offset, PaymentId, PublicKey, Quorum, Range, Round, Timestamp, ValidatorIndex,
+};
 
-use super::accounts::returner_of;
+use super::accounts::{Accounts, Why, returner_of};
 use super::journal::{Marker, Misdirected, News, Order, Proved, Purpose};
 use super::*;
 

@@ -121,6 +121,10 @@ pub struct AccountState {
     #[serde(default, skip_serializing_if = "Option::is_none", with = "text::optional")]
     #[schema(value_type = Option<String>)]
     pub paid_before: Option<u128>,
+    /// Whether format 1 lost history, so that it may have paid more than `paid_before`. Receipts that add up to that sum may then
+    /// be the wrong ones, so a wallet first reads those of most archives.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lost_history_before: bool,
     /// Its other payments of format 1 that may have a receipt. They are not in `paid_before`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unsettled: Vec<Unsettled>,
@@ -132,7 +136,7 @@ pub struct Unsettled {
     /// Its id.
     #[schema(value_type = String)]
     pub payment: PaymentId,
-    /// Whether the bank still holds its amount back. Once the bank has given that back, the payment counts as dead.
+    /// Whether the bank still holds its amount back. Until it has given that back, the payment does not count as dead.
     pub held: bool,
 }
 
@@ -280,6 +284,15 @@ pub struct OrderLine {
     /// Only in such a file: the account's `payment` of format 1 may have a receipt, and the deposit `name` gives its amount back.
     #[schema(ignore)]
     pub held_back: Option<String>,
+    /// Only in such a file: this payment went back under format 1, so no deposit may stand for it.
+    #[schema(ignore, value_type = Option<String>)]
+    pub went_back: Option<PaymentId>,
+    /// Only in such a file: whether the closing may lack confirmed payments.
+    #[schema(ignore)]
+    pub lost_history: Option<bool>,
+    /// With that: how much more each account had paid than the bank's records gave it.
+    #[schema(ignore, value_type = Option<Object>)]
+    pub overdrawn: Option<Vec<(Account, tallyline_protocol::Amount)>>,
     /// A payment's id.
     #[schema(ignore, value_type = Option<String>)]
     pub payment: Option<PaymentId>,

@@ -116,6 +116,7 @@ fn account_state(sample: &Sample, funded: u64) -> AccountState {
         horizon: None,
         paid_back_until: None,
         paid_before: None,
+        lost_history_before: false,
         unsettled: Vec::new(),
     }
 }

@@ -36,16 +36,20 @@ pub fn draw_up(network: &Network, path: &Path, sources: &LogSources) -> Result<C
     Ok(closing)
 }
 
-/// Rebuilds the log under a folder's closing, checking every signature.
-pub fn read(network: &Network, path: &Path, sources: &LogSources) -> Result<ClosedLog> {
-    let folder = StatementFolder::open(path)?;
+/// The closing that a folder has.
+pub fn named_in(path: &Path) -> Result<Closing> {
     if !path.join(FILE).try_exists()? {
         bail!(Usage(format!(
             "{} has no {FILE}; whoever settles makes it, with `migrate --network FILE --statements FOLDER`",
             path.display()
         )));
     }
-    let closing: Closing = json::read(&path.join(FILE))?;
+    Ok(json::read(&path.join(FILE))?)
+}
+
+/// Rebuilds the log under a folder's closing, checking every signature.
+pub fn read(network: &Network, path: &Path, sources: &LogSources) -> Result<ClosedLog> {
+    let (folder, closing) = (StatementFolder::open(path)?, named_in(path)?);
     let (mut cut, mut receipts, mut hash) = (Cut::empty(network), Vec::new(), None);
     for number in 0..=closing.statement {
         let statement: Statement = json::read(&folder.file(number))?;

@@ -23,15 +23,18 @@ pub fn upgrade(dir: &Path, sources: &LogSources, report: &mut Report) -> Result<
     let _lock = tallyline_migrate::lock(dir)?;
     let (devnet, mut banks) = (Devnet::open_in_any_format(dir)?, Vec::new());
     let network = devnet.network();
+    for node in devnet.nodes().iter().filter(|node| node.id.role == Role::Bank) {
+        let bank = bank(&node.config, network, None)?;
+        if bank.is_old()? {
+            bank.check(network)?;
+            banks.push(bank);
+        }
+    }
     for node in devnet.nodes() {
         match node.id.role {
             Role::Witness | Role::Validator => report.step(&node.data, tallyline_migrate::log)?,
             Role::Archive => report.step(&node.data, tallyline_migrate::archive)?,
-            Role::Bank => {
-                let bank = bank(&node.config, network)?;
-                banks.extend(bank.is_old()?.then_some(bank));
-            }
-            Role::Gateway | Role::Delivery => {}
+            Role::Bank | Role::Gateway | Role::Delivery => {}
         }
     }
     if !banks.is_empty() {
@@ -42,7 +45,8 @@ pub fn upgrade(dir: &Path, sources: &LogSources, report: &mut Report) -> Result<
         }
         let closed = closing::read(network, &dir.join(CLOSING), sources)?;
         for bank in banks {
-            report.opened(&bank, bank.upgrade(network, || Ok(&closed))?);
+            report.step(&bank.data, |_| bank.upgrade(network, || Ok(&closed)).map(|()| true))?;
+            report.opened(&bank)?;
         }
         report.closed(closed.closing);
     }

@@ -7,9 +7,9 @@ use std::cell::OnceCell;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
-use tallyline_migrate::{Bank, Closing, Opened};
+use tallyline_migrate::{Bank, Closing, Opened, Summary};
 use tallyline_protocol::{Digest, Network};
 use tallyline_service::{NodeConfig, NodeKeys, load_network};
 
@@ -19,13 +19,14 @@ use crate::log_source::LogSources;
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tallyline migrate --dir net
+  tallyline migrate --config bank.toml --check
   tallyline migrate --config validator.toml
   tallyline migrate --network network.toml --statements books
   tallyline migrate --config bank.toml --statements books
   tallyline migrate --network network.toml --wallet mine
 
-A real network goes in that order: validators, witnesses and archives; the closing, which names the last statement of
-format 1; the banks; and then wallets at any time. docs/operations.md has the steps.
+A real network goes in that order: each bank's check; validators, witnesses and archives; the closing, which names the
+last statement of format 1; the banks; and then wallets at any time. docs/operations.md has the steps.
 
 It can be killed and run again. Whatever it replaces is kept beside it, in a folder named `format-1`.")]
 #[command(group = clap::ArgGroup::new("place").args(["dir", "config", "network"]).required(true))]
@@ -49,6 +50,12 @@ pub struct Args {
     /// The folder of a till that a program of your own keeps apart from its wallet
     #[arg(long, value_name = "FOLDER")]
     till: Option<PathBuf>,
+    /// With a bank's --config: upgrade nothing, and fail for whatever on its machine would stop the upgrade
+    #[arg(long, requires = "config", conflicts_with_all = ["dir", "network", "statements"])]
+    check: bool,
+    /// With a bank's --config, if its disks are lost or from a backup: its openings and deposits, as lines for `POST /v1/orders`
+    #[arg(long, value_name = "FILE", requires = "config", conflicts_with_all = ["dir", "network"])]
+    orders: Option<PathBuf>,
     #[command(flatten)]
     sources: LogSources,
     /// Print the result as JSON
@@ -61,6 +68,8 @@ pub struct Args {
 struct Report {
     /// The folders that were of format 1.
     upgraded: Vec<PathBuf>,
+    /// Those that can be upgraded, and were left as they are.
+    checked: Vec<PathBuf>,
     closing: Option<Closing>,
     /// The closing's.
     digest: Option<Digest>,
@@ -107,7 +116,7 @@ fn node(path: &Path, args: &Args, report: &mut Report) -> Result<Network> {
         named("network").ok_or(Usage(format!("{} is not a node's config file", path.display())))?,
     )?;
     if keys.contains_key("mirror") {
-        let (bank, kept) = (bank(path, &network)?, OnceCell::new());
+        let (bank, kept) = (bank(path, &network, args.orders.clone())?, OnceCell::new());
         let closed = || {
             let Some(statements) = &args.statements else {
                 bail!(Usage(
@@ -116,10 +125,28 @@ fn node(path: &Path, args: &Args, report: &mut Report) -> Result<Network> {
             };
             closing::read(&network, statements, &args.sources).map(|closed| kept.get_or_init(|| closed))
         };
-        if bank.is_old()? {
-            report.opened(&bank, bank.upgrade(&network, closed)?);
+        if bank.opening_orders.is_some() && args.orders.is_some() {
+            tracing::warn!(
+                "an earlier run has written the opening orders, so this one does not read --orders"
+            );
         }
-        kept.into_inner().into_iter().for_each(|closed| report.closed(closed.closing));
+        if args.check && bank.needs_upgrade()? {
+            bank.check(&network)?;
+            report.checked.push(bank.data.clone());
+        } else if bank.needs_upgrade()? {
+            report.step(&bank.data, |_| bank.upgrade(&network, closed).map(|()| true))?;
+        }
+        report.opened(&bank)?;
+        if let Some(statements) = &args.statements {
+            let named = closing::named_in(statements)?;
+            ensure!(
+                report.closing.as_ref().is_none_or(|used| *used == named),
+                "the bank was upgraded from another closing than that in {}",
+                statements.display()
+            );
+        }
+    } else if args.check || args.orders.is_some() {
+        bail!(Usage(format!("--check and --orders are for a bank, and {} is not a bank's", path.display())));
     } else if let Some(data) = named("data") {
         let has_log = keys.contains_key("witness") || keys.contains_key("validator");
         report.step(&data, if has_log { tallyline_migrate::log } else { tallyline_migrate::archive })?;
@@ -127,13 +154,13 @@ fn node(path: &Path, args: &Args, report: &mut Report) -> Result<Network> {
     Ok(network)
 }
 
-fn bank(path: &Path, network: &Network) -> Result<Bank> {
+fn bank(path: &Path, network: &Network, repeated_orders: Option<PathBuf>) -> Result<Bank> {
     let config = tallyline_bank::Config::load(path)?;
     let key = NodeKeys::load(&config.keys)?.signing;
     let index = config.index_in(network, &key.public())?;
     config.check_apart()?;
     let tallyline_bank::Config { data, mirror, opening_orders, .. } = config;
-    Ok(Bank { config: path.to_owned(), opening_orders, data, mirror, index, key })
+    Ok(Bank { config: path.to_owned(), opening_orders, data, mirror, index, key, repeated_orders })
 }
 
 fn wallet(folder: &Path, network: &Arc<Network>, report: &mut Report) -> Result<()> {
@@ -163,17 +190,21 @@ impl Report {
         (self.digest, self.closing) = (Some(closing.digest()), Some(closing));
     }
 
-    fn opened(&mut self, bank: &Bank, opened: Option<Opened>) {
-        self.upgraded.push(bank.data.clone());
-        self.banks.extend(opened.map(|opened| BankReport { opened, undecided_file: bank.undecided_file() }));
+    fn opened(&mut self, bank: &Bank) -> Result<()> {
+        if let Some(Summary { closing, opened }) = bank.summary()? {
+            self.closed(closing);
+            self.banks.push(BankReport { opened, undecided_file: bank.undecided_file() });
+        }
+        Ok(())
     }
 
     fn print(&self) {
         self.upgraded.iter().for_each(|folder| println!("Upgraded {}", folder.display()));
+        self.checked.iter().for_each(|folder| println!("{} can be upgraded.", folder.display()));
         if let Some(closing @ Closing { statement, not_whole, .. }) = &self.closing {
             println!("Format 1 ends with statement {statement}.\n  digest     {}", closing.digest());
             not_whole.iter().for_each(|validator| println!("  not whole  the log of validator {validator}"));
-        } else if self.upgraded.is_empty() {
+        } else if self.upgraded.is_empty() && self.checked.is_empty() {
             println!("Nothing here is of format 1.");
         }
         for BankReport { opened: Opened { accounts, balances, undecided, .. }, undecided_file } in &self.banks

@@ -1,0 +1,52 @@
+//! The deposit that gives back what the upgrade held back for a payment of format 1.
+//!
+//! A validator that upgrades late brings its log, which may confirm that payment. The bank would then settle it, and its payer
+//! would have the money too. An archive says where a payment stands only once no log that it lacks could confirm it.
+
+use futures_util::future::join_all;
+use tallyline_protocol::{PaymentId, PublicKey, Retry};
+use tallyline_service::Problem;
+use tallyline_service::api::archive::{PaymentStatus, State};
+use tallyline_service::api::client::CallError;
+
+use super::{Api, StatusCode, catching_up};
+use crate::books::Movement;
+use crate::teller::Request;
+
+const PATIENCE: std::time::Duration = std::time::Duration::from_secs(3);
+
+impl Api {
+    /// Refuses such a deposit unless most archives answer for each payment, and none of them calls it confirmed.
+    pub(super) async fn check_held_back(&self, key: &PublicKey, request: &Request) -> Result<(), Problem> {
+        let Request::Move(Movement::Deposit, name, _) = request else { return Ok(()) };
+        for (id, awaited) in self.bank.directory.standing(key).map(|it| it.unsettled).unwrap_or_default() {
+            if awaited.as_ref() == Some(name) {
+                self.check_unconfirmed(id).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn check_unconfirmed(&self, id: PaymentId) -> Result<(), Problem> {
+        let archives = &self.bank.network.file().archives;
+        let is_confirmed_at = async |archive: &str| {
+            let request = self.http.get(format!("{archive}/v1/payments/{id}"));
+            match self.bank.passes.call::<PaymentStatus>(request, PATIENCE).await {
+                Ok(status) => Some(status.state == State::Confirmed),
+                Err(CallError::Refused(problem)) if problem.code == "unknown_payment" => Some(false),
+                Err(_) => None,
+            }
+        };
+        let answers = join_all(archives.iter().map(|it| is_confirmed_at(&it.http))).await;
+        if answers.contains(&Some(true)) {
+            let detail = format!("payment {id} has been confirmed, so its amount is its payee's");
+            return Err(Problem::new(StatusCode::CONFLICT, "deposit_conflict", Retry::No, detail));
+        }
+        if 2 * answers.iter().flatten().count() <= archives.len() {
+            return Err(catching_up(&format!(
+                "payment {id} may yet be confirmed: most archives are away, or lack the log of a validator that may have voted for it"
+            )));
+        }
+        Ok(())
+    }
+}
