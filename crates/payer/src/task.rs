@@ -89,7 +89,7 @@ pub enum Wait {
     )]
     History,
     #[error(
-        "the wallet waits for an archive to give the receipts of all that it paid before the network's upgrade; list one that has the whole history"
+        "the wallet waits for the archives to show what it paid before the network's upgrade; that needs the whole history, and the log of any validator that could still confirm a payment"
     )]
     OldReceipts,
     #[error("the wallet waits for a quorum of validators to vote on payment {0}")]

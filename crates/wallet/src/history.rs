@@ -11,9 +11,7 @@ use reqwest::RequestBuilder;
 use serde::de::DeserializeOwned;
 use tallyline_link::Backoff;
 use tallyline_payer::{Inquiry, Listed, Settlement};
-use tallyline_protocol::{
-    Account, Offset, PROMISED, PayBack, Payment, PaymentId, ProofFile, Receipt, Terms, wire,
-};
+use tallyline_protocol::{Account, Offset, PROMISED, PayBack, Payment, PaymentId, ProofFile, Terms, wire};
 use tallyline_service::Passes;
 use tallyline_service::amendments::once_learned;
 use tallyline_service::api::archive::{History, Lookup, PaymentStatus, Settled};
@@ -22,6 +20,7 @@ use tallyline_service::api::text::Base64;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::inquiry::PATIENCE;
+use crate::old_line::OldLineReader;
 use crate::{Error, Fate, Inquirer, POLL};
 
 pub(crate) const PAGE: u32 = 500;
@@ -30,14 +29,10 @@ pub(crate) const PAGE: u32 = 500;
 const PAYMENTS_PER_PATIENCE: usize = 100;
 
 /// Takes the proofs of a line as they come, since a long history would not fit in memory.
-pub(crate) trait LineReader: Sync {
+pub(crate) trait LineReader: OldLineReader {
     /// The lowest point that it has no proof for.
     fn known(&self) -> Offset;
     fn take(&self, settlement: Settlement);
-    /// Whether it wants the receipts of format 1, and the payments of that format that it wants with or without one.
-    fn wants_old(&self) -> (bool, Vec<PaymentId>);
-    /// Verifies and takes such a payment. Returns whether it holds.
-    fn take_old(&self, payment: Payment, receipt: Option<Receipt>) -> bool;
 }
 
 /// What the archives list above the points that they can prove settled.
@@ -50,7 +45,7 @@ pub(crate) struct Lists {
     pub failure: Option<Error>,
 }
 
-fn lie(how: &str) -> CallError {
+pub(crate) fn lie(how: &str) -> CallError {
     CallError::Malformed(how.to_owned())
 }
 
@@ -141,6 +136,7 @@ impl Inquirer {
                 Ok(None) | Err(_) => break,
             }
         }
+        self.judge_old_payments(reader).await;
         lists
     }
 
@@ -163,48 +159,6 @@ impl Inquirer {
         };
         let answers: FuturesUnordered<_> = self.archives().iter().map(|it| shows(&it.http)).collect();
         answers.any(|shown| std::future::ready(shown.is_some())).await
-    }
-
-    async fn read_old_line(
-        &self,
-        archive: &str,
-        account: Account,
-        reader: &impl LineReader,
-    ) -> Result<(), CallError> {
-        let (http, network) = (self.http().await?, self.network());
-        let decode = |proof: &Base64| ProofFile::decode(network, &proof.0).ok()?.into_receipt(network).ok();
-        let take = |payment: Payment, receipt| {
-            let holds = payment.terms.payer == account && reader.take_old(payment, receipt);
-            holds
-                .then_some(())
-                .ok_or_else(|| lie("it gives an old payment that does not hold for the account"))
-        };
-        let ((mut more, held_back), mut from, mut patient_until) =
-            (reader.wants_old(), Offset(0), Instant::now() + PATIENCE);
-        while more && Instant::now() < patient_until {
-            let url = format!("{archive}/v1/accounts/{account}/old-receipts?from={from}");
-            let receipts: Settled = page(&self.passes, || http.get(&url)).await?;
-            for proof in &receipts.proofs {
-                let receipt = decode(proof).filter(|it| it.payment().terms.range().end > from);
-                let receipt = receipt.ok_or_else(|| lie("its old receipts do not go on"))?;
-                (from, patient_until) = (receipt.payment().terms.range().end, Instant::now() + PATIENCE);
-                take(*receipt.payment(), Some(receipt))?;
-                tokio::task::coop::consume_budget().await;
-            }
-            (from, more) = (from.max(Offset(receipts.to)), receipts.more);
-        }
-        for id in held_back {
-            let status: PaymentStatus =
-                page(&self.passes, || http.get(format!("{archive}/v1/payments/{id}?proof=true"))).await?;
-            match status.proof.as_ref().and_then(decode) {
-                Some(receipt) => take(*receipt.payment(), Some(receipt))?,
-                None => take(
-                    wire::decode(&status.payment.0).map_err(|_| lie("it gives what is no payment"))?,
-                    None,
-                )?,
-            }
-        }
-        Ok(())
     }
 
     async fn read_settled(

@@ -17,6 +17,7 @@ mod incoming;
 mod inquiry;
 mod lazy_client;
 mod mark;
+mod old_line;
 mod queue;
 pub mod retry;
 mod till;

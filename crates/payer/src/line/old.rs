@@ -39,16 +39,20 @@ impl OldLine {
         self.opening.iter().flat_map(|it| &it.unsettled).filter_map(|&(id, is_held)| is_held.then_some(id))
     }
 
+    pub fn unsettled(&self) -> impl Iterator<Item = PaymentId> {
+        self.opening.iter().flat_map(|it| &it.unsettled).map(|&(id, _)| id)
+    }
+
     /// Whether the account has paid a bill, or may have, that the payer does not know.
     pub fn is_short(&self) -> bool {
         self.opening.as_ref().filter(|it| !it.is_waived).is_some_and(|opening| {
-            self.paid < opening.paid || self.held_back().any(|id| !self.pending.contains(&id))
+            self.paid < opening.paid || self.unsettled().any(|id| !self.pending.contains(&id))
         })
     }
 
-    /// The pending payments that nobody can have a receipt for.
-    pub fn lapsed(&self) -> Vec<PaymentId> {
-        let has_every_receipt = self.opening.as_ref().is_some_and(|it| self.paid >= it.paid);
+    /// The pending payments whose amounts the bank seems neither to have taken nor to hold. Sums cannot show that they are dead.
+    pub fn uncounted(&self) -> Vec<PaymentId> {
+        let has_every_receipt = self.opening.as_ref().is_none_or(|it| self.paid >= it.paid);
         let pending = has_every_receipt.then_some(&self.pending).into_iter().flatten();
         pending.copied().filter(|&id| self.held_back().all(|held| held != id)).collect()
     }

@@ -14,7 +14,7 @@ impl Payer {
         let entry = Entry::Inherited(Box::new(payment), state);
         if self.line.fits(&self.network, self.account, &entry) {
             self.record(entry, proof);
-            self.end_what_has_lapsed();
+            self.end_old_cancels();
         }
     }
 
@@ -29,7 +29,7 @@ impl Payer {
         if self.line.old.opening.as_ref() != Some(&opening) {
             self.record(Entry::Opened(Box::new(opening)), None);
         }
-        self.end_what_has_lapsed();
+        self.end_old_cancels();
     }
 
     /// Whether a [list](crate::Action::List) should bring the account's receipts of format 1.
@@ -38,9 +38,29 @@ impl Payer {
             || (self.line.is_behind && self.line.allowance.is_none() && self.line.old.paid == 0)
     }
 
-    /// The payments whose amounts the bank holds back. A list should bring each, with its receipt if an archive has one.
-    pub fn held_back(&self) -> Vec<PaymentId> {
-        self.line.old.held_back().collect()
+    /// Whether most archives' receipts of format 1 must be read before the bank's first word on that format is given. Where
+    /// history is lost, a receipt that the bank has not counted can stand in for one that the payer lacks.
+    pub fn doubts_old_total(&self, paid: u128, has_lost_history: bool) -> bool {
+        self.line.old.opening.is_none() && (has_lost_history || self.line.old.paid > paid)
+    }
+
+    /// The payments that the bank calls unsettled. A list should bring each, with its receipt if an archive has one.
+    pub fn unsettled(&self) -> Vec<PaymentId> {
+        self.line.old.unsettled().collect()
+    }
+
+    /// The pending payments of format 1 that wait only for the archives' word: a receipt, or [`Self::handle_lapsed`].
+    pub fn unjudged(&self) -> Vec<(PaymentId, Payment)> {
+        let has_heard_the_bank = self.line.old.opening.is_some() || self.line.allowance.is_some();
+        let uncounted = self.line.old.uncounted().into_iter().filter(|_| has_heard_the_bank);
+        uncounted.map(|id| (id, *self.line.payment(id))).collect()
+    }
+
+    /// Most archives say that no log, whether or not they have it, confirms this payment.
+    pub fn handle_lapsed(&mut self, id: PaymentId) {
+        if let Some((_, payment)) = self.unjudged().into_iter().find(|&(other, _)| other == id) {
+            self.handle_inherited(payment, PaymentState::Dead, None);
+        }
     }
 
     /// Gives up the receipts that are missing, and returns how much they paid.
@@ -63,6 +83,9 @@ impl Payer {
             Some(_) if self.line.allowance.is_none() => {
                 Err(self.refusal_by_bank().unwrap_or(Declined::NoAllowance))
             }
+            Some(id) if self.line.old.opening.is_some() && self.line.old.uncounted().contains(&id) => {
+                Ok(Some(Wait::OldReceipts))
+            }
             Some(id) => Err(Declined::HeldBack(id)),
         }
     }
@@ -73,13 +96,11 @@ impl Payer {
         is_untold.then_some(Wait::Bank).or(self.line.old.is_short().then_some(Wait::OldReceipts))
     }
 
-    fn end_what_has_lapsed(&mut self) {
+    /// A cancel pays nobody, so its end needs no proof.
+    fn end_old_cancels(&mut self) {
         self.jobs.review_all();
-        for id in self.line.old.lapsed() {
-            let payment = *self.line.payment(id);
-            let state =
-                if payment.terms.is_self_payment() { PaymentState::Released } else { PaymentState::Dead };
-            self.record(Entry::Inherited(Box::new(payment), state), None);
+        for (_, cancel) in self.unjudged().into_iter().filter(|(_, it)| it.terms.is_self_payment()) {
+            self.record(Entry::Inherited(Box::new(cancel), PaymentState::Released), None);
         }
     }
 }

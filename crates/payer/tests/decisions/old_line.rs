@@ -23,11 +23,22 @@ fn the_receipt_of_an_unsettled_payment_does_not_stand_in_for_one_that_is_missing
     payer.handle_inherited(held, PaymentState::Confirmed, None);
     assert!(payer.is_behind());
     payer.handle_opening(opening, &[]);
-    assert!(payer.is_behind() && payer.held_back().is_empty());
+    assert!(payer.is_behind() && payer.unsettled().is_empty());
+    payer.handle_lapsed(unsent);
     assert_eq!(payer.outgoing(unsent).unwrap().state, PaymentState::Pending);
     payer.handle_inherited(paid, PaymentState::Confirmed, None);
     assert!(!payer.is_behind());
+    payer.handle_lapsed(unsent);
     assert_eq!(payer.outgoing(unsent).unwrap().state, PaymentState::Dead);
+}
+
+#[test]
+fn neither_a_sum_nor_a_deposit_ends_a_payment() {
+    let (mut payer, opening, [(_, paid), (held, payment), (unsent, _)]) = upgraded();
+    payer.handle_inherited(payment, PaymentState::Pending, None);
+    payer.handle_inherited(paid, PaymentState::Confirmed, None);
+    payer.handle_opening(Opening { unsettled: vec![(held, false)], ..opening }, &[]);
+    assert_eq!([held, unsent].map(|id| payer.outgoing(id).unwrap().state), [PaymentState::Pending; 2]);
 }
 
 #[test]

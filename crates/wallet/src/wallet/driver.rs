@@ -304,6 +304,9 @@ async fn list(shared: Arc<Shared>, question: ListQuestion) {
 pub(super) async fn account(shared: &Shared) -> Result<BankAnswer, Error> {
     let (allowance, said) = shared.inquirer.ask_bank(&shared.account, "").await?;
     if let Some(paid) = said.paid_before {
+        if shared.state.lock().payer.doubts_old_total(paid, said.lost_history_before) {
+            shared.inquirer.read_most_old_receipts(shared.account, shared).await?;
+        }
         let filed = said.unsettled.iter().filter_map(|it| shared.payment(it.payment).transpose());
         let filed = filed.collect::<Result<Vec<_>, _>>()?;
         let unsettled = said.unsettled.iter().map(|it| (it.payment, it.held)).collect();

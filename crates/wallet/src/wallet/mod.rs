@@ -31,6 +31,7 @@ use tokio::time::{timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::inquiry::{Inquirer, patiently};
+use crate::old_line::OldLineReader;
 use crate::queue::{Owed, Source, WorkQueue};
 use crate::{
     Balance, Courier, CourierOptions, Declined, Error, Identity, OutgoingPayment, PASS_FILE, Paid, Route,
@@ -183,7 +184,7 @@ impl Wallet {
         let answer = driver::account(&self.shared).await?;
         self.shared.tell(|state, _| state.payer.handle_account(answer));
         self.refusal_by_bank().map_or(Ok(()), Err)?;
-        if self.shared.state.lock().payer.wants_old_receipts() {
+        if self.shared.wants_old().0 || !self.shared.unjudged().is_empty() {
             is_checked &= self.look().await?;
         }
         self.save().await.map(|()| Balance { unchecked: !is_checked || self.is_behind(), ..self.balance() })

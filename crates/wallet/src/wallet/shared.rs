@@ -16,6 +16,7 @@ use tokio::sync::{Notify, watch};
 use super::progress::Reporter;
 use super::storage::{Storage, Wanted};
 use crate::history::LineReader;
+use crate::old_line::OldLineReader;
 use crate::{Error, Inquirer, OutgoingPayment, PaymentState};
 
 pub(super) struct Shared {
@@ -103,10 +104,20 @@ impl LineReader for Shared {
     fn take(&self, settlement: Settlement) {
         self.tell(|state, now| state.payer.handle_settlement(now, settlement));
     }
+}
+
+impl OldLineReader for Shared {
+    fn unjudged(&self) -> Vec<(PaymentId, Payment)> {
+        self.state.lock().payer.unjudged()
+    }
+
+    fn take_lapsed(&self, id: PaymentId) {
+        self.tell(|state, _| state.payer.handle_lapsed(id));
+    }
 
     fn wants_old(&self) -> (bool, Vec<PaymentId>) {
         let payer = &self.state.lock().payer;
-        (payer.wants_old_receipts(), payer.held_back())
+        (payer.wants_old_receipts(), payer.unsettled())
     }
 
     fn take_old(&self, payment: Payment, receipt: Option<Receipt>) -> bool {

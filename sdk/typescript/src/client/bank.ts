@@ -48,6 +48,8 @@ type Totals = {
   paidBackUntil: number;
   /** Present if the account dates from format 1. */
   opening: Opening | undefined;
+  /** Whether format 1 lost history, so that the account may have paid more than `opening` says. */
+  lostHistoryBefore: boolean;
 };
 
 /** The allowance of a payment's payee, if that includes the payment. It throws `not_credited` until it does. */
@@ -131,6 +133,7 @@ async function askTotals(
     daily_limit?: string;
     paid_back_until?: number;
     paid_before?: string;
+    lost_history_before?: boolean;
     unsettled?: Opening["unsettled"];
   }>(http, `/v1/accounts/${parseAddress(account)}${path}`, request);
   const shaped =
@@ -169,6 +172,7 @@ async function askTotals(
     allowance,
     released,
     opening,
+    lostHistoryBefore: answer.lost_history_before === true,
     horizon: horizon === undefined ? undefined : BigInt(horizon),
     paidBackUntil,
     dailyLimit,

@@ -22,6 +22,7 @@ import { type Range, total } from "../protocol/range.js";
 import type { SecretKey } from "../protocol/signature.js";
 import { type HistoryReader, readHistory } from "./history.js";
 import { added, type Ledger, type LedgerEntry } from "./ledger.js";
+import { readMostOldReceipts } from "./old-history.js";
 import { heldBack } from "./old-line.js";
 import type { OutgoingPayment } from "./outgoing.js";
 import { MAX_RUN_BILLS, type Now, Payer, type Task, type Unsigned } from "./payer.js";
@@ -155,7 +156,10 @@ export class Driver {
     if (this.ledger.old.pending.has(outgoing)) {
       await this.askBank(this.#open.signal);
       await this.readHistory(PATIENCE_MS);
-      await this.clear(() => (this.ledger.old.isShort ? { for: "old_receipts" } : undefined), false);
+      await this.clear(
+        () => (this.ledger.old.awaitsArchives(id) ? { for: "old_receipts" } : undefined),
+        false,
+      );
       if (outgoing.state === "pending") throw heldBack(id);
     }
     if (outgoing.state === "pending") {
@@ -191,12 +195,19 @@ export class Driver {
 
   /** Takes in what the archives have of the account's line, and returns how many of them came to its end. It signs nothing. */
   async readHistory(patienceMs: number): Promise<number> {
-    const [{ payer, ledger, account }, { network }, { doubts }] = [this, this.options, this.payer];
+    const { doubts } = this.payer;
+    const heard = await readHistory(this.archives, this.#reader(patienceMs), this.#open.signal);
+    if (heard > 0 || this.archives.length === 0) this.payer.handleListEnd(doubts);
+    return heard;
+  }
+
+  #reader(patienceMs: number): HistoryReader {
+    const [{ payer, ledger, account }, { network }] = [this, this.options];
     const onSettlement = (settlement: Settlement) => {
       if (settlement.verdict === "confirmed") this.#verified = new Map([[settlement.id, settlement]]);
       payer.handleSettlement(now(), settlement);
     };
-    const reader: HistoryReader = {
+    return {
       network,
       account,
       ledger,
@@ -208,10 +219,8 @@ export class Driver {
       },
       onListed: (id, payment) => payer.handleListed(id, payment),
       onInherited: (id, payment, paid) => payer.handleInherited(now(), id, payment, paid),
+      onLapsed: (id) => payer.handleLapsed(id),
     };
-    const heard = await readHistory(this.archives, reader, this.#open.signal);
-    if (heard > 0 || this.archives.length === 0) payer.handleListEnd(doubts);
-    return heard;
   }
 
   connect(signal?: AbortSignal): Promise<void> {
@@ -220,14 +229,16 @@ export class Driver {
 
   async askBank(signal?: AbortSignal): Promise<void> {
     const tasks = [...this.#waiters].flatMap(({ task }) => task ?? []);
-    const { allowance, released, horizon, opening, dailyLimit } = await this.store.passes.showFor(
-      signal,
-      (signal) => fetchTotals(this.options.network, this.account, signal),
-    );
+    const { allowance, released, horizon, opening, lostHistoryBefore, dailyLimit } =
+      await this.store.passes.showFor(signal, (signal) =>
+        fetchTotals(this.options.network, this.account, signal),
+      );
     const isOurs =
       this.payer.isSignerOf(allowance) || allowance.generation <= (this.ledger.allowance?.generation ?? -1n);
     const why = "it has replaced this wallet's key, or has yet to install it";
     ensure(isOurs, "other_key", `the bank lets another key spend from this account: ${why}`);
+    if (opening && this.ledger.old.doubts(opening, lostHistoryBefore))
+      await readMostOldReceipts(this.archives, this.#reader(PATIENCE_MS), signal ?? this.#open.signal);
     if (opening) this.payer.handleOpening(opening);
     this.payer.handleBank(allowance, released, tasks, dailyLimit);
     this.horizon = horizon;

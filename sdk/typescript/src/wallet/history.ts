@@ -7,10 +7,10 @@ import { pause, Scope } from "../client/time.js";
 import { ensure } from "../error.js";
 import { verifyAllowance } from "../protocol/allowance.js";
 import { decode, type Hex } from "../protocol/codec.js";
-import { Payment, paymentId, rangeOf, verifyPayment } from "../protocol/payment.js";
-import { checkProof, type Paid, voidsIn } from "../protocol/proof.js";
-import { greatest } from "../protocol/range.js";
+import { Payment, paymentId, verifyPayment } from "../protocol/payment.js";
+import type { Paid } from "../protocol/proof.js";
 import type { Ledger } from "./ledger.js";
+import { judgeOldPayments, readOldLine } from "./old-history.js";
 import { type ProofReader, takeProofs } from "./settled.js";
 
 const PAGE = 500;
@@ -28,10 +28,11 @@ export interface HistoryReader extends ProofReader {
   patienceMs: number;
   onListed: (id: Hex, payment: Payment) => void;
   onInherited: (id: Hex, payment: Payment, paid?: Paid) => void;
+  onLapsed: (id: Hex) => void;
 }
 
 /** Reads the receipts and releases from `known` on, and then the payments beyond them. Returns how many archives came to the end. */
-export function readHistory(
+export async function readHistory(
   archives: readonly string[],
   reader: HistoryReader,
   signal: AbortSignal,
@@ -54,7 +55,7 @@ export function readHistory(
     taking = taken.catch(() => {});
     return taken;
   };
-  return hearMost(archives, patience.signal, async (archive, signal) => {
+  const heard = await hearMost(archives, patience.signal, async (archive, signal) => {
     // A wallet that has yet to hear from its bank asks for format 1 just in case, and carries on without an answer.
     await readOldLine(archive, reader, signal, onProgress).catch((error) => {
       if (reader.ledger.old.isShort) throw error;
@@ -62,53 +63,8 @@ export function readHistory(
     await readSettled(archive, reader, signal, take);
     await readList(archive, reader, signal, onProgress);
   }).finally(patience.end);
-}
-
-/** Reads the receipts of format 1 if some may be missing, and the payments whose amounts the bank holds back. */
-async function readOldLine(
-  archive: string,
-  { network, account, ledger, onInherited }: HistoryReader,
-  signal: AbortSignal,
-  onProgress: () => void,
-): Promise<void> {
-  const take = async (payment: Payment, proof?: Uint8Array) => {
-    const [id, { payer, format }] = [paymentId(network, payment.terms), payment.terms];
-    ensure(payer === account && format === 1, "wrong_account", `${archive} gives a payment of another line`);
-    if (ledger.has(id) && (!proof || ledger.get(id).state !== "pending")) return;
-    const verdict = proof ? await checkProof(network, proof) : void verifyPayment(network, payment);
-    signal.throwIfAborted();
-    onInherited(id, payment, verdict?.verdict === "confirmed" ? verdict : undefined);
-    onProgress();
-  };
-  const isUntold = !ledger.allowance && ledger.old.paid === 0n;
-  for (let [from, more] = [0n, isUntold || ledger.old.isShort]; more; ) {
-    const path = `/v1/accounts/${account}/old-receipts?from=${from}`;
-    const page = await callWhenFree<Settled>(archive, path, signal);
-    for (const proof of page.proofs.map(fromBase64)) {
-      const payment = voidsIn(network, proof)[0]?.endorsement.payment;
-      ensure(
-        payment && payment.terms.offset + payment.terms.amount > from,
-        "malformed",
-        `${archive} repeats itself`,
-      );
-      await take(payment, proof);
-      // An old copy has the first receipts already, and there may be very many.
-      from = rangeOf(payment.terms).end;
-      onProgress();
-      await pause(0, signal);
-      signal.throwIfAborted();
-    }
-    [from, more] = [greatest(from, BigInt(page.to)), page.more];
-  }
-  for (const id of ledger.old.heldBack) {
-    type Status = { payment: string; state: string; proof: string };
-    const { payment, state, proof } = await callWhenFree<Status>(
-      archive,
-      `/v1/payments/${id}?proof=true`,
-      signal,
-    );
-    await take(decode(Payment, fromBase64(payment)), state === "confirmed" ? fromBase64(proof) : undefined);
-  }
+  await judgeOldPayments(archives, reader, signal);
+  return heard;
 }
 
 async function readSettled(

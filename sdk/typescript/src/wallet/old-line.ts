@@ -28,20 +28,38 @@ export class OldLine {
       .flatMap((it) => this.find(it.payment) ?? [])
       .filter((it) => it.state === "confirmed");
     const beyond = confirmed.reduce((sum, { payment }) => sum + payment.terms.amount, 0n);
-    return this.paid - beyond < BigInt(paid) || this.heldBack.some((id) => !this.find(id));
+    return this.paid - beyond < BigInt(paid) || this.unsettled.some((id) => !this.find(id));
   }
 
-  /** The payments whose amounts the bank holds back, and that have not ended. */
-  get heldBack(): Hex[] {
-    const held = this.opening?.unsettled.filter(({ held }) => held).map(({ payment }) => payment) ?? [];
-    return held.filter((id) => (this.find(id)?.state ?? "pending") === "pending");
+  /** The payments that the bank calls unsettled, and that have not ended. */
+  get unsettled(): Hex[] {
+    const all = this.opening?.unsettled.map(({ payment }) => payment) ?? [];
+    return all.filter((id) => (this.find(id)?.state ?? "pending") === "pending");
   }
 
-  /** The pending payments that nobody can have a receipt for. */
-  get lapsed(): Hex[] {
-    if (this.pending.size === 0 || !this.opening || this.isShort) return [];
-    const held = new Set(this.heldBack);
-    return [...this.pending].map(({ id }) => id).filter((id) => !held.has(id));
+  /** Whether the bank holds a payment's amount back. */
+  isHeld(id: Hex): boolean {
+    return this.opening?.unsettled.some(({ payment, held }) => held && payment === id) ?? false;
+  }
+
+  /** The pending payments whose amounts the bank seems neither to have taken nor to hold. Sums cannot show that they are dead. */
+  get uncounted(): OutgoingPayment[] {
+    return this.pending.size === 0 || this.isShort
+      ? []
+      : [...this.pending].filter(({ id }) => !this.isHeld(id));
+  }
+
+  /** Whether the archives have yet to give some receipt, or their word on this pending payment. */
+  awaitsArchives(id: Hex): boolean {
+    return this.isShort || (!!this.opening && this.find(id)?.state === "pending" && !this.isHeld(id));
+  }
+
+  /**
+   * Whether most archives' receipts must be read before the bank's first word is taken. Where history is lost, a receipt that the
+   * bank has not counted can stand in for one that the wallet lacks.
+   */
+  doubts({ paid }: Opening, hasLostHistory: boolean): boolean {
+    return !this.opening && (hasLostHistory || this.paid > BigInt(paid));
   }
 
   handleEnd(outgoing: OutgoingPayment): void {

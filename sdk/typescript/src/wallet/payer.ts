@@ -386,14 +386,17 @@ export class Payer {
   /** What the bank says of the account's line of format 1. It must come before the first allowance, without which nothing is signed. */
   handleOpening(opening: Opening): void {
     if (JSON.stringify(opening) !== JSON.stringify(this.ledger.old.opening)) this.record({ opening });
-    for (const lapsed of this.ledger.old.lapsed) this.record({ lapsed });
   }
 
   /** A valid payment of the account's of format 1, with its verified receipt if it has one. */
   handleInherited(now: Now, id: Hex, payment: Payment, paid?: Fate): void {
     if (!this.ledger.has(id)) this.record({ inherited: encoded(payment) });
     if (paid && this.ledger.get(id).state === "pending") this.#recordFate(now, paid);
-    for (const lapsed of this.ledger.old.lapsed) this.record({ lapsed });
+  }
+
+  /** No log confirms this payment of format 1, whether or not the archives have that log, or else it is only a cancel. */
+  handleLapsed(lapsed: Hex): void {
+    if (this.ledger.old.uncounted.some(({ id }) => id === lapsed)) this.record({ lapsed });
   }
 
   /** Takes a verified allowance, if it is for this key and newer than the last. */
@@ -449,7 +452,10 @@ export class Payer {
     const judgement = task.judge(now, plan.bySubject);
     const old = this.#oldPaymentOf(judgement);
     if (old && !this.#askedBank.has(task)) return { wait: { for: "bank" } };
-    if (old) return this.ledger.old.isShort ? { wait: { for: "old_receipts" } } : { refusal: heldBack(old) };
+    if (old)
+      return this.ledger.old.awaitsArchives(old)
+        ? { wait: { for: "old_receipts" } }
+        : { refusal: heldBack(old) };
     if (!("sign" in judgement)) return judgement;
     const [draft, { drafts, bySubject, obstacle }] = [judgement.sign, plan];
     const refusal = this.#refusal(draft.payee);

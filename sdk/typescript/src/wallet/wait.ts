@@ -23,7 +23,7 @@ export function describeWait(wait: Wait): string {
     case "history":
       return "an archive to list what its key has paid, since another copy of the wallet may have used it";
     case "old_receipts":
-      return "an archive with the whole history to give the receipts of all that it paid before the network's upgrade";
+      return "the archives to show what it paid before the network's upgrade, which needs the whole history, and the log of any validator that could still confirm a payment";
     case "payment":
       return `the end of its payment ${wait.id}, which \`fate\` sends and \`cancel\` calls off`;
     case "sweep":

@@ -1,0 +1,149 @@
+//! What a wallet learns from the archives of the line that it had under format 1.
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tallyline_protocol::{Account, Endorsement, Offset, Payment, PaymentId, ProofFile, Receipt, wire};
+use tallyline_service::api::archive::{Endorsed, Lookup, PaymentStatus, Settled, State};
+use tallyline_service::api::client::CallError;
+use tallyline_service::api::text::Base64;
+use tokio::time::Instant;
+
+use crate::history::{lie, page};
+use crate::inquiry::PATIENCE;
+use crate::{Error, Inquirer};
+
+/// Takes that news as it comes.
+pub(crate) trait OldLineReader: Sync {
+    /// Whether it wants the receipts, and the unsettled payments, which it wants with or without one.
+    fn wants_old(&self) -> (bool, Vec<PaymentId>);
+    /// Verifies and takes a payment. Returns whether it holds.
+    fn take_old(&self, payment: Payment, receipt: Option<Receipt>) -> bool;
+    /// The pending payments that wait only for the archives' word.
+    fn unjudged(&self) -> Vec<(PaymentId, Payment)>;
+    fn take_lapsed(&self, id: PaymentId);
+}
+
+fn take(
+    reader: &impl OldLineReader,
+    account: Account,
+    payment: Payment,
+    receipt: Option<Receipt>,
+) -> Result<(), CallError> {
+    let holds = payment.terms.payer == account && reader.take_old(payment, receipt);
+    holds.then_some(()).ok_or_else(|| lie("it gives an old payment that does not hold for the account"))
+}
+
+impl Inquirer {
+    /// Reads from one archive whatever the reader wants.
+    pub(crate) async fn read_old_line(
+        &self,
+        archive: &str,
+        account: Account,
+        reader: &impl OldLineReader,
+    ) -> Result<(), CallError> {
+        let (wants_receipts, unsettled) = reader.wants_old();
+        if wants_receipts {
+            self.read_old_receipts(archive, account, reader).await?;
+        }
+        for id in unsettled {
+            let (payment, receipt) = self.read_unsettled(archive, id).await?;
+            take(reader, account, payment, receipt)?;
+        }
+        Ok(())
+    }
+
+    /// Fails unless most archives have given all their receipts of the account.
+    pub(crate) async fn read_most_old_receipts(
+        &self,
+        account: Account,
+        reader: &impl OldLineReader,
+    ) -> Result<(), Error> {
+        let read = async |archive: &str| self.read_old_receipts(archive, account, reader).await.is_ok();
+        let answers = self.archives().iter().map(|it| read(&it.http)).collect();
+        most_agree(answers).await.then_some(()).ok_or(Error::Archive(CallError::Silent))
+    }
+
+    /// Ends each pending payment that an archive has a receipt for, or that most archives rule out.
+    pub(crate) async fn judge_old_payments(&self, reader: &impl OldLineReader) {
+        for (id, payment) in reader.unjudged() {
+            let is_given_back = reader.wants_old().1.contains(&id);
+            let rules_out = async |archive: &str| match self.look_up_old(archive, payment, reader).await {
+                Ok(State::Lapsed | State::Dead) => true,
+                // An archive gives no such answer while a log that it lacks could confirm the payment. Whether a liar's hidden
+                // vote did so is for the bank to decide.
+                Ok(State::Pending | State::Contested) => is_given_back,
+                Ok(State::Confirmed) | Err(_) => false,
+            };
+            if most_agree(self.archives().iter().map(|it| rules_out(&it.http)).collect()).await {
+                reader.take_lapsed(id);
+            }
+        }
+    }
+
+    async fn look_up_old(
+        &self,
+        archive: &str,
+        payment: Payment,
+        reader: &impl OldLineReader,
+    ) -> Result<State, CallError> {
+        let (http, lookup) = (self.http().await?, Lookup { payment: Base64(wire::encode(&payment)) });
+        let status: PaymentStatus =
+            page(&self.passes, || http.post(format!("{archive}/v1/payments/lookup")).json(&lookup)).await?;
+        if let Some(receipt) = status.proof.and_then(|proof| self.old_receipt(&proof)) {
+            take(reader, payment.terms.payer, *receipt.payment(), Some(receipt))?;
+        }
+        Ok(status.state)
+    }
+
+    async fn read_old_receipts(
+        &self,
+        archive: &str,
+        account: Account,
+        reader: &impl OldLineReader,
+    ) -> Result<(), CallError> {
+        let (http, mut from, mut patient_until) = (self.http().await?, Offset(0), Instant::now() + PATIENCE);
+        while Instant::now() < patient_until {
+            let url = format!("{archive}/v1/accounts/{account}/old-receipts?from={from}");
+            let receipts: Settled = page(&self.passes, || http.get(&url)).await?;
+            for proof in &receipts.proofs {
+                let receipt = self.old_receipt(proof).filter(|it| it.payment().terms.range().end > from);
+                let receipt = receipt.ok_or_else(|| lie("its old receipts do not go on"))?;
+                (from, patient_until) = (receipt.payment().terms.range().end, Instant::now() + PATIENCE);
+                take(reader, account, *receipt.payment(), Some(receipt))?;
+                tokio::task::coop::consume_budget().await;
+            }
+            if !receipts.more {
+                return Ok(());
+            }
+            from = from.max(Offset(receipts.to));
+        }
+        Err(lie("it is too slow, or its old receipts do not end"))
+    }
+
+    async fn read_unsettled(
+        &self,
+        archive: &str,
+        id: PaymentId,
+    ) -> Result<(Payment, Option<Receipt>), CallError> {
+        let (http, url) = (self.http().await?, format!("{archive}/v1/payments/{id}"));
+        let status = page::<PaymentStatus>(&self.passes, || http.get(format!("{url}?proof=true"))).await;
+        if let Some(receipt) = status.ok().and_then(|it| self.old_receipt(&it.proof?)) {
+            return Ok((*receipt.payment(), Some(receipt)));
+        }
+        // While a validator is away, an archive may not say where a payment stands. It gives the votes at any time.
+        let votes: Endorsed = page(&self.passes, || http.get(format!("{url}/endorsement"))).await?;
+        let votes: Endorsement =
+            wire::decode(&votes.endorsement.0).map_err(|_| lie("it gives what is no payment"))?;
+        Ok((votes.payment, None))
+    }
+
+    fn old_receipt(&self, proof: &Base64) -> Option<Receipt> {
+        ProofFile::decode(self.network(), &proof.0).ok()?.into_receipt(self.network()).ok()
+    }
+}
+
+/// Ends as soon as most of the answers are yes.
+async fn most_agree(answers: FuturesUnordered<impl Future<Output = bool>>) -> bool {
+    let most = answers.len() / 2 + 1;
+    answers.filter(|&agrees| std::future::ready(agrees)).take(most).count().await == most
+}
