@@ -114,21 +114,22 @@ class Rehearsal:
             if (shown := self.net.wallet(name, "wallet", "balance")[-1])["spendable"] != owned:
                 raise RuntimeError(f"{name} owns {owned}, but its wallet shows {shown}")
 
-    def fill_format_1(self, seconds: float) -> None:
-        def open_accounts(_: int) -> None:
-            while time.monotonic() < end:
-                self.net.order(0, account := idle_account())
-                self.net.order(0, f"{account}/deposits/first", {"amount": "7"})
-                self.idle[account] = 7
-                self.note(account, 7)
+    def fill_format_1(self, accounts: int) -> None:
+        def open_account(account: str) -> None:
+            self.net.order(0, account)
+            self.net.order(0, f"{account}/deposits/first", {"amount": "7"})
 
-        end = time.monotonic() + seconds
-        with self.step("fill format 1"), self.customers.paying(), ThreadPoolExecutor(32) as pool:
-            list(pool.map(open_accounts, range(32)))
+        self.idle = {idle_account(): 7 for _ in range(accounts)}
+        with self.step("fill format 1"), ThreadPoolExecutor(32) as pool:
+            list(pool.map(open_account, self.idle))
+        for account in self.idle:
+            self.note(account, 7)
+        with self.customers.paying():
+            time.sleep(20)
         self.net.run(*SETTLE)
 
     def upgrade(self, program: Path) -> None:
-        """The customers' programs go on trying throughout."""
+        """The customers' programs go on trying throughout. The large bank and one validator are late."""
         net = self.net
 
         def configs(*roles: str) -> list[Path]:
@@ -139,28 +140,48 @@ class Rehearsal:
             time.sleep(10)
             net.stop()
             net.program, net.nodes = program, []
+            for config in configs("bank"):
+                net.run("migrate", "--config", config, "--check")
+        late = [configs("witness")[-1], configs("validator")[-1]]
         with self.step("2. upgrade archives, witnesses and validators"):
-            for config in configs("archive", "witness", "validator"):
-                net.run("migrate", "--config", config)
-            net.start_nodes(configs("archive", "witness", "validator", "gateway"))
+            self.upgrade_nodes([it for it in configs("archive", "witness", "validator", "gateway") if it not in late])
         with self.step("3. close format 1"):
             digest = net.run("migrate", *NETWORK, "--statements", "books")[-1]["digest"]
         self.upgraded_at = time.time_ns() // 1000
-        with self.step("4. upgrade each bank"):
-            for config in configs("bank"):
-                net.run(*SETTLE, "--check")
-                if net.run("migrate", "--config", config, "--statements", "books")[-1]["digest"] != digest:
-                    raise RuntimeError("a bank has another closing")
-        with self.step("   the banks' first start"):
-            net.start_nodes(configs("bank"))
-        for bank in (0, 1):
-            for line in (net.folder / f"config/bank-{bank}.undecided.jsonl").read_text().splitlines():
-                if (it := json.loads(line))["why"] == "held_back":
-                    net.order(bank, f"{it['account']}/deposits/{it['name']}", {"amount": it["amount"]})
         with self.step("6. upgrade each wallet"):
             for name in self.customers.names:
                 with self.customers.away[name]:
                     net.wallet(name, "migrate")
+        for config in reversed(configs("bank")):
+            with self.step(f"4. upgrade {config.stem}"):
+                net.run(*SETTLE, "--check")
+                if net.run("migrate", "--config", config, "--statements", "books")[-1]["digest"] != digest:
+                    raise RuntimeError("a bank has another closing")
+            with self.step("   its first start"):
+                net.start_nodes([config])
+            with self.step("   its customers pay"):
+                time.sleep(10)
+        with self.step("upgrade the late validator"):
+            self.upgrade_nodes(late)
+        net.nodes.sort(key=lambda node: node["argv"])
+        with self.step("5. decide what is left"):
+            net.run(*SETTLE)
+            for bank in (0, 1):
+                for line in (net.folder / f"config/bank-{bank}.undecided.jsonl").read_text().splitlines():
+                    self.decide(bank, json.loads(line))
+
+    def upgrade_nodes(self, configs: list[Path]) -> None:
+        for config in configs:
+            self.net.run("migrate", "--config", config)
+        self.net.start_nodes(configs)
+
+    def decide(self, bank: int, item: Json) -> None:
+        def is_confirmed(id: str) -> bool:
+            url = f"{self.net.of('archive')[0]['http']}/v1/payments/{id}"
+            return bool(until("an archive answers", lambda: ask(url))["state"] == "confirmed")
+
+        if item["why"] == ("may_be_paid" if any(map(is_confirmed, item["payments"])) else "held_back"):
+            self.net.order(bank, f"{item['account']}/deposits/{item['name']}", {"amount": item["amount"]})
 
     def run_a_bank(self, accounts: int) -> None:
         bank, fresh = self.net.of("bank")[:1], [idle_account() for _ in range(accounts)]
@@ -271,7 +292,7 @@ def main() -> None:
     parser.add_argument("format1", type=Path, help="the `tallyline` of fb2e9d43")
     parser.add_argument("out", type=Path, help="the folder to make")
     parser.add_argument("--validators", type=int, default=6)
-    parser.add_argument("--fill-s", type=float, default=20, help="for how long format 1 opens accounts")
+    parser.add_argument("--old-accounts", type=int, default=6000, help="how many accounts format 1 opens")
     parser.add_argument("--accounts", type=int, default=20_000, help="how many more are opened afterwards")
     parser.add_argument("--base-port", type=int)
     arguments = parser.parse_args()
@@ -280,7 +301,7 @@ def main() -> None:
     net.options += ["--validators", str(arguments.validators)]
     with net.running():
         it = Rehearsal(net)
-        it.fill_format_1(arguments.fill_s)
+        it.fill_format_1(arguments.old_accounts)
         with it.customers.paying():
             time.sleep(1)
             it.upgrade(arguments.program.resolve())

@@ -115,7 +115,7 @@ pub fn stories() -> Result<()> {
 /// Upgrades the data of format 1, and uses all of it.
 pub fn upgrade() -> Result<()> {
     crate::node::prepare()?;
-    tool(&install(&[CRYPTOGRAPHY])?, "python", "-m unittest upgrade.test_upgrade")
+    tool(&install(&[CRYPTOGRAPHY])?, "python", "-m unittest upgrade.test_upgrade upgrade.test_mishaps")
 }
 
 /// Checks the ISO 20022 messages and the webhooks against tools by others.
