@@ -80,6 +80,10 @@ pub enum Error {
     NotConfirmed(PaymentId),
     #[error("the receipt for payment {id} proves nothing: {reason}")]
     BadReceipt { id: PaymentId, reason: ProofError },
+    #[error(
+        "no source has the log of validator {validator} up to the cut-off, and whether payment {id} was final by then depends on it"
+    )]
+    OpenAtCutOff { validator: ValidatorIndex, id: PaymentId },
     #[error("statement {number} is wrong: `{field}` is not what recomputing it gives")]
     WrongStatement { number: u64, field: &'static str },
     #[error("statement {number} is wrong: {reason}")]

@@ -13,6 +13,7 @@
 mod books;
 mod chain;
 mod cut;
+mod cut_off;
 mod error;
 mod export;
 mod index;
@@ -26,8 +27,9 @@ mod source;
 mod statement;
 mod votes;
 
-pub use books::{Books, Inquiry, Settlement};
+pub use books::{Books, Inquiry, LeftOver, Settlement};
 pub use cut::{Cut, Hole};
+pub use cut_off::CutOff;
 pub use error::{Error, Fault, Flaw};
 pub use export::{Export, Goal};
 pub use log::{Entry, Log, PublicEntry, PublicLog};

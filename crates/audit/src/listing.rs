@@ -9,7 +9,7 @@ use std::io::{self, Write};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tallyline_paperwork::sheet;
-use tallyline_protocol::{Fate, PaymentId};
+use tallyline_protocol::{Fate, PaymentId, Timestamp};
 
 use crate::error::Error;
 use crate::log::{Entry, Log, PublicEntry, PublicLog};
@@ -46,8 +46,7 @@ pub fn csv(log: &Log, out: &mut impl Write) -> io::Result<()> {
         let Entry {
             id, payer, payee, range, state, round, votes, timestamp, sway, reference, category, ..
         } = entry.map_err(io::Error::other)?.0;
-        let [timestamp, max] =
-            [timestamp, sway.max].map(|time| time.map_or(String::new(), |t| t.to_string()));
+        let [timestamp, max] = [timestamp, sway.max].map(cell);
         let (state, offset, amount, min) = (name(log, &id, state), range.start, range.amount(), sway.min);
         writeln!(
             out,
@@ -61,26 +60,32 @@ pub fn csv(log: &Log, out: &mut impl Write) -> io::Result<()> {
     out.flush()
 }
 
-/// [`json_lines`] for a stranger: the confirmed payments alone, without their parties and amounts.
+/// [`json_lines`] for a stranger, without the payments' parties and amounts.
 pub fn public_json_lines(log: &PublicLog, out: &mut impl Write) -> io::Result<()> {
-    each_public(log, |PublicEntry { id, round, votes, timestamp, sway }| {
-        let (state, min, max) = (Fate::Confirmed, sway.min, sway.max);
+    each_public(log, |PublicEntry { id, state, round, votes, timestamp, sway }| {
+        let (min, max) = (sway.min, sway.max);
         let row = json!({
             "id": id, "state": state, "votes": votes, "timestamp": timestamp, "min": min, "max": max, "round": round,
         });
         writeln!(out, "{row}")
     })?;
+    log.lost().iter().try_for_each(|id| writeln!(out, "{}", json!({"id": id, "state": "lost"})))?;
     out.flush()
 }
 
 /// [`csv`] for a stranger, with the columns that [`public_json_lines`] has.
 pub fn public_csv(log: &PublicLog, out: &mut impl Write) -> io::Result<()> {
     writeln!(out, "id,state,votes,timestamp,min,max,round")?;
-    each_public(log, |PublicEntry { id, round, votes, timestamp, sway }| {
-        let max = sway.max.map_or(String::new(), |max| max.to_string());
-        writeln!(out, "{id},confirmed,{votes},{timestamp},{},{max},{}", sway.min, round.0)
+    each_public(log, |PublicEntry { id, state, round, votes, timestamp, sway }| {
+        let [timestamp, max] = [timestamp, sway.max].map(cell);
+        writeln!(out, "{id},{},{votes},{timestamp},{},{max},{}", state_name(state), sway.min, round.0)
     })?;
+    log.lost().iter().try_for_each(|id| writeln!(out, "{id},lost,,,,,"))?;
     out.flush()
+}
+
+fn cell(time: Option<Timestamp>) -> String {
+    time.map_or(String::new(), |time| time.to_string())
 }
 
 fn each_public(log: &PublicLog, mut write: impl FnMut(PublicEntry) -> io::Result<()>) -> io::Result<()> {
@@ -93,7 +98,7 @@ fn each_public(log: &PublicLog, mut write: impl FnMut(PublicEntry) -> io::Result
 
 impl Item for PublicInTime {
     fn shard(&self) -> u8 {
-        0
+        u8::from(self.0.timestamp.is_none())
     }
 
     fn key(&self) -> impl Ord {
@@ -118,8 +123,11 @@ impl Item for InTime {
 }
 
 fn name(log: &Log, id: &PaymentId, state: Fate) -> &'static str {
+    if log.lapsed().contains(id) { "lapsed" } else { state_name(state) }
+}
+
+fn state_name(state: Fate) -> &'static str {
     match state {
-        _ if log.lapsed().contains(id) => "lapsed",
         Fate::Confirmed => "confirmed",
         Fate::Pending => "pending",
         Fate::Contested => "contested",

@@ -30,6 +30,11 @@ pub trait Source: Sync {
     /// An answer that was cut short has only the first few.
     fn bodies(&self, wanted: &[Wanted]) -> Result<Vec<Option<Body>>, Fault>;
 
+    /// Whether it is the validators themselves. Any other source is a copy, which may be behind by any amount.
+    fn is_first_hand(&self) -> bool {
+        false
+    }
+
     /// The lowest record of a log that the source has, from `from` on. It is asked only where a hole may be skipped.
     fn first_held(&self, validator: ValidatorIndex, from: Sequence) -> Result<Option<Sequence>, Fault> {
         let first = self.records(validator, from)?.next().transpose()?;

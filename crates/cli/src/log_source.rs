@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use indicatif::{ProgressBar, ProgressState, ProgressStyle};
 use tallyline_audit::{Archive, Caller, Cut, Error, Export, Fault, Flaw, Goal, Progress, Source, Validators};
-use tallyline_protocol::{Network, SecretKey, ServiceInfo, Sight, Timestamp};
+use tallyline_protocol::{Network, PROMISED, SecretKey, ServiceInfo, Sight, Timestamp};
 use tallyline_service::amendments::latest_blocking;
 use tallyline_service::{Clock, SystemClock};
 use tempfile::TempDir;
@@ -34,7 +34,7 @@ pub enum LogSource {
 #[derive(Clone, clap::Args)]
 pub struct LogSources {
     /// `network` (validators, then archives for the rest), which is the default, `validators`, `archive-N`, or an exported folder.
-    /// If it is repeated, each log comes from the first source that has it
+    /// If it is repeated, each log goes as far as any of them has it
     #[arg(long, value_name = "SOURCE")]
     from: Vec<LogSource>,
     /// In this run, read a validator's log no further once it has declared this many payments lost. The next run with the
@@ -151,6 +151,7 @@ impl LogSources {
         export.least_growth_bytes = self.least_growth_bytes;
         export.skip_lost_history = self.skip_lost_history;
         let began = SystemClock.now();
+        export.present = began - PROMISED;
         let flaws = export.extend(network, &sources, cut.map_or(Goal::Newest, Goal::Cut), progress)?;
 
         let only_copies =

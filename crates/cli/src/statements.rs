@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! statement-000000.json   and so on, with none left out
+//! proposed-cut.json       the cut of the last cut-off that could not be settled, if there was one
 //! log/                    an export of all that they rest on
 //! index/books/            the books as of one of them. It can be deleted, and is never used to check
 //! ```
@@ -54,6 +55,10 @@ impl StatementFolder {
 
     pub fn log(&self) -> PathBuf {
         self.path.join("log")
+    }
+
+    pub fn proposed_cut(&self) -> PathBuf {
+        self.path.join("proposed-cut.json")
     }
 
     pub fn last(&self) -> Result<Option<Statement>, Error> {

@@ -11,6 +11,7 @@ use tallyline_protocol::{
 
 use super::register::{Change, Gathered, Notices, Register, Transfer, Votes, Watch};
 use crate::cut::Cut;
+use crate::cut_off::CutOff;
 use crate::error::Error;
 use crate::progress::Progress;
 use crate::scratch::{Item, Merge, Sorted, Sorter};
@@ -30,7 +31,7 @@ pub(super) enum Claim {
     Voted(Transfer, Votes),
     /// A new loss notice names it.
     Lost(PaymentId, ValidatorIndex),
-    /// It is due to be asked about.
+    /// It is watched, and may be due to be asked about.
     Due(Box<Watch>),
 }
 
@@ -49,13 +50,22 @@ pub(super) struct Draft {
     pub changes: Sorter<Change>,
 }
 
+/// The payments that the logs do not decide.
+pub(super) struct Undecided {
+    pub overdue: Sorted<Watch>,
+    /// Those of them that may have been final before the cut-off, by votes that no source has.
+    pub open: Sorted<PaymentId>,
+}
+
 /// The count of all shards.
 struct Count<'a> {
     network: &'a Network,
     register: &'a Register,
     heads: Vec<Timestamp>,
+    cut_off: Option<CutOff>,
     payments: Sorter<PaymentId>,
     overdue: Sorter<Watch>,
+    open: Sorter<PaymentId>,
     changes: Sorter<Change>,
 }
 
@@ -90,20 +100,21 @@ pub(super) fn claims(
 }
 
 impl Draft {
-    /// Takes the payments that now have a quorum and are in no statement. Also returns the overdue ones.
+    /// Takes the payments that now have a quorum and are in no statement.
     pub fn count(
         network: &Network,
         register: &Register,
-        cut: &Cut,
+        (cut, cut_off): (&Cut, Option<CutOff>),
         claims: Sorted<Claim>,
-    ) -> Result<(Self, Sorted<Watch>), Error> {
-        let (payments, overdue, changes) = (Sorter::new(), Sorter::new(), Sorter::new());
-        let count = Count { network, register, heads: cut.timestamps(), payments, overdue, changes };
+    ) -> Result<(Self, Undecided), Error> {
+        let (payments, overdue, open, changes) = (Sorter::new(), Sorter::new(), Sorter::new(), Sorter::new());
+        let count =
+            Count { network, register, heads: cut.timestamps(), cut_off, payments, overdue, open, changes };
         let mut positions = Positions::new(network);
         claims.map_shards(|shard| count.shard(shard))?.iter().for_each(|part| positions.absorb(part));
         Ok((
             Self { payments: count.payments.finish()?, positions, changes: count.changes },
-            count.overdue.finish()?,
+            Undecided { overdue: count.overdue.finish()?, open: count.open.finish()? },
         ))
     }
 
@@ -185,8 +196,14 @@ impl Count<'_> {
     /// A payment whose votes were lost is not on its way into any cut, and those that are left may be too few to give its age.
     fn ask_if_overdue(&self, watch: Watch, votes: &Votes, is_lost: bool) -> Result<(), Error> {
         let quorum = self.network.quorum();
-        let waited = |votes| quorum.past_perfect(&self.heads).since(quorum.sway(votes, &self.heads).min);
+        // Under a cut-off, a log whose time has leapt ends before the leap, and says nothing of how long anyone has waited.
+        let now = self.cut_off.map_or_else(|| quorum.past_perfect(&self.heads), |cut_off| cut_off.time);
+        let waited = |votes| now.since(quorum.sway(votes, &self.heads).min);
         match votes {
+            Votes::Short(votes) if self.cut_off.is_some_and(|it| it.leaves_open(quorum, &votes.tally)) => {
+                self.open.push(watch.id).and_then(|()| self.overdue.push(watch))
+            }
+            _ if watch.due > self.register.next_number() => Ok(()),
             Votes::Short(votes) if !is_lost && waited(&votes.first_yeses) < OVERDUE_AFTER => Ok(()),
             _ => self.overdue.push(watch),
         }

@@ -17,9 +17,10 @@ use std::path::Path;
 
 use tallyline_protocol::{Digest, Network, PaymentId, ProofFile, Receipt};
 
-use self::draft::{Claim, Draft};
+use self::draft::{Claim, Draft, Undecided};
 use self::register::{Change, Head, Register, Watch};
 use crate::cut::Cut;
+use crate::cut_off::CutOff;
 use crate::error::Error;
 use crate::progress::Progress;
 use crate::scratch::Sorted;
@@ -49,6 +50,16 @@ pub struct Settlement {
     statement: Statement,
     payments: Sorted<PaymentId>,
     changes: Sorted<Change>,
+    left_over: LeftOver,
+}
+
+/// The payments that a statement leaves to a later one, though they are final or may be.
+#[derive(Clone, Debug, Default)]
+pub struct LeftOver {
+    /// Those whose receipts have a vote from after the cut-off.
+    pub late: BTreeSet<PaymentId>,
+    /// How many overdue ones were not asked about, because the statement has enough receipts.
+    pub unasked: u64,
 }
 
 impl<'a> Books<'a> {
@@ -82,6 +93,18 @@ impl<'a> Books<'a> {
     /// counted, stays so.
     pub fn draw_up(
         &self,
+        inputs: (&Cut, &[Receipt]),
+        source: &dyn Source,
+        progress: &Progress,
+        inquiry: Option<Inquiry>,
+    ) -> Result<Settlement, Error> {
+        self.draw_up_until(None, inputs, source, progress, inquiry)
+    }
+
+    /// The same, for a cut that may end at a cut-off. It fails if someone with more of the logs could find another payment final by then.
+    pub fn draw_up_until(
+        &self,
+        cut_off: Option<CutOff>,
         (cut, receipts): (&Cut, &[Receipt]),
         source: &dyn Source,
         progress: &Progress,
@@ -94,14 +117,22 @@ impl<'a> Books<'a> {
         let from = self.cut();
         let cut = &cut.following(&from);
         let claims = draft::claims(network, (&from, cut), source, progress)?;
-        if inquiry.is_some() {
-            self.register.each_due(|watch| claims.push(Claim::Due(Box::new(watch))))?;
+        let short = cut_off.and_then(|cut_off| cut_off.short.iter().next());
+        if inquiry.is_some() || short.is_some() {
+            let by = if short.is_some() { u64::MAX } else { self.register.next_number() };
+            self.register.each_due(by, |watch| claims.push(Claim::Due(Box::new(watch))))?;
         }
-        let (draft, overdue) = Draft::count(network, &self.register, cut, claims.finish()?)?;
-        if let Some(inquiry) = inquiry {
-            self.inquire(&overdue, inquiry, &mut offered, &draft)?;
+        let (draft, Undecided { overdue, open }) =
+            Draft::count(network, &self.register, (cut, cut_off), claims.finish()?)?;
+        let mut open = open.iter().collect::<Result<BTreeSet<_>, _>>()?;
+        let left_over = match inquiry {
+            Some(inquiry) => self.inquire((&overdue, cut_off), inquiry, (&mut offered, &mut open), &draft)?,
+            None => LeftOver::default(),
+        };
+        if let Some((validator, id)) = short.zip(open.into_iter().find(|id| !offered.contains_key(id))) {
+            return Err(Error::OpenAtCutOff { validator, id });
         }
-        self.close(draft, cut.since(&from), offered)
+        self.close(draft, cut.since(&from), offered, left_over)
     }
 
     /// Draws up `statement` again as the next, and refuses it if anything differs.
@@ -128,16 +159,20 @@ impl<'a> Books<'a> {
         self.register.apply(&changes, Head { number: statement.number, hash: statement.hash, cut })
     }
 
+    /// Adds the receipts that it finds to `offered`, and takes the dead out of `open`.
     fn inquire(
         &self,
-        overdue: &Sorted<Watch>,
+        (overdue, cut_off): (&Sorted<Watch>, Option<CutOff>),
         inquiry: Inquiry,
-        offered: &mut BTreeMap<PaymentId, Receipt>,
+        (offered, open): (&mut BTreeMap<PaymentId, Receipt>, &mut BTreeSet<PaymentId>),
         draft: &Draft,
-    ) -> Result<(), Error> {
+    ) -> Result<LeftOver, Error> {
+        let (now, mut left_over) =
+            (self.register.next_number(), LeftOver { late: BTreeSet::new(), unasked: overdue.count() });
         let (mut overdue, enough) = (overdue.iter().peekable(), offered.len() + ENOUGH_RECEIPTS);
         while overdue.peek().is_some() && offered.len() < enough {
             let watches = overdue.by_ref().take(ASKED_AT_ONCE).collect::<Result<Vec<_>, _>>()?;
+            left_over.unasked -= watches.len() as u64;
             let ids = watches.iter().map(|watch| watch.id);
             let (ids, mut dead) =
                 (Vec::from_iter(ids.filter(|id| !offered.contains_key(id))), BTreeSet::new());
@@ -145,7 +180,11 @@ impl<'a> Books<'a> {
                 match proof {
                     ProofFile::Receipt(receipt) => {
                         let Ok(confirmation) = receipt.verify(self.network) else { continue };
-                        offered.entry(confirmation.id()).or_insert(receipt);
+                        if cut_off.is_none_or(|cut_off| cut_off.admits(&receipt, &confirmation)) {
+                            offered.entry(confirmation.id()).or_insert(receipt);
+                        } else {
+                            left_over.late.insert(confirmation.id());
+                        }
                     }
                     ProofFile::Death(proof) => {
                         dead.extend(proof.verify(self.network).map(|death| death.id()))
@@ -155,12 +194,16 @@ impl<'a> Books<'a> {
             }
             for watch in watches {
                 draft.changes.push(Change::Unwatched(watch))?;
-                if !offered.contains_key(&watch.id) && !dead.contains(&watch.id) {
-                    draft.changes.push(Change::Watched(watch.postponed(self.register.next_number())))?;
+                if dead.contains(&watch.id) {
+                    open.remove(&watch.id);
+                } else if !offered.contains_key(&watch.id) {
+                    let is_final = left_over.late.contains(&watch.id);
+                    let next = if is_final { Watch { due: now + 1, ..watch } } else { watch.postponed(now) };
+                    draft.changes.push(Change::Watched(next))?;
                 }
             }
         }
-        Ok(())
+        Ok(left_over)
     }
 
     fn close(
@@ -168,6 +211,7 @@ impl<'a> Books<'a> {
         mut draft: Draft,
         cut: Cut,
         offered: BTreeMap<PaymentId, Receipt>,
+        left_over: LeftOver,
     ) -> Result<Settlement, Error> {
         let receipts = draft.import(&self.register, offered)?;
         let Draft { payments, positions, changes } = draft;
@@ -187,7 +231,7 @@ impl<'a> Books<'a> {
             "positions sum to zero"
         );
         statement.hash = statement.content_hash();
-        Ok(Settlement { statement, payments, changes: changes.finish()? })
+        Ok(Settlement { statement, payments, changes: changes.finish()?, left_over })
     }
 }
 
@@ -195,6 +239,11 @@ impl Settlement {
     /// The statement.
     pub fn statement(&self) -> &Statement {
         &self.statement
+    }
+
+    /// What it leaves to a later one.
+    pub fn left_over(&self) -> &LeftOver {
+        &self.left_over
     }
 
     /// The payments that it holds, ascending, as they are read back from the disk.

@@ -140,9 +140,9 @@ impl Register {
         self.head.as_ref().map_or(0, |head| head.number + 1)
     }
 
-    /// The payments to ask about at the next statement.
-    pub fn each_due(&self, mut visit: impl FnMut(Watch) -> Result<(), Error>) -> Result<(), Error> {
-        let last = key((self.next_number(), &PaymentId([0xff; 32])));
+    /// The payments to ask about at that statement, or before it.
+    pub fn each_due(&self, by: u64, mut visit: impl FnMut(Watch) -> Result<(), Error>) -> Result<(), Error> {
+        let last = key((by, &PaymentId([0xff; 32])));
         self.index.up_to(WATCHED, &last).try_for_each(|watch| visit(watch?))
     }
 

@@ -5,15 +5,16 @@
 //! only make a body seem missing or changed, since each is checked against its root when it is used.
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use foldhash::HashMap;
 use tallyline_protocol::wire::{self, MAX_FRAME_BYTES};
-use tallyline_protocol::{Body, Bundle, BundleRoot};
+use tallyline_protocol::{Body, Bundle, BundleRoot, Network, Sight};
 
-use super::frames::{self, Frames, PREFIX_BYTES};
+use super::frames::{Frames, PREFIX_BYTES};
+use super::tail::Appender;
 use crate::error::Error;
 use crate::index::Index;
 
@@ -27,6 +28,7 @@ type Span = (u64, u64);
 pub(super) struct Bodies {
     pub path: PathBuf,
     file: Option<File>,
+    out: Option<Appender>,
     index: Index,
     recent: HashMap<BundleRoot, Span>,
     end: u64,
@@ -36,7 +38,7 @@ impl Bodies {
     /// Indexes the whole frames in the first `bytes`. A body beyond a damaged length is missing to whoever asks for it.
     pub fn open(path: PathBuf, bytes: u64, index: Index) -> Result<Self, Error> {
         let file = File::open(&path).ok();
-        let mut bodies = Self { path, file, index, recent: HashMap::default(), end: 0 };
+        let mut bodies = Self { path, file, out: None, index, recent: HashMap::default(), end: 0 };
         match bodies.indexed_end() {
             Some(end) => bodies.end = end,
             None => bodies.index.clear(),
@@ -67,21 +69,31 @@ impl Bodies {
         self.end
     }
 
-    /// Makes ready to add bodies after those indexed.
-    pub fn open_for_writing(&mut self) -> io::Result<()> {
-        frames::append_at(&self.path, self.end)?;
-        self.file = Some(File::options().read(true).append(true).open(&self.path)?);
-        Ok(())
+    /// Makes ready to add bodies, after taking back in those of the file's tail that are sound.
+    pub fn open_for_writing(&mut self, export: &Path, network: &Network, sight: Sight) -> Result<(), Error> {
+        let path = self.path.clone();
+        let file = File::options().read(true).create(true).append(true).open(&path);
+        self.file = Some(file.map_err(Error::file(&path))?);
+        let mut tail = Frames::open_at(&path, self.end).map_err(Error::file(&path))?;
+        while let Some(frame) = tail.next(usize::MAX).map_err(Error::file(&path))?
+            && let Some((&root, body)) = frame.split_first_chunk()
+            && let Ok(bundle) = sight.decode_as(network, BundleRoot(root), Body(body.to_vec().into()))
+            && bundle.body().0 == body
+        {
+            self.note(bundle.root(), tail.offset())?;
+        }
+        let out = Appender::open(export, &path, self.end).map_err(Error::file(&path))?;
+        self.out.insert(out).set_tail_aside().map_err(Error::file(&path))
     }
 
     pub fn add(&mut self, bundle: &Bundle) -> Result<(), Error> {
         if self.holds(&bundle.root())? {
             return Ok(());
         }
-        let (mut frame, mut file) = (Vec::new(), self.file.as_ref().expect("it was opened for writing"));
-        let written = frames::write(&mut frame, &[&bundle.root().0, &bundle.body().0]);
-        written.and_then(|_| file.write_all(&frame)).map_err(Error::file(&self.path))?;
-        self.note(bundle.root(), self.end + frame.len() as u64)
+        let out = self.out.as_mut().expect("it was opened for writing");
+        let bytes = out.append(&[&bundle.root().0, &bundle.body().0]).map_err(Error::file(&self.path))?;
+        out.flush().map_err(Error::file(&self.path))?;
+        self.note(bundle.root(), self.end + bytes)
     }
 
     pub fn sync(&self) -> io::Result<()> {

@@ -1,14 +1,14 @@
 //! Copying one validator's records into an export, from whichever sources have them and keep pace.
 
-use std::io::BufWriter;
 use std::time::Duration;
 
 use tallyline_protocol::{Sequence, Timestamp, wire};
 
+use super::Goal;
 use super::extension::{Extension, Strand};
 use super::pace::{PACES, Paced};
 use super::stragglers::{Hurried, Stragglers};
-use super::{Goal, frames};
+use super::tail::{Appender, Tails};
 use crate::chain::Chain;
 use crate::cut::Hole;
 use crate::error::{Error, Fault, Flaw};
@@ -28,8 +28,12 @@ enum Start {
 
 impl<'a> Extension<'a> {
     pub(super) fn copy_records(&self, strand: &mut Strand<'a>, stragglers: &Stragglers) -> Result<(), Error> {
+        if matches!(self.goal, Goal::Cut(cut) if cut.end(strand.validator) <= strand.next()) {
+            return Ok(());
+        }
+        let short_in_tail = self.copy_from(&Tails(self.export), strand, None)?;
         match self.goal {
-            Goal::Cut(cut) if cut.end(strand.validator) <= strand.next() => Ok(()),
+            Goal::Cut(_) if short_in_tail.is_none() => Ok(()),
             Goal::Cut(_) => self.copy_to_cut(strand, stragglers),
             Goal::Newest => self.copy_newest(strand, stragglers),
         }
@@ -100,37 +104,38 @@ impl<'a> Extension<'a> {
         let (validator, is_to_cut) = (strand.validator, matches!(self.goal, Goal::Cut(_)));
         strand.flaw = Some(Fault::Missing.at(validator, strand.next()));
         let (mut failed, mut stood_in_for, mut was_slow) = (Vec::new(), None, false);
-        let mut is_whole = false;
-        for source in self.sources {
+        let (mut is_whole, mut has_ended) = (false, false);
+        for (at, &source) in self.sources.iter().enumerate() {
             if start == Start::Held {
                 strand.go_back_to(self.export.cut().head(validator).copied());
             }
             let taken_up_at = strand.head;
             let mut copy = |source| self.copy_from(&Paced(&Hurried(source, stragglers), pace), strand, None);
-            let mut flaw = copy(*source)?;
+            let (mut flaw, mut last) = (copy(source)?, source);
             // A stand-in may be behind, or empty. It has done its job only if the validator can take over.
             if let (None, Some(first), false) = (&flaw, stood_in_for, is_to_cut || is_whole) {
-                flaw = copy(first)?;
+                (flaw, last) = (copy(first)?, first);
                 // A slow validator may never be caught up with, so the stand-ins' word will do, once all have been asked.
                 is_whole = flaw.as_ref().is_some_and(|flaw| flaw.fault == Fault::TooSlow);
             }
             let Some(flaw) = flaw else {
                 strand.flaw.take_if(|flaw| flaw.evidence().is_none() || is_to_cut);
-                if strand.head.is_some() && !is_whole {
-                    was_slow = false;
+                has_ended = strand.head.is_some();
+                // Where a copy ends says nothing of the log, so it must not hide the rest from the sources that have it.
+                let is_present = strand.head.is_some_and(|head| head.header.timestamp >= self.export.present);
+                if is_to_cut || (last.is_first_hand() && is_present) {
                     break;
                 }
-                // A source with nothing of this log must not hide it from those that have it.
-                failed.push(*source);
                 continue;
             };
             if flaw.fault == Fault::OtherBranch {
                 strand.go_back_to(taken_up_at);
             }
-            failed.push(*source);
+            failed.push(at);
             was_slow |= flaw.fault == Fault::TooSlow;
             let has_more = flaw.fault == Fault::Pruned || (flaw.fault == Fault::TooSlow && failed.len() == 1);
-            stood_in_for = stood_in_for.or(has_more.then_some(*source));
+            stood_in_for = stood_in_for.or(has_more.then_some(source));
+            has_ended &= flaw.fault != Fault::Pruned;
             // Keep the most telling flaw: a fork by the validator matters more than a source that is behind.
             if flaw.fault == Fault::TooLong {
                 (strand.flaw, was_slow) = (Some(flaw), false);
@@ -139,11 +144,13 @@ impl<'a> Extension<'a> {
                 strand.flaw = Some(flaw);
             }
         }
+        is_whole |= has_ended;
         if is_whole {
             strand.flaw.take_if(|flaw| flaw.evidence().is_none() && flaw.fault != Fault::TooLong);
         }
         // A source that failed here will probably time out again, so it is asked for bodies last.
-        strand.sources = self.sources[failed.len()..].iter().copied().chain(failed).collect();
+        let sound = (0..self.sources.len()).filter(|at| !failed.contains(at));
+        strand.sources = sound.chain(failed.iter().copied()).map(|at| self.sources[at]).collect();
         Ok(was_slow && !is_whole)
     }
 
@@ -185,8 +192,8 @@ impl<'a> Extension<'a> {
         if found < strand.next() {
             return Err(Fault::Missing.at(validator, found).into());
         }
-        let mut out = BufWriter::new(frames::append_at(&path, stored.offset()).map_err(Error::file(&path))?);
-        let close = |out: BufWriter<std::fs::File>| out.into_inner()?.sync_all();
+        let mut out =
+            Appender::open(&self.export.folder, &path, stored.offset()).map_err(Error::file(&path))?;
 
         let mut chain = Chain::new(self.network, source, validator, strand.head);
         skip_to.into_iter().for_each(|first| chain.skip_to(first));
@@ -200,20 +207,19 @@ impl<'a> Extension<'a> {
             };
             let Ok(Some(record)) = next else { break next.err() };
             if record.header().sequence != strand.next() {
-                close(out).map_err(Error::file(&path))?;
+                out.sync().map_err(Error::file(&path))?;
                 path = logs.path(validator, record.header().sequence);
-                out = BufWriter::new(frames::append_at(&path, 0).map_err(Error::file(&path))?);
+                out = Appender::open(&self.export.folder, &path, 0).map_err(Error::file(&path))?;
                 strand.holes.push(Hole { before: strand.head, after: record.seal });
             }
-            strand.copied_bytes +=
-                frames::write(&mut out, &[&wire::encode(&*record)]).map_err(Error::file(&path))?;
+            strand.copied_bytes += out.append(&[&wire::encode(&*record)]).map_err(Error::file(&path))?;
             strand.head = Some(record.seal);
             if strand.began == Timestamp::ZERO {
                 strand.began = record.header().timestamp;
             }
             self.progress.records_fetched.add(1);
         };
-        close(out).map_err(Error::file(&path))?;
+        out.sync().map_err(Error::file(&path))?;
         Ok(flaw)
     }
 }

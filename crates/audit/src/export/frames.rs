@@ -3,7 +3,7 @@
 //! There are no checksums, because every frame is checked against a signature or a root when it is used.
 
 use std::fs::File;
-use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use std::path::Path;
 
 use tallyline_protocol::wire::MAX_FRAME_BYTES;
@@ -78,17 +78,8 @@ impl Frames {
     }
 }
 
-/// Opens a file to add frames at `offset`, dropping whatever lies beyond.
-pub(super) fn append_at(path: &Path, offset: u64) -> io::Result<File> {
-    let file = File::options().create(true).append(true).open(path)?;
-    file.set_len(offset)?;
-    Ok(file)
-}
-
-/// Writes the parts as one frame, and returns the bytes that it takes.
-pub(super) fn write(out: &mut impl Write, parts: &[&[u8]]) -> io::Result<u64> {
+/// The parts as one frame.
+pub(super) fn encode(parts: &[&[u8]]) -> Vec<u8> {
     let length: usize = parts.iter().map(|part| part.len()).sum();
-    out.write_all(&(length as u32).to_be_bytes())?;
-    parts.iter().try_for_each(|part| out.write_all(part))?;
-    Ok(PREFIX_BYTES + length as u64)
+    [&[&(length as u32).to_be_bytes()[..]], parts].concat().concat()
 }

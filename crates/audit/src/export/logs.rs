@@ -88,7 +88,7 @@ impl Logs {
         Ok((frames, to))
     }
 
-    /// What lies beyond a cut may be overwritten.
+    /// What lies beyond a cut may be set aside.
     pub fn forget_beyond(&self, cut: &Cut) {
         for (&validator, bookmarks) in self.bookmarks.lock().iter_mut() {
             bookmarks.retain(|&(sequence, _)| sequence < cut.end(validator));

@@ -5,10 +5,11 @@
 //! logs/7.bin    validator 7's records, from its first; after a hole they go on in logs/7-from-N.bin
 //! bodies.bin    every bundle that those records stamp
 //! index/        where things lie in those files, for whoever extends them. Readers never look at it
+//! set-aside/    tails that had to make way. Nothing reads them
 //! ```
 //!
 //! An export only grows. `export.json` is replaced last, after the other files are synced, so an extension
-//! that is interrupted leaves the old export and some tails, which are ignored and later overwritten.
+//! that is interrupted leaves the old export and some tails, which readers ignore and the next extension takes back in.
 
 mod bodies;
 mod copying;
@@ -18,6 +19,7 @@ mod frames;
 mod logs;
 mod pace;
 mod stragglers;
+mod tail;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -51,6 +53,8 @@ pub struct Export {
     // Gain: an export can be extended past lost history. That was not measured. Off because a hole stays in every later cut.
     // Turn it on only on that word, which is `--skip-lost-history`. See journal/bugs/L8-hole-ends-settlement.md.
     pub skip_lost_history: bool,
+    /// A validator that ends its own log before this time is behind, or is hiding records, so the other sources are asked too.
+    pub present: Timestamp,
     folder: PathBuf,
     manifest: Manifest,
     logs: Logs,
@@ -124,6 +128,7 @@ impl Export {
             max_lost_payments,
             least_growth_bytes: Self::LEAST_GROWTH_BYTES,
             skip_lost_history: false,
+            present: Timestamp::ZERO,
             folder: folder.to_owned(),
             manifest,
             logs,
@@ -175,7 +180,7 @@ impl Export {
         Ok(())
     }
 
-    /// Adds records and their bodies, taking each log from the first of `sources` that can give it.
+    /// Adds records and their bodies, taking each from the first of `sources` that can give it.
     /// Returns a flaw for each log that stops short, which only [`Goal::Newest`] allows. If those are too many, it fails, but
     /// keeps what it got, so that the next attempt has less to do.
     pub fn extend(
@@ -191,6 +196,7 @@ impl Export {
                 max_lost_payments: self.max_lost_payments,
                 least_growth_bytes: self.least_growth_bytes,
                 skip_lost_history: self.skip_lost_history,
+                present: self.present,
                 ..Self::open_or_create(network, &self.folder)?
             };
         }
@@ -200,7 +206,7 @@ impl Export {
         if bodies.end() < self.manifest.bodies_bytes {
             return Err(Error::file(&path)(std::io::Error::other("it is damaged; export to a new folder")));
         }
-        bodies.open_for_writing().map_err(Error::file(&path))?;
+        bodies.open_for_writing(&self.folder, network, self.manifest.sight)?;
 
         let (cut, flaws) = Extension::run(self, network, sources, goal, progress)?;
         let (bodies, logs) = (self.bodies.get_mut(), self.folder.join("logs"));

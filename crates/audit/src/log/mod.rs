@@ -126,10 +126,7 @@ impl Log {
         let sightings = sightings::read(network, (stamps, &heads), source, progress)?;
         let (entries, offences, nearly_dead) = judge(network.quorum(), &heads, sightings)?;
 
-        let mut lost: BTreeSet<_> = heads.lost_ids().collect();
-        if !lost.is_empty() {
-            entries.iter().try_for_each(|entry| entry.map(|entry| _ = lost.remove(&entry.id)))?;
-        }
+        let lost = heads.only_lost(entries.iter().map(|entry| Ok(entry?.id)))?;
 
         let mut evidence = offences.prove(network, source)?;
         evidence.extend(reversals);

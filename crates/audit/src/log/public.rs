@@ -1,12 +1,16 @@
 //! The public log: every confirmed id with its place in the order, which is all that veiled bundles show.
 //!
+//! The other ids that have a yes are listed too, since one of them may yet be confirmed below the past-perfect time.
+//!
 //! It needs no terms. A payment with a quorum has honest voters and so is valid, and its bounds follow from its own votes.
+
+use std::collections::BTreeSet;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
-    Choice, Digest, Domain, Evidence, Gap, Kind, Network, Order, PaymentId, Quorum, Round, Sequence, Sight,
-    Sway, Timestamp, ValidatorIndex, ValidatorSet, wire,
+    Choice, Digest, Domain, Evidence, Fate, Gap, Kind, Network, Order, PaymentId, Quorum, Round, Sequence,
+    Sight, Standing, Sway, Timestamp, ValidatorIndex, ValidatorSet, wire,
 };
 
 use super::heads::Heads;
@@ -27,18 +31,21 @@ use crate::votes::stamps::{self, Remarks, Stamps};
 pub struct PublicLog {
     digest: Digest,
     pub(crate) entries: Sorted<PublicEntry>,
+    confirmed: u64,
+    lost: BTreeSet<PaymentId>,
     past_perfect: Timestamp,
     remarks: Remarks,
 }
 
-/// A confirmed payment, without its terms.
+/// A payment that has a yes, without its terms. Only its own noes can show a stranger that it is dead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "they are as in an entry")]
 pub struct PublicEntry {
     pub id: PaymentId,
+    pub state: Fate,
     pub round: Round,
     pub votes: u16,
-    pub timestamp: Timestamp,
+    pub timestamp: Option<Timestamp>,
     pub sway: Sway,
 }
 
@@ -62,28 +69,41 @@ impl PublicLog {
         let (stamps, remarks) = stamps::read(network, (&Cut::empty(network), cut), source, progress)?;
         let (heads, entries) = (Heads::of(cut), Sorter::new());
         let (glimpses, shelf) = glimpse(network, (stamps, &heads), source, progress)?;
-        glimpses.map_shards(|shard| confirm(network.quorum(), (&heads, &shelf), shard, &entries))?;
+        let confirmed =
+            glimpses.map_shards(|shard| count(network.quorum(), (&heads, &shelf), shard, &entries))?;
         let (entries, past_perfect) =
             (entries.finish()?, network.quorum().past_perfect(&heads.before_holes()));
-        let digest = digest(network, (cut, past_perfect), &entries, Some)?;
-        Ok(Self { digest, entries, past_perfect, remarks })
+        let digest = digest(network, (cut, past_perfect), &entries, |entry| entry)?;
+        let lost = heads.only_lost(entries.iter().map(|entry| Ok(entry?.id)))?;
+        Ok(Self { digest, entries, confirmed: confirmed.iter().sum(), lost, past_perfect, remarks })
     }
 
-    /// A hash of the cut and of every entry. It equals [`Log::public_digest`] at the same cut.
+    /// A hash of the cut and of every confirmed entry. It equals [`Log::public_digest`] at the same cut.
     pub fn digest(&self) -> Digest {
         self.digest
     }
 
     /// How many payments are confirmed.
     pub fn confirmed(&self) -> u64 {
-        self.entries.ranks().last().copied().unwrap_or_default()
+        self.confirmed
+    }
+
+    /// How many others have a yes, or are named by a loss notice.
+    pub fn unconfirmed(&self) -> u64 {
+        self.entries.count() - self.confirmed + self.lost.len() as u64
+    }
+
+    /// See [`Log::lost`].
+    pub fn lost(&self) -> &BTreeSet<PaymentId> {
+        &self.lost
     }
 
     /// How one confirmed payment stands to another.
     pub fn order(&self, first: &PaymentId, second: &PaymentId) -> Result<Order, Error> {
         let sway = |id: &PaymentId| {
             let found = self.entries.shard(id.0[0])?.find(|it| !it.as_ref().is_ok_and(|it| it.id != *id));
-            Ok::<_, Error>(found.ok_or(Error::NotConfirmed(*id))??.sway)
+            let confirmed = found.transpose()?.filter(|entry| entry.state == Fate::Confirmed);
+            confirmed.map(|entry| entry.sway).ok_or(Error::NotConfirmed(*id))
         };
         Ok(sway(first)?.order(&sway(second)?))
     }
@@ -111,17 +131,22 @@ impl Log {
             network,
             (cut, self.past_perfect),
             &self.entries,
-            |Entry { id, round, votes, timestamp, sway, .. }| {
-                PublicEntry::new(id, round, VoteSummary { votes, timestamp, sway })
+            |Entry { id, state, round, votes, timestamp, sway, .. }| PublicEntry {
+                id,
+                state,
+                round,
+                votes,
+                timestamp,
+                sway,
             },
         )
     }
 }
 
 impl PublicEntry {
-    /// Only a confirmed payment has a timestamp.
-    fn new(id: PaymentId, round: Round, VoteSummary { votes, timestamp, sway }: VoteSummary) -> Option<Self> {
-        Some(Self { id, round, votes, timestamp: timestamp?, sway })
+    /// What the digest covers, which is nothing unless it is confirmed. Of the others, an auditor knows more.
+    fn digested(self) -> Option<impl Serialize> {
+        Some((self.id, self.round, self.votes, self.timestamp?, self.sway))
     }
 }
 
@@ -188,19 +213,22 @@ fn glimpse(
     }
 }
 
-/// Counts each id's votes over all its copies, and keeps those that have a quorum.
-fn confirm(
+/// Counts each id's votes over all its copies, and keeps those that have a yes. Returns how many are confirmed.
+fn count(
     quorum: Quorum,
     (heads, shelf): (&Heads, &Spool),
     mut shard: Merge<Glimpse>,
     entries: &Sorter<PublicEntry>,
-) -> Result<(), Error> {
+) -> Result<u64, Error> {
+    let mut confirmed = 0;
     // Their proofs would quote the payments.
     let mut unprovable = Offences::default();
     while let Some(first @ Glimpse { id, issued_at, alone, .. }) = shard.next().transpose()? {
-        let (round, summary) = match alone.filter(|_| shard.peek().is_none_or(|next| next.id != id)) {
-            Some(summary) => (Round::FIRST, summary),
-            None => {
+        let (state, round, VoteSummary { votes, timestamp, sway }) = match alone
+            .filter(|_| shard.peek().is_none_or(|next| next.id != id))
+        {
+            Some(summary) if summary.timestamp.is_some() => (Fate::Confirmed, Round::FIRST, summary),
+            _ => {
                 let (mut votes, mut next) = (Votes::new(quorum), Some(first));
                 while let Some(copy) = next {
                     PlacedVote::all(shelf.get(copy.stamped)?, copy.index)
@@ -208,16 +236,20 @@ fn confirm(
                     next = shard.next_if(|next| next.id == id)?;
                 }
                 let (tally, heads) = (votes.tally(), heads.for_payment(&id, issued_at));
-                let round = tally.standing(quorum, Kind::Transfer).round;
+                let Standing { fate, round } = tally.standing(quorum, Kind::Transfer);
                 (
+                    fate,
                     round,
                     VoteSummary::of(quorum, votes.first_yeses(), tally.voters(round, Choice::Yes), &heads),
                 )
             }
         };
-        PublicEntry::new(id, round, summary).into_iter().try_for_each(|entry| entries.push(entry))?;
+        if votes > 0 {
+            entries.push(PublicEntry { id, state, round, votes, timestamp, sway })?;
+            confirmed += u64::from(state == Fate::Confirmed);
+        }
     }
-    Ok(())
+    Ok(confirmed)
 }
 
 /// It covers a hash of the entries for each first byte of an id, so that they can be hashed side by side.
@@ -225,11 +257,11 @@ fn digest<T: Item>(
     network: &Network,
     (cut, past_perfect): (&Cut, Timestamp),
     entries: &Sorted<T>,
-    confirmed: fn(T) -> Option<PublicEntry>,
+    public: fn(T) -> PublicEntry,
 ) -> Result<Digest, Error> {
     let shards = entries.map_shards(|shard| {
         let mut hasher = None;
-        for entry in shard.filter_map(|entry| entry.map(confirmed).transpose()) {
+        for entry in shard.filter_map(|entry| entry.map(|it| public(it).digested()).transpose()) {
             hasher.get_or_insert_with(|| Domain::Audit.hasher()).update(&wire::encode(&entry?));
         }
         Ok(hasher.map(|hasher| hasher.finish()))

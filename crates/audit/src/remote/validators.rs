@@ -78,6 +78,10 @@ impl Source for Validators<'_> {
         Ok(Box::new((from.0..next.0).map(receive)))
     }
 
+    fn is_first_hand(&self) -> bool {
+        true
+    }
+
     fn first_held(&self, validator: ValidatorIndex, from: Sequence) -> Result<Option<Sequence>, Fault> {
         let (mut call, next) = self.greet(validator)?;
         if from >= next {

@@ -99,11 +99,16 @@ impl Source for Part<'_> {
     }
 }
 
-fn extend(network: &Network, folder: &Path, sources: &[&dyn Source], goal: Goal) -> Result<Vec<Flaw>, Error> {
+pub fn extend(
+    network: &Network,
+    folder: &Path,
+    sources: &[&dyn Source],
+    goal: Goal,
+) -> Result<Vec<Flaw>, Error> {
     Export::open_or_create(network, folder)?.extend(network, sources, goal, &Progress::default())
 }
 
-fn audit(network: &Network, folder: &Path) -> Result<Log, Error> {
+pub fn audit(network: &Network, folder: &Path) -> Result<Log, Error> {
     let export = Export::open(network, folder)?;
     Log::at(network, export.cut(), &export, &Progress::default())
 }
@@ -148,6 +153,15 @@ fn a_validator_that_is_down_stays_put_or_is_read_elsewhere() {
 
     assert_eq!(extend(network, folder, &[&down, &transcript], Goal::Newest).unwrap(), []);
     assert_eq!(audit(network, folder).unwrap(), transcript.audit());
+}
+
+#[test]
+fn a_copy_that_is_behind_does_not_say_where_a_log_ends() {
+    let (transcript, folder) = (Transcript::busy(5), tempdir().unwrap());
+    let sources: [&dyn Source; 4] =
+        [&Without(&transcript, &[0]), &Part(&transcript, 0..2), &transcript, &Without(&transcript, &[0, 1])];
+    assert_eq!(extend(transcript.network(), folder.path(), &sources, Goal::Newest).unwrap(), []);
+    assert_eq!(audit(transcript.network(), folder.path()).unwrap(), transcript.audit());
 }
 
 #[test]

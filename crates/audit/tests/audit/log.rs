@@ -1,6 +1,6 @@
 //! The log at a cut, case by case.
 
-use tallyline_audit::{Error, Fault, listing};
+use tallyline_audit::{Error, Fault, Progress, PublicLog, listing};
 use tallyline_protocol::{
     Evidence, Fate, Gap, Grant, Offset, Order, Payment, PaymentId, ProofError, Sequence, Timestamp,
     ValidatorIndex,
@@ -260,4 +260,30 @@ fn both_listings_give_the_same_rows_in_time_order() {
             columns.clone().map(|column| row[column].to_string().replace('"', "").replace("null", ""));
         assert_eq!(cells, expected.collect::<Vec<_>>().join(","));
     }
+}
+
+#[test]
+fn a_stranger_lists_every_payment_that_can_still_be_confirmed_below_its_past_perfect_time() {
+    let mut transcript = Transcript::busy(1);
+    let slow = transcript.sample.payment(8, 1, 0, 1);
+    let id = transcript.submit(&[slow], 0..4).ids()[0];
+    transcript.confirm_more();
+    let log =
+        PublicLog::at(transcript.network(), &transcript.cut(), &transcript, &Progress::default()).unwrap();
+    let auditors = transcript.audit().public_digest(transcript.network(), &transcript.cut()).unwrap();
+    assert_eq!((log.confirmed(), log.digest()), (4, auditors));
+    transcript.submit(&[slow], 4..5);
+    assert!(transcript.audit().entry(&id).unwrap().unwrap().timestamp.unwrap() < log.past_perfect());
+
+    let (mut lines, mut rows) = (Vec::new(), Vec::new());
+    listing::public_json_lines(&log, &mut lines).unwrap();
+    listing::public_csv(&log, &mut rows).unwrap();
+    let [line, row] =
+        [lines, rows].map(|it| String::from_utf8(it).unwrap().lines().last().unwrap().to_owned());
+    let line: serde_json::Value = serde_json::from_str(&line).unwrap();
+    assert!(
+        line["id"] == id.to_string() && line["state"] == "pending" && line["timestamp"].is_null(),
+        "{line}"
+    );
+    assert!(row.starts_with(&format!("{id},pending,4,,")), "{row}");
 }

@@ -1,6 +1,7 @@
 //! The audit, over logs that the tests sign themselves.
 
 mod books;
+mod cut_offs;
 mod exports;
 mod log;
 mod losses;
@@ -10,4 +11,5 @@ mod patchy;
 mod remote;
 mod rounds;
 mod statements;
+mod tails;
 mod transcript;

@@ -29,7 +29,7 @@ const PROOFS_AT_ONCE: usize = 1024;
 Two audits of one cut print the same digest, whatever they read from. A changed, missing or reordered record
 exits with 1, and is named. Evidence against a validator is a finding of a good audit, and exits with 0.
 
-A stranger to a closed network gets the confirmed ids, their order and the same public_digest as an auditor.")]
+A stranger to a closed network gets the payments' ids, their order and the same public_digest as an auditor.")]
 pub struct Args {
     /// The network file
     #[arg(long)]
@@ -88,6 +88,9 @@ struct Report {
     whole: Option<Whole>,
     public_digest: Digest,
     confirmed: u64,
+    /// A stranger cannot sort these into the counts of [`Whole`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    unconfirmed: Option<u64>,
     past_perfect: Timestamp,
     evidence: usize,
     convictions: Vec<ConvictionRow>,
@@ -224,7 +227,11 @@ impl Audit<'_> {
         args.csv.iter().try_for_each(|path| list(path, |out| listing::public_csv(&log, out)))?;
         let report =
             self.finish((log.digest(), log.confirmed(), log.past_perfect()), log.gaps(), log.evidence())?;
-        Ok(Report { order: args.order.first_chunk().map(|[a, b]| log.order(a, b)).transpose()?, ..report })
+        Ok(Report {
+            unconfirmed: Some(log.unconfirmed()),
+            order: args.order.first_chunk().map(|[a, b]| log.order(a, b)).transpose()?,
+            ..report
+        })
     }
 
     /// Saves the cut and the evidence, and returns what every audit reports.
@@ -250,6 +257,7 @@ impl Audit<'_> {
             whole: None,
             public_digest,
             confirmed,
+            unconfirmed: None,
             past_perfect,
             evidence: evidence.len(),
             convictions: evidence.iter().map(conviction).collect(),
@@ -300,7 +308,7 @@ impl Report {
             println!(
                 "Every seal and link under the cut was checked. This network shows payments' terms only with --keys."
             );
-            println!("  confirmed     {confirmed}");
+            println!("  confirmed     {confirmed} ({} unconfirmed)", self.unconfirmed.unwrap_or_default());
         }
         println!("  public_digest {public_digest}");
         println!("  past_perfect  {past_perfect} ({})", dates::readable(past_perfect));

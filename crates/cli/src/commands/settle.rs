@@ -6,11 +6,11 @@
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
-use tallyline_audit::{Books, Cut, Error, Export, Progress, Statement, json};
+use tallyline_audit::{Books, Cut, CutOff, Error, Export, Progress, Statement, json};
 use tallyline_paperwork::{amounts, dates};
-use tallyline_protocol::{Network, PaymentId, ProofFile, Receipt, Timestamp};
+use tallyline_protocol::{Network, PROMISED, PaymentId, ProofFile, Receipt, Timestamp};
 use tallyline_service::{Clock, SystemClock};
 
 use crate::exit::Usage;
@@ -165,6 +165,7 @@ pub fn add(
 
     let shortened = cut_off.map(|time| export.cut_before(time, &last)).transpose()?;
     let cut = given.as_ref().or(shortened.as_ref()).unwrap_or(export.cut());
+    let cut_off = cut_off.map(|time| CutOff::new(network, time, export.cut()));
     // Banks that agree on a cut expect the same statement, which an archive's choice of votes would change.
     let archives = if given.is_some() { Vec::new() } else { sources.archives(network) };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -172,20 +173,27 @@ pub fn add(
     let draw_up = |books: &mut Books| {
         folder.catch_up(books, &export, progress)?;
         let mut overdue = ArchiveLookups::new(network, &archives).known_by(identity.clone());
-        let is_late = |proof: &ProofFile| match (proof, cut_off) {
-            (ProofFile::Receipt(it), Some(time)) => it.0.votes().any(|vote| vote.timestamp >= time),
-            _ => false,
-        };
-        let inquiry = &mut |ids: &[PaymentId]| {
-            runtime.block_on(overdue.ask(ids)).into_iter().filter(|proof| !is_late(proof)).collect()
-        };
-        books.draw_up((cut, receipts), &export, progress, Some(inquiry)).inspect(|_| overdue.warn())
+        let inquiry = &mut |ids: &[PaymentId]| runtime.block_on(overdue.ask(ids));
+        let settlement = books.draw_up_until(cut_off, (cut, receipts), &export, progress, Some(inquiry));
+        settlement.inspect(|settlement| overdue.warn(settlement.left_over()))
     };
-    let settlement = match draw_up(&mut books) {
+    let outcome = match draw_up(&mut books) {
         Err(error @ Error::Index(_)) => {
             tracing::warn!(%error, "making the index again");
             books.clear();
-            draw_up(&mut books)?
+            draw_up(&mut books)
+        }
+        outcome => outcome,
+    };
+    let settlement = match outcome {
+        Err(error @ Error::OpenAtCutOff { .. }) => {
+            let file = folder.proposed_cut();
+            json::write(&file, cut)?;
+            bail!(
+                "{error}. Nothing is settled. Run this again when that validator is back. Or the banks can agree to go by the logs as \
+                 they are, and leave such payments to a later statement: each then gives `--cut {}` in place of --until",
+                file.display()
+            );
         }
         outcome => outcome?,
     };
@@ -199,7 +207,8 @@ pub fn add(
     Ok(statement)
 }
 
-/// Fetches until a quorum of the logs has passed a cut-off, so that no payment is yet to become final before it.
+/// Fetches until a quorum of the logs has passed a cut-off, so that no payment is yet to become final before it. The others get
+/// a moment more to do so.
 fn fetch_beyond(
     network: &Network,
     last: &Cut,
@@ -215,11 +224,14 @@ fn fetch_beyond(
     loop {
         let export = fetch()?;
         let reached = export.cut().quorum_time(network);
-        if reached >= cut_off {
+        let is_patient = reached < cut_off + PROMISED && began.elapsed() < 2 * CUT_OFF_WAIT;
+        if reached >= cut_off
+            && (!is_patient || CutOff::new(network, cut_off, export.cut()).is_passed_by_all())
+        {
             return Ok(export);
         }
         ensure!(
-            began.elapsed() < 2 * CUT_OFF_WAIT,
+            is_patient,
             "a quorum of the logs reaches only {}, and not {shown}; try again later, or from another source",
             dates::readable(reached)
         );

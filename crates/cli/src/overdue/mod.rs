@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
+use tallyline_audit::LeftOver;
 use tallyline_protocol::{Death, Network, PaymentId, ProofFile, Receipt, SecretKey, ServiceInfo};
 use tallyline_service::Passes;
 use tallyline_service::api::archive::Proof;
@@ -83,8 +84,21 @@ impl<'a> ArchiveLookups<'a> {
         found.into_values().collect()
     }
 
-    /// Names the payments for which nothing was found.
-    pub fn warn(&self) {
+    /// Names the payments for which nothing was found, and those that a statement has left over.
+    pub fn warn(&self, LeftOver { late, unasked }: &LeftOver) {
+        if !late.is_empty() {
+            let named = Vec::from_iter(late.iter().take(MAX_NAMED).map(PaymentId::to_string));
+            eprintln!(
+                "{} payments that were waiting at the cut-off became final after it, and go into a later statement. The first are:\n  {}",
+                late.len(),
+                named.join("\n  ")
+            );
+        }
+        if *unasked > 0 {
+            eprintln!(
+                "This statement has all the receipts that it can carry, and {unasked} more payments may have one. Settle again."
+            );
+        }
         if self.stuck > 0 {
             eprintln!(
                 "At least {} payments are stuck at this cut: in no statement, and not shown to be dead. If one has a receipt, \

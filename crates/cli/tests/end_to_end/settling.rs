@@ -99,6 +99,24 @@ fn an_archive_s_receipt_settles_no_payment_before_the_cut_off_that_its_quorum_mi
 }
 
 #[test]
+fn a_cut_off_that_hangs_on_an_absent_validator_waits_for_it_or_for_the_banks_to_agree() {
+    let mut rig = Rig::bare();
+    rig.stamp_at(0..5, rig.payment(0, 1));
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    let until = format!("--until {}", SystemClock.now());
+    rig.kill(Role::Validator, 0..1);
+    assert!(settle(&rig, &until).expect(1).stderr.contains("the log of validator 0 up to the cut-off"));
+    assert!(statements(&rig).is_empty());
+
+    let agreed = SETTLE.replace("books", "agreed");
+    assert_eq!(rig.run(&format!("{agreed} --cut books/proposed-cut.json")).json()["payments"], 0);
+    rig.restart(Role::Validator, 0..1);
+    rig.wait_ready();
+    assert_eq!(rig.run(&agreed).json()["payments"], 1);
+    assert_eq!(settle(&rig, &until).json()["payments"], 1);
+}
+
+#[test]
 fn settling_deletes_nothing_that_it_did_not_write() {
     let rig = Rig::bare();
     let notes = rig.devnet.dir().join("books/index/notes.txt");

@@ -1,0 +1,48 @@
+//! A cut-off: what counts as final before a time, and how far the logs can show that.
+
+use tallyline_protocol::{
+    Choice, Confirmation, MAX_ISSUED_AHEAD, MAX_LIFETIME, Network, Quorum, Receipt, Tally, Timestamp,
+    ValidatorSet,
+};
+
+use crate::cut::Cut;
+
+/// A time up to which to settle, with the logs that are not known that far.
+#[derive(Clone, Copy, Debug)]
+pub struct CutOff {
+    pub(crate) time: Timestamp,
+    /// Only a seal of that time or later shows that a log has no more votes before it. That every source ends there shows nothing.
+    pub(crate) short: ValidatorSet,
+}
+
+impl CutOff {
+    /// For someone who has the logs up to `newest`.
+    pub fn new(network: &Network, time: Timestamp, newest: &Cut) -> Self {
+        let heads = newest.timestamps();
+        let short =
+            network.validators().map(|(validator, _)| validator).filter(|it| heads[it.as_usize()] < time);
+        Self { time, short: short.collect() }
+    }
+
+    /// Whether every log is known up to it.
+    pub fn is_passed_by_all(&self) -> bool {
+        self.short.is_empty()
+    }
+
+    /// Whether a payment with these votes may have had its quorum in time, by votes in the parts of logs that are not known.
+    pub(crate) fn leaves_open(&self, quorum: Quorum, tally: &Tally) -> bool {
+        tally.counts().any(|count| {
+            let [yes, no] = [Choice::Yes, Choice::No].map(|choice| tally.voters(count.round, choice));
+            (yes | (self.short - no)).len() >= quorum.size()
+        })
+    }
+
+    /// Whether a verified receipt's votes were all cast before it.
+    ///
+    /// The true dates of one payment's votes lie within its lifetime of each other. One that is further ahead comes from a liar, or from a
+    /// clock that once leapt, and counts for nothing: it would keep the payment out of every statement until that date.
+    pub(crate) fn admits(&self, receipt: &Receipt, confirmation: &Confirmation) -> bool {
+        let latest_true = confirmation.timestamp() + MAX_LIFETIME + MAX_ISSUED_AHEAD;
+        receipt.0.votes().all(|vote| vote.timestamp < self.time || vote.timestamp > latest_true)
+    }
+}

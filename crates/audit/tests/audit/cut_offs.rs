@@ -1,0 +1,119 @@
+//! Statements up to a time, where a log's dates are false or its end is unknown.
+
+use std::time::Duration;
+
+use tallyline_audit::{Books, CutOff, Error, Export, Goal, LeftOver, Progress};
+use tallyline_protocol::{
+    Bundle, Endorsement, Part, PaymentId, ProofFile, Receipt, Timestamp, ValidatorIndex, Vote,
+};
+use tempfile::tempdir;
+
+use crate::exports::extend;
+use crate::transcript::{Transcript, stamp};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+/// Lets a minute pass in these logs, and returns a time just before its end.
+fn pass_time(transcript: &mut Transcript, logs: impl IntoIterator<Item = u16>) -> Timestamp {
+    let time = transcript.clock + MINUTE;
+    transcript.clock = time;
+    logs.into_iter().for_each(|validator| transcript.seal(validator, Vec::new()));
+    time
+}
+
+/// Of the bundle's first payment, from all the votes that the logs have.
+fn receipt(transcript: &Transcript, bundle: &Bundle) -> ProofFile {
+    let records = transcript.logs.iter().flatten().filter(|record| record.stamps == [stamp(bundle, [])]);
+    let votes = records.map(|record| {
+        let (it, sample) = (record.seal.header, &transcript.sample);
+        let key = &sample.validators[it.validator.as_usize()];
+        Vote::sign(&sample.network, key, (it.validator, it.sequence, it.timestamp), &record.stamps[0])
+    });
+    let parts = vec![Part { place: bundle.place(0), votes: votes.collect() }];
+    ProofFile::Receipt(Receipt(Endorsement { payment: bundle.payments()[0], parts }))
+}
+
+/// Enters a statement, and returns how many payments it holds.
+fn settle(
+    books: &mut Books,
+    transcript: &Transcript,
+    time: Timestamp,
+    archived: &[ProofFile],
+) -> Result<(u64, LeftOver), Error> {
+    let (network, folder) = (transcript.network(), tempdir().unwrap());
+    extend(network, folder.path(), &[transcript], Goal::Newest)?;
+    let export = Export::open(network, folder.path())?;
+    let (cut, cut_off) = (export.cut_before(time, &books.cut())?, CutOff::new(network, time, export.cut()));
+    let inquiry = &mut |_: &[PaymentId]| archived.to_vec();
+    let settlement =
+        books.draw_up_until(Some(cut_off), (&cut, &[]), &export, &Progress::default(), Some(inquiry))?;
+    let outcome = (settlement.statement().payments, settlement.left_over().clone());
+    books.enter(settlement).map(|()| outcome)
+}
+
+/// A payment whose quorum needs the votes of the first `leapt` validators, whose clocks are so far ahead.
+fn postdated(leapt: u16, ahead: Duration) -> (Transcript, Bundle) {
+    let mut transcript = Transcript::new(6);
+    let payments = [transcript.sample.payment(0, 1, 0, 777)];
+    let (bundle, now) = (transcript.submit(&payments, leapt..5), transcript.clock);
+    transcript.clock = now + ahead;
+    transcript.submit(&payments, 0..leapt);
+    transcript.clock = now;
+    (transcript, bundle)
+}
+
+#[test]
+fn a_vote_that_is_dated_next_year_keeps_no_payment_out_of_its_statement() {
+    for leapt in [1, 2] {
+        let (mut transcript, bundle) = postdated(leapt, 365 * 24 * 60 * MINUTE);
+        let times = [(); 2].map(|()| pass_time(&mut transcript, leapt..6));
+        let (mut books, archived) = (Books::temporary(transcript.network()), [receipt(&transcript, &bundle)]);
+        assert_eq!(times.map(|time| settle(&mut books, &transcript, time, &archived).unwrap().0), [1, 0]);
+        let rest = books.draw_up((&transcript.cut(), &[]), &transcript, &Progress::default(), None).unwrap();
+        assert_eq!(rest.statement().payments, 0);
+    }
+}
+
+#[test]
+fn a_vote_whose_date_may_be_true_puts_its_payment_off_until_then_and_that_is_said() {
+    let (mut transcript, bundle) = postdated(1, MINUTE * 3 / 2);
+    let first = pass_time(&mut transcript, 1..6);
+    let second = pass_time(&mut transcript, 0..6);
+    let (mut books, archived) = (Books::temporary(transcript.network()), [receipt(&transcript, &bundle)]);
+    let (payments, left_over) = settle(&mut books, &transcript, first, &archived).unwrap();
+    assert_eq!((payments, Vec::from_iter(left_over.late)), (0, bundle.ids().to_vec()));
+    assert_eq!(settle(&mut books, &transcript, second, &[]).unwrap().0, 1);
+}
+
+#[test]
+fn a_cut_off_is_refused_just_while_a_log_that_ends_before_it_could_change_the_statement() {
+    // By then it is asked about only now and then.
+    for earlier_statements in [0, 13] {
+        let mut transcript = Transcript::new(6);
+        let network = transcript.network().clone();
+        let (mut books, payments) = (Books::temporary(&network), [transcript.sample.payment(0, 1, 0, 777)]);
+        let bundle = transcript.submit(&payments, 1..4);
+        let time = pass_time(&mut transcript, 1..6);
+        assert_eq!(
+            settle(&mut books, &transcript, time, &[]).unwrap().0,
+            0,
+            "one more vote would be no quorum"
+        );
+        transcript.submit(&payments, [4]);
+        for _ in 0..earlier_statements {
+            let time = pass_time(&mut transcript, 0..6);
+            settle(&mut books, &transcript, time, &[]).unwrap();
+        }
+        let known = transcript.logs[0].len();
+        transcript.submit(&payments, [0]);
+        let (time, mut partial) = (pass_time(&mut transcript, 0..6), transcript.clone());
+        partial.logs[0].truncate(known);
+
+        let refused = settle(&mut books, &partial, time, &[]);
+        assert!(
+            matches!(refused, Err(Error::OpenAtCutOff { validator: ValidatorIndex(0), .. })),
+            "{refused:?}"
+        );
+        assert_eq!(settle(&mut books, &partial, time, &[receipt(&transcript, &bundle)]).unwrap().0, 1);
+    }
+}
