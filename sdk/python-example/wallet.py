@@ -72,6 +72,8 @@ class Wallet:
         self.payments: dict[bytes, Payment] = {}
         self.proofs: dict[bytes, Confirmed | Dead] = {}
         self.settled: list[Range] = []
+        self.released: list[Range] = []
+        self.given_back = 0
         self.cancels: dict[Range, Payment] = {}
         self.copies: dict[bytes, int] = {}
 
@@ -96,6 +98,9 @@ class Wallet:
             if death and deadline - now() < 1_000_000:
                 return death
             if self.known + amount > allowance.limit:
+                if self.given_back < sum(end - start for start, end in self.released):
+                    self.pause(0.1, "the bank to give back what was cancelled")
+                    continue
                 raise Refused(f"The account can spend only {max(0, allowance.limit - self.known)} now.")
             ending = self.finish(self.sign(allowance, payee, (self.known, self.known + amount), reference, deadline))
             if isinstance(ending, Confirmed):
@@ -133,6 +138,7 @@ class Wallet:
                 allowance.check(self.network, self.account)
                 if (signer or self.account.key) != public_key(self.seed):
                     raise Refused(REPLACED)
+                self.given_back = int(answer["released"])
                 return allowance
             self.pause(1, "the bank")
 
@@ -185,13 +191,16 @@ class Wallet:
         proof = verify(self.network, b64decode(encoded))
         if isinstance(proof, Released):
             require(proof.payer == self.account, "another account's release")
-            self.settled = merged(self.settled + [points for points in proof.points if points[0] < 2**63])
+            self.released = merged(self.released + [points for points in proof.points if points[0] < 2**63])
+            self.settled = merged(self.settled + self.released)
             return
         payment = proof.payment
         require(payment.payer == self.account and payment.offset < 2**63, "another line's proof")
         self.proofs[payment.id(self.network)] = proof
         if isinstance(proof, Confirmed):
             self.settled = merged([*self.settled, (payment.offset, payment.end)])
+            if payment.is_cancel:
+                self.released = merged([*self.released, (payment.offset, payment.end)])
 
     def sign(self, allowance: Allowance, payee: Account, points: Range, reference: bytes, deadline: int) -> Payment:
         (start, end), date = points, min(now(), deadline)
