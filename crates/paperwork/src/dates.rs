@@ -36,12 +36,23 @@ pub fn day(date: &str) -> Result<Range<Timestamp>, String> {
     day.ok_or_else(|| format!("{} is not a date such as 2027-01-31", quoted(date)))
 }
 
-/// The [`day`] of an XML date or time. A time with an offset may fall on another day here than the one that it spells.
-pub(crate) fn day_of(text: &str) -> Result<Range<Timestamp>, String> {
+/// From when a payment may be made that is asked for at this XML date or time: the start of its [`day`].
+///
+/// A time with an offset may fall on another day here than the one that it spells. Both days must then have begun, unless the
+/// time itself has come.
+pub(crate) fn due_from(text: &str) -> Result<Timestamp, String> {
+    let date = text.get(..10).unwrap_or(text);
+    let spelled = day(date)?;
+    if let Some(rest) = text[date.len()..].strip_prefix("T24:00:00") {
+        return due_from(&format!("{}T00:00:00{rest}", self::date(spelled.end)));
+    }
     match text.parse::<jiff::Timestamp>() {
-        Ok(time) => day(&time.to_zoned(TimeZone::system()).date().to_string()),
-        Err(_) if text.contains('T') => day(text),
-        Err(_) => day(text.get(..10).unwrap_or(text)),
+        Ok(time) => {
+            let time = Timestamp(time.as_microsecond().max(0) as u64);
+            Ok(day(&self::date(time))?.start.max(spelled.start.min(time)))
+        }
+        Err(_) if text.contains('T') => Ok(day(text)?.start),
+        Err(_) => Ok(spelled.start),
     }
 }
 

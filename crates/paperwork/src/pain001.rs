@@ -229,7 +229,7 @@ impl Group {
         }
         let When { text, dt, dt_tm } = &self.reqd_exctn_dt;
         let date = dt.as_ref().or(dt_tm.as_ref()).or(text.as_ref()).map_or("", |date| date.trim());
-        if dates::day_of(date)?.start > now {
+        if dates::due_from(date)? > now {
             return Err(format!(
                 "its ReqdExctnDt is {}, and payments are made at once; run it on that day",
                 quoted(date)

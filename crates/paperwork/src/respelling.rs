@@ -13,6 +13,9 @@ const MONTHS: &str = "jan feb mar apr may jun jul aug sep sept oct nov dec jän 
 const LONG_MONTHS: &str = "january february march april june july august september october november december \
                            januar februar märz juni juli oktober dezember";
 
+/// The most digits to which a reference is padded with zeros: those of a Swiss QR bill's.
+const WIDEST_NUMBER: usize = 27;
+
 /// Whether a spreadsheet would take this for a number, a sum of money, a date, a time or a truth value.
 pub(crate) fn is_a_value(text: &str) -> bool {
     let is_month = |word: &str| is_among(MONTHS, word) || is_among(LONG_MONTHS, word);
@@ -39,17 +42,20 @@ pub(crate) fn check(text: &str) -> Result<(), String> {
 
 /// A reference without what keeps it as text in a spreadsheet: `0042` for `'0042` or `="0042"`.
 pub(crate) fn unmarked(text: &str) -> &str {
-    let text = text.trim_start_matches('\'');
+    let text = text.trim_start_matches(['\'', '‘', '’']);
     text.strip_prefix("=\"").and_then(|rest| rest.strip_suffix('"')).unwrap_or(text).trim()
 }
 
 /// The same reference with each other mark of text, or with none. A mark hides leading zeros from the wallet's check for
-/// look-alikes, so a number also comes without them.
+/// look-alikes, so a number also comes without them, and as a formula with any number of them.
 pub(crate) fn marked_otherwise(text: &str) -> impl Iterator<Item = String> {
     let bare = unmarked(text);
     let short = Some(bare.trim_start_matches('0')).filter(|&short| is_digits(bare) && short != bare);
+    let widths =
+        (1..=WIDEST_NUMBER).filter(move |&width| is_digits(bare) && width > short.unwrap_or(bare).len());
     (std::iter::once(bare).chain(short).filter(|it| !it.is_empty()))
         .flat_map(|it| [it.to_owned(), format!("'{it}"), format!("=\"{it}\"")])
+        .chain(widths.map(move |width| format!("=\"{:0>width$}\"", short.unwrap_or(bare))))
         .filter(move |it| it != text)
 }
 

@@ -10,6 +10,7 @@ use crate::{Faults, respelling};
 /// The header is looked for in so many rows, since a title may come first.
 const HEADER_WITHIN: usize = 50;
 const DELIMITERS: [u8; 4] = *b",;\t|";
+const SHORTEST_IBAN: usize = 15;
 const HIDDEN_ROW: &str =
     "two quotation marks enclose what looks like another row, which would be lost; remove them";
 /// Without it, some spreadsheets do not take a file for UTF-8.
@@ -234,15 +235,17 @@ fn ends_inside_a_cell(row: &[u8], delimiter: u8) -> bool {
 /// Whether a cell of several lines has one that is itself divided into cells, with a payee among them.
 fn hides_a_row(cells: &ByteRecord, delimiter: u8) -> bool {
     let is_line_end = |byte: &u8| b"\r\n".contains(byte);
-    (cells.iter().filter(|cell| cell.iter().any(is_line_end)))
-        .flat_map(|cell| cell.split(is_line_end))
-        .any(|line| line.contains(&delimiter) && line.split(|&byte| byte == delimiter).any(starts_as_a_payee))
+    (cells.iter().filter(|cell| cell.iter().any(is_line_end))).flat_map(|cell| cell.split(is_line_end)).any(
+        |line| line.contains(&delimiter) && line.split(|&byte| byte == delimiter).any(looks_like_a_payee),
+    )
 }
 
-/// Whether a cell starts as an address or an IBAN does.
-fn starts_as_a_payee(cell: &[u8]) -> bool {
+/// Whether a cell is shaped like an address or an IBAN. A postcode starts as an IBAN does, but has at most three digits.
+fn looks_like_a_payee(cell: &[u8]) -> bool {
     match pasted::code(&String::from_utf8_lossy(cell)).to_ascii_lowercase().as_bytes() {
-        [b'a'..=b'z', b'a'..=b'z', b'0'..=b'9', b'0'..=b'9', ..] => true,
+        code @ [b'a'..=b'z', b'a'..=b'z', b'0'..=b'9', b'0'..=b'9', ..] => {
+            code.len() >= SHORTEST_IBAN && code.iter().filter(|it| it.is_ascii_digit()).count() > 3
+        }
         code => code.starts_with(b"tl1"),
     }
 }

@@ -332,12 +332,19 @@ fn quotation_marks_neither_shorten_a_cell_nor_hide_a_row() {
         "address,amount,reference\nANN,1,\"wage 20",
         "address,reference,amount\nANN,wage,\"12\n",
         "address;amount;reference;note\nANN;1;a;\"urgent\nBEN;1;b;screen 27\"\n",
-        "name;iban;amount;reference\nA;DE02;1;a\n\";DE02;1;b\n\";DE02;1;c\n",
+        "name;iban;amount;reference\n\";NO93 8601 1117 947;1;b\n\";DE02;1;c\n",
         "address;amount;reference;\"note\nANN;1;a;27\"\nBEN;1;b;\n",
     ] {
         assert!(read(file).map(drop).expect_err(file).contains("quotation mark"), "{file}");
     }
-    for note in ["screen 27\"", "\"27\"\"\"", "\"Big\" Ben", "\"1 High St\nLeeds, Yorkshire, England, UK\""] {
+    for note in [
+        "screen 27\"",
+        "\"27\"\"\"",
+        "\"Big\" Ben",
+        "\"1 High St\nLeeds, Yorkshire, England, UK\"",
+        "\"1 High St\nLondon, SW19 5AE\"",
+        "\"1 High St\nLondon, SW19 5AE United Kingdom\"",
+    ] {
         read(&format!("address,amount,reference,note\nANN,1,a,{note}")).expect(note);
     }
 }
@@ -359,14 +366,27 @@ fn a_message_has_one_debtor_in_whichever_order() {
 fn a_time_of_execution_counts_by_its_local_day() {
     let midnight = dates::day(&dates::date(NOW)).unwrap().end.0 as i64;
     for hours in [-12, 0, 14] {
-        for (micros, is_due) in [(midnight, false), (midnight - 1_000_000, true)] {
+        for micros in [midnight, midnight - 1_000_000, NOW.0 as i64] {
             let time = jiff::Timestamp::from_microsecond(micros)
                 .unwrap()
                 .display_with_offset(jiff::tz::offset(hours));
             let xml = pain001().replace("<Dt>2027-01-01</Dt>", &format!("<DtTm>{time}</DtTm>"));
+            let spells_a_later_day = time.to_string()[..10] > *dates::date(NOW);
+            let is_due = micros <= NOW.0 as i64 || (micros < midnight && !spells_a_later_day);
             assert_eq!(read(&xml).is_ok(), is_due, "{time}");
         }
     }
+}
+
+#[test]
+fn a_day_that_ends_at_24_is_the_start_of_the_next() {
+    let at = |time: &str| {
+        read(&pain001().replace("<Dt>2027-01-01</Dt>", &format!("<DtTm>{time}</DtTm>"))).map(drop)
+    };
+    let yesterday = dates::date(Timestamp(dates::day(&dates::date(NOW)).unwrap().start.0 - 1));
+    at(&format!("{yesterday}T24:00:00")).unwrap();
+    at("2020-01-01T24:00:00.000+01:00").unwrap();
+    assert!(at(&format!("{}T24:00:00", dates::date(NOW))).unwrap_err().contains("run it on that day"));
 }
 
 #[test]
@@ -376,7 +396,7 @@ fn a_rounded_reference_is_refused_and_a_mark_of_text_makes_no_new_bill() {
     for text in ["2100000000031394714", "'2100000000031390000", "0000210000000003000"] {
         with(text).expect(text);
     }
-    for marked in ["'1001", "=\"1001\""] {
+    for marked in ["'1001", "’1001", "=\"1001\""] {
         assert!(with(&format!("1001\nANN;1;{marked}")).unwrap_err().contains("of row 2"));
     }
 }
