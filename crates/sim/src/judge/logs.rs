@@ -18,6 +18,8 @@ use crate::dice::ms;
 
 /// A validator that has made no seal for this long was away.
 const ABSENCE: Duration = ms(1000);
+/// The last heartbeats of a process may hide this much of a silence, so the next process declares them too.
+const UNDECLARED_SILENCE: Duration = ms(1500);
 /// Clocks are skewed by up to two seconds or by an hour, and the hour must never be believed.
 const MAX_LEAD: Duration = ms(10_000);
 
@@ -26,8 +28,8 @@ pub(super) struct SignedLog {
     seals: BTreeMap<Sequence, (SealHeader, SealHash)>,
     /// What seals and votes say of each sequence number, whichever was signed first.
     timestamps: BTreeMap<Sequence, Timestamp>,
-    /// The timestamp of every entry made, signed or not.
-    entries: BTreeMap<SealHash, Timestamp>,
+    /// The timestamp of every entry made, signed or not, and that of the last one up to it with a stamp or a gap.
+    entries: BTreeMap<SealHash, (Timestamp, Timestamp)>,
     /// When each process last made an entry, and whether an absence was still undeclared after it.
     makers: HashMap<Process, (Duration, bool)>,
 }
@@ -48,9 +50,14 @@ impl Judge {
     /// An entry has been made. It declares a gap if its validator has been away, once time has moved on.
     pub fn made(&mut self, header: &SealHeader, by: Process, now: Duration) {
         let log = &mut self.logs[header.validator.as_usize()];
-        let from = log.entries.get(&header.previous).copied().unwrap_or_default();
+        let (last, busy) = log.entries.get(&header.previous).copied().unwrap_or_default();
+        let from = if log.makers.contains_key(&by) { last } else { busy.max(last - UNDECLARED_SILENCE) };
+        let is_busy = header.gap.is_some() || header.stamps != SealHeader::stamps_root(&[]);
         let was_away = log.makers.get(&by).is_none_or(|&(at, undeclared)| undeclared || now - at > ABSENCE);
-        log.entries.insert(header.hash(&self.scenario.network), header.timestamp);
+        log.entries.insert(
+            header.hash(&self.scenario.network),
+            (header.timestamp, if is_busy { header.timestamp } else { busy }),
+        );
         log.makers.insert(by, (now, was_away && header.gap.is_none()));
         let holds = match header.gap {
             Some(gap) => gap == Gap { from, to: header.timestamp },

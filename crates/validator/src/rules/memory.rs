@@ -10,6 +10,7 @@ use tallyline_chain::{Cast, Error, Head, History, Kept, Payload, Salt, precedes_
 use tallyline_protocol::wire::{self, Refusal};
 use tallyline_protocol::{Ballot, Choice, Positions, Round, SealHeader, Sequence, Stamp, Timestamp};
 
+use super::absence::accounted_to;
 use super::ahead::in_order;
 use super::checking::{Checked, Purpose};
 use super::checkpoint::Checkpoint;
@@ -26,6 +27,8 @@ const MAX_RECENT_ENTRIES: u64 = 50_000;
 pub struct Memory {
     /// The newest entry's header.
     pub(super) tip: SealHeader,
+    /// Where the gap of this start begins.
+    pub(super) accounted_to: Timestamp,
     salt: Salt,
     ranges: Ranges,
     pub(super) recent: Recent,
@@ -90,7 +93,8 @@ impl Memory {
         };
         in_order(start.min(recent_from).0..history.next().0, pace.replay_threads, read, take)?;
         let ranges = ranges.finish().ok_or(Error::Foreign(newest.header.sequence))?;
-        Ok(Self { tip: newest.header, salt: identity.salt, ranges, recent, checkpoint })
+        let accounted_to = accounted_to(history, &newest.header)?;
+        Ok(Self { tip: newest.header, accounted_to, salt: identity.salt, ranges, recent, checkpoint })
     }
 
     /// The number of accounts with any stamped range.

@@ -8,6 +8,7 @@
 //!
 //! Throughout, [`check_shown`] compares what clients hold with what the validator remembers having signed.
 
+mod absence;
 mod ahead;
 mod checking;
 mod checkpoint;

@@ -14,9 +14,10 @@ use std::time::Duration;
 use tallyline_chain::{Entry, Head, Kept, MAX_UNSIGNED, WitnessStatus};
 use tallyline_protocol::wire::Answer;
 use tallyline_protocol::{
-    BundleRoot, Gap, MAX_SEAL_STAMPS, Record, Round, STILL_HERE, SealHeader, Sequence, Timestamp, Vote,
+    BundleRoot, Gap, MAX_SEAL_STAMPS, Record, Round, SealHeader, Sequence, Timestamp, Vote,
 };
 
+use super::absence::Absence;
 use super::checking::{Checked, Purpose};
 use super::log_budget::LogBudget;
 use super::memory::{Memory, Outcome};
@@ -28,9 +29,6 @@ const MAX_ENTRY_PAYMENTS: usize = 8192;
 
 /// A seal that is late by more than this many of the usual heartbeats means that the validator was not running.
 const MISSED_HEARTBEATS: u32 = 4;
-
-/// A validator that has heard from no client for this long is cut off, whatever links it has.
-const CUT_OFF_AFTER: Duration = STILL_HERE.saturating_mul(3);
 
 /// An entry that both copies hold, signed, with the answers that waited for it.
 #[derive(Debug)]
@@ -72,11 +70,7 @@ pub struct Stamper {
     /// the one before it does not wait.
     may_seal_at: Duration,
     receiving: bool,
-    /// Whether the validator has been away at some time that no seal has declared yet.
-    was_away: bool,
-    heard_at: Duration,
-    /// The time of the last seal before a client was heard, or of a later one with votes or a gap.
-    quiet_from: Timestamp,
+    absence: Absence,
 }
 
 impl Stamper {
@@ -93,8 +87,7 @@ impl Stamper {
             timekeeper: Timekeeper::new(memory.tip.timestamp, witness.clock, uptime),
             pace: Pace { seals_in_flight: pace.seals_in_flight.clamp(1, MAX_UNSIGNED as usize), ..pace },
             budget: LogBudget::new(pace.archive_log_bytes),
-            heard_at: uptime,
-            quiet_from: memory.tip.timestamp,
+            absence: Absence::since(memory.accounted_to, uptime),
             identity,
             memory,
             waiting: VecDeque::new(),
@@ -108,7 +101,6 @@ impl Stamper {
             last_entry_at: None,
             may_seal_at: Duration::ZERO,
             receiving: false,
-            was_away: true,
         }
     }
 
@@ -123,12 +115,12 @@ impl Stamper {
     /// on both disks. Any other time is declared as a gap.
     pub fn handle_receiving(&mut self, receiving: bool) {
         self.receiving = receiving;
-        self.was_away |= !receiving;
+        self.absence.handle_away(!receiving);
     }
 
     /// A bundle has arrived, or the word of a client that it has none to send. An open link alone does not show that one could.
     pub fn handle_heard(&mut self, uptime: Duration) {
-        (self.heard_at, self.quiet_from) = (uptime, self.memory.tip.timestamp);
+        self.absence.handle_heard(uptime);
     }
 
     /// Says whether both disks have their reserve. Without it no entry is made, not even a heartbeat: a validator that filled
@@ -146,7 +138,9 @@ impl Stamper {
     pub fn handle_witnessed(&mut self, next: Sequence, witness: WitnessStatus, uptime: Duration) {
         self.witnessed = self.witnessed.max(next);
         self.witness_in_step = true;
-        self.timekeeper.handle_witness_clock(witness.clock, uptime);
+        if let Some(time) = self.timekeeper.handle_witness_clock(witness.clock, uptime) {
+            self.absence.handle_away_since(time);
+        }
     }
 
     /// The log now starts at `first`.
@@ -201,11 +195,8 @@ impl Stamper {
             timestamp,
             previous: tip.hash(&self.identity.network),
             stamps: SealHeader::stamps_root(&stamps),
-            gap: self.take_gap(timestamp, now.uptime),
+            gap: self.take_gap(timestamp, now.uptime, !stamps.is_empty()),
         };
-        if header.gap.is_some() || !outcomes.is_empty() {
-            self.quiet_from = timestamp;
-        }
         let (payload, replay_from) = self.memory.payload(sequence, &casts);
         let entry = Entry { head: Head { header, stamps, payments, replay_from }, payload, bodies };
         self.memory.tip = header;
@@ -259,9 +250,14 @@ impl Stamper {
         self.waiting_payments
     }
 
-    /// Whether the wall clock has strayed from the witness's, and is being ignored.
+    /// Whether the wall clock disagrees with the witness's, or with the log.
     pub fn clock_alarm(&self) -> bool {
-        self.timekeeper.alarm()
+        self.timekeeper.disagrees() || self.is_ahead_of_clock()
+    }
+
+    /// Whether the log has a time that is still to come, as after a leap was corrected. Payments are judged by that time.
+    pub fn is_ahead_of_clock(&self) -> bool {
+        self.timekeeper.is_far_ahead(self.memory.tip.timestamp)
     }
 
     /// What the validator remembers.
@@ -283,21 +279,14 @@ impl Stamper {
             .collect()
     }
 
-    /// A gap runs from the last seal to this one. Being cut off shows only after a while, so that gap reaches back over the
-    /// heartbeats since a client was last heard. Either way no stamp falls strictly inside it.
-    fn take_gap(&mut self, timestamp: Timestamp, uptime: Duration) -> Option<Gap> {
-        let from = self.memory.tip.timestamp;
-        let silence = self.last_entry_at.map_or(Duration::MAX, |last| uptime.saturating_sub(last));
-        self.was_away |=
-            silence.max(timestamp.since(from)) > self.pace.heartbeat + MISSED_HEARTBEATS * HEARTBEAT;
-        // Declare a gap while the wall clock is being ignored. Its leap may be real, and then the validator was away for that
-        // long.
-        self.was_away |= self.timekeeper.alarm();
-        let is_cut_off = uptime.saturating_sub(self.heard_at) > CUT_OFF_AFTER;
-        self.was_away |= is_cut_off;
-        let from = if is_cut_off { self.quiet_from } else { from };
-        let gap = (self.was_away && from < timestamp).then_some(Gap { from, to: timestamp })?;
-        self.was_away = is_cut_off || !self.receiving || !self.timekeeper.is_confirmed();
-        Some(gap)
+    fn take_gap(&mut self, timestamp: Timestamp, uptime: Duration, has_stamps: bool) -> Option<Gap> {
+        let last = self.memory.tip.timestamp;
+        let pause = self.last_entry_at.map_or(Duration::MAX, |at| uptime.saturating_sub(at));
+        let was_paused =
+            pause.max(timestamp.since(last)) > self.pace.heartbeat + MISSED_HEARTBEATS * HEARTBEAT;
+        self.absence.handle_away(was_paused || self.timekeeper.doubts_after(last));
+        let gap = self.absence.take_gap(timestamp, uptime, has_stamps);
+        self.absence.handle_away(!self.receiving || self.timekeeper.doubts_after(timestamp));
+        gap
     }
 }

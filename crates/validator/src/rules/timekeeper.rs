@@ -3,7 +3,10 @@
 //! A timestamp can never be taken back, so a wrong wall clock could put a validator in the future for years. The uptime
 //! shows a step of the wall clock, but not a slew, since NTP slews both. So the wall clock is held against the *reference*:
 //! the witness's clock, less the steps that the witness has made alone. If it strays from both that and the witness's clock
-//! itself, whether at once or over days, an alarm is raised and seals stop following it.
+//! itself, whether at once or over days, seals stop following it.
+//!
+//! A step of the witness's clock looks just like a pause of this machine, in which both of its own clocks stood still. So any
+//! disagreement raises the alarm, and its time is declared a gap.
 
 use std::time::Duration;
 
@@ -33,8 +36,9 @@ pub(super) struct Timekeeper {
     witness: Anchor,
     /// `None` until the first reading.
     reference: Option<Anchor>,
-    alarm: bool,
-    is_confirmed: bool,
+    disagrees: bool,
+    /// The time that the witness's clock has stepped over, if that may have been a pause of this whole machine, ends here.
+    maybe_slept_to: Timestamp,
 }
 
 impl Anchor {
@@ -53,19 +57,30 @@ impl Timekeeper {
             believed: Anchor { time: last_sealed, uptime },
             witness: Anchor { time: witness, uptime },
             reference: None,
-            alarm: false,
-            is_confirmed: false,
+            disagrees: false,
+            maybe_slept_to: Timestamp::ZERO,
         }
     }
 
-    pub(super) fn handle_witness_clock(&mut self, time: Timestamp, uptime: Duration) {
+    /// Returns from when this machine may have been paused, if the reading suggests that.
+    pub(super) fn handle_witness_clock(&mut self, time: Timestamp, uptime: Duration) -> Option<Timestamp> {
         let foretold = self.witness.at(uptime);
         let is_step = apart(time, foretold) > STEP + uptime.saturating_sub(self.witness.uptime) / SLEW;
         if let Some(reference) = self.reference.as_mut().filter(|_| !is_step) {
             *reference =
                 Anchor { time: reference.at(uptime) + time.since(foretold) - foretold.since(time), uptime };
         }
-        self.witness = Anchor { time, uptime };
+        let last = std::mem::replace(&mut self.witness, Anchor { time, uptime });
+        let now = self.believed.at(uptime);
+        let slept = time.since(foretold).min(time.since(now));
+        if !is_step || slept <= STEP {
+            return None;
+        }
+        // Beyond a leap the clocks disagree, which lasts until one of them is corrected.
+        if slept <= LEAP {
+            self.maybe_slept_to = self.maybe_slept_to.max(now + slept);
+        }
+        Some(now - uptime.saturating_sub(last.uptime))
     }
 
     /// The best guess at the time. It may be below an earlier guess; the caller keeps seals from going back.
@@ -74,9 +89,9 @@ impl Timekeeper {
         // The time to use if the wall clock is in doubt: the expected time, or the earlier of the two clocks if both are past
         // that.
         let in_doubt = expected.max(wall.min(witness));
-        self.is_confirmed = apart(wall, witness) <= LEAP;
+        self.disagrees = apart(wall, witness) > LEAP;
         let reference = match self.reference {
-            _ if self.is_confirmed => witness,
+            _ if !self.disagrees => witness,
             Some(reference) => reference.at(uptime),
             None => {
                 // With no reference yet, take the witness's clock unless it is over three leaps from our own guess. Seals lead a
@@ -85,8 +100,8 @@ impl Timekeeper {
                 if apart(guess, witness) > 3 * LEAP { guess } else { witness }
             }
         };
-        self.alarm = apart(wall, reference) > LEAP;
-        let time = if self.alarm { in_doubt.min(reference.max(wall.min(witness)) + LEAP) } else { wall };
+        let has_strayed = apart(wall, reference) > LEAP;
+        let time = if has_strayed { in_doubt.min(reference.max(wall.min(witness)) + LEAP) } else { wall };
         // Once both clocks have left the reference behind, the earlier of them takes its place.
         let both = wall.min(witness);
         self.reference =
@@ -95,12 +110,18 @@ impl Timekeeper {
         time
     }
 
-    pub(super) fn alarm(&self) -> bool {
-        self.alarm
+    /// Whether the two clocks disagreed at the last reading.
+    pub(super) fn disagrees(&self) -> bool {
+        self.disagrees
     }
 
-    /// Whether the two clocks agreed at the last reading.
-    pub(super) fn is_confirmed(&self) -> bool {
-        self.is_confirmed
+    /// Whether the validator may have been away just after `time`, for all that its own clocks show.
+    pub(super) fn doubts_after(&self, time: Timestamp) -> bool {
+        self.disagrees || time < self.maybe_slept_to
+    }
+
+    /// Whether `time` is more than a leap after the last reading.
+    pub(super) fn is_far_ahead(&self, time: Timestamp) -> bool {
+        time.since(self.believed.time) > LEAP
     }
 }

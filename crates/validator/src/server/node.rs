@@ -407,6 +407,9 @@ impl Node {
                 };
                 monitor.set_not_ready(format!("{disk} is nearly full; not signing until there is room{cure}"))
             }
+            _ if self.parts.stamper.is_ahead_of_clock() => monitor.set_not_ready(
+                "its log is ahead of the clock, so it takes payments for expired; correct the clock if that is wrong, or else count it as out until the time has come",
+            ),
             _ if self.parts.stamper.clock_alarm() => monitor.set_not_ready(
                 "the clock has leapt or drifted away from the witness's; correct whichever is wrong",
             ),

@@ -72,6 +72,7 @@ fn a_restart_a_pause_and_a_time_without_clients_are_each_declared() {
     let mut running = site.start().unwrap();
     site.heartbeat(&mut running);
     for cause in ["restart", "pause", "no clients"] {
+        let declared_to = site.now.wall;
         let before = site.heartbeat(&mut running).seal.header;
         assert_eq!(before.gap, None, "before the {cause}");
         site.wait(Duration::from_millis(if cause == "pause" { 600 } else { 1 }));
@@ -81,7 +82,9 @@ fn a_restart_a_pause_and_a_time_without_clients_are_each_declared() {
             _ => {}
         }
         let after = site.heartbeat(&mut running).seal.header;
-        assert_eq!(after.gap, Some(Gap { from: before.timestamp, to: after.timestamp }), "after the {cause}");
+        // A new process cannot know that a client was heard during the last heartbeat.
+        let from = if cause == "restart" { declared_to } else { before.timestamp };
+        assert_eq!(after.gap, Some(Gap { from, to: after.timestamp }), "after the {cause}");
     }
 }
 
@@ -150,4 +153,83 @@ fn all_of_a_time_in_which_nothing_is_heard_on_open_links_is_declared() {
     }
     assert_eq!(declared_to, site.now.wall);
     assert_eq!(site.heartbeat(&mut running).seal.header.gap, None);
+}
+
+#[test]
+fn a_silence_is_declared_from_its_start_however_it_ends() {
+    for cause in ["restart", "stalled seals", "closed links"] {
+        let mut site = Site::new();
+        let mut running = site.start().unwrap();
+        site.heartbeat(&mut running);
+        assert!(site.stamps(&mut running, 1, 0, 1));
+        let last_heard = site.now.wall;
+        site.hears = false;
+        while site.now.wall.since(last_heard) < Duration::from_millis(1200) {
+            assert_eq!(site.heartbeat(&mut running).seal.header.gap, None);
+        }
+        running.stamper.handle_receiving(cause != "closed links");
+        site.wait(Duration::from_secs(3));
+        if cause == "restart" {
+            running = site.start().unwrap();
+        }
+        site.hears = true;
+        let after = site.heartbeat(&mut running).seal.header;
+        assert_eq!(after.gap, Some(Gap { from: last_heard, to: after.timestamp }), "{cause}");
+    }
+}
+
+#[test]
+fn a_restart_reaches_back_no_further_than_a_silence_can_go_undeclared() {
+    let mut site = Site::new();
+    let mut running = site.start().unwrap();
+    (0..50).for_each(|_| drop(site.heartbeat(&mut running)));
+    let from = site.now.wall - Duration::from_millis(1500);
+    site.wait(Duration::from_secs(1));
+    running = site.start().unwrap();
+    assert_eq!(site.heartbeat(&mut running).seal.header.gap, Some(Gap { from, to: site.now.wall }));
+}
+
+/// Both of its clocks stand still, so only the witness's shows the pause.
+#[test]
+fn the_time_for_which_a_whole_machine_was_paused_is_declared() {
+    for (seconds, is_alarming) in [(3, false), (12, true)] {
+        let mut site = Site::new();
+        let mut running = site.start().unwrap();
+        (0..2).for_each(|_| drop(site.heartbeat(&mut running)));
+        let mut declared_to = site.now.wall;
+        let woke = declared_to + Duration::from_secs(seconds);
+        site.witness_clock = woke;
+        while site.now.wall < woke {
+            if let Some(gap) = site.heartbeat(&mut running).seal.header.gap {
+                assert_eq!(std::mem::replace(&mut declared_to, gap.to), gap.from);
+            }
+        }
+        assert_eq!((declared_to, running.stamper.clock_alarm()), (woke, is_alarming));
+    }
+}
+
+#[test]
+fn a_clock_that_stood_still_while_the_validator_was_off_raises_the_alarm() {
+    let mut site = Site::new();
+    let mut running = site.start().unwrap();
+    site.heartbeat(&mut running);
+    site.witness_clock = site.witness_clock + Duration::from_secs(40);
+    running = site.start().unwrap();
+    site.heartbeat(&mut running);
+    assert!(running.stamper.clock_alarm());
+}
+
+#[test]
+fn the_alarm_lasts_while_the_log_is_ahead_of_a_corrected_clock() {
+    let mut site = Site::new();
+    let right = site.now.wall;
+    (site.now.wall, site.witness_clock) = (right + DAY, right + DAY);
+    let mut running = site.start().unwrap();
+    site.heartbeat(&mut running);
+    (site.now.wall, site.witness_clock) = (right, right);
+    for is_ahead in [true, false] {
+        (0..2).for_each(|_| drop(site.heartbeat(&mut running)));
+        assert_eq!(running.stamper.clock_alarm(), is_ahead);
+        site.wait(DAY);
+    }
 }
