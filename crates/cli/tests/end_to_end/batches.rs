@@ -67,7 +67,7 @@ fn a_row_is_not_paid_again_when_it_gains_or_loses_a_mark_of_text() {
     let paid = "BOB,1,1001\nBOB,1,'1002\nBOB,1,'rent\nBOB,1,=\"0042\"";
     rig.write_wages(0, paid);
     rig.run(PAY).expect(0);
-    for respelled in ["'1001", "=\"1001\"", "1002", "Rent", "0042", "'0042", "42", "’1001", "‘1002"] {
+    for respelled in ["'1001", "=\"1001\"", "1002", "Rent", "0042", "'0042", "42", "’1001", "‘1001"] {
         rig.write_wages(1, &format!("BOB,1,{respelled}"));
         let refusal = rig.run(PAY).expect(2).stderr;
         assert!(refusal.contains("row 3: the reference"), "{refusal}");

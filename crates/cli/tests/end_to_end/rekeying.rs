@@ -215,6 +215,29 @@ fn a_new_key_starts_no_second_log_and_is_learned_without_the_archives() {
 }
 
 #[test]
+fn a_validator_that_starts_before_all_others_waits_to_learn_of_its_new_key() {
+    let mut rig = Rig::whole();
+    let others = [(Witness, 5..6), (Archive, 0..3), (Gateway, 0..2)];
+    publish_new_key(&rig, 5);
+    for has_old_key in [true, false] {
+        rig.kill(Validator, 5..6);
+        others.iter().for_each(|(role, nodes)| rig.kill(*role, nodes.clone()));
+        rig.wipe(Validator, 5..6);
+        (!has_old_key).then(|| destroy_old_key(&rig, 5));
+        rig.restart(Validator, 5..6);
+        eventually("it has asked everyone in vain", || {
+            rig.readiness(rig.node(Validator.node(5)))
+                .err()
+                .filter(|it| it.contains("waiting for the witness"))
+        });
+        others.iter().for_each(|(role, nodes)| rig.restart(*role, nodes.clone()));
+        rig.wait_ready();
+    }
+    rig.kill(Validator, 0..1);
+    pay(&rig, "after");
+}
+
+#[test]
 fn a_bank_changes_its_key_and_every_address_stays() {
     let times = Times { longest_deadline_s: 600, floor_age_s: 1 };
     let mut rig = Rig::start(&Plan { closed: true, times, ..Plan::default() });

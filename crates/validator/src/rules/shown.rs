@@ -13,6 +13,15 @@ use super::Identity;
 )]
 pub struct Amnesia(pub Sequence);
 
+/// Where a signature comes from that is shown to the validator as its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ShownBy {
+    /// The greeting of whoever has dialled.
+    Client,
+    /// The copy of its log at an archive that it has asked.
+    Archive,
+}
+
 /// What a starting validator has had from an archive that it asks for its newest seal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Heard {
@@ -40,6 +49,7 @@ pub fn check_shown(
     history: &History,
     published: Sequence,
     shown: &SealOrVote,
+    by: ShownBy,
 ) -> Result<Option<Amnesia>, Error> {
     let (validator, sequence, genuine) = match shown {
         SealOrVote::Seal(seal) => {
@@ -54,14 +64,13 @@ pub fn check_shown(
     if validator != identity.index || !genuine {
         return Ok(None);
     }
-    // Ignore what a retired key has signed, once the log has gone on under a new one. Otherwise a leaked old key could stop the
-    // validator.
-    if shown.term() < identity.term()
-        && history
-            .head_if_whole(Sequence(published.0 - 1))?
-            .is_some_and(|head| shown.term() < head.header.term)
-    {
-        return Ok(None);
+    // A leaked old key must not stop the validator. Only an archive's copy of the log counts, and only while the log here has not
+    // gone on under a newer key, since both disks may be from before the change.
+    if shown.term() < identity.term() {
+        let newest = history.head_if_whole(Sequence(published.0 - 1))?;
+        if by == ShownBy::Client || newest.is_some_and(|head| shown.term() < head.header.term) {
+            return Ok(None);
+        }
     }
     if sequence >= published {
         return Ok(Some(Amnesia(sequence)));

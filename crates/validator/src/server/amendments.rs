@@ -146,9 +146,9 @@ impl Witnessed {
         self.is_compared.subscribe().wait_for(|&it| it).await.expect("`self` has the sender");
     }
 
-    /// Takes whatever the witness has in effect, once.
-    pub(super) async fn exchange(&self) {
-        let _the_caller_looks = self.open(ToWitness::Amendments).await;
+    /// Takes whatever the witness has in effect, once, and returns whether it could.
+    pub(super) async fn exchange(&self) -> bool {
+        has_compared(&self.open(ToWitness::Amendments).await)
     }
 
     /// The amendments in effect, but for any from a bank's new key on that the two disks do not hold yet. Such a key is the reason for
@@ -182,9 +182,7 @@ impl Witnessed {
         mut changes: watch::Receiver<Arc<Network>>,
     ) -> Result<(), SigningError> {
         let opened = self.open(ToWitness::Amendments).await;
-        if let Ok(_) | Err(ExchangeError::UnsavedThere | ExchangeError::NotTaken(NotTaken::Unsaved(_))) =
-            opened
-        {
+        if has_compared(&opened) {
             self.is_compared.send_replace(true);
         }
         let mut witness = opened?;
@@ -253,6 +251,11 @@ impl Witnessed {
         let data = self.data.clone();
         spawn_blocking(move || drafts::merge(&data, &other)).await?
     }
+}
+
+/// Whether an exchange has put all of the witness's amendments into effect here, saved or not.
+fn has_compared(opened: &Result<DraftsLink, ExchangeError>) -> bool {
+    matches!(opened, Ok(_) | Err(ExchangeError::UnsavedThere | ExchangeError::NotTaken(NotTaken::Unsaved(_))))
 }
 
 /// A link to the witness's copy of the drafts. While it is open, the witness serves no other signer.

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 use super::event::Event;
 use super::served_log::{ClientKind, ServedLog};
 use super::{Error, PEER_TIMEOUT};
-use crate::rules::{Heard, has_heard_enough};
+use crate::rules::{Heard, ShownBy, has_heard_enough};
 
 /// Asks each archive until it answers, or until this is dropped.
 pub(super) struct Asking {
@@ -37,8 +37,10 @@ impl Asking {
             tasks.spawn(async move {
                 let note = |news| heard.send_modify(|heard| heard[number] = news);
                 if let Some(seal) = insist(&archive, served_log.identity.index, &link_key, note).await
-                    && let Some(failure) =
-                        served_log.check_shown(SealOrVote::Seal(seal), ClientKind::Listed).await.transpose()
+                    && let Some(failure) = served_log
+                        .check_shown(SealOrVote::Seal(seal), ShownBy::Archive, ClientKind::Listed)
+                        .await
+                        .transpose()
                 {
                     let _ = events.send(Event::Failed(failure.map_or_else(Error::from, Error::from))).await;
                 }

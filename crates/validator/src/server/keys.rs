@@ -8,12 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_chain::Salt;
+use tallyline_link::Backoff;
 use tallyline_protocol::{
     Amendment, MAX_ISSUED_AHEAD, Network, PROMISED, SecretKey, SignedAmendment, Subject, Term, Timestamp,
     Topic,
 };
 use tallyline_service::amendments::Amendments;
-use tallyline_service::{ConfigError, NodeKeys};
+use tallyline_service::{ConfigError, Monitor, NodeKeys};
 
 use super::amendments::{SigningError, Witnessed, record_and_sign};
 use crate::config::Config;
@@ -77,15 +78,38 @@ pub async fn propose_key(config: &Config, network: &Network) -> Result<SignedAme
     Ok(SignedAmendment { signatures: vec![record_and_sign(config, &network, &draft).await?], ..draft })
 }
 
-/// [`Config::identify`] at a start. If a key may have changed, the archives and the witness are asked first, since the disk may be old.
+/// [`Config::identify`] at a start. The disk may be too old to know of a later key that the validator has. It then asks its
+/// witness and the archives until one knows that key, or the witness takes the earlier one.
 pub(super) async fn identify_anew(
     config: &Config,
     amendments: &Amendments,
+    monitor: &Monitor,
 ) -> Result<(Identity, SecretKey), ConfigError> {
-    let newest = config.all_keys()?.pop().expect("there is a key file").link;
-    if !config.identify(amendments.network()).is_ok_and(|(_, link)| link.public() == newest.public()) {
-        let witnessed = Witnessed::new(amendments.clone(), config, newest);
-        _ = tokio::join!(amendments.catch_up(), tokio::time::timeout(PROMISED, witnessed.exchange()));
+    let newest = config.all_keys()?.pop().expect("there is a key file");
+    let is_known = || {
+        let network = amendments.network();
+        newest.salt.is_none()
+            || network
+                .validators()
+                .any(|(index, _)| network.term_of(index, &newest.signing.public()).is_some())
+    };
+    let witness_takes = async |link: SecretKey| {
+        let witnessed = Witnessed::new(amendments.clone(), config, link);
+        tokio::time::timeout(PROMISED, witnessed.exchange()).await.unwrap_or(false)
+    };
+    let mut backoff = Backoff::new();
+    while !is_known() {
+        tokio::join!(amendments.catch_up(), witness_takes(newest.link.clone()));
+        match config.identify(amendments.network()) {
+            _ if is_known() => break,
+            Ok((_, link)) if witness_takes(link.clone()).await => break,
+            _ => monitor.set_not_ready(format!(
+                "waiting for the witness at {} or an archive to say whether its new key is in effect; \
+                 if they are up, check that the key's amendment was published",
+                config.witness.address
+            )),
+        }
+        backoff.wait().await;
     }
     config.identify(amendments.network())
 }

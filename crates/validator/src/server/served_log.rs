@@ -15,7 +15,7 @@ use tallyline_protocol::wire::{self, FromValidator, Start};
 use tallyline_protocol::{Body, Bundle, BundleRoot, LossNotice, Record, SealOrVote, Sequence, Timestamp};
 use tokio::sync::{Semaphore, oneshot, watch};
 
-use crate::rules::{Amnesia, Identity, check_shown, loss_notice};
+use crate::rules::{Amnesia, Identity, ShownBy, check_shown, loss_notice};
 
 type Result<T> = std::result::Result<T, tallyline_chain::Error>;
 
@@ -134,9 +134,14 @@ impl ServedLog {
     }
 
     /// Finds out whether the validator's key has signed `shown` though its log does not have it.
-    pub(super) async fn check_shown(&self, shown: SealOrVote, kind: ClientKind) -> Result<Option<Amnesia>> {
+    pub(super) async fn check_shown(
+        &self,
+        shown: SealOrVote,
+        by: ShownBy,
+        kind: ClientKind,
+    ) -> Result<Option<Amnesia>> {
         let (identity, published) = (self.identity.clone(), self.published());
-        self.read(kind, move |history| check_shown(&identity, history, published, &shown)).await
+        self.read(kind, move |history| check_shown(&identity, history, published, &shown, by)).await
     }
 
     pub(super) async fn find(&self, start: Start, kind: ClientKind) -> Result<Sequence> {

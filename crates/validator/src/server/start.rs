@@ -91,7 +91,7 @@ pub async fn run_in(config: Config, environment: Environment, shutdown: Shutdown
 
 async fn validate(config: &Config, environment: Environment, monitor: &Monitor) -> Result<Infallible, Error> {
     let amendments = Amendments::open(&load_network(&config.network)?, &config.data);
-    let (identity, link_key) = keys::identify_anew(config, &amendments).await?;
+    let (identity, link_key) = keys::identify_anew(config, &amendments, monitor).await?;
     let archives = config.awaited_archives(&identity.network)?;
     warn_of_unknown_archives(&archives, &identity.network);
     let health = Health::new(monitor.clone());

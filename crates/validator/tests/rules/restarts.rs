@@ -4,7 +4,8 @@ use tallyline_chain::{FromWitness, MAX_UNSIGNED, ToWitness};
 use tallyline_protocol::{PaymentId, SealOrVote, Sequence};
 use tallyline_store::FaultyDisk;
 use tallyline_validator::rules::{
-    Amnesia, Memory, Phase, ReconcileError, Reconciler, RivalWatch, check_shown, loss_notice,
+    Amnesia, Identity, Memory, Phase, ReconcileError, Reconciler, RivalWatch, ShownBy, check_shown,
+    loss_notice,
 };
 
 use crate::rig::{PACE, Running, Site, open};
@@ -169,7 +170,9 @@ fn only_a_genuine_forgotten_seal_stops_a_validator() {
     ];
     let verdicts = |site: &Site, running: &Running, shown: &[SealOrVote; 2]| {
         let (history, published) = (running.chain.history(), running.stamper.published());
-        shown.clone().map(|shown| check_shown(&site.identity, history, published, &shown).unwrap())
+        shown
+            .clone()
+            .map(|shown| check_shown(&site.identity, history, published, &shown, ShownBy::Client).unwrap())
     };
     assert_eq!(verdicts(&site, &running, &signed), [None, None]);
 
@@ -370,4 +373,24 @@ fn a_log_of_format_1_goes_on_with_empty_lines_through_restarts_and_checkpoints()
     let notice =
         loss_notice(&site.identity, running.chain.history(), old.sequence(), old.head.stamps[0].bundle);
     assert_eq!(notice.unwrap().unwrap().lost.ids, [id]);
+}
+
+#[test]
+fn a_retired_key_stops_a_validator_only_from_an_archive_and_before_the_new_keys_first_seal() {
+    let mut site = Site::new();
+    let mut running = site.start().unwrap();
+    let last = site.heartbeat(&mut running);
+    let seal = site.sample.record(2, Some(&last), site.now.wall, Vec::new()).seal;
+    let Identity { index, salt, .. } = site.identity;
+    site.sample.change_key(index, site.now.wall + std::time::Duration::from_secs(30));
+    let (network, key) = (site.sample.network.clone().into(), site.sample.validators[2].clone());
+    site.identity = Identity { salt, ..Identity::new(network, index, key) };
+    let mut running = site.start().unwrap();
+    for from_archive in [Some(Amnesia(seal.header.sequence)), None] {
+        let (history, published) = (running.chain.history(), running.stamper.published());
+        let check =
+            |by| check_shown(&site.identity, history, published, &SealOrVote::Seal(seal), by).unwrap();
+        assert_eq!([ShownBy::Client, ShownBy::Archive].map(check), [None, from_archive]);
+        site.heartbeat(&mut running);
+    }
 }
