@@ -25,7 +25,7 @@ groups:
       - alert: ClockLeap
         expr: tallyline_validator_clock_alarm == 1
         labels: { severity: page }
-        annotations: { summary: "The clock of {{ $labels.instance }} has leapt, and its witness disagrees" }
+        annotations: { summary: "The clock of {{ $labels.instance }} disagrees with its witness or its log" }
       - alert: ArchivesHoldUpPruning
         expr: tallyline_validator_unarchived_seals > 3000
         for: 5m

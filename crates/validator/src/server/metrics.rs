@@ -71,7 +71,7 @@ impl Metrics {
             free_bytes: monitor.gauge("validator_disk_free_bytes", "Room left on the log's disk"),
             clock_alarm: monitor.gauge(
                 "validator_clock_alarm",
-                "1 while the wall clock has leapt or drifted, and is ignored",
+                "1 while the wall clock disagrees with the witness's, or the log is ahead of it",
             ),
             witness_connected: monitor.gauge("validator_witness_connected", "1 while the witness is in step"),
             verify_seconds: monitor.histogram("validator_verify_seconds", "Checking one batch of bundles"),
@@ -85,7 +85,7 @@ impl Metrics {
     pub(super) fn show(&self, stamper: &Stamper) {
         if self.clock_alarm.set(i64::from(stamper.clock_alarm())) == 0 && stamper.clock_alarm() {
             tracing::error!(
-                "the wall clock has leapt or drifted away from the witness's; seals ignore it until they agree"
+                "the wall clock disagrees with the witness's, or the log is ahead of it; `/ready` says which"
             );
         }
         self.next_sequence.set(stamper.published().0 as i64);
