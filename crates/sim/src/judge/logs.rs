@@ -28,8 +28,8 @@ pub(super) struct SignedLog {
     seals: BTreeMap<Sequence, (SealHeader, SealHash)>,
     /// What seals and votes say of each sequence number, whichever was signed first.
     timestamps: BTreeMap<Sequence, Timestamp>,
-    /// The timestamp of every entry made, signed or not, and that of the last one up to it with a stamp or a gap.
-    entries: BTreeMap<SealHash, (Timestamp, Timestamp)>,
+    /// Every entry made, signed or not.
+    entries: BTreeMap<SealHash, SealHeader>,
     /// When each process last made an entry, and whether an absence was still undeclared after it.
     makers: HashMap<Process, (Duration, bool)>,
 }
@@ -47,19 +47,33 @@ impl Judge {
         self.bundles.entry(root).or_insert_with(|| Arc::new(decode()));
     }
 
-    /// An entry has been made. It declares a gap if its validator has been away, once time has moved on.
-    pub fn made(&mut self, header: &SealHeader, by: Process, now: Duration) {
+    /// An entry has been made. It declares a gap if its validator has been away, once time has moved on. One that learns late
+    /// that it `may_have_slept` may declare its last heartbeats too. Those before `first` are pruned.
+    pub fn made(
+        &mut self,
+        header: &SealHeader,
+        by: Process,
+        now: Duration,
+        first: Sequence,
+        may_have_slept: bool,
+    ) {
         let log = &mut self.logs[header.validator.as_usize()];
-        let (last, busy) = log.entries.get(&header.previous).copied().unwrap_or_default();
-        let from = if log.makers.contains_key(&by) { last } else { busy.max(last - UNDECLARED_SILENCE) };
-        let is_busy = header.gap.is_some() || header.stamps != SealHeader::stamps_root(&[]);
+        let before = |it: &&SealHeader| log.entries.get(&it.previous);
+        let last = before(&header).map(|it| it.timestamp).unwrap_or_default();
+        let stops_a_gap = |it: &&SealHeader| {
+            it.gap.is_some() || it.stamps != SealHeader::stamps_root(&[]) || it.sequence <= first
+        };
+        let earliest =
+            (header.gap.and_then(|_| std::iter::successors(before(&header), before).find(stops_a_gap)))
+                .map_or(Timestamp::ZERO, |it| it.timestamp);
+        let from = if log.makers.contains_key(&by) { last } else { earliest.max(last - UNDECLARED_SILENCE) };
         let was_away = log.makers.get(&by).is_none_or(|&(at, undeclared)| undeclared || now - at > ABSENCE);
-        log.entries.insert(
-            header.hash(&self.scenario.network),
-            (header.timestamp, if is_busy { header.timestamp } else { busy }),
-        );
+        log.entries.insert(header.hash(&self.scenario.network), *header);
         log.makers.insert(by, (now, was_away && header.gap.is_none()));
         let holds = match header.gap {
+            Some(gap) if may_have_slept => {
+                (earliest..=from).contains(&gap.from) && gap.to == header.timestamp
+            }
             Some(gap) => gap == Gap { from, to: header.timestamp },
             None => !was_away || header.timestamp == from,
         };

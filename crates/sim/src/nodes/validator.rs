@@ -8,7 +8,8 @@ use bytes::Bytes;
 use tallyline_chain::{Chain, Entry, FromWitness, ToWitness, WitnessStatus};
 use tallyline_protocol::wire::{self, FromValidator, Greeting, PlacesFound, Start, ToValidator};
 use tallyline_protocol::{
-    Body, Bundle, BundleRoot, KnownValid, Proposal, ProposalError, SealOrVote, Sequence, ValidatorIndex,
+    Body, Bundle, BundleRoot, KnownValid, Proposal, ProposalError, SealOrVote, Sequence, Timestamp,
+    ValidatorIndex,
 };
 use tallyline_validator::rules::{
     Checked, Client, Identity, Intake, Memory, Moment, Phase, Quotas, Reconciler, Retention, Sender, ShownBy,
@@ -39,6 +40,10 @@ pub(super) struct Validator {
     at_the_door: Vec<(LinkId, Greeting)>,
     clients: BTreeMap<LinkId, Connection>,
     sync_ends: Option<Duration>,
+    /// When the run began, by the witness's clock as it was last heard.
+    witness_epoch: Option<Timestamp>,
+    /// Whether that clock has jumped forward since the last gap, as it does when this whole machine is paused.
+    witness_has_jumped: bool,
     /// How far each honest archive has read.
     archived: Vec<Sequence>,
     retention: Option<Retention>,
@@ -116,6 +121,8 @@ impl Validator {
             at_the_door: Vec::new(),
             clients: BTreeMap::new(),
             sync_ends: None,
+            witness_epoch: None,
+            witness_has_jumped: false,
             archived: vec![Sequence(0); context.scenario.setting.honest_archives],
             retention: context.scenario.setting.retention.map(Retention::new),
             keeps_house_at: context.now,
@@ -192,6 +199,9 @@ impl Validator {
             let memory = Memory::replay(&self.identity, &pace, self.chain.history())?;
             self.stamper = Some(Stamper::new(self.identity.clone(), pace, memory, status, uptime(context)));
         }
+        let epoch = status.clock - context.now;
+        self.witness_has_jumped |=
+            self.witness_epoch.replace(epoch).is_some_and(|last| epoch.since(last) > Duration::from_secs(1));
         self.stamper().handle_witnessed(next, status, uptime(context));
         Ok(())
     }
@@ -437,11 +447,12 @@ impl Validator {
         // Simulated clients send nothing while they are idle, so an open link stands for being heard.
         self.stamper().handle_heard(moment.uptime);
         if let Some(mut entry) = self.stamper().poll_entry(moment) {
-            let (me, now) = (context.me, context.now);
+            let (me, now, first) = (context.me, context.now, self.chain.history().first());
             match context.judge_of_logs() {
-                Some(judge) => judge.made(&entry.head.header, me, now),
+                Some(judge) => judge.made(&entry.head.header, me, now, first, self.witness_has_jumped),
                 None => drop_payments(&mut entry),
             }
+            self.witness_has_jumped &= entry.head.header.gap.is_none();
             self.chain.append(&entry)?;
             self.sync_ends = self.sync_ends.or_else(|| Some(context.sync_ends()));
         }
