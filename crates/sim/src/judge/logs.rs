@@ -63,10 +63,11 @@ impl Judge {
         let stops_a_gap = |it: &&SealHeader| {
             it.gap.is_some() || it.stamps != SealHeader::stamps_root(&[]) || it.sequence <= first
         };
-        let earliest =
-            (header.gap.and_then(|_| std::iter::successors(before(&header), before).find(stops_a_gap)))
-                .map_or(Timestamp::ZERO, |it| it.timestamp);
-        let from = if log.makers.contains_key(&by) { last } else { earliest.max(last - UNDECLARED_SILENCE) };
+        let has_restarted = !log.makers.contains_key(&by);
+        let mut reach =
+            std::iter::successors(before(&header).filter(|_| has_restarted || may_have_slept), before);
+        let earliest = reach.find(stops_a_gap).map_or(Timestamp::ZERO, |it| it.timestamp);
+        let from = if has_restarted { earliest.max(last - UNDECLARED_SILENCE) } else { last };
         let was_away = log.makers.get(&by).is_none_or(|&(at, undeclared)| undeclared || now - at > ABSENCE);
         log.entries.insert(header.hash(&self.scenario.network), *header);
         log.makers.insert(by, (now, was_away && header.gap.is_none()));
