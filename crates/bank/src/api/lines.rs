@@ -97,9 +97,11 @@ fn interpret(bank: BankIndex, mut line: OrderLine) -> Result<Line, Problem> {
         Ok(Line::Carried(Fact::HeldBack(key_of(bank, &address)?, payment, name).into()))
     } else if let Some(payment) = line.went_back.take() {
         Ok(Line::Carried(Fact::WentBackBefore(payment).into()))
-    } else if let Some((history, overdrawn)) = line.lost_history.take().zip(line.overdrawn.take()) {
-        let overdrawn = overdrawn.into_iter().map(|(account, amount)| (account.key, amount)).collect();
-        Ok(Line::Carried(Fact::LostBefore(LostBefore { history, overdrawn }).into()))
+    } else if let Some(history) = line.lost_history.take() {
+        let overdrawn =
+            line.overdrawn.take().into_iter().flatten().map(|(it, amount)| (it.key, amount)).collect();
+        let accounts = line.lost_accounts.take().into_iter().flatten().collect();
+        Ok(Line::Carried(Fact::LostBefore(LostBefore { history, overdrawn, accounts }).into()))
     } else {
         Err(malformed(ONE_KIND))
     };

@@ -1,8 +1,9 @@
 //! What the journal holds. The books are a function of these.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 use tallyline_protocol::{
     Account, Amount, Confirmation, Format, Generation, Network, Offset, PaymentId, PublicKey, Range,
     Reference, Terms, Timestamp, ValidatorSet, Void,
@@ -46,9 +47,16 @@ pub struct LostBefore {
     /// How much each account had spent of deposits that the bank's records lacked. If those are repeated, that much is only for
     /// the bank to withdraw.
     pub overdrawn: BTreeMap<PublicKey, Amount>,
+    /// The [names](Self::name_of) of the accounts that format 1 opened, and that the opening orders lack.
+    pub accounts: BTreeSet<u64>,
 }
 
 impl LostBefore {
+    /// What stood for an account in format 1's log, when its bank opened it.
+    pub fn name_of(account: &PublicKey) -> u64 {
+        u64::from_be_bytes(*Sha256::digest(account.0).first_chunk().expect("a hash is longer")) | 1
+    }
+
     /// The highest limit that an account's holder may be given.
     pub fn highest_limit(&self, account: &PublicKey, standing: &Standing) -> Offset {
         let spent =

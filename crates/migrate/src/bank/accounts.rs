@@ -3,7 +3,7 @@
 //! The journal gives the accounts and the deposits. Payments count as the closing has them, whether or not the bank had heard of
 //! them. Releases play no part, so whatever dead payments and cancels had tied up is free again.
 
-use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -99,6 +99,8 @@ pub(super) struct Accounts {
     /// The offset of the highest marker that the journal knows, and of the highest that is confirmed.
     pub known_markers: Option<Offset>,
     pub logged_markers: Option<Offset>,
+    /// The names of the accounts that confirmed markers open.
+    pub logged_names: BTreeSet<u64>,
     place: u64,
     waiting: VecDeque<Order>,
     /// Each skip's place in the journal, and the latest date of a payment that may have gone back before it.

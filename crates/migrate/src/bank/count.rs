@@ -7,6 +7,7 @@ use tallyline_audit::{Entry, Item};
 use tallyline_protocol::{BankIndex, Fate, Kind, MAX_ISSUED_AHEAD, PaymentId, PublicKey, Quorum};
 
 use super::accounts::{Accounts, Credit, Treatment, Why};
+use super::journal::Purpose;
 use crate::Closing;
 
 impl Item for Credit {
@@ -62,6 +63,7 @@ impl Count<'_> {
         if payer == payee {
             if payer.key == self.anchor && entry.state == Fate::Confirmed {
                 accounts.logged_markers = accounts.logged_markers.max(Some(range.start));
+                accounts.logged_names.extend(names_in(entry.reference.as_bytes()));
             }
         } else if entry.state == Fate::Confirmed {
             if is_from_here {
@@ -105,4 +107,10 @@ impl Count<'_> {
         }
         Ok(())
     }
+}
+
+/// The accounts that a marker with this reference opens. Eight random bytes come before them.
+fn names_in(reference: &[u8]) -> impl Iterator<Item = u64> {
+    let subject = reference.strip_prefix(&[0xfe, Purpose::Orders as u8]).unwrap_or_default();
+    subject.as_chunks().0.iter().skip(1).map(|&name| u64::from_be_bytes(name)).filter(|&name| name != 0)
 }

@@ -20,15 +20,17 @@ use std::io::{BufWriter, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use accounts::{OldAccount, Why, anchor_of};
+use accounts::{Why, anchor_of};
 use anyhow::{Context, Result, bail, ensure};
 use count::Count;
 pub use orders::Opened;
 use records::Records;
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 use tallyline_audit::json;
+use tallyline_bank::books::LostBefore;
 use tallyline_bank::owed::{self, hash_of};
-use tallyline_protocol::{Account, BankIndex, Network, PublicKey, SecretKey, pasted};
+use tallyline_protocol::{Account, BankIndex, Network, SecretKey, pasted};
 use tallyline_service::write_atomic;
 use tallyline_store::{DataFolder, FolderLock};
 
@@ -146,7 +148,19 @@ impl Bank {
     fn write_orders(&self, network: &Network, records: Records, closed: &ClosedLog) -> Result<()> {
         let (path, draft, mut opened) = (self.orders_file(), self.draft_file(), Opened::default());
         let (mut orders, mut undecided) = (Lines::create(&draft)?, Vec::new());
-        for (key, account) in self.count(network, records, closed)? {
+        let Records { mut accounts, heard } = records;
+        let heard = heard.finish()?;
+        self.count(network, closed).payments(&mut accounts, closed.log.entries(), heard.iter())?;
+        if accounts.is_an_old_copy() && self.repeated_orders.is_none() {
+            tracing::warn!(
+                "the journal is an old copy, and may lack accounts and deposits; repeat your orders once the bank has started"
+            );
+        }
+        let mut lost_accounts = std::mem::take(&mut accounts.logged_names);
+        for (key, account) in accounts.finish(&self.key, heard.iter())? {
+            if account.is_open {
+                lost_accounts.remove(&LostBefore::name_of(&key));
+            }
             let lines = opened.add(Account { bank: self.index, key }, account);
             orders.write(&lines.0)?;
             undecided.extend(lines.1);
@@ -154,8 +168,9 @@ impl Bank {
         let overdrawn = undecided.iter().filter(|it| it.why == Why::Overdrawn);
         let overdrawn: Vec<_> = overdrawn.map(|it| (it.account, it.amount)).collect();
         let lost_history = closed.closing.may_miss_payments(network.quorum());
-        if lost_history || !overdrawn.is_empty() {
-            orders.write(&[serde_json::json!({ "lost_history": lost_history, "overdrawn": overdrawn })])?;
+        if lost_history || !overdrawn.is_empty() || !lost_accounts.is_empty() {
+            let lost = json!({ "lost_history": lost_history, "overdrawn": overdrawn, "lost_accounts": lost_accounts });
+            orders.write(&[lost])?;
         }
         orders.finish()?;
         ensure!(
@@ -175,29 +190,16 @@ impl Bank {
         write_atomic(&self.config, text).context(self.config.display().to_string())
     }
 
-    fn count(
-        &self,
-        network: &Network,
-        Records { mut accounts, heard }: Records,
-        ClosedLog { closing, cut, log }: &ClosedLog,
-    ) -> Result<Vec<(PublicKey, OldAccount)>> {
+    fn count<'a>(&self, network: &Network, ClosedLog { closing, cut, .. }: &'a ClosedLog) -> Count<'a> {
         let mut lost_votes = HashMap::new();
         cut.losses.iter().flat_map(|it| &it.lost.ids).for_each(|&id| *lost_votes.entry(id).or_default() += 1);
-        let count = Count {
+        Count {
             bank: self.index,
             quorum: network.quorum(),
             closing,
             lost_votes,
             anchor: anchor_of(&self.key),
-        };
-        let heard = heard.finish()?;
-        count.payments(&mut accounts, log.entries(), heard.iter())?;
-        if accounts.is_an_old_copy() && self.repeated_orders.is_none() {
-            tracing::warn!(
-                "the journal is an old copy, and may lack accounts and deposits; repeat your orders once the bank has started"
-            );
         }
-        Ok(accounts.finish(&self.key, heard.iter())?)
     }
 }
 

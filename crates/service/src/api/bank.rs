@@ -293,6 +293,9 @@ pub struct OrderLine {
     /// With that: how much more each account had paid than the bank's records gave it.
     #[schema(ignore, value_type = Option<Object>)]
     pub overdrawn: Option<Vec<(Account, tallyline_protocol::Amount)>>,
+    /// And the names that format 1's log has for the accounts which the file lacks.
+    #[schema(ignore)]
+    pub lost_accounts: Option<Vec<u64>>,
     /// A payment's id.
     #[schema(ignore, value_type = Option<String>)]
     pub payment: Option<PaymentId>,
