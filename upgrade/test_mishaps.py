@@ -139,7 +139,7 @@ class Banks(Closed):
         self.assertEqual(self.net.order(0, f"{omitted}/deposits/first", {"amount": "10000"})["limit"], "9760")
         after = self.net.order(0, f"{omitted}/withdrawals/format-1.overdrawn", {"amount": "240"})
         self.assertEqual((after["limit"], after["balance"]), ("10000", "9760"))
-        # Another has never paid. What is sent to it waits for its opening, while a later payment to a stranger goes back.
+        # Another has never paid. What is sent to it waits, while a later payment to a stranger goes back.
         stranger = self.net.wallet("stranger", "wallet", "create", "--bank", 0)[-1]["account"]
         for payee, amount in ((ACCOUNTS["unsent"], 5), (stranger, 7)):
             self.net.wallet("alice", "pay", "--to", payee, "--amount", amount)
