@@ -134,10 +134,21 @@ class Devnets(Case):
             self.pay("alice", 1, "meanwhile")
         self.assertEqual(self.pay(name, 500, sold["reference"])["id"], sold["id"])
 
+    def checked_request(self, label: str, name: str = "bob") -> Json:
+        """Asks until the archives answer in time."""
+        answers = []
+
+        def is_checked() -> bool:
+            answers.append(self.request(label, name=name))
+            return answers[-1]["holdup"] is None
+
+        until("the till is not behind", is_checked)
+        return answers[-1]
+
     def test_a_till_keeps_its_takings_and_requests(self) -> None:
         self.upgrade_and_start()
         for before in FACTS["requests"]:
-            now = self.request(before["label"])
+            now = self.checked_request(before["label"])
             self.assertEqual(now, now | before)
         sold, expired, unpaid = FACTS["requests"]
         paid = self.net.wallet("cancels", "pay", "--request", unpaid["uri"])[-1]
@@ -196,12 +207,27 @@ class Devnets(Case):
         until("the second payment is back", lambda: self.balance("unsent") == (FACTS["deposit"], 0))
         self.assertEqual(self.balance("bob"), (FACTS["balances"]["bob"]["spendable"] + 500, 0))
 
-    def test_a_till_returns_no_late_payment_that_another_may_take_for_the_sale(self) -> None:
+    def end_the_open_requests_time(self) -> None:
         [path] = self.net.folder.glob(f"wallets/bob/till/*/requests/{b'open'.hex()}.request")
         # Its expiry takes the eight bytes before the empty list of payments, the empty end and the checksum.
         saved = path.read_bytes()
         over = saved[:-14] + b"\x80" * 7 + b"\x02" + saved[-6:-4]
         path.write_bytes(over + zlib.crc32(over).to_bytes(4, "big"))
+
+    def test_a_till_from_the_key_agrees_with_the_one_that_was_upgraded(self) -> None:
+        self.end_the_open_requests_time()
+        self.upgrade_and_start()
+        until("it has expired", lambda: self.request("open")["state"] == "expired")
+        sold, _, unpaid = FACTS["requests"]
+        self.pay("unsent", 500, unpaid["reference"])
+        other = self.from_key("bob")
+        until("the other till knows", lambda: self.request("sold", name=other)["state"] == "paid")
+        takings = self.net.wallet(other, "wallet", "watch", "--count", 6)
+        self.assertEqual([it["disposition"] for it in takings if it["id"] == sold["id"]], ["paid"])
+        self.assertEqual(self.checked_request("open", other)["state"], "open")
+
+    def test_a_till_returns_no_late_payment_that_another_may_take_for_the_sale(self) -> None:
+        self.end_the_open_requests_time()
         self.upgrade_and_start()
         late = self.pay("unsent", 500, FACTS["requests"][2]["reference"])
         self.assertEqual(self.net.wallet("bob", "wallet", "watch", "--count", 6)[-1]["disposition"], "unrequested")

@@ -14,5 +14,4 @@ A sale that has ended is returned as it is, so `expired` no longer becomes `give
 
 **Tests.** `a_snapshot_gives_up_no_sale_that_was_paid` and `a_sale_that_has_expired_stays_so_when_it_is_given_up`.
 
-**What remains.** The start is by the till's own clock. An archive that has lost history still counts. Only the till that gave a sale up
-knows of that.
+**Later.** That wait was by the till's own clock, and counted an archive that had lost history. It was replaced by [the design](../wallets/one-judgement-of-a-sale.md), which does neither.

@@ -1,6 +1,6 @@
 # T2. A payment was called a duplicate, and was kept
 
-Status: partly fixed
+Status: fixed
 
 **Found by.** A tester of the till (a model).
 
@@ -13,5 +13,5 @@ never went back.
 
 **Tests.** `a_payment_is_no_duplicate_of_one_that_has_gone_back`.
 
-**What remains.** If the first payment is refunded in full just as the second is judged, or before the second's pay-back is signed, the
-second stays though its event said `duplicate`. Read again from the start, the refunded payment's event says `duplicate`.
+**Later.** The second payment still stayed if the first was refunded before its pay-back was signed. By [the design](../wallets/one-judgement-of-a-sale.md),
+a payment is `duplicate` only once it has gone back.

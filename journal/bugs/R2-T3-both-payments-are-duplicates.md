@@ -13,3 +13,5 @@ both.
 payment's event waits, and `wallet accept` calls it `doubtful`.
 
 **Tests.** `a_payment_is_no_duplicate_of_one_that_has_gone_back`.
+
+**Later.** `check_kept` was replaced by [the design](../wallets/one-judgement-of-a-sale.md).

@@ -23,13 +23,22 @@ pub const CUT_OFF: &str = "The till can reach no archive and no delivery node. I
 /// The till's requests, which need no till to be running. They open the wallet beside it when they need it.
 pub fn requests(location: &WalletLocation, network: &Arc<Network>) -> Result<Requests> {
     let requests = Requests::new(location.till(), network.clone(), account(location)?);
-    requests.use_applicant(applicant(location)?);
+    introduce(&requests, location)?;
     let (folder, network) = (location.folder(), network.clone());
     match Terminal::load(&folder)? {
         Some(terminal) => requests.use_terminal(&terminal)?,
         None => requests.use_wallet(move || open_wallet(folder.clone(), network.clone())),
     }
     Ok(requests)
+}
+
+/// Gives a till what it would otherwise open the wallet for, which another command may be using.
+fn introduce(requests: &Requests, location: &WalletLocation) -> Result<()> {
+    requests.use_applicant(applicant(location)?);
+    if Terminal::load(&location.folder())?.is_none() {
+        requests.use_key(&Identity::load(&location.folder()).map_err(Error::from)?.key);
+    }
+    Ok(())
 }
 
 /// The account of a wallet's folder, or of a terminal's.
@@ -85,7 +94,7 @@ pub async fn open_with(
             opened => break opened?,
         }
     };
-    till.requests().use_applicant(applicant(location)?);
+    introduce(till.requests(), location)?;
     match (Terminal::load(&folder)?, wallet) {
         (Some(terminal), _) => till.requests().use_terminal(&terminal)?,
         (None, Some(wallet)) => till.pay_back_with(move || std::future::ready(Ok(wallet.clone()))),

@@ -47,7 +47,7 @@ impl PreparedTask {
                 let originals = [&pay_back.original].into_iter().chain(&pay_back.while_kept);
                 originals.map(|terms| Dossier::pay_backs(terms.payer, terms.id(network))).collect()
             }
-            Task::Look | Task::Reclaim | Task::Restore => SmallVec::new(),
+            Task::Look | Task::Reclaim | Task::Restore | Task::Note(..) => SmallVec::new(),
         };
         Self { task, dossiers }
     }

@@ -24,6 +24,8 @@ pub enum Task {
     Reclaim,
     /// The same for a wallet that may be old. It also cancels one more point, which succeeds only if nothing was paid there.
     Restore,
+    /// Put a reference in the log, by a cancel of one point with this deadline. It is answered as soon as that is signed.
+    Note(Reference, Timestamp),
 }
 
 /// What is to be paid. A payee and a reference that is not empty name a bill, however often it is asked for.

@@ -111,7 +111,7 @@ pub use receipt::{Confirmation, Endorsement, Part, Receipt};
 pub use reference::Reference;
 pub use reference_text::appearance;
 pub use release::{MAX_RELEASE_PAYMENTS, Release, ReleaseProof, Void, VoidVotes, released};
-pub use request::{Fit, PaymentRequest, RequestError, RequestReference};
+pub use request::{Fit, GiveUpStep, PaymentRequest, RequestError, RequestReference};
 pub use rivals::{Claim, Kind, MAX_RUN_BILLS, Run};
 pub use seal::{Gap, MAX_SEAL_STAMPS, Record, Seal, SealHeader, VerifiedRecord};
 pub use sight::Sight;

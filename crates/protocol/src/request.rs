@@ -71,7 +71,7 @@ pub struct RequestReference<'a> {
 }
 
 /// How a payment stands to the requests that one secret makes. It depends on nothing that a till has stored.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Fit {
     /// Its payee, nonce and dates fit, so its receipt pays the order of its label and amount.
@@ -82,6 +82,23 @@ pub enum Fit {
     WrongAmount,
     /// Anything else.
     Unrelated,
+}
+
+/// One of the two cancels by which a shop gives up a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum GiveUpStep {
+    /// It may decide so until this cancel's deadline.
+    Notice = 0,
+    /// It has.
+    Decision = 1,
+}
+
+impl GiveUpStep {
+    /// The cancel's reference, given the request's.
+    pub fn mark(self, request: &Reference) -> Reference {
+        Reference::new(&[&[0xfc, self as u8][..], &Sha256::digest(request.as_bytes())].concat())
+            .expect("it has 34 bytes")
+    }
 }
 
 impl<'a> RequestReference<'a> {
@@ -131,6 +148,16 @@ impl<'a> RequestReference<'a> {
     pub fn parse_old(reference: &'a Reference) -> Option<&'a str> {
         let (stem, nonce) = str::from_utf8(reference.as_bytes()).ok()?.rsplit_once('.')?;
         (nonce.len() == OLD_NONCE && nonce.bytes().all(|byte| BASE32.contains(&byte))).then_some(stem)
+    }
+
+    /// Whether its shop may give it up. The last three digits of its expiry say so.
+    pub fn is_revocable(&self) -> bool {
+        self.expires_at.0 % 1000 == 999
+    }
+
+    /// An expiry that says so or not, at most a millisecond before `time`.
+    pub fn expiry_near(time: Timestamp, is_revocable: bool) -> Timestamp {
+        Timestamp((time.0 - time.0 % 1000).saturating_sub(is_revocable.into()))
     }
 
     /// The earliest date of a right payment.

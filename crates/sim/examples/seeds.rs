@@ -53,6 +53,9 @@ struct Arguments {
     /// The same as `--wallets`, with a rare coincidence arranged.
     #[arg(long, conflicts_with_all = ["disks", "bank"])]
     plots: bool,
+    /// Run only one sale, at a shop with several tills, over a model of the network.
+    #[arg(long, conflicts_with_all = ["disks", "bank", "plots", "wallets"])]
+    shops: bool,
     /// Leave out every fault and liar.
     #[arg(long)]
     no_faults: bool,
@@ -80,6 +83,7 @@ fn main() -> ExitCode {
         wallets,
         bank,
         plots,
+        shops,
         no_faults,
         trace,
     } = Arguments::parse();
@@ -87,25 +91,31 @@ fn main() -> ExitCode {
     let (counts, started) = (Mutex::new(BTreeMap::new()), Instant::now());
     let take =
         || (failed.load(Ordering::Relaxed) < max_failures).then(|| next.fetch_add(1, Ordering::Relaxed));
+    let run = |seed| {
+        if shops {
+            return tallyline_sim::shops::run(seed, trace);
+        }
+        let scenario = if disks {
+            Scenario::losing_disks_in_turn
+        } else if bank {
+            Scenario::with_a_bank
+        } else if plots {
+            Scenario::with_a_plot
+        } else if wallets {
+            Scenario::with_wallets
+        } else {
+            Scenario::new
+        }(seed, validators);
+        let scenario = if holes { scenario.with_holes() } else { scenario };
+        let scenario = if stranger { scenario.with_stranger() } else { scenario };
+        let scenario = if rot { scenario.with_rot() } else { scenario };
+        let scenario = if keys { scenario.with_new_keys() } else { scenario };
+        let scenario = if no_faults { scenario.without_faults() } else { scenario };
+        tallyline_sim::run(if amendments { scenario.with_amendments() } else { scenario }, trace)
+    };
     let work = || {
         while let Some(seed) = take().filter(|seed| seed - first < count) {
-            let scenario = if disks {
-                Scenario::losing_disks_in_turn
-            } else if bank {
-                Scenario::with_a_bank
-            } else if plots {
-                Scenario::with_a_plot
-            } else if wallets {
-                Scenario::with_wallets
-            } else {
-                Scenario::new
-            }(seed, validators);
-            let scenario = if holes { scenario.with_holes() } else { scenario };
-            let scenario = if stranger { scenario.with_stranger() } else { scenario };
-            let scenario = if rot { scenario.with_rot() } else { scenario };
-            let scenario = if keys { scenario.with_new_keys() } else { scenario };
-            let scenario = if no_faults { scenario.without_faults() } else { scenario };
-            match tallyline_sim::run(if amendments { scenario.with_amendments() } else { scenario }, trace) {
+            match run(seed) {
                 Ok(run) => {
                     passed.fetch_add(1, Ordering::Relaxed);
                     let mut counts = counts.lock().expect("nothing panics while counting");

@@ -104,6 +104,8 @@ pub(crate) fn request(
 ) -> PaymentRequest {
     let (secret, label) = (PaymentRequest::secret(&sample.wallet(SHOP)), format!("order {number}"));
     let lifetime_s = REQUEST_LIFETIME.as_secs() as u32;
+    // Those that can be given up are for `crate::shops`.
+    let expires_at = Timestamp(expires_at.0 - u64::from(expires_at.0 % 1000 == 999));
     PaymentRequest::new(&secret, sample.account(SHOP), amount, &label, expires_at, lifetime_s)
         .expect("its label is short")
 }

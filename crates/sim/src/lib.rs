@@ -30,6 +30,7 @@ mod rekeying;
 mod scenario;
 mod services;
 mod setting;
+pub mod shops;
 mod traffic;
 mod world;
 

@@ -46,8 +46,12 @@ pub enum Error {
     NoWallet,
     #[error("the till has no request with this reference")]
     UnknownRequest,
-    #[error("the sale is not given up, since too few archives have shown whether it was paid; retry later")]
+    #[error("it is not known yet whether the sale is paid or given up; retry later")]
     MayBePaid,
+    #[error(
+        "the sale is not given up, and can be paid until it expires: only a server that has the key gives one up, in the very folder in which it opened it"
+    )]
+    NotRevocable,
     #[error("the bank gave no allowance: {0}")]
     Bank(#[source] CallError),
     #[error("the network file gives no address for the account's bank")]

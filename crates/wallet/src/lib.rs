@@ -36,8 +36,8 @@ pub use tallyline_payer::{
     Balance, Bill, Declined, Fate, LEAST_LIFETIME, OutgoingPayment, Paid, PaymentState, Refund, Wait,
 };
 pub use till::{
-    Disposition, Holdup, Inbox, OldEnd, Order, RequestState, Requests, Returned, Taking, Takings, Terminal,
-    Till,
+    Disposition, Findings, Holdup, Inbox, Learned, OldEnd, Opener, Order, Reach, RequestState, Requests,
+    Returned, Standing, Taking, Takings, Terminal, Till, sale,
 };
 pub use wallet::{Pending, Wallet, WalletOptions};
 pub(crate) use watch::Listed;

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use tallyline_protocol::{Amount, PayBack, PaymentId, Reference};
-use tallyline_wallet::{Error, Pending, Refund, Requests, Wallet};
+use tallyline_wallet::{Error, Paid, Pending, Refund, Requests, Wallet};
 
 use super::paying::{Paying, explain};
 
@@ -44,16 +44,16 @@ pub async fn run(args: Args) -> Result<()> {
         Refund { amount: args.amount.map(Amount), number: args.number },
     )
     .await;
-    args.paying.finish(&wallet, pending.map_err(|error| explain(&network, error))?, None, began, None).await
+    args.paying.finish(&wallet, pending.map_err(|error| explain(&network, error))?.1, None, began, None).await
 }
 
-/// Starts a merchant's refund of the payment `id`.
+/// Starts a merchant's refund of the payment `id`, whose receipt it returns too.
 pub async fn start(
     wallet: &Wallet,
     requests: &Requests,
     id: PaymentId,
     refund: Refund,
-) -> Result<Pending, Error> {
+) -> Result<(Paid, Pending), Error> {
     let original = wallet.fetch_receipt(id).await?;
     let terms = original.receipt.payment().terms;
     let is_all = refund.amount.is_none_or(|amount| amount == terms.amount);
@@ -65,5 +65,6 @@ pub async fn start(
         Some(pay_back) if is_all && !is_begun => Refund { amount: refund.amount, ..pay_back },
         _ => refund,
     };
-    wallet.start_pay_back(&original, refund, Vec::new()).await
+    let pending = wallet.start_pay_back(&original, refund, Vec::new()).await?;
+    Ok((original, pending))
 }

@@ -11,7 +11,7 @@ use qrcode::render::{svg, unicode};
 use serde_json::json;
 use tallyline_protocol::{Amount, Network, PaymentRequest, Timestamp};
 use tallyline_service::{Clock, SystemClock, write_atomic};
-use tallyline_wallet::{Error, Inquirer, Mark, RequestState, Requests, Till};
+use tallyline_wallet::{Error, Inquirer, Mark, RequestState, Standing, Till};
 
 use super::paying::explain;
 use crate::exit::Usage;
@@ -26,7 +26,8 @@ use crate::wallets::WalletLocation;
 The payment's reference is your label, then the expiry, the lifetime and an ending that no payer can guess. Running the same
 command again opens nothing new, and shows the `state`. Never use a label for a second sale, even at another till.
 
-The order is `paid` once the till has the receipt of a payment that fits, and `returned` says how much of that has gone back.
+The order is `paid` once the till has the receipt of a payment that fits, and `returned` says how much of that has gone back,
+or is null if too few archives answered.
 The request has `expired` once most archives have signed that nothing can pay it. If that takes long, a warning says why, as
 does `holdup` in the JSON. The till runs in `request --wait` or in `wallet watch`. While it runs with the account's key, it
 also pays back, once, each payment that names a request but comes late, twice or in the wrong amount.")]
@@ -60,7 +61,6 @@ pub struct Args {
 /// A request, and how to print it.
 struct Screen<'a> {
     network: &'a Network,
-    requests: &'a Requests,
     request: PaymentRequest,
     label: &'a str,
     json: bool,
@@ -87,20 +87,21 @@ pub async fn run(args: Args) -> Result<()> {
         write_atomic(path, code.render::<svg::Color>().build())
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
-    let mut state = requests.state(request.reference).await?;
+    let standing = requests.standing(request.reference).await?;
+    let mut state = standing.state;
     if state == RequestState::Open && !args.json {
         // Black on white, whatever the terminal's own colours are.
         let picture = code.render::<unicode::Dense1x2>().build();
         picture.lines().for_each(|line| println!("\x1b[30;107m{line}\x1b[0m"));
     }
-    let screen = Screen { network: &network, requests: &requests, request, label, json: args.json };
-    screen.show(state).await?;
+    let screen = Screen { network: &network, request, label, json: args.json };
+    screen.show(standing);
     if state == RequestState::Open && args.wait {
         state = tokio::select! {
             outcome = requests.outcome(request.reference) => outcome?,
             Err(error) = run_till(&args.location, &network, &mut till) => return Err(error),
         };
-        screen.show(state).await?;
+        screen.show(requests.standing_after(request.reference, state).await?);
     } else if state == RequestState::Open {
         eprintln!("To hear of its payment at once, keep `tallyline wallet watch` running, or add --wait.");
         warn_if_cut_off(&network).await;
@@ -113,6 +114,7 @@ pub async fn run(args: Args) -> Result<()> {
             bail!("the request has expired; the till pays back what comes late for it, when it next runs")
         }
         RequestState::GivenUp if args.wait => bail!("the sale was given up; use another label"),
+        RequestState::Unknown if args.wait => bail!("the request is not known to have been paid"),
         _ => Ok(()),
     }
 }
@@ -149,16 +151,16 @@ async fn warn_if_cut_off(network: &Arc<Network>) {
 }
 
 impl Screen<'_> {
-    async fn show(&self, state: RequestState) -> Result<()> {
+    fn show(&self, Standing { state, returned, holdup }: Standing) {
         let Self { network, request, label, .. } = *self;
         let (uri, amount, reference) =
             (request.to_uri(network), network.currency().format(request.amount), request.reference);
         let left_s = request.expires_at.since(SystemClock.now()).as_secs_f64();
-        let returned = self.requests.returned(reference).await?;
-        let remark = if returned.0 > 0 {
-            format!(" {} has gone back.", network.currency().format(returned))
-        } else {
-            String::new()
+        let remark = match (returned, holdup) {
+            (_, Some(holdup)) => format!("\nThis till may be behind: {holdup}."),
+            (Some(Amount(0)), _) => String::new(),
+            (Some(returned), _) => format!(" {} has gone back.", network.currency().format(returned)),
+            (None, _) => " Too few archives answered to tell whether any of it has gone back.".to_owned(),
         };
         let (name, id, text) = match state {
             RequestState::Open if left_s == 0.0 => (
@@ -167,7 +169,7 @@ impl Screen<'_> {
                 format!("{reference:?} is past its expiry, and waits for the archives to show how it ended."),
             ),
             RequestState::Open => {
-                ("open", None, format!("{uri}\n{amount} for {reference:?}, within {left_s:.0} s."))
+                ("open", None, format!("{uri}\n{amount} for {reference:?}, within {left_s:.0} s.{remark}"))
             }
             RequestState::Paid(id) => (
                 "paid",
@@ -176,14 +178,20 @@ impl Screen<'_> {
             ),
             RequestState::GivenUp => ("given_up", None, format!("{reference:?} was given up.")),
             RequestState::Expired => ("expired", None, format!("{reference:?} has expired unpaid.")),
+            RequestState::Unknown => (
+                "unknown",
+                None,
+                format!(
+                    "{reference:?} is past its expiry. The archives have lost that time, so only a payer's receipt can show that it was paid."
+                ),
+            ),
         };
         let json = json!({
             "uri": uri, "payee": request.payee, "amount": request.amount, "currency": network.currency().code,
             "label": label, "reference": String::from_utf8_lossy(reference.as_bytes()), "expires_at": request.expires_at,
             "state": name, "id": id, "returned": returned,
-            "holdup": self.requests.holdup(reference).map(|it| it.to_string()),
+            "holdup": holdup.map(|it| it.to_string()),
         });
         println!("{}", if self.json { json.to_string() } else { text });
-        Ok(())
     }
 }

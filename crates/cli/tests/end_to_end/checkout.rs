@@ -46,6 +46,12 @@ impl Rig {
         eventually("the request is not open", || Some(ask()).filter(|it| it["state"] != "open"))
     }
 
+    /// Asks until the archives answer in time.
+    fn checked_request(&self, label: &str) -> Value {
+        let ask = || self.request(&format!("--reference {label}")).json();
+        eventually("the till is not behind", || Some(ask()).filter(|it| it["holdup"].is_null()))
+    }
+
     /// As a snapshot of the whole disk, it keeps the very files that the wallet wrote.
     fn snapshot_bob(&self) {
         let linked =
@@ -194,11 +200,13 @@ fn a_request_is_paid_once_and_what_is_wrong_or_comes_twice_goes_back_though_the_
         let _till = rig.till();
         std::thread::sleep(Duration::from_millis(life_ms));
     }
+    let till = rig.till();
+    rig.assert_paid_back(&twice.iter().map(|id| (&**id, 100)).chain([(&*wrong, 99)]).collect::<Vec<_>>());
+    drop(till);
     let mut till = rig.till();
     let mut seen: Vec<_> = till.events().take(8).map(|it| text(&it["disposition"]).to_owned()).collect();
     seen.sort();
     assert_eq!(seen, [&["duplicate"; 5][..], &["paid", "unrequested", "wrong_amount"]].concat());
-    rig.assert_paid_back(&twice.iter().map(|id| (&**id, 100)).chain([(&*wrong, 99)]).collect::<Vec<_>>());
     rig.assert_spendable("bob", START + 107);
     rig.assert_audit(14 + rig.sweeps("bob"));
 }
@@ -503,13 +511,12 @@ fn a_payment_from_before_a_request_neither_pays_it_nor_goes_back() {
         .map(|(at, amount, it)| rig.pay_bob(at, amount, it));
     rig.refund(&early[0]);
     rig.pay_bob(300, 100, "order-1.aaaaaaaaaaaaa");
-    let requests =
-        ["order-1", "order-2", "order-3"].map(|it| rig.request(&format!("--reference {it}")).json());
+    let requests = ["order-1", "order-2", "order-3"].map(|it| rig.checked_request(it));
     for _ in 0..2 {
         rig.back_up_bob();
         assert!(rig.wallet("bob", "watch --count 4").iter().all(|it| it["disposition"] == "unrequested"));
         for request in &requests {
-            assert_eq!(&rig.request(&format!("--reference {}", text(&request["label"]))).json(), request);
+            assert_eq!(&rig.checked_request(text(&request["label"])), request);
         }
         rig.assert_paid_back(&[(&early[0], 100)]);
         rig.restore_bob();

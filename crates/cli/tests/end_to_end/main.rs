@@ -50,6 +50,7 @@ mod restoring_banks;
 mod rig;
 mod serving;
 mod settling;
+mod several_tills;
 mod shunning;
 mod splits;
 mod status;

@@ -9,14 +9,14 @@ use crate::rig::Rig;
 
 const START: u64 = OPENING_DEPOSIT.0;
 
-struct Shop {
+pub struct Shop {
     url: String,
     token: String,
     server: Background,
 }
 
 impl Shop {
-    fn start(rig: &Rig, name: &str) -> Self {
+    pub fn start(rig: &Rig, name: &str) -> Self {
         let mut server = Background::start(
             rig.devnet.dir(),
             &format!("wallet serve --dir . --name {name} --listen 127.0.0.1:0 --json"),
@@ -26,7 +26,7 @@ impl Shop {
         Self { url, token: token.trim().to_owned(), server }
     }
 
-    fn ask(&self, rig: &Rig, method: Method, path: &str, body: Value) -> (u16, Value) {
+    pub fn ask(&self, rig: &Rig, method: Method, path: &str, body: Value) -> (u16, Value) {
         rig.runtime.block_on(async {
             let request =
                 tallyline_service::api::client::new().unwrap().request(method, format!("{}{path}", self.url));
@@ -35,7 +35,7 @@ impl Shop {
         })
     }
 
-    fn get(&self, rig: &Rig, path: &str) -> Value {
+    pub fn get(&self, rig: &Rig, path: &str) -> Value {
         self.ask(rig, Method::GET, path, Value::Null).1
     }
 
@@ -47,7 +47,13 @@ impl Shop {
         assert_eq!(self.server.wait(), Some(1));
     }
 
-    fn sell(&self, rig: &Rig, label: &str) -> String {
+    /// Asks again for as long as the answer says that this can help.
+    pub fn give_up(&self, rig: &Rig, label: &str) -> (u16, Value) {
+        let ask = || self.ask(rig, Method::DELETE, &format!("/v1/sales/{label}"), Value::Null);
+        eventually("it is known", || Some(ask()).filter(|(_, answer)| answer["retry"] != true))
+    }
+
+    pub fn sell(&self, rig: &Rig, label: &str) -> String {
         let (_, sale) = self.ask(rig, Method::PUT, &format!("/v1/sales/{label}"), json!({"amount": 100}));
         format!("pay --dir . --from alice --json --request {}", sale["uri"].as_str().unwrap())
     }
@@ -116,7 +122,7 @@ fn a_sale_that_was_given_up_is_paid_back_and_events_go_on_after_a_kill() {
     let [kept, left] = ["kept", "left"].map(|label| shop.sell(&rig, label));
     let paid = rig.run(&kept).json();
     assert_eq!(shop.get(&rig, "/v1/sales/kept?wait_s=100")["payment"], paid["id"]);
-    let give_up = |label| shop.ask(&rig, Method::DELETE, &format!("/v1/sales/{label}"), Value::Null).0;
+    let give_up = |label| shop.give_up(&rig, label).0;
     assert_eq!(["kept", "left", "other"].map(give_up), [409, 200, 404]);
     let has_the_sale =
         |page: &Value| page["events"].as_array().unwrap().iter().any(|it| it["id"] == paid["id"]);

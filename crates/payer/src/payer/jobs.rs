@@ -284,7 +284,7 @@ impl Payer {
             Task::Reclaim | Task::Restore if job.recovery.released.is_some() => {
                 return Ok(Step::Aside(Wait::Release));
             }
-            Task::Reclaim | Task::Restore => return self.queue_up(now, job, None),
+            Task::Reclaim | Task::Restore | Task::Note(..) => return self.queue_up(now, job, None),
             Task::Pay(bill) => match self.equal_payment(bill) {
                 Some(id) => return Ok(Step::Follow(id)),
                 None => (
@@ -339,7 +339,7 @@ impl Payer {
 
     fn queue_up(&self, now: Now, job: &Job, draft: Option<Box<Draft>>) -> Result<Step, Declined> {
         if let Some(refusal) = self.refusal_by_bank()
-            && (draft.is_some() || matches!(job.task, Task::Reclaim | Task::Restore))
+            && (draft.is_some() || matches!(job.task, Task::Reclaim | Task::Restore | Task::Note(..)))
         {
             // The bank may have changed its mind since it last answered.
             let is_fresh = self.bank.question.has_answered(job.bank_serial);

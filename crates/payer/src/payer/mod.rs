@@ -5,6 +5,7 @@ mod bank;
 mod draft;
 mod filing;
 mod jobs;
+mod notes;
 mod old_line;
 mod recovery;
 mod signing;
@@ -126,6 +127,7 @@ impl Payer {
             self.handle_resume(now);
             if self.obstacle().is_none() {
                 self.end_recoveries(now);
+                self.sign_note(now);
             }
             match self.obstacle() {
                 Some(obstacle) => self.work_on(now, obstacle),

@@ -8,21 +8,23 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures_util::future::{try_join, try_join_all};
+use futures_util::future::{try_join_all, try_join3};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tallyline_link::Backoff;
 use tallyline_protocol::{
-    Account, Expired, Fit, MAX_LIFETIME, Network, PROMISED, PayBack, Payment, PaymentId, PaymentRequest,
-    RequestReference, SignedExpiry, Terms, Timestamp, wire,
+    Account, Expired, Fit, GiveUpStep, Kind, MAX_LIFETIME, Network, PROMISED, PayBack, Payment, PaymentId,
+    PaymentRequest, Reference, RequestReference, SignedExpiry, Terms, Timestamp, wire,
 };
-use tallyline_service::Passes;
 use tallyline_service::api::archive::{Awaited, History, RequestState, State};
 use tallyline_service::api::client::CallError;
+use tallyline_service::{Clock, Passes, SystemClock};
 use tokio::time::{Instant, timeout};
 
-use super::order::{Order, Returned};
+use super::findings::{FRESH, Findings, Reach};
+use super::order::{Order, held_at};
+use super::secrets;
 use crate::Paid;
 use crate::lazy_client::LazyClient;
 
@@ -30,7 +32,7 @@ const PAGE: usize = 500;
 /// An account that has paid more pages than this lately is not surveyed.
 const MAX_SURVEYED_PAGES: usize = 8;
 
-/// Why a request whose time is up is still open.
+/// Why a request is still open, though it may have ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Holdup {
@@ -42,6 +44,10 @@ pub enum Holdup {
         "there is no quorum of validators whose logs have passed its expiry; too many are down, or this machine's clock is fast"
     )]
     Validators,
+    #[error("a payment has come, and the archives have yet to show whether the sale was given up first")]
+    GivingUp,
+    #[error("it is from before the upgrade, and the wallet has yet to put its expiry in the log")]
+    Wallet,
 }
 
 pub(super) struct Archives {
@@ -54,6 +60,7 @@ pub(super) struct Archives {
 
 /// A look through the account's own latest payments.
 struct Survey {
+    asked_at: Timestamp,
     ended_at: Instant,
     /// It has every pay-back of what was confirmed from this time on.
     since: Timestamp,
@@ -64,32 +71,45 @@ struct Survey {
 /// The confirmed payments that the archives have shown so far. They count even if the question is cut short.
 type Shown = Mutex<BTreeMap<PaymentId, Paid>>;
 
-/// What the archives have shown of an order.
-pub(super) struct Findings {
-    /// Right payments and pay-backs that the order lacks, the earliest first.
-    pub payments: Vec<Paid>,
-    /// Whether the request has expired, if a majority has answered in full. Before the expiry, the only reason why not is [`Holdup::Archives`].
-    pub verdict: Result<bool, Holdup>,
+/// How complete one archive's lists are.
+#[derive(Clone, Copy)]
+struct Extent {
+    caught_up_to: Timestamp,
+    horizon: Option<Timestamp>,
 }
 
-/// What the archives have shown of one payment's pay-backs.
-pub(super) struct Returns {
-    pub found: Vec<Returned>,
-    /// Whether a majority has said that there are no more.
-    pub is_whole: bool,
-    /// Whether any has.
-    pub is_heard: bool,
+impl Extent {
+    /// Of no list at all.
+    const ALL: Self = Self { caught_up_to: Timestamp(u64::MAX), horizon: None };
+
+    fn of(page: &History) -> Self {
+        Self { caught_up_to: page.caught_up_to, horizon: page.horizon }
+    }
+
+    fn and(self, other: Self) -> Self {
+        Self {
+            caught_up_to: self.caught_up_to.min(other.caught_up_to),
+            horizon: self.horizon.max(other.horizon),
+        }
+    }
+
+    /// As the answer to a question about what was issued from this time on.
+    fn since(self, time: Timestamp) -> Reach {
+        Reach { payments: self.caught_up_to, marks: self.caught_up_to, is_whole: self.horizon < Some(time) }
+    }
 }
 
 /// What a till wants to know of one request.
 pub(super) struct Question<'a> {
     pub request: &'a PaymentRequest,
     pub order: &'a Order,
-    pub secret: &'a [u8; 32],
+    pub secrets: &'a [[u8; 32]],
+    /// The requests that may have been given up.
+    pub in_doubt: &'a [Reference],
     /// Whether to ask if the request has expired.
     pub is_over: bool,
-    /// An archive's answer counts only once it has all of the order's payments up to this time.
-    pub up_to: Timestamp,
+    /// An archive's answer counts only once it has all of the order's payments to beyond this time.
+    pub beyond: Timestamp,
     pub patience: Duration,
 }
 
@@ -106,61 +126,72 @@ impl Archives {
         Self { network, account, passes, http: LazyClient::default(), survey: Default::default() }
     }
 
-    /// Asks for what the order lacks.
-    pub async fn ask(&self, question: &Question<'_>) -> Findings {
-        let (shown, reasons) = (Shown::default(), Mutex::new(Vec::new()));
+    /// Asks for what the order lacks. If too few answer, it also says why.
+    pub async fn ask(&self, question: &Question<'_>) -> (Findings, Option<Holdup>) {
+        let Question { request, order, is_over, patience, .. } = *question;
+        let (shown, reasons, is_heard) = (Shown::default(), Mutex::new(Vec::new()), AtomicBool::new(false));
+        // No archive signs for a request of format 1. Its word will do, since whatever is confirmed after all is unrequested.
+        let is_old = order.old_expiry().is_some();
         let answer = async |visit: Visit<'_>| {
-            if question.order.old_expiry().is_some() {
-                return Ok(visit.find_old(question).await?.then_some(None));
-            }
-            let statement = if question.is_over { Some(visit.expiry(question.request).await?) } else { None };
+            let statement = if is_over && !is_old { visit.expiry(request).await? } else { Ok(None) };
             // Search only after getting the statement, so that no payment can be confirmed unseen between the two.
-            try_join(visit.find_order(question), visit.find_former(question)).await?;
-            Ok(statement.transpose().inspect_err(|&reason| reasons.lock().push(reason)).ok())
+            let mut reach = visit.search(question, &is_heard).await?;
+            if is_over && !is_old {
+                reach.is_whole = statement.as_ref().is_ok_and(Option::is_some);
+            }
+            Ok(statement.inspect_err(|&reason| reasons.lock().push(reason)).ok().map(|it| (it, reach)))
         };
-        let verdict =
-            match self.majority(self.visits(&shown, question.patience).map(&answer), question.patience).await
-            {
-                Some(_) if question.order.old_expiry().is_some() => Ok(question.is_over),
-                Some(statements) => {
-                    let statements = Vec::from_iter(statements.into_iter().flatten());
-                    Ok(Expired::verify(&self.network, question.request, &statements).is_ok())
-                }
-                None => Err(self.holdup(reasons.into_inner())),
-            };
-        let mut payments = Vec::from_iter(shown.into_inner().into_values());
-        payments.sort_by_key(|it| it.confirmation.timestamp());
-        Findings { payments, verdict }
+        let (statements, reach) =
+            self.majority(self.visits(&shown, patience).map(&answer), patience).await.unzip();
+        let statements = Vec::from_iter(statements.into_iter().flatten().flatten());
+        let has_expired = is_over
+            && reach.is_some_and(|it| it.is_whole && (!is_old || it.payments > request.expires_at))
+            && (is_old || Expired::verify(&self.network, request, &statements).is_ok());
+        let findings = self.findings(shown, is_heard, reach);
+        let holdup = reach.is_none().then(|| self.holdup(reasons.into_inner()));
+        (Findings { searched: question.in_doubt.to_vec(), has_expired, ..findings }, holdup)
     }
 
     /// Asks for the pay-backs of one payment.
-    pub async fn returns(&self, original: PaymentId, patience: Duration) -> Returns {
+    pub async fn returns(&self, original: PaymentId, terms: &Terms, patience: Duration) -> Findings {
         let (shown, none, is_heard) = (Shown::default(), Order::default(), AtomicBool::new(false));
         let answer = async |visit: Visit<'_>| {
-            visit.find_returns(original, &none).await?;
+            let extent = visit.find_returns(original, &none).await?;
             is_heard.store(true, Ordering::Relaxed);
-            Ok(Some(()))
+            Ok(Some(((), extent.since(terms.issued_at))))
         };
-        let is_whole = self.majority(self.visits(&shown, patience).map(&answer), patience).await.is_some();
-        let shown = shown.into_inner().into_iter();
-        let found = shown.filter_map(|(id, paid)| Returned::of(id, &paid.receipt.payment().terms)).collect();
-        Returns { found, is_whole, is_heard: is_heard.into_inner() }
+        let reach = self.majority(self.visits(&shown, patience).map(&answer), patience).await.unzip().1;
+        self.findings(shown, is_heard, reach)
     }
 
-    /// Whether a majority has just said that nothing pays back this payment, which was confirmed at `time`. One question serves
-    /// every payment for a second, so a till that has fallen behind catches up as fast as it takes payments.
-    pub async fn has_no_returns(&self, original: PaymentId, time: Timestamp) -> bool {
-        let mut survey = self.survey.lock().await;
-        if survey.as_ref().is_none_or(|it| it.ended_at.elapsed() >= PROMISED) {
-            let (shown, since) =
-                (Shown::default(), Timestamp(time.0.saturating_sub(MAX_LIFETIME.as_micros() as u64)));
+    fn findings(&self, shown: Shown, is_heard: AtomicBool, reach: Option<Reach>) -> Findings {
+        let mut all = Vec::from_iter(shown.into_inner());
+        all.sort_by_key(|(_, paid)| paid.confirmation.timestamp());
+        let shown =
+            all.iter().map(|(id, paid)| (*id, paid.receipt.payment().terms, held_at(&self.network, paid)));
+        Findings { shown: shown.collect(), is_heard: is_heard.into_inner(), reach, ..Findings::default() }
+    }
+
+    /// Whether a majority has just said, and not before `began_at`, that nothing pays back this payment.
+    /// One question serves every payment for a second, so a till that has fallen behind catches up as fast as it takes payments.
+    pub async fn has_no_returns(&self, paid: &Paid, began_at: Timestamp) -> bool {
+        // The survey reads only the line of format 2.
+        if paid.receipt.payment().terms.kind() == Kind::Old {
+            return false;
+        }
+        let (mut survey, time) = (self.survey.lock().await, paid.confirmation.timestamp());
+        if survey.as_ref().is_none_or(|it| it.ended_at.elapsed() >= PROMISED || it.asked_at < began_at) {
+            let (shown, asked_at) = (Shown::default(), SystemClock.now());
+            let since = Timestamp(time.0.saturating_sub(MAX_LIFETIME.as_micros() as u64));
             let answer = async |visit: Visit<'_>| visit.paid_back_since(since).await;
-            let originals = self.majority(self.visits(&shown, PROMISED).map(&answer), PROMISED).await;
-            let originals = originals.map(|each| each.into_iter().flatten().collect());
-            *survey = Some(Survey { ended_at: Instant::now(), since, originals });
+            let answers = self.majority(self.visits(&shown, PROMISED).map(&answer), PROMISED).await;
+            let answers =
+                answers.filter(|(_, reach)| reach.is_whole && asked_at.since(reach.payments) < FRESH);
+            let originals = answers.map(|(each, _)| each.into_iter().flatten().collect());
+            *survey = Some(Survey { asked_at, ended_at: Instant::now(), since, originals });
         }
         let originals = survey.as_ref().filter(|it| it.since <= time).and_then(|it| it.originals.as_ref());
-        originals.is_some_and(|originals| !originals.contains(&original))
+        originals.is_some_and(|originals| !originals.contains(&paid.confirmation.id()))
     }
 
     fn visits<'a>(&'a self, shown: &'a Shown, patience: Duration) -> std::vec::IntoIter<Visit<'a>> {
@@ -169,19 +200,25 @@ impl Archives {
             .into_iter()
     }
 
-    /// The first answers of a majority, if so many come in time.
-    fn majority<T, F: Future<Output = Result<Option<T>, CallError>>, I: Iterator<Item = F>>(
+    /// The first whole answers of a majority, if so many come in time. If too few are whole, only the answers of all will do.
+    fn majority<T, F: Future<Output = Result<Option<(T, Reach)>, CallError>>, I: Iterator<Item = F>>(
         &self,
         answers: I,
         patience: Duration,
-    ) -> impl Future<Output = Option<Vec<T>>> + use<T, F, I> {
+    ) -> impl Future<Output = Option<(Vec<T>, Reach)>> + use<T, F, I> {
         let mut pending: FuturesUnordered<_> = answers.collect();
-        let (needed, mut answers) = (self.network.file().archives.len() / 2 + 1, Vec::new());
+        let (all, mut whole, mut holed) = (pending.len(), Vec::new(), Vec::new());
         let gather = async move {
-            while answers.len() < needed {
-                answers.extend(pending.next().await?.ok().flatten());
+            while whole.len() <= all / 2 && whole.len() + holed.len() < all {
+                if let Ok(Some(answer)) = pending.next().await? {
+                    if answer.1.is_whole { &mut whole } else { &mut holed }.push(answer);
+                }
             }
-            Some(answers)
+            let is_whole = whole.len() > all / 2;
+            whole.extend(holed.into_iter().filter(|_| !is_whole));
+            let least = |part: fn(&Reach) -> Timestamp| whole.iter().map(|(_, reach)| part(reach)).min();
+            let reach = Reach { payments: least(|it| it.payments)?, marks: least(|it| it.marks)?, is_whole };
+            Some((whole.into_iter().map(|(answer, _)| answer).collect(), reach))
         };
         async move { timeout(patience, gather).await.ok().flatten() }
     }
@@ -197,8 +234,12 @@ impl Archives {
 }
 
 impl Visit<'_> {
-    /// This archive's own statement that the request has expired, or why it gives none.
-    async fn expiry(&self, request: &PaymentRequest) -> Result<Result<SignedExpiry, Holdup>, CallError> {
+    /// This archive's own statement that the request has expired, or why it gives none yet. It has none for good if it has lost
+    /// that part of history.
+    async fn expiry(
+        &self,
+        request: &PaymentRequest,
+    ) -> Result<Result<Option<SignedExpiry>, Holdup>, CallError> {
         let (network, PaymentRequest { payee, amount, reference, .. }) = (&self.archives.network, request);
         let (reference, wait_ms) = (hex::encode(reference.as_bytes()), self.patience.as_millis() / 3);
         let path = format!("expiry?payee={payee}&amount={amount}&reference={reference}&wait_ms={wait_ms}");
@@ -208,13 +249,16 @@ impl Visit<'_> {
                     it.verify(network, request)
                         .is_ok_and(|signer| network.file().archives[signer].http == self.url)
                 };
-                Ok(wire::decode(&statement.0)
-                    .ok()
-                    .filter(is_its_own)
-                    .ok_or_else(|| lie("its statement does not hold"))?)
+                Ok(Some(
+                    wire::decode(&statement.0)
+                        .ok()
+                        .filter(is_its_own)
+                        .ok_or_else(|| lie("its statement does not hold"))?,
+                ))
             }
             RequestState::Open { waits_for: Awaited::Validators } => Err(Holdup::Validators),
-            RequestState::Open { waits_for: Awaited::CatchingUp | Awaited::History } => Err(Holdup::Archives),
+            RequestState::Open { waits_for: Awaited::CatchingUp } => Err(Holdup::Archives),
+            RequestState::Open { waits_for: Awaited::History } => Ok(None),
             // The search that follows finds the receipt.
             RequestState::Open { waits_for: Awaited::Payment } | RequestState::Paid { .. } => {
                 Err(Holdup::Payment)
@@ -222,50 +266,71 @@ impl Visit<'_> {
         })
     }
 
-    async fn find_order(
-        &self,
-        Question { request, order, secret, up_to, .. }: &Question<'_>,
-    ) -> Result<(), CallError> {
-        let PaymentRequest { payee, amount, reference, .. } = request;
-        let stem = RequestReference::parse(reference).expect("the till made the request").stem;
-        let is_right = |it: &Terms| {
-            Fit::of(secret, payee, it) == Fit::Right
-                && it.amount == *amount
-                && RequestReference::parse(&it.reference).is_some_and(|it| it.stem == stem)
-        };
-        let search = format!("label={}&payee={payee}&amount={amount}", hex::encode(stem));
+    /// Makes all of a question's searches, again and again until the archive has come as far as the question needs.
+    async fn search(&self, question: &Question<'_>, is_heard: &AtomicBool) -> Result<Reach, CallError> {
+        let Question { request, order, in_doubt, beyond, .. } = *question;
+        let opens_at = |it| RequestReference::parse(it).map_or(Timestamp::ZERO, |it| it.opens_at());
+        let since = in_doubt.iter().map(opens_at).fold(opens_at(&request.reference), Ord::min);
         let mut backoff = Backoff::new();
         loop {
-            let (found, caught_up_to) = self.find(&search, order, is_right).await?;
-            if !found.is_empty() || caught_up_to >= *up_to {
-                return self.find_returns_of_all(found, order).await;
+            let (own, former, marks) =
+                try_join3(self.find_order(question), self.find_former(question), self.find_marks(question))
+                    .await?;
+            is_heard.store(true, Ordering::Relaxed);
+            let has_passed = |extent: Extent, time| time == Timestamp::ZERO || extent.caught_up_to > time;
+            if has_passed(own, beyond) && has_passed(marks, order.paid_at()) {
+                let (payments, is_whole) =
+                    (own.and(former).caught_up_to, own.and(marks).since(since).is_whole);
+                return Ok(Reach { payments, marks: marks.caught_up_to, is_whole });
             }
             backoff.wait().await;
         }
     }
 
-    /// The same for a request of format 1, and whether the archive has come as far as the question needs. No archive signs for such
-    /// a request. Its word will do, since the till shows whatever is confirmed after all as unrequested.
-    async fn find_old(
+    /// Searches for the order's right payments, and their pay-backs.
+    async fn find_order(
         &self,
-        Question { request, order, is_over, up_to, .. }: &Question<'_>,
-    ) -> Result<bool, CallError> {
-        let (found, caught_up_to) = self.find_named(request, order).await?;
-        self.find_returns_of_all(found, order).await?;
-        Ok(caught_up_to >= *up_to && (!is_over || caught_up_to > request.expires_at))
+        Question { request, order, secrets, .. }: &Question<'_>,
+    ) -> Result<Extent, CallError> {
+        let PaymentRequest { payee, amount, reference, .. } = request;
+        let (found, extent) = match RequestReference::parse(reference) {
+            Some(RequestReference { stem, .. }) => {
+                let is_right = |it: &Terms| {
+                    secrets::fit(secrets, payee, it) == Fit::Right
+                        && it.amount == *amount
+                        && RequestReference::parse(&it.reference).is_some_and(|it| it.stem == stem)
+                };
+                let search = format!("label={}&payee={payee}&amount={amount}", hex::encode(stem));
+                self.find(&search, order, is_right).await?
+            }
+            None => self.find_named(request, order).await?,
+        };
+        Ok(extent.and(self.find_returns_of_all(found, order).await?))
     }
 
     /// What shows whether the order was paid under a request of format 1 that this till lacks.
-    async fn find_former(&self, Question { request, order, .. }: &Question<'_>) -> Result<(), CallError> {
-        let Some(reference) = order.former else { return Ok(()) };
-        let (found, _) = self.find_named(&PaymentRequest { reference, ..**request }, order).await?;
-        if found.is_empty() {
-            return Ok(());
+    async fn find_former(&self, Question { request, order, .. }: &Question<'_>) -> Result<Extent, CallError> {
+        let Some(reference) = order.former else { return Ok(Extent::ALL) };
+        let (found, extent) = self.find_named(&PaymentRequest { reference, ..**request }, order).await?;
+        if !found.is_empty() {
+            self.find_mark(RequestReference::old_expiry_mark(&reference), order).await?;
         }
-        let (mark, shop) = (RequestReference::old_expiry_mark(&reference), request.payee);
+        Ok(extent.and(self.find_returns_of_all(found, order).await?))
+    }
+
+    async fn find_marks(&self, Question { order, in_doubt, .. }: &Question<'_>) -> Result<Extent, CallError> {
+        let mut searches = Vec::new();
+        for step in [GiveUpStep::Notice, GiveUpStep::Decision] {
+            searches.extend(in_doubt.iter().map(|request| self.find_mark(step.mark(request), order)));
+        }
+        Ok(try_join_all(searches).await?.into_iter().fold(Extent::ALL, Extent::and))
+    }
+
+    /// Searches for the shop's own cancels with this reference.
+    async fn find_mark(&self, mark: Reference, order: &Order) -> Result<Extent, CallError> {
+        let shop = self.archives.account;
         let search = format!("reference={}&cancels_of={shop}", hex::encode(mark.as_bytes()));
-        self.find(&search, order, |it| (it.payer, it.payee, it.reference) == (shop, shop, mark)).await?;
-        self.find_returns_of_all(found, order).await
+        Ok(self.find(&search, order, |it| (it.payer, it.payee, it.reference) == (shop, shop, mark)).await?.1)
     }
 
     /// Searches for the payments that have a request's very reference.
@@ -273,7 +338,7 @@ impl Visit<'_> {
         &self,
         &PaymentRequest { payee, amount, reference, .. }: &PaymentRequest,
         order: &Order,
-    ) -> Result<(Vec<PaymentId>, Timestamp), CallError> {
+    ) -> Result<(Vec<PaymentId>, Extent), CallError> {
         let names_it = |it: &Terms| {
             (it.payee, it.amount, it.reference) == (payee, amount, reference) && !it.is_self_payment()
         };
@@ -281,27 +346,29 @@ impl Visit<'_> {
         self.find(&search, order, names_it).await
     }
 
-    async fn find_returns_of_all(&self, found: Vec<PaymentId>, order: &Order) -> Result<(), CallError> {
-        try_join_all(order.payments().chain(found).map(|id| self.find_returns(id, order)).collect::<Vec<_>>())
-            .await
-            .map(drop)
+    async fn find_returns_of_all(&self, found: Vec<PaymentId>, order: &Order) -> Result<Extent, CallError> {
+        let searches = Vec::from_iter(order.payments().chain(found).map(|id| self.find_returns(id, order)));
+        Ok(try_join_all(searches).await?.into_iter().fold(Extent::ALL, Extent::and))
     }
 
-    async fn find_returns(&self, original: PaymentId, order: &Order) -> Result<(), CallError> {
+    async fn find_returns(&self, original: PaymentId, order: &Order) -> Result<Extent, CallError> {
         let is_ours = |it: &Terms| {
             it.payer == self.archives.account
                 && PayBack::from_reference(&it.reference).is_some_and(|it| it.original == original)
         };
-        self.find(&format!("pays_back={original}"), order, is_ours).await.map(drop)
+        Ok(self.find(&format!("pays_back={original}"), order, is_ours).await?.1)
     }
 
     /// The payments that the account has paid back since this time, unless too many pages would have to be read. The list starts
-    /// at the highest range. Whatever lies below a confirmed payment was signed before that was confirmed.
-    async fn paid_back_since(&self, since: Timestamp) -> Result<Option<Vec<PaymentId>>, CallError> {
-        let path = format!("accounts/{}/payments?direction=outgoing&limit={PAGE}", self.archives.account);
-        let (mut cursor, mut originals) = (None, Vec::new());
+    /// at the highest range. Whatever lies below a confirmed payment was signed before that was confirmed. That
+    /// holds within one line only, so `above` leaves out format 1's.
+    async fn paid_back_since(&self, since: Timestamp) -> Result<Option<(Vec<PaymentId>, Reach)>, CallError> {
+        let path =
+            format!("accounts/{}/payments?direction=outgoing&above=0&limit={PAGE}", self.archives.account);
+        let (mut cursor, mut originals, mut extent) = (None, Vec::new(), Extent::ALL);
         for _ in 0..MAX_SURVEYED_PAGES {
             let (page, mut is_past): (History, _) = (self.get(&path, cursor).await?, false);
+            extent = extent.and(Extent::of(&page));
             for listed in page.payments {
                 let Payment { terms, .. } =
                     wire::decode(&listed.payment.0).map_err(|_| lie("it lists what is no payment"))?;
@@ -312,25 +379,25 @@ impl Visit<'_> {
             }
             cursor = page.next;
             if is_past || cursor.is_none() {
-                return Ok(Some(originals));
+                return Ok(Some((originals, extent.since(since))));
             }
         }
         Ok(None)
     }
 
     /// Fetches the receipts of the wanted payments of a search, but for those that the order holds, and returns their ids.
-    /// It also returns the time up to which the archive says that they are all.
+    /// It also returns how complete the archive says that they are.
     async fn find(
         &self,
         search: &str,
         order: &Order,
         is_wanted: impl Fn(&Terms) -> bool,
-    ) -> Result<(Vec<PaymentId>, Timestamp), CallError> {
-        let mut caught_up_to = Timestamp(u64::MAX);
+    ) -> Result<(Vec<PaymentId>, Extent), CallError> {
+        let mut extent = Extent::ALL;
         let (path, mut cursor, mut found) = (format!("payments?{search}&limit={PAGE}"), None, Vec::new());
         loop {
             let page: History = self.get(&path, cursor).await?;
-            caught_up_to = caught_up_to.min(page.caught_up_to);
+            extent = extent.and(Extent::of(&page));
             for listed in page.payments {
                 let payment: Payment =
                     wire::decode(&listed.payment.0).map_err(|_| lie("it lists what is no payment"))?;
@@ -342,7 +409,7 @@ impl Visit<'_> {
             }
             cursor = page.next;
             if cursor.is_none() {
-                return Ok((found, caught_up_to));
+                return Ok((found, extent));
             }
         }
     }

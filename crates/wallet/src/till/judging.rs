@@ -1,38 +1,59 @@
 //! Finding out what one received payment is to a till, and how much of it has gone back.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use futures_util::future::OptionFuture;
 use tallyline_link::Backoff;
-use tallyline_protocol::{Amount, Fit, PayBack, PaymentId, RequestReference, Terms};
+use tallyline_protocol::{
+    Amount, Fit, PayBack, PaymentId, PaymentRequest, RequestReference, Terms, Timestamp,
+};
 use tallyline_service::{Clock, SystemClock};
 use tokio::sync::Semaphore;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
-use super::Requests;
-use super::archives::Returns;
-use super::order::{Disposition, Order, Returned};
+use super::findings::FRESH;
+use super::order::{Order, Returned, held_at};
 use super::order_files::is_damage;
+use super::sale::{Awaits, Debt, Disposition, Ruling, Sight};
 use super::store::Saved;
+use super::{Requests, secrets};
 use crate::retry::PROMISED;
-use crate::{Error, Paid, Refund};
+use crate::{Error, Paid, PaymentState, Refund, Wallet};
 
-/// For this long after a payment that a running till hears of, the till does not ask what has gone back. So a sale takes no
-/// second round trip.
-const FRESH: Duration = Duration::from_secs(2);
+/// For so long the takings wait at a second payment for one of the two to go back. The till with the key may be off, so it is then
+/// called doubtful.
+const PAY_BACK_WAIT: Duration = Duration::from_secs(10);
 
 pub(super) struct Judgement {
     pub disposition: Disposition,
-    /// How much has gone back, unless none is known to have and too few archives answered.
+    /// See [`Ruling::returned`].
     pub returned: Option<Amount>,
-    /// See [`Order::owed`].
-    pub owed: Option<Vec<Terms>>,
+}
+
+/// A received payment, and the order by which it is judged.
+pub(super) struct Case {
+    id: PaymentId,
+    terms: Terms,
+    fit: Fit,
+    /// None if the payment names no order. The order is then not saved, and holds only the payment's pay-backs.
+    key: Option<String>,
+    pub order: Order,
+}
+
+impl Case {
+    pub fn ruling(&self, sight: Sight) -> Ruling {
+        let ruling = self.order.ruling(self.id, &self.terms, self.fit, sight);
+        // The bank's own pay-backs have the automatic number too.
+        let unrequested = Ruling { disposition: Ok(Disposition::Unrequested), debt: Debt::Nothing, ..ruling };
+        if self.key.is_some() { ruling } else { unrequested }
+    }
 }
 
 /// What the takings that are judged together have in common.
 pub(super) struct Company {
+    /// When their reader began. It may know of a refund of anything earlier.
+    pub began_at: Timestamp,
     /// Whether they are part of a backlog.
     pub is_large: bool,
     /// Bounds the questions to the archives.
@@ -42,184 +63,185 @@ pub(super) struct Company {
 impl Requests {
     /// What a payment is to the till. This may ask the archives and, if it names no request, the bank.
     pub async fn disposition(&self, paid: &Paid) -> Result<Disposition, Error> {
-        Ok(self
-            .try_to_judge(paid, None, None, PROMISED)
-            .await?
-            .map_or(Disposition::Doubtful, |it| it.disposition))
+        Ok(self.try_to_judge(paid, None, None, PROMISED).await?.disposition.unwrap_or(Disposition::Doubtful))
     }
 
-    /// The pay-back that the till makes of a payment, if any. Whoever makes it by hand answers for the order's other payments.
+    /// The pay-back that the till makes of a payment whatever becomes of any other, if there is one.
     pub async fn pay_back(&self, paid: &Paid) -> Result<Option<Refund>, Error> {
-        let (id, terms) = (paid.confirmation.id(), paid.receipt.payment().terms);
-        let is_owed = self.judge(id, terms, Vec::new(), false).await?.owed.is_some();
+        let is_owed = self.case_of(paid, None).await?.ruling(Sight::Disk).debt == Debt::All;
         Ok(is_owed.then_some(Refund { amount: None, number: Some(PayBack::AUTOMATIC) }))
     }
 
-    /// Waits for an archive if it needs one. The payment's `order` may have just been read.
+    /// Tells the till of a payment's pay-back with this number, if the wallet has its receipt. The archives may not have yet.
+    pub async fn note_pay_back(&self, wallet: &Wallet, paid: &Paid, number: u16) -> Result<(), Error> {
+        let mut case = self.case_of(paid, None).await?;
+        let made =
+            wallet.payments_for(case.terms.payer, PayBack { original: case.id, number }.reference())?;
+        let made = made.iter().filter(|it| it.state == PaymentState::Confirmed);
+        let returns = made.filter_map(|it| Returned::of(it.id, &it.payment.terms)).collect();
+        self.add_returns(&mut case, returns).await?;
+        self.taken.notify_waiters();
+        Ok(())
+    }
+
+    /// Waits for the archives if it needs them. The payment's `order` may have just been read.
     pub(super) async fn judge_for_delivery(
         &self,
         paid: &Paid,
         mut order: Option<Order>,
         company: &Company,
     ) -> Result<Judgement, Error> {
-        let (mut backoff, mut patience, warning) = (Backoff::new(), PROMISED, Once::new());
+        let (mut backoff, mut patience, warning, mut since) = (Backoff::new(), PROMISED, Once::new(), None);
         loop {
-            let asked_at = Instant::now();
-            if let Some(judgement) = self.try_to_judge(paid, order.take(), Some(company), patience).await? {
-                return Ok(judgement);
+            let (asked_at, id) = (Instant::now(), paid.confirmation.id());
+            let Ruling { disposition, returned, .. } =
+                self.try_to_judge(paid, order.take(), Some(company), patience).await?;
+            match disposition {
+                Ok(disposition) => return Ok(Judgement { disposition, returned }),
+                Err(Awaits::PayBack) if asked_at - *since.get_or_insert(asked_at) >= PAY_BACK_WAIT => {
+                    return Ok(Judgement { disposition: Disposition::Doubtful, returned });
+                }
+                Err(Awaits::PayBack) => {}
+                Err(Awaits::Archives) => warning.call_once(
+                    || tracing::warn!(%id, "the till waits for the archives to say whether a sale has gone back"),
+                ),
             }
-            let id = paid.confirmation.id();
-            warning.call_once(
-                || tracing::warn!(%id, "the till waits for an archive to say whether a sale has gone back"),
-            );
             if asked_at.elapsed() >= patience {
                 patience *= 2;
             }
-            backoff.wait().await;
+            let _at_the_latest = timeout(PROMISED, backoff.wait()).await;
         }
     }
 
-    /// A till cannot tell a restart from an old disk, which may have forgotten that an earlier payment went back as a duplicate.
-    /// So there is no judgement of what looks like such a sale until an archive answers.
+    /// Asks as little as it must.
     async fn try_to_judge(
         &self,
         paid: &Paid,
         order: Option<Order>,
         company: Option<&Company>,
         patience: Duration,
-    ) -> Result<Option<Judgement>, Error> {
-        let (id, terms) = (paid.confirmation.id(), paid.receipt.payment().terms);
+    ) -> Result<Ruling, Error> {
+        let mut case = self.case_of(paid, order).await?;
         let (confirmed_at, now) = (paid.confirmation.timestamp(), SystemClock.now());
         let is_since_start = (self.started_at..now + FRESH).contains(&confirmed_at);
-        let has_none = (is_since_start && now.since(confirmed_at) < FRESH)
-            || !terms.can_be_paid_back()
+        let began_at = company.map_or(self.started_at, |it| it.began_at);
+        let has_none = (is_since_start && began_at <= confirmed_at && now.since(confirmed_at) < FRESH)
+            || !case.terms.can_be_paid_back()
             || (company.is_some_and(|it| it.is_large)
-                && self.archives.has_no_returns(id, confirmed_at).await);
-        let Returns { found, is_whole, is_heard } = if has_none {
-            Returns { found: Vec::new(), is_whole: true, is_heard: true }
-        } else {
-            let _turn = OptionFuture::from(company.map(|it| it.questions.acquire())).await;
-            Box::pin(self.archives.returns(id, patience)).await
+                && Box::pin(self.archives.has_no_returns(paid, began_at)).await);
+        let sight = match (has_none, is_since_start) {
+            (true, _) => Sight::Whole,
+            (_, true) => Sight::Partial,
+            _ => Sight::Disk,
         };
-        let mut judgement = self.judge_by(order.filter(|_| has_none), id, terms, found, is_whole).await?;
-        if judgement.disposition == Disposition::Duplicate {
+        let mut ruling = case.ruling(sight);
+        if !has_none || ruling.disposition.is_err() {
             let _turn = OptionFuture::from(company.map(|it| it.questions.acquire())).await;
-            let is_checked = Box::pin(self.check_kept(&mut judgement, id, terms, patience)).await?;
-            if !is_checked && judgement.returned < Some(terms.amount) {
-                return Ok(None);
+            let heard = Box::pin(self.inquire(&mut case, patience)).await?;
+            ruling = case.ruling(sight.max(heard));
+            // The other payment may have been refunded, and this one be the sale.
+            if heard == Sight::Disk {
+                ruling.disposition = ruling.disposition.or(Err(Awaits::Archives));
             }
         }
-        if judgement.disposition == Disposition::Paid && !is_since_start && !is_heard {
-            return Ok(None);
+        if ruling.disposition == Ok(Disposition::Unrequested) && !Box::pin(self.stays(paid)).await {
+            ruling.disposition = Ok(Disposition::Doubtful);
         }
-        if judgement.disposition == Disposition::Unrequested && !Box::pin(self.stays(paid)).await {
-            judgement.disposition = Disposition::Doubtful;
-        }
-        Ok(Some(judgement))
+        Ok(ruling)
     }
 
-    /// A payment is a duplicate only of one that the shop has kept, and a refund or another till may have returned that. This asks,
-    /// and judges again, until the judgement rests on a payment that was asked about. Returns false if no archive answered for it.
-    pub(super) async fn check_kept(
+    /// Asks the archives for the payment's pay-backs, or for all of its order if those are not enough to judge it by.
+    pub(super) async fn inquire(&self, case: &mut Case, patience: Duration) -> Result<Sight, Error> {
+        let (Terms { payee, amount, reference, .. }, asked_at) = (case.terms, SystemClock.now());
+        if let Some(key) = case.key.as_ref().filter(|_| case.ruling(Sight::Whole).disposition.is_err()) {
+            // The request's own state is not wanted, so its expiry plays no part.
+            let request = PaymentRequest { payee, amount, reference, expires_at: Timestamp::ZERO };
+            let (order, learned, _) = self.consult(key, request, false, Timestamp::ZERO, patience).await?;
+            case.order = order;
+            return Ok(learned.sight);
+        }
+        let findings = self.archives.returns(case.id, &case.terms, patience).await;
+        let returns = findings.shown.iter().filter_map(|(id, terms, _)| Returned::of(*id, terms)).collect();
+        self.add_returns(case, returns).await?;
+        Ok(findings.sight(asked_at))
+    }
+
+    async fn add_returns(&self, case: &mut Case, mut returns: Vec<Returned>) -> Result<(), Error> {
+        returns.retain(|it| !case.order.holds(it.id));
+        let key = case.key.as_ref().filter(|_| !returns.is_empty());
+        let add = move |order: &mut Order| {
+            returns.into_iter().for_each(|returned| order.handle_return(returned));
+            Ok(())
+        };
+        match key {
+            Some(key) => self.files.orders.update(key, add).await.map(|order| case.order = order),
+            None => add(&mut case.order),
+        }
+    }
+
+    async fn case_of(&self, paid: &Paid, order: Option<Order>) -> Result<Case, Error> {
+        let held_at = || Ok(held_at(self.inquirer.network(), paid));
+        self.case(paid.confirmation.id(), paid.receipt.payment().terms, order, held_at).await
+    }
+
+    /// Finds a payment's order, unless that has just been read, and adds the payment if the order lacks it. It asks nobody.
+    pub(super) async fn case(
         &self,
-        judgement: &mut Judgement,
         id: PaymentId,
         terms: Terms,
-        patience: Duration,
-    ) -> Result<bool, Error> {
-        let mut asked = BTreeMap::new();
-        while let Some(kept) = judgement.owed.as_ref().and_then(|it| it.first()) {
-            let kept = kept.id(self.inquirer.network());
-            if let Some(&is_heard) = asked.get(&kept) {
-                return Ok(is_heard);
-            }
-            let Returns { found, is_heard, .. } = self.archives.returns(kept, patience).await;
-            asked.insert(kept, is_heard);
-            *judgement = self.judge(id, terms, found, judgement.returned.is_some()).await?;
-        }
-        Ok(true)
-    }
-
-    /// Judges a payment by its order and these pay-backs, which are all that it has if `is_whole`. It asks nobody.
-    pub(super) async fn judge(
-        &self,
-        id: PaymentId,
-        terms: Terms,
-        returns: Vec<Returned>,
-        is_whole: bool,
-    ) -> Result<Judgement, Error> {
-        self.judge_by(None, id, terms, returns, is_whole).await
-    }
-
-    /// The same, with the payment's order if that has just been read.
-    async fn judge_by(
-        &self,
         order: Option<Order>,
-        id: PaymentId,
-        terms: Terms,
-        returns: Vec<Returned>,
-        is_whole: bool,
-    ) -> Result<Judgement, Error> {
-        let known = |returned: Amount| Some(returned).filter(|it| is_whole || it.0 > 0);
-        let unrequested = Judgement {
-            disposition: Disposition::Unrequested,
-            returned: known(Returned::total(&returns, id)),
-            owed: None,
-        };
+        held_at: impl FnOnce() -> Result<Timestamp, Error>,
+    ) -> Result<Case, Error> {
+        let unrequested = Case { id, terms, fit: Fit::Unrelated, key: None, order: Order::default() };
         let is_ours = terms.payee == self.account && !terms.is_self_payment();
-        let Some(mut key) = Order::key_of(&terms.reference).filter(|_| is_ours) else {
+        let Some(mut key) = Order::key_of(&terms.reference).filter(|_| is_ours).map(String::from) else {
             return Ok(unrequested);
         };
-        let fit = match self.secret().await {
+        let fit = match self.fit(&terms).await {
             Err(Error::NoWallet) => return Ok(unrequested),
-            secret => Fit::of(&secret?, &self.account, &terms),
+            fit => fit?,
         };
         let mut order = match order {
             Some(order) => order,
             None => self.files.orders.read(&key).await?,
         };
-        // Another till may have asked anew for an order of format 1. If this till holds that order, judge the payment by it.
+        // An order may have requests of both formats. Judge the payment by the one that this till has opened.
         if fit == Fit::Right && order.latest().is_none() {
             for old_key in Vec::from_iter(Order::old_keys(&key)) {
                 let old = self.files.orders.read(&old_key).await?;
                 if old.is_old_for(terms.amount) {
-                    (key, order) = (old_key.into(), old);
+                    (key, order) = (old_key, old);
                 }
             }
+        } else if let Some(stem) = order.annex.moved_to.clone().filter(|_| order.latest().is_none()) {
+            let new = self.files.orders.read(&stem).await?;
+            if new.holds(id) {
+                (key, order) = (stem, new);
+            }
         }
-        let fit = order.old_fit(id, &terms).unwrap_or(fit);
-        if (fit == Fit::Right && !order.holds(id)) || returns.iter().any(|it| !order.holds(it.id)) {
-            let learn = move |order: &mut Order| {
-                order.handle_payment(id, &terms, fit);
-                returns.into_iter().for_each(|returned| order.handle_return(returned));
+        if order.old_fit(id, &terms).unwrap_or(fit) == Fit::Right && !order.holds(id) {
+            let (held_at, run) = (held_at()?, self.run);
+            let add = move |order: &mut Order| {
+                order.handle_payment(id, &terms, fit, held_at, run);
                 Ok(())
             };
-            order = self.files.orders.update(&key, learn).await?;
+            order = self.files.orders.update(&key, add).await?;
         }
-        let fit = order.old_fit(id, &terms).unwrap_or(fit);
-        Ok(Judgement {
-            disposition: order.disposition(id, &terms, fit),
-            returned: known(order.returned(id)),
-            owed: order.owed(id, &terms, fit),
-        })
+        Ok(Case { id, terms, fit, key: Some(key), order })
     }
 
     /// Adds the right payments to their orders. An order that is damaged says so when it is used, and not here. It blocks.
     pub(super) fn take(&self, payments: &[Saved]) -> Result<(), Error> {
-        let Some(secret) = self.files.secret() else { return Ok(()) };
-        let mut changes = Vec::new();
-        for Saved { proven, .. } in payments {
+        let (secrets, network, mut changes) = (self.files.secrets(), self.inquirer.network(), Vec::new());
+        for Saved { proven, .. } in payments.iter().filter(|_| !secrets.is_empty()) {
             let terms = &proven.payment().terms;
-            let fit = Fit::of(&secret, &self.account, terms);
+            let fit = secrets::fit(&secrets, &self.account, terms);
             if (fit == Fit::Right || RequestReference::parse_old(&terms.reference).is_some())
                 && let Some(key) = Order::key_of(&terms.reference)
             {
                 changes.push((key, move |order: &mut Order| {
-                    order.handle_payment(
-                        proven.id(),
-                        terms,
-                        order.old_fit(proven.id(), terms).unwrap_or(fit),
-                    );
+                    let held_at = held_at(network, &proven.paid(network));
+                    order.handle_payment(proven.id(), terms, fit, held_at, self.run);
                     Ok(())
                 }));
             }

@@ -8,6 +8,8 @@
 
 mod archives;
 mod checked_files;
+mod findings;
+mod giving_up;
 mod inbox;
 mod judging;
 mod order;
@@ -16,7 +18,10 @@ pub(crate) mod order_table;
 mod pay_backs;
 mod recorder;
 mod requests;
+pub mod sale;
+mod secrets;
 mod shared_wallet;
+mod standing;
 pub(crate) mod store;
 mod takings;
 mod terminal;
@@ -27,11 +32,14 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
 pub use archives::Holdup;
+pub use findings::{Findings, Learned, Reach};
 pub use inbox::Inbox;
-pub use order::{Disposition, OldEnd, Order, RequestState, Returned};
+pub use order::{OldEnd, Opener, Order, Returned};
 use pay_backs::PayBacks;
 use recorder::{MAX_UNSAVED, Recorder};
 pub use requests::Requests;
+pub use sale::{Disposition, RequestState};
+pub use standing::Standing;
 use store::TillStore;
 pub use takings::{Taking, Takings};
 use tallyline_protocol::{Account, Network};
@@ -148,7 +156,11 @@ impl Till {
             }
         };
         let (note, count) = (self.home.join(PAID_BACK), self.takings.count.clone());
-        self.paying_back = Some(WorkQueue::start(note, count, seal(&self.store), settle));
+        // Orders that are new, or a copy, may lack a payment that the note has passed. So the note counts only for these.
+        let (takings, orders) = (seal(&self.store), Arc::downgrade(&self.requests.files.orders));
+        let seal =
+            move |done| Some(format!("{} {}", takings(done)?, orders.upgrade()?.identity().unwrap_or(0)));
+        self.paying_back = Some(WorkQueue::start(note, count, seal, settle));
     }
 
     /// Its requests, which share its wallet.

@@ -1,61 +1,21 @@
-//! Whether an order is paid, and what each payment that names it is. No I/O and no clock.
-//!
-//! Whether a payment is right depends only on its terms and the shop's secret, so no till's disk or clock changes that. What a
-//! till remembers only chooses which of several right payments it calls the sale. Two tills may choose differently. That loses
-//! nothing, because the wallet returns a right payment only while another has not gone back.
+//! What a till remembers of one label, from which a [`Sale`] is judged. No I/O and no clock.
 
 use std::borrow::Cow;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
-    Amount, Fit, Kind, PayBack, PaymentId, PaymentRequest, Reference, RequestReference, Terms, Timestamp,
+    Amount, Fit, Kind, Network, PayBack, PaymentId, PaymentRequest, Reference, RequestReference, Terms,
+    Timestamp,
 };
 
+use super::sale::{Asked, GivingUp, Lifetime, Received, RequestState, Ruling, Sale, Sight, Verdict};
+use crate::Paid;
+
+/// How much later than the others a vote may be, and still be believed.
+const STRAGGLING: Duration = Duration::from_secs(2);
 /// Begins the key of an order of format 1. No label has this character.
 const OLD: char = char::REPLACEMENT_CHARACTER;
-
-/// Where a payment request stands.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum RequestState {
-    /// The request can still be paid, or the archives have yet to show that it was not.
-    Open,
-    /// The money came, by this payment. That stays true if it is refunded. An order that was paid twice names the payment
-    /// that the shop keeps, as far as the till knows.
-    Paid(PaymentId),
-    /// A majority of the archives have signed that no payment for this request can be confirmed.
-    Expired,
-    /// The merchant gave the sale up before the till knew of a payment. The till pays back any that comes.
-    GivenUp,
-}
-
-/// What a payment is to a till.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Disposition {
-    /// It names no request, and the bank does not pay it back.
-    Unrequested,
-    /// It may have gone back. Deliver nothing for it, and ask again later. Either it names no request, and the bank has not
-    /// ruled out that it came before the account was opened; or it was made before the till started or after another for
-    /// its order, and no archive says whether it is a duplicate. [`Takings`](super::Takings) waits for an archive instead.
-    Doubtful,
-    /// It pays the order that it names. Deliver once for each label.
-    Paid,
-    /// Its dates do not fit its request: its payer let it live past the expiry.
-    Late,
-    /// Its order was paid by another.
-    Duplicate,
-    /// Its request was for another amount.
-    WrongAmount,
-    /// Its sale had been given up.
-    GivenUp,
-}
-
-impl Disposition {
-    /// Whether the till pays such a payment back.
-    pub fn is_paid_back(self) -> bool {
-        matches!(self, Self::Late | Self::Duplicate | Self::WrongAmount | Self::GivenUp)
-    }
-}
 
 /// A confirmed pay-back of a payment that the till has received.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,6 +52,35 @@ struct Opened {
     has_expired: bool,
 }
 
+/// Who opened a request that can be given up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Opener {
+    /// Tells a folder from any copy of it. No other may give the request up.
+    pub folder: u128,
+    /// Names one run of a process. That cannot have forgotten giving it up, so it need not ask.
+    pub run: u128,
+}
+
+/// A request that can be given up, which this till has opened or seen paid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Revocable {
+    reference: Reference,
+    giving_up: GivingUp,
+    folder: Option<u128>,
+    /// The run that opened it, until anyone begins to give it up.
+    run: Option<u128>,
+}
+
+/// What a row has after the order's first fields, if anything.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Annex {
+    revocables: Vec<Revocable>,
+    /// The latest [`held_at`] of the right payments.
+    paid_at: Timestamp,
+    /// In a row with an old key: the stem of the order that has found its sale under that key.
+    pub moved_to: Option<String>,
+}
+
 /// How a request ended under format 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OldEnd {
@@ -115,11 +104,22 @@ pub struct Order {
     /// The right payments whose receipts the till has verified, in the order in which it did.
     payments: Vec<(PaymentId, Terms)>,
     returns: Vec<Returned>,
+    /// Whether the whole label was given up by a release that put no decision in the log.
     is_given_up: bool,
     /// Present if its one request is of format 1.
     old: Option<Old>,
     /// The reference that it would have had in format 1, until the till has found a sale under it.
     pub(super) former: Option<Reference>,
+    #[serde(skip)]
+    pub(super) annex: Annex,
+}
+
+/// When, by the validators' clocks, a receipt had all its votes. An archive that has caught up beyond that lists the payment.
+pub(super) fn held_at(network: &Network, paid: &Paid) -> Timestamp {
+    let votes = paid.receipt.0.parts.iter().flat_map(|part| &part.votes);
+    let mut times = Vec::from_iter(votes.map(|vote| vote.timestamp));
+    times.sort_unstable_by(|a, b| b.cmp(a));
+    times[0].min(times[network.quorum().byzantine()] + STRAGGLING)
 }
 
 impl Order {
@@ -165,8 +165,12 @@ impl Order {
     pub(super) fn old_fit(&self, id: PaymentId, terms: &Terms) -> Option<Fit> {
         let (old, request) = self.old.zip(self.requests.first())?;
         RequestReference::parse_old(&terms.reference)?;
-        let latest = if terms.kind() == Kind::Old { terms.issued_at } else { terms.deadline };
-        let is_in_time = latest <= old.expires_at && !request.has_expired && !self.was_turned_down(id);
+        // A payment of format 1 has no deadline, so only its pay-back shows that it came too late.
+        let is_in_time = !request.has_expired
+            && match terms.kind() {
+                Kind::Old => terms.issued_at <= old.expires_at && !self.was_turned_down(id),
+                _ => terms.deadline <= old.expires_at,
+            };
         Some(match (terms.reference == request.reference, terms.amount == request.amount) {
             (true, true) if is_in_time || self.old_sale().is_some() => Fit::Right,
             (true, true) if old.end.is_some() || self.was_turned_down(id) => Fit::WrongDates,
@@ -180,36 +184,97 @@ impl Order {
     }
 
     /// The till has opened this request. It fails with the order's amount, if that is another.
-    pub fn open(&mut self, request: &PaymentRequest) -> Result<(), Amount> {
+    pub fn open(&mut self, request: &PaymentRequest, opener: Option<Opener>) -> Result<(), Amount> {
         let PaymentRequest { reference, amount, .. } = *request;
         if let Some(other) = self.requests.iter().find(|it| it.amount != amount) {
             return Err(other.amount);
         }
         if self.amount_of(&reference).is_none() {
+            self.note_revocable(reference, opener);
             self.requests.push(Opened { reference, amount, has_expired: false });
         }
         Ok(())
     }
 
-    /// The merchant no longer wants the money. This does nothing to an order that is paid.
-    pub fn give_up(&mut self) {
-        self.is_given_up |=
-            self.old_sale().is_none() && self.requests.iter().all(|it| self.sale(it.amount).is_none());
+    fn note_revocable(&mut self, reference: Reference, opener: Option<Opener>) {
+        if RequestReference::parse(&reference).is_some_and(|it| it.is_revocable())
+            && self.revocable(&reference).is_none()
+        {
+            let (folder, run) = opener.map(|it| (it.folder, it.run)).unzip();
+            self.annex.revocables.push(Revocable { reference, giving_up: GivingUp::Possible, folder, run });
+        }
     }
 
-    /// The till has verified a payment's receipt.
-    pub fn handle_payment(&mut self, id: PaymentId, terms: &Terms, fit: Fit) {
-        if fit == Fit::Right && !self.holds(id) {
+    fn revocable(&mut self, reference: &Reference) -> Option<&mut Revocable> {
+        self.annex.revocables.iter_mut().find(|it| it.reference == *reference)
+    }
+
+    /// Says whether the till in `folder` may give this request up. If so, save the order before giving notice.
+    pub fn begin_giving_up(&mut self, reference: &Reference, folder: Option<u128>) -> bool {
+        let own = self.revocable(reference).filter(|it| folder.is_some() && it.folder == folder);
+        own.map(|it| it.run = None).is_some()
+    }
+
+    /// The till has verified the receipt of the shop's decision.
+    pub fn handle_given_up(&mut self, reference: &Reference) {
+        self.revocable(reference).into_iter().for_each(|it| it.giving_up = GivingUp::Done);
+    }
+
+    /// The requests that may have been given up without this `run` knowing.
+    pub fn in_doubt(&self, run: u128) -> Vec<Reference> {
+        let open = self.annex.revocables.iter().filter(|it| it.giving_up == GivingUp::Possible);
+        open.filter(|it| it.run != Some(run)).map(|it| it.reference).collect()
+    }
+
+    /// The archives must have caught up beyond this to rule that out.
+    pub fn paid_at(&self) -> Timestamp {
+        self.annex.paid_at
+    }
+
+    /// Rules out giving up each paid request that this `run` opened, or for which no decision `can_come`.
+    pub(super) fn rule_out(&mut self, run: u128, can_come: impl Fn(&Reference) -> bool) {
+        let is_due = |order: &Self, it: &Revocable| {
+            it.giving_up == GivingUp::Possible
+                && (it.run == Some(run) || !can_come(&it.reference))
+                && order.is_surely_claimed(&it.reference)
+        };
+        while let Some(at) = self.annex.revocables.iter().position(|it| is_due(self, it)) {
+            self.annex.revocables[at].giving_up = GivingUp::RuledOut;
+        }
+    }
+
+    /// Whether a till that finds these payments will never give the request up.
+    fn is_surely_claimed(&self, reference: &Reference) -> bool {
+        let by_another = self.request(reference).is_some_and(|request| {
+            let Sale { asked, payments, .. } = self.sale_of(&request, Lifetime::Unseen, Sight::Disk);
+            payments
+                .iter()
+                .any(|it| it.giving_up == GivingUp::RuledOut && asked.is_some_and(|own| it.claims(&own)))
+        });
+        by_another || self.payments.iter().any(|(_, terms)| terms.reference == *reference)
+    }
+
+    /// A request that was opened here, once there is a payment to say who its payee is.
+    fn request(&self, reference: &Reference) -> Option<PaymentRequest> {
+        PaymentRequest::named(self.payments.first()?.1.payee, self.amount_of(reference)?, *reference)
+    }
+
+    /// This `run` of the till has verified a payment's receipt, which had all its votes at `held_at`.
+    pub fn handle_payment(&mut self, id: PaymentId, terms: &Terms, fit: Fit, held_at: Timestamp, run: u128) {
+        if self.old_fit(id, terms).unwrap_or(fit) == Fit::Right && !self.holds(id) {
             self.payments.push((id, *terms));
+            self.annex.paid_at = self.annex.paid_at.max(held_at);
+            self.note_revocable(terms.reference, None);
+            self.rule_out(run, |_| true);
         }
     }
 
     /// A majority of the archives has shown these receipts, whose pay-backs have been handled. A payment among them with its
-    /// reference of format 1 is the sale, unless that request had expired before the upgrade, or a till has turned the payment down.
+    /// reference of format 1 is the sale, unless that request has been marked as expired, or a till has turned the payment down.
     pub(super) fn handle_history(&mut self, shown: &[(PaymentId, Terms)]) {
         let Some(former) = self.former else { return };
         let mark = RequestReference::old_expiry_mark(&former);
-        let has_expired = shown.iter().any(|(_, terms)| terms.kind() == Kind::Old && terms.reference == mark);
+        let has_expired = shown.iter().any(|(_, terms)| terms.is_self_payment() && terms.reference == mark);
         let sale = shown.iter().find(|(id, terms)| terms.reference == former && !self.was_turned_down(*id));
         if let Some(&sale) = sale.filter(|_| !has_expired) {
             self.payments.insert(0, sale);
@@ -224,55 +289,70 @@ impl Order {
         }
     }
 
-    /// The till has verified that the request with this reference has expired.
-    pub fn handle_expired(&mut self, reference: &Reference) {
-        // For a request of format 1, archives say only that its time has passed. So it has not expired if the order has a sale.
-        if self.old.is_some() && self.requests.iter().any(|it| self.sale(it.amount).is_some()) {
-            return;
+    /// The till has verified that this request has expired.
+    pub(super) fn handle_expired(&mut self, request: &PaymentRequest) {
+        // The archives sign for this request alone, and another may have paid its order.
+        if !self.verdict(request, Lifetime::Unseen, Sight::Disk).is_claimed {
+            self.requests.iter_mut().for_each(|it| it.has_expired |= it.reference == request.reference);
         }
-        self.requests.iter_mut().for_each(|it| it.has_expired |= it.reference == *reference);
     }
 
-    /// Where a request stands. A payment for any request of the same label and amount pays it.
+    /// Where a request stands, by what is saved.
     pub fn state(&self, request: &PaymentRequest) -> RequestState {
-        let has_expired = self.requests.iter().any(|it| it.reference == request.reference && it.has_expired);
-        match self.sale(request.amount) {
-            _ if self.is_given_up => RequestState::GivenUp,
-            Some((id, _)) => RequestState::Paid(id),
-            None if let Some(id) = self.old_sale() => RequestState::Paid(id),
-            None if has_expired => RequestState::Expired,
-            None => RequestState::Open,
-        }
+        self.verdict(request, Lifetime::Unseen, Sight::Disk).state
+    }
+
+    /// The judgement of a request's sale.
+    pub fn verdict(&self, request: &PaymentRequest, lifetime: Lifetime, sight: Sight) -> Verdict {
+        self.sale_of(request, lifetime, sight).judge()
     }
 
     /// What a payment is, which has been [handled](Self::handle_payment).
-    pub fn disposition(&self, id: PaymentId, terms: &Terms, fit: Fit) -> Disposition {
-        let was_turned_down = self.was_turned_down(id);
-        let is_sale = || self.sale(terms.amount).is_some_and(|(sale, _)| sale == id);
-        match fit {
-            Fit::Right if self.is_given_up => Disposition::GivenUp,
-            Fit::Right if is_sale() && !was_turned_down => Disposition::Paid,
-            Fit::Right => Disposition::Duplicate,
-            Fit::WrongDates => Disposition::Late,
-            Fit::WrongAmount => Disposition::WrongAmount,
-            // This till has lost a request of format 1. The pay-back shows that some till held it, and turned the payment down.
-            Fit::Unrelated if was_turned_down => Disposition::WrongAmount,
-            Fit::Unrelated => Disposition::Unrequested,
+    pub fn ruling(&self, id: PaymentId, terms: &Terms, fit: Fit, sight: Sight) -> Ruling {
+        let mut sale = self.sale(terms.amount, None, sight);
+        let at = sale.payments.iter().position(|it| it.id == id).unwrap_or_else(|| {
+            sale.payments.push(self.received(id, terms, fit, None));
+            sale.payments.len() - 1
+        });
+        sale.judge().rulings[at]
+    }
+
+    fn sale_of(&self, request: &PaymentRequest, lifetime: Lifetime, sight: Sight) -> Sale {
+        let PaymentRequest { reference, amount, expires_at, .. } = *request;
+        let has_expired = self.requests.iter().any(|it| it.reference == reference && it.has_expired);
+        let lifetime = if has_expired { Lifetime::Unpaid } else { lifetime };
+        let asked = Some(Asked { expires_at, giving_up: self.giving_up(&reference), lifetime });
+        Sale { asked, ..self.sale(amount, Some(&reference), sight) }
+    }
+
+    fn sale(&self, amount: Amount, asked: Option<&Reference>, sight: Sight) -> Sale {
+        let right = self.payments.iter().filter(|(_, terms)| terms.amount == amount);
+        let payments = right.map(|(id, terms)| self.received(*id, terms, Fit::Right, asked)).collect();
+        Sale { amount, asked: None, payments, fixed: self.old_sale(), sight }
+    }
+
+    fn received(&self, id: PaymentId, terms: &Terms, fit: Fit, asked: Option<&Reference>) -> Received {
+        Received {
+            id,
+            issued_at: terms.issued_at,
+            fit: self.old_fit(id, terms).unwrap_or(fit),
+            names_asked: asked == Some(&terms.reference),
+            giving_up: self.giving_up(&terms.reference),
+            returned: self.returned(id),
+            was_turned_down: self.was_turned_down(id),
         }
     }
 
-    /// If the payment is to go back: the payments of which the shop must still have one whenever the pay-back is signed.
-    /// There are none for a wrong payment.
-    pub fn owed(&self, id: PaymentId, terms: &Terms, fit: Fit) -> Option<Vec<Terms>> {
-        if !self.disposition(id, terms, fit).is_paid_back() {
-            return None;
+    fn giving_up(&self, reference: &Reference) -> GivingUp {
+        match self.annex.revocables.iter().find(|it| it.reference == *reference) {
+            _ if self.is_given_up => GivingUp::Done,
+            revocable => revocable.map_or(GivingUp::RuledOut, |it| it.giving_up),
         }
-        match fit {
-            Fit::Right if self.is_given_up => Some(Vec::new()),
-            Fit::Right if self.old_sale().is_some() => Some(Vec::new()),
-            Fit::Right => self.sale(terms.amount).filter(|(sale, _)| *sale != id).map(|(_, sale)| vec![sale]),
-            Fit::WrongDates | Fit::WrongAmount | Fit::Unrelated => Some(Vec::new()),
-        }
+    }
+
+    /// The terms of one of its right payments.
+    pub fn terms(&self, id: PaymentId) -> Option<Terms> {
+        self.payments.iter().find(|(held, _)| *held == id).map(|&(_, terms)| terms)
     }
 
     /// How much of a payment is known to have gone back.
@@ -285,6 +365,12 @@ impl Order {
         self.requests.last().map(|it| it.reference)
     }
 
+    /// The reference that it has for the same dates, perhaps from an earlier key.
+    pub(super) fn twin_of(&self, reference: &Reference) -> Option<Reference> {
+        let dates = |it: &Reference| RequestReference::parse(it).map(|it| (it.expires_at, it.lifetime_s));
+        self.requests.iter().map(|it| it.reference).find(|it| dates(it) == dates(reference))
+    }
+
     /// What the request with this reference asks for, if this till has opened it.
     pub(super) fn amount_of(&self, reference: &Reference) -> Option<Amount> {
         self.requests.iter().find(|it| it.reference == *reference).map(|it| it.amount)
@@ -292,22 +378,12 @@ impl Order {
 
     /// Whether the till has had the receipt of this right payment or pay-back, and needs no other.
     pub(super) fn holds(&self, id: PaymentId) -> bool {
-        self.payments().any(|held| held == id) || self.returns.iter().any(|it| it.id == id)
+        self.terms(id).is_some() || self.returns.iter().any(|it| it.id == id)
     }
 
     /// The right payments.
     pub(super) fn payments(&self) -> impl Iterator<Item = PaymentId> {
-        self.payments.iter().map(|(id, _)| *id)
-    }
-
-    /// The first right payment that has not gone back in full, or else the first that the merchant chose to refund.
-    fn sale(&self, amount: Amount) -> Option<(PaymentId, Terms)> {
-        let right = self.payments.iter().filter(|(_, terms)| terms.amount == amount);
-        let right = right.filter(|(id, terms)| {
-            self.old_sale().is_none_or(|sale| sale == *id)
-                && self.old_fit(*id, terms).is_none_or(|fit| fit == Fit::Right)
-        });
-        right.min_by_key(|(id, _)| (self.was_turned_down(*id), self.returned(*id) >= amount)).copied()
+        self.payments.iter().map(|(id, _)| *id).chain(self.old_sale().filter(|&id| !self.holds(id)))
     }
 
     fn was_turned_down(&self, id: PaymentId) -> bool {

@@ -9,11 +9,11 @@ use tallyline_protocol::{PaymentRequest, Reference, Timestamp};
 use tallyline_service::write_private;
 
 use super::checked_files::{at, checked, with_checksum};
-use super::order::Order;
+use super::order::{Opener, Order};
 use super::order_table::OrderTable;
 use crate::Error;
 
-/// It is there once the bank has said that the account is open, and holds what nonces are made from.
+/// It is there once the bank has said that the account is open, and holds each secret that nonces have been made from.
 const ACCOUNT_OPEN: &str = "account-open";
 const PAID_BACK_UNTIL: &str = "paid-back-until";
 
@@ -28,21 +28,28 @@ impl OrderFiles {
         Self { orders: Arc::new(OrderTable::new(home.clone())), home }
     }
 
-    /// Adds a request to its order. Unless `is_exact`, an order that has a request already keeps to that.
+    /// Adds a request to its order. Unless `is_exact`, an order that has a request already keeps to that. The `run` that opens a
+    /// request may give it up.
     pub async fn open(
         &self,
         stem: &str,
         request: PaymentRequest,
         is_exact: bool,
         former: Reference,
+        run: Option<u128>,
     ) -> Result<Reference, Error> {
-        let choose = move |order: &Order| order.latest().filter(|_| !is_exact).unwrap_or(request.reference);
+        let choose = move |order: &Order| {
+            if is_exact { order.twin_of(&request.reference) } else { order.latest() }
+                .unwrap_or(request.reference)
+        };
+        let orders = Arc::downgrade(&self.orders);
         let open = move |order: &mut Order| {
             let reference = choose(order);
             if order.latest().is_none() {
                 order.former = Some(former);
             }
-            order.open(&PaymentRequest { reference, ..request }).map_err(Error::RequestTaken)
+            let opener = run.and_then(|run| Some(Opener { folder: orders.upgrade()?.identity()?, run }));
+            order.open(&PaymentRequest { reference, ..request }, opener).map_err(Error::RequestTaken)
         };
         Ok(choose(&self.orders.update(stem, open).await?))
     }
@@ -57,14 +64,21 @@ impl OrderFiles {
         self.set_note(PAID_BACK_UNTIL, serde_json::json!(time).to_string().as_bytes())
     }
 
-    /// What nonces are made from, if the bank has ever said that the account is open.
-    pub fn secret(&self) -> Option<[u8; 32]> {
-        self.note(ACCOUNT_OPEN)?.try_into().ok()
+    /// What nonces have been made from, the oldest first. There is none until the bank has said that the account is open.
+    pub fn secrets(&self) -> Vec<[u8; 32]> {
+        self.note(ACCOUNT_OPEN).unwrap_or_default().as_chunks().0.to_vec()
     }
 
-    /// Notes that it has.
-    pub fn set_secret(&self, secret: [u8; 32]) -> Result<(), Error> {
-        self.set_note(ACCOUNT_OPEN, &secret)
+    /// Adds these to them. None is ever dropped, since its requests may be asked about for as long as the account lasts.
+    pub fn add_secrets(&self, secrets: &[[u8; 32]]) -> Result<(), Error> {
+        if secrets.iter().all(|it| self.secrets().contains(it)) {
+            return Ok(());
+        }
+        let (_lock, path) = (self.orders.lock()?, self.home.join(ACCOUNT_OPEN));
+        let mut all = self.secrets();
+        all.retain(|it| !secrets.contains(it));
+        all.extend(secrets);
+        write_private(&path, with_checksum(all.as_flattened())).map_err(at(&path))
     }
 
     fn note(&self, name: &str) -> Option<Vec<u8>> {

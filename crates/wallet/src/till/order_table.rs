@@ -3,12 +3,12 @@
 //! SQLite has no checksums, so each row has one of its own, and an order is unknown only if two indexes both lack it. It also takes a damaged write-ahead log for one that a crash cut
 //! short, and drops the rest. So the database counts its commits, and a note beside it has the count of some durable commit.
 
-use std::fs::{File, OpenOptions};
+use std::fs::{File, Metadata, OpenOptions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use rusqlite::{Connection, ErrorCode, TransactionBehavior};
@@ -23,6 +23,7 @@ use crate::Error;
 
 const FOLDER: &str = "orders";
 const FILE: &str = "orders/orders.sqlite";
+const LOG: &str = "orders/orders.sqlite-wal";
 const NOTE: &str = "orders/commits";
 /// An order's row by the first index, and whether the second has one. It is one statement, so no commit comes between the two.
 const SELECT: &str = "SELECT (SELECT body FROM orders INDEXED BY sqlite_autoindex_orders_1 WHERE stem = ?1),
@@ -49,6 +50,8 @@ struct Connections {
     reader: Mutex<Connection>,
     writer: Mutex<Connection>,
     note: File,
+    /// Those of the note, the database and its log, when they were opened.
+    identities: [Option<u128>; 3],
 }
 
 impl OrderTable {
@@ -74,6 +77,24 @@ impl OrderTable {
             .iter()
             .map(|stem| stem.as_ref().map(|it| self.select(&transaction, it.as_ref())).transpose())
             .collect()
+    }
+
+    /// Tells these orders from a copy, from orders that were made anew, and from what is left after a loss. It is none if there are none.
+    pub fn identity(&self) -> Option<u128> {
+        self.connections.get().map_or_else(|| self.identities(), |it| it.identities)[0]
+    }
+
+    fn identities(&self) -> [Option<u128>; 3] {
+        [NOTE, FILE, LOG].map(|name| self.home.join(name).metadata().ok().as_ref().map(identity))
+    }
+
+    /// SQLite goes on with files that have been moved or removed, and the next start would lack what it wrote there.
+    fn check_in_place(&self) -> Result<(), Error> {
+        if self.connect()?.identities == self.identities() {
+            return Ok(());
+        }
+        let advice = "it was moved, removed or replaced while the till had it open; start the till again";
+        Err(at(&self.home.join(FOLDER))(io::Error::new(ErrorKind::NotFound, advice)))
     }
 
     /// Reading makes no database.
@@ -110,6 +131,7 @@ impl OrderTable {
         changes: impl IntoIterator<Item = (impl AsRef<str>, impl FnOnce(&mut Order) -> Result<(), Error>)>,
     ) -> Result<Vec<Result<Order, Error>>, Error> {
         let (Connections { writer, note, .. }, mut has_changed) = (self.connect()?, false);
+        self.check_in_place()?;
         let (mut writer, failed) = (writer.lock(), |error| self.explain(error));
         let transaction = writer.transaction_with_behavior(TransactionBehavior::Immediate).map_err(failed)?;
         let upsert = "INSERT INTO orders VALUES (?1, ?2) ON CONFLICT (stem) DO UPDATE SET body = ?2";
@@ -120,7 +142,7 @@ impl OrderTable {
                 change(&mut order).map(|()| (order != saved, order))
             });
             if let Ok((true, order)) = &changed {
-                let body = with_checksum(&wire::encode(&(stem.as_ref(), order)));
+                let body = with_checksum(&wire::encode(&(stem.as_ref(), order, &order.annex)));
                 upsert.execute((stem.as_ref(), body)).map_err(failed)?;
                 has_changed = true;
             }
@@ -134,6 +156,7 @@ impl OrderTable {
             transaction.commit().map_err(failed)?;
             // The orders are saved whatever becomes of the note, which a power cut can only leave too low.
             _ = note.write_all_at(&with_checksum(&count.to_be_bytes()), 0);
+            self.check_in_place()?;
         }
         Ok(orders)
     }
@@ -178,7 +201,7 @@ impl OrderTable {
             (Some(body), _) => body,
         };
         // A damaged index can lead to another order's row.
-        let saved = checked(&body).and_then(|saved| wire::decode::<(String, Order)>(saved).ok());
+        let saved = checked(&body).and_then(decode);
         let order = saved.and_then(|(owner, order)| (owner == stem).then_some(order));
         order.ok_or_else(|| self.damaged(format!("the order {stem:?} fails its checksum")))
     }
@@ -207,7 +230,9 @@ impl OrderTable {
              CREATE INDEX IF NOT EXISTS second ON orders (stem);
              CREATE TABLE IF NOT EXISTS commits (id INTEGER PRIMARY KEY, count INTEGER NOT NULL) STRICT",
         );
-        let connections = writer.and_then(|writer| Ok(Connections { reader: connect("")?, writer, note }));
+        let connections = writer.and_then(|writer| {
+            Ok(Connections { reader: connect("")?, writer, note, identities: self.identities() })
+        });
         let connections = connections.map_err(|error| self.explain(error))?;
         if commits(&connections.reader.lock()).map_err(|error| self.explain(error))? < noted {
             let advice = "the till has lost the latest changes to its orders; remove this file to go on with the rest, \
@@ -235,10 +260,24 @@ impl OrderTable {
 
     fn damaged(&self, how: String) -> Error {
         let advice = format!(
-            "{how}; move this folder aside, and open each unfinished label again for the same amount"
+            "{how}; stop the till, move this folder aside, and open each unfinished label again for the same amount"
         );
         at(&self.home.join(FOLDER))(io::Error::new(ErrorKind::InvalidData, advice))
     }
+}
+
+fn decode(row: &[u8]) -> Option<(String, Order)> {
+    let with_annex = |(stem, mut order, annex): (String, Order, _)| {
+        order.annex = annex;
+        (stem, order)
+    };
+    wire::decode(row).map(with_annex).or_else(|_| wire::decode(row)).ok()
+}
+
+/// A file keeps its number and its time of birth when it is renamed, and a copy gets others.
+fn identity(file: &Metadata) -> u128 {
+    let born = file.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    born.unwrap_or_default().as_nanos() << 64 | u128::from(file.ino())
 }
 
 fn commits(connection: &Connection) -> rusqlite::Result<i64> {

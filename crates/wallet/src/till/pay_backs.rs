@@ -9,11 +9,15 @@ use tallyline_protocol::{PayBack, PaymentId, Terms};
 use tallyline_service::api::client::CallError;
 
 use super::Requests;
-use super::judging::Judgement;
+use super::order::held_at;
+use super::sale::{Debt, Ruling, Sight};
 use crate::disk::Proven;
 use crate::inquiry::PATIENCE;
 use crate::retry::PROMISED;
 use crate::{Declined, Error, Inquirer, Paid, Refund, Wallet};
+
+/// How long the archives have, if a payment cannot be judged without them.
+const SLOWEST_ARCHIVE: std::time::Duration = std::time::Duration::from_secs(20);
 
 pub(super) struct PayBacks {
     pub requests: Requests,
@@ -21,24 +25,33 @@ pub(super) struct PayBacks {
 }
 
 impl PayBacks {
-    /// Succeeds once nothing of the payment is owed to its payer. Its receipt is read only if something is.
+    /// Succeeds once nothing of the payment is owed to its payer. Its receipt is read only if it is needed.
     pub async fn settle(
         &self,
         id: PaymentId,
         terms: Terms,
-        receipt: impl FnOnce() -> Result<Proven, Error>,
+        receipt: impl Fn() -> Result<Proven, Error>,
     ) -> Result<(), Error> {
         let Terms { payer, payee, amount, .. } = terms;
-        if self.requests.judge(id, terms, Vec::new(), false).await?.owed.is_none() {
+        let network = self.inquirer.network();
+        let held_at = || Ok(held_at(network, &receipt()?.paid(network)));
+        let mut case = self.requests.case(id, terms, None, held_at).await?;
+        let is_settled = |it: Ruling| it.debt == Debt::Nothing || it.returned >= Some(amount);
+        if is_settled(case.ruling(Sight::Disk)) {
             return Ok(());
         }
-        // Another till may have returned this payment, or the one that this till takes for the sale.
-        let returns = self.requests.archives.returns(id, PROMISED).await.found;
-        let mut judgement = self.requests.judge(id, terms, returns, false).await?;
-        // No archive need answer, since the wallet checks what is kept before it signs.
-        self.requests.check_kept(&mut judgement, id, terms, PROMISED).await?;
-        let Judgement { owed, returned, .. } = judgement;
-        let Some(while_kept) = owed.filter(|_| returned < Some(amount)) else { return Ok(()) };
+        // Another till may have returned this payment, or the one that this till takes for the sale. No archive need answer for
+        // that, since the wallet checks what is kept before it signs.
+        let is_unknown = case.ruling(Sight::Disk).debt == Debt::Unknown;
+        self.requests.inquire(&mut case, if is_unknown { SLOWEST_ARCHIVE } else { PROMISED }).await?;
+        let while_kept = match case.ruling(Sight::Disk) {
+            ruling if is_settled(ruling) => return Ok(()),
+            Ruling { debt: Debt::All, .. } => Vec::new(),
+            Ruling { debt: Debt::WhileKept(sale), .. } => {
+                vec![case.order.terms(sale).expect("it holds its sale")]
+            }
+            _ => return Err(Error::MayBePaid),
+        };
         let paid = &receipt()?.paid(self.inquirer.network());
         // Check the credit and the banks first. The wallet would do so too, but need not be opened if they fail.
         self.inquirer.credit(paid).await?;
@@ -64,7 +77,8 @@ impl PayBacks {
         match paying.await {
             // The merchant has refunded all of it already.
             Err(Error::Declined(Declined::TooMuch { .. })) => Ok(()),
-            paid => paid.map(drop),
+            Err(error) => Err(error),
+            Ok(_) => self.requests.note_pay_back(&wallet, paid, PayBack::AUTOMATIC).await,
         }
     }
 }

@@ -7,6 +7,7 @@ use std::sync::{Arc, Weak};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesOrdered;
 use tallyline_protocol::{Amount, PaymentId, Terms, Timestamp};
+use tallyline_service::{Clock, SystemClock};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -53,6 +54,7 @@ pub struct Takings {
     /// How many takings are durable. It closes if the recorder fails.
     pub(super) count: watch::Receiver<u64>,
     mark: Mark,
+    began_at: Timestamp,
     /// The takings from the mark on.
     ahead: VecDeque<Judging>,
     questions: Arc<Semaphore>,
@@ -72,6 +74,7 @@ impl Takings {
             requests,
             count,
             mark,
+            began_at: SystemClock.now(),
             ahead: VecDeque::new(),
             questions: Arc::new(Semaphore::new(QUESTIONS)),
         })
@@ -98,7 +101,11 @@ impl Takings {
                 break;
             }
             let (end, (sender, judged)) = (count.min(first + TOGETHER), mpsc::unbounded_channel());
-            let company = Company { is_large: count - number > TOGETHER, questions: self.questions.clone() };
+            let company = Company {
+                began_at: self.began_at,
+                is_large: count - number > TOGETHER,
+                questions: self.questions.clone(),
+            };
             let task = judge(self.store.clone(), self.requests.clone(), first..end, company, sender);
             self.ahead.push_back(Judging { end, judged, _task: AbortOnDropHandle::new(tokio::spawn(task)) });
         }

@@ -11,12 +11,14 @@ use tallyline_store::create_folder_durably;
 const FILE_NAME: &str = "terminal.toml";
 
 /// What a shop gives each of its terminals.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Terminal {
     /// The shop's account.
     pub account: Account,
     /// What its requests' nonces are made from. Whoever has it can make a request, at any price, that the shop's tills recognise.
     pub request_secret: [u8; 32],
+    /// Those of the account's earlier keys, by which it recognises earlier sales.
+    pub former_secrets: Vec<[u8; 32]>,
     /// The signer's word that whoever has that secret may have the account's passes, and so read its payments.
     pub warrant: Signature,
     /// Its first pass to a closed network, so that it can start while the bank is down.
@@ -28,6 +30,8 @@ pub struct Terminal {
 struct TerminalFile {
     account: Account,
     request_secret: Digest,
+    #[serde(default)]
+    former_secrets: Vec<Digest>,
     warrant: Signature,
     pass: Option<String>,
 }
@@ -45,7 +49,7 @@ impl Terminal {
             return Ok(None);
         }
         // The parser's own error would quote the secret.
-        let TerminalFile { account, request_secret, warrant, pass } =
+        let TerminalFile { account, request_secret, former_secrets, warrant, pass } =
             toml::from_str(&read_private(&path)?).map_err(|_| {
                 ConfigError::new(
                     &path,
@@ -55,6 +59,7 @@ impl Terminal {
         Ok(Some(Self {
             account,
             request_secret: request_secret.0,
+            former_secrets: former_secrets.iter().map(|it| it.0).collect(),
             warrant,
             pass: pass.and_then(|text| text.parse().ok()),
         }))
@@ -70,6 +75,8 @@ impl Terminal {
         );
         let text =
             text + &self.pass.map(|pass| format!("pass = \"{}\"\n", pass.to_text())).unwrap_or_default();
+        let former = Vec::from_iter(self.former_secrets.iter().map(hex::encode));
+        let text = if former.is_empty() { text } else { format!("{text}former_secrets = {former:?}\n") };
         create_folder_durably(folder)
             .and_then(|()| create_private(&path, text))
             .map_err(|error| ConfigError::new(&path, error))

@@ -74,15 +74,15 @@ fn a_damaged_till_is_refused_or_gives_every_taking_its_old_number() {
     assert_eq!(show(&[]), Some(truth));
 }
 
-/// An open table, in which each of these orders has been given up by a commit of its own.
-async fn given_up(home: &std::path::Path, stems: &[&str]) -> Arc<OrderTable> {
+/// An open table, in which each of these orders has been changed by a commit of its own.
+async fn changed(home: &std::path::Path, stems: &[&str]) -> Arc<OrderTable> {
     let table = Arc::new(OrderTable::new(home.to_owned()));
     for stem in stems {
-        let give_up = |order: &mut Order| {
-            order.give_up();
+        let change = |order: &mut Order| {
+            order.former = Some(tallyline_protocol::Reference::EMPTY);
             Ok(())
         };
-        table.update(stem, give_up).await.unwrap();
+        table.update(stem, change).await.unwrap();
     }
     table
 }
@@ -91,7 +91,7 @@ async fn given_up(home: &std::path::Path, stems: &[&str]) -> Arc<OrderTable> {
 async fn a_killed_till_whose_orders_are_then_damaged_has_them_all_or_says_so() {
     let scratch = scratch();
     let (home, stems) = (scratch.path().join("till"), ["first", "second", "last"]);
-    let running = given_up(&home, &stems).await;
+    let running = changed(&home, &stems).await;
     let truth = running.read("last").await.unwrap();
     let names = ["orders/orders.sqlite", "orders/orders.sqlite-wal", "orders/commits"];
     let [database, log, note] = names.map(|name| std::fs::read(home.join(name)).unwrap_or_default());
@@ -122,7 +122,7 @@ async fn a_killed_till_whose_orders_are_then_damaged_has_them_all_or_says_so() {
 #[tokio::test]
 async fn no_order_is_taken_for_another() {
     let scratch = scratch();
-    let table = given_up(scratch.path(), &["order-1"]).await;
+    let table = changed(scratch.path(), &["order-1"]).await;
     let database = rusqlite::Connection::open(scratch.path().join("orders/orders.sqlite")).unwrap();
     database.execute("UPDATE orders SET stem = 'order-3'", ()).unwrap();
     assert!(table.read("order-3").await.is_err_and(|error| is_damage(&error)));
@@ -131,7 +131,7 @@ async fn no_order_is_taken_for_another() {
 #[tokio::test]
 async fn no_damage_to_the_database_makes_an_order_look_unknown() {
     let (scratch, stems) = (scratch(), ["order-1", "order-2", "order-3"]);
-    let truth = given_up(scratch.path(), &stems).await.read(stems[0]).await.unwrap();
+    let truth = changed(scratch.path(), &stems).await.read(stems[0]).await.unwrap();
     let path = scratch.path().join("orders/orders.sqlite");
     let whole = std::fs::read(&path).unwrap();
     // The first page has only the schema, and most of the others is empty.

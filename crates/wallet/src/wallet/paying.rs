@@ -133,6 +133,23 @@ impl Wallet {
             .await)
     }
 
+    /// Has a cancel with this reference confirmed, by the deadline or never, for the account's other tills to find.
+    pub(crate) async fn put_in_log(
+        &self,
+        reference: Reference,
+        deadline: tallyline_protocol::Timestamp,
+    ) -> Result<Paid, Error> {
+        loop {
+            let id = Pending::new(self, Task::Note(reference, deadline)).confirmed().await?;
+            match self.fate(id).await {
+                Ok(Fate::Paid(paid)) => return Ok(paid),
+                // Another device has used that point.
+                Ok(Fate::Dead(_)) | Err(Error::Released(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
     async fn start_task(&self, payee: Account, task: Task) -> Pending {
         let unchecked = self.learn_amendments([payee.bank].into()).await;
         let mut pending = Pending::new(self, task);

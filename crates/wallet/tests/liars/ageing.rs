@@ -180,6 +180,7 @@ async fn bills_of_format_1_are_not_paid_again_unless_they_died_and_the_line_star
 async fn a_till_that_is_far_behind_asks_about_few_takings_and_still_shows_what_has_gone_back() {
     use tallyline_protocol::{PayBack, Timestamp};
     use tallyline_service::api::archive::{History, Proof, SearchQuery};
+    use tallyline_service::{Clock, SystemClock};
 
     let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
     let sales =
@@ -198,7 +199,7 @@ async fn a_till_that_is_far_behind_asks_about_few_takings_and_still_shows_what_h
     let counted = searches.clone();
     let list = async move |Query(query): Query<SearchQuery>| {
         counted.fetch_add(query.pays_back.iter().count(), Ordering::Relaxed);
-        axum::Json(listed)
+        axum::Json(History { caught_up_to: SystemClock.now(), ..listed })
     };
     let routes = Router::new()
         .route("/v1/payments/{id}/receipt", axum::routing::get(async || axum::Json(Proof { proof })));

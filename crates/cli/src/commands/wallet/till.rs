@@ -15,7 +15,7 @@ use crate::exit::Usage;
 use crate::tills;
 use crate::wallets::LOCK_WAIT;
 
-const DOUBTFUL: &str = "\n  Deliver nothing for it. The bank pays back what comes before an account is opened, and has not ruled that out.\n  `tallyline wallet accept` or `watch` asks it again.";
+const DOUBTFUL: &str = "\n  Deliver nothing for it, since it is not known yet whether the shop keeps it. `tallyline wallet accept` or `watch` asks again.";
 
 pub(super) async fn accept(common: &CommonArgs, file: &Path, patience: Duration) -> Result<()> {
     let (folder, network) = (common.location.till(), common.location.network()?);
@@ -50,7 +50,7 @@ pub(super) async fn accept(common: &CommonArgs, file: &Path, patience: Duration)
         ),
         Disposition::Doubtful if matches!(state, Some(RequestState::Paid(_))) => (
             Some(false),
-            "\n  Another payment has paid that request. No archive says whether the shop has kept that one.",
+            "\n  Another payment has paid that request. The till with the key pays one of the two back.",
         ),
         Disposition::Unrequested | Disposition::Doubtful => (None, ""),
         Disposition::Paid => (Some(true), "\n  It pays that request."),
@@ -95,14 +95,10 @@ pub(super) async fn watch(common: &CommonArgs, start: Mark, count: Option<u64>) 
             Disposition::Late => {
                 "\n  It was not made to end by that request's expiry, so the till with the key pays it back."
             }
-            Disposition::Duplicate => {
-                "\n  That request was paid already, so the till with the key pays it back."
-            }
-            Disposition::GivenUp => {
-                "\n  That sale was given up. This till pays it back if it has the key; otherwise, refund it."
-            }
+            Disposition::Duplicate => "\n  Another payment has paid that request.",
+            Disposition::GivenUp => "\n  That sale was given up, so the till with the key pays it back.",
             Disposition::WrongAmount => {
-                "\n  That request is for another amount. This till pays it back if it has the key; otherwise, refund it."
+                "\n  That request is for another amount, so the till with the key pays it back."
             }
         };
         common.print(

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tallyline_payer::{Fate, Refund, Return, Task};
 use tallyline_protocol::{Expired, Expiry, Fit, PayBack, PaymentId, PaymentRequest, Receipt, SignedExpiry};
-use tallyline_wallet::{Order, RequestState, Returned};
+use tallyline_wallet::sale::{Debt, Sight};
+use tallyline_wallet::{Findings, Order, RequestState, Returned};
 
 use super::questions::Asker;
 use crate::context::Context;
@@ -30,13 +31,15 @@ impl Till {
         self.gather_receipts(context, shop);
         for (number, request) in scenario.requests.iter().enumerate() {
             let order = self.orders.entry(number).or_default();
-            order.open(request).expect("each label has one request");
+            order.open(request, None).expect("each label has one request");
             let all = self.receipts.iter().map(|(&id, receipt)| (id, receipt.payment().terms));
             let takings = all.clone().filter(|(_, terms)| terms.reference == request.reference);
             let takings = context
                 .dice()
                 .shuffled(takings.map(|(id, terms)| (id, terms, Fit::of(&secret, &shop.account, &terms))));
-            takings.iter().for_each(|(id, terms, fit)| order.handle_payment(*id, terms, *fit));
+            takings
+                .iter()
+                .for_each(|(id, terms, fit)| order.handle_payment(*id, terms, *fit, terms.issued_at, 0));
             all.filter_map(|(id, terms)| Returned::of(id, &terms))
                 .for_each(|returned| order.handle_return(returned));
 
@@ -45,18 +48,24 @@ impl Till {
             if may_have_expired
                 && Expired::verify(&scenario.network, request, &statements(context, number)).is_ok()
             {
-                order.handle_expired(&request.reference);
+                Findings { has_expired: true, ..Findings::default() }
+                    .teach(order, request, 0, |_| Fit::Unrelated);
             }
             match order.state(request) {
                 RequestState::Paid(sale) => context.judge().called_paid(device, number, sale),
                 RequestState::Expired => context.judge().called_expired(device, number),
-                RequestState::GivenUp => unreachable!("no simulated shop gives a sale up"),
+                RequestState::GivenUp | RequestState::Unknown => {
+                    unreachable!("only `crate::shops` has those")
+                }
                 RequestState::Open => {}
             }
             for (id, original, fit) in takings {
-                if let Some(while_kept) =
-                    order.owed(id, &original, fit).filter(|_| self.going_back.insert(id))
-                {
+                let while_kept = match order.ruling(id, &original, fit, Sight::Disk).debt {
+                    Debt::Nothing | Debt::Unknown => continue,
+                    Debt::All => Vec::new(),
+                    Debt::WhileKept(sale) => Vec::from_iter(order.terms(sale)),
+                };
+                if self.going_back.insert(id) {
                     let refund = Refund { amount: None, number: Some(PayBack::AUTOMATIC) };
                     pay_backs.push((id, Task::PayBack(Box::new(Return { original, refund, while_kept }))));
                 }

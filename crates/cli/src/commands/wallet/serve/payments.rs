@@ -165,8 +165,11 @@ pub async fn refund(
 ) -> Answer {
     let (wallet, refund) =
         (shop.wallet()?, Refund { amount: amount.map(|it| it.0), number: Some(number.get()) });
-    let pending = crate::commands::refund::start(wallet, &shop.requests, id, refund).await;
-    shop.finish(pending.map_err(|error| shop.problem(error))?, waiting).await
+    let started = crate::commands::refund::start(wallet, &shop.requests, id, refund).await;
+    let (original, pending) = started.map_err(|error| shop.problem(error))?;
+    let answer = shop.finish(pending, waiting).await;
+    let _or_the_archives_tell_it = shop.requests.note_pay_back(wallet, &original, number.get()).await;
+    answer
 }
 
 impl NewPayment {

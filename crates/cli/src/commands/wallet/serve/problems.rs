@@ -61,6 +61,7 @@ impl Shop {
             Error::DailyLimit { .. } => (StatusCode::CONFLICT, "daily_limit"),
             Error::RequestTaken(_) => (StatusCode::CONFLICT, "reference_taken"),
             Error::BankRefused(_) => (StatusCode::CONFLICT, "bank_refused"),
+            Error::NotRevocable => (StatusCode::CONFLICT, "cannot_give_up"),
             Error::NotOpened => (StatusCode::CONFLICT, "unknown_account"),
             Error::OtherTill(_) => (StatusCode::CONFLICT, "other_till"),
             Error::UnknownRequest => (StatusCode::NOT_FOUND, "unknown_sale"),

@@ -9,10 +9,10 @@ use axum::response::IntoResponse;
 use qrcode::QrCode;
 use qrcode::render::svg;
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{PaymentId, PaymentRequest, Retry, Timestamp};
+use tallyline_protocol::{Amount, PaymentId, PaymentRequest, Retry, Timestamp};
 use tallyline_service::Problem;
 use tallyline_service::http::{Json, Path, Query};
-use tallyline_wallet::{Disposition, Error, Mark, RequestState};
+use tallyline_wallet::{Disposition, Mark, RequestState, Standing};
 use tokio::time::{Instant, timeout, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 
@@ -45,14 +45,14 @@ pub struct Sale {
     reference: String,
     #[schema(value_type = u64)]
     expires_at: Timestamp,
-    /// `open`, `paid`, `expired` or `given_up`.
+    /// `open`, `paid`, `expired` or `given_up`. It is `unknown` if its time is up, and most archives have lost that part of history.
     state: &'static str,
     /// The payment that paid it.
     #[schema(value_type = Option<String>)]
     payment: Option<PaymentId>,
-    /// How much of that is known to have gone back.
-    returned: Minor,
-    /// Why it is still open after its expiry.
+    /// How much of that has gone back. It is null if too few archives answered.
+    returned: Option<Minor>,
+    /// Why it is still open, if it may have ended without this till knowing.
     holdup: Option<String>,
 }
 
@@ -70,7 +70,7 @@ pub struct Event {
     mark: String,
     #[serde(flatten)]
     payment: Payment,
-    /// `paid` if it pays a sale. `unrequested` if it names none, or `doubtful` if the bank may then have paid it back.
+    /// `paid` if it pays a sale. `unrequested` if it names none. `doubtful` if it is not known yet whether the shop keeps it.
     /// `late`, `duplicate`, `wrong_amount` or `given_up` if the till pays it back.
     #[schema(value_type = String)]
     disposition: Disposition,
@@ -100,8 +100,9 @@ pub async fn open(
 ) -> Result<Json<Sale>, Problem> {
     let open = async {
         let lifetime = Duration::from_secs(asked.expires_in_s.unwrap_or(300).into());
-        let request = shop.requests.open(asked.amount.0, &label, lifetime).await?;
-        shop.sale(&label, request).await
+        let request = shop.requests.open_revocable(asked.amount.0, &label, lifetime).await?;
+        // Another till, or this one before it lost its orders, may have been paid for the same label.
+        Ok(shop.sale(&label, request, shop.requests.standing(request.reference).await?))
     };
     open.await.map_err(|error| shop.problem(error))
 }
@@ -119,26 +120,28 @@ pub async fn show(
     let (requests, patience) = (&shop.requests, waiting.or(Duration::ZERO));
     let show = async {
         let request = requests.find(&label).await?;
-        if patience.is_zero() || requests.known_state(request.reference).await? != RequestState::Open {
-            requests.state(request.reference).await?;
+        let reference = request.reference;
+        let waits = !patience.is_zero() && requests.known_state(reference).await? == RequestState::Open;
+        let standing = if waits && let Ok(outcome) = timeout(patience, requests.outcome(reference)).await {
+            requests.standing_after(reference, outcome?).await?
         } else {
-            timeout(patience, requests.outcome(request.reference)).await.ok().transpose()?;
-        }
-        shop.sale(&label, request).await
+            requests.standing(reference).await?
+        };
+        Ok(shop.sale(&label, request, standing))
     };
     show.await.map_err(|error| shop.problem(error))
 }
 
-/// Gives a sale up. If the customer pays it all the same, the till pays that back.
+/// Gives a sale up, at every till. If the customer pays it all the same, the till pays that back.
 #[utoipa::path(delete, path = "/v1/sales/{label}", params(("label" = String, Path)), responses(
     (status = 200, description = "The sale is given up, or had expired", body = Sale),
-    (status = "default", description = "`already_paid`, with the `payment` to refund, `unavailable` if too few archives answer, or `unknown_sale`", body = Problem, content_type = "application/problem+json"),
+    (status = "default", description = "`already_paid`, with the `payment` to refund, `cannot_give_up` unless this folder's server opened it and has the key, `unavailable` if it is not known yet how it ends, or `unknown_sale`", body = Problem, content_type = "application/problem+json"),
 ))]
 pub async fn give_up(State(shop): Shared, Path(label): Path<String>) -> Result<Json<Sale>, Problem> {
     let give_up = async {
         let request = shop.requests.find(&label).await?;
-        shop.requests.give_up(request.reference).await?;
-        shop.sale(&label, request).await
+        let state = shop.requests.give_up(request.reference).await?;
+        Ok(shop.sale(&label, request, Standing { state, returned: Some(Amount(0)), holdup: None }))
     };
     let sale = give_up.await.map_err(|error| shop.problem(error))?;
     let Some(payment) = sale.payment else { return Ok(sale) };
@@ -188,15 +191,16 @@ pub async fn events(
 }
 
 impl Shop {
-    async fn sale(&self, label: &str, request: PaymentRequest) -> Result<Json<Sale>, Error> {
+    fn sale(&self, label: &str, request: PaymentRequest, standing: Standing) -> Json<Sale> {
         let PaymentRequest { amount, reference, expires_at, .. } = request;
-        let (state, payment) = match self.requests.known_state(reference).await? {
+        let (state, payment) = match standing.state {
             RequestState::Open => ("open", None),
             RequestState::Paid(id) => ("paid", Some(id)),
             RequestState::Expired => ("expired", None),
             RequestState::GivenUp => ("given_up", None),
+            RequestState::Unknown => ("unknown", None),
         };
-        Ok(Json(Sale {
+        Json(Sale {
             label: label.to_owned(),
             uri: request.to_uri(&self.network),
             amount: Minor(amount),
@@ -204,8 +208,8 @@ impl Shop {
             expires_at,
             state,
             payment,
-            returned: Minor(self.requests.returned(reference).await?),
-            holdup: self.requests.holdup(reference).map(|holdup| holdup.to_string()),
-        }))
+            returned: standing.returned.map(Minor),
+            holdup: standing.holdup.map(|holdup| holdup.to_string()),
+        })
     }
 }

@@ -1,5 +1,7 @@
 //! Payment requests, against archives that are down, lag, hide or lie, and tills whose disks go back.
 
+mod recovery;
+
 use std::collections::HashMap;
 
 use axum::Json;
@@ -30,6 +32,8 @@ struct Shown {
     fetched: usize,
     /// Whether its lists end before any till started.
     lags: bool,
+    /// Up to when it has lost history.
+    horizon: Option<Timestamp>,
 }
 
 /// Wallet 0's till, with three archives that are down until they are told otherwise.
@@ -52,7 +56,17 @@ fn archive_routes(sample: &Sample, index: usize, shown: &Arc<Mutex<Shown>>) -> R
         let payments = Vec::from_iter(shown.receipts.get(at).map(|it| disks::status(&own, it.payment())));
         let next = (at + 1 < shown.receipts.len()).then(|| (at + 1).to_string());
         let caught_up_to = if shown.lags { Timestamp(0) } else { SystemClock.now() };
-        up(&shown).map(|()| Json(History { payments, next, caught_up_to, horizon: None }))
+        up(&shown).map(|()| Json(History { payments, next, caught_up_to, horizon: shown.horizon }))
+    };
+    let (own, listed) = (sample.clone(), shown.clone());
+    // Without `above`, the payments of format 1 would fill the page.
+    let outgoing = async move |Query(query): Parameters| {
+        let shown = listed.lock();
+        let all = shown.receipts.iter().map(Receipt::payment);
+        let own_line = all.filter(|it| it.terms.payer == own.account(0) && query.contains_key("above"));
+        let payments = own_line.map(|it| disks::status(&own, it)).collect();
+        up(&shown)
+            .map(|()| Json(History { payments, next: None, caught_up_to: SystemClock.now(), horizon: None }))
     };
     let (network, held) = (sample.network.clone(), shown.clone());
     let receipt = async move |axum::extract::Path(id): axum::extract::Path<String>| {
@@ -78,9 +92,22 @@ fn archive_routes(sample: &Sample, index: usize, shown: &Arc<Mutex<Shown>>) -> R
     };
     Router::new()
         .route("/v1/amendments", get(async || "[]"))
+        .route("/v1/accounts/{account}/payments", get(outgoing))
         .route("/v1/expiry", get(expiry))
         .route("/v1/payments", get(list))
         .route("/v1/payments/{id}/receipt", get(receipt))
+}
+
+/// It confirms every payment, with votes of this moment.
+async fn punctual_gateway(sample: Sample) -> Route {
+    gateway(move |payment| {
+        let FromGateway::Receipts(mut batch) = receipts(&sample, payment, QUORUM) else { panic!() };
+        let Certificate { bundle, votes } = &mut batch.certificates[0];
+        let stamp = Stamp { bundle: *bundle, ballot: Default::default() };
+        *votes = Vec::from_iter((0..QUORUM).map(|it| sample.vote(it, 0, SystemClock.now(), &stamp))).into();
+        FromGateway::Receipts(batch)
+    })
+    .await
 }
 
 impl Shop {
@@ -92,7 +119,7 @@ impl Shop {
             file.archives.push(ServiceInfo { link_key: sample.archive_key(index as u64).public(), ..served });
         }
         Self {
-            wallet: wallet(&sample, purse.path(), 0, voting_gateway(sample.clone(), QUORUM).await).await,
+            wallet: wallet(&sample, purse.path(), 0, punctual_gateway(sample.clone()).await).await,
             _purse: purse,
             sample,
             network: Arc::new(Network::new(file).unwrap()),
@@ -132,6 +159,14 @@ impl Shop {
         let snapshot = tempfile::tempdir().unwrap();
         copy(self.folder.path(), snapshot.path());
         move || copy(snapshot.path(), self.folder.path())
+    }
+
+    /// The same for a disk that is rolled back, where no till can tell that its files are old.
+    fn snapshot_of_orders(&self) -> impl Fn() {
+        let is_of_orders = |path: &std::path::PathBuf| path.parent().is_some_and(|it| it.ends_with("orders"));
+        let paths = files(self.folder.path()).into_iter().filter(is_of_orders);
+        let saved = Vec::from_iter(paths.map(|path| (std::fs::read(&path).unwrap(), path)));
+        move || saved.iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap())
     }
 
     async fn disposition(&self, paid: &Paid) -> Disposition {
@@ -185,8 +220,9 @@ impl Shop {
     fn assert_paid_back(&self, payments: &[&Paid]) {
         let original =
             |terms: Terms| (PayBack::from_reference(&terms.reference).unwrap().original, terms.amount);
-        let mut made =
-            Vec::from_iter(self.wallet.payments().unwrap().iter().map(|it| original(it.payment.terms)));
+        let signed = self.wallet.payments().unwrap().into_iter().map(|it| it.payment.terms);
+        let gives_up = |it: &Terms| it.is_self_payment() && it.reference.as_bytes().starts_with(&[0xfc]);
+        let mut made = Vec::from_iter(signed.filter(|it| !gives_up(it)).map(original));
         let mut wanted = Vec::from_iter(
             payments.iter().map(|it| (it.confirmation.id(), it.receipt.payment().terms.amount)),
         );
@@ -322,14 +358,15 @@ async fn a_refunded_sale_is_shown_with_what_has_gone_back_and_a_second_payment_t
     shop.show(0..3, &[&first, &shop.pay(3, &request, |terms| terms.reference = reference)]);
     until(async || {
         shop.state(&request).await == paid_by(&first)
-            && requests.returned(request.reference).await.unwrap() == PRICE
+            && requests.standing(request.reference).await.unwrap().returned == Some(PRICE)
     })
     .await;
 
     shop.take(&[&first, &second]).await;
     shop.assert_paid_back(&[&first]);
     assert_eq!(shop.state(&request).await, paid_by(&second));
-    assert_eq!(requests.returned(request.reference).await.unwrap(), Amount(0), "a stranger cannot pay back");
+    // A stranger cannot pay back.
+    until(async || requests.standing(request.reference).await.unwrap().returned == Some(Amount(0))).await;
 }
 
 #[tokio::test]
@@ -351,15 +388,25 @@ async fn a_sale_does_not_expire_when_a_snapshot_and_one_archive_hide_it() {
 #[tokio::test]
 async fn a_snapshot_gives_up_no_sale_that_was_paid() {
     let shop = Shop::new().await;
-    let (request, unpaid) = (shop.open(LONG).await, shop.requests().open(PRICE, "cake", LONG).await.unwrap());
-    let (put_back, sale) = (shop.snapshot(), shop.pay(1, &request, right));
+    let open = async |label| shop.requests().open_revocable(PRICE, label, LONG).await.unwrap();
+    let (request, unpaid) = (open("tea").await, open("cake").await);
+    let (put_back, sale) = (shop.snapshot_of_orders(), shop.just_confirmed(shop.pay(1, &request, right)));
+    shop.show(0..3, &[&sale]);
     shop.take(&[&sale]).await;
+    shop.archives.iter().for_each(|it| it.lock().is_up = false);
+    // The last of the till's tasks closes the database.
+    while files(shop.folder.path()).iter().any(|it| it.ends_with("orders.sqlite-wal")) {
+        tokio::time::sleep(tallyline_wallet::POLL).await;
+    }
     put_back();
     let give_up = async |it: &PaymentRequest| shop.requests().give_up(it.reference).await;
     shop.show(0..1, &[]);
     assert_eq!(give_up(&request).await.unwrap_err().retry(), tallyline_protocol::Retry::Later);
     shop.show(1..2, &[]);
     shop.archives[1].lock().lags = true;
+    assert!(give_up(&request).await.is_err());
+    shop.show(1..3, &[]);
+    shop.archives[1..].iter().for_each(|it| it.lock().horizon = Some(request.expires_at));
     assert!(give_up(&request).await.is_err());
     shop.show(1..2, &[&sale]);
     until(async || give_up(&request).await.ok() == Some(paid_by(&sale))).await;

@@ -1,0 +1,119 @@
+//! The four rules of [`tallyline_wallet::sale`], held against the ledger alone.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tallyline_protocol::{Amount, PayBack, PaymentId, PaymentRequest, Timestamp};
+use tallyline_wallet::sale::Ruling;
+use tallyline_wallet::{Disposition, RequestState};
+
+use super::PRICE;
+use super::ledger::{Entry, Ledger};
+use crate::{Promise, Run, Violation};
+
+/// How old a till's word on what has gone back may be.
+const STALENESS: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Judge {
+    is_delivered: bool,
+    going_back: BTreeSet<PaymentId>,
+    /// By each request's expiry: the endings that tills have told, each with the memory that it came from.
+    endings: BTreeMap<Timestamp, BTreeSet<(&'static str, u64)>>,
+    counts: BTreeMap<&'static str, u64>,
+    broken: Option<String>,
+}
+
+fn is_right(Entry { terms, .. }: &Entry) -> bool {
+    PaymentRequest::named(terms.payee, PRICE, terms.reference).is_some_and(|it| it.is_paid_by(terms))
+}
+
+impl Judge {
+    /// Notes that this happened in the run.
+    pub fn count(&mut self, what: &'static str) {
+        self.counts.insert(what, 1);
+    }
+
+    pub fn require(&mut self, holds: bool, otherwise: impl ToString) {
+        if !holds {
+            self.broken.get_or_insert_with(|| otherwise.to_string());
+        }
+    }
+
+    pub fn told_state(
+        &mut self,
+        memory: u64,
+        request: &PaymentRequest,
+        state: RequestState,
+        ledger: &Ledger,
+    ) {
+        let ending = match state {
+            RequestState::Open | RequestState::Unknown => return,
+            RequestState::Paid(_) => "paid",
+            RequestState::Expired => "expired",
+            RequestState::GivenUp => "given up",
+        };
+        let endings = self.endings.entry(request.expires_at).or_default();
+        if !endings.insert((ending, memory)) {
+            return;
+        }
+        ledger.note(format_args!("till {memory:x} calls {:?} {ending}", request.reference));
+        // The one exception: tills that share no memory may differ if another request's payment was on its way at the expiry.
+        let was_on_its_way = |it: &Entry| {
+            let is_anothers = is_right(it) && it.terms.reference != request.reference;
+            is_anothers && (it.terms.issued_at..=it.confirmed_at).contains(&request.expires_at)
+        };
+        for (earlier, its_memory) in endings.clone() {
+            let is_excused = its_memory != memory
+                && ![earlier, ending].contains(&"given up")
+                && ledger.entries.iter().any(was_on_its_way);
+            self.require(
+                earlier == ending || is_excused,
+                format_args!("rule 3: it was {earlier}, and is {ending}"),
+            );
+        }
+        self.is_delivered |= ending == "paid";
+        self.count(ending);
+    }
+
+    pub fn told_ruling(&mut self, id: PaymentId, ruling: Ruling, asked_at: Timestamp, ledger: &Ledger) {
+        self.is_delivered |= ruling.disposition == Ok(Disposition::Paid);
+        self.going_back.extend(ruling.disposition.is_ok_and(Disposition::is_paid_back).then_some(id));
+        match ruling.disposition {
+            Ok(Disposition::Duplicate) => self.count("duplicates"),
+            Ok(Disposition::GivenUp) => self.count("payments for what was given up"),
+            _ => {}
+        }
+        let had_gone_back = ledger.pay_backs(id).any(|(_, it)| it.confirmed_at + STALENESS < asked_at);
+        self.require(
+            !had_gone_back || ruling.returned != Some(Amount(0)),
+            "rule 4: a till overlooks a pay-back",
+        );
+    }
+
+    pub fn conclude(mut self, ledger: &Ledger) -> Result<Run, Violation> {
+        let takings = ledger.takings();
+        let is_kept = |it: &Entry| {
+            is_right(it) && ledger.pay_backs(it.id).all(|(number, _)| number != PayBack::AUTOMATIC)
+        };
+        self.require(
+            !self.is_delivered || takings.iter().any(is_kept),
+            "rule 1: the shop delivered, and kept nothing",
+        );
+        self.require(
+            self.going_back.iter().all(|&id| ledger.left(id).0 == 0),
+            "rule 2: what was to go back has stayed",
+        );
+        let left = Vec::from_iter(takings.into_iter().filter(|it| ledger.left(it.id).0 > 0));
+        self.require(
+            left.len() <= self.is_delivered.into() && left.iter().all(is_right),
+            "the shop keeps too much",
+        );
+        let fingerprint =
+            ledger.entries.iter().fold(0, |all: u64, it| all.rotate_left(7) ^ it.confirmed_at.0);
+        match self.broken {
+            Some(detail) => Err(Violation { promise: Promise::SaleEnds, detail }),
+            None => Ok(Run { fingerprint, counts: self.counts }),
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! A till around the real [`Order`]. Anything may happen between a question and its answer, and between the steps of giving up.
+
+use std::time::Duration;
+
+use tallyline_protocol::{Fit, GiveUpStep, PayBack, PaymentRequest, Terms, Timestamp};
+use tallyline_wallet::sale::{Debt, Sight};
+use tallyline_wallet::{Findings, Learned, Opener, Order, RequestState};
+
+use super::ledger::Entry;
+use super::{SECRET, Town};
+use crate::dice::Dice;
+
+#[derive(Clone, Default)]
+struct Disk {
+    order: Order,
+    requests: Vec<PaymentRequest>,
+    takings: Vec<Entry>,
+}
+
+struct Answer {
+    request: PaymentRequest,
+    asked_at: Timestamp,
+    findings: Findings,
+}
+
+/// A mark that the till has signed.
+#[derive(Clone, Copy)]
+struct Mark {
+    request: PaymentRequest,
+    step: GiveUpStep,
+    entry: Entry,
+}
+
+pub(super) struct Till {
+    has_key: bool,
+    opener: Opener,
+    /// Changes whenever the disk forgets something.
+    memory: u64,
+    disk: Disk,
+    backup: Disk,
+    answer: Option<Answer>,
+    mark: Option<Mark>,
+}
+
+fn fit(terms: &Terms) -> Fit {
+    Fit::of(&SECRET, &terms.payee, terms)
+}
+
+impl Till {
+    pub fn new(has_key: bool, dice: &mut Dice) -> Self {
+        let opener = Opener { folder: dice.seed().into(), run: dice.seed().into() };
+        let (disk, backup) = Default::default();
+        Self { has_key, opener, memory: dice.seed(), disk, backup, answer: None, mark: None }
+    }
+
+    /// Another till, on a copy of this one's folder.
+    pub fn copy(&self, dice: &mut Dice) -> Self {
+        Self { disk: self.disk.clone(), ..Self::new(self.has_key, dice) }
+    }
+
+    pub fn step(&mut self, town: &mut Town) {
+        match town.dice.roll(0..=99) {
+            0..8 => self.open(town),
+            8..25 => {
+                town.dice.shuffled(town.ledger.takings()).into_iter().take(1).for_each(|it| self.take(it))
+            }
+            25..50 if !self.disk.requests.is_empty() => self.ask(town.dice.pick(&self.disk.requests), town),
+            50..85 => self.hear(town, true),
+            85..95 => self.report(town, Sight::Partial, town.ledger.now),
+            95..97 => self.backup = self.disk.clone(),
+            97.. => self.restart(town),
+            _ => {}
+        }
+    }
+
+    /// Perhaps on a disk that was rolled back in place, or with no orders.
+    fn restart(&mut self, town: &mut Town) {
+        (self.opener.run, self.answer, self.mark) = (town.dice.seed().into(), None, None);
+        match town.dice.roll(0..=5) {
+            0 | 1 => self.disk = self.backup.clone(),
+            2 => (self.disk, self.opener.folder) = (Disk::default(), town.dice.seed().into()),
+            _ => return,
+        }
+        self.memory = town.dice.seed();
+        town.judge.count("disks that went back");
+    }
+
+    fn open(&mut self, town: &mut Town) {
+        let (request, opener) = match (self.disk.requests.is_empty(), town.dice.roll(0..=19)) {
+            (_, 0 | 1) if !town.requests.is_empty() => (town.dice.pick(&town.requests), None),
+            (true, _) | (_, 2) => (town.new_request(self.has_key), Some(self.opener)),
+            _ => return,
+        };
+        self.disk.order.open(&request, opener).expect("there is one price");
+        self.disk.requests.push(request);
+        town.requests.push(request);
+    }
+
+    fn take(&mut self, entry: Entry) {
+        let Entry { id, terms, confirmed_at } = entry;
+        if self.disk.takings.iter().all(|it| it.id != id) {
+            self.disk.order.handle_payment(id, &terms, fit(&terms), confirmed_at, self.opener.run);
+            self.disk.takings.push(entry);
+        }
+    }
+
+    fn ask(&mut self, request: PaymentRequest, town: &mut Town) {
+        let asked_at = town.ledger.now;
+        let over = Some(&request).filter(|it| asked_at >= it.expires_at);
+        let findings = town.ledger.ask(over, self.disk.order.in_doubt(self.opener.run), &mut town.dice);
+        self.answer = Some(Answer { request, asked_at, findings });
+    }
+
+    fn hear(&mut self, town: &mut Town, may_give_up: bool) {
+        let Some(Answer { request, asked_at, findings }) = self.answer.take() else { return };
+        findings.teach(&mut self.disk.order, &request, self.opener.run, fit);
+        let learned = findings.conclude(&self.disk.order, &request, asked_at);
+        town.judge.told_state(self.memory, &request, learned.verdict.state, &town.ledger);
+        self.report(town, learned.sight, asked_at);
+        if may_give_up {
+            self.give_up(request, &learned, town);
+        }
+    }
+
+    fn give_up(&mut self, request: PaymentRequest, learned: &Learned, town: &mut Town) {
+        let (now, folder) = (town.ledger.now, self.has_key.then_some(self.opener.folder));
+        let (step, deadline) = match self.mark {
+            Some(mark) if mark.request != request || mark.entry.confirmed_at > now => return,
+            Some(Mark { step: GiveUpStep::Decision, .. }) => {
+                self.mark = None;
+                return self.disk.order.handle_given_up(&request.reference);
+            }
+            Some(Mark { entry, .. }) if learned.allows_giving_up(entry.confirmed_at) => {
+                (GiveUpStep::Decision, entry.terms.deadline)
+            }
+            Some(_) => return self.mark = self.mark.filter(|it| now < it.entry.terms.deadline),
+            None if town.dice.percent(15)
+                && learned.allows_giving_up(Timestamp::ZERO)
+                && self.disk.order.begin_giving_up(&request.reference, folder) =>
+            {
+                (GiveUpStep::Notice, now + Duration::from_secs(10))
+            }
+            None => return,
+        };
+        let entry = town.ledger.mark(step.mark(&request.reference), deadline, &mut town.dice);
+        self.mark = entry.map(|entry| Mark { request, step, entry });
+    }
+
+    /// Tells the shop all that it would be told now, and perhaps pays back what is owed.
+    fn report(&self, town: &mut Town, sight: Sight, asked_at: Timestamp) {
+        for request in &self.disk.requests {
+            town.judge.told_state(self.memory, request, self.disk.order.state(request), &town.ledger);
+        }
+        for entry in &self.disk.takings {
+            let ruling = self.disk.order.ruling(entry.id, &entry.terms, fit(&entry.terms), sight);
+            town.judge.told_ruling(entry.id, ruling, asked_at, &town.ledger);
+            let is_owed = match ruling.debt {
+                Debt::Nothing | Debt::Unknown => false,
+                Debt::All => true,
+                Debt::WhileKept(other) => town.ledger.left(other).0 > 0,
+            };
+            if is_owed && self.has_key && (sight == Sight::Whole || town.dice.percent(30)) {
+                town.ledger.pay_back(entry, PayBack::AUTOMATIC, None, &mut town.dice);
+            }
+        }
+    }
+
+    pub fn catch_up(&mut self, town: &mut Town) {
+        town.ledger.takings().into_iter().for_each(|it| self.take(it));
+        for request in town.requests.clone() {
+            self.disk.order.open(&request, None).expect("there is one price");
+            self.ask(request, town);
+            self.hear(town, false);
+        }
+    }
+
+    pub fn check_finished(&self, town: &mut Town) {
+        let Disk { order, takings, .. } = &self.disk;
+        let is_known =
+            |it: &Entry| order.ruling(it.id, &it.terms, fit(&it.terms), Sight::Whole).disposition.is_ok();
+        let has_ended = |request| order.state(request) != RequestState::Open;
+        town.judge.require(town.requests.iter().all(has_ended), "a request never ends");
+        town.judge.require(takings.iter().all(is_known), "a payment is never judged");
+    }
+}

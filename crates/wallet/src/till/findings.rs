@@ -1,0 +1,124 @@
+//! What the archives have shown of an order, and what a till may conclude from that. No I/O and no clock.
+
+use std::time::Duration;
+
+use tallyline_protocol::{Fit, GiveUpStep, PaymentId, PaymentRequest, Reference, Terms, Timestamp};
+
+use super::order::{Order, Returned};
+use super::sale::{GivingUp, Lifetime, RequestState, Sight, Verdict};
+
+/// What a till says has gone back may be this old. So it does not ask about a payment that is younger, and a sale takes no second
+/// round trip.
+pub(super) const FRESH: Duration = Duration::from_secs(2);
+
+/// The archives' answers to one question.
+#[derive(Clone, Debug, Default)]
+pub struct Findings {
+    /// Verified right payments, pay-backs and marks, the earliest first, each with the time at which it had all its votes.
+    pub shown: Vec<(PaymentId, Terms, Timestamp)>,
+    /// Whether any archive has answered in full.
+    pub is_heard: bool,
+    /// Present if enough have.
+    pub reach: Option<Reach>,
+    /// The requests whose marks were searched for.
+    pub searched: Vec<Reference>,
+    /// Whether a majority has signed that the request has expired.
+    pub has_expired: bool,
+}
+
+/// How far every archive of a majority has come.
+#[derive(Clone, Copy, Debug)]
+pub struct Reach {
+    /// They have listed the payments and pay-backs from before this time.
+    pub payments: Timestamp,
+    /// The same for the marks.
+    pub marks: Timestamp,
+    /// If false, most archives have lost history that matters, and these are the answers of all.
+    pub is_whole: bool,
+}
+
+/// What an order comes to, once it has taken in some [`Findings`].
+#[derive(Clone, Debug)]
+pub struct Learned {
+    /// Of the request that was asked about.
+    pub verdict: Verdict,
+    /// How well its pay-backs are known.
+    pub sight: Sight,
+    /// The order has every payment from before this time, which is within the request's life.
+    pub listed_to: Option<Timestamp>,
+}
+
+impl Learned {
+    /// Whether the till may take the next step in giving the request up, if its last had a receipt at this time.
+    pub fn allows_giving_up(&self, since: Timestamp) -> bool {
+        self.verdict.state == RequestState::Open && !self.verdict.is_claimed && self.listed_to > Some(since)
+    }
+}
+
+impl Findings {
+    fn listed_to(&self) -> Option<Timestamp> {
+        self.reach.filter(|it| it.is_whole).map(|it| it.payments)
+    }
+
+    /// How well they show the pay-backs to a till that asked at this time.
+    pub fn sight(&self, asked_at: Timestamp) -> Sight {
+        match self.listed_to() {
+            Some(time) if asked_at.since(time) < FRESH => Sight::Whole,
+            _ if self.is_heard => Sight::Partial,
+            _ => Sight::Disk,
+        }
+    }
+
+    /// Adds them to the order of `request`, in this `run` of the till.
+    pub fn teach(&self, order: &mut Order, request: &PaymentRequest, run: u128, fit: impl Fn(&Terms) -> Fit) {
+        for (id, terms, held_at) in self.shown.iter().filter(|(_, terms, _)| !terms.is_self_payment()) {
+            match Returned::of(*id, terms) {
+                Some(returned) => order.handle_return(returned),
+                None => order.handle_payment(*id, terms, fit(terms), *held_at, run),
+            }
+        }
+        for reference in &self.searched {
+            if !self.deadlines(GiveUpStep::Decision, reference).is_empty() {
+                order.handle_given_up(reference);
+            }
+        }
+        let paid_at = order.paid_at();
+        order.rule_out(run, |reference| self.may_be_decided(reference, paid_at));
+        if self.reach.is_some() {
+            order.handle_history(&Vec::from_iter(self.shown.iter().map(|&(id, terms, _)| (id, terms))));
+        }
+        let PaymentRequest { reference, expires_at, .. } = request;
+        let may_be_given_up =
+            order.in_doubt(run).contains(reference) && self.may_be_decided(reference, *expires_at);
+        if self.has_expired && !may_be_given_up {
+            order.handle_expired(request);
+        }
+    }
+
+    /// What the order comes to, once it has been [taught](Self::teach).
+    pub fn conclude(&self, order: &Order, request: &PaymentRequest, asked_at: Timestamp) -> Learned {
+        let lifetime = match self.reach.filter(|it| it.payments > request.expires_at) {
+            Some(Reach { is_whole: true, .. }) => Lifetime::Listed,
+            Some(_) => Lifetime::Lost,
+            None => Lifetime::Unseen,
+        };
+        let sight = self.sight(asked_at);
+        // Past its expiry, a request is left to expire, since another till may have called it so.
+        let listed_to = self.listed_to().filter(|_| lifetime == Lifetime::Unseen);
+        Learned { verdict: order.verdict(request, lifetime, sight), sight, listed_to }
+    }
+
+    /// Whether a request that was paid or expired at `time` may yet turn out to be given up.
+    fn may_be_decided(&self, reference: &Reference, time: Timestamp) -> bool {
+        let notices = self.deadlines(GiveUpStep::Notice, reference);
+        let reach = self.reach.filter(|_| self.searched.contains(reference));
+        !reach.is_some_and(|it| GivingUp::is_ruled_out(time, &notices, it.marks))
+    }
+
+    fn deadlines(&self, step: GiveUpStep, request: &Reference) -> Vec<Timestamp> {
+        let mark = step.mark(request);
+        let marks =
+            self.shown.iter().filter(|(_, terms, _)| terms.is_self_payment() && terms.reference == mark);
+        marks.map(|(_, terms, _)| terms.deadline).collect()
+    }
+}

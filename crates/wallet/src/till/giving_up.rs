@@ -1,0 +1,65 @@
+//! Giving a request up, so that every till finds that before it calls the request paid.
+//!
+//! The till puts a notice in the log, and then looks for payments. If there is none, it puts its decision there, by the notice's
+//! deadline. Any other till has a payment first, and then looks for notices. So at least one of the two sees the other.
+
+use std::time::Duration;
+
+use tallyline_protocol::{GiveUpStep, PaymentRequest, Reference, Timestamp};
+use tallyline_service::{Clock, SystemClock};
+use tokio::time::timeout;
+
+use super::requests::key;
+use super::{Order, RequestState, Requests};
+use crate::Error;
+use crate::inquiry::PATIENCE;
+
+/// How long a notice lasts. A payment that overtakes the decision waits so long at every till.
+const NOTICE: Duration = Duration::from_secs(10);
+
+impl Requests {
+    /// Gives up a request at every till of the account, and returns [`RequestState::GivenUp`]. If it has ended otherwise, it
+    /// returns how.
+    ///
+    /// It must have been [opened for that](Self::open_revocable) in this very folder, or this fails with [`Error::NotRevocable`].
+    /// After [`Error::MayBePaid`] it may end either way, so ask again.
+    pub async fn give_up(&self, reference: Reference) -> Result<RequestState, Error> {
+        let (request, order) = self.read(reference).await?;
+        if order.state(&request) != RequestState::Open {
+            return Ok(order.state(&request));
+        }
+        let before = self.learn(request, true, Timestamp::ZERO, PATIENCE).await?;
+        if before.verdict.state != RequestState::Open {
+            return Ok(before.verdict.state);
+        }
+        let folder = self.files.orders.identity().filter(|_| self.wallet.open.get().is_some());
+        let begin = move |order: &mut Order| {
+            order.begin_giving_up(&reference, folder).then_some(()).ok_or(Error::NotRevocable)
+        };
+        if !before.verdict.is_claimed {
+            self.files.orders.update(&key(&reference)?, begin).await?;
+        }
+        if !before.allows_giving_up(Timestamp::ZERO) {
+            return Err(Error::MayBePaid);
+        }
+        let deadline = SystemClock.now().max(before.listed_to.unwrap_or_default()) + NOTICE;
+        timeout(NOTICE, self.decide(request, deadline)).await.unwrap_or(Err(Error::MayBePaid))?;
+        let done = move |order: &mut Order| {
+            order.handle_given_up(&reference);
+            Ok(())
+        };
+        Ok(self.files.orders.update(&key(&reference)?, done).await?.state(&request))
+    }
+
+    async fn decide(&self, request: PaymentRequest, deadline: Timestamp) -> Result<(), Error> {
+        let sign = |step: GiveUpStep| {
+            let mark = step.mark(&request.reference);
+            self.wallet.with(move |wallet| async move { wallet.put_in_log(mark, deadline).await })
+        };
+        let noticed_at = super::order::held_at(self.inquirer.network(), &sign(GiveUpStep::Notice).await?);
+        if !self.learn(request, false, noticed_at, PATIENCE).await?.allows_giving_up(noticed_at) {
+            return Err(Error::MayBePaid);
+        }
+        sign(GiveUpStep::Decision).await.map(drop)
+    }
+}

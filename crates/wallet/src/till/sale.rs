@@ -1,0 +1,281 @@
+//! The one judgement of a sale: how its request stands, what each payment is, and what is owed back. No I/O and no clock.
+//!
+//! With any number of tills, restarts and old copies:
+//!
+//! 1. If any till calls a sale paid, the shop keeps one payment for it, unless the merchant refunds that.
+//! 2. A payment that a till says goes back does go back, once.
+//! 3. A request's ending never changes.
+//! 4. "Nothing returned" is said only when it is known.
+//!
+//! So each answer rests on a fact that every till can find, and is "not known yet" without it. Only one thing depends on the order
+//! of arrival: which of two right payments a till calls the sale while the shop still has both. Neither is a duplicate until one
+//! has gone back, and the wallet returns one only while it has the other. See journal/wallets/one-judgement-of-a-sale.md.
+
+use serde::{Deserialize, Serialize};
+use tallyline_protocol::{Amount, Fit, PaymentId, Timestamp};
+
+/// Where a payment request stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RequestState {
+    /// The request can still be paid, or the archives have yet to show how it ended.
+    Open,
+    /// The money came, by this payment. That stays true if it is refunded. An order that was paid twice names the payment
+    /// that the shop keeps, as far as the till knows.
+    Paid(PaymentId),
+    /// A majority of the archives have signed that no payment for this request can be confirmed.
+    Expired,
+    /// The merchant gave the request up before it was paid. Any payment for it goes back.
+    GivenUp,
+    /// It can no longer be paid, and most archives have lost the history that would show whether it was. A payer's receipt
+    /// still pays it.
+    Unknown,
+}
+
+/// What a payment is to a till.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Disposition {
+    /// It names no request, and the bank does not pay it back.
+    Unrequested,
+    /// It is not known yet whether the shop keeps it. Deliver nothing for it, and ask again later. Either it names no request,
+    /// and the bank has not ruled out that it came before the account was opened; or its order has an earlier payment, and neither
+    /// has gone back yet; or too few archives answer, for which [`Takings`](super::Takings) waits instead.
+    Doubtful,
+    /// It pays the order that it names. Deliver once for each label.
+    Paid,
+    /// Its dates do not fit its request: its payer let it live past the expiry.
+    Late,
+    /// Its order was paid by another.
+    Duplicate,
+    /// Its request was for another amount.
+    WrongAmount,
+    /// Its request had been given up.
+    GivenUp,
+}
+
+impl Disposition {
+    /// Whether the till pays such a payment back.
+    pub fn is_paid_back(self) -> bool {
+        matches!(self, Self::Late | Self::Duplicate | Self::WrongAmount | Self::GivenUp)
+    }
+}
+
+/// Whether a request is given up. Only `Possible` ever changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum GivingUp {
+    /// Some till may have given it up, or may yet.
+    Possible,
+    /// None has, and none can.
+    RuledOut,
+    /// The shop's decision has a receipt.
+    Done,
+}
+
+impl GivingUp {
+    /// Whether a request that was paid or expired at `ended_at`, and for which the archives show no decision, can never have one. They have `caught_up_to` a time, and
+    /// show notices with these deadlines.
+    ///
+    /// A notice that they lack is later than that, so whoever gave it finds the payment or the expiry, and decides nothing.
+    pub fn is_ruled_out(ended_at: Timestamp, notices: &[Timestamp], caught_up_to: Timestamp) -> bool {
+        notices.iter().chain([&ended_at]).all(|&time| time < caught_up_to)
+    }
+}
+
+/// How well a till knows a sale's pay-backs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Sight {
+    /// By its disk alone, which may be an old copy.
+    #[default]
+    Disk,
+    /// An archive has listed them, or the till has been running since before the payment.
+    Partial,
+    /// A majority of the archives, up to date and with no hole there, has listed them. Or the payment has only just been made.
+    Whole,
+}
+
+impl Sight {
+    /// What a till says has gone back, given the sum that it knows of.
+    pub fn vouches_for(self, returned: Amount) -> Option<Amount> {
+        Some(returned).filter(|it| self == Self::Whole || it.0 > 0)
+    }
+}
+
+/// What the archives have shown of a request's whole lifetime.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Lifetime {
+    /// Not all of it yet.
+    #[default]
+    Unseen,
+    /// A majority has listed every payment in it.
+    Listed,
+    /// A majority has signed that nothing paid the request, and the till then knew of nothing that paid its order.
+    Unpaid,
+    /// All have passed it, and most have lost a part.
+    Lost,
+}
+
+/// The request that is asked about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[allow(missing_docs, reason = "the types say it")]
+pub struct Asked {
+    pub expires_at: Timestamp,
+    pub giving_up: GivingUp,
+    pub lifetime: Lifetime,
+}
+
+/// A payment whose receipt the till has verified.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub struct Received {
+    /// Its id.
+    pub id: PaymentId,
+    /// Its own date.
+    pub issued_at: Timestamp,
+    /// How it stands to the request that it names.
+    pub fit: Fit,
+    /// Whether that is the request that is asked about, and not another of the same sale.
+    pub names_asked: bool,
+    /// Of the request that it names.
+    pub giving_up: GivingUp,
+    /// The sum of the pay-backs of it that the till has verified.
+    pub returned: Amount,
+    /// Whether one of those was made unasked.
+    pub was_turned_down: bool,
+}
+
+/// All that a till knows of one label and amount.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct Sale {
+    /// The amount of each payment.
+    pub amount: Amount,
+    /// The request whose state is wanted, if any.
+    pub asked: Option<Asked>,
+    /// In the order in which the till heard of them.
+    pub payments: Vec<Received>,
+    /// The payment that ended the sale under format 1, which no other can replace.
+    pub fixed: Option<PaymentId>,
+    /// How complete the payments' `returned` are.
+    pub sight: Sight,
+}
+
+/// Why it is not known yet what a payment is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Awaits {
+    /// The archives must be asked.
+    Archives,
+    /// The shop has two payments for one sale, and a till with the key has yet to return one.
+    PayBack,
+}
+
+/// Whether a till with the key is to pay a payment back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Debt {
+    /// It stays.
+    Nothing,
+    /// All that is left of it goes back.
+    All,
+    /// The same, but only if this other payment has not gone back in full when the wallet signs.
+    WhileKept(PaymentId),
+    /// Ask the archives first.
+    Unknown,
+}
+
+/// What one payment is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ruling {
+    /// What to tell the shop.
+    pub disposition: Result<Disposition, Awaits>,
+    /// What to do with the money.
+    pub debt: Debt,
+    /// How much has gone back, unless none is known to have and some may have.
+    pub returned: Option<Amount>,
+}
+
+/// What [`Sale::judge`] finds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Verdict {
+    /// Of the request that is asked about.
+    pub state: RequestState,
+    /// Whether a payment stands in the way of giving it up, though perhaps not one that is known to pay it.
+    pub is_claimed: bool,
+    /// One for each payment.
+    pub rulings: Vec<Ruling>,
+}
+
+impl Received {
+    fn may_pay(&self) -> bool {
+        self.fit == Fit::Right && self.giving_up != GivingUp::Done
+    }
+
+    /// A payment for another request of the sale pays this one too, unless it was issued after this had expired.
+    pub(super) fn claims(&self, asked: &Asked) -> bool {
+        self.may_pay() && (self.names_asked || self.issued_at <= asked.expires_at)
+    }
+}
+
+impl Sale {
+    /// Judges it.
+    pub fn judge(&self) -> Verdict {
+        let kept = self.kept();
+        Verdict {
+            state: self.asked.map_or(RequestState::Open, |asked| self.state(&asked, kept)),
+            is_claimed: self.asked.is_some_and(|asked| self.payments.iter().any(|it| it.claims(&asked))),
+            rulings: self.payments.iter().map(|payment| self.ruling(payment, kept)).collect(),
+        }
+    }
+
+    /// The first right payment that has not gone back in full, or else the first that the merchant chose to refund.
+    fn kept(&self) -> Result<Option<PaymentId>, Awaits> {
+        let candidates = self.payments.iter().filter(|it| it.may_pay() && !it.was_turned_down);
+        match candidates.min_by_key(|it| it.returned >= self.amount) {
+            _ if self.fixed.is_some() => Ok(self.fixed),
+            Some(first) if first.giving_up == GivingUp::Possible => Err(Awaits::Archives),
+            first => Ok(first.map(|it| it.id)),
+        }
+    }
+
+    fn state(&self, asked: &Asked, kept: Result<Option<PaymentId>, Awaits>) -> RequestState {
+        let claims = || self.payments.iter().filter(|it| it.claims(asked));
+        let is_paid = asked.giving_up == GivingUp::RuledOut
+            && (self.fixed.is_some() || claims().any(|it| it.giving_up == GivingUp::RuledOut));
+        let is_named = claims().any(|it| it.names_asked);
+        match (kept, asked.lifetime) {
+            _ if asked.giving_up == GivingUp::Done => RequestState::GivenUp,
+            (_, Lifetime::Unpaid) if !is_named => RequestState::Expired,
+            (Ok(Some(id)), _) if is_paid => RequestState::Paid(id),
+            // Every right payment went back unasked, so a till that left no decision in the log gave it up.
+            (Ok(None), Lifetime::Listed) if is_named && self.sight == Sight::Whole => RequestState::GivenUp,
+            (Ok(_), Lifetime::Lost) => RequestState::Unknown,
+            _ => RequestState::Open,
+        }
+    }
+
+    fn ruling(&self, payment: &Received, kept: Result<Option<PaymentId>, Awaits>) -> Ruling {
+        let back = |disposition| (Ok(disposition), Debt::All);
+        let (disposition, debt) = match (payment.fit, payment.giving_up, kept) {
+            (Fit::WrongDates, ..) => back(Disposition::Late),
+            (Fit::WrongAmount, ..) => back(Disposition::WrongAmount),
+            // This till has lost a request of format 1. The pay-back shows that some till held it, and turned the payment down.
+            (Fit::Unrelated, ..) if payment.was_turned_down => back(Disposition::WrongAmount),
+            (Fit::Unrelated, ..) => (Ok(Disposition::Unrequested), Debt::Nothing),
+            (_, GivingUp::Done, _) => back(Disposition::GivenUp),
+            (_, GivingUp::Possible, _) => (Err(Awaits::Archives), Debt::Unknown),
+            _ if payment.was_turned_down => back(Disposition::Duplicate),
+            (.., Err(_) | Ok(None)) => (Err(Awaits::Archives), Debt::Unknown),
+            // An old disk may have forgotten that this one went back as a duplicate.
+            (.., Ok(Some(id))) if id == payment.id => (
+                (self.sight > Sight::Disk).then_some(Disposition::Paid).ok_or(Awaits::Archives),
+                Debt::Nothing,
+            ),
+            _ if self.fixed.is_some() => back(Disposition::Duplicate),
+            _ if payment.returned >= self.amount => (Ok(Disposition::Duplicate), Debt::Nothing),
+            (.., Ok(Some(id))) => (Err(Awaits::PayBack), Debt::WhileKept(id)),
+        };
+        Ruling { disposition, debt, returned: self.sight.vouches_for(payment.returned) }
+    }
+}

@@ -1,0 +1,228 @@
+//! Learning how a request stands.
+
+use std::time::Duration;
+
+use tallyline_link::Backoff;
+use tallyline_protocol::{Amount, MAX_LIFETIME, PaymentRequest, Reference, RequestReference, Timestamp};
+use tallyline_service::{Clock, SystemClock};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::archives::{Holdup, Question};
+use super::requests::key;
+use super::sale::{Lifetime, Sight};
+use super::{Findings, Learned, Order, RequestState, Requests, secrets};
+use crate::inquiry::PATIENCE;
+use crate::retry::PROMISED;
+use crate::{Error, POLL};
+
+/// How a request stands, by the archives' answers of this moment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Standing {
+    /// Where it stands.
+    pub state: RequestState,
+    /// How much of the payment that paid it has gone back, or `None` if too few archives answered to tell.
+    pub returned: Option<Amount>,
+    /// Why an open request may have ended without the till knowing.
+    pub holdup: Option<Holdup>,
+}
+
+impl Requests {
+    /// Where a request stands by what the till has heard so far. It asks nobody.
+    pub async fn known_state(&self, reference: Reference) -> Result<RequestState, Error> {
+        self.read(reference).await.map(|(request, order)| order.state(&request))
+    }
+
+    /// Where a request stands now. This asks the archives, so it needs no till to be running.
+    pub async fn state(&self, reference: Reference) -> Result<RequestState, Error> {
+        Ok(self.standing(reference).await?.state)
+    }
+
+    /// The same, with what has gone back, and whether the till may be behind.
+    pub async fn standing(&self, reference: Reference) -> Result<Standing, Error> {
+        self.ask(reference, PATIENCE).await
+    }
+
+    /// The standing of a request that has just had this [outcome](Self::outcome).
+    pub async fn standing_after(&self, reference: Reference, state: RequestState) -> Result<Standing, Error> {
+        let RequestState::Paid(_) = state else {
+            return Ok(Standing { state, returned: Some(Amount(0)), holdup: None });
+        };
+        let now = self.standing(reference).await?;
+        Ok(if matches!(now.state, RequestState::Paid(_)) {
+            now
+        } else {
+            Standing { state, returned: None, holdup: None }
+        })
+    }
+
+    /// What kept a request from ending when this till last tried. Each new reason is also logged as a warning.
+    pub fn holdup(&self, reference: Reference) -> Option<Holdup> {
+        self.holdups.lock().get(reference.as_bytes()).copied()
+    }
+
+    /// Waits until a request is no longer open. Before its expiry, only a running till brings news of a payment.
+    pub async fn outcome(&self, reference: Reference) -> Result<RequestState, Error> {
+        let (request, order) = self.read(reference).await?;
+        let mut state = order.state(&request);
+        let from_the_till = async {
+            while state == RequestState::Open {
+                let _or_another_process_runs_the_till = timeout(POLL, self.taken.notified()).await;
+                state = self.known_state(reference).await?;
+            }
+            Ok(state)
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = from_the_till => outcome,
+            outcome = self.ask_until_ended(&request) => outcome,
+        };
+        self.holdups.lock().remove(reference.as_bytes());
+        outcome
+    }
+
+    async fn ask_until_ended(&self, request: &PaymentRequest) -> Result<RequestState, Error> {
+        let (mut backoff, mut patience) = (Backoff::new(), PATIENCE);
+        loop {
+            let asked_at = Instant::now();
+            match self.ask(request.reference, patience).await?.state {
+                RequestState::Open => {}
+                outcome => return Ok(outcome),
+            }
+            // Wait twice as long next time, so that slow archives cannot keep a request open for good.
+            if asked_at.elapsed() >= patience {
+                patience *= 2;
+            }
+            backoff.wait().await;
+            while !is_due(&self.read(request.reference).await?.1, request) {
+                sleep(POLL).await;
+            }
+        }
+    }
+
+    async fn ask(&self, reference: Reference, patience: Duration) -> Result<Standing, Error> {
+        let (request, order) = self.read(reference).await?;
+        let is_due = order.state(&request) == RequestState::Open && is_due(&order, &request);
+        // Otherwise wait only briefly: there is nearly always no news, and a customer is waiting.
+        let patience = if is_due { patience } else { PROMISED };
+        let (order, learned, holdup) =
+            self.consult(&key(&reference)?, request, true, Timestamp::ZERO, patience).await?;
+        let (state, is_whole) = (learned.verdict.state, learned.sight == Sight::Whole);
+        let holdup = holdup
+            .or((!is_whole).then_some(Holdup::Archives))
+            .or(learned.verdict.is_claimed.then_some(Holdup::GivingUp))
+            .filter(|_| state == RequestState::Open);
+        self.report(reference, holdup.filter(|_| is_due));
+        let returned = match state {
+            RequestState::Paid(id) => learned.sight.vouches_for(order.returned(id)),
+            _ => Some(Amount(0)),
+        };
+        Ok(Standing { state, returned, holdup })
+    }
+
+    /// [`Self::consult`], for a request of this till's.
+    pub(super) async fn learn(
+        &self,
+        request: PaymentRequest,
+        may_end: bool,
+        beyond: Timestamp,
+        patience: Duration,
+    ) -> Result<Learned, Error> {
+        Ok(self.consult(&key(&request.reference)?, request, may_end, beyond, patience).await?.1)
+    }
+
+    /// Puts a [`Question`] to the archives, and saves what they show in the order with this key. If the request `may_end` and its
+    /// time is up, they are asked to sign that. It also returns why too few have answered, if so.
+    pub(super) async fn consult(
+        &self,
+        key: &str,
+        request: PaymentRequest,
+        may_end: bool,
+        beyond: Timestamp,
+        patience: Duration,
+    ) -> Result<(Order, Learned, Option<Holdup>), Error> {
+        let (secrets, run) = (self.secrets().await?, self.run);
+        let mut order = self.files.orders.read(key).await?;
+        loop {
+            let (asked_at, before) =
+                (SystemClock.now(), order.verdict(&request, Lifetime::Unseen, Sight::Disk));
+            let is_open = before.state == RequestState::Open && !before.is_claimed;
+            let is_over = may_end && is_open && asked_at >= request.expires_at;
+            let in_doubt = &order.in_doubt(run);
+            let question = Question {
+                request: &request,
+                order: &order,
+                secrets: &secrets,
+                in_doubt,
+                is_over,
+                beyond,
+                patience,
+            };
+            let (mut findings, mut holdup) = Box::pin(self.archives.ask(&question)).await;
+            if findings.has_expired && !Box::pin(self.mark_old_expiry(&order, &request, &findings)).await {
+                (findings.has_expired, holdup) = (false, Some(Holdup::Wallet));
+            }
+            let (taught, secrets) = (findings.clone(), secrets.clone());
+            let teach = move |order: &mut Order| {
+                taught.teach(order, &request, run, |terms| secrets::fit(&secrets, &request.payee, terms));
+                Ok(())
+            };
+            self.point_to(key, &order, &findings).await?;
+            order = self.files.orders.update(key, teach).await?;
+            let learned = findings.conclude(&order, &request, asked_at);
+            // A payment that is new changes the question.
+            let has_news = learned.verdict.rulings.len() > before.rulings.len();
+            if !has_news || (!is_over && order.in_doubt(run).is_empty()) {
+                return Ok((order, learned, holdup));
+            }
+        }
+    }
+
+    /// A reference of format 1 has no expiry. So before a till calls such a request expired, it puts that in the log for the tills
+    /// that lack the request. Returns false if it has yet to.
+    async fn mark_old_expiry(&self, order: &Order, request: &PaymentRequest, findings: &Findings) -> bool {
+        if order.old_expiry().is_none() {
+            return true;
+        }
+        let mut trial = order.clone();
+        findings.teach(&mut trial, request, self.run, |_| tallyline_protocol::Fit::Unrelated);
+        // Such a till may have taken a late payment for the sale already, and must go on saying so.
+        let is_named = findings.shown.iter().any(|(_, terms, _)| terms.reference == request.reference);
+        if is_named || trial.state(request) != RequestState::Expired {
+            return true;
+        }
+        let (mark, deadline) =
+            (RequestReference::old_expiry_mark(&request.reference), SystemClock.now() + MAX_LIFETIME);
+        let marking = self.wallet.with(move |wallet| async move { wallet.put_in_log(mark, deadline).await });
+        matches!(timeout(PATIENCE, marking).await, Ok(Ok(_) | Err(Error::NoWallet)))
+    }
+
+    /// Lets a payment with the order's reference of format 1 be judged by that order.
+    async fn point_to(&self, key: &str, order: &Order, findings: &Findings) -> Result<(), Error> {
+        let former =
+            order.former.filter(|it| findings.shown.iter().any(|(_, terms, _)| terms.reference == *it));
+        let Some(old_key) = former.as_ref().and_then(Order::key_of) else { return Ok(()) };
+        let stem = key.to_owned();
+        let point = move |old: &mut Order| {
+            old.annex.moved_to = Some(stem);
+            Ok(())
+        };
+        self.files.orders.update(&old_key, point).await.map(drop)
+    }
+
+    fn report(&self, reference: Reference, holdup: Option<Holdup>) {
+        let mut holdups = self.holdups.lock();
+        let Some(holdup) = holdup else {
+            holdups.remove(reference.as_bytes());
+            return;
+        };
+        if holdups.insert(reference.as_bytes().to_vec(), holdup) != Some(holdup) {
+            tracing::warn!("the request {reference:?} is still open: {holdup}");
+        }
+    }
+}
+
+/// Whether an open request waits only for the archives.
+fn is_due(order: &Order, request: &PaymentRequest) -> bool {
+    SystemClock.now() >= request.expires_at
+        || order.verdict(request, Lifetime::Unseen, Sight::Disk).is_claimed
+}

@@ -1,0 +1,129 @@
+//! Requests after a new key, and after orders or history are lost.
+
+use tallyline_wallet::Terminal;
+
+use super::*;
+
+impl Shop {
+    fn terminal(&self, folder: &Path, secret: [u8; 32]) -> Requests {
+        let requests = Requests::new(folder, self.network.clone(), self.sample.account(0));
+        requests.use_secret(secret).unwrap();
+        requests
+    }
+
+    fn orders(&self) -> std::path::PathBuf {
+        let database = files(self.folder.path()).into_iter().find(|it| it.ends_with("orders.sqlite"));
+        database.unwrap().parent().unwrap().to_owned()
+    }
+}
+
+#[tokio::test]
+async fn after_a_new_key_every_till_makes_the_same_requests_and_recognises_the_earlier_ones() {
+    let (shop, [lane, other]) = (Shop::new().await, [(); 2].map(|()| tempfile::tempdir().unwrap()));
+    let earlier = shop.terminal(shop.folder.path(), [7; 32]).open(PRICE, "cake", LONG).await.unwrap();
+    let (later, fresh) = (shop.open(LONG).await, shop.terminal(other.path(), shop.wallet.request_secret()));
+    assert_eq!(fresh.open_until(PRICE, "tea", later.expires_at, LONG).await.unwrap(), later);
+
+    shop.requests().terminal().await.unwrap().save(lane.path()).unwrap();
+    let terminal = Requests::new(&lane, shop.network.clone(), shop.sample.account(0));
+    terminal.use_terminal(&Terminal::load(lane.path()).unwrap().unwrap()).unwrap();
+    for till in [shop.requests(), terminal] {
+        for request in [earlier, later] {
+            let sale = shop.just_confirmed(shop.pay(1, &request, right));
+            assert_eq!(till.disposition(&sale).await.unwrap(), Disposition::Paid);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_terminal_that_is_made_again_ends_its_earlier_sales() {
+    let shop = Shop::new().await;
+    let request = shop.terminal(shop.folder.path(), [7; 32]).open(PRICE, "tea", LONG).await.unwrap();
+    let (sale, terminal) = (shop.pay(1, &request, right), shop.terminal(shop.folder.path(), [8; 32]));
+    shop.show(0..3, &[&sale]);
+    until(async || terminal.state(request.reference).await.unwrap() == paid_by(&sale)).await;
+}
+
+#[tokio::test]
+async fn nothing_is_acknowledged_into_orders_that_were_moved() {
+    let shop = Shop::new().await;
+    let requests = shop.requests();
+    requests.open(PRICE, "tea", LONG).await.unwrap();
+    std::fs::rename(shop.orders(), shop.folder.path().join("aside")).unwrap();
+    assert!(requests.open(PRICE, "cake", LONG).await.is_err());
+    shop.open(LONG).await;
+    assert!(requests.open(PRICE, "cake", LONG).await.is_err(), "another process has made them anew");
+}
+
+#[tokio::test]
+async fn a_till_that_has_lost_its_orders_keeps_one_of_two_payments_with_no_archive() {
+    let shop = Shop::new().await;
+    let first = shop.pay(1, &shop.open(LONG).await, right);
+    shop.take(&[&first]).await;
+    std::fs::rename(shop.orders(), shop.folder.path().join("aside")).unwrap();
+    shop.take(&[&shop.pay(2, &shop.open(LONG).await, right)]).await;
+    assert_eq!(shop.wallet.payments().unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn a_request_whose_history_is_lost_ends_as_unknown_once_every_archive_says_so() {
+    let shop = Shop::new().await;
+    let request = shop.open(Duration::ZERO).await;
+    let lose = |archives: std::ops::Range<usize>| {
+        shop.show(archives.clone(), &[]);
+        shop.archives[archives].iter().for_each(|it| it.lock().waits_for = Some(Awaited::History));
+    };
+    lose(0..2);
+    assert_eq!(shop.state(&request).await, RequestState::Open);
+    lose(2..3);
+    let outcome = timeout(PATIENCE, shop.requests().outcome(request.reference)).await.unwrap().unwrap();
+    assert_eq!(outcome, RequestState::Unknown);
+    let sale = shop.pay(1, &request, right);
+    shop.take(&[&sale]).await;
+    assert_eq!(shop.state(&request).await, paid_by(&sale));
+}
+
+#[tokio::test]
+async fn archives_that_lag_or_have_lost_history_do_not_show_that_nothing_went_back() {
+    let shop = Shop::new().await;
+    let request = shop.open(LONG).await;
+    let sale = shop.pay(1, &request, right);
+    let mut till = shop.till();
+    till.accept(&shop.file(&sale)).await.unwrap();
+    let returned = async || till.takings().after(0).unwrap().next().await.unwrap().returned;
+    for (lags, horizon) in [(true, None), (false, Some(request.expires_at))] {
+        shop.archives
+            .iter()
+            .for_each(|it| *it.lock() = Shown { is_up: true, lags, horizon, ..Shown::default() });
+        assert_eq!(returned().await, None);
+    }
+    shop.show(0..3, &[]);
+    until(async || returned().await == Some(Amount(0))).await;
+}
+
+/// Unless it is asked for one line alone, an archive mixes in the other, where old payments may lie higher than any refund.
+#[tokio::test]
+async fn a_till_with_a_backlog_finds_a_refund_below_the_payments_of_format_1() {
+    let shop = Shop::new().await;
+    let request = shop.open(LONG).await;
+    let sale = shop.pay(1, &request, right);
+    shop.wallet.receipt(shop.wallet.begin_refund(&sale, Default::default()).await.unwrap()).await.unwrap();
+    shop.show(0..3, &[]);
+    let mut till = shop.till();
+    till.accept(&shop.file(&sale)).await.unwrap();
+    for payer in 2..70 {
+        let tip = shop.pay(payer, &request, |terms| terms.reference = Reference::EMPTY);
+        till.accept(&shop.file(&tip)).await.unwrap();
+    }
+    assert_ne!(till.next().await.unwrap().returned, Some(Amount(0)));
+}
+
+#[tokio::test]
+async fn a_reader_that_begins_after_a_quick_refund_is_not_told_that_nothing_went_back() {
+    let shop = Shop::new().await;
+    let (mut till, request) = (shop.till(), shop.open(LONG).await);
+    let sale = shop.just_confirmed(shop.pay(1, &request, right));
+    till.accept(&shop.file(&sale)).await.unwrap();
+    shop.wallet.receipt(shop.wallet.begin_refund(&sale, Default::default()).await.unwrap()).await.unwrap();
+    assert_eq!(till.takings().after(0).unwrap().next().await.unwrap().returned, None);
+}
