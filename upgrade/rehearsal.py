@@ -223,7 +223,8 @@ class Rehearsal:
 
     def lose_disks(self) -> None:
         net, bank = self.net, self.net.of("bank")[:1]
-        shutil.copytree(net.folder / "mirrors/bank-0", net.folder / "backup")
+        # The file that notes the length is renamed with every write.
+        shutil.copytree(net.folder / "mirrors/bank-0", net.folder / "backup", ignore=shutil.ignore_patterns("*.owed"))
         self.lose(bank, "data/bank-0")
         self.lose(bank, "mirrors/bank-0")
         self.lose(bank, "data/bank-0/books")
