@@ -40,6 +40,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 
 - [Encoding format 2](endings/encoding-format-2.md) so that format 1 keeps its bytes.
 - [The upgrade](endings/upgrade.md): closing format 1, and what is read in place.
+- [An upgrade that does not guess](endings/upgrade-without-guesses.md): judging each old payment, and a rehearsal with 100,000 accounts.
 - Noes and later rounds in [validators](endings/validator.md), [gateways](endings/gateways-and-folders.md), [archives](endings/archives-as-proposers.md), [readers and audits](endings/readers-and-audits.md), and [banks](endings/the-banks-own-payments.md).
 - [A wallet as one state machine](endings/wallet.md), [a till with no keeps](endings/till.md), and [the SDK](endings/sdk.md).
 - [Simulating money](endings/simulating-money.md): one judge, and what it found in format 1.
