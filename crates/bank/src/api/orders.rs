@@ -73,6 +73,7 @@ impl From<Refused> for Problem {
             Refused::Conflict(Movement::Withdrawal, _) => conflict("withdrawal_conflict", Retry::No),
             Refused::TooLarge(_) => conflict("deposit_too_large", Retry::No),
             Refused::Insufficient(_) => conflict("insufficient_funds", Retry::Later),
+            Refused::OtherLines(_) => conflict("other_journal", Retry::No),
             Refused::Stale(_) => conflict("stale_generation", Retry::No),
         }
     }

@@ -26,6 +26,7 @@ use super::{Address, Api, lines};
 use crate::Error;
 use crate::books::Fact;
 use crate::statements::{Daybook, Extract};
+use crate::teller::Request;
 
 /// A period that has just ended is complete within about four seconds.
 const USUAL_WAIT_S: u32 = 10;
@@ -84,7 +85,7 @@ struct Statement {
 
 #[derive(Serialize, ToSchema)]
 struct StatementLine {
-    /// The payment's `timestamp`, unless a statement had been given for that time before the bank had the payment.
+    /// The payment's `timestamp`, unless that would change a statement that has been given.
     #[schema(value_type = u64)]
     booked_at: Timestamp,
     /// Whose balance changes.
@@ -113,7 +114,7 @@ struct Json {
     responses(
         (status = 200, description = "The statement",
             content((Statement = "application/json"), (String = "text/csv"), (String = "application/xml"))),
-        (status = "default", description = "`malformed`, `unauthorized`, `incomplete`, `catching_up` or `unreadable`",
+        (status = "default", description = "`malformed`, `unauthorized`, `incomplete`, `other_journal`, `catching_up` or `unreadable`",
             body = Problem, content_type = "application/problem+json"),
     )
 )]
@@ -130,7 +131,7 @@ pub async fn of_bank(State(api): State<Arc<Api>>, Query(which): Query<Which>) ->
     responses(
         (status = 200, description = "The statement",
             content((Statement = "application/json"), (String = "text/csv"), (String = "application/xml"))),
-        (status = "default", description = "`malformed`, `unauthorized`, `unknown_account`, `incomplete`, `catching_up` or `unreadable`",
+        (status = "default", description = "`malformed`, `unauthorized`, `unknown_account`, `incomplete`, `other_journal`, `catching_up` or `unreadable`",
             body = Problem, content_type = "application/problem+json"),
     )
 )]
@@ -172,11 +173,12 @@ async fn answer(api: Arc<Api>, account: Option<PublicKey>, which: Which) -> Resu
     Ok(([(CONTENT_TYPE, content_type)], body(api, heading, extract, layout)).into_response())
 }
 
+fn incomplete(why: &str) -> Problem {
+    let detail = format!("the period is not complete: {why}");
+    Problem::new(StatusCode::CONFLICT, "incomplete", Retry::Later, detail)
+}
+
 async fn wait_until_complete(api: &Api, period: &Range<Timestamp>, wait_s: u32) -> Result<(), Problem> {
-    let incomplete = |why: &str| {
-        let detail = format!("the period is not complete: {why}");
-        Problem::new(StatusCode::CONFLICT, "incomplete", Retry::Later, detail)
-    };
     let (due, mut coverage) = (due_in(wait_s), api.follower.coverage());
     if period.end.since(SystemClock.now()) > due.duration_since(tokio::time::Instant::now()) {
         let end = dates::iso(period.end);
@@ -228,25 +230,47 @@ impl Shelf {
         account: Option<PublicKey>,
         period: Range<Timestamp>,
     ) -> Result<Extract, Problem> {
-        let (mut shelved, end) = (self.daybook.clone().lock_owned().await, period.end);
-        let mut journal = None;
-        if shelved.as_ref().is_none_or(|daybook| daybook.booked_until() < end) {
-            api.bank.with(move |writer| writer.take([Fact::BookedUntil(end)])).await?;
-            journal = Some(api.bank.journal().await?);
-        }
-        let (bank, folder, shutdown) = (api.bank.clone(), self.folder.clone(), self.shutdown.clone());
-        let work = move || {
-            // Take the daybook off the shelf, so that after an error the next request opens it afresh.
-            let mut daybook = shelved.take();
-            if let Some(journal) = journal {
-                let open = daybook.take().map_or_else(|| Daybook::open(&folder, bank.index, &journal), Ok)?;
-                let is_old =
-                    |key: &_| bank.directory.standing(key).is_some_and(|it| it.paid_before.is_some());
-                daybook.insert(open).catch_up(&journal, is_old, &shutdown)?;
+        let mut shelved = self.daybook.clone().lock_owned().await;
+        let mut needs = if shelved.is_some() { Vec::new() } else { vec![Fact::BookedUntil(period.end)] };
+        loop {
+            let complete_until = api.follower.coverage().borrow().complete_until();
+            if matches!(needs[..], [Fact::BookedUntil(time)] if time > complete_until) {
+                return Err(incomplete("the bank has not yet read the archives up to its last statement"));
             }
-            shelved.insert(daybook.expect("it was open, or has been opened")).extract(account, &period)
+            let mut journal = None;
+            if !needs.is_empty() {
+                api.bank.with(move |writer| writer.take(needs)).await?;
+                journal = Some(api.bank.journal().await?);
+            }
+            let (bank, folder, shutdown) = (api.bank.clone(), self.folder.clone(), self.shutdown.clone());
+            let work = move || {
+                // Take the daybook off the shelf, so that after an error the next request opens it afresh.
+                let mut daybook = shelved.take();
+                if let Some(journal) = journal {
+                    let open =
+                        daybook.take().map_or_else(|| Daybook::open(&folder, bank.index, &journal), Ok)?;
+                    let is_old =
+                        |key: &_| bank.directory.standing(key).is_some_and(|it| it.paid_before.is_some());
+                    daybook.insert(open).catch_up(&journal, is_old, &shutdown)?;
+                }
+                let daybook = shelved.insert(daybook.expect("it was open, or has been opened"));
+                Ok((daybook.needs(period.end)?, shelved))
+            };
+            (needs, shelved) = api.read_daybook(work).await?;
+            if needs.is_empty() {
+                break;
+            }
+        }
+        let treasury = Account::treasury(api.bank.index).key;
+        let work = move || {
+            let daybook = shelved.as_ref().expect("it has been opened");
+            let order = |time| Ok((treasury, Request::Boundary(time, daybook.checksum(time)?)));
+            let times = [period.start, period.end].into_iter().filter(|&time| time > Timestamp::ZERO);
+            Ok((daybook.extract(account, &period)?, times.map(order).collect::<crate::Result<_>>()?))
         };
-        api.read_daybook(work).await
+        let (extract, boundaries) = api.read_daybook(work).await?;
+        api.bank.order(boundaries).await?.into_iter().try_for_each(|answer| answer)?;
+        Ok(extract)
     }
 }
 

@@ -10,6 +10,7 @@ use tallyline_protocol::{
 };
 
 use super::Standing;
+use crate::statements::Rebooking;
 
 /// Something that the bank has verified, or has been told by its operator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +38,8 @@ pub enum Fact {
     WentBackBefore(PaymentId),
     /// What the upgrade from format 1 had to do without.
     LostBefore(LostBefore),
+    /// A statement that was given from another journal has a line in another period. No balance depends on this.
+    Rebooked(Rebooking),
 }
 
 /// What the upgrade from format 1 had to do without.

@@ -93,7 +93,7 @@ impl<R: Rows> Books<R> {
     pub fn handle_fact(&mut self, mut fact: Fact) -> Result<bool> {
         let is_new = match &fact {
             Fact::Confirmed(entry) => self.post(entry)?,
-            Fact::BookedUntil(_) => true,
+            Fact::BookedUntil(_) | Fact::Rebooked(_) => true,
             &Fact::Void(Account { bank, key }, range, voters) => {
                 bank == self.treasury.bank && self.count_void(key, range, voters)?
             }

@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 use tallyline_protocol::{Amount, Generation, PaymentId, PublicKey, Reference, Timestamp, wire};
 use tallyline_service::api::bank::State;
 
+use crate::statements::Checksum;
+
 /// No text has this byte, and no pay-back's reference begins with it.
 const TAG: u8 = 0xfe;
 
@@ -37,6 +39,13 @@ pub enum Order {
     PayBack {
         /// The payment.
         payment: PaymentId,
+    },
+    /// A statement starts or ends here.
+    Boundary {
+        /// When.
+        time: Timestamp,
+        /// That of all the lines that were booked before.
+        checksum: Checksum,
     },
 }
 

@@ -8,6 +8,7 @@ use tallyline_protocol::{
 
 use super::{Books, Entry, Key, Movement, OPENING, Order, Rows, Standing, Table};
 use crate::Result;
+use crate::statements::Checksum;
 
 /// What the books keep of a confirmed payment, under its date and id. The journal has the rest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +57,11 @@ impl<R: Rows> Books<R> {
     /// An account's deposit or withdrawal of this name.
     pub fn made(&self, account: &PublicKey, movement: Movement, name: &str) -> Result<Option<Made>> {
         self.read(&Key::named(account, movement, name.as_bytes()))
+    }
+
+    /// The checksum of the [`Order::Boundary`] at this time.
+    pub fn boundary(&self, time: Timestamp) -> Result<Option<Checksum>> {
+        self.read(&Key::boundary(time))
     }
 
     /// Whether a payment, or a deposit that stands for it, is part of this account's balance, and cannot have gone back.
@@ -220,6 +226,7 @@ impl<R: Rows> Books<R> {
                     self.hold_until(time)?;
                 }
             }
+            Order::Boundary { time, checksum } => self.write(Key::boundary(time), &checksum),
             Order::PayBack { payment } => self.write(Key::returning(&payment), &()),
             Order::Open { account, paid_before, paid_back_until } => {
                 let lost_until = self.overview.lost_until;

@@ -26,7 +26,7 @@ pub trait Rows {
 /// What a row is about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Table {
-    /// The books' overview, and the feeds' cursors.
+    /// The books' overview, the feeds' cursors, and the statements' boundaries.
     Notes,
     /// Each account's standing.
     Accounts,
@@ -125,6 +125,10 @@ pub enum Movement {
 impl Key {
     pub(crate) fn note(name: &str) -> Self {
         Table::Notes.key(&[&Sha256::digest(name)[..SHORT]])
+    }
+
+    pub(super) fn boundary(time: Timestamp) -> Self {
+        Self::note(&format!("boundary {}", time.0))
     }
 
     pub(super) fn account(account: &PublicKey) -> Self {

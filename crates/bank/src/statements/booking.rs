@@ -3,13 +3,30 @@
 //! Format 1 did not date its deposits, so its balances are worked back from the deposit with which each account began format 2.
 //! That deposit, less all that the account gained by its payments of format 1, is *carried in* before any period.
 
+use serde::{Deserialize, Serialize};
 use tallyline_paperwork::Category;
 use tallyline_paperwork::statement::{Line, Particulars};
-use tallyline_protocol::{BankIndex, PublicKey, Timestamp};
+use tallyline_protocol::{Account, BankIndex, PublicKey, Timestamp};
 use tallyline_service::api::bank::UPGRADE_DEPOSIT;
 
-use crate::books::Fact;
+use super::Checksum;
+use crate::books::{Fact, Order};
 use crate::events::{Event, Uncounted};
+
+/// A line goes to the side of a boundary on which a statement has shown it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rebooking {
+    payment: Particulars,
+    is_debit: bool,
+    from: Timestamp,
+    to: Timestamp,
+}
+
+impl Rebooking {
+    pub(super) fn across(boundary: Timestamp, Line { booked_at: from, is_debit, payment }: Line) -> Self {
+        Self { payment, is_debit, from, to: Timestamp(boundary.0 - u64::from(from >= boundary)) }
+    }
+}
 
 /// What some of the journal adds to the statements.
 #[derive(Debug, Default)]
@@ -17,6 +34,9 @@ pub struct Bookings {
     /// Nothing is booked before this.
     pub booked_until: Timestamp,
     pub lines: Vec<Line>,
+    /// The lines that were booked earlier, and have been moved.
+    pub removed: Vec<Line>,
+    pub boundaries: Vec<(Timestamp, Checksum)>,
     /// What each account had before the first period.
     pub carried_in: Vec<(PublicKey, i128)>,
 }
@@ -26,6 +46,18 @@ impl Bookings {
     pub fn handle_fact(&mut self, bank: BankIndex, fact: &Fact, is_old: impl Fn(&PublicKey) -> bool) {
         match fact {
             &Fact::BookedUntil(time) => self.booked_until = self.booked_until.max(time),
+            &Fact::Rebooked(Rebooking { payment, is_debit, from, to }) => {
+                let line = |booked_at| Line { booked_at, is_debit, payment };
+                take_or_put(line(from), &mut self.lines, &mut self.removed);
+                take_or_put(line(to), &mut self.removed, &mut self.lines);
+            }
+            Fact::Confirmed(it)
+                if [it.payer, it.payee] == [Account::treasury(bank), Account::orders(bank)] =>
+            {
+                if let Some(Order::Boundary { time, checksum }) = Order::from_reference(&it.reference) {
+                    self.boundaries.push((time, checksum));
+                }
+            }
             Fact::Confirmed(entry) => Event::of(bank, entry).iter().for_each(|it| self.book(it, &is_old)),
             _ => {}
         }
@@ -52,6 +84,14 @@ impl Bookings {
             self.lines.extend(event.debits().then(|| line(true)));
             self.lines.extend(event.credits().then(|| line(false)));
         }
+    }
+}
+
+/// Takes a line out of one list or, if it is not there, puts it in the other.
+fn take_or_put(line: Line, one: &mut Vec<Line>, other: &mut Vec<Line>) {
+    match one.iter().position(|it| *it == line) {
+        Some(at) => _ = one.swap_remove(at),
+        None => other.push(line),
     }
 }
 

@@ -53,6 +53,11 @@ impl Coverage {
         times.iter().rev().nth(times.len() / 2).copied().unwrap_or_default()
     }
 
+    /// No period that ends later is complete.
+    pub fn complete_until(&self) -> Timestamp {
+        self.read_until() - GRACE
+    }
+
     /// Fails, with the reason, unless the period is complete.
     pub fn check(&self, period: &Range<Timestamp>) -> Result<(), String> {
         let is_whole = |feeds: &Feeds| feeds.horizon < Some(period.start);

@@ -11,8 +11,9 @@ use tallyline_protocol::{BankIndex, PublicKey, Timestamp, wire};
 use tallyline_service::Shutdown;
 use tallyline_store::{Direction, Index, Load, RealDisk, TablesError, View};
 
-use super::booking::Bookings;
-use crate::books::decode;
+use super::booking::{Bookings, Rebooking};
+use super::checksum::{Checksum, MAX_CANDIDATES};
+use crate::books::{Fact, decode};
 use crate::disk::{JournalReader, Place};
 use crate::{Error, Result};
 
@@ -22,7 +23,11 @@ const LINES: u8 = 0;
 const LINES_BY_ACCOUNT: u8 = 1;
 /// What one load added to a balance in one minute, under the account's key, the minute and the load. A balance is their sum.
 const SUMS: u8 = 2;
-const TABLES: u8 = 3;
+/// The [`Checksum`] of what one load added or removed in one minute, under the whole bank's key in [`SUMS`].
+const CHECKSUMS: u8 = 3;
+/// The checksum of each boundary that has yet to be compared with the lines, under its time.
+const UNCHECKED: u8 = 4;
+const TABLES: u8 = 5;
 
 /// Stands for all accounts together in [`SUMS`]. No payment can have so weak a key.
 const WHOLE_BANK: PublicKey = PublicKey([0; 32]);
@@ -111,11 +116,82 @@ impl Daybook {
         Ok(Extract { opening, closing, view, account, unread, balance: opening })
     }
 
-    fn load(&mut self, Bookings { lines, carried_in, .. }: &Bookings, note: Note) -> Result<()> {
-        let rows: Vec<_> = lines.iter().map(|line| (key_of(line), wire::encode(&line.payment))).collect();
-        let accounts = lines.iter().map(|line| line.parties().0.key);
-        let changes =
-            lines.iter().map(|line| (line.parties().0.key, minute_of(line.booked_at), line.change()));
+    /// That of all the lines before `time`.
+    pub fn checksum(&self, time: Timestamp) -> Result<Checksum> {
+        let (view, minute, mut checksum) = (self.index.view(), minute_of(time), Checksum::default());
+        let (first, last) = (sum_key(WHOLE_BANK, 0, 0), sum_key(WHOLE_BANK, minute - 1, u64::MAX));
+        for row in view.scan(CHECKSUMS, &first[..]..=&last[..], Direction::Ascending) {
+            checksum ^= decode(&row?.1)?;
+        }
+        each_line(&view, None, first_key_at(start_of(minute))..first_key_at(time), |line| {
+            checksum ^= Checksum::of(&line);
+            true
+        })?;
+        Ok(checksum)
+    }
+
+    /// What the journal needs next for a statement up to `end` to agree with all that have been given. Ask until that is nothing.
+    pub fn needs(&mut self, end: Timestamp) -> Result<Vec<Fact>> {
+        let mut unchecked = Vec::<(_, Checksum)>::new();
+        for row in self.index.view().scan(UNCHECKED, &[0; 8][..]..=&[0xff; 8][..], Direction::Ascending) {
+            let (time, checksum) = row?;
+            unchecked.push((Timestamp(u64::from_be_bytes(decode(&time)?)), decode(&checksum)?));
+        }
+        let end = unchecked.last().map_or(end, |last| end.max(last.0));
+        if self.booked_until() < end {
+            return Ok(vec![Fact::BookedUntil(end)]);
+        }
+        let (mut checked, mut moves) = (Vec::new(), Vec::new());
+        for (time, mut difference) in unchecked {
+            difference ^= self.checksum(time)?;
+            if difference != Checksum::default()
+                && let Some(lines) = difference.lines_among(&self.lines_near(time)?)
+            {
+                moves.extend(lines.into_iter().map(|line| Fact::Rebooked(Rebooking::across(time, line))));
+                break;
+            }
+            checked.push((time.0.to_be_bytes(), None::<[u8; 0]>));
+        }
+        if !checked.is_empty() {
+            let mut load = self.index.load()?;
+            add(&mut load, UNCHECKED, checked.into_iter())?;
+            load.commit(&wire::encode(&self.note))?;
+        }
+        Ok(moves)
+    }
+
+    fn lines_near(&self, time: Timestamp) -> Result<Vec<Line>> {
+        let [first, middle, last] = [Timestamp::ZERO, time, Timestamp(u64::MAX)].map(first_key_at);
+        let (view, mut lines) = (self.index.view(), Vec::new());
+        for (from, to, direction) in
+            [(first, middle, Direction::Descending), (middle, last, Direction::Ascending)]
+        {
+            for row in view.scan(LINES, &from[..]..=&to[..], direction).take(MAX_CANDIDATES) {
+                let (key, value) = row?;
+                lines.push(line_of(&key, &value)?);
+            }
+        }
+        lines.sort_by_key(|line| line.booked_at.0.abs_diff(time.0));
+        lines.truncate(MAX_CANDIDATES);
+        Ok(lines)
+    }
+
+    fn load(&mut self, bookings: &Bookings, note: Note) -> Result<()> {
+        let Bookings { lines, removed, boundaries, carried_in, .. } = bookings;
+        let lines = || lines.iter().map(|line| (line, 1)).chain(removed.iter().map(|line| (line, -1)));
+        let rows: Vec<_> = lines()
+            .map(|(line, sign)| (key_of(line), (sign > 0).then(|| wire::encode(&line.payment))))
+            .collect();
+        let accounts = lines().map(|(line, _)| line.parties().0.key);
+        let changes = lines()
+            .map(|(line, sign)| (line.parties().0.key, minute_of(line.booked_at), sign * line.change()));
+        let mut checksums = HashMap::<_, Checksum>::default();
+        for (line, _) in lines() {
+            let key = sum_key(WHOLE_BANK, minute_of(line.booked_at), note.place.entries);
+            *checksums.entry(key).or_default() ^= Checksum::of(line);
+        }
+        let boundaries: HashMap<_, _> =
+            boundaries.iter().map(|(time, sum)| (time.0.to_be_bytes(), Some(wire::encode(sum)))).collect();
         let mut sums = HashMap::<_, i128>::default();
         for (account, minute, change) in changes.chain(carried_in.iter().map(|it| (it.0, CARRIED_IN, it.1))) {
             for account in [account, WHOLE_BANK] {
@@ -123,11 +199,13 @@ impl Daybook {
             }
         }
         let mut load = self.index.load()?;
-        add(&mut load, LINES, rows.iter().map(|(key, value)| (key, value)))?;
+        add(&mut load, LINES, rows.iter().map(|(key, value)| (key, value.as_ref())))?;
         let by_account =
-            accounts.zip(&rows).map(|(account, (key, value))| (within(Some(account), key), value));
+            accounts.zip(&rows).map(|(account, (key, value))| (within(Some(account), key), value.as_ref()));
         add(&mut load, LINES_BY_ACCOUNT, by_account)?;
-        add(&mut load, SUMS, sums.into_iter().map(|(key, sum)| (key, sum.to_be_bytes())))?;
+        add(&mut load, SUMS, sums.into_iter().map(|(key, sum)| (key, Some(sum.to_be_bytes()))))?;
+        add(&mut load, CHECKSUMS, checksums.into_iter().map(|(key, sum)| (key, Some(wire::encode(&sum)))))?;
+        add(&mut load, UNCHECKED, boundaries.into_iter())?;
         load.commit(&wire::encode(&note))?;
         self.note = note;
         Ok(())
@@ -179,24 +257,28 @@ fn each_line(
     let (start, end) = (within(account, &keys.start), within(account, &keys.end));
     for row in view.scan(table, &start[..]..=&end[..], Direction::Ascending) {
         let (key, value) = row?;
-        let own: &LineKey = key.last_chunk().expect("it is within the range");
-        let booked_at = Timestamp(u64::from_be_bytes(*own.first_chunk().expect("it begins with a time")));
-        let payment: Particulars = decode(&value)?;
-        if key == end || !take(Line { booked_at, is_debit: own[40] == 0, payment }) {
+        if key == end || !take(line_of(&key, &value)?) {
             break;
         }
     }
     Ok(())
 }
 
+fn line_of(key: &[u8], value: &[u8]) -> Result<Line> {
+    let own: &LineKey = key.last_chunk().expect("it is a line's");
+    let booked_at = Timestamp(u64::from_be_bytes(*own.first_chunk().expect("it begins with a time")));
+    Ok(Line { booked_at, is_debit: own[40] == 0, payment: decode::<Particulars>(value)? })
+}
+
+/// A row with no value is removed.
 fn add<K: AsRef<[u8]> + Ord>(
     load: &mut Load,
     table: u8,
-    rows: impl Iterator<Item = (K, impl AsRef<[u8]>)>,
+    rows: impl Iterator<Item = (K, Option<impl AsRef<[u8]>>)>,
 ) -> Result<(), TablesError> {
     let mut rows: Vec<_> = rows.collect();
     rows.sort_unstable_by(|one, other| one.0.cmp(&other.0));
-    load.add(table, rows.into_iter().map(|(key, value)| Ok((key, Some(value)))))
+    load.add(table, rows.into_iter().map(Ok))
 }
 
 fn key_of(line: &Line) -> LineKey {

@@ -14,7 +14,7 @@ use tempfile::TempDir;
 
 use super::{Coverage, Daybook};
 use crate::Journal;
-use crate::books::{Books, Entry, Fact, Memory};
+use crate::books::{Books, Entry, Fact, Memory, Order};
 use crate::events::{Event, Mark, Page};
 
 const BANK: BankIndex = BankIndex(0);
@@ -27,6 +27,8 @@ struct Rig {
     books: Books<Memory>,
     journal: Journal,
     folder: TempDir,
+    /// The end of each statement.
+    boundaries: Vec<Order>,
 }
 
 fn journal_in(folder: &Path) -> Journal {
@@ -58,7 +60,7 @@ impl Rig {
     fn new() -> Self {
         let folder = tempfile::tempdir().unwrap();
         let books = Books::open(Memory::default(), Sample::new(1, 6).network.quorum(), BANK).unwrap();
-        Self { books, journal: journal_in(folder.path()), folder }
+        Self { books, journal: journal_in(folder.path()), folder, boundaries: Vec::new() }
     }
 
     fn take(&mut self, entries: impl IntoIterator<Item = Entry>) {
@@ -69,10 +71,16 @@ impl Rig {
     /// The opening balance, the lines and the closing balance.
     fn statement(&mut self, account: Option<Account>, period: Period<u64>) -> (i128, Vec<Line>, i128) {
         let period = seconds(period);
-        self.journal.append(&[Fact::BookedUntil(period.end)]).unwrap();
         let journal = self.journal.reader();
         let mut daybook = Daybook::open(&self.folder.path().join("daybook"), BANK, &journal).unwrap();
-        daybook.catch_up(&journal, |key| *key == ANN.key, &Shutdown::new()).unwrap();
+        let mut needs = vec![Fact::BookedUntil(period.end)];
+        while !needs.is_empty() {
+            self.journal.append(&needs).unwrap();
+            daybook.catch_up(&self.journal.reader(), |key| *key == ANN.key, &Shutdown::new()).unwrap();
+            needs = daybook.needs(period.end).unwrap();
+        }
+        self.boundaries
+            .push(Order::Boundary { time: period.end, checksum: daybook.checksum(period.end).unwrap() });
         let mut extract = daybook.extract(account.map(|it| it.key), &period).unwrap();
         let lines = std::iter::repeat_with(|| extract.read(3).unwrap()).take_while(|it| !it.is_empty());
         let lines = lines.flatten().collect();
@@ -153,6 +161,41 @@ fn a_payment_that_ends_after_its_period_has_a_statement_is_booked_in_the_next() 
     rig.take([payment(2, ELSEWHERE, BEN, 7, 99, "")]);
     assert_eq!(rig.changes(BEN, 0..100), (0, vec![5], 5));
     assert_eq!(rig.changes(BEN, 100..200), (5, vec![7], 12));
+}
+
+#[test]
+fn a_bank_that_has_lost_its_journal_books_each_line_in_its_old_period_whatever_its_new_timestamp() {
+    let payments = |shift: fn(u8) -> u64| {
+        (0..150).map(move |it: u8| {
+            payment(
+                it,
+                [ELSEWHERE, ANN][usize::from(it % 2)],
+                BEN,
+                1 + u64::from(it),
+                u64::from(it) + shift(it),
+                "",
+            )
+        })
+    };
+    let statements = |rig: &mut Rig| {
+        [0..60, 60..63, 63..120, 120..300].map(|period| {
+            let (opening, changes, closing) = rig.changes(BEN, period);
+            (opening, std::collections::BTreeSet::from_iter(changes), closing)
+        })
+    };
+    let (mut old, mut restored) = (Rig::new(), Rig::new());
+    old.take(payments(|_| 5));
+    let given = statements(&mut old);
+    restored.take(payments(|it| u64::from(it) * 7 % 11));
+    restored.take((200..).zip(&old.boundaries).map(|(number, order)| Entry {
+        reference: order.reference(),
+        ..payment(number, Account::treasury(BANK), Account::orders(BANK), 1, 300, "")
+    }));
+    for _ in 0..2 {
+        assert_eq!(statements(&mut restored), given);
+        assert_eq!(std::mem::take(&mut restored.boundaries), old.boundaries);
+        std::fs::remove_dir_all(restored.folder.path().join("daybook")).unwrap();
+    }
 }
 
 #[test]

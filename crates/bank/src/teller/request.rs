@@ -4,6 +4,7 @@ use tallyline_protocol::{Amount, Generation, PublicKey, Timestamp};
 use tallyline_service::api::bank::State;
 
 use crate::books::{Control, Movement};
+use crate::statements::Checksum;
 
 /// The most that one deposit may be. It keeps a slip of the finger from using up the treasury's line.
 pub const MAX_DEPOSIT: Amount = Amount(1 << 48);
@@ -26,6 +27,8 @@ pub enum Request {
     Move(Movement, String, Amount),
     /// Changes who may spend. If a generation is given, only while that is the account's.
     Change(Change, Option<Generation>),
+    /// Records that a statement starts or ends at this time. The account is the treasury.
+    Boundary(Timestamp, Checksum),
 }
 
 /// A change to an account's [`Control`].
@@ -59,6 +62,10 @@ pub enum Refused {
     Insufficient(Amount),
     #[error("another order has changed the account since, and its generation is now {0}")]
     Stale(Generation),
+    #[error(
+        "a statement that starts or ends at {0} was given before the bank was restored, and the bank cannot tell which payments came before that time; ask for a period that reaches across it, and match its lines by `id`"
+    )]
+    OtherLines(Timestamp),
 }
 
 impl Request {

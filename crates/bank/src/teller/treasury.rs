@@ -276,6 +276,11 @@ impl<R: Rows> Teller<R> {
             return Ok(Verdict::Final(answer));
         }
         Ok(match *request {
+            Request::Boundary(time, checksum) => match self.books.boundary(time)? {
+                None => Verdict::Order(Order::Boundary { time, checksum }),
+                Some(given) if given == checksum => Verdict::Final(Ok(())),
+                Some(_) => Verdict::Final(Err(Refused::OtherLines(time))),
+            },
             Request::Open { paid_before, paid_back_until } if !standing.was_opened => {
                 // A new account owns nothing that format 1 paid to its address, so its till must ask about all of that.
                 let unowned_until = self.treasury.upgraded_by.filter(|_| paid_before.is_none());

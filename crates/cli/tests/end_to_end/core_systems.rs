@@ -106,6 +106,7 @@ fn the_stream_has_each_payment_once_and_a_statement_stays_whichever_disk_is_lost
     assert_eq!(distinct_ids(&again), distinct_ids(&events));
     assert_eq!(rig.ask_bank(&stale).unwrap_err().code, "other_journal");
     assert_eq!(rig.statement("statement")["closing_balance"], second["closing_balance"]);
+    assert_eq!(rig.statement(&first_again)["closing_balance"], first["closing_balance"]);
 }
 
 #[test]
