@@ -4,6 +4,7 @@
 //! the next is made only once it has been accepted. So after a kill it repeats at most the last, with the same id and body.
 
 use std::convert::Infallible;
+use std::fs::{File, TryLockError};
 use std::io::ErrorKind;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
@@ -14,9 +15,9 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use hmac::{Hmac, KeyInit, Mac};
 use reqwest::header::CONTENT_TYPE;
-use reqwest::{Client, Url};
-use serde::Deserialize;
-use serde::de::IgnoredAny;
+use reqwest::{Client, StatusCode, Url};
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
 use sha2::Sha256;
 use tallyline_protocol::random;
 use tallyline_service::api::client::{self, CallError};
@@ -30,6 +31,7 @@ const MIN_SECRET_BYTES: usize = 24;
 /// For how long the bank may hold a request while it has nothing new.
 const WAIT_S: u64 = 20;
 const PATIENCE: Duration = Duration::from_secs(30);
+const MOST_EVENTS: usize = 1000;
 const MAX_PAGE_BYTES: usize = 8 << 20;
 const PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(10)];
 
@@ -39,7 +41,8 @@ const PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(1
       --secret webhook.secret --state webhook.json
 
 Each post is a page of the bank's GET /v1/events, with the headers webhook-id, webhook-timestamp and webhook-signature.
-It is repeated until the answer is 2xx, and no later one is sent meanwhile. The command runs until Ctrl-C.")]
+It is repeated until the answer is 2xx, and no later one is sent meanwhile. After 413, posts are half as long.
+The command runs until Ctrl-C.")]
 pub struct Args {
     /// The bank's API
     #[arg(long, value_name = "URL")]
@@ -59,10 +62,28 @@ pub struct Args {
 }
 
 /// As much of a page of events as is needed to pass it on.
-#[derive(Deserialize)]
+#[derive(Deserialize, Serialize)]
 struct Page {
-    events: Vec<IgnoredAny>,
+    events: Vec<Event>,
     next: String,
+    #[serde(flatten)]
+    rest: Map<String, Value>,
+}
+
+#[derive(Deserialize, Serialize)]
+struct Event {
+    mark: String,
+    #[serde(flatten)]
+    rest: Map<String, Value>,
+}
+
+impl Page {
+    /// The page that the bank would have given for a `limit` of `count`, which is above zero.
+    fn first(mut self, count: usize) -> Self {
+        self.events.truncate(count);
+        self.rest.insert("more".to_owned(), true.into());
+        Self { next: self.events[count - 1].mark.clone(), ..self }
+    }
 }
 
 struct Forwarder {
@@ -75,6 +96,7 @@ struct Forwarder {
 pub async fn run(args: Args) -> Result<()> {
     let shutdown = Shutdown::on_signals()?;
     [&args.bank, &args.to].into_iter().try_for_each(check_private)?;
+    let _lock = lock(&args.state)?;
     let (token, signer) = (read_private(&args.token)?.trim().to_owned(), signer(&args.secret)?);
     let forwarder = Forwarder { args, http: client::new()?, token, signer };
     shutdown.until(forwarder.run()).await.transpose().map(drop)
@@ -82,29 +104,41 @@ pub async fn run(args: Args) -> Result<()> {
 
 impl Forwarder {
     async fn run(&self) -> Result<Infallible> {
-        let (state, mut after) = (&self.args.state, None);
-        match std::fs::read(state) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {}
-            saved => {
-                let body = saved.with_context(|| format!("cannot read {}", state.display()))?;
-                let foreign =
-                    |_| Usage(format!("{} is not this command's state; name another file", state.display()));
-                let Page { next, .. } = serde_json::from_slice(&body).map_err(foreign)?;
-                self.post(after.insert(next), body).await?;
-            }
-        }
+        let (state, mut after, mut most) = (&self.args.state, None, MOST_EVENTS);
+        let mut saved = match std::fs::read(state) {
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            saved => Some(saved.with_context(|| format!("cannot read {}", state.display()))?),
+        };
         loop {
-            let (page, body) = self.fetch(after.as_deref()).await?;
-            if !page.events.is_empty() {
-                write_private(state, &body).with_context(|| format!("cannot write {}", state.display()))?;
-                self.post(&page.next, body).await?;
+            let Some(body) = saved.take() else {
+                let (page, body) = self.fetch(after.as_deref(), most).await?;
+                saved = (!page.events.is_empty()).then(|| self.save(body)).transpose()?;
+                after = Some(page.next);
+                continue;
+            };
+            let foreign =
+                |_| Usage(format!("{} is not this command's state; name another file", state.display()));
+            let page: Page = serde_json::from_slice(&body).map_err(foreign)?;
+            if self.post(&page, body).await? {
+                after = Some(page.next);
+            } else {
+                most = page.events.len() / 2;
+                saved = Some(self.save(serde_json::to_vec(&page.first(most))?)?);
             }
-            after = Some(page.next);
         }
     }
 
-    async fn fetch(&self, after: Option<&str>) -> Result<(Page, Vec<u8>)> {
-        let url = format!("{}/v1/events?wait_s={WAIT_S}", self.args.bank.as_str().trim_end_matches('/'));
+    fn save(&self, body: Vec<u8>) -> Result<Vec<u8>> {
+        let state = &self.args.state;
+        write_private(state, &body).with_context(|| format!("cannot write {}", state.display()))?;
+        Ok(body)
+    }
+
+    async fn fetch(&self, after: Option<&str>, most: usize) -> Result<(Page, Vec<u8>)> {
+        let url = format!(
+            "{}/v1/events?wait_s={WAIT_S}&limit={most}",
+            self.args.bank.as_str().trim_end_matches('/')
+        );
         let attempt = async || {
             let request = self.http.get(&url).query(&[("after", after)]).bearer_auth(&self.token);
             let answer = client::open(request.timeout(PATIENCE)).await?;
@@ -125,8 +159,8 @@ impl Forwarder {
         .await
     }
 
-    /// No two posts end at the same mark, so that is their id.
-    async fn post(&self, id: &str, body: Vec<u8>) -> Result<()> {
+    /// No two posts end at the same mark, so that is their id. Returns false if the receiver wants fewer events.
+    async fn post(&self, Page { next: id, events, .. }: &Page, body: Vec<u8>) -> Result<bool> {
         persist("a post was not accepted", async || {
             let time = (SystemClock.now().0 / 1_000_000).to_string();
             let signed = self.signer.clone().chain_update(format!("{id}.{time}.")).chain_update(&body);
@@ -139,12 +173,27 @@ impl Forwarder {
                     format!("v1,{}", STANDARD.encode(signed.finalize().into_bytes())),
                 );
             Ok(match request.body(body.clone()).send().await {
-                Ok(answer) if answer.status().is_success() => Ok(()),
+                Ok(answer) if answer.status().is_success() => Ok(true),
+                Ok(answer) if answer.status() == StatusCode::PAYLOAD_TOO_LARGE && events.len() > 1 => {
+                    Ok(false)
+                }
                 Ok(answer) => Err(format!("the receiver answered {}", answer.status())),
                 Err(error) => Err(format!("{:#}", anyhow::Error::from(error.without_url()))),
             })
         })
         .await
+    }
+}
+
+/// Two senders would cut the stream into different posts. The state is replaced at each, so a file beside it is locked.
+fn lock(state: &Path) -> Result<File> {
+    let path = state.with_added_extension("lock");
+    let file = File::create(&path).with_context(|| format!("cannot write {}", path.display()))?;
+    match file.try_lock() {
+        Err(TryLockError::WouldBlock) => {
+            bail!("another `tallyline webhook` is using {}; stop it first", state.display())
+        }
+        locked => locked.map(|()| file).with_context(|| format!("cannot lock {}", path.display())),
     }
 }
 

@@ -31,6 +31,20 @@ impl Rig {
         })
     }
 
+    /// Serves a receiver for as long as the runtime lives, and gives the command that posts to it.
+    fn webhook_to(&self, receiver: axum::Router) -> (tokio::runtime::Runtime, String) {
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+        let line = format!(
+            "webhook --bank {} --token keys/bank-1.token --to http://{} --secret hook.secret --state hook.json",
+            self.node(Bank.node(1)).http,
+            listener.local_addr().unwrap()
+        );
+        runtime.spawn(async { axum::serve(listener, receiver).await });
+        (runtime, line)
+    }
+
     /// Adds pages of events until there are so many.
     fn follow_bank(&self, events: &mut Vec<Value>, count: usize) {
         eventually("the stream has them", || {
@@ -214,14 +228,7 @@ fn webhooks_bring_each_payment_in_one_post_though_receiver_sender_and_bank_fail(
         *count += 1;
         if *count % 2 == 1 { StatusCode::BAD_GATEWAY } else { StatusCode::NO_CONTENT }
     };
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
-    let line = format!(
-        "webhook --bank {} --token keys/bank-1.token --to http://{} --secret hook.secret --state hook.json",
-        rig.node(Bank.node(1)).http,
-        listener.local_addr().unwrap()
-    );
-    runtime.spawn(async { axum::serve(listener, axum::Router::new().fallback(receive)).await });
+    let (_runtime, line) = rig.webhook_to(axum::Router::new().fallback(receive));
     let events = || {
         let read = |bodies: &BTreeSet<String>| {
             assert_eq!(bodies.len(), 1, "an id has one body");
@@ -255,4 +262,27 @@ fn webhooks_bring_each_payment_in_one_post_though_receiver_sender_and_bank_fail(
 
     while_stopped(&mut rig, "rm -r $0");
     assert_eq!(posting.wait(), Some(1), "it does not guess where to go on");
+}
+
+#[test]
+fn a_webhook_halves_a_post_that_is_too_large_and_keeps_a_second_sender_out() {
+    let (rig, events) = (Rig::whole(), Arc::new(Mutex::new(Vec::new())));
+    rig.write_wages(40, "");
+    rig.run(PAY).expect(0);
+    rig.follow_bank(&mut Vec::new(), 41);
+    let saved = events.clone();
+    let receive = move |axum::Json(page): axum::Json<Value>| async move {
+        match &page["events"].as_array().unwrap()[..] {
+            posted if posted.len() > 6 => StatusCode::PAYLOAD_TOO_LARGE,
+            posted => {
+                saved.lock().unwrap().extend_from_slice(posted);
+                StatusCode::NO_CONTENT
+            }
+        }
+    };
+    let (_runtime, line) = rig.webhook_to(axum::Router::new().fallback(receive));
+    let _posting = Background::start(rig.devnet.dir(), &line);
+    eventually("all are posted", || (events.lock().unwrap().len() >= 41).then_some(()));
+    assert!(rig.run(&line).expect(1).stderr.contains("another `tallyline webhook`"));
+    assert_eq!(distinct_ids(&events.lock().unwrap()).len(), 41);
 }
