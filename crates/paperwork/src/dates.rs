@@ -10,6 +10,8 @@ use tallyline_protocol::Timestamp;
 use crate::amounts::is_digits;
 use crate::quoted;
 
+const DATE_BYTES: usize = "2027-01-31".len();
+
 /// Such as `2027-01-08 14:05:09 CET`.
 pub fn readable(time: Timestamp) -> String {
     local(time).strftime("%Y-%m-%d %H:%M:%S %Z").to_string()
@@ -31,8 +33,9 @@ pub fn day(date: &str) -> Result<Range<Timestamp>, String> {
         let micros = date.to_zoned(TimeZone::system()).ok()?.timestamp().as_microsecond();
         Some(Timestamp(micros.max(0) as u64))
     };
-    let day =
-        date.trim().parse::<Date>().ok().and_then(|date| Some(start(date)?..start(date.tomorrow().ok()?)?));
+    // The parser would take a time or a zone too, and drop it.
+    let parsed = date.trim().parse::<Date>().ok().filter(|_| date.trim().len() <= DATE_BYTES);
+    let day = parsed.and_then(|date| Some(start(date)?..start(date.tomorrow().ok()?)?));
     day.ok_or_else(|| format!("{} is not a date such as 2027-01-31", quoted(date)))
 }
 
@@ -51,8 +54,10 @@ pub(crate) fn due_from(text: &str) -> Result<Timestamp, String> {
             let time = Timestamp(time.as_microsecond().max(0) as u64);
             Ok(day(&self::date(time))?.start.max(spelled.start.min(time)))
         }
-        Err(_) if text.contains('T') => Ok(day(text)?.start),
-        Err(_) => Ok(spelled.start),
+        Err(_) if text.contains('T') => {
+            day(&text.parse::<Date>().map_or(text.to_owned(), |date| date.to_string()))
+        }
+        Err(_) => day(text.get(..DATE_BYTES).unwrap_or(text)),
     }
 }
 
@@ -63,9 +68,11 @@ pub fn span(text: &str) -> Result<Range<Timestamp>, String> {
     let found = match text.rsplit_once(' ') {
         // Fewer digits would be seconds or a date, which must not pass for a moment in 1970.
         _ if is_digits(text) => text.parse().ok().filter(|&it| it == 0 || text.len() >= 15).map(moment),
-        _ if !text.contains(':') => day(text).ok(),
+        _ if text.len() <= DATE_BYTES => day(text).ok(),
+        // The parsers would ignore a zone's name.
+        _ if text.contains('[') => None,
         // A URL turns the sign of an offset into a space.
-        Some((time, offset)) if time.contains(':') => {
+        Some((time, offset)) if time.contains([':', 'T']) => {
             format!("{time}+{offset}").parse().ok().map(|it: jiff::Timestamp| moment(it.as_microsecond()))
         }
         _ => (text.parse::<jiff::Timestamp>().ok())

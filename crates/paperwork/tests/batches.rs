@@ -289,9 +289,15 @@ fn a_field_is_one_cell_of_text() {
 
 #[test]
 fn a_moment_has_one_meaning_or_is_refused() {
-    for text in
-        ["1800000000000000", "2027-01-15T08:00Z", "2027-01-15 09:00:00+01:00", "2027-01-15T09:00:00 01:00"]
-    {
+    for text in [
+        "1800000000000000",
+        "2027-01-15T08:00Z",
+        "2027-01-15 09:00:00+01:00",
+        "2027-01-15T09:00:00 01:00",
+        "20270115T090000+0100",
+        "20270115T090000 0100",
+        "2027-01-15T08Z",
+    ] {
         assert_eq!(dates::span(text), Ok(NOW..NOW), "{text}");
     }
     let (day, noon) = (dates::span("2027-01-15").unwrap(), dates::span("2027-01-15 12:00").unwrap());
@@ -305,9 +311,12 @@ fn a_moment_has_one_meaning_or_is_refused() {
         "01/02/2027",
         "16:00",
         "2027-01-15 25:00",
+        "2027-01-15T16:00[Asia/Tokyo]",
+        "2027-01-15[Asia/Tokyo]",
     ] {
         assert!(dates::span(text).is_err(), "{text}");
     }
+    assert!(dates::day("2027-01-15T16:00").is_err());
 }
 
 #[test]
