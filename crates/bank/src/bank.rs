@@ -22,6 +22,8 @@ use crate::teller::{Refused, Request, Teller};
 use crate::writer::{self, Status, Work, Writer};
 use crate::{Config, Error, Result};
 
+const KEY_RECHECK: Duration = Duration::from_millis(20);
+
 pub struct Bank {
     pub network: Arc<Network>,
     pub index: BankIndex,
@@ -38,7 +40,7 @@ pub struct Bank {
     pub amendments: Amendments,
     /// It is set before the bank answers anyone.
     pub lost_before: OnceLock<LostBefore>,
-    began: Instant,
+    pub began: Instant,
     writer: Sender<Option<Work>>,
 }
 
@@ -142,11 +144,12 @@ impl Bank {
     /// Takes what a feed proves, durably. `resume` is the feed's name and its next cursor, if that is to be kept. A crash may put
     /// a cursor back by some seconds.
     pub async fn take_feed(&self, feed: &Feed, resume: Option<(String, String)>) -> Result<()> {
+        let network = self.network_for(feed).await;
         self.watch_floors(feed);
         let confirmed = feed
             .confirmed
             .iter()
-            .map(|(proved, it)| Fact::Confirmed(Entry::new(&self.network, proved, &it.terms)));
+            .map(|(proved, it)| Fact::Confirmed(Entry::new(&network, proved, &it.terms)));
         let facts: Vec<_> = confirmed.chain(feed.void.iter().map(Fact::from)).collect();
         self.with(|writer| {
             writer.take(facts)?;
@@ -156,6 +159,19 @@ impl Bank {
             Ok(())
         })
         .await
+    }
+
+    /// The network, once it has the key of each bank that may have signed one of these payments. The journal keeps for good
+    /// whether one did, and a receipt shows that the amendment exists.
+    async fn network_for(&self, feed: &Feed) -> Arc<Network> {
+        let signed =
+            feed.confirmed.iter().map(|(_, it)| &it.terms).filter(|it| it.allowance.signer.is_some());
+        for terms in signed {
+            while self.amendments.network().bank_key(terms.payer.bank, terms.allowance.term).is_err() {
+                tokio::time::sleep(KEY_RECHECK).await;
+            }
+        }
+        self.amendments.network()
     }
 
     fn watch_floors(&self, feed: &Feed) {
@@ -184,7 +200,7 @@ impl Bank {
         &self,
         key: PublicKey,
         standing: &Standing,
-        Knowledge { horizon, read_until }: Knowledge,
+        Knowledge { horizon, read_until, .. }: Knowledge,
         signs: bool,
     ) -> AccountState {
         let account = Account { bank: self.index, key };

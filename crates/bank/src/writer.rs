@@ -12,7 +12,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::Histogram;
 use tallyline_payer::Now;
-use tallyline_protocol::{MAX_ISSUED_AHEAD, PayBack, Timestamp, random};
+use tallyline_protocol::{PayBack, Timestamp, random};
 use tallyline_service::api::bank::{PARTLY_RESTORED, Recovery};
 use tallyline_service::{Clock, Monitor, Shutdown, SystemClock};
 use tokio::sync::{oneshot, watch};
@@ -50,8 +50,8 @@ pub struct Status {
     pub recovery: Recovery,
     /// How long the journal is.
     pub journal_entries: u64,
-    /// The time of the last write, by the calendar.
-    time: Timestamp,
+    /// The date on which its phase became [`Phase::Started`].
+    pub started_at: Option<Timestamp>,
 }
 
 struct Metrics {
@@ -112,11 +112,6 @@ impl Status {
                 Err("it was restored, and has no account until its operator repeats its orders")
             }
         }
-    }
-
-    /// Whatever was confirmed before the bank started was issued by this time.
-    pub fn horizon(&self) -> Timestamp {
-        self.time + MAX_ISSUED_AHEAD
     }
 }
 
@@ -191,6 +186,8 @@ impl Writer {
         self.count(&facts);
         let (overview, calendar) = (self.teller.books.overview(), self.teller.calendar());
         let restore = overview.restore.map(|point| point.0);
+        let has_started = self.teller.phase() != Phase::Starting;
+        let started_at = self.status.borrow().started_at.or(has_started.then(|| calendar.date(now)));
         self.status.send_replace(Status {
             phase: self.teller.phase(),
             has_opened: self.teller.has_opened(),
@@ -198,7 +195,7 @@ impl Writer {
             calendar,
             recovery: Recovery { restore, missing_accounts: 0, waiting_orders: self.callers.len() },
             journal_entries: self.journal.count(),
-            time: calendar.date(now),
+            started_at,
         });
         Ok(())
     }

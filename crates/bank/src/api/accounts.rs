@@ -33,7 +33,7 @@ pub async fn serving(State(api): State<Arc<Api>>, Path(bank): Path<u16>) -> Resu
     if bank != api.bank.index.0 {
         return Err(Problem::not_found("unknown_bank", format!("{THIS_IS_BANK} {}", api.bank.index)));
     }
-    api.check_caught_up().and(api.check_complete()).map(|()| StatusCode::NO_CONTENT)
+    api.knowledge()?.check_restored().map(|()| StatusCode::NO_CONTENT)
 }
 
 /// Every account that has been opened, a page at a time.
@@ -52,9 +52,8 @@ pub async fn list(
     State(api): State<Arc<Api>>,
     Query(query): Query<ListQuery>,
 ) -> Result<Json<Accounts>, Problem> {
-    api.check_caught_up()?;
     let (most, knowledge) =
-        (query.limit.unwrap_or(USUAL_PAGE).clamp(1, LONGEST_PAGE) as usize, api.knowledge());
+        (query.limit.unwrap_or(USUAL_PAGE).clamp(1, LONGEST_PAGE) as usize, api.knowledge()?);
     let found = api.bank.directory.list(query.after.map(|account| account.key), most + 1);
     let accounts: Vec<_> =
         found.iter().take(most).map(|(key, it)| api.bank.describe(*key, it, knowledge, false)).collect();
@@ -79,7 +78,6 @@ pub async fn state(
     Path(account): Path<String>,
 ) -> Result<Json<AccountState>, Problem> {
     let key = api.key_of(&account)?;
-    api.check_caught_up()?;
     api.show(key, api.token.is_in(&headers))
 }
 
@@ -105,22 +103,20 @@ pub async fn credit(
     Query(CreditQuery { issued_at }): Query<CreditQuery>,
 ) -> Result<Json<AccountState>, Problem> {
     let key = api.key_of(&account)?;
-    api.check_caught_up()?;
+    let knowledge = api.knowledge()?;
     // First see that the opening has taken effect. Until then, a superseded process of this bank could still pay this payment
     // back.
-    let standing = api.standing(key)?;
+    let standing = api.standing(knowledge, key)?;
     if Some(issued_at) <= standing.paid_back_until && standing.revoked_below < OPENING {
-        api.carry_out(key, Request::OPEN).await?;
+        api.carry_out(knowledge, key, Request::OPEN).await?;
     }
-    // Read these before the books. The books only grow, so the answer then never claims to be more complete than it is.
-    let (horizon, absent) = (api.follower.horizon(), api.check_complete());
     let turn = api.lookups.acquire().await;
     let is_credited =
         api.bank.with(move |writer| writer.teller.books.is_credited(&key, issued_at, &id)).await?;
     drop(turn);
     if !is_credited {
-        absent?;
-        return Err(not_credited(horizon));
+        knowledge.check_restored()?;
+        return Err(not_credited(knowledge.horizon));
     }
     api.show(key, api.token.is_in(&headers))
 }
@@ -161,8 +157,7 @@ pub async fn release(
     if votes.endorsement.payment.terms.payer != (Account { bank: api.bank.index, key }) {
         return Err(Problem::bad_request("malformed", "the votes are for another account's payment"));
     }
-    api.check_caught_up()?;
-    api.standing(key)?;
+    api.standing(api.knowledge()?, key)?;
     let (turn, network) = (api.checking.take(client.ip()).await, api.bank.network.clone());
     let (void, _turn) =
         spawn_blocking(move || (votes.verify(&network), turn)).await.or(Err(Error::Stopping))?;

@@ -105,7 +105,7 @@ pub struct Payment {
     security(("operator" = [])),
     responses(
         (status = 200, description = "The page", body = Events),
-        (status = "default", description = "`malformed`, `unauthorized`, `unreadable`, or `other_journal` if both disks were lost or put back",
+        (status = "default", description = "`malformed`, `unauthorized`, `catching_up`, `unreadable`, or `other_journal` if both disks were lost or put back",
             body = Problem, content_type = "application/problem+json"),
     )
 )]
@@ -115,7 +115,7 @@ pub async fn read(State(api): State<Arc<Api>>, Query(query): Query<After>) -> Re
     let (due, bank) = (due_in(query.wait_s.unwrap_or(0)), api.bank.index);
     let mut status = api.bank.status.subscribe();
     loop {
-        let (horizon, journal) = (api.horizon(), api.bank.journal().await?);
+        let (horizon, journal) = (api.knowledge()?.horizon, api.bank.journal().await?);
         let read = move || {
             let page = Page::read(&journal, bank, after, most)?;
             Ok(page.map(|it| (it.events.is_empty(), it.next, Json(Events::new(it, horizon)).into_response())))
@@ -123,7 +123,8 @@ pub async fn read(State(api): State<Arc<Api>>, Query(query): Query<After>) -> Re
         let (is_empty, next, answer) = api.aside(read).await?.ok_or_else(other_journal)?;
         after = next;
         let grown = status.wait_for(|it| it.journal_entries > next.entry().entries);
-        if !is_empty || Instant::now() >= due || !timeout_at(due, grown).await.is_ok_and(|it| it.is_ok()) {
+        // After a wait the page is made again, even if it is still empty, since the bank may have fallen behind meanwhile.
+        if !is_empty || Instant::now() >= due || timeout_at(due, grown).await.is_ok_and(|it| it.is_err()) {
             return Ok(answer);
         }
     }

@@ -23,7 +23,7 @@ use axum::routing::{MethodRouter, get, post, put};
 pub use orders::MAX_BULK_BYTES;
 use serde::Deserialize;
 use sha2::{Digest, Sha256};
-use tallyline_protocol::{PublicKey, Retry, Timestamp};
+use tallyline_protocol::{PublicKey, Retry};
 use tallyline_service::api::bank::{AccountState, State};
 use tallyline_service::{ConfigError, Problem, doors, http, read_private};
 use tokio::sync::Semaphore;
@@ -158,6 +158,14 @@ fn catching_up(reason: &str) -> Problem {
     Problem::unavailable("catching_up", reason)
 }
 
+/// How to answer an order that was refused. It may rest on a payment that the books lack, or on an order that a skip has lost.
+fn refusal(knowledge: Knowledge, refused: Refused) -> Problem {
+    match refused {
+        Refused::NotOpen | Refused::Insufficient(_) => knowledge.deny(refused.into()),
+        _ => refused.into(),
+    }
+}
+
 fn unreadable(error: Error) -> Problem {
     match error {
         Error::Stopping => error.into(),
@@ -192,42 +200,14 @@ impl Api {
         lines::key_of(self.bank.index, address)
     }
 
-    /// Books that are behind would be safe to sign, but would tell a customer that money is missing.
-    fn check_caught_up(&self) -> Result<(), Problem> {
-        self.follower.check_caught_up().map_err(catching_up)
+    /// Books that have not caught up would be safe to sign, but would tell a customer that money is missing.
+    fn knowledge(&self) -> Result<Knowledge, Problem> {
+        self.follower.knowledge().map_err(catching_up)
     }
 
-    fn check_complete(&self) -> Result<(), Problem> {
-        self.bank.status.borrow().check_complete().map_err(catching_up)
-    }
-
-    /// Read this before the books. They only grow, so an answer then never claims to be more complete than it is.
-    fn horizon(&self) -> Option<Timestamp> {
-        let status = *self.bank.status.borrow();
-        self.follower.horizon().max(status.check_complete().is_err().then(|| status.horizon()))
-    }
-
-    fn knowledge(&self) -> Knowledge {
-        Knowledge { horizon: self.horizon(), read_until: self.follower.coverage().borrow().read_until() }
-    }
-
-    /// How to answer the refusal of an order that is given now. One that rests on what the books may lack is not final.
-    fn doubt(&self) -> impl Fn(Refused) -> Problem + use<> {
-        let (incomplete, may_lack_payments) =
-            (self.check_complete().err(), !self.follower.has_read_a_majority());
-        move |refused| match (refused, &incomplete) {
-            (Refused::NotOpen, Some(problem)) => problem.clone(),
-            (Refused::Insufficient(_), _) if may_lack_payments => catching_up(
-                "the books show too little, but most archives have not been read since the bank started",
-            ),
-            _ => refused.into(),
-        }
-    }
-
-    async fn carry_out(&self, key: PublicKey, request: Request) -> Result<(), Problem> {
+    async fn carry_out(&self, knowledge: Knowledge, key: PublicKey, request: Request) -> Result<(), Problem> {
         self.check_held_back(&key, &request).await?;
-        let doubt = self.doubt();
-        self.bank.order(vec![(key, request)]).await?.remove(0).map_err(doubt)
+        self.bank.order(vec![(key, request)]).await?.remove(0).map_err(|it| refusal(knowledge, it))
     }
 
     /// Reads the disks on a thread that is neither the writer's nor the server's. An error does not stop the bank.
@@ -240,14 +220,14 @@ impl Api {
         outcome.map_err(unreadable)
     }
 
-    fn standing(&self, key: PublicKey) -> Result<Standing, Problem> {
-        let absent = self.check_complete();
-        self.bank.directory.standing(&key).ok_or_else(|| absent.err().unwrap_or(Refused::NotOpen.into()))
+    fn standing(&self, knowledge: Knowledge, key: PublicKey) -> Result<Standing, Problem> {
+        self.bank.directory.standing(&key).ok_or_else(|| refusal(knowledge, Refused::NotOpen))
     }
 
     /// A holder who can get no allowance is told why.
     fn show(&self, key: PublicKey, to_operator: bool) -> Result<Json<AccountState>, Problem> {
-        let (knowledge, standing) = (self.knowledge(), self.standing(key)?);
+        let knowledge = self.knowledge()?;
+        let standing = self.standing(knowledge, key)?;
         let barred = |code, detail| Err(Problem::new(StatusCode::FORBIDDEN, code, Retry::No, detail));
         match standing.control.state {
             State::Frozen if !to_operator => {

@@ -20,7 +20,7 @@ use utoipa::{IntoParams, IntoResponses};
 
 use super::lines::{self, Line};
 use super::no_fields::NoFields;
-use super::{Address, Api};
+use super::{Address, Api, refusal};
 use crate::books::Movement;
 use crate::teller::{Change, Refused, Request};
 use crate::{Error, bulk};
@@ -67,10 +67,12 @@ impl From<Refused> for Problem {
             Refused::Undecided => Self::unavailable("catching_up", refused),
             Refused::NotOpen => Self::not_found("unknown_account", refused),
             Refused::Closed => conflict("account_closed", Retry::No),
-            Refused::Conflict(Movement::Deposit, _) | Refused::PaidBack => {
-                conflict("deposit_conflict", Retry::No)
+            Refused::Conflict(Movement::Deposit, _)
+            | Refused::LookAlike(Movement::Deposit)
+            | Refused::PaidBack => conflict("deposit_conflict", Retry::No),
+            Refused::Conflict(Movement::Withdrawal, _) | Refused::LookAlike(Movement::Withdrawal) => {
+                conflict("withdrawal_conflict", Retry::No)
             }
-            Refused::Conflict(Movement::Withdrawal, _) => conflict("withdrawal_conflict", Retry::No),
             Refused::TooLarge(_) => conflict("deposit_too_large", Retry::No),
             Refused::Insufficient(_) => conflict("insufficient_funds", Retry::Later),
             Refused::OtherLines(_) => conflict("other_journal", Retry::No),
@@ -204,8 +206,7 @@ pub async fn read_withdrawal(api: Shared, Path(at): Path<Named>) -> Answer<Trans
     request_body(content = OrderLine, content_type = "application/x-ndjson"),
     responses((status = 200, description = "What came of each", body = OrderResult, content_type = "application/x-ndjson"), Failure))]
 pub async fn many(api: Shared, _: Query<NoFields>, body: Bytes) -> Result<impl IntoResponse, Problem> {
-    api.check_caught_up()?;
-    let (bank, doubt) = (api.bank.index, api.doubt());
+    let (bank, knowledge) = (api.bank.index, api.knowledge()?);
     let parse = move || {
         let text = pasted::file(&body);
         let lines = text.split(|&byte| byte == b'\n').filter_map(|it| lines::parse(bank, it));
@@ -240,7 +241,7 @@ pub async fn many(api: Shared, _: Query<NoFields>, body: Bytes) -> Result<impl I
     }
     let (answers, mut text) = (bulk::carry_out(&api.bank, requests).await?, Vec::new());
     for place in places {
-        let result = match place.and_then(|place| answers[place].map_err(&doubt)) {
+        let result = match place.and_then(|place| answers[place].map_err(|it| refusal(knowledge, it))) {
             Ok(()) => OrderResult { status: StatusCode::OK.as_u16(), code: None, detail: None },
             Err(Problem { status, code, detail, .. }) => {
                 OrderResult { status, code: Some(code), detail: Some(detail) }
@@ -262,21 +263,19 @@ async fn transfer(api: &Api, movement: Movement, at: Named, sum: &Sum) -> Answer
 
 async fn order(api: &Api, address: &str, request: Request) -> Answer<AccountState> {
     let key = api.key_of(address)?;
-    api.check_caught_up()?;
-    api.carry_out(key, request).await?;
+    api.carry_out(api.knowledge()?, key, request).await?;
     api.show(key, true)
 }
 
 async fn read_back(api: &Api, movement: Movement, at: Named) -> Answer<Transfer> {
     let (key, name) = (api.key_of(&at.account)?, lines::name(at.name)?);
-    api.check_caught_up()?;
-    let absent = api.check_complete();
+    let knowledge = api.knowledge()?;
     let Some(made) = api.bank.with(move |writer| writer.teller.books.made(&key, movement, &name)).await?
     else {
         let detail = format!(
             "the books show no {movement} of that name; one that got no answer may still take effect"
         );
-        return absent.and(Err(Problem::not_found("unknown_order", detail)));
+        return Err(knowledge.deny(Problem::not_found("unknown_order", detail)));
     };
     let (payment, timestamp) = made.payment.unzip();
     Ok(Json(Transfer { amount: made.amount.0, payment, timestamp }))

@@ -39,13 +39,11 @@ pub async fn issue(
         let detail = "the application's time is over an hour from the bank's; sign it again with `now`";
         return Err(Problem::bad_request("stale_application", detail).with("now", now));
     }
-    api.check_caught_up()?;
-    let (may_lack_a_key, (signer, generation)) = (api.check_complete(), api.signer_of(&account.key));
+    let (knowledge, (signer, generation)) = (api.knowledge()?, api.signer_of(&account.key));
     if !application.is_from(&bank.network, &account, signer) {
-        may_lack_a_key?;
         let detail =
             "this key is not the one that the bank has for the account, so it gets no pass; ask the bank";
-        return Err(Problem::new(StatusCode::FORBIDDEN, "not_the_signer", Retry::No, detail));
+        return Err(knowledge.deny(Problem::new(StatusCode::FORBIDDEN, "not_the_signer", Retry::No, detail)));
     }
     let pass = Pass::issue(&bank.network, &bank.key, Holder::Account(account, generation), now);
     Ok(Json(IssuedPass { pass: pass.to_text(), expires_at: pass.expires_at }))

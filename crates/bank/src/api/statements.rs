@@ -141,14 +141,13 @@ pub async fn of_account(
     Query(which): Query<Which>,
 ) -> Result<Response, Problem> {
     let key = api.key_of(&account)?;
-    api.check_caught_up()?;
-    api.standing(key)?;
+    api.standing(api.knowledge()?, key)?;
     answer(api, Some(key), which).await
 }
 
 async fn answer(api: Arc<Api>, account: Option<PublicKey>, which: Which) -> Result<Response, Problem> {
     let period = which.period().map_err(lines::malformed)?;
-    api.check_caught_up().and(api.check_complete())?;
+    api.knowledge()?.check_restored()?;
     wait_until_complete(&api, &period, which.wait_s.unwrap_or(USUAL_WAIT_S)).await?;
     let extract = api.shelf.extract(&api, account, period.clone()).await?;
 

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
-    Account, Amount, Format, Generation, PayBack, PaymentId, PublicKey, REVOKING_FROM, Timestamp,
-    ValidatorSet,
+    Account, Amount, Format, Generation, Offset, PayBack, PaymentId, PublicKey, REVOKING_FROM, Reference,
+    Timestamp, ValidatorSet, pasted,
 };
 
 use super::{Books, Entry, Key, Movement, OPENING, Order, Rows, Standing, Table};
@@ -57,6 +57,20 @@ impl<R: Rows> Books<R> {
     /// An account's deposit or withdrawal of this name.
     pub fn made(&self, account: &PublicKey, movement: Movement, name: &str) -> Result<Option<Made>> {
         self.read(&Key::named(account, movement, name.as_bytes()))
+    }
+
+    /// Whether one has a name that a person could take for this one. Books of an older release have only the names themselves.
+    pub fn has_look_alike(&self, account: &PublicKey, movement: Movement, name: &str) -> Result<bool> {
+        let key =
+            Key::appearance(account, movement, &Reference::new(name.as_bytes()).expect("a name is short"));
+        let clean = pasted::label(name);
+        Ok(self.rows.get(&key)?.is_some()
+            || (clean != name && self.made(account, movement, &clean)?.is_some()))
+    }
+
+    /// The end of an account's highest revoking cancel that has a receipt.
+    pub fn revoked_end(&self, account: &PublicKey) -> Result<Option<Offset>> {
+        self.read(&Key::revoked_end(account))
     }
 
     /// The checksum of the [`Order::Boundary`] at this time.
@@ -137,12 +151,16 @@ impl<R: Rows> Books<R> {
         let is_free = self.rows.get(&key)?.is_none();
         if is_free {
             self.write(key, &made);
+            Reference::new(name).inspect(|name| self.write(Key::appearance(account, movement, name), &()));
         }
         Ok(is_free)
     }
 
     fn cancel(&mut self, &Entry { payer, range, generation, .. }: &Entry) -> Result<()> {
         if range.start >= REVOKING_FROM {
+            if self.revoked_end(&payer.key)? < Some(range.end) {
+                self.write(Key::revoked_end(&payer.key), &range.end);
+            }
             return self
                 .change_generations(&payer.key, |it| it.revoked_below = it.revoked_below.max(generation));
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use sha2::{Digest, Sha256};
-use tallyline_protocol::{Account, Offset, PaymentId, PublicKey, Timestamp};
+use tallyline_protocol::{Account, Offset, PaymentId, PublicKey, Reference, Timestamp};
 
 use super::stretch::Count;
 use crate::Result;
@@ -26,7 +26,7 @@ pub trait Rows {
 /// What a row is about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Table {
-    /// The books' overview, the feeds' cursors, and the statements' boundaries.
+    /// The books' overview, the feeds' cursors, the statements' boundaries, and where each account's revoking cancels end.
     Notes,
     /// Each account's standing.
     Accounts,
@@ -34,7 +34,7 @@ pub(crate) enum Table {
     Postings,
     /// The date of each payment to them, by its id.
     Dates,
-    /// The deposits and withdrawals, by account and name.
+    /// The deposits and withdrawals, by account and name, and how their names look.
     Named,
     /// The counts of votes for void payments.
     Stretches,
@@ -131,6 +131,10 @@ impl Key {
         Self::note(&format!("boundary {}", time.0))
     }
 
+    pub(super) fn revoked_end(account: &PublicKey) -> Self {
+        Self::note(&format!("revoked {account}"))
+    }
+
     pub(super) fn account(account: &PublicKey) -> Self {
         Table::Accounts.key(&[&account.0])
     }
@@ -152,6 +156,11 @@ impl Key {
     pub(super) fn named(account: &PublicKey, movement: Movement, name: &[u8]) -> Self {
         let hash = Sha256::new().chain_update([movement as u8]).chain_update(name).finalize();
         Table::Named.key(&[&account.0, &hash[..SHORT]])
+    }
+
+    /// No name has the byte that begins this one.
+    pub(super) fn appearance(account: &PublicKey, movement: Movement, name: &Reference) -> Self {
+        Self::named(account, movement, &[&[0xff], &name.appearance()[..]].concat())
     }
 
     pub(super) fn stretch((account, validator): Count, end: Offset) -> Self {

@@ -3,18 +3,23 @@
 //! The archives may lose the history that the facts came from. So an entry is durable in both copies before anyone is shown
 //! what follows from it. Whichever copy is lost, no limit that was signed is lost with it.
 
+use std::fs::File;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{BankIndex, NetworkId, wire};
-use tallyline_store::{MirrorError, MirroredLog, MirroredReader, Options, Pair, RealDisk, Record, Scan};
+use tallyline_store::{
+    Disk, MirrorError, MirroredLog, MirroredReader, Options, Pair, RealDisk, Record, Scan,
+};
 
 use crate::Error;
 use crate::books::Fact;
 
 /// Record 0 says whose the journal is.
 const FIRST_ENTRY: u64 = 1;
+/// That record may be lost, so the name of an empty file in each folder says it too. It begins with this.
+const OWNER: &str = "owner-";
 const OPTIONS: Options = Options { segment_bytes: 16 << 20 };
 /// Keeps a record to a few megabytes, whatever an archive puts in one page.
 const FACTS_PER_ENTRY: usize = 2048;
@@ -74,7 +79,15 @@ impl Journal {
     /// Opens or makes the journal of a network's bank in these folders.
     pub fn open(folders: [PathBuf; 2], owner: (NetworkId, BankIndex)) -> Result<Self, Error> {
         let (one, other) = (RealDisk::open(&folders[0])?, RealDisk::open(&folders[1])?);
+        let mark = format!("{OWNER}{}-{}", owner.0, owner.1);
+        if [one.list()?, other.list()?].concat().iter().any(|name| name.starts_with(OWNER) && *name != mark) {
+            return Err(MirrorError::Foreign.into());
+        }
         let log = MirroredLog::open([Arc::new(one), Arc::new(other)], OPTIONS, &wire::encode(&owner))?;
+        for folder in folders.iter().filter(|folder| !folder.join(&mark).exists()) {
+            File::create(folder.join(&mark))?;
+            File::open(folder)?.sync_all()?;
+        }
         let journal = Self { folders, log, has_uncounted_repair: false };
         journal.report_repairing([0; 2]);
         Ok(journal)

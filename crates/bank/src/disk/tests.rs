@@ -77,3 +77,21 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_journal_whose_oldest_file_is_empty_is_still_refused_to_another_bank() {
+    let folder = tempfile::tempdir().unwrap();
+    let open = |names: [&str; 2], bank| {
+        super::Journal::open(
+            names.map(|name| folder.path().join(name)),
+            (NetworkId([3; 32]), BankIndex(bank)),
+        )
+    };
+    open(["data", "mirror"], 0).unwrap();
+    open(["other data", "other mirror"], 1).unwrap();
+    let files = std::fs::read_dir(folder.path().join("mirror")).unwrap().map(|entry| entry.unwrap().path());
+    std::fs::write(files.filter(|path| path.extension().is_some_and(|it| it == "log")).min().unwrap(), "")
+        .unwrap();
+    assert!(open(["other data", "mirror"], 1).is_err_and(|error| error.to_string().contains("another bank")));
+    open(["data", "mirror"], 0).unwrap();
+}

@@ -88,16 +88,6 @@ impl CatchUp {
         self.ended.get(&feed).is_some_and(|reach| reach.horizon.is_none() && reach.caught_up_to >= time)
     }
 
-    /// How many feeds of credits have ended.
-    pub fn feeds_read(&self) -> usize {
-        self.ended.keys().filter(|feed| feed.1 == Kind::Credits).count()
-    }
-
-    /// Whether any feed of credits has ended.
-    pub fn has_credits(&self) -> bool {
-        self.first_end.is_some()
-    }
-
     /// Feeds that are down are waited for only while no other claims to have every credit.
     pub fn is_done(&self, now: Instant) -> bool {
         let has_whole = self.ended.iter().any(|(feed, it)| feed.1 == Kind::Credits && it.horizon.is_none());

@@ -1,4 +1,4 @@
-//! What a bank says about its feeds: in `/ready`, in its metrics, and to customers while it first catches up.
+//! What a bank says about its feeds: in `/ready`, in its metrics, and in each answer.
 //!
 //! A bank that has stopped crediting is not ready, but it still answers its customers: its books are true as far as they
 //! go, and an archive's outage must not stop anyone from spending.
@@ -6,16 +6,14 @@
 use std::time::{Duration, Instant};
 
 use prometheus_client::metrics::gauge::Gauge;
-use tallyline_protocol::{Network, ServiceInfo, Timestamp};
+use tallyline_protocol::{MAX_ISSUED_AHEAD, Network, ServiceInfo, Timestamp};
 use tallyline_service::{Clock, Monitor, SystemClock};
 use tokio::sync::watch;
 
 use super::bookmark::Progress;
 use super::catch_up::{CatchUp, Kind};
-use crate::writer::Status;
-
-/// A healthy feed ends every two seconds even when idle, and an archive restarts in a few.
-const STALLED_AFTER: Duration = Duration::from_secs(15);
+use super::knowledge::{Freshness, Knowledge};
+use crate::writer::{self, Status};
 
 pub struct Health {
     monitor: Monitor,
@@ -23,7 +21,10 @@ pub struct Health {
     pub has_ended_key: bool,
     status: watch::Receiver<Status>,
     catch_up: CatchUp,
-    started: Timestamp,
+    freshness: Freshness,
+    archives: usize,
+    /// When the process began.
+    began: Instant,
     has_caught_up: bool,
     /// For each kind, when it was last taken whole and to its end at any archive. `None` if there is no archive.
     ended: [(Option<Instant>, Gauge); 2],
@@ -32,15 +33,17 @@ pub struct Health {
 }
 
 impl Health {
-    pub fn new(network: &Network, status: watch::Receiver<Status>, monitor: Monitor, now: Instant) -> Self {
-        let archives = &network.file().archives;
+    pub fn new(network: &Network, status: watch::Receiver<Status>, monitor: Monitor, began: Instant) -> Self {
+        let (archives, now) = (&network.file().archives, Instant::now());
         let ended = ["feed", "exceptions"].map(|name| {
             let help = "How long ago this feed was last taken whole and to its end, at any archive";
             (archives.first().map(|_| now), monitor.gauge(&format!("bank_{name}_lag_seconds"), help))
         });
         let mut health = Self {
             catch_up: CatchUp::new(archives.iter().map(|archive| archive.link_key), now),
-            started: SystemClock.now(),
+            freshness: Freshness::default(),
+            archives: archives.len(),
+            began,
             has_caught_up: false,
             has_ended_key: false,
             status,
@@ -56,14 +59,16 @@ impl Health {
     }
 
     pub fn handle_progress(&mut self, archive: &ServiceInfo, kind: Kind, progress: &Progress, now: Instant) {
-        if let Progress::Ended(_) = progress {
+        if let Progress::Ended(reach) = progress {
+            self.freshness.handle_end((archive.link_key, kind), reach.caught_up_to, now);
             self.ended[kind as usize].0 = Some(now);
         }
         let (feed, before) = ((archive.link_key, kind), self.horizon());
         match *progress {
             // An archive that has restarted may lack what it once reported, but this bank has read that. A credit that may be
             // missing raises the horizon of the other feed too.
-            Progress::Ended(_) if kind == Kind::Exceptions && self.catch_up.is_whole(feed, self.started) => {}
+            Progress::Ended(_)
+                if kind == Kind::Exceptions && self.catch_up.is_whole(feed, self.started()) => {}
             Progress::Ended(reach) => {
                 let seconds = (reach.caught_up_to.min(SystemClock.now()).0 / 1_000_000) as i64;
                 if kind == Kind::Credits {
@@ -81,19 +86,35 @@ impl Health {
         self.report(now);
     }
 
-    pub fn horizon(&self) -> Option<Timestamp> {
+    pub fn knowledge(&self, read_until: Timestamp, now: Instant) -> Result<Knowledge, &'static str> {
+        self.check_caught_up()?;
+        let (status, clocks) = (*self.status.borrow(), writer::now(self.began));
+        let fresh =
+            self.freshness.archives(&[Kind::Credits, Kind::Exceptions], status.calendar.date(clocks), now);
+        let (restored, is_current) =
+            (status.check_complete(), self.archives == 0 || 2 * fresh > self.archives);
+        // The books may be an old copy, and an archive that has not been read since the start may be the only honest one.
+        let may_lack_any = !is_current || restored.is_err() || self.catch_up.awaits_any(self.started());
+        let present = status.calendar.latest(clocks) + MAX_ISSUED_AHEAD;
+        Ok(Knowledge {
+            horizon: self.horizon().max(may_lack_any.then_some(present)),
+            read_until,
+            restored,
+            is_current,
+        })
+    }
+
+    /// Up to when some archive says that it may lack history.
+    fn horizon(&self) -> Option<Timestamp> {
         self.catch_up.horizon()
     }
 
-    pub fn feeds_read(&self) -> usize {
-        self.catch_up.feeds_read()
+    /// When the process started, by the validators' clocks. No feed has passed that until it is known.
+    fn started(&self) -> Timestamp {
+        self.status.borrow().started_at.unwrap_or(Timestamp(u64::MAX))
     }
 
-    pub fn awaits_an_archive(&self) -> bool {
-        self.catch_up.awaits_any(self.started)
-    }
-
-    pub fn check_caught_up(&self) -> Result<(), &'static str> {
+    fn check_caught_up(&self) -> Result<(), &'static str> {
         self.status.borrow().check_started()?;
         match self.horizon() {
             _ if self.has_caught_up => Ok(()),
@@ -105,20 +126,19 @@ impl Health {
     /// Brings `/ready` and the metrics up to date.
     pub fn report(&mut self, now: Instant) {
         self.has_caught_up |= self.catch_up.is_done(now);
-        let [credits, _] = self.ended.each_ref().map(|(ended, gauge)| {
-            let lag = ended.map_or(Duration::ZERO, |ended| now - ended);
-            gauge.set(lag.as_secs() as i64);
-            lag
-        });
+        for (ended, gauge) in &self.ended {
+            gauge.set(ended.map_or(Duration::ZERO, |ended| now - ended).as_secs() as i64);
+        }
         // A restored bank that has some accounts stays ready, so that their owners' requests still reach it.
         let status = *self.status.borrow();
-        let has_no_feed = self.ended[0].0.is_some() && !self.catch_up.has_credits();
+        let date = status.calendar.date(writer::now(self.began));
+        let has_no_feed = self.archives > 0 && self.freshness.archives(&[Kind::Credits], date, now) == 0;
         match self.check_caught_up().and(if status.has_accounts { Ok(()) } else { status.check_complete() }) {
             _ if self.has_ended_key => self.monitor.set_not_ready(
                 "its key has been replaced, so no customer can pay; restart it with the new key file",
             ),
             Err(reason) => self.monitor.set_not_ready(reason),
-            Ok(()) if credits >= STALLED_AFTER || has_no_feed => self.monitor.set_not_ready(
+            Ok(()) if has_no_feed => self.monitor.set_not_ready(
                 "it is not crediting every incoming payment: no archive has lately served its whole feed",
             ),
             Ok(()) => self.monitor.set_ready(),

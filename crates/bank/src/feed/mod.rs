@@ -12,6 +12,7 @@ mod bookmark;
 mod catch_up;
 mod delivered;
 mod health;
+mod knowledge;
 mod pages;
 mod provers;
 mod stopwatch;
@@ -25,7 +26,6 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tallyline_link::Backoff;
-use tallyline_protocol::Timestamp;
 use tallyline_service::api::archive::FeedPage;
 use tallyline_service::api::client::CallError;
 use tallyline_service::{Clock, Monitor, SystemClock};
@@ -37,6 +37,7 @@ use self::bookmark::{Bookmark, Progress};
 use self::catch_up::Kind;
 use self::delivered::Delivered;
 use self::health::Health;
+pub use self::knowledge::Knowledge;
 use self::pages::{Checked, Pages, ReadAhead};
 use self::provers::Prover;
 use self::stopwatch::Start;
@@ -56,15 +57,6 @@ pub struct Follower {
     bad_pages: Counter,
     archive_proofs: Counter,
     node_changes: Counter,
-}
-
-/// How far the books are complete. Take it before reading them.
-#[derive(Clone, Copy, Debug)]
-pub struct Knowledge {
-    /// They may lack payments that were issued by this time.
-    pub horizon: Option<Timestamp>,
-    /// See [`Coverage::read_until`].
-    pub read_until: Timestamp,
 }
 
 /// One feed of one archive.
@@ -97,7 +89,7 @@ impl Follower {
                 &bank.network,
                 bank.status.subscribe(),
                 monitor,
-                Instant::now(),
+                bank.began,
             ))),
             bank,
             http,
@@ -128,26 +120,15 @@ impl Follower {
         });
     }
 
-    /// The time at or below which payments may be missing from the books, if an archive says that it may lack some, or if a
-    /// feed has not been read to an end that lies after the start. That archive may be the only honest one, and the books may be an old copy.
-    pub fn horizon(&self) -> Option<Timestamp> {
-        let (health, status) = (self.health.lock(), *self.bank.status.borrow());
-        health.horizon().max(health.awaits_an_archive().then_some(status.horizon()))
+    /// How far the books are complete now. It fails, with the reason, until the bank has first caught up.
+    pub fn knowledge(&self) -> Result<Knowledge, &'static str> {
+        let read_until = self.coverage.borrow().read_until();
+        self.health.lock().knowledge(read_until, Instant::now())
     }
 
     /// Which periods the feeds have covered.
     pub fn coverage(&self) -> watch::Receiver<Coverage> {
         self.coverage.subscribe()
-    }
-
-    /// Whether most archives' feeds of payments have been read to their ends since the bank started.
-    pub fn has_read_a_majority(&self) -> bool {
-        2 * self.health.lock().feeds_read() > self.bank.network.file().archives.len()
-    }
-
-    /// Fails, with the reason, until the bank has caught up for the first time since it started.
-    pub fn check_caught_up(&self) -> Result<(), &'static str> {
-        self.health.lock().check_caught_up()
     }
 }
 

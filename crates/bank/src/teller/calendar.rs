@@ -11,9 +11,12 @@ impl Calendar {
     /// The machine's time, unless that is before the last votes, or further beyond them than time has passed. Before any votes it is
     /// zero, so the first payment dies at once, and its noes tell the time.
     pub fn date(&self, now: Now) -> Timestamp {
-        self.0.map_or(Timestamp::ZERO, |then| {
-            now.wall.clamp(then.wall, then.wall + now.steady.since(then.steady))
-        })
+        self.0.map_or(Timestamp::ZERO, |then| now.wall.clamp(then.wall, self.latest(now)))
+    }
+
+    /// The time of the last votes, and all that has passed since.
+    pub fn latest(&self, now: Now) -> Timestamp {
+        self.0.map_or(Timestamp::ZERO, |then| then.wall + now.steady.since(then.steady))
     }
 
     /// The time whose day daily limits go by. The books have every payment that can yet be dated before `read_until`.

@@ -1,11 +1,12 @@
 //! The bank's work on one customer's line: cancels, withdrawals and pay-backs. A desk exists only while it has any.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use tallyline_payer::Now;
 use tallyline_protocol::{
-    Account, Amount, Generation, MAX_RUN_BILLS, PayBack, PaymentId, PublicKey, REVOKING_FROM, Reference,
-    Timestamp,
+    Account, Amount, Generation, MAX_RUN_BILLS, Offset, PayBack, PaymentId, PublicKey, REVOKING_FROM,
+    Reference, Timestamp,
 };
 
 use super::spender::{CANCEL_AGAIN, Draft, Spender};
@@ -13,16 +14,23 @@ use super::{Arrival, REVIEW, Refused, Teller, Ticket};
 use crate::Result;
 use crate::books::{Books, Entry, Movement, OPENING, Rows, Standing, Unclaimed};
 
+/// How long a revoking cancel that joins the last is waited for. One that the books lack may have its point, and it then gets no votes.
+const JOINING: Duration = Duration::from_secs(1);
+
 #[derive(Clone, Debug)]
 pub(super) struct Desk {
     pub spender: Spender,
     /// Whether a revoking cancel is wanted even if no errand needs one.
     pub must_revoke: bool,
     errands: BTreeMap<Ticket, (Arrival, Errand)>,
-    /// The last revoking cancel, and the steady time at which it was signed.
-    revoking: Option<(PaymentId, Timestamp)>,
+    /// The last revoking cancel, the steady time at which it was signed, and how long it is waited for.
+    revoking: Option<(PaymentId, Timestamp, Duration)>,
     /// The generation of the last that this desk has had confirmed.
     has_revoked: Generation,
+    /// The point after the line's highest revoking cancel, once this desk has tried to take it.
+    tried_point: Option<Offset>,
+    /// The errands of the last run.
+    signed: Vec<Ticket>,
 }
 
 #[derive(Clone, Debug)]
@@ -79,9 +87,17 @@ impl<R: Rows> Teller<R> {
     /// An account's desk, which is looked at in the next [`Self::advance`].
     pub(super) fn desk(&mut self, account: PublicKey) -> &mut Desk {
         let spender = Spender::new(self.address(account));
-        let (must_revoke, errands, revoking, has_revoked) = Default::default();
+        let (must_revoke, errands, revoking, has_revoked, tried_point, signed) = Default::default();
         self.stirred.insert(account);
-        self.desks.entry(account).or_insert(Desk { spender, must_revoke, errands, revoking, has_revoked })
+        self.desks.entry(account).or_insert(Desk {
+            spender,
+            must_revoke,
+            errands,
+            revoking,
+            has_revoked,
+            tried_point,
+            signed,
+        })
     }
 
     pub(super) fn work_at_desk(&mut self, now: Now, account: PublicKey) -> Result<()> {
@@ -97,22 +113,29 @@ impl<R: Rows> Teller<R> {
                 None => desk.add(ticket, arrival, errand),
             }
         }
-        if !desk.has_payments() {
+        // A run that nobody waits for must make way, since validators may never vote on it.
+        if !desk.signed.iter().any(|ticket| desk.errands.contains_key(ticket)) {
             desk.spender.handle_trouble();
         }
         let is_revoking = desk.needs_to_revoke(&standing);
         let must_clear = standing.is_out_of_reach(self.calendar().date(now));
         // A dead revoking cancel is replaced only after a pause, since all those of a superseded process die.
-        let is_stale = |&mut (id, since): &mut (PaymentId, Timestamp)| {
-            let patience = if self.outbox.payer_of(&id).is_some() { CANCEL_AGAIN } else { REVIEW };
+        let is_stale = |&mut (id, since, patience): &mut (PaymentId, Timestamp, Duration)| {
+            let patience = if self.outbox.payer_of(&id).is_some() { patience } else { REVIEW };
             !is_revoking || now.steady.since(since) >= patience
         };
-        if let Some((id, _)) = desk.revoking.take_if(is_stale) {
+        if let Some((id, ..)) = desk.revoking.take_if(is_stale) {
             self.outbox.withdraw(id);
         }
         if is_revoking {
-            let address = self.address(account);
-            desk.revoking.get_or_insert_with(|| (self.outbox.revoke(now, address, &standing), now.steady));
+            if desk.revoking.is_none() {
+                // Validators keep each separate range for ever, so a cancel joins the last, unless that point has failed.
+                let next = self.books.revoked_end(&account)?;
+                let is_untried = std::mem::replace(&mut desk.tried_point, next) != next;
+                let point = next.filter(|_| is_untried).unwrap_or_else(|| self.outbox.fresh_point(next));
+                let id = self.outbox.revoke(now, self.address(account), &standing, point);
+                desk.revoking = Some((id, now.steady, if is_untried { JOINING } else { CANCEL_AGAIN }));
+            }
         } else if (must_clear || desk.has_payments() || desk.spender.is_busy())
             && desk.spender.clear(now, &self.books, &mut self.outbox)?
         {
@@ -165,6 +188,7 @@ impl<R: Rows> Teller<R> {
     fn plan_at_desk(&mut self, desk: &mut Desk, standing: &Standing) -> Vec<Draft> {
         let balance = Amount(standing.limit().0.saturating_sub(standing.known().0));
         let (mut drafts, mut references, mut left) = (Vec::new(), BTreeSet::new(), balance);
+        desk.signed.clear();
         desk.errands.retain(|&ticket, (arrival, errand)| {
             let draft @ (payee, reference, amount) = match errand {
                 Errand::Withdraw(..) if !standing.was_opened => return true,
@@ -190,10 +214,11 @@ impl<R: Rows> Teller<R> {
                     .first()
                     .is_none_or(|&(first, ..): &Draft| is_withdrawal(first) == is_withdrawal(payee))
                 && drafts.len() < MAX_RUN_BILLS
-                && references.insert(reference.as_bytes().to_vec())
+                && references.insert(reference.appearance())
             {
                 left.0 -= amount.0;
                 drafts.push(draft);
+                desk.signed.push(ticket);
             }
             true
         });

@@ -70,10 +70,15 @@ impl Outbox {
         id
     }
 
-    /// Sends a revoking cancel: one whose yes shows a validator the account's generation and floor. Its point is fresh, and beyond
-    /// any holder's limit, so nobody can take it first.
-    pub fn revoke(&mut self, now: Now, account: Account, standing: &Standing) -> PaymentId {
-        let start = Offset(REVOKING_FROM.0 + (u64::from_le_bytes(self.draw()) >> 2));
+    /// A point that no revoking cancel has. It is above the `end` of the highest, so the next can join it.
+    pub fn fresh_point(&mut self, end: Option<Offset>) -> Offset {
+        let random = u64::from_le_bytes(self.draw());
+        Offset(end.map_or(REVOKING_FROM.0 + (random >> 2), |end| end.0 + (random >> 40)))
+    }
+
+    /// Sends a revoking cancel: one whose yes shows a validator the account's generation and floor. Its point is beyond
+    /// any holder's limit, so only the bank can take it.
+    pub fn revoke(&mut self, now: Now, account: Account, standing: &Standing, start: Offset) -> PaymentId {
         let allowance = self.allowance(&account, standing, start);
         let terms =
             self.terms(now, account, standing.known(), Range { start, end: Offset(start.0 + 1) }, allowance);

@@ -54,6 +54,10 @@ pub enum Refused {
     Closed,
     #[error("a {0} of that name was made with another amount, {1}")]
     Conflict(Movement, Amount),
+    #[error(
+        "an earlier {0} has a name that differs only in spaces, case, leading zeros or characters that look alike; spell it exactly as that one, or choose another name"
+    )]
+    LookAlike(Movement),
     #[error("a deposit to this account can be at most {0}")]
     TooLarge(Amount),
     #[error("the name is the id of a payment that went back to its payer, or may have")]

@@ -13,7 +13,7 @@ use super::desk::Errand;
 use super::spender::{Draft, Spender};
 use super::{Arrival, MAX_DEPOSIT, Phase, Refused, Request, Teller, Ticket};
 use crate::Result;
-use crate::books::{Entry, Fact, Movement, OPENING, Order, Rows, Unclaimed};
+use crate::books::{Entry, Fact, Movement, OPENING, Order, Rows, Standing, Unclaimed};
 
 /// Deposits stop here, so that the rest of the treasury's line is left for orders.
 const DEPOSITS_END: u64 = REVOKING_FROM.0 - (1 << 60);
@@ -168,8 +168,9 @@ impl<R: Rows> Teller<R> {
         let account = self.books.treasury();
         if !self.outbox.calendar.is_set() {
             if self.treasury.probe.is_none_or(|id| self.outbox.payer_of(&id).is_none()) {
+                let point = self.outbox.fresh_point(None);
                 self.treasury.probe =
-                    Some(self.outbox.revoke(now, account, &self.books.standing(&account.key)?));
+                    Some(self.outbox.revoke(now, account, &self.books.standing(&account.key)?, point));
             }
             return Ok(());
         }
@@ -246,7 +247,7 @@ impl<R: Rows> Teller<R> {
                 self.desk(job.account).add(ticket, job.arrival, Errand::Revoke(generation))
             }
             Verdict::Deposit(name, amount) => {
-                plan.add((job.account, name.as_bytes()), (self.address(job.account), name, amount));
+                plan.add((job.account, &name.appearance()), (self.address(job.account), name, amount));
                 return Ok(false);
             }
             Verdict::Order(order) => {
@@ -289,12 +290,18 @@ impl<R: Rows> Teller<R> {
             }
             _ if !standing.was_opened => Verdict::Refuse(Refused::NotOpen),
             // Even a change to what holds already must begin a generation, or an older order that names this one could undo it.
+            // So must a copy, if validators may obey a later generation that a skip has lost.
             Request::Change(change, replaces)
                 if change.applied(account, standing.control) == standing.control
-                    && (is_closed
-                        || replaces.or(ordered_over).is_some_and(|it| it < standing.generation)) =>
+                    && replaces <= Some(standing.generation) =>
             {
-                Verdict::Revoke(standing.generation)
+                let Standing { generation, control, .. } = standing;
+                let is_fenced = is_closed || replaces.or(ordered_over).is_some_and(|it| it < generation);
+                if is_fenced && generation.0 >= start.0 / SKIP * SKIP {
+                    Verdict::Revoke(generation)
+                } else {
+                    Verdict::Order(Order::Change { account, replaces: generation, control })
+                }
             }
             _ if is_closed => Verdict::Refuse(Refused::Closed),
             // A process that has yet to learn that it is superseded could otherwise pay this money back.
@@ -334,6 +341,9 @@ impl<R: Rows> Teller<R> {
         amount: Amount,
     ) -> Result<Option<Result<(), Refused>>> {
         let made = self.books.made(account, movement, name)?;
+        if made.is_none() && self.books.has_look_alike(account, movement, name)? {
+            return Ok(Some(Err(Refused::LookAlike(movement))));
+        }
         Ok(made
             .map(|it| if it.amount == amount { Ok(()) } else { Err(Refused::Conflict(movement, it.amount)) }))
     }

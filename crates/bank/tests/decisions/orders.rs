@@ -7,8 +7,8 @@ use tallyline_bank::books::{Control, Fact, Movement, OPENING, Order};
 use tallyline_bank::teller::{Change, MAX_DEPOSIT, Phase, Refused, Request};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{
-    Account, Amount, BankIndex, Generation, Offset, PublicKey, REVOKING_FROM, Range, Reference, Terms,
-    ValidatorIndex,
+    Account, Amount, BankIndex, Generation, Offset, PublicKey, REVOKING_FROM, Range, RangeSet, Reference,
+    Terms, ValidatorIndex,
 };
 use tallyline_service::api::bank::State;
 
@@ -125,6 +125,66 @@ fn another_revoking_cancel_goes_ahead_of_a_withdrawal_from_a_frozen_account() {
     let line: Vec<_> = world.log.iter().filter(|it| it.payer == world.sample.account(CAROL)).collect();
     assert_eq!(Vec::from_iter(line.iter().map(|it| it.offset >= REVOKING_FROM)), [true, true, false]);
     assert_eq!(world.standing(&bank, CAROL).limit().0, 100);
+}
+
+#[test]
+fn an_accounts_revoking_cancels_take_one_range_between_them() {
+    let (mut world, mut bank) = start();
+    for number in 0..4 {
+        world.order(&mut bank, CAROL, daily_limit(10 + number)).unwrap();
+        world.order(&mut bank, CAROL, withdraw(&number.to_string(), 1)).unwrap();
+        bank = world.start(None);
+    }
+    let revoking = world.log.iter().filter(|it| it.offset >= REVOKING_FROM).map(Terms::range);
+    let taken = RangeSet::from(revoking.collect::<Vec<_>>());
+    assert_eq!((taken.ranges().len(), taken.amount()), (1, Amount(8)));
+
+    // The bank has not heard of a cancel that has the next point.
+    let last = *world.log.iter().rfind(|it| it.offset >= REVOKING_FROM).unwrap();
+    world.log.push(Terms { offset: taken.end(), ..last });
+    bank.has_feed = false;
+    world.order(&mut bank, CAROL, FREEZE).unwrap();
+}
+
+#[test]
+fn a_pay_back_that_gets_no_votes_makes_way_though_some_withdrawal_is_always_waiting() {
+    let (mut world, mut bank) = start();
+    world.is_ignored = |it| it.payee.bank != it.payer.bank;
+    world.pay(1, NOBODY, 50);
+    world.run(&mut bank, 2);
+    while world.order(&mut bank, NOBODY, Request::OPEN).is_err() {}
+    world.order(&mut bank, NOBODY, deposit("cash", 7)).unwrap();
+    for _ in 0..6 {
+        world.run(&mut bank, 3);
+        world.ask(&mut bank, NOBODY, withdraw("fee", 1));
+    }
+    assert_eq!(world.standing(&bank, NOBODY).withdrawn, 1);
+}
+
+#[test]
+fn a_name_that_looks_like_one_that_was_used_moves_no_money_even_in_the_same_run() {
+    let (mut world, mut bank) = start();
+    for order in [deposit, withdraw] {
+        let names = ["März 1", "März 1 ", "Ma\u{308}rz 1", "März\u{a0}1", "März 1"];
+        let tickets = names.map(|name| world.ask(&mut bank, CAROL, order(name, 5)));
+        world.run(&mut bank, 2);
+        assert_eq!(tickets.map(|it| bank.answers[&it].is_ok()), [true, false, false, false, true]);
+    }
+    let standing = world.standing(&bank, CAROL);
+    assert_eq!((standing.deposited, standing.withdrawn), (105, 5));
+}
+
+#[test]
+fn a_freeze_that_is_repeated_after_a_skip_revokes_the_unfreeze_that_was_lost() {
+    let (mut world, mut bank) = start();
+    let freeze = Request::Change(Change::State(State::Frozen), Some(OPENING));
+    world.order(&mut bank, CAROL, freeze.clone()).unwrap();
+    let mut restored = world.boot(Some(&bank));
+    world.order(&mut bank, CAROL, UNFREEZE).unwrap();
+    world.lost = world.log.len();
+    assert!(restored.teller.handle_skip().unwrap());
+    world.order(&mut restored, CAROL, freeze).unwrap();
+    assert!(world.standing(&restored, CAROL).revoked_below > world.standing(&bank, CAROL).generation);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! The bank on a real disk and real sockets, with archives and a gateway that the test plays.
 
+mod behind;
 mod orders;
 
 use std::collections::BTreeMap;
@@ -23,9 +24,7 @@ use tallyline_service::api::archive::FeedPage;
 use tallyline_service::api::bank::{AccountState, CreditQuery, Recovery, Release, Sum};
 use tallyline_service::api::client::{self, CallError, call};
 use tallyline_service::api::text::Base64;
-use tallyline_service::{
-    Clock, HttpConfig, NodeConfig, NodeKeys, Problem, Shutdown, SystemClock, write_private,
-};
+use tallyline_service::{HttpConfig, NodeConfig, NodeKeys, Problem, Shutdown, write_private};
 use tallyline_store::drill::Snapshot;
 use tallyline_store::{Log, Options, RealDisk};
 use tokio::net::TcpListener;
@@ -45,6 +44,8 @@ struct Holdings {
     is_broken: bool,
     /// Its logs stop before the bank started.
     is_behind: bool,
+    /// By how much its logs trail the validators'.
+    lag: Duration,
     /// What it has in its feed of exceptions, if that differs.
     exceptions: Option<Box<Holdings>>,
 }
@@ -60,9 +61,15 @@ struct Rig {
     _folder: tempfile::TempDir,
 }
 
+/// It runs on from the date of the samples' votes, whatever the machine's clock says.
+fn archives_time(began: Instant) -> Timestamp {
+    Sample::EPOCH + Duration::from_secs(1) + began.elapsed()
+}
+
 async fn serve_archive(index: usize, archive: Archive) -> ServiceInfo {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let http = format!("http://{}", listener.local_addr().unwrap());
+    let began = Instant::now();
     let feed = async move |axum::extract::Path(route): axum::extract::Path<String>| {
         tokio::time::sleep(Duration::from_millis(200 * index as u64)).await;
         let mut holdings = archive.lock().clone();
@@ -70,12 +77,12 @@ async fn serve_archive(index: usize, archive: Archive) -> ServiceInfo {
             holdings =
                 holdings.exceptions.clone().map_or(Holdings { proofs: Vec::new(), ..holdings }, |it| *it);
         }
-        let Holdings { proofs, horizon, is_broken, is_behind, .. } = holdings;
+        let Holdings { proofs, horizon, is_broken, is_behind, lag, .. } = holdings;
         Json((!is_broken).then(|| FeedPage {
             named: None,
             cursor: "end".to_owned(),
             more: false,
-            caught_up_to: if is_behind { Timestamp::ZERO } else { SystemClock.now() },
+            caught_up_to: if is_behind { Timestamp::ZERO } else { archives_time(began) - lag },
             horizon,
             extract: Base64(wire::encode(&Extract::default())),
             proofs,

@@ -1,0 +1,114 @@
+//! What a bank answers while its books may lack something.
+
+use reqwest::Method;
+use serde_json::{Value, json};
+use tallyline_protocol::{Grant, Subject, Term};
+
+use super::*;
+
+/// The routes whose success says nothing of what the books hold.
+const TIMELESS: [&str; 4] =
+    ["/v1/banks/{bank}", "/v1/recovery", "/v1/recovery/complete", "/v1/recovery/skip"];
+
+impl Rig {
+    async fn json(&self, method: Method, path: &str, body: String) -> Value {
+        let request = self.http.request(method, format!("http://{}{path}", self.config.http.listen));
+        let answer = request.bearer_auth(TOKEN).header("content-type", "application/json").body(body).send();
+        answer.await.unwrap().json().await.unwrap()
+    }
+}
+
+/// A new route fails here until it is given what it needs, or is listed as timeless.
+#[tokio::test]
+async fn every_route_of_a_bank_that_is_cut_off_gives_a_horizon_or_asks_for_a_retry() {
+    let rig = Rig::start().await;
+    rig.until(0, |state| state.horizon.is_none()).await;
+    rig.archives.iter().for_each(|archive| archive.lock().is_broken = true);
+    rig.until(0, |state| state.horizon.is_some()).await;
+    let (sample, unheard) = (&rig.sample, rig.sample.payment(1, 0, 0, 5000));
+    let document = rig.json(Method::GET, "/openapi.json", String::new()).await;
+    let routes = document["paths"].as_object().unwrap().iter();
+    let routes = routes.filter(|(path, _)| path.starts_with("/v1/") && !TIMELESS.contains(&path.as_str()));
+    let mut routes = Vec::from_iter(
+        routes.flat_map(|(path, it)| it.as_object().unwrap().keys().map(move |method| (&**method, &**path))),
+    );
+    routes.sort_by_key(|&route| route == ("delete", "/v1/accounts/{account}"));
+    assert!(routes.len() >= 20);
+    for ((method, route), wallet) in routes.into_iter().flat_map(|route| [(route, 0), (route, 3)]) {
+        let account = sample.account(wallet);
+        let cancel = Bundle::new(&sample.network, vec![sample.payment(wallet, wallet, 0, 1)]);
+        let votes = Base64(wire::encode(&VoidVotes::of_cancel(sample.endorsement(&cancel, 0, 0..5))));
+        let (query, body) = match (method, route.rsplit('/').next().unwrap()) {
+            ("put", "{account}") if wallet == 3 => continue,
+            ("put", "{name}" | "daily-limit") => (String::new(), json!({"amount": "9000"})),
+            (_, "signer") => (String::new(), json!({"key": sample.wallet(9).public()})),
+            (_, "releases") => (String::new(), json!(Release { votes })),
+            (_, "orders") => (String::new(), json!({"withdraw": account, "name": "all", "amount": "99999"})),
+            (_, "pass") => {
+                let (key, signature) = (sample.wallet(12).public(), "00".repeat(64));
+                let time = tallyline_service::Clock::now(&tallyline_service::SystemClock);
+                (
+                    String::new(),
+                    json!({"key": key, "warrant": signature, "signature": signature, "time": time}),
+                )
+            }
+            (_, "{id}") => (format!("issued_at={}", unheard.terms.issued_at.0), json!({})),
+            (_, "statement") => (format!("wait_s=0&to={}", (Sample::EPOCH + PATIENCE * 10).0), json!({})),
+            _ => (String::new(), json!({})),
+        };
+        let path = (route.replace("{account}", &account.to_string()).replace("{name}", "cash"))
+            .replace("{id}", &unheard.id(&sample.network).to_string());
+        let verb = method.to_uppercase().parse().unwrap();
+        let answer = rig.json(verb, &format!("{path}?{query}"), body.to_string()).await;
+        let has_horizon = answer["horizon"].as_u64() >= Some(unheard.terms.issued_at.0);
+        let waits = answer["code"] == "catching_up" || answer["code"] == "incomplete";
+        assert!((has_horizon || waits) && answer["retry"] != false, "{method} {path}: {answer}");
+    }
+    rig.archives.iter().for_each(|archive| archive.lock().is_broken = false);
+    let started = Instant::now();
+    while code(rig.state(3).await) != "unknown_account" {
+        assert!(started.elapsed() < PATIENCE, "it never catches up");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_feed_is_judged_by_the_validators_time_and_not_by_the_banks_clock() {
+    let mut rig = Rig::start().await;
+    rig.archives.iter().for_each(|archive| archive.lock().lag = Duration::from_secs(3600));
+    rig.restart_without(&[]).await;
+    assert!(rig.state(0).await.unwrap().horizon > Some(Sample::EPOCH));
+}
+
+#[tokio::test]
+async fn a_bank_that_has_no_votes_yet_gives_no_page_of_events() {
+    let mut rig = Rig::start().await;
+    rig.stop().await;
+    std::fs::write(&rig.config.network, rig.sample.network.to_toml()).unwrap();
+    let shutdown = Shutdown::new();
+    rig.running = Some((shutdown.clone(), tokio::spawn(tallyline_bank::run(rig.config.clone(), shutdown))));
+    while !matches!(rig.state(0).await, Err(CallError::Refused(_))) {
+        assert!(!rig.running.as_ref().unwrap().1.is_finished());
+    }
+    assert_eq!(rig.json(Method::GET, "/v1/events", String::new()).await["code"], "catching_up");
+}
+
+#[tokio::test]
+async fn a_payment_by_a_key_that_may_be_a_banks_is_journaled_only_once_that_is_known() {
+    let mut rig = Rig::start().await;
+    let (sample, new, bank) = (rig.sample.clone(), key(0, "new", 0), BankIndex(1));
+    let plain = sample.terms(1, 0, 0, 7);
+    let grant = Grant { signer: Some(new.public()), term: Term(1), ..plain.allowance.grant() };
+    let allowance = grant.sign(&sample.network, &new, &plain.payer);
+    rig.until(0, |state| state.horizon.is_none()).await;
+    rig.publish_payment(0, Terms { allowance, ..plain }.sign(&sample.network, &new), 5);
+    rig.until(0, |state| state.received > 0 || state.horizon.is_some()).await;
+
+    let subject = Subject::BankKey { bank, term: Term(1), replaces: Term::FIRST, old_until: Sample::EPOCH };
+    let mut file = tallyline_service::load_network(&rig.config.network).unwrap().file().clone();
+    file.amendments.push(sample.signed(Amendment::of_key(&sample.network, subject, new.public())));
+    std::fs::write(&rig.config.network, Network::new(file).unwrap().to_toml()).unwrap();
+    rig.restart_without(&[]).await;
+    rig.until(0, |state| state.received == 7).await;
+    assert_eq!(rig.json(Method::GET, "/v1/events", String::new()).await["events"][1]["kind"], "pay_back");
+}
