@@ -36,7 +36,11 @@ pub fn day(date: &str) -> Result<Range<Timestamp>, String> {
     // The parser would take a time or a zone too, and drop it.
     let parsed = date.trim().parse::<Date>().ok().filter(|_| date.trim().len() <= DATE_BYTES);
     let day = parsed.and_then(|date| Some(start(date)?..start(date.tomorrow().ok()?)?));
-    day.ok_or_else(|| format!("{} is not a date such as 2027-01-31", quoted(date)))
+    day.ok_or_else(|| not_a_date(date))
+}
+
+fn not_a_date(text: &str) -> String {
+    format!("{} is not a date such as 2027-01-31", quoted(text))
 }
 
 /// From when a payment may be made that is asked for at this XML date or time: the start of its [`day`].
@@ -44,7 +48,7 @@ pub fn day(date: &str) -> Result<Range<Timestamp>, String> {
 /// A time with an offset may fall on another day here than the one that it spells. Both days must then have begun, unless the
 /// time itself has come.
 pub(crate) fn due_from(text: &str) -> Result<Timestamp, String> {
-    let date = text.get(..10).unwrap_or(text);
+    let date = text.get(..DATE_BYTES).unwrap_or(text);
     let spelled = day(date)?;
     if let Some(rest) = text[date.len()..].strip_prefix("T24:00:00") {
         return due_from(&format!("{}T00:00:00{rest}", self::date(spelled.end)));
@@ -54,10 +58,8 @@ pub(crate) fn due_from(text: &str) -> Result<Timestamp, String> {
             let time = Timestamp(time.as_microsecond().max(0) as u64);
             Ok(day(&self::date(time))?.start.max(spelled.start.min(time)))
         }
-        Err(_) if text.contains('T') => {
-            day(&text.parse::<Date>().map_or(text.to_owned(), |date| date.to_string()))
-        }
-        Err(_) => day(text.get(..DATE_BYTES).unwrap_or(text)),
+        Err(_) if text.contains('T') && text.parse::<Date>().is_err() => Err(not_a_date(text)),
+        Err(_) => Ok(spelled.start),
     }
 }
 
