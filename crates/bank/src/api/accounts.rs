@@ -58,7 +58,7 @@ pub async fn list(
     let accounts: Vec<_> =
         found.iter().take(most).map(|(key, it)| api.bank.describe(*key, it, knowledge, false)).collect();
     let next = accounts.last().filter(|_| found.len() > most).map(|last| last.account);
-    Ok(Json(Accounts { accounts, next }))
+    Ok(Json(Accounts { accounts, next, horizon: knowledge.horizon }))
 }
 
 /// An account's balance and its current allowance. One that is frozen or closed is shown only to the operator.

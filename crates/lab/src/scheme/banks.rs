@@ -86,7 +86,7 @@ impl Banks {
         loop {
             let request =
                 self.client.get(format!("{url}/v1/accounts?limit={PAGE}{after}")).bearer_auth(token);
-            let Accounts { accounts, next } = client::call(request, PATIENCE).await?;
+            let Accounts { accounts, next, .. } = client::call(request, PATIENCE).await?;
             for state in accounts.iter().filter(|state| !others.contains(&state.account)) {
                 balances.add(&state.account, state.balance.try_into()?);
             }

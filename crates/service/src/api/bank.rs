@@ -228,6 +228,10 @@ pub struct Accounts {
     /// Where the next page starts, or null after the last.
     #[schema(value_type = Option<String>)]
     pub next: Option<Account>,
+    /// As in each account. If it is present, the list may lack accounts too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub horizon: Option<Timestamp>,
 }
 
 /// One of many orders. It has exactly one of the first eight fields, which is the account's address, and what that order needs.
