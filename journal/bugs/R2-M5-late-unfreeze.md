@@ -10,7 +10,7 @@
 One that names an earlier generation and changes nothing is a copy of an older order. It fences nothing, or any late copy could void a newer order.
 A tester of the core (a model) found the same shortcut after a skip, where validators obey a lost generation. A change on a generation below the skip is now always a new order.
 
-**Test.** `a_freeze_that_is_repeated_after_a_skip_revokes_the_unfreeze_that_was_lost` and `an_order_that_changes_nothing_still_fences_an_older_one_that_comes_late` in `crates/bank`. Two tests required a repeat without `replaces` to keep the generation, which is the bug.
-They now require that of a repeat with `replaces`.
+**Test.** `a_freeze_that_is_repeated_after_a_skip_revokes_the_unfreeze_that_was_lost` and `an_order_that_changes_nothing_still_fences_an_older_one_that_comes_late` in `crates/bank`. Three tests required a repeat without `replaces` to keep the generation, which is the bug.
+Two now require that of a repeat with `replaces`, and the third that nothing else changes.
 
 **Cost.** A repeat without `replaces` is a new order, and revokes the account's allowances and passes.

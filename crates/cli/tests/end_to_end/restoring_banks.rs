@@ -84,7 +84,10 @@ fn a_bank_that_has_lost_both_disks_comes_back_unaided_returns_no_sale_and_repeat
     assert_eq!(show(&rig), before);
     orders.retain(|order| *order != json!({"open": erin}));
     rig.carry_out(1, &orders);
-    assert_eq!(show(&rig), before);
+    // Dave's changes name no generation, so they fence older ones.
+    let mut after = show(&rig);
+    assert!(std::mem::replace(&mut after[0].generation, before[0].generation) > before[0].generation);
+    assert_eq!(after, before);
 
     assert_balance(&rig, carol, 30);
     rig.assert_spendable("alice", START - 30);
