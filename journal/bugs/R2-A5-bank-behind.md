@@ -12,5 +12,5 @@ An account cannot be described without a `Knowledge`, and `Knowledge::deny` give
 
 **Test.** `crates/bank/tests/service/behind.rs`, which takes its routes from the OpenAPI document. The mock archives now go by the date of the mock votes, and not by the machine's clock.
 
-**Cost.** A bank notices a cut only after 10 s, and takes the archives' word for their past-perfect times. It gives no events until it has started, which needs a quorum.
+**Cost.** A bank notices a cut only after 10 s, and takes the archives' word for their past-perfect times. It gives no events until a quorum has told it the time.
 It is not ready while the past-perfect time stands still.

@@ -15,7 +15,7 @@ use tallyline_service::api::text;
 use tokio::time::{Instant, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 
-use super::{Api, lines};
+use super::{Api, catching_up, lines};
 use crate::events::{self, Mark, Page, Uncounted};
 
 const USUAL_PAGE: u32 = 1000;
@@ -115,7 +115,7 @@ pub async fn read(State(api): State<Arc<Api>>, Query(query): Query<After>) -> Re
     let (due, bank) = (due_in(query.wait_s.unwrap_or(0)), api.bank.index);
     let mut status = api.bank.status.subscribe();
     loop {
-        let (horizon, journal) = (api.knowledge()?.horizon, api.bank.journal().await?);
+        let (horizon, journal) = (api.follower.horizon().map_err(catching_up)?, api.bank.journal().await?);
         let read = move || {
             let page = Page::read(&journal, bank, after, most)?;
             Ok(page.map(|it| (it.events.is_empty(), it.next, Json(Events::new(it, horizon)).into_response())))

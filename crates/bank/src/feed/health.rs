@@ -95,13 +95,18 @@ impl Health {
             (status.check_complete(), self.archives == 0 || 2 * fresh > self.archives);
         // The books may be an old copy, and an archive that has not been read since the start may be the only honest one.
         let may_lack_any = !is_current || restored.is_err() || self.catch_up.awaits_any(self.started());
-        let present = status.calendar.latest(clocks) + MAX_ISSUED_AHEAD;
         Ok(Knowledge {
-            horizon: self.horizon().max(may_lack_any.then_some(present)),
+            horizon: self.horizon().max(self.present().filter(|_| may_lack_any)),
             read_until,
             restored,
             is_current,
         })
+    }
+
+    /// Every payment so far was issued by this time. It is unknown until validators have voted on one of the bank's.
+    pub fn present(&self) -> Option<Timestamp> {
+        let calendar = self.status.borrow().calendar;
+        calendar.is_set().then(|| calendar.latest(writer::now(self.began)) + MAX_ISSUED_AHEAD)
     }
 
     /// Up to when some archive says that it may lack history.

@@ -26,6 +26,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tallyline_link::Backoff;
+use tallyline_protocol::Timestamp;
 use tallyline_service::api::archive::FeedPage;
 use tallyline_service::api::client::CallError;
 use tallyline_service::{Clock, Monitor, SystemClock};
@@ -124,6 +125,13 @@ impl Follower {
     pub fn knowledge(&self) -> Result<Knowledge, &'static str> {
         let read_until = self.coverage.borrow().read_until();
         self.health.lock().knowledge(read_until, Instant::now())
+    }
+
+    /// The horizon alone. Before the bank has caught up, that is the present.
+    pub fn horizon(&self) -> Result<Option<Timestamp>, &'static str> {
+        self.knowledge()
+            .map(|it| it.horizon)
+            .or_else(|reason| self.health.lock().present().map(Some).ok_or(reason))
     }
 
     /// Which periods the feeds have covered.

@@ -28,7 +28,8 @@ impl Calendar {
         read_until.clamp(date - (network.longest_deadline() + MAX_ISSUED_AHEAD), date)
     }
 
-    pub(super) fn is_set(&self) -> bool {
+    /// Whether it has had any votes.
+    pub fn is_set(&self) -> bool {
         self.0.is_some()
     }
 
