@@ -53,7 +53,10 @@ class Customers:
     def _pay(self, name: str, stop: threading.Event) -> None:
         while not stop.is_set():
             others = [it for it in self.names if it != name]
-            bills = [(random.choice(others), random.randint(1, 9), random.randbytes(8).hex()) for _ in range(self.rows)]
+            bills = [
+                (random.choice(others), random.randint(1, 9), f"bill {random.randbytes(8).hex()}")
+                for _ in range(self.rows)
+            ]
             while not self._try(name, bills):
                 time.sleep(0.2)
             for payee, amount, _ in bills:

@@ -43,6 +43,8 @@ The small bank upgraded first, and its customers paid those of the large one thr
 
 After 2,522 payments, the 100,008 accounts that it had opened owned 8,700,000. Each had exactly what the customers' and the operator's own records gave it, at its bank, and for the eight in their wallets too.
 The run went on to open 20,000 more accounts across a kill. It then stopped on a mistake of its own, as it copied a running bank's mirror while a file was renamed.
+No payment was held back in that run, so only the tests cover step 5. With 6,000 old accounts the whole rehearsal, with its lost disks and lost history, ended right after 183,379 payments.
+A try before that one hung, since `pay --batch` refuses a random reference that happens to be all digits.
 
 A second run took a copy of the same network. `5de9e3f4` upgraded it, and its large bank was killed with 40,524 accounts open. This release then started on those folders, and was ready in 23 s.
 All 100,005 accounts had what their orders said, and a wallet paid.
