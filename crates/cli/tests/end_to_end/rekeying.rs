@@ -238,6 +238,19 @@ fn a_validator_that_starts_before_all_others_waits_to_learn_of_its_new_key() {
 }
 
 #[test]
+fn a_validator_that_was_off_does_not_wait_for_archives_that_were_removed_meanwhile() {
+    let mut rig = Rig::start(&Plan { archives: 6, ..Plan::default() });
+    [Validator, Witness].into_iter().for_each(|role| rig.kill(role, 5..6));
+    for archive in 0..3 {
+        enact(&rig, &format!("--remove {}", rig.devnet.network().file().archives[archive].link_key))
+            .expect(0);
+    }
+    rig.kill(Archive, 0..3);
+    [Validator, Witness].into_iter().for_each(|role| rig.restart(role, 5..6));
+    eventually("it is ready", || rig.readiness(rig.node(Validator.node(5))).ok());
+}
+
+#[test]
 fn a_bank_changes_its_key_and_every_address_stays() {
     let times = Times { longest_deadline_s: 600, floor_age_s: 1 };
     let mut rig = Rig::start(&Plan { closed: true, times, ..Plan::default() });

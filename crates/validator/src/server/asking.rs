@@ -3,10 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
+use futures_util::future::{join_all, pending};
 use tallyline_link::{Backoff, connect, is_in_reach};
 use tallyline_protocol::wire::{FromArchive, MAX_FRAME_BYTES, ToArchive};
 use tallyline_protocol::{Seal, SealOrVote, SecretKey, ServiceInfo, ValidatorIndex};
 use tallyline_service::Monitor;
+use tallyline_service::amendments::Amendments;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -16,10 +19,18 @@ use super::served_log::{ClientKind, ServedLog};
 use super::{Error, PEER_TIMEOUT};
 use crate::rules::{Heard, ShownBy, has_heard_enough};
 
-/// Asks each archive until it answers, or until this is dropped.
+/// Asks each archive until it answers, or until this is dropped. It begins again whenever an amendment changes their list.
 pub(super) struct Asking {
-    heard: watch::Sender<Vec<Heard>>,
-    _tasks: JoinSet<()>,
+    heard: watch::Sender<Poll>,
+    amendments: Amendments,
+    _task: JoinSet<()>,
+}
+
+/// What has been heard from each of some archives.
+#[derive(Default)]
+struct Poll {
+    archives: Vec<ServiceInfo>,
+    heard: Vec<Heard>,
 }
 
 impl Asking {
@@ -28,26 +39,34 @@ impl Asking {
         served_log: &Arc<ServedLog>,
         link_key: &SecretKey,
         events: &mpsc::Sender<Event>,
+        amendments: &Amendments,
     ) -> Self {
-        let archives = &served_log.identity.network.file().archives;
-        let (heard, mut tasks) = (watch::Sender::new(vec![Heard::Silence; archives.len()]), JoinSet::new());
-        for (number, archive) in archives.iter().cloned().enumerate() {
-            let (served_log, link_key, events, heard) =
-                (served_log.clone(), link_key.clone(), events.clone(), heard.clone());
-            tasks.spawn(async move {
-                let note = |news| heard.send_modify(|heard| heard[number] = news);
-                if let Some(seal) = insist(&archive, served_log.identity.index, &link_key, note).await
-                    && let Some(failure) = served_log
-                        .check_shown(SealOrVote::Seal(seal), ShownBy::Archive, ClientKind::Listed)
-                        .await
-                        .transpose()
-                {
-                    let _ = events.send(Event::Failed(failure.map_or_else(Error::from, Error::from))).await;
+        let (heard, mut task) = (watch::Sender::<Poll>::default(), JoinSet::new());
+        let (served_log, link_key, events) = (served_log.clone(), link_key.clone(), events.clone());
+        let (poll, mut networks) = (heard.clone(), amendments.watch());
+        task.spawn(async move {
+            let (served_log, link_key, events, poll) = (&served_log, &link_key, &events, &poll);
+            let ask = |(number, archive): (usize, ServiceInfo)| async move {
+                let note = |news| poll.send_modify(|poll| poll.heard[number] = news);
+                if let Some(seal) = insist(&archive, served_log.identity.index, link_key, note).await {
+                    let shown = served_log.check_shown(SealOrVote::Seal(seal), ShownBy::Archive, ClientKind::Listed);
+                    if let Some(failure) = shown.await.transpose() {
+                        let _ = events.send(Event::Failed(failure.map_or_else(Error::from, Error::from))).await;
+                    }
                 }
                 note(Heard::Answer);
-            });
-        }
-        Self { heard, _tasks: tasks }
+            };
+            loop {
+                let archives = networks.borrow_and_update().file().archives.clone();
+                poll.send_replace(Poll { heard: vec![Heard::Silence; archives.len()], archives: archives.clone() });
+                let asking = join_all(archives.iter().cloned().enumerate().map(ask)).then(|_| pending());
+                tokio::select! {
+                    () = asking => {}
+                    changed = networks.wait_for(|it| it.file().archives != archives) => if changed.is_err() { return },
+                }
+            }
+        });
+        Self { heard, amendments: amendments.clone(), _task: task }
     }
 
     /// Gives all the archives that are in reach this long.
@@ -56,7 +75,7 @@ impl Asking {
     }
 
     pub(super) async fn wait_for_enough(&self, monitor: &Monitor) {
-        if !has_heard_enough(&self.heard.borrow()) {
+        if !has_heard_enough(&self.heard.borrow().heard) {
             let reason = "it started together with its witness, and waits for archives: a majority must say what it last signed. \
                 If they cannot, and you are sure that not both disks are old copies, run it once with --vouch-for-disks";
             tracing::warn!("{reason}");
@@ -66,7 +85,9 @@ impl Asking {
     }
 
     async fn wait_until(&self, holds: impl Fn(&[Heard]) -> bool) {
-        self.heard.subscribe().wait_for(|heard| holds(heard)).await.expect("`self` has the sender");
+        let is_enough =
+            |poll: &Poll| poll.archives == self.amendments.network().file().archives && holds(&poll.heard);
+        self.heard.subscribe().wait_for(is_enough).await.expect("`self` has the sender");
     }
 }
 

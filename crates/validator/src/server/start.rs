@@ -139,7 +139,7 @@ async fn validate(config: &Config, environment: Environment, monitor: &Monitor) 
         )?
     };
     let pace = config.tuning.pace();
-    let asking = Asking::start(&served_log, &link_key, &events);
+    let asking = Asking::start(&served_log, &link_key, &events, &amendments);
     let (memory, ..) = tokio::join!(
         repairing::replay(&identity, pace, &history, &scrubber, (&dialer, &mut witness)),
         asking.wait(2 * listening_time()),
