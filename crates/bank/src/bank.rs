@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tallyline_protocol::{Account, BankIndex, Grant, Network, PublicKey, SecretKey, Term};
-use tallyline_service::amendments::{Amendments, latest_blocking};
+use tallyline_service::amendments::{Amendments, latest_for};
 use tallyline_service::api::archive::Feed;
 use tallyline_service::api::bank::{AccountState, Unsettled};
 use tallyline_service::{Monitor, NodeKeys, Passes, Shutdown, load_network};
@@ -50,9 +50,12 @@ pub type Opened = (Bank, Writer, Receiver<Option<Work>>);
 impl Bank {
     /// Opens the bank's disks, and brings the books up to the journal. It gives up at `shutdown`.
     pub fn open(config: &Config, monitor: &Monitor, shutdown: &Shutdown) -> Result<Option<Opened>> {
-        let network =
-            latest_blocking(Amendments::open(&load_network(&config.network)?, &config.data).network());
+        let saved = Amendments::open(&load_network(&config.network)?, &config.data).network();
         let key = NodeKeys::load(&config.keys)?.signing;
+        let network = latest_for(key.public(), saved, shutdown);
+        if shutdown.is_triggered() {
+            return Ok(None);
+        }
         let index = config.index_in(&network, &key.public())?;
         let term = config.term_in(&network, index, &key.public())?;
         config.check_apart()?;

@@ -72,6 +72,17 @@ fn no_draft_for_a_banks_key_goes_below_one_that_may_still_be_completed() {
     assert_eq!([sign(1, 1), sign(19, 1), sign(18, 1)], [too_far, too_far, Ok(())]);
 }
 
+#[test]
+fn a_key_keeps_its_later_term_when_an_abandoned_draft_for_it_is_completed() {
+    let (sample, bank, new) = (Sample::new(1, 6), BankIndex(1), key(1, "new", 0).public());
+    let mut network = sample.network.clone();
+    for term in [2, 1].map(Term) {
+        let subject = Subject::BankKey { bank, term, replaces: Term::FIRST, old_until: Sample::EPOCH };
+        network.amend(&sample.signed(Amendment::of_key(&sample.network, subject, new))).unwrap();
+        assert_eq!(network.term_of_bank(bank, &new), Some(Term(2)));
+    }
+}
+
 /// Any other refusal lets the validator look at the account, and its answer would tell a stranger what that has spent.
 #[test]
 fn an_unknown_key_is_named_whatever_else_is_wrong() {

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use prometheus_client::metrics::gauge::Gauge;
 use tallyline_protocol::{MAX_ISSUED_AHEAD, Network, ServiceInfo, Timestamp};
+use tallyline_service::api::bank::KEY_REPLACED;
 use tallyline_service::{Clock, Monitor, SystemClock};
 use tokio::sync::watch;
 
@@ -139,9 +140,7 @@ impl Health {
         let date = status.calendar.date(writer::now(self.began));
         let has_no_feed = self.archives > 0 && self.freshness.archives(&[Kind::Credits], date, now) == 0;
         match self.check_caught_up().and(if status.has_accounts { Ok(()) } else { status.check_complete() }) {
-            _ if self.has_ended_key => self.monitor.set_not_ready(
-                "its key has been replaced, so no customer can pay; restart it with the new key file",
-            ),
+            _ if self.has_ended_key => self.monitor.set_not_ready(KEY_REPLACED),
             Err(reason) => self.monitor.set_not_ready(reason),
             Ok(()) if has_no_feed => self.monitor.set_not_ready(
                 "it is not crediting every incoming payment: no archive has lately served its whole feed",

@@ -18,7 +18,7 @@ use tallyline_protocol::{
     BankIndex, BankInfo, MAX_ISSUED_AHEAD, Network, Sequence, ServiceInfo, ValidatorIndex, ValidatorInfo,
 };
 use tallyline_service::amendments::Amendments;
-use tallyline_service::api::bank::{PARTLY_RESTORED, THIS_IS_BANK};
+use tallyline_service::api::bank::{KEY_REPLACED, PARTLY_RESTORED, THIS_IS_BANK};
 use tallyline_service::api::client::{self, CallError};
 use tallyline_service::{Clock, SystemClock, load_network};
 use tokio::time::timeout;
@@ -218,7 +218,7 @@ async fn bank(probe: &Probe, index: BankIndex, info: &BankInfo, http: &str) -> R
             let reason = format!("another bank answers at its URL, and says: {}", problem.detail);
             return Row { ready: false, reason: Some(reason), ..row };
         }
-        answer => answer.is_ok(),
+        answer => answer.is_ok() && !row.reason.as_ref().is_some_and(|it| it.contains(KEY_REPLACED)),
     };
     Row { serving: serving && !row.ready, ..row }
 }

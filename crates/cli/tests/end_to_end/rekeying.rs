@@ -317,3 +317,32 @@ fn a_bank_changes_its_key_and_every_address_stays() {
     await_balance(&rig, "bob", OPENING_DEPOSIT.0 + paid - 4 * 5);
     await_balance(&rig, "alice", OPENING_DEPOSIT.0 + 4 * 5);
 }
+
+#[test]
+fn status_fails_while_the_only_bank_has_a_replaced_key() {
+    let mut rig = Rig::whole();
+    enact(&rig, "--bank-key 1 --new-keys new.key --overlap-s 0").expect(0);
+    rig.kill(Bank, 0..1);
+    eventually("it says so", || {
+        rig.readiness(rig.node(Bank.node(1))).err().filter(|it| it.contains("replaced"))
+    });
+    let status = rig.run("status --network network.toml").expect(1);
+    assert!((status.stdout + &status.stderr).contains("no bank is ready"));
+}
+
+#[test]
+fn a_bank_with_a_new_key_and_an_empty_disk_waits_for_an_archive() {
+    let mut rig = Rig::whole();
+    enact(&rig, "--bank-key 0 --new-keys new.key --overlap-s 0").expect(0);
+    let nodes = [(Bank, 0..1), (Archive, 0..3), (Gateway, 0..2)];
+    nodes.iter().for_each(|(role, nodes)| rig.kill(*role, nodes.clone()));
+    fs::rename(rig.devnet.dir().join("new.key"), &rig.node(Bank.node(0)).keys).unwrap();
+    rig.wipe(Bank, 0..1);
+    rig.restart(Bank, 0..1);
+    eventually("it has asked in vain", || {
+        fs::read_to_string(&rig.node(Bank.node(0)).log).ok().filter(|it| it.contains("signing key"))
+    });
+    nodes[1..].iter().for_each(|(role, nodes)| rig.restart(*role, nodes.clone()));
+    rig.wait_ready();
+    pay(&rig, "after");
+}

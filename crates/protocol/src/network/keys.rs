@@ -153,9 +153,9 @@ impl Network {
         first.into_iter().chain(later.map(|(&(_, term), &key)| (term, key))).collect()
     }
 
-    /// The term in which a bank signs with `key`.
+    /// The term in which a bank signs with `key`. An abandoned draft that is completed may give it an earlier one too.
     pub fn term_of_bank(&self, bank: BankIndex, key: &PublicKey) -> Option<Term> {
-        self.keys_of_bank(bank).into_iter().find_map(|(term, own)| (own == *key).then_some(term))
+        self.keys_of_bank(bank).into_iter().filter_map(|(term, own)| (own == *key).then_some(term)).max()
     }
 
     /// How many amendments of this clone give a bank a new key.

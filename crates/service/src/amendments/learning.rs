@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use tallyline_protocol::Network;
+use tallyline_protocol::{Network, PublicKey};
 use tokio::time::sleep;
 
 use super::Amendments;
 use super::asking::INTERVAL;
+use crate::Shutdown;
 
 /// How long a gateway has to itself, and the pause before anyone is asked again. The key is then known before a payment's first retry.
 const PAUSE: Duration = Duration::from_millis(200);
@@ -29,6 +30,25 @@ pub async fn latest(network: Arc<Network>) -> Arc<Network> {
 pub fn latest_blocking(network: Arc<Network>) -> Arc<Network> {
     let asked = network.clone();
     std::thread::spawn(|| block_on(latest(asked))).join().ok().flatten().unwrap_or(network)
+}
+
+/// [`latest_blocking`] for a node that starts with `key`. Its disk may be too old to list that, so it waits until the key is listed,
+/// an archive has given all that it has, or `shutdown`.
+pub fn latest_for(key: PublicKey, network: Arc<Network>, shutdown: &Shutdown) -> Arc<Network> {
+    let amendments = Amendments::new(network);
+    let is_known = async || amendments.catch_up().await || amendments.network().keys().any(|it| it == key);
+    let learn = async || {
+        if !is_known().await {
+            tracing::warn!(
+                "this signing key is not in the network file; waiting for an archive to say whether an amendment has added it"
+            );
+            while !is_known().await {
+                sleep(INTERVAL).await;
+            }
+        }
+    };
+    std::thread::scope(|scope| _ = scope.spawn(|| block_on(shutdown.until(learn()))));
+    amendments.network()
 }
 
 /// From now on, a vote or an allowance that names an unknown key has the amendments fetched in the background, and saved in `data`. That

@@ -18,7 +18,8 @@ use std::sync::Arc;
 
 pub use canvass::finish_canvasses;
 pub use learning::{
-    latest, latest_blocking, learn_keys_on_demand, once_learned, once_learned_blocking, while_learning,
+    latest, latest_blocking, latest_for, learn_keys_on_demand, once_learned, once_learned_blocking,
+    while_learning,
 };
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};

@@ -28,6 +28,10 @@ use utoipa::{IntoParams, ToSchema};
 use super::text;
 pub use crate::passes::IssuedPass;
 
+/// The `detail` of the `/ready` of a bank whose allowances are no longer valid.
+pub const KEY_REPLACED: &str =
+    "its key has been replaced, so no customer can pay; restart it with the new key file";
+
 /// The `detail` of the 503 with which a restored bank answers for an account that it lacks, while it serves others.
 pub const PARTLY_RESTORED: &str =
     "it was restored, and its operator has not yet said that its accounts are complete";

@@ -72,7 +72,14 @@ impl Checker {
         let run = || while_learning(|| self.signatures.run(encoded.clone()), ParcelError::lacks_a_key);
         // The key only finds a candidate. A verdict is shared only if every byte is the same.
         let certificates = match check.filter(|check| check.encoded == encoded) {
-            Some(check) => check.verdict.get_or_init(run).await.clone(),
+            Some(check) => {
+                // A key that is not known yet is no verdict to keep.
+                let lasting = async || match run().await {
+                    verdict if ParcelError::lacks_a_key(&verdict) => Err(verdict),
+                    verdict => Ok(verdict),
+                };
+                check.verdict.get_or_try_init(lasting).await.cloned().unwrap_or_else(|for_now| for_now)
+            }
             None => run().await,
         };
         parcel.verify(&self.network, certificates?)
@@ -100,9 +107,22 @@ impl Kept {
 mod tests {
     use futures_util::future::join_all;
     use tallyline_protocol::sample::Sample;
-    use tallyline_protocol::{Bundle, Parcel};
+    use tallyline_protocol::{Bundle, Parcel, ValidatorIndex};
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_parcel_that_came_before_its_key_verifies_once_that_is_known() {
+        let (mut sample, network) = (Sample::new(1, 6), Sample::new(1, 6).network);
+        let (validator, checker) = (ValidatorIndex(0), Arc::new(Checker::new(Arc::new(network.clone()))));
+        let (new_key, _) = sample.next_key(validator);
+        sample.change_key(validator, Sample::EPOCH);
+        let bundle = Bundle::new(&sample.network, vec![sample.payment(0, 1, 0, 1)]);
+        let parcels = || vec![Parcel::new(&sample.batch(&bundle), bundle.payments()).open(&network).unwrap()];
+        assert!(ParcelError::lacks_a_key(&checker.verify_all(parcels()).await));
+        network.clone().amend(&new_key).unwrap();
+        assert_eq!(checker.verify_all(parcels()).await.unwrap().len(), 1);
+    }
 
     #[tokio::test]
     async fn in_a_batch_each_certificate_gets_its_own_verdict() {
