@@ -129,6 +129,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 
 - [Following](readers/reader-following.md): 150 logs in step, and whom to ask for a body. *Partly superseded.*
 - [A reader misses nothing](readers/reader-misses-nothing.md): why readers passed late payments and lost confirmed ones, and what they get from archives.
+- [Resuming](readers/resuming.md): why a past-perfect time may wait for an archive.
 - [A cut-off while one log is missing](readers/cut-off-with-a-log-missing.md): why `settle --until` may refuse.
 - [Far behind, and among liars](readers/reader-catches-up.md): why a paused reader never turned to the archive with 150 validators, and where its CPU goes.
 - [The work that can wait](readers/work-that-can-wait.md): why payees fell a second behind when hidden logs came back, and limits by the turn in place of limits by the second.

@@ -34,7 +34,8 @@ pub enum Event {
     Contested(Seen),
     /// A payment has a quorum of noes of one round, where a yes for a rival counts as a no. It can never be confirmed.
     Dead(Seen, Death),
-    /// No payment that is not yet listed will ever have a timestamp below this.
+    /// No payment that is not yet listed will ever have a timestamp below this. A reader that begins with it as its
+    /// [horizon](crate::Begin::Horizon) reports every final payment that this one has not.
     PastPerfect(Timestamp),
     /// From now on, a newly seen payment issued at or before this time is historical.
     Horizon(Timestamp),
@@ -65,7 +66,7 @@ pub struct Timing {
     pub timestamp: Timestamp,
     /// Where every honest reader's timestamp lies.
     pub sway: Sway,
-    /// Whether the reader may have missed or forgotten votes. If so, the range is what a receipt alone would give.
+    /// Whether the reader may have missed or forgotten votes. If so, the range may be as wide as a receipt's.
     pub historical: bool,
 }
 

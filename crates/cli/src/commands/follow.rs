@@ -27,10 +27,11 @@ pub const THREADS: usize = 2;
 
 Runs until Ctrl-C. It lists every payment that is first stamped after the stated start, or in the whole log if none is
 stated. What the validators no longer have comes from an archive; if none has it, it waits and says so. To go on after a
-restart, give --from the last past-perfect time.
+restart, give --from the last past-perfect time. So that no payment is lost that way, that time waits for an archive if a
+payment has been pending for 15 to 30 s, and may be final on votes that this reader lacks.
 
 A payment is confirmed once, and its range only narrows. One issued at or before the stated horizon, or forgotten while it was
-pending, is marked historical: it is final all the same, but its range is what a receipt alone gives. One that proves to be
+pending, is marked historical: it is final all the same, but its range may be as wide as a receipt's. One that proves to be
 from before the start, and to lie below a past-perfect time already reported, is called earlier in place of confirmed.")]
 pub struct Args {
     /// The network file
@@ -60,7 +61,7 @@ pub struct Args {
     /// About the most memory to spend on remembering payments, which decides how far back the horizon is
     #[arg(long, default_value_t = 1200, value_parser = clap::value_parser!(u32).range(16..))]
     memory_mib: u32,
-    /// A folder on a disk, for the ids of decided payments that memory has no room for: about 25 bytes each, and as much
+    /// A folder on a disk, for the ids of payments that memory has no room for: about 25 bytes each, or 150 if undecided, and as much
     /// again while files are merged. They vanish with the process [default: the system's temporary folder]
     #[arg(long)]
     scratch: Option<PathBuf>,

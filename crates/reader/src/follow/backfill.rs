@@ -4,12 +4,13 @@
 //! An archive's records are signed and chained like any others, and meet the same checks. Archives take turns, and one
 //! that owes a page of a log is not asked for another. So one honest archive is enough, whatever the others do.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tallyline_protocol::wire::{Start, ToArchive};
-use tallyline_protocol::{PaymentId, Record, Seal, Sequence, Timestamp, ValidatorIndex};
+use tallyline_protocol::{Network, PaymentId, Record, Seal, Sequence, Term, Timestamp, ValidatorIndex};
 
+use super::checks::Rejection;
 use crate::timing::{CONFIRMATION_DEADLINE, REQUEST_TIMEOUT};
 
 /// The most pages that one archive owes. That is 16 MB, and bodies wait behind it.
@@ -33,6 +34,8 @@ struct Archive {
     is_up: bool,
     /// It has sent a forged record, which holds up a log for seconds.
     has_forged: bool,
+    /// The logs of which it has sent a record of an unknown term. It is not asked for one again until that term is known.
+    unknown_terms: BTreeMap<ValidatorIndex, Term>,
     /// For each log, the first record that it says it lacks.
     ends: Vec<Sequence>,
     owes_heads: bool,
@@ -88,8 +91,8 @@ impl Backfill {
     }
 
     pub(super) fn set_link(&mut self, archive: usize, is_up: bool) {
-        let has_forged = self.archives[archive].has_forged;
-        self.archives[archive] = Archive { is_up, has_forged, ..Archive::default() };
+        let Archive { has_forged, unknown_terms, .. } = std::mem::take(&mut self.archives[archive]);
+        self.archives[archive] = Archive { is_up, has_forged, unknown_terms, ..Archive::default() };
         self.transmits.retain(|(to, _)| *to != archive);
     }
 
@@ -109,8 +112,11 @@ impl Backfill {
         }
     }
 
-    pub(super) fn handle_forgery(&mut self, archive: usize) {
-        self.archives[archive].has_forged = true;
+    pub(super) fn handle_rejection(&mut self, archive: usize, log: ValidatorIndex, rejection: Rejection) {
+        match rejection {
+            Rejection::Forged => self.archives[archive].has_forged = true,
+            Rejection::UnknownTerm(term) => _ = self.archives[archive].unknown_terms.insert(log, term),
+        }
     }
 
     /// Notes that the validator itself has supplied its next record.
@@ -156,10 +162,18 @@ impl Backfill {
         std::mem::take(&mut self.archives[archive].owes_deaths)
     }
 
-    pub(super) fn handle_timeout(&mut self, need: impl Fn(ValidatorIndex) -> Need, now: Timestamp) {
+    pub(super) fn handle_timeout(
+        &mut self,
+        network: &Network,
+        need: impl Fn(ValidatorIndex) -> Need,
+        now: Timestamp,
+    ) {
         if now >= self.poll_at {
             self.poll_at = now + CONFIRMATION_DEADLINE;
             self.poll(&need);
+            for archive in &mut self.archives {
+                archive.unknown_terms.retain(|&log, &mut term| network.validator_key(log, term).is_err());
+            }
         }
         for index in (self.next_log..self.logs.len()).chain(0..self.next_log) {
             let (validator, log) = (ValidatorIndex(index as u16), &self.logs[index]);
@@ -179,6 +193,7 @@ impl Backfill {
             let can_serve = |archive: &Archive| {
                 let is_free = archive.owed.len() < WINDOW && !archive.owes(validator);
                 !archive.has_forged
+                    && !archive.unknown_terms.contains_key(&validator)
                     && is_free
                     && 2 * archive.latency <= waited
                     && archive.ends.get(index) > Some(&first)

@@ -4,6 +4,7 @@
 //! goes on without it.
 
 use std::collections::hash_map::Entry;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tallyline_protocol::{
@@ -18,6 +19,15 @@ use super::sources::{Offer, SLOW_ANSWER, Sources};
 use super::wanted::{WantList, Wanted};
 use crate::options::Options;
 use crate::timing::TICK;
+use crate::view::bundle_bytes;
+
+/// How many stamps ahead of its head a validator can make the reader look for bodies, as memory allows.
+const LOOKAHEAD_STAMPS: RangeInclusive<usize> = 32..=2048;
+/// Those bodies may take about this part of [`Options::memory_bytes`].
+const LOOKAHEAD_DIVISOR: usize = 4;
+/// A bundle's usual size is an average over about so many. It starts at about that of a full one.
+const AVERAGED_BUNDLES: usize = 16;
+const FULL_BUNDLE_BYTES: usize = 512 << 10;
 
 #[derive(Debug)]
 pub(super) struct Bodies {
@@ -29,13 +39,31 @@ pub(super) struct Bodies {
     charges: Charges,
     /// When a wanted body last came.
     gained_at: Timestamp,
+    lookahead_bytes: usize,
+    /// What a bundle has lately taken in memory.
+    usual_bytes: usize,
 }
 
 impl Bodies {
     pub(super) fn new(quorum: Quorum, archives: usize, options: &Options) -> Self {
         let (sources, (wanted, losses, charges, gained_at)) =
             (Sources::new(quorum, archives, options), Default::default());
-        Self { sources, byzantine: quorum.byzantine(), wanted, held: Held::new(), losses, charges, gained_at }
+        Self {
+            sources,
+            byzantine: quorum.byzantine(),
+            wanted,
+            held: Held::new(),
+            losses,
+            charges,
+            gained_at,
+            lookahead_bytes: options.memory_bytes / LOOKAHEAD_DIVISOR,
+            usual_bytes: FULL_BUNDLE_BYTES,
+        }
+    }
+
+    /// See [`LOOKAHEAD_STAMPS`].
+    pub(super) fn lookahead_stamps(&self) -> usize {
+        (self.lookahead_bytes / self.usual_bytes).clamp(*LOOKAHEAD_STAMPS.start(), *LOOKAHEAD_STAMPS.end())
     }
 
     pub(super) fn holds(&self, root: &BundleRoot) -> bool {
@@ -195,6 +223,8 @@ impl Bodies {
             }
             return None;
         };
+        self.usual_bytes =
+            ((AVERAGED_BUNDLES - 1) * self.usual_bytes + bundle_bytes(&bundle)) / AVERAGED_BUNDLES;
         if let Some(source) = payer {
             self.sources.get(Peer::Validator(source)).lone_budget.spend(bytes);
             self.charges.insert(root, Charge { source, bytes, stampers });

@@ -25,8 +25,6 @@ const MAX_WEIGHT: usize = 1536;
 const EXTRA_BYTES_PER_S: u64 = 256 << 10;
 /// A queue this heavy means that the reader has fallen behind the validator.
 const BACKLOG_WEIGHT: usize = 192;
-/// How many stamps ahead of its head a validator can make the reader look for bodies.
-const LOOKAHEAD_STAMPS: usize = 2048;
 
 #[derive(Debug)]
 pub(super) struct Chain {
@@ -251,7 +249,7 @@ impl Chain {
     /// Asks for the bodies of queued records made no later than `until`.
     pub(super) fn look_ahead(&mut self, bodies: &mut Bodies, until: Timestamp, now: Timestamp) {
         while let Some((record, _)) = self.queue.get(self.looked_at.0)
-            && self.looked_at.1 < LOOKAHEAD_STAMPS
+            && self.looked_at.1 < bodies.lookahead_stamps()
             && record.header().timestamp <= until
         {
             for stamp in record.stamps.iter().filter(|_| self.needs_votes_of(record)) {

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tallyline_protocol::{Network, ProofError, Record, ValidatorIndex, VerifiedRecord};
+use tallyline_protocol::{Network, ProofError, Record, Term, ValidatorIndex, VerifiedRecord};
 
 /// Which stream of which log a record came in. A log gets a new stream whenever what it had received is dropped.
 #[derive(Clone, Copy, Debug)]
@@ -25,7 +25,15 @@ pub(crate) struct Checks(pub(super) Vec<(Ticket, Record)>);
 
 /// The verdicts on some [`Checks`], in their order.
 #[derive(Debug)]
-pub(crate) struct Verdicts(pub(super) Vec<(Ticket, Result<VerifiedRecord, ProofError>)>);
+pub(crate) struct Verdicts(pub(super) Vec<(Ticket, Result<VerifiedRecord, Rejection>)>);
+
+/// Why a record is not taken.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Rejection {
+    Forged,
+    /// It may well be sound, and the reader has yet to hear of that key.
+    UnknownTerm(Term),
+}
 
 /// The records that await a verdict.
 #[derive(Debug, Default)]
@@ -45,7 +53,14 @@ impl CheckQueue {
 
 impl Checks {
     pub(crate) fn run(self, network: &Network) -> Verdicts {
-        let (tickets, records): (Vec<_>, _) = self.0.into_iter().unzip();
-        Verdicts(tickets.into_iter().zip(Record::verify_each(network, records)).collect())
+        let (tickets, records): (Vec<_>, Vec<Record>) = self.0.into_iter().unzip();
+        let terms = Vec::from_iter(records.iter().map(|record| record.seal.header.term));
+        let verdicts = Record::verify_each(network, records).into_iter().zip(terms).map(|(verdict, term)| {
+            verdict.map_err(|error| match error {
+                ProofError::UnknownTerm(_) => Rejection::UnknownTerm(term),
+                _ => Rejection::Forged,
+            })
+        });
+        Verdicts(tickets.into_iter().zip(verdicts).collect())
     }
 }

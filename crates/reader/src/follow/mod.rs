@@ -200,11 +200,11 @@ impl Follower {
         self.checks.out -= 1;
         for (Ticket { validator, stream, origin }, verdict) in verdicts.0 {
             let chain = &mut self.chains[validator.as_usize()];
+            if let (Err(rejection), Origin::Archive(archive)) = (&verdict, origin) {
+                self.backfill.handle_rejection(archive, validator, *rejection);
+            }
             let Ok(record) = verdict else {
                 chain.reject(origin, now);
-                if let Origin::Archive(archive) = origin {
-                    self.backfill.handle_forgery(archive);
-                }
                 continue;
             };
             for evidence in chain.accept(stream, record, now) {
@@ -264,7 +264,7 @@ impl Follower {
             let chain = &self.chains[validator.as_usize()];
             Need { next: chain.request(), has_room: chain.has_room(), is_cut_off: chain.is_cut_off() }
         };
-        self.backfill.handle_timeout(need, now);
+        self.backfill.handle_timeout(&self.network, need, now);
     }
 
     /// The next message to send to a validator.

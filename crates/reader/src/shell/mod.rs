@@ -5,6 +5,7 @@ mod checking;
 mod dialer;
 mod inbox;
 mod links;
+mod outbox;
 mod reader;
 
 pub use links::Links;

@@ -9,20 +9,18 @@ use tokio::task::JoinSet;
 
 use super::dialer::Arrivals;
 use super::links::Links;
+use super::outbox::{Batch, Outbox, Room};
 use crate::timing::REQUEST_TIMEOUT;
 use crate::{Core, Event, Follower, Options, ScratchError};
 
-/// Batches of events that may wait for the user: a second or two.
-const QUEUED_BATCHES: usize = 512;
 const QUEUED_QUESTIONS: usize = 64;
 
-type Batch = Result<Vec<Event>, ScratchError>;
 type Question = Box<dyn FnOnce(&mut Core) + Send>;
 
 /// A running full reader. It stops when dropped, and pauses while its events are not being taken.
 #[derive(Debug)]
 pub struct Reader {
-    batches: mpsc::Receiver<Batch>,
+    batches: mpsc::UnboundedReceiver<(Batch, Room)>,
     questions: mpsc::Sender<Question>,
     arrivals: Arc<Arrivals>,
     _task: JoinSet<()>,
@@ -32,7 +30,7 @@ impl Reader {
     /// Starts following every validator. Needs a Tokio runtime, and at peak takes up to half of one of its threads.
     /// Reading and checking have threads of their own: see [`Links`].
     pub fn start(network: Arc<Network>, options: Options) -> Self {
-        let (reports, batches) = mpsc::channel(QUEUED_BATCHES);
+        let (reports, batches) = Outbox::new(options.memory_bytes);
         let (questions, asked) = mpsc::channel(QUEUED_QUESTIONS);
         let mut task = JoinSet::new();
         let links = Links::start(&network, &options);
@@ -43,7 +41,7 @@ impl Reader {
 
     /// The next events, in order and never none. After an error, every call gives that error. Cancel-safe.
     pub async fn next(&mut self) -> Result<Vec<Event>, ScratchError> {
-        self.batches.recv().await.expect("the task lives as long as the reader")
+        self.batches.recv().await.expect("the task lives as long as the reader").0
     }
 
     /// The bytes received in frames from all validators so far.
@@ -69,24 +67,15 @@ async fn run(
     network: Arc<Network>,
     options: Options,
     mut links: Links,
-    reports: mpsc::Sender<Batch>,
+    reports: Outbox,
     mut asked: mpsc::Receiver<Question>,
 ) {
     let mut waits = Waits::new(&network, links.now());
     let mut core = Core::new(network, &options, links.now());
     core.view.open_scratch();
     loop {
-        // Questions are answered even while the user takes no events, since it may be waiting for the answer.
-        let room = tokio::select! {
-            room = reports.reserve() => room,
-            Some(question) = asked.recv() => {
-                question(&mut core);
-                continue;
-            }
-        };
-        let Ok(room) = room else { return };
-        if let Some(failure) = core.view.failure() {
-            room.send(Err(failure.clone()));
+        if let Some(failure) = core.view.failure().cloned() {
+            report(&reports, Err(failure), &mut asked, &mut core).await;
             continue;
         }
         let now = links.turn(&mut core.follower).await;
@@ -99,9 +88,20 @@ async fn run(
         waits.warn(&core.follower, now);
         let batch: Vec<_> = std::iter::from_fn(|| core.view.poll_event()).collect();
         if !batch.is_empty() {
-            room.send(Ok(batch));
+            report(&reports, Ok(batch), &mut asked, &mut core).await;
         }
     }
+}
+
+/// Questions are answered even while the user takes no events, since it may be waiting for the answer.
+async fn report(reports: &Outbox, batch: Batch, asked: &mut mpsc::Receiver<Question>, core: &mut Core) {
+    let room = loop {
+        tokio::select! {
+            room = reports.reserve(&batch) => break room,
+            Some(question) = asked.recv() => question(core),
+        }
+    };
+    reports.send(batch, room);
 }
 
 /// Tells the user of logs that wait for a part which nobody supplies.

@@ -4,7 +4,7 @@
 //! that head must not stand in for a vote that the record holds.
 //!
 //! Every range worked out here is true for good, so a payment's range is the intersection of all that it has been given.
-//! The first is "no earlier than the past-perfect point when it was listed", unless it may have had votes before.
+//! The first is "no earlier than the past-perfect point when it was first listed", unless it may have had votes before the start.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -93,8 +93,9 @@ impl Counter {
         }
     }
 
-    /// Does the first three steps of a turn, in the order that [`super`] gives. It has `backlog` turns' input too much.
-    pub(super) fn handle_timeout(&mut self, backlog: u32, now: Timestamp) {
+    /// Does the first two steps of a turn, in the order that [`super`] gives, and returns the time for the third. It has `backlog`
+    /// turns' input too much.
+    pub(super) fn handle_timeout(&mut self, backlog: u32, now: Timestamp) -> Timestamp {
         let horizon = self.horizon();
         self.coverage.heads.refresh(horizon);
         self.coverage.lost_votes.handle_horizon(horizon);
@@ -106,9 +107,7 @@ impl Counter {
             checked += self.check(bundle);
         }
         self.count();
-        self.report.raise_past_perfect(
-            self.coverage.heads.reachable().min(self.unchecked.limit(&self.store, self.forgers())),
-        );
+        self.coverage.heads.reachable().min(self.unchecked.limit(&self.store, self.forgers()))
     }
 
     pub(super) fn horizon(&self) -> Option<Timestamp> {
@@ -125,8 +124,17 @@ impl Counter {
         self.store.search(id).filter(|&key| self.store.entry(key).is_waiting() && self.store.id(key) == *id)
     }
 
-    /// Reports a waiting payment as dead by someone else's proof, which has been verified.
-    pub(super) fn handle_death(&mut self, key: Key, proof: DeathProof) {
+    /// Reports an undecided payment as dead by someone else's proof, which has been verified. One that was forgotten is remembered
+    /// again, like any that has ended.
+    pub(super) fn handle_death(&mut self, id: &PaymentId, proof: DeathProof) {
+        let key = self.waiting(id).unwrap_or_else(|| {
+            let alone = Arc::new(Bundle::new(&self.network, vec![proof.payment]));
+            let copy = Key { bundle: self.handle_bundle(&alone, Some(alone.place(0))), position: 0 };
+            self.store[copy.bundle].invalid = Some(Vec::new());
+            let first = self.store.first_copy(copy).expect("it is undecided");
+            self.store.merge_copy(first, copy);
+            first
+        });
         self.store.entry_mut(key).fate = Some(Fate::Dead);
         self.report.push(Event::Dead(self.store.seen(key), Death(Arc::new(move || proof.clone()))));
     }
@@ -181,8 +189,8 @@ impl Counter {
                 store.voters(key).iter().for_each(|voter| heads.set_aside(voter, issued_at));
             }
         }
-        let from_before = store.waiting(bundle).filter(|&key| Some(store.issued_at(key)) <= heads.horizon());
-        let listings: Vec<_> = from_before.map(|key| (store.id(key), store.entry(key).listed_at)).collect();
+        let listings: Vec<_> =
+            store.waiting(bundle).map(|key| (store.id(key), store.entry(key).listed_at)).collect();
         // The votes on later copies of its undecided payments still count.
         let copies = store.waiting(bundle).flat_map(|key| store.places(key)).map(|copy| copy.bundle);
         let others: Vec<_> = copies.filter(|&other| other != bundle).collect();
@@ -280,14 +288,14 @@ impl Counter {
 
     fn list(&mut self, key: Key) {
         let (historical, seen) = (self.coverage.is_historical(&self.store, key), self.store.seen(key));
-        let listed_at = self
-            .coverage
-            .lost_votes
-            .get(&seen.id())
-            .map_or(self.report.past_perfect(), |lost| lost.listed_at);
+        let by_notice = self.coverage.lost_votes.get(&seen.id()).map(|lost| lost.listed_at);
+        let forgotten = historical.then(|| self.store.past.first_listed(&seen.id())).flatten();
+        let listed_at =
+            by_notice.into_iter().chain(forgotten).fold(self.report.past_perfect(), Timestamp::min);
+        let may_be_from_before = Some(seen.issued_at()) <= self.coverage.heads.horizon();
         let entry = self.store.entry_mut(key);
         (entry.fate, entry.listed_at) = (Some(Fate::Pending), listed_at);
-        entry.sway.min = if historical { Timestamp::ZERO } else { listed_at };
+        entry.sway.min = if may_be_from_before { Timestamp::ZERO } else { listed_at };
         self.report.push(Event::Pending { seen, historical });
     }
 
@@ -314,10 +322,8 @@ impl Counter {
 
     /// A payment that is first stamped after the start is listed before the past-perfect point passes any timestamp that it
     /// can get. So one that was not had votes before the start. That rests on what was reported, which no liar can change.
-    fn is_from_before_the_start(&mut self, key: Key, timestamp: Timestamp) -> bool {
-        let id = self.store.id(key);
+    fn is_from_before_the_start(&self, key: Key, timestamp: Timestamp) -> bool {
         timestamp < self.store.entry(key).listed_at
             && Some(self.store.issued_at(key)) <= self.coverage.heads.horizon()
-            && !self.store.past.was_listed_by(&id, timestamp)
     }
 }

@@ -69,6 +69,10 @@ impl Heads {
         self.reachable = self.reachable.max(self.quorum.past_perfect(&self.usable));
     }
 
+    pub(super) fn start(&self) -> Option<Timestamp> {
+        self.start
+    }
+
     /// A payment issued at or before this time may have votes from before the start.
     pub(super) fn horizon(&self) -> Option<Timestamp> {
         self.start.map(|start| start + MAX_ISSUED_AHEAD)

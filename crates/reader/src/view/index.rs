@@ -110,6 +110,17 @@ impl Index {
         }
     }
 
+    /// What is known of a payment.
+    pub(super) fn find(&self, id: &PaymentId, issued_at: Timestamp, past: &mut Past) -> Found {
+        let ((fingerprint, more), second) = (self.fingerprint(id), issued_at.0 / SECOND_US);
+        let is_it = |row: &Row| (row.fingerprint, row.more) == (fingerprint, more);
+        match self.seconds.get(&second).and_then(|table| table.find(fingerprint, is_it)) {
+            Some(row) => row.found(),
+            None if past.is_decided((second, fingerprint, more)) => Found::Decided,
+            None => Found::Nothing,
+        }
+    }
+
     /// For questions, which do not say when the payment was issued.
     pub(super) fn search(&self, id: &PaymentId) -> Found {
         let (fingerprint, more) = self.fingerprint(id);

@@ -6,15 +6,15 @@
 //! Cheats can make payments that stay undecided for ever. No question is dropped for that: those that find no room wait their
 //! turn in the [`Past`].
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use foldhash::HashMap;
 use tallyline_protocol::wire::MAX_RECEIPT_REQUESTS;
 use tallyline_protocol::{Body, Bundle, Network, PaymentId, Sight, Timestamp};
 
 use super::offered::Offered;
-use super::past::{Past, Priority};
-use crate::timing::{CONFIRMATION_DEADLINE, REQUEST_TIMEOUT};
+use super::past::{Past, Priority, Question, Queue};
+use crate::timing::{CONFIRMATION_DEADLINE, REQUEST_TIMEOUT, TICK};
 
 /// The wait before a question doubles with each answer that brings nothing, up to about a minute.
 const LEVELS: usize = 7;
@@ -34,6 +34,8 @@ pub(super) struct Inquiries {
     levels: [[VecDeque<(Timestamp, PaymentId)>; LEVELS]; 2],
     /// What the unanswered question asks for, by level.
     asked: Vec<(Priority, usize, PaymentId)>,
+    /// What it also asks for, and forgets once that is denied.
+    once: BTreeSet<PaymentId>,
     ask_at: Timestamp,
     denials: usize,
 }
@@ -61,7 +63,7 @@ impl Inquiries {
     /// [`Self::add`] for a payment that will not be offered again.
     pub(super) fn keep(&mut self, id: PaymentId, priority: Priority, past: &mut Past, now: Timestamp) {
         if !self.add(id, priority, now) {
-            past.push_question(priority, id);
+            put_off(id, priority, past);
         }
     }
 
@@ -71,6 +73,22 @@ impl Inquiries {
 
     pub(super) fn handle_decided(&mut self, id: &PaymentId) {
         self.open.remove(id);
+        self.once.remove(id);
+    }
+
+    /// If a question is due and the last of these have been answered, adds to it what `next` gives, which is told how many fit.
+    pub(super) fn add_once(&mut self, next: impl FnOnce(usize) -> Vec<PaymentId>, now: Timestamp) {
+        if now >= self.ask_at && self.once.is_empty() {
+            self.drop_decided();
+            self.once.extend(next((MAX_RECEIPT_REQUESTS - self.asked.len()).min(MAX_RECEIPT_REQUESTS / 2)));
+            if !self.once.is_empty() {
+                self.denials = 0;
+            }
+        }
+    }
+
+    fn drop_decided(&mut self) {
+        self.asked.retain(|(priority, _, id)| self.open.get(id) == Some(priority));
     }
 
     /// The receipts of an answer that are wanted and hold, up to the first that does not, and the bundles that they name.
@@ -80,8 +98,10 @@ impl Inquiries {
         receipts: &'a [R],
         bodies: Vec<Body>,
     ) -> (Vec<(&'a R, PaymentId)>, Vec<Bundle>) {
-        let wanted =
-            receipts.iter().map(|it| (it, it.id(network))).filter(|(_, id)| self.open.contains_key(id));
+        let wanted = receipts
+            .iter()
+            .map(|it| (it, it.id(network)))
+            .filter(|(_, id)| self.open.contains_key(id) || self.once.contains(id));
         let receipts: Vec<_> = wanted.take_while(|(receipt, _)| receipt.holds(network)).collect();
         let roots = receipts
             .iter()
@@ -97,10 +117,11 @@ impl Inquiries {
         if now < self.ask_at {
             return None;
         }
-        self.asked.retain(|(priority, _, id)| self.open.get(id) == Some(priority));
+        self.drop_decided();
+        let most = MAX_RECEIPT_REQUESTS - self.once.len();
         for priority in [Priority::Vouched, Priority::Doubtful] {
             for (level, queue) in self.levels[priority as usize].iter_mut().enumerate() {
-                while self.asked.len() < MAX_RECEIPT_REQUESTS
+                while self.asked.len() < most
                     && let Some((_, id)) = queue.pop_front_if(|(due, _)| *due <= now)
                 {
                     self.asked
@@ -108,10 +129,10 @@ impl Inquiries {
                 }
             }
             // These have waited already, so they go as fast as archives answer. Half of the room is left for new payments.
-            if past.has_questions(priority)
-                && self.queued(priority) + MAX_RECEIPT_REQUESTS <= self.most_ids / 2
-            {
-                for id in past.pop_questions(priority, MAX_RECEIPT_REQUESTS - self.asked.len()) {
+            if self.queued(priority) + MAX_RECEIPT_REQUESTS <= self.most_ids / 2 {
+                for Question { id, .. } in
+                    past.pop_questions(Queue::Receipts(priority), most - self.asked.len())
+                {
                     if self.open.get(&id).is_none_or(|&known| known > priority) {
                         self.open.insert(id, priority);
                         self.asked.push((priority, 0, id));
@@ -119,9 +140,14 @@ impl Inquiries {
                 }
             }
         }
-        (!self.asked.is_empty()).then(|| {
+        (!self.asked.is_empty() || !self.once.is_empty()).then(|| {
             self.ask_at = now + REQUEST_TIMEOUT;
-            self.asked.iter().map(|&(.., id)| id).collect()
+            self.asked
+                .iter()
+                .map(|&(.., id)| id)
+                .filter(|id| !self.once.contains(id))
+                .chain(self.once.iter().copied())
+                .collect()
         })
     }
 
@@ -130,14 +156,16 @@ impl Inquiries {
     pub(super) fn handle_answer(&mut self, proved_something: bool, past: &mut Past, now: Timestamp) {
         (self.ask_at, self.denials) = (now, if proved_something { 0 } else { self.denials + 1 });
         if self.denials >= self.archives {
-            (self.ask_at, self.denials) = (now + CONFIRMATION_DEADLINE, 0);
+            // The past-perfect time may be waiting for more of those that are asked about once.
+            let pause = if std::mem::take(&mut self.once).is_empty() { CONFIRMATION_DEADLINE } else { TICK };
+            (self.ask_at, self.denials) = (now + pause, 0);
             for (priority, level, id) in self.asked.drain(..) {
                 if level >= YIELDING_LEVEL
-                    && past.has_questions(priority)
+                    && !past.queued(Queue::Receipts(priority)).is_empty()
                     && self.open.get(&id) == Some(&priority)
                 {
                     self.open.remove(&id);
-                    past.push_question(priority, id);
+                    put_off(id, priority, past);
                     continue;
                 }
                 let level = (level + 1).min(LEVELS - 1);
@@ -148,9 +176,12 @@ impl Inquiries {
     }
 }
 
+fn put_off(id: PaymentId, priority: Priority, past: &mut Past) {
+    past.push_question(Queue::Receipts(priority), Question { id, issued_at: Timestamp::ZERO });
+}
+
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
     use std::time::Duration;
 
     use super::*;

@@ -4,7 +4,8 @@
 //!
 //! 1. Bundles that too few validators vouch for are checked.
 //! 2. Every valid payment with a yes is listed, however old it is, and those with a quorum are confirmed.
-//! 3. Only then is a past-perfect time reported, and never one above the minimum of a payment that awaits step 1.
+//! 3. Only then is a past-perfect time reported, and never one above the minimum of a payment that awaits step 1,
+//!    or one that could not be [resumed from](resumption).
 //! 4. Then comes the work that can wait: narrower ranges, disputes, stuck payments, and forgetting.
 //!
 //! The [`Counter`] does the first three, and decides every fate. [`Reviews`], [`Recovery`] and [`Retention`] plan the fourth.
@@ -30,6 +31,7 @@ mod records;
 mod recovery;
 mod remembered;
 mod report;
+mod resumption;
 mod retention;
 mod reviews;
 mod rivals;
@@ -52,13 +54,14 @@ use self::crosscheck::Crosscheck;
 use self::disputes::Dispute;
 use self::index::BundleKey;
 use self::offered::Offered;
-use self::past::Past;
 pub use self::past::ScratchError;
+use self::past::{Past, Question};
 use self::proofs::Backing;
 use self::records::Records;
 use self::recovery::Recovery;
 use self::retention::Retention;
 use self::reviews::{Review, Reviews};
+pub(crate) use self::store::bundle_bytes;
 use crate::event::Event;
 use crate::follow::Followed;
 use crate::options::Options;
@@ -164,7 +167,10 @@ impl View {
     /// Does all the work that is due. `now` need only be steady, not right.
     pub fn handle_timeout(&mut self, now: Timestamp) {
         let input = if self.catching_up { usize::MAX } else { self.counter.arrived.len() };
-        self.counter.handle_timeout((input / BUNDLES_PER_TURN).try_into().unwrap_or(u32::MAX), now);
+        let point =
+            self.counter.handle_timeout((input / BUNDLES_PER_TURN).try_into().unwrap_or(u32::MAX), now);
+        let point = self.recovery.allow_past_perfect(&mut self.counter, point);
+        self.counter.report.raise_past_perfect(point);
         self.counter.arrived.drain(..).for_each(|bundle| self.retention.handle_arrival(bundle, now));
         for bundle in self.counter.counted.drain(..) {
             let Some(remembered) = self.counter.store.get(bundle) else { continue };
@@ -218,13 +224,13 @@ impl View {
 
     /// Payments whose receipts to ask an archive for.
     pub fn poll_inquiry(&mut self, now: Timestamp) -> Option<Vec<PaymentId>> {
-        if self.catching_up { None } else { self.recovery.inquiries.poll(&mut self.counter.store.past, now) }
+        self.recovery.poll_inquiry(&mut self.counter, self.catching_up, now)
     }
 
     /// Payments whose proofs of death to ask the archives for.
     pub fn poll_inquest(&mut self, now: Timestamp) -> Option<Vec<PaymentId>> {
         let inquests = self.recovery.inquests.as_mut().filter(|_| !self.catching_up)?;
-        inquests.poll(|id| self.counter.waiting(id).is_some(), now)
+        inquests.poll(&mut self.counter, now)
     }
 
     /// Whether so many payments are waiting that logs should not be read ahead of a quorum.
@@ -321,9 +327,7 @@ impl View {
         for &id in &lost.ids {
             if self.counter.reported(&id).is_none() {
                 self.counter.report.push(Event::Lost(id, lost.validator));
-                if self.counter.coverage.heads.horizon().is_some() {
-                    self.counter.store.past.add_listed(&id, self.counter.report.past_perfect());
-                }
+                self.counter.store.past.add_listed(&id, self.counter.report.past_perfect());
                 self.recovery.handle_lost(&mut self.counter, id, now);
             }
         }
@@ -368,11 +372,16 @@ impl View {
     fn take_deaths(&mut self, proofs: Vec<DeathProof>) {
         let Some(inquests) = &mut self.recovery.inquests else { return };
         for proof in proofs {
-            let Some(key) = self.counter.waiting(&proof.payment.id(&self.network)) else { continue };
+            let (id, issued_at) = (proof.payment.id(&self.network), proof.payment.terms.issued_at);
+            let was_listed =
+                self.counter.waiting(&id).is_some() || self.counter.store.past.first_listed(&id).is_some();
+            if !was_listed || self.counter.store.is_decided(&Question { id, issued_at }) {
+                continue;
+            }
             if proof.verify(&self.network).is_err() {
                 return;
             }
-            self.counter.handle_death(key, proof);
+            self.counter.handle_death(&id, proof);
             inquests.handle_proof();
         }
     }
@@ -399,6 +408,9 @@ impl View {
         };
         let first = round.iter().filter(|review| review.is_first && !self.catching_up);
         self.recovery.handle_late(first.flat_map(pending_in), now);
+        for news in round.iter().filter(|review| review.has_new_votes).flat_map(pending_in) {
+            self.recovery.handle_new_votes(&mut self.counter, news.key);
+        }
         for stuck in round.iter().filter(|review| review.is_stuck).flat_map(pending_in) {
             self.recovery.handle_stuck(&self.counter, stuck, now);
         }

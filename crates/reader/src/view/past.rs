@@ -9,7 +9,8 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use tallyline_protocol::{PaymentId, Timestamp};
+use serde::{Deserialize, Serialize};
+use tallyline_protocol::{PaymentId, Timestamp, wire};
 use tallyline_store::{Direction, Index, ScratchDisk, TablesError};
 
 /// Rows gather in memory until there are this many, so that no file is tiny.
@@ -17,8 +18,9 @@ const ROWS_PER_FILE: usize = 8192;
 
 const DECIDED: u8 = 0;
 const LISTED: u8 = 1;
-/// The first of two tables, one for each priority.
+/// The first of the tables for the queues.
 const QUESTIONS: u8 = 2;
+const QUEUES: usize = 4;
 
 /// The second in which a payment was issued, and the fingerprint that [`super::index`] gives it.
 pub(super) type Trace = (u64, u64, u16);
@@ -40,6 +42,25 @@ pub(super) enum Priority {
     Doubtful,
 }
 
+/// What archives are to be asked.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Queue {
+    /// For receipts, again and again.
+    Receipts(Priority),
+    /// For receipts, soon and only once.
+    Once,
+    /// For proofs of death, again and again.
+    Deaths,
+}
+
+/// A payment to ask about.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Question {
+    pub(super) id: PaymentId,
+    /// Zero in [`Queue::Receipts`], since a loss notice does not give it.
+    pub(super) issued_at: Timestamp,
+}
+
 pub(super) struct Past {
     folder: PathBuf,
     /// Made when it is first needed.
@@ -47,7 +68,7 @@ pub(super) struct Past {
     /// The rows that are not in a file yet, in order.
     decided: Vec<Trace>,
     listed: BTreeSet<[u8; 40]>,
-    questions: [Questions; 2],
+    questions: [Questions; QUEUES],
     /// The latest second of any decided payment. New payments are issued later, and so cost no lookup.
     latest: Option<u64>,
     failure: Option<ScratchError>,
@@ -57,7 +78,21 @@ pub(super) struct Past {
 #[derive(Default)]
 struct Questions {
     in_files: Range<u64>,
-    newer: VecDeque<PaymentId>,
+    newer: VecDeque<Question>,
+    /// The rows before this have been taken and deleted.
+    deleted: u64,
+    /// How many have ever been taken.
+    taken: u64,
+}
+
+impl Queue {
+    fn number(self) -> usize {
+        match self {
+            Self::Receipts(priority) => priority as usize,
+            Self::Once => 2,
+            Self::Deaths => 3,
+        }
+    }
 }
 
 impl Past {
@@ -84,7 +119,7 @@ impl Past {
         self.latest = self.latest.max(self.decided.last().map(|trace| trace.0));
         if self.decided.len() >= ROWS_PER_FILE {
             let rows = std::mem::take(&mut self.decided);
-            let written = self.write(DECIDED, rows.into_iter().map(decided_key));
+            let written = self.write(DECIDED, rows.into_iter().map(|trace| (decided_key(trace), Some([]))));
             self.note(written);
         }
     }
@@ -102,70 +137,89 @@ impl Past {
         self.listed.insert(listed_key(id, past_perfect));
         if self.listed.len() >= ROWS_PER_FILE {
             let rows = std::mem::take(&mut self.listed);
-            let written = self.write(LISTED, rows.into_iter());
+            let written = self.write(LISTED, rows.into_iter().map(|key| (key, Some([]))));
             self.note(written);
         }
     }
 
-    /// Whether a payment was listed before the past-perfect time had passed `time`.
-    pub(super) fn was_listed_by(&mut self, id: &PaymentId, time: Timestamp) -> bool {
-        let (first, last) = (listed_key(id, Timestamp::ZERO), listed_key(id, time));
-        let in_files = |files: &Index| {
+    /// The earliest time that has been kept for a payment.
+    pub(super) fn first_listed(&mut self, id: &PaymentId) -> Option<Timestamp> {
+        let (first, last) = (listed_key(id, Timestamp::ZERO), listed_key(id, Timestamp(u64::MAX)));
+        let time = |key: &[u8]| Timestamp(u64::from_be_bytes(*key.last_chunk().expect("it was written so")));
+        let in_files = self.look_up(|files| {
             let mut rows = files.view().scan(LISTED, &first[..]..=&last[..], Direction::Ascending);
-            Ok(rows.next().transpose()?.is_some())
-        };
-        self.listed.range(first..=last).next().is_some() || self.look_up(in_files)
+            Ok(rows.next().transpose()?.map(|(key, _)| time(&key)))
+        });
+        self.listed.range(first..=last).take(1).map(|key| time(key)).chain(in_files).min()
     }
 
-    /// Queues a payment that archives are to be asked about.
-    pub(super) fn push_question(&mut self, priority: Priority, id: PaymentId) {
-        let Questions { in_files, newer } = &mut self.questions[priority as usize];
-        newer.push_back(id);
+    pub(super) fn push_question(&mut self, queue: Queue, question: Question) {
+        let Questions { in_files, newer, deleted, .. } = &mut self.questions[queue.number()];
+        newer.push_back(question);
         if newer.len() >= ROWS_PER_FILE {
-            let rows = (in_files.end..).zip(std::mem::take(newer));
+            // Questions go round for as long as the reader runs, so those that have been taken must not stay on the disk.
+            let taken =
+                (std::mem::replace(deleted, in_files.start)..in_files.start).map(|number| (number, None));
+            let added =
+                (in_files.end..).zip(std::mem::take(newer).into_iter().map(|it| Some(wire::encode(&it))));
             in_files.end += ROWS_PER_FILE as u64;
-            let keys = rows.map(|(number, id)| [&number.to_be_bytes()[..], &id.0].concat());
-            let written = self.write(QUESTIONS + priority as u8, keys);
+            let rows = taken.chain(added).map(|(number, question)| (number.to_be_bytes(), question));
+            let written = self.write(QUESTIONS + queue.number() as u8, rows);
             self.note(written);
         }
     }
 
-    pub(super) fn has_questions(&self, priority: Priority) -> bool {
-        let Questions { in_files, newer } = &self.questions[priority as usize];
-        !(in_files.is_empty() && newer.is_empty())
+    /// The questions that wait, numbered in the order in which all were pushed.
+    pub(super) fn queued(&self, queue: Queue) -> Range<u64> {
+        let Questions { in_files, newer, taken, .. } = &self.questions[queue.number()];
+        *taken..taken + (in_files.end - in_files.start) + newer.len() as u64
     }
 
     /// Takes up to `most` of the oldest.
-    pub(super) fn pop_questions(&mut self, priority: Priority, most: usize) -> Vec<PaymentId> {
-        let Questions { in_files, newer } = &mut self.questions[priority as usize];
+    pub(super) fn pop_questions(&mut self, queue: Queue, most: usize) -> Vec<Question> {
+        let Questions { in_files, newer, taken, .. } = &mut self.questions[queue.number()];
         let Some(files) = self.files.as_ref().filter(|_| !in_files.is_empty()) else {
-            return newer.drain(..most.min(newer.len())).collect();
+            let count = most.min(newer.len());
+            *taken += count as u64;
+            return newer.drain(..count).collect();
         };
         let first = in_files.start.to_be_bytes();
-        let rows =
-            files.view().scan(QUESTIONS + priority as u8, &first[..]..=&[u8::MAX][..], Direction::Ascending);
-        let id = |(key, _): (Vec<u8>, _)| PaymentId(key[8..].try_into().expect("it was written so"));
-        let ids: Result<Vec<_>, _> = rows.take(most).map(|row| row.map(id)).collect();
-        in_files.start += ids.as_ref().map_or(0, Vec::len) as u64;
-        self.note(ids)
+        let rows = files.view().scan(
+            QUESTIONS + queue.number() as u8,
+            &first[..]..=&[u8::MAX][..],
+            Direction::Ascending,
+        );
+        let questions: Result<Vec<_>, _> = rows
+            .take(most)
+            .map(|row| row.map(|row| wire::decode(&row.1).expect("it was written so")))
+            .collect();
+        let count = questions.as_ref().map_or(0, Vec::len) as u64;
+        (in_files.start, *taken) = (in_files.start + count, *taken + count);
+        self.note(questions)
     }
 
-    fn look_up(&mut self, question: impl FnOnce(&Index) -> Result<bool, TablesError>) -> bool {
-        let answer = self.files.as_ref().map_or(Ok(false), question);
+    fn look_up<T: Default>(&mut self, question: impl FnOnce(&Index) -> Result<T, TablesError>) -> T {
+        let answer = self.files.as_ref().map_or(Ok(T::default()), question);
         self.note(answer)
     }
 
     fn files(&mut self) -> Result<&Index, TablesError> {
         let files = match self.files.take() {
             Some(files) => files,
-            None => Index::create(Arc::new(ScratchDisk::open(self.folder.clone())?), QUESTIONS + 2)?,
+            None => {
+                Index::create(Arc::new(ScratchDisk::open(self.folder.clone())?), QUESTIONS + QUEUES as u8)?
+            }
         };
         Ok(self.files.insert(files))
     }
 
-    fn write(&mut self, table: u8, keys: impl Iterator<Item = impl AsRef<[u8]>>) -> Result<(), TablesError> {
+    fn write(
+        &mut self,
+        table: u8,
+        rows: impl Iterator<Item = (impl AsRef<[u8]>, Option<impl AsRef<[u8]>>)>,
+    ) -> Result<(), TablesError> {
         let mut load = self.files()?.load()?;
-        load.add(table, keys.map(|key| Ok::<_, TablesError>((key, Some([])))))?;
+        load.add(table, rows.map(Ok::<_, TablesError>))?;
         load.commit(&[])
     }
 

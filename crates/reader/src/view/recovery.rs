@@ -10,7 +10,8 @@ use super::disputes::Dispute;
 use super::index::{BundleKey, Key};
 use super::inquests::Inquests;
 use super::inquiries::Inquiries;
-use super::past::Priority;
+use super::past::{Priority, Queue};
+use super::resumption::Resumption;
 use crate::options::Options;
 use crate::resend::Resender;
 use crate::timing::CONFIRMATION_DEADLINE;
@@ -22,6 +23,8 @@ pub(super) struct Recovery {
     pub(super) inquiries: Inquiries,
     /// A stranger has none, since a proof of death shows terms.
     pub(super) inquests: Option<Inquests>,
+    /// With no archive in the network there is nobody to ask, and nothing to wait for.
+    resumption: Option<Resumption>,
     /// The bundle that each validator stamped last.
     pub(super) last_stamped: Vec<BundleKey>,
     quorum: Quorum,
@@ -35,6 +38,7 @@ impl Recovery {
             resender: (options.resend && options.sight(network).is_whole()).then(Resender::default),
             inquiries: Inquiries::new(network.file().archives.len(), options.memory_bytes),
             inquests: options.sight(network).is_whole().then(Inquests::default),
+            resumption: (!network.file().archives.is_empty()).then(|| Resumption::new(options)),
             last_stamped: vec![BundleKey::default(); network.quorum().validators()],
             quorum: network.quorum(),
             late_at: Timestamp::ZERO,
@@ -66,13 +70,47 @@ impl Recovery {
         }
     }
 
-    /// A pending payment is about to be forgotten. Archives go on being asked for it, if it may be final.
+    /// A pending payment is about to be forgotten. Archives go on being asked how it has ended.
     pub(super) fn handle_forgotten(&mut self, counter: &mut Counter, key: Key, now: Timestamp) {
+        let id = counter.store.id(key);
+        if self.inquests.is_some() {
+            counter.store.push_question(Queue::Deaths, key);
+        }
+        if self.resumption.is_some() {
+            Resumption::ask_if_missed(
+                counter,
+                key,
+                counter.coverage.heads.reachable() - CONFIRMATION_DEADLINE,
+            );
+        }
         if counter.coverage.may_be_final(&counter.store, key) {
-            let id = counter.store.id(key);
             let priority = self.priority(counter, &id, counter.store.voters(key));
             self.inquiries.keep(id, priority, &mut counter.store.past, now);
         }
+    }
+
+    /// A waiting payment has new votes. If its earlier ones are forgotten, only an archive can tell whether that makes it final.
+    pub(super) fn handle_new_votes(&mut self, counter: &mut Counter, key: Key) {
+        if self.resumption.is_some() && counter.store.entry(key).is_partial {
+            counter.store.push_question(Queue::Once, key);
+        }
+    }
+
+    /// See [`Resumption::allow`].
+    pub(super) fn allow_past_perfect(&mut self, counter: &mut Counter, point: Timestamp) -> Timestamp {
+        self.resumption.as_mut().map_or(point, |resumption| resumption.allow(counter, point))
+    }
+
+    /// Payments whose receipts to ask for. While the logs have a backlog, that waits unless the past-perfect time depends on it.
+    pub(super) fn poll_inquiry(
+        &mut self,
+        counter: &mut Counter,
+        catching_up: bool,
+        now: Timestamp,
+    ) -> Option<Vec<PaymentId>> {
+        let resumption = self.resumption.as_mut().filter(|it| !catching_up || it.is_sweeping())?;
+        self.inquiries.add_once(|most| resumption.poll(&mut counter.store, most), now);
+        self.inquiries.poll(&mut counter.store.past, now)
     }
 
     /// A payment that only notices name is in no bundle, so no review will find it stuck. Archives are asked for it from

@@ -40,11 +40,11 @@ pub(super) struct Entry {
     pub(super) fate: Option<Fate>,
     /// Whether some of its votes may have been forgotten.
     pub(super) is_partial: bool,
-    /// The past-perfect point when it was listed.
+    /// The past-perfect point when it was first listed.
     pub(super) listed_at: Timestamp,
     /// Whether it was reported as [`crate::Event::Earlier`], and not as confirmed.
     pub(super) is_earlier: bool,
-    /// As last reported. Before that, the minimum is `listed_at`, unless it is historical.
+    /// As last reported. Before that, the minimum is `listed_at`, unless it may have votes from before the start.
     pub(super) sway: Sway,
     pub(super) rare: Option<Box<Rare>>,
 }

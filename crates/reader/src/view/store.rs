@@ -15,7 +15,7 @@ use tallyline_protocol::{
 use super::cast::Cast;
 use super::claims::Claims;
 use super::index::{BundleKey, Found, Index, Key};
-use super::past::Past;
+use super::past::{Past, Question, Queue};
 use super::remembered::{Entry, Rare, Remembered, Slot};
 use super::stamps::Stamps;
 use crate::event::Seen;
@@ -55,6 +55,19 @@ impl Store {
         self.bundles.contains_key(&key.bundle).then_some(key)
     }
 
+    /// Whether a payment has been reported as confirmed or dead, however long ago.
+    pub(super) fn is_decided(&mut self, Question { id, issued_at }: &Question) -> bool {
+        match self.index.find(id, *issued_at, &mut self.past) {
+            Found::At(key) => self.get(key.bundle).is_none() || self.entry(key).is_decided(),
+            Found::Decided => true,
+            Found::Undecided | Found::Nothing => false,
+        }
+    }
+
+    pub(super) fn push_question(&mut self, queue: Queue, key: Key) {
+        self.past.push_question(queue, Question { id: self.id(key), issued_at: self.issued_at(key) });
+    }
+
     /// Remembers a bundle, or the one payment that a receipt shows at `shown_place`.
     pub(super) fn insert(&mut self, bundle: &Arc<Bundle>, shown_place: Option<Place>) -> BundleKey {
         let (key, validators) = (self.next, self.quorum.validators());
@@ -68,7 +81,7 @@ impl Store {
         self.bundles.insert(key, Box::new(Remembered::new(stamps, slots)));
         self.claims.insert(key, bundle);
         let fixed = size_of::<Remembered>() + validators * size_of::<Option<Cast>>();
-        self.charge(key, fixed + bundle.body().0.len() + bundle.ids().len() * PAYMENT_BYTES);
+        self.charge(key, fixed + bundle_bytes(bundle));
         key
     }
 
@@ -237,6 +250,11 @@ impl Store {
         self.open(bundle).filter(|&key| self.entry(key).is_waiting())
     }
 
+    /// The same for all bundles, in no order.
+    pub(super) fn all_waiting(&self) -> impl Iterator<Item = Key> {
+        self.bundles.keys().flat_map(|&bundle| self.waiting(bundle))
+    }
+
     /// The entries of the payments that a bundle carries, or carries copies of, and that have no verdict.
     pub(super) fn undecided(&self, bundle: BundleKey) -> impl Iterator<Item = Key> {
         let copies =
@@ -340,6 +358,11 @@ impl Store {
                 && self.is_valid(key)
         })
     }
+}
+
+/// About what a bundle takes in memory, without its votes.
+pub(crate) fn bundle_bytes(bundle: &Bundle) -> usize {
+    bundle.body().0.len() + bundle.ids().len() * PAYMENT_BYTES
 }
 
 impl Indexing<BundleKey> for Store {

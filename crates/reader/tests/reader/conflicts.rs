@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_protocol::wire::{Answer, Refusal};
-use tallyline_protocol::{Bundle, Grant, Offset, PaymentId, Signature, ValidatorIndex};
+use tallyline_protocol::{Bundle, DeathProof, Grant, Offset, PaymentId, Signature, ValidatorIndex};
 use tallyline_reader::{Event, Followed, Options};
 
 use crate::stage::{Stage, at, no, stamp};
@@ -48,21 +48,30 @@ fn a_cancel_whose_vote_is_split_is_contested_and_then_dead_with_a_proof() {
     assert_eq!(stage.convictions(), []);
 }
 
-/// The second case is among the README's known issues.
 #[test]
-fn a_loser_is_reported_dead_only_while_it_is_remembered() {
-    let story = |pending_retention| {
+fn a_loser_is_reported_dead_once_whether_or_not_it_is_remembered() {
+    for (pending_retention, has_archive) in
+        [(Options::default().pending_retention, false), (Duration::ZERO, true)]
+    {
         let retention = Duration::from_secs(5);
         let mut stage = Stage::with(&Options { pending_retention, retention, ..Options::default() });
         let [loser, winner] = [2, 3].map(|payee| stage.bundle(&[stage.sample.payment(1, payee, 0, 10)]));
         stage.seal(0..2, at(1), &[stamp(&loser, &[])]);
         (0..15).for_each(|_| stage.settle());
         stage.seal(2..11, at(30), &[stamp(&winner, &[])]);
-        (0..30).for_each(|_| stage.settle());
-        stage.story(loser.ids()[0])
-    };
-    assert_eq!(story(Options::default().pending_retention), ["pending", "dead"]);
-    assert_eq!(story(Duration::ZERO), ["pending"]);
+        let proof = DeathProof::new(loser.payments()[0], vec![stage.sample.receipt(&winner, 0).0]);
+        for _ in 0..60 {
+            stage.settle();
+            if has_archive && stage.view.poll_inquest(stage.now).is_some_and(|ids| ids == loser.ids()) {
+                stage.view.handle_followed(Followed::Deaths(vec![proof.clone(); 2]), stage.now);
+            }
+        }
+        assert_eq!(stage.story(loser.ids()[0]), ["pending", "dead"]);
+        assert_eq!(
+            (stage.round_of_death(loser.ids()[0]), stage.view.poll_inquest(stage.now)),
+            (Some(0), None)
+        );
+    }
 }
 
 #[test]

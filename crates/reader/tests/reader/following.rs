@@ -351,3 +351,18 @@ fn bodies_are_soon_fetched_once_again_after_every_path_has_grown_longer() {
     }
     assert_eq!(asked[199] - asked[99], 100);
 }
+
+#[test]
+fn a_reader_with_little_memory_fetches_few_bodies_ahead_of_its_records() {
+    let mut rig = Rig::new(&Options { memory_bytes: 1 << 20, ..Options::default() });
+    for number in 0..300 {
+        let stamp = rig.large_stamp(8 * number..8 * number + 8);
+        rig.seal(0..VALIDATORS, at(1) + ms(number), &[stamp]);
+    }
+    let withheld = rig.validators[0].log[100].stamps[0].bundle;
+    rig.bodies.remove(&withheld);
+    rig.connect();
+    rig.run(ms(5000));
+    let bundles = rig.followed.iter().filter(|it| matches!(it, Followed::Bundle(_))).count();
+    assert!(rig.taken(0).len() == 100 && bundles < 200, "{bundles}");
+}

@@ -241,9 +241,7 @@ fn a_payment_that_was_forgotten_undecided_is_listed_again_and_says_so() {
     assert_eq!((stage.view.horizon(), stage.timings(bundle.ids()[0])[0].sway.min), (None, at(4)));
 }
 
-/// A known issue: the range is true, but wider than it need be.
 #[test]
-#[should_panic(expected = "the range reaches below")]
 fn a_forgotten_payments_range_starts_at_the_past_perfect_time_of_its_first_listing() {
     let mut stage = Stage::with(&Options {
         pending_retention: Duration::ZERO,

@@ -8,6 +8,7 @@ mod forgetting;
 mod missed;
 mod model;
 mod narrow;
+mod resuming;
 mod rig;
 mod rounds;
 mod slow;

@@ -319,3 +319,55 @@ fn a_false_proof_kills_nothing_and_archives_are_asked_at_a_fixed_pace_until_one_
     rig.run(ms(15_000));
     assert_eq!(dead(&rig), 1);
 }
+
+#[test]
+fn an_archive_that_gave_records_under_a_key_which_was_not_known_yet_is_asked_again() {
+    let mut rig = Rig::with_archives(&Options::default(), Some(&[Serves::Honestly]));
+    let (mut network, validator) = (rig.sample.network.clone(), ValidatorIndex(0));
+    let (amendment, key) = rig.sample.next_key(validator);
+    (0..3).for_each(|second| rig.seal(0..VALIDATORS, at(second), &[]));
+    let seal = &mut rig.validators[0].log[2].seal;
+    seal.header.term.0 = 1;
+    *seal = seal.header.sign(&network, &key);
+    rig.run(ms(5000));
+    assert_eq!(rig.taken(0), [0, 1]);
+
+    rig.seal([1], at(3), &[]);
+    rig.run(ms(5000));
+    assert_eq!(rig.taken(1), [0, 1, 2, 3]);
+    network.amend(&amendment).unwrap();
+    rig.run(ms(5000));
+    assert_eq!(rig.taken(0), [0, 1, 2]);
+}
+
+fn forgetful() -> Options {
+    Options { retention: ms(5000), pending_retention: ms(5000), resend: false, ..Options::default() }
+}
+
+#[test]
+fn every_forgotten_loser_is_reported_dead_though_others_stay_pending_for_ever() {
+    let mut rig = start(&[Serves::Rubbish, Serves::Honestly], &forgetful());
+    let bundles = Vec::from_iter((0..200).map(|number| pay(&mut rig, number, 0..3).1));
+    rig.run(ms(20_000));
+    for loser in bundles.iter().map(|bundle| bundle.payments()[1]) {
+        assert!(rig.core.view.status(&loser.id(&rig.sample.network)).is_none());
+        let winner = rig.sample.payment(4 * rig.deaths.len() as u64 + 1, 0, 0, 7);
+        let receipt = rig.sample.receipt(&Bundle::new(&rig.sample.network, vec![winner]), 0);
+        rig.deaths.push(DeathProof::new(loser, vec![receipt.0]));
+    }
+    rig.run(ms(5000));
+    assert_eq!(dead(&rig), 200);
+    rig.run(ms(20_000));
+    assert_eq!(dead(&rig), 200);
+}
+
+#[test]
+fn a_forgotten_payment_is_confirmed_soon_after_its_last_votes_however_often_archives_have_denied_it() {
+    let mut rig = start(&[Serves::Honestly], &forgetful());
+    let (stamp, bundle) = pay(&mut rig, 0, 0..8);
+    rig.run(ms(80_000));
+    rig.seal(8..11, at(2), &[stamp]);
+    rig.receipts = Vec::from_iter((0..4).map(|index| rig.sample.receipt(&bundle, index)));
+    rig.run(ms(2000));
+    assert_eq!(confirmed(&rig).len(), 4);
+}
