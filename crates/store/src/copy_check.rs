@@ -33,7 +33,7 @@ pub fn set(folder: &Path) -> io::Result<()> {
 
 /// When the file was created, or its inode's number where the file system does not say. A copy has another, but a
 /// snapshot of the whole disk has the same.
-fn fingerprint(file: &Metadata) -> u128 {
+pub fn fingerprint(file: &Metadata) -> u128 {
     let created = file.created().ok().and_then(|created| created.duration_since(UNIX_EPOCH).ok());
     created.map_or(file.ino().into(), |created| created.as_nanos())
 }

@@ -68,8 +68,8 @@ impl<'a> Books<'a> {
         Self { network, register: Register::temporary() }
     }
 
-    /// The books that were kept in `folder`, which the caller has locked. They are believed, so they must be the
-    /// caller's own. Books that cannot be read are empty.
+    /// The books that were kept in `folder`, which the caller has locked. Books that cannot be read, or that were made
+    /// in another folder, are empty.
     pub fn open(network: &'a Network, folder: &Path) -> Self {
         Self { network, register: Register::open(network, folder) }
     }

@@ -6,19 +6,21 @@
 //! | 1 | statement, id | a payment that was neither settled nor known to be dead, to be asked about at that statement |
 //! | 2 | 0, id | the validators whose loss notices name a payment, or that a receipt has settled it |
 //!
-//! The index's note is the statement that all this is true of.
+//! The index's note is the statement that all this is true of, and the fingerprint of the folder in which it was worked out.
+//! Nothing signs the rows, so a copy, which may be anyone's work, is not believed.
 //!
 //! An id is a hash of `issued_at` among the rest, so the time adds nothing to a payment's name. It leads the key
 //! so that new rows land together, past the old ones, which the store then has no need to read.
 //! A payer who gives a false time slows the store, and changes no answer.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
     Amount, BankIndex, Digest, Kind, Network, PaymentId, Tally, Terms, Timestamp, ValidatorSet, wire,
 };
+use tallyline_store::copy_check::fingerprint;
 
 use crate::cut::Cut;
 use crate::error::Error;
@@ -33,6 +35,7 @@ const TABLES: u8 = 3;
 
 pub(super) struct Register {
     index: Index,
+    folder: Option<PathBuf>,
     pub head: Option<Head>,
 }
 
@@ -107,11 +110,15 @@ pub(super) enum Notices {
 }
 
 impl Register {
-    /// One that cannot be read, or is another network's, is empty.
+    /// One that cannot be read, is a copy, or is another network's, is empty.
     pub fn open(network: &Network, folder: &Path) -> Self {
         let index = Index::kept(folder, TABLES);
-        let head = index.note::<Head>().filter(|head| head.cut.network == network.id());
-        let mut register = Self { index, head };
+        let mut register = Self { index, folder: Some(folder.to_owned()), head: None };
+        let note = register
+            .index
+            .note::<(Head, Option<u128>)>()
+            .filter(|(_, made_in)| made_in.is_some() && *made_in == register.fingerprint());
+        register.head = note.map(|(head, _)| head).filter(|head| head.cut.network == network.id());
         if register.head.is_none() {
             register.clear();
         }
@@ -119,7 +126,11 @@ impl Register {
     }
 
     pub fn temporary() -> Self {
-        Self { index: Index::temporary(TABLES), head: None }
+        Self { index: Index::temporary(TABLES), folder: None, head: None }
+    }
+
+    fn fingerprint(&self) -> Option<u128> {
+        Some(fingerprint(&self.folder.as_ref()?.metadata().ok()?))
     }
 
     pub fn clear(&mut self) {
@@ -148,7 +159,10 @@ impl Register {
 
     /// All or nothing.
     pub fn apply(&mut self, changes: &Sorted<Change>, head: Head) -> Result<(), Error> {
-        self.index.load(&head, |load| {
+        if let Some(folder) = &self.folder {
+            std::fs::create_dir_all(folder).map_err(Error::file(folder))?;
+        }
+        self.index.load(&(&head, self.fingerprint()), |load| {
             (0..TABLES).try_for_each(|table| {
                 let (rows, mut last) = (changes.shard(table)?.map(|change| change.map(|it| it.row())), None);
                 load.add(

@@ -43,8 +43,21 @@ impl<'a> Extension<'a> {
     fn copy_to_cut(&self, strand: &mut Strand<'a>, stragglers: &Stragglers) -> Result<(), Error> {
         self.try_each_pace(strand, stragglers, Start::Held)?;
         let Some(alone) = strand.flaw.clone().filter(|_| self.sources.len() > 1) else { return Ok(()) };
-        strand.go_back_to(self.export.cut().head(strand.validator).copied());
+        let held = self.export.cut().head(strand.validator).copied();
+        strand.go_back_to(held);
         self.join_sources(strand, stragglers, |_| true)?;
+        // One of them may have led the others onto the wrong side of a fork.
+        if let Some(fork) = strand.flaw.clone().filter(|flaw| is_fork(flaw) && self.sources.len() > 2) {
+            for left_out in 0..self.sources.len() {
+                strand.left_out = Some(left_out);
+                strand.go_back_to(held);
+                self.join_sources(strand, stragglers, |_| true)?;
+                if strand.flaw.is_none() {
+                    return Ok(());
+                }
+            }
+            strand.flaw = Some(fork);
+        }
         if strand.flaw.is_some() && is_fork(&alone) {
             strand.flaw = Some(alone);
         }
@@ -106,6 +119,9 @@ impl<'a> Extension<'a> {
         let (mut failed, mut stood_in_for, mut was_slow) = (Vec::new(), None, false);
         let (mut is_whole, mut has_ended) = (false, false);
         for (at, &source) in self.sources.iter().enumerate() {
+            if strand.left_out == Some(at) {
+                continue;
+            }
             if start == Start::Held {
                 strand.go_back_to(self.export.cut().head(validator).copied());
             }

@@ -10,8 +10,10 @@
 use std::ops::Range;
 use std::time::Instant;
 
+use parking_lot::{FairMutex, Mutex};
 use tallyline_protocol::{
     LONE_BYTES_PER_S, LossNotice, MAX_BODY_BYTES, Network, Seal, Sequence, Timestamp, ValidatorIndex,
+    ValidatorSet,
 };
 
 use super::errands::{Errands, Needs};
@@ -34,6 +36,10 @@ pub(super) struct Extension<'a> {
     pub sources: &'a [&'a dyn Source],
     pub goal: Goal<'a>,
     pub progress: &'a Progress,
+    /// The logs for which a body was still on its way when time ran out. If they are more than a quorum can do without, the line that
+    /// is too narrow is our own, and logs take turns on it.
+    starved: Mutex<ValidatorSet>,
+    line: FairMutex<()>,
 }
 
 /// How far one validator's log has got.
@@ -46,6 +52,8 @@ pub(super) struct Strand<'a> {
     pub flaw: Option<Flaw>,
     /// The order in which to ask for bodies.
     pub sources: Vec<&'a dyn Source>,
+    /// The position of a source that is not asked for records.
+    pub left_out: Option<usize>,
     /// Its time where this extension began. That is zero until a record has a time, which a log's very first has not.
     pub began: Timestamp,
     /// First of records, and then of bodies.
@@ -96,7 +104,8 @@ impl<'a> Extension<'a> {
         if let Goal::Cut(cut) = goal {
             cut.verify(network)?;
         }
-        let this = Self { export, network, sources, goal, progress };
+        let (starved, line) = Default::default();
+        let this = Self { export, network, sources, goal, progress, starved, line };
         let strand = |(validator, _)| {
             let head = export.cut().head(validator).copied();
             Strand {
@@ -108,6 +117,7 @@ impl<'a> Extension<'a> {
                 copied_bytes: 0,
                 allowed_bytes: export.least_growth_bytes,
                 sources: sources.to_vec(),
+                left_out: None,
                 withheld: None,
                 losses: Vec::new(),
             }
@@ -258,8 +268,10 @@ impl<'a> Extension<'a> {
                     break withheld;
                 }
             };
-            let is_silent =
-                matches!(withheld, Some(Flaw { fault: Fault::Unavailable(_) | Fault::Straggling, .. }));
+            let is_silent = matches!(
+                withheld,
+                Some(Flaw { fault: Fault::Unavailable(_) | Fault::TooSlow | Fault::Straggling, .. })
+            );
             strand.withheld = strand.withheld.take().or(withheld);
             if is_last || is_silent {
                 return Ok(());
@@ -278,8 +290,15 @@ impl<'a> Extension<'a> {
         let mut turns = Vec::from_iter(sources.iter().map(|&source| (false, source)));
         for (is_slow, source) in &mut turns {
             let Some(first) = wanted.first() else { break };
+            let quorum = self.network.quorum();
+            let is_narrow = self.starved.lock().len() > quorum.validators() - quorum.size();
+            let turn = is_narrow.then(|| self.line.lock());
             let (asked_at, answer) = (Instant::now(), Hurried(*source, stragglers).bodies(wanted));
             *is_slow = asked_at.elapsed() > GRACE;
+            drop(turn);
+            if answer == Err(Fault::TooSlow) {
+                self.starved.lock().insert(first.validator);
+            }
             let mut bodies = match answer {
                 Ok(bodies) => bodies.into_iter(),
                 Err(fault) => {

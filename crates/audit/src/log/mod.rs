@@ -10,6 +10,7 @@
 mod fate;
 mod frontier;
 mod heads;
+mod hidden;
 mod lapsed;
 mod line;
 mod offence;
@@ -20,7 +21,6 @@ mod votes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use std::time::Duration;
 
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -31,6 +31,7 @@ use tallyline_protocol::{
 };
 
 use self::heads::Heads;
+use self::hidden::HiddenVotes;
 use self::line::Sweep;
 use self::offence::Offences;
 pub use self::public::{PublicEntry, PublicLog};
@@ -45,8 +46,6 @@ use crate::votes::stamps::{self, Remarks};
 
 /// The digest covers a hash of each run of this many entries, so that they can be hashed side by side.
 const ENTRIES_PER_HASH: u64 = 4096;
-/// A payment that is younger than this at the cut may just be gathering its votes, and a later cut will have them.
-const GATHERING: Duration = Duration::from_secs(10);
 
 /// What the signed output under a cut says.
 pub struct Log {
@@ -155,21 +154,12 @@ impl Log {
     /// The payments that may have a receipt though the logs under `cut` do not show it: those that have long lacked no more votes
     /// than liars can hide, and those whose votes more than β validators have lost.
     pub fn short_of_hidden_votes(&self, network: &Network, cut: &Cut) -> Result<Vec<PaymentId>, Error> {
-        let (quorum, now) = (network.quorum(), cut.quorum_time(network));
-        let mut lost_by = BTreeMap::<PaymentId, ValidatorSet>::new();
-        for lost in cut.losses.iter().map(|notice| &notice.lost) {
-            lost.ids.iter().for_each(|&id| _ = lost_by.entry(id).or_default().insert(lost.validator));
-        }
-        let is_lost = |id: &PaymentId| lost_by.get(id).is_some_and(|by| by.len() > quorum.byzantine());
-        let bodiless = self.lost.iter().copied().filter(is_lost);
+        let hidden = HiddenVotes::under(network, cut);
+        let bodiless = self.lost.iter().copied().filter(|id| hidden.are_lost(id));
         if self.count(Fate::Pending) + self.count(Fate::Contested) == 0 {
             return Ok(bodiless.collect());
         }
-        let is_overdue = |entry: &Entry| {
-            usize::from(entry.votes) + quorum.byzantine() >= quorum.size()
-                && now.since(entry.sway.min) >= GATHERING
-        };
-        let is_short = |entry: &Entry| !entry.state.is_final() && (is_overdue(entry) || is_lost(&entry.id));
+        let is_short = |it: &Entry| !it.state.is_final() && hidden.may_confirm(&it.id, it.votes, it.sway);
         self.entries()
             .filter_map(|entry| entry.map(|it| is_short(&it).then_some(it.id)).transpose())
             .chain(bodiless.map(Ok))

@@ -4,16 +4,17 @@
 //!
 //! It needs no terms. A payment with a quorum has honest voters and so is valid, and its bounds follow from its own votes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
     Choice, Digest, Domain, Evidence, Fate, Gap, Kind, Network, Order, PaymentId, Quorum, Round, Sequence,
-    Sight, Standing, Sway, Timestamp, ValidatorIndex, ValidatorSet, wire,
+    Sight, Standing, Sway, Timestamp, ValidatorIndex, ValidatorSet, VeiledReceipt, wire,
 };
 
 use super::heads::Heads;
+use super::hidden::HiddenVotes;
 use super::offence::{Offences, PlacedVote};
 use super::summary::VoteSummary;
 use super::votes::Votes;
@@ -76,6 +77,45 @@ impl PublicLog {
         let digest = digest(network, (cut, past_perfect), &entries, |entry| entry)?;
         let lost = heads.only_lost(entries.iter().map(|entry| Ok(entry?.id)))?;
         Ok(Self { digest, entries, confirmed: confirmed.iter().sum(), lost, past_perfect, remarks })
+    }
+
+    /// See [`Log::short_of_hidden_votes`].
+    pub fn short_of_hidden_votes(&self, network: &Network, cut: &Cut) -> Result<Vec<PaymentId>, Error> {
+        let hidden = HiddenVotes::under(network, cut);
+        let is_short =
+            |it: &PublicEntry| !it.state.is_final() && hidden.may_confirm(&it.id, it.votes, it.sway);
+        let listed = self
+            .entries
+            .iter()
+            .filter_map(|entry| entry.map(|it| is_short(&it).then_some(it.id)).transpose());
+        listed.chain(self.lost.iter().copied().filter(|id| hidden.are_lost(id)).map(Ok)).collect()
+    }
+
+    /// Confirms the payments of those receipts that hold, where the logs do not. The digest stays that of the cut alone.
+    pub fn add_receipts(&mut self, network: &Network, receipts: &[VeiledReceipt]) -> Result<(), Error> {
+        let mut proved = BTreeMap::from_iter(
+            receipts.iter().filter_map(|it| PublicEntry::proved_by(network, it)).map(|it| (it.id, it)),
+        );
+        if proved.is_empty() {
+            return Ok(());
+        }
+        let entries = Sorter::new();
+        for entry in self.entries.iter() {
+            let logged = entry?;
+            if logged.state == Fate::Confirmed {
+                proved.remove(&logged.id);
+            }
+            if !proved.contains_key(&logged.id) {
+                entries.push(logged)?;
+            }
+        }
+        for (id, entry) in proved {
+            entries.push(entry)?;
+            self.lost.remove(&id);
+            self.confirmed += 1;
+        }
+        self.entries = entries.finish()?;
+        Ok(())
     }
 
     /// A hash of the cut and of every confirmed entry. It equals [`Log::public_digest`] at the same cut.
@@ -144,6 +184,20 @@ impl Log {
 }
 
 impl PublicEntry {
+    fn proved_by(network: &Network, receipt: &VeiledReceipt) -> Option<Self> {
+        let confirmation = receipt.verify(network).ok()?;
+        let voters: ValidatorSet =
+            receipt.parts.iter().flat_map(|part| &part.votes).map(|vote| vote.validator).collect();
+        Some(Self {
+            id: confirmation.id(),
+            state: Fate::Confirmed,
+            round: confirmation.round(),
+            votes: voters.len() as u16,
+            timestamp: Some(confirmation.timestamp()),
+            sway: confirmation.sway(),
+        })
+    }
+
     /// What the digest covers, which is nothing unless it is confirmed. Of the others, an auditor knows more.
     fn digested(self) -> Option<impl Serialize> {
         Some((self.id, self.round, self.votes, self.timestamp?, self.sway))

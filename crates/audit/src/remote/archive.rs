@@ -5,7 +5,10 @@ use std::sync::OnceLock;
 
 use parking_lot::Mutex;
 use tallyline_protocol::wire::{FromArchive, ToArchive};
-use tallyline_protocol::{Body, BundleRoot, LossNotice, Record, Seal, Sequence, ServiceInfo, ValidatorIndex};
+use tallyline_protocol::{
+    Body, BundleRoot, LossNotice, PaymentId, Record, Seal, Sequence, ServiceInfo, ValidatorIndex,
+    VeiledReceipt,
+};
 
 use super::call::{Call, Caller, reuse};
 use crate::cut::after;
@@ -14,18 +17,28 @@ use crate::source::{Records, Source, Wanted};
 
 /// The validators' logs share this many links.
 const LINKS: usize = 8;
-/// How often a log's end is asked for again. Each stretch is far shorter than the last, unless the archive never catches up
-/// with what the validator has pruned, and then the audit must still end.
+/// How often a log's end is asked for again and brings no shorter a stretch than before. An audit that does not gain on the log
+/// must still end.
 const MOST_NEWER_ENDS: usize = 16;
+/// With fewer new records than this the audit has caught up with the archive, and has nothing more to gain on.
+const CAUGHT_UP_RECORDS: u64 = 256;
 
 /// One archive. A log ends where it did when the archive was first asked, until more than that is wanted.
 pub struct Archive<'a> {
     info: &'a ServiceInfo,
     caller: Caller,
     heads: OnceLock<Result<Vec<Option<Seal>>, Fault>>,
-    /// For each log whose end has been asked for again: the last answer, and how many there have been.
-    newer_ends: Mutex<BTreeMap<ValidatorIndex, (Sequence, usize)>>,
+    newer_ends: Mutex<BTreeMap<ValidatorIndex, NewerEnd>>,
     calls: [Mutex<Option<Call>>; LINKS],
+}
+
+/// Where a log ends that has been asked about again.
+#[derive(Clone, Copy)]
+struct NewerEnd {
+    end: Sequence,
+    shortest_stretch: u64,
+    /// See [`MOST_NEWER_ENDS`].
+    setbacks: usize,
 }
 
 impl<'a> Archive<'a> {
@@ -38,6 +51,19 @@ impl<'a> Archive<'a> {
             newer_ends: Mutex::default(),
             calls: Default::default(),
         }
+    }
+
+    /// What it gives a stranger as the receipts of these payments, unchecked. A long answer is cut short.
+    pub fn veiled_receipts(&self, ids: &[PaymentId]) -> Result<Vec<VeiledReceipt>, Fault> {
+        self.heads()?;
+        self.ask(ValidatorIndex(0), |call| {
+            call.send(&ToArchive::Receipts(ids.to_vec()))?;
+            if let FromArchive::VeiledReceipts(found, _) = call.receive()? {
+                Ok(found)
+            } else {
+                Err(call.unexpected())
+            }
+        })
     }
 
     /// Asked once, so that an archive which is down costs one timeout, and all logs end at about one moment.
@@ -56,13 +82,20 @@ impl<'a> Archive<'a> {
     fn end(&self, validator: ValidatorIndex, from: Sequence) -> Result<Sequence, Fault> {
         let end_in = |heads: &[Option<Seal>]| after(heads.get(validator.as_usize()).and_then(Option::as_ref));
         let first = end_in(self.heads()?);
-        let (end, asked) = self.newer_ends.lock().get(&validator).copied().unwrap_or((first, 0));
-        if from < end || asked == MOST_NEWER_ENDS {
-            return Ok(end);
+        let known = self.newer_ends.lock().get(&validator).copied();
+        let mut known = known.unwrap_or(NewerEnd { end: first, shortest_stretch: u64::MAX, setbacks: 0 });
+        if from < known.end || known.setbacks == MOST_NEWER_ENDS {
+            return Ok(known.end);
         }
         // If it has gone down since, that costs this log one timeout.
         let newer = self.ask_heads(validator).map(|heads| end_in(&heads));
-        let known = newer.as_ref().map_or((end, MOST_NEWER_ENDS), |&newer| (newer, asked + 1));
+        if let Ok(end) = newer {
+            let stretch = end.0.saturating_sub(known.end.0);
+            known.setbacks += usize::from(!(CAUGHT_UP_RECORDS..known.shortest_stretch).contains(&stretch));
+            (known.end, known.shortest_stretch) = (end, known.shortest_stretch.min(stretch));
+        } else {
+            known.setbacks = MOST_NEWER_ENDS;
+        }
         self.newer_ends.lock().insert(validator, known);
         newer
     }

@@ -17,6 +17,8 @@ use crate::source::Wanted;
 const PATIENCE: Duration = Duration::from_secs(10);
 /// How long it may take over the bodies of one request, however they trickle in. Those that have come by then are kept.
 const BODIES_PATIENCE: Duration = Duration::from_secs(30);
+/// A busy archive keeps a question for 5 s before it hangs up, so these take about as long.
+const MOST_RETRIES: usize = 5;
 
 /// Who makes the calls. A bare runtime is a stranger.
 #[derive(Clone, Debug)]
@@ -66,7 +68,8 @@ impl Call {
         let deadline = self.bodies_due.unwrap_or_else(|| Instant::now() + PATIENCE);
         let message = wait(&self.runtime, deadline, self.receiver.next_unless_silent(PATIENCE));
         self.has_hung_up = matches!(message, Err(tallyline_link::Error::Closed));
-        message.map_err(|error| blame(&self.peer, error))
+        let is_overdue = self.bodies_due.is_some_and(|due| Instant::now() >= due);
+        message.map_err(|error| if is_overdue { Fault::TooSlow } else { blame(&self.peer, error) })
     }
 
     /// Receives one body for each of `wanted`, in order, or as many as come before the call fails, if any do. `receive` knows the
@@ -97,7 +100,7 @@ impl Call {
 }
 
 /// Runs `exchange` on the call in `slot`, opening one if need be. A call that fails or still owes bodies is dropped. There is a
-/// second try if it was lying idle, or if the peer hung up, which is how an archive says that it is busy.
+/// second try if it was lying idle, and a few if the peer hangs up, which is how an archive says that it is busy.
 pub(super) fn reuse<T>(
     slot: &mut Option<Call>,
     open: impl Fn() -> Result<Call, Fault>,
@@ -106,7 +109,12 @@ pub(super) fn reuse<T>(
     let was_idle = slot.is_some();
     let mut call = slot.take().map_or_else(&open, Ok)?;
     let mut answer = exchange(&mut call);
-    if answer.is_err() && (was_idle || call.has_hung_up) {
+    let began = Instant::now();
+    for retry in 0..MOST_RETRIES {
+        let may_pass = call.has_hung_up || (was_idle && retry == 0);
+        if answer.is_ok() || !may_pass || began.elapsed() > BODIES_PATIENCE {
+            break;
+        }
         drop(call);
         call = open()?;
         answer = exchange(&mut call);

@@ -209,3 +209,16 @@ fn a_long_history_goes_through_every_index_and_survives_their_loss() {
     let log = Log::at(network, export.cut(), &export, &Progress::default()).unwrap();
     assert_eq!(log.count(Fate::Confirmed), 36_001);
 }
+
+#[test]
+fn books_that_were_made_in_another_folder_are_not_believed() {
+    let (transcript, [theirs, ours]) = (Transcript::busy(3), [(); 2].map(|()| tempdir().unwrap()));
+    let statement = settle(&transcript, &transcript, theirs.path(), None);
+    let [theirs, ours] = [&theirs, &ours].map(|folder| folder.path().join("index"));
+    std::fs::create_dir(&ours).unwrap();
+    for file in theirs.read_dir().unwrap().map(Result::unwrap) {
+        std::fs::copy(file.path(), ours.join(file.file_name())).unwrap();
+    }
+    let last = [theirs, ours].map(|folder| Books::open(transcript.network(), &folder).last());
+    assert_eq!(last, [Some((0, statement.hash)), None]);
+}

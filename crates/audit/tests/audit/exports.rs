@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::process::Command;
+use std::sync::Barrier;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
@@ -417,6 +418,19 @@ fn the_other_side_of_a_fork_does_not_keep_parts_of_a_cut_apart() {
 }
 
 #[test]
+fn nor_does_a_piece_of_it_that_stops_short_of_the_cut() {
+    let (mut one, folder) = (Transcript::busy(10), tempdir().unwrap());
+    let mut other = one.clone();
+    for _ in 0..5 {
+        one.confirm_more();
+        other.seal(5, Vec::new());
+    }
+    let sources: [&dyn Source; 3] = [&Part(&one, 0..8), &Part(&other, 5..12), &Part(&one, 5..99)];
+    extend(one.network(), folder.path(), &sources, Goal::Cut(&one.cut())).unwrap();
+    assert_eq!(audit(one.network(), folder.path()).unwrap(), one.audit());
+}
+
+#[test]
 fn what_an_interrupted_extension_leaves_is_ignored() {
     let (mut transcript, folder) = (Transcript::busy(2), tempdir().unwrap());
     let (network, folder) = (&transcript.network().clone(), folder.path());
@@ -546,4 +560,41 @@ fn a_log_goes_on_past_a_lost_body_and_its_head_does_not_stand_in_for_that_vote()
     let copy = tempdir().unwrap();
     extend(&network, copy.path(), &[&forged], Goal::Cut(&cut)).unwrap();
     assert_eq!(audit(&network, copy.path()).unwrap(), log);
+}
+
+/// A line that carries one answer in the time allowed. While more are asked for, none arrives.
+struct Narrow<'a> {
+    transcript: &'a Transcript,
+    begun: AtomicUsize,
+    under_way: AtomicUsize,
+    /// Where the logs' first requests meet.
+    crowd: Barrier,
+}
+
+impl Source for Narrow<'_> {
+    fn records(&self, validator: ValidatorIndex, from: Sequence) -> Result<Records<'_>, Fault> {
+        self.transcript.records(validator, from)
+    }
+
+    fn bodies(&self, wanted: &[Wanted]) -> Result<Vec<Option<Body>>, Fault> {
+        if self.begun.fetch_add(1, Relaxed) < 6 {
+            self.crowd.wait();
+            return Err(Fault::TooSlow);
+        }
+        let before = self.under_way.fetch_add(1, Relaxed);
+        std::thread::sleep(Duration::from_millis(100));
+        let after = self.under_way.fetch_sub(1, Relaxed) - 1;
+        if before + after == 0 { self.transcript.bodies(wanted) } else { Err(Fault::TooSlow) }
+    }
+}
+
+#[test]
+fn bodies_are_fetched_over_a_line_that_is_too_narrow_for_all_logs_at_once() {
+    let transcript = Transcript::busy(30);
+    for goal in [Goal::Newest, Goal::Cut(&transcript.cut())] {
+        let (folder, (begun, under_way)) = (tempdir().unwrap(), Default::default());
+        let line = Narrow { transcript: &transcript, begun, under_way, crowd: Barrier::new(6) };
+        assert_eq!(extend(transcript.network(), folder.path(), &[&line], goal).unwrap(), []);
+        assert_eq!(audit(transcript.network(), folder.path()).unwrap(), transcript.audit());
+    }
 }

@@ -43,8 +43,8 @@ fn the_far_side_of_a_hole_is_found_in_one_question_however_long_the_hole_is() {
 }
 
 #[test]
-fn an_archive_that_hangs_up_is_asked_once_more() {
-    for hang_ups in [1, 2] {
+fn an_archive_that_hangs_up_is_asked_again_but_not_for_ever() {
+    for hang_ups in [1, 2, 5, 6] {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let (identity, any) = (key(1, "archive-link", 0), "127.0.0.1:0".parse().unwrap());
@@ -70,7 +70,7 @@ fn an_archive_that_hangs_up_is_asked_once_more() {
         let wanted =
             Wanted { validator: ValidatorIndex(1), sequence: Sequence(0), bundle: BundleRoot([0; 32]) };
         let bodies = Archive::new(&info, runtime.handle().clone()).bodies(&[wanted]);
-        assert_eq!(bodies.is_ok(), hang_ups == 1, "{bodies:?}");
+        assert_eq!(bodies.is_ok(), hang_ups <= 5, "{bodies:?}");
     }
 }
 
@@ -133,6 +133,31 @@ fn export_beside_a_growing_archive(
 fn what_validators_prune_while_an_archive_is_being_read_comes_from_that_archive() {
     let held = |asked| if asked == 1 { 4 } else { 10 };
     assert_eq!(export_beside_a_growing_archive(12, 8, held).unwrap(), [12; 6]);
+}
+
+#[test]
+fn an_archive_is_followed_for_as_long_as_the_audit_gains_on_it() {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let (identity, any) = (key(1, "archive-link", 0), "127.0.0.1:0".parse().unwrap());
+    let listener = runtime.block_on(Listener::bind(any, &identity, MAX_FRAME_BYTES)).unwrap();
+    let address = listener.local_addr().to_string();
+    let info = ServiceInfo { address, link_key: identity.public(), ..archive_at(String::new()) };
+    let mut head = Sample::new(1, 6).record(0, None, Sample::EPOCH, Vec::new());
+    runtime.spawn(async move {
+        let ((mut requests, mut answers), mut growth) = (listener.accept().await.split(), (301..=340).rev());
+        while let Ok(request) = requests.next::<ToArchive>().await {
+            let answer = if request == ToArchive::Heads {
+                head.seal.header.sequence.0 += growth.next().unwrap_or(0);
+                FromArchive::Heads(vec![Some(head.seal)])
+            } else {
+                FromArchive::Records(vec![head.clone(); 50])
+            };
+            answers.send(&answer).await.unwrap();
+        }
+    });
+    let archive = Archive::new(&info, runtime.handle().clone());
+    let read_on = |from, _| from + archive.records(ValidatorIndex(0), Sequence(from)).unwrap().count() as u64;
+    assert_eq!((0..50).fold(0, read_on), 1 + (301..=340).sum::<u64>());
 }
 
 #[test]

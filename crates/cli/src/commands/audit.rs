@@ -1,15 +1,17 @@
 //! `tallyline audit`: rebuilds the log at a cut, trusting nothing but the network file.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, BufWriter};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde::Serialize;
-use tallyline_audit::{Books, Cut, Flaw, Hole, Log, PublicLog, json, listing};
+use tallyline_audit::{Archive, Books, Cut, Flaw, Hole, Log, PublicLog, json, listing};
 use tallyline_paperwork::dates;
 use tallyline_protocol::{
     Digest, Evidence, Fate, Gap, Network, Order, PaymentId, Sequence, Sight, Timestamp, ValidatorIndex,
+    VeiledReceipt,
 };
 
 use crate::exit::Usage;
@@ -142,7 +144,7 @@ pub fn run(args: Args) -> Result<()> {
     };
     let report = match fetched.export.sight() {
         Sight::Whole => audit.whole(&sources, statements.as_ref())?,
-        Sight::Veiled => audit.public()?,
+        Sight::Veiled => audit.public(&sources)?,
     };
     if args.json {
         println!("{}", serde_json::to_string(&report)?);
@@ -168,6 +170,39 @@ fn add_archives_proofs(
     let ids = log.short_of_hidden_noes().to_vec();
     let deaths = ids.chunks(PROOFS_AT_ONCE).flat_map(|ids| runtime.block_on(lookups.deaths(ids)));
     Ok((by_receipt, log.add_deaths(deaths)?))
+}
+
+/// The receipts that the archives give a stranger for these payments, and that hold.
+fn veiled_receipts(network: &Network, sources: &LogSources, ids: &[PaymentId]) -> Result<Vec<VeiledReceipt>> {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    let mut questions =
+        Vec::from_iter(ids.chunks(PROOFS_AT_ONCE).map(|ids| BTreeSet::from_iter(ids.iter().copied())));
+    let mut found = Vec::new();
+    'archives: for info in &sources.archives(network) {
+        let archive = Archive::new(info, runtime.handle().clone());
+        for missing in &mut questions {
+            // An answer that proves anything may have been cut short.
+            while !missing.is_empty() {
+                let (before, answer) =
+                    (found.len(), archive.veiled_receipts(&Vec::from_iter(missing.iter().copied())));
+                let Ok(answer) =
+                    answer.inspect_err(|fault| tracing::warn!("cannot ask for every receipt: {fault}"))
+                else {
+                    continue 'archives;
+                };
+                found.extend(
+                    answer
+                        .into_iter()
+                        .take_while(|it| it.verify(network).is_ok())
+                        .filter(|it| missing.remove(&it.veil.id())),
+                );
+                if found.len() == before {
+                    break;
+                }
+            }
+        }
+    }
+    Ok(found)
 }
 
 fn list(path: &Path, write: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>) -> Result<()> {
@@ -220,9 +255,13 @@ impl Audit<'_> {
         })
     }
 
-    fn public(&self) -> Result<Report> {
+    fn public(&self, sources: &LogSources) -> Result<Report> {
         let &Self { args, network, cut, fetched } = self;
-        let log = with_progress(|progress| Ok(PublicLog::at(network, cut, &fetched.export, progress)?))?;
+        let mut log = with_progress(|progress| Ok(PublicLog::at(network, cut, &fetched.export, progress)?))?;
+        if args.cut.is_none() {
+            let receipts = veiled_receipts(network, sources, &log.short_of_hidden_votes(network, cut)?)?;
+            log.add_receipts(network, &receipts)?;
+        }
         args.jsonl.iter().try_for_each(|path| list(path, |out| listing::public_json_lines(&log, out)))?;
         args.csv.iter().try_for_each(|path| list(path, |out| listing::public_csv(&log, out)))?;
         let report =

@@ -11,7 +11,7 @@ use tokio::runtime::Runtime;
 
 use crate::client::payer;
 use crate::liar::Liar;
-use crate::program::{Background, eventually};
+use crate::program::{Background, command, eventually, finish};
 use crate::rig::Rig;
 
 /// Pays Bob 100 for each file, and writes the receipt there. Four honest validators vote, and the liar hides its own
@@ -107,6 +107,22 @@ fn an_audit_confirms_by_its_receipt_a_payment_that_the_logs_never_will() {
         audit("--save-cut cut.json --export exported").filter(|(is_confirmed, _)| *is_confirmed)
     });
     assert_eq!(audit("--cut cut.json --from exported"), Some((false, digest)), "the cut alone says no more");
+}
+
+#[test]
+fn a_strangers_audit_also_confirms_by_its_receipt_a_payment_that_the_logs_never_will() {
+    let mut rig = Rig::start(&tallyline_devnet::Plan { closed: true, ..Default::default() });
+    let _liar = pay_bob_unseen(&mut rig, &["receipt"]);
+    let accepted = rig.run("wallet accept --dir . --name bob receipt --timeout-s 100 --json").json();
+    eventually("an audit confirms it", || {
+        let mut audit = command(rig.devnet.dir(), "audit --network network.toml --jsonl log.jsonl");
+        audit.env_remove("TALLYLINE_KEYS");
+        finish(audit);
+        let log = fs::read_to_string(rig.devnet.dir().join("log.jsonl")).ok()?;
+        let mut rows = log.lines().map(|row| serde_json::from_str::<Value>(row).unwrap());
+        rows.any(|row| row["id"] == accepted["id"] && row["state"] == "confirmed" && row["payer"].is_null())
+            .then_some(())
+    });
 }
 
 #[test]
