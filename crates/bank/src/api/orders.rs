@@ -69,6 +69,7 @@ impl From<Refused> for Problem {
             Refused::Closed => conflict("account_closed", Retry::No),
             Refused::Conflict(Movement::Deposit, _)
             | Refused::LookAlike(Movement::Deposit)
+            | Refused::OtherAmount(_)
             | Refused::PaidBack => conflict("deposit_conflict", Retry::No),
             Refused::Conflict(Movement::Withdrawal, _) | Refused::LookAlike(Movement::Withdrawal) => {
                 conflict("withdrawal_conflict", Retry::No)

@@ -101,6 +101,12 @@ impl<R: Rows> Books<R> {
         stands_for(name.as_bytes()).map_or(Ok(false), |id| self.may_go_back(account, &id))
     }
 
+    /// The amount of the payment that a deposit of this name would stand for, if the books have it.
+    pub fn amount_named(&self, account: &PublicKey, name: &str) -> Result<Option<Amount>> {
+        let Some(id) = stands_for(name.as_bytes()) else { return Ok(None) };
+        Ok(self.posting_to(account, &id)?.map(|(_, posting)| posting.amount))
+    }
+
     /// A payment that this account has received from a customer of any bank, with its date.
     pub(super) fn posting_to(
         &self,

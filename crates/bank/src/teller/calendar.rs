@@ -3,7 +3,7 @@
 use tallyline_payer::Now;
 use tallyline_protocol::{MAX_ISSUED_AHEAD, Network, Timestamp};
 
-/// The median time of the last votes on one of the bank's payments, and the steady time at which they came.
+/// The median time of the last votes on one of the bank's payments, and the steady time at which they were cast.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Calendar(Option<Now>);
 
@@ -33,7 +33,9 @@ impl Calendar {
         self.0.is_some()
     }
 
-    pub(super) fn handle_votes(&mut self, now: Now, median: Timestamp) {
-        self.0 = Some(Now { wall: median, ..now });
+    /// The votes were cast at some time since the steady time `sent_at`. Within that, their age is what the calendar says.
+    pub(super) fn handle_votes(&mut self, now: Now, sent_at: Timestamp, median: Timestamp) {
+        let age = self.latest(now).since(median).min(now.steady.since(sent_at));
+        self.0 = Some(Now { wall: median, steady: now.steady - age });
     }
 }

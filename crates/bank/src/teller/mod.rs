@@ -149,9 +149,9 @@ impl<R: Rows> Teller<R> {
     pub fn handle_fact(&mut self, now: Now, fact: Fact) -> Result<bool> {
         if let Fact::Confirmed(entry) = &fact
             && entry.by_bank
-            && let Some(payer) = self.outbox.withdraw(entry.id)
+            && let Some((payer, sent_at)) = self.outbox.withdraw(entry.id)
         {
-            self.outbox.calendar.handle_votes(now, entry.timestamp);
+            self.outbox.calendar.handle_votes(now, sent_at, entry.timestamp);
             match self.desks.get_mut(&payer) {
                 Some(desk) => desk.handle_receipt(entry),
                 None if entry.payer.is_treasury() => self.handle_treasury_receipt(entry),
@@ -189,8 +189,10 @@ impl<R: Rows> Teller<R> {
     pub fn handle_death(&mut self, now: Now, death: Death) {
         self.handle_contested(death.id());
         // A proof that shows a yes does not tell the time, since yeses for rivals may be of any age.
-        if self.outbox.withdraw(death.id()).is_some() && !death.shows_a_yes() {
-            self.outbox.calendar.handle_votes(now, death.timestamp());
+        if let Some((_, sent_at)) = self.outbox.withdraw(death.id())
+            && !death.shows_a_yes()
+        {
+            self.outbox.calendar.handle_votes(now, sent_at, death.timestamp());
         }
     }
 

@@ -7,7 +7,7 @@ use sha2::{Digest, Sha256};
 use tallyline_payer::Now;
 use tallyline_protocol::{
     Account, Allowance, Grant, Network, Offset, PaymentId, PublicKey, REVOKING_FROM, Range, Salt, SecretKey,
-    Terms,
+    Terms, Timestamp,
 };
 
 use super::{Action, Calendar};
@@ -19,8 +19,8 @@ pub(super) struct Outbox {
     pub actions: VecDeque<Action>,
     pub network: Arc<Network>,
     key: SecretKey,
-    /// The payments that are being sent, each with its payer.
-    sent: BTreeMap<PaymentId, PublicKey>,
+    /// The payments that are being sent, each with its payer and the steady time since when.
+    sent: BTreeMap<PaymentId, (PublicKey, Timestamp)>,
     random: ([u8; 32], u64),
 }
 
@@ -62,10 +62,10 @@ impl Outbox {
         Terms { known, salt: Salt(self.draw()), ..plain }
     }
 
-    pub fn send(&mut self, terms: Terms) -> PaymentId {
+    pub fn send(&mut self, now: Now, terms: Terms) -> PaymentId {
         assert_eq!(terms.check(&self.network), Ok(()), "the bank's own payments are valid");
         let id = terms.id(&self.network);
-        self.sent.insert(id, terms.payer.key);
+        self.sent.insert(id, (terms.payer.key, now.steady));
         self.actions.push_back(Action::Send(Box::new(terms)));
         id
     }
@@ -82,15 +82,15 @@ impl Outbox {
         let allowance = self.allowance(&account, standing, start);
         let terms =
             self.terms(now, account, standing.known(), Range { start, end: Offset(start.0 + 1) }, allowance);
-        self.send(terms)
+        self.send(now, terms)
     }
 
     pub fn payer_of(&self, id: &PaymentId) -> Option<PublicKey> {
-        self.sent.get(id).copied()
+        self.sent.get(id).map(|&(payer, _)| payer)
     }
 
-    /// Stops sending a payment, and returns its payer if it was being sent.
-    pub fn withdraw(&mut self, id: PaymentId) -> Option<PublicKey> {
+    /// Stops sending a payment, and returns its payer and since when it was being sent, if it was.
+    pub fn withdraw(&mut self, id: PaymentId) -> Option<(PublicKey, Timestamp)> {
         self.sent.remove(&id).inspect(|_| self.actions.push_back(Action::Withdraw(id)))
     }
 }

@@ -62,6 +62,8 @@ pub enum Refused {
     TooLarge(Amount),
     #[error("the name is the id of a payment that went back to its payer, or may have")]
     PaidBack,
+    #[error("the name is the id of a payment with another amount, {0}")]
+    OtherAmount(Amount),
     #[error("the account has only {0}")]
     Insufficient(Amount),
     #[error("another order has changed the account since, and its generation is now {0}")]

@@ -112,7 +112,7 @@ impl Spender {
         let allowance = outbox.allowance(&self.account, standing, self.end);
         for (payee, reference, range) in bills {
             let terms = outbox.terms(now, self.account, known, range, allowance);
-            self.run.push(outbox.send(Terms { payee, reference, run, ..terms }));
+            self.run.push(outbox.send(now, Terms { payee, reference, run, ..terms }));
         }
     }
 
@@ -127,7 +127,7 @@ impl Spender {
         for piece in pieces {
             self.cancels.entry(piece).or_insert_with(|| {
                 let terms = outbox.terms(now, self.account, standing.known(), piece, allowance);
-                (outbox.send(terms), now.steady)
+                (outbox.send(now, terms), now.steady)
             });
         }
     }

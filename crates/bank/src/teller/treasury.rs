@@ -324,6 +324,9 @@ impl<R: Rows> Teller<R> {
                 Verdict::Refuse(Refused::PaidBack)
             }
             Request::Move(_, ref name, amount) => {
+                if let Some(paid) = self.books.amount_named(&account, name)?.filter(|&paid| paid != amount) {
+                    return Ok(Verdict::Refuse(Refused::OtherAmount(paid)));
+                }
                 match MAX_DEPOSIT.min(standing.room()).min(Amount(DEPOSITS_END.saturating_sub(start.0))) {
                     most if amount > most => Verdict::Refuse(Refused::TooLarge(most)),
                     _ => Verdict::Deposit(Reference::new(name.as_bytes()).expect("a name is short"), amount),

@@ -300,6 +300,28 @@ fn a_bank_whose_clock_is_a_day_off_dates_its_payments_by_the_validators() {
 }
 
 #[test]
+fn a_receipt_that_was_long_on_its_way_does_not_set_the_calendar_back() {
+    let (mut world, mut bank) = start();
+    let lag = |world: &World, bank: &Process| world.now.wall.since(bank.teller.calendar().date(world.now));
+    let before = lag(&world, &bank);
+    world.ask(&mut bank, CAROL, deposit("more", 5));
+    world.think(&mut bank);
+    world.wait(Duration::from_secs(600));
+    world.deliver(&mut bank);
+    assert_eq!((world.standing(&bank, CAROL).deposited, lag(&world, &bank)), (105, before));
+}
+
+#[test]
+fn a_deposit_under_the_id_of_a_known_payment_must_have_its_amount() {
+    let (mut world, mut bank) = start();
+    let name = world.pay(1, CAROL, 30).1.to_string();
+    world.think(&mut bank);
+    assert!(world.order(&mut bank, CAROL, deposit(&name, 300)).is_err());
+    world.order(&mut bank, CAROL, deposit(&name, 30)).unwrap();
+    assert_eq!(world.standing(&bank, CAROL).balance(), 130);
+}
+
+#[test]
 fn the_longest_order_fits_in_a_reference() {
     let (account, most) = (PublicKey([9; 32]), u64::MAX);
     let control = Control { state: State::Closed, signer: Some(account), daily_limit: Some(Amount(most)) };
