@@ -13,5 +13,6 @@ so nothing need be remembered across a restart, and accounts that are locked alr
 
 **Test.** `a_dead_payment_that_ends_beyond_a_lowered_limit_is_cancelled_in_steps` in `crates/payer`; `the_bank_cancels_what_a_daily_limit_puts_out_of_the_holders_reach_and_nothing_else`
 and `a_daily_limit_below_what_was_paid_today_still_lets_the_holder_cancel` in `crates/bank`; `test_a_gap_that_ends_beyond_a_daily_limit_is_cancelled` for Python.
+The simulator's `--controls` finds the old fault, planted as `daily-limit-locks-the-line`, at seed 25.
 
 **Cost.** A few cancels by the bank. A range that only the wallet knows of, since no validator voted for it, is still cleared in steps.

@@ -12,5 +12,6 @@ A tester of the core (a model) found the same shortcut after a skip, where valid
 
 **Test.** `a_freeze_that_is_repeated_after_a_skip_revokes_the_unfreeze_that_was_lost` and `an_order_that_changes_nothing_still_fences_an_older_one_that_comes_late` in `crates/bank`. Three tests required a repeat without `replaces` to keep the generation, which is the bug.
 Two now require that of a repeat with `replaces`, and the third that nothing else changes.
+The simulator's `--controls` finds the old fault, planted as `same-order-fences-nothing`, at seed 3.
 
 **Cost.** A repeat without `replaces` is a new order, and revokes the account's allowances and passes.

@@ -12,11 +12,12 @@ use crate::shell::{command, root, run};
 const SEEDS: u32 = 20_000;
 /// The kinds of scenario take turns of this many seeds, since some bugs show in only one kind.
 const TURN: usize = 200;
-const KINDS: [Option<&str>; 10] = [
+const KINDS: [Option<&str>; 11] = [
     Some("--shops"),
     Some("--wallets"),
     Some("--plots"),
     Some("--bank"),
+    Some("--controls"),
     None,
     Some("--disks"),
     Some("--holes"),

@@ -50,6 +50,9 @@ struct Arguments {
     /// The same, with a real bank that has two processes, old disks and lost disks.
     #[arg(long, conflicts_with = "disks")]
     bank: bool,
+    /// The same as `--bank`, with a daily limit across midnight and an order that comes late.
+    #[arg(long, conflicts_with_all = ["disks", "bank", "plots"])]
+    controls: bool,
     /// The same as `--wallets`, with a rare coincidence arranged.
     #[arg(long, conflicts_with_all = ["disks", "bank"])]
     plots: bool,
@@ -82,6 +85,7 @@ fn main() -> ExitCode {
         disks,
         wallets,
         bank,
+        controls,
         plots,
         shops,
         no_faults,
@@ -99,6 +103,8 @@ fn main() -> ExitCode {
             Scenario::losing_disks_in_turn
         } else if bank {
             Scenario::with_a_bank
+        } else if controls {
+            Scenario::with_controls
         } else if plots {
             Scenario::with_a_plot
         } else if wallets {

@@ -6,12 +6,13 @@ use std::time::Duration;
 use tallyline_bank::books::Movement;
 use tallyline_bank::teller::{Change, Request, State};
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{Account, Amount};
+use tallyline_protocol::{Account, Amount, Timestamp};
 
 use crate::dice::Dice;
 use crate::holders::{Holder, LANDLORD};
 use crate::setting::{Setting, WARM_UP};
 
+const DAY_MICROS: u64 = 86_400_000_000;
 /// Accounts at the real bank that spend nothing. The first is opened at some time, and the second never.
 const STRAYS: [u64; 2] = [33, 36];
 
@@ -23,6 +24,18 @@ pub(crate) struct Banking {
     pub orders: Vec<Order>,
     /// When the second process runs.
     pub second: Range<Duration>,
+    pub controls: Option<Controls>,
+}
+
+/// The holder has a daily limit across a midnight, and an unfreeze is overtaken by a second freeze. Orders go by their numbers.
+#[derive(Debug)]
+pub(crate) struct Controls {
+    pub limit: Amount,
+    pub midnight: Timestamp,
+    pub limiting: usize,
+    /// It is written before the order that it comes after, and so must be refused.
+    pub late: usize,
+    pub lifting: usize,
 }
 
 #[derive(Debug)]
@@ -80,7 +93,42 @@ impl Banking {
             last = add(until, last, account, resume);
         }
         let [from, until] = [(); 2].map(|()| sometime(dice));
-        Self { holder: account, strays, orders, second: from..dice.pick(&[until, setting.heals_at]) }
+        Self {
+            holder: account,
+            strays,
+            orders,
+            second: from..dice.pick(&[until, setting.heals_at]),
+            controls: None,
+        }
+    }
+
+    /// Puts [`Controls`] in place of the freezes and new keys.
+    pub fn add_controls(&mut self, dice: &mut Dice, midnight: Duration, heals_at: Duration) {
+        let (account, orders, limit) = (self.holder, &mut self.orders, Amount(dice.pick(&[1, 2, 3])));
+        let first_change = orders.iter().position(|it| matches!(it.request, Request::Change(..)));
+        orders.truncate(first_change.unwrap_or(orders.len()));
+        let ([freeze, unfreeze], mut last) =
+            ([State::Frozen, State::Open].map(Change::State), Self::FIRST_DEPOSIT);
+        let (limited_at, frozen_at) = (dice.up_to(midnight), dice.pick(&[Duration::ZERO, heals_at]));
+        let [limiting, _, _, late, _, lifting] = [
+            (limited_at, Change::DailyLimit(Some(limit))),
+            (frozen_at, freeze),
+            (frozen_at, freeze),
+            (frozen_at, unfreeze),
+            (frozen_at, unfreeze),
+            (heals_at, Change::DailyLimit(None)),
+        ]
+        .map(|(due, change)| {
+            orders.push(Order { due, after: Some(last), account, request: Request::Change(change, None) });
+            last = orders.len() - 1;
+            last
+        });
+        self.controls = Some(Controls { limit, midnight: Sample::EPOCH + midnight, limiting, late, lifting });
+    }
+
+    /// A time as the holder's daily limit sees it. Every run begins at the same hour, so the day is moved instead.
+    pub fn time_of_day(&self, time: Timestamp) -> Timestamp {
+        time - Duration::from_micros(self.controls.as_ref().map_or(0, |it| it.midnight.0 % DAY_MICROS))
     }
 
     /// The accounts whose payments the bank's feed has. The scripted payers of the same bank sign their own allowances.
@@ -93,6 +141,6 @@ impl Order {
     /// Whether the holder's key may pay nothing once this is in effect.
     pub fn stops_the_holder(&self) -> bool {
         let resumes = [Change::State(State::Open), Change::Signer(self.account.key)];
-        matches!(self.request, Request::Change(change, _) if !resumes.contains(&change))
+        matches!(self.request, Request::Change(change, _) if !resumes.contains(&change) && !matches!(change, Change::DailyLimit(_)))
     }
 }

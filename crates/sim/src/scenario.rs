@@ -140,6 +140,18 @@ impl Scenario {
         scenario
     }
 
+    /// Like [`Self::with_a_bank`], with a daily limit, a midnight at which validators' clocks are slow, and an order that comes late.
+    pub fn with_controls(seed: u64, validators: Option<u16>) -> Self {
+        let mut scenario = Self::with_a_bank(seed, validators);
+        let Self { dice, network, setting, faults, banking, .. } = &mut scenario;
+        let midnight = setting.heals_at - ms(1000) - dice.up_to(ms(1000));
+        banking.as_mut().expect("it has a bank").add_controls(dice, midnight, setting.heals_at);
+        for validator in (0..network.quorum().validators()).filter(|_| dice.percent(80)) {
+            faults.push((midnight - ms(300), Fault::Skew(Address::validator(validator), -2_000_000)));
+        }
+        scenario
+    }
+
     pub(crate) fn banking(&self) -> &Banking {
         self.banking.as_ref().expect("only what runs with the real bank asks")
     }

@@ -191,6 +191,16 @@ fn a_bank_with_two_processes_and_old_disks_carries_out_each_order_once() {
 }
 
 #[test]
+fn a_daily_limit_holds_across_midnight_and_locks_nothing_and_a_late_order_is_refused() {
+    for seed in 0..30 {
+        let run = run(Scenario::with_controls(seed, None), false);
+        let counts =
+            run.unwrap_or_else(|violation| panic!("seed {seed}, with controls, breaks {violation}")).counts;
+        assert!(counts.contains_key("late orders refused"));
+    }
+}
+
+#[test]
 fn no_plot_breaks_a_promise() {
     let counts = |seed| {
         let run = run(Scenario::with_a_plot(seed, None), false);

@@ -4,9 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tallyline_bank::books::{Movement, Standing};
 use tallyline_bank::teller::{Refused, Request};
-use tallyline_protocol::{Account, Generation, PayBack, PaymentId, REVOKING_FROM, Reference, Terms};
+use tallyline_protocol::{
+    Account, Generation, PayBack, PaymentId, REVOKING_FROM, Reference, Terms, Timestamp,
+};
 
 use super::{Judge, Promise, Violation};
+use crate::banking::Controls;
 use crate::plots::Plot;
 
 #[derive(Default)]
@@ -23,6 +26,10 @@ pub(super) struct Orders {
     given: BTreeSet<usize>,
     /// Whether a revoking cancel has been signed since the last withdrawal was first ordered.
     has_revoked: bool,
+    /// The holder's generation before its last change.
+    generation_before: Generation,
+    /// The timestamps that the bank's processes have given to customers' payments.
+    dates: BTreeMap<PaymentId, Vec<Timestamp>>,
 }
 
 impl Judge {
@@ -39,6 +46,9 @@ impl Judge {
             orders.has_revoked = false;
         }
         let Request::Change(change, _) = order.request else { return Some(order.request.clone()) };
+        if self.scenario.banking().controls.as_ref().is_some_and(|it| it.late == number) {
+            return Some(Request::Change(change, Some(orders.generation_before)));
+        }
         orders.is_stopped = false;
         Some(Request::Change(change, Some(orders.generation)))
     }
@@ -47,6 +57,17 @@ impl Judge {
         let scenario = self.scenario.clone();
         let (order, is_late) =
             (&scenario.banking().orders[number], self.orders.answered.contains_key(&number));
+        if scenario.banking().controls.as_ref().is_some_and(|it| it.late == number) {
+            if answer != Err(Refused::Undecided) && !is_late {
+                let is_refused = matches!(answer, Err(Refused::Stale(_)));
+                self.require(is_refused, Promise::OrderHolds, || {
+                    "a late unfreeze has undone a newer freeze".to_owned()
+                });
+                self.orders.answered.insert(number, standing);
+                self.count("late orders refused");
+            }
+            return;
+        }
         let is_true = match answer {
             Ok(()) => self.payments_of_order(number).is_none_or(|count| count == 1),
             Err(Refused::Stale(_)) => is_late,
@@ -55,6 +76,7 @@ impl Judge {
         self.require(is_true, Promise::OrderHolds, || format!("{order:?} is answered with {answer:?}"));
         if answer.is_ok() && !is_late {
             if order.account == scenario.banking().holder && !matches!(order.request, Request::Move(..)) {
+                self.orders.generation_before = self.orders.generation;
                 (self.orders.generation, self.orders.is_stopped) =
                     (standing.generation, order.stops_the_holder());
             }
@@ -68,6 +90,39 @@ impl Judge {
             self.orders.answered.insert(number, standing);
             self.count("orders in effect");
         }
+    }
+
+    pub fn dated_by_bank(&mut self, id: PaymentId, timestamp: Timestamp) {
+        self.orders.dates.entry(id).or_default().push(timestamp);
+    }
+
+    /// The highest past-perfect time that any reader has reported.
+    pub fn archived_until(&self) -> Timestamp {
+        self.readers.iter().map(|(_, reader)| reader.past_perfect).max().unwrap_or_default()
+    }
+
+    /// A payment counts for a day if every process has dated it in that day.
+    fn check_daily_limit(&mut self, controls: &Controls) {
+        let (orders, holder) = (&self.orders, self.scenario.banking().holder);
+        let generation = |number| orders.answered.get(&number).map(|it| it.generation);
+        let (Some(first), Some(last)) = (generation(controls.limiting), generation(controls.lifting - 1))
+        else {
+            return;
+        };
+        let paid = [false, true].map(|is_new_day| {
+            let is_in_it =
+                |dates: &Vec<_>| dates.iter().all(|&date| (controls.midnight <= date) == is_new_day);
+            let limited = self
+                .paid()
+                .filter(|(_, it)| it.payer == holder && (first..=last).contains(&it.allowance.generation));
+            limited
+                .filter(|(id, _)| orders.dates.get(id).is_some_and(is_in_it))
+                .map(|(_, it)| it.amount.0)
+                .sum::<u64>()
+        });
+        self.require(paid.iter().all(|&it| it <= controls.limit.0), Promise::OrderHolds, || {
+            format!("{paid:?} was paid on two days, with a daily limit of {}", controls.limit)
+        });
     }
 
     /// A payment has left its signer for the first time.
@@ -91,6 +146,7 @@ impl Judge {
     pub(super) fn check_orders(&mut self) {
         let scenario = self.scenario.clone();
         let Some(banking) = &scenario.banking else { return };
+        banking.controls.iter().for_each(|controls| self.check_daily_limit(controls));
         let broken = self.orders.barred.iter().copied().find(|id| self.votes.is_confirmable(id));
         self.require(broken.is_none(), Promise::OrderHolds, || {
             format!("{broken:?} was first sent after a freeze")

@@ -92,12 +92,25 @@ impl Bank {
         let (handed_in, everyone) =
             (&services.books(holder).released, ValidatorSet::all(scenario.network.quorum()));
         facts.extend(handed_in.ranges().iter().map(|&range| Fact::Void(holder.account, range, everyone)));
-        for fact in facts {
+        for mut fact in facts {
+            if let Fact::Confirmed(entry @ Entry { by_bank: false, .. }) = &mut fact {
+                context.judge().dated_by_bank(entry.id, entry.timestamp);
+                entry.timestamp = banking.time_of_day(entry.timestamp);
+            }
             self.teller.handle_fact(now(context), fact)?;
+        }
+        // The limit is not lifted to free a line that it has locked.
+        let standing = self.teller.books.standing(&banking.holder.key)?;
+        let is_locked = (standing.grant(self.teller.calendar().date(now(context))))
+            .is_some_and(|grant| grant.limit.0 + 1 < standing.top().min(standing.ceiling()).0);
+        let withheld = banking.controls.as_ref().filter(|_| is_locked).map(|it| it.lifting);
+        if is_locked {
+            self.teller.clear_line(banking.holder.key);
         }
         let time = context.now;
         for (number, order) in banking.orders.iter().enumerate().filter(|(_, order)| order.due <= time) {
-            if !self.orders.values().any(|&given| given == number)
+            if withheld != Some(number)
+                && !self.orders.values().any(|&given| given == number)
                 && let Some(request) = context.judge().give_order(number)
             {
                 context.trace(&(number, &request));
@@ -174,7 +187,10 @@ impl Bank {
             Phase::Superseded => return Err(Exit::Superseded),
             Phase::Started => {
                 let standing = self.teller.books.standing(&banking.holder.key)?;
-                context.services().books(&scenario.holders[0]).shown = Some(standing);
+                let (now, read_until) = (now(context), context.judge().archived_until());
+                let today = self.teller.calendar().today(now, &scenario.network, read_until);
+                let books = context.services().books(&scenario.holders[0]);
+                (books.shown, books.today) = (Some(standing), banking.time_of_day(today));
             }
         }
         Ok(())

@@ -20,6 +20,8 @@ pub(crate) struct Books {
     generation: Generation,
     /// The account as a process of the real bank last had it.
     pub shown: Option<Standing>,
+    /// The time by which that process counted daily limits.
+    pub today: Timestamp,
     /// Every allowance that it has signed, the newest last.
     pub issued: Vec<Allowance>,
 }
@@ -56,7 +58,7 @@ impl Books {
     ) -> Option<Allowance> {
         let (sample, account) = (&scenario.sample, &holder.account);
         let grant = match scenario.banking.as_ref().filter(|it| it.holder == *account) {
-            Some(_) => self.shown.as_ref()?.grant(Sample::EPOCH).filter(|grant| grant.signer.is_none())?,
+            Some(_) => self.shown.as_ref()?.grant(self.today).filter(|grant| grant.signer.is_none())?,
             None => self.thin_grant(holder, archives),
         };
         if self.issued.last().is_none_or(|last| last.grant() != grant) {
