@@ -77,21 +77,22 @@ async def a_batch_pays_each_row_once(stage: Stage) -> str:
 
 
 class Server:
-    """`wallet serve` on Bob's wallet, and a client that does as docs/shop.md says."""
+    """`wallet serve` on one of Bob's folders, and a client that does as docs/shop.md says."""
 
-    def __init__(self, stage: Stage) -> None:
+    def __init__(self, stage: Stage, name: str = "bob", life_s: float = 2) -> None:
+        self.name, self.life_s = name, life_s
         self.stage, self.address, self.token = stage, f"127.0.0.1:{free_ports(1)}", ""
         self.events: list[dict[str, Any]] = []
         self.is_killed_often, self.kills = True, 0
 
     async def run(self) -> None:
         rig = self.stage.rig
-        argv = [rig.tallyline, "wallet", "serve", *self.stage.wallet("bob"), "--network", rig.network]
+        argv = [rig.tallyline, "wallet", "serve", *self.stage.wallet(self.name), "--network", rig.network]
         while True:
             process = rig.spawn("serve", [*argv, "--listen", self.address])
             while (await call("GET", f"http://{self.address}/openapi.json")).status == 0 and process.poll() is None:
                 await asyncio.sleep(0.02)
-            await asyncio.sleep(self.stage.chance.uniform(0.1, 2))
+            await asyncio.sleep(self.stage.chance.uniform(0.1, self.life_s))
             while not self.is_killed_often and process.poll() is None:
                 await asyncio.sleep(0.1)
             verdict(process.poll() is None, f"the server ends: {rig.last_words('serve')}")
@@ -174,6 +175,68 @@ async def a_shops_server_is_safe_to_ask_again(stage: Stage) -> str:
 
     tasks = map(asyncio.create_task, (trade(), server.run(), server.read_events()))
     return str((await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED))[0].pop().result())
+
+
+@story("D54 D32 D33", is_in_ci=False)
+async def several_tills_agree_with_the_money(stage: Stage) -> str:
+    """Two have the key, and one is a terminal. Sales are given up while they are paid, or are paid twice."""
+    bob = await stage.account("bob")
+    await stage.command("wallet", "terminal", *stage.wallet("bob"), "--out", stage.wallet("lane")[1])
+    shutil.copytree(stage.wallet("bob")[1], stage.wallet("office")[1])
+    tills = [Server(stage, name, life_s=8) for name in ("bob", "office", "lane")]
+
+    async def pay(uri: str) -> str:
+        async with purse:
+            return str((await stage.command("pay", *stage.wallet("alice"), "--request", uri, "--timeout-s", 100))["id"])
+
+    async def sell(number: int) -> tuple[list[str], bool]:
+        """Its payments, and whether one of them must stay."""
+        path, sellers = f"sales/order-{number}", tills[: 2 + number % 2] if number % 3 == 0 else [tills[number % 2]]
+        uris = [(await it.get("PUT", path, {"amount": "100", "expires_in_s": 900}))["uri"] for it in sellers]
+        if len(uris) > 1:
+            return [await pay(uri) for uri in uris], True
+        paying = asyncio.create_task(pay(uris[0]))
+        await asyncio.wait([paying], timeout=stage.chance.choice((0, 0.05, 0.2, 1, 3)))
+        answer, id = await sellers[0].ask("DELETE", path), await paying
+        verdict(answer.status == 200 or answer.body["code"] == "already_paid", f"giving up gets {answer}")
+        state = (await sellers[0].get("GET", path))["state"]
+        verdict(state == ("given_up" if answer.status == 200 else "paid"), f"it is {state} after {answer}")
+        return [id], state == "paid"
+
+    async def trade() -> str:
+        for till in tills:
+            token = stage.wallet(till.name)[1] / "api-token"
+            await need(token.exists, "the server has made its token")
+            till.token = token.read_text().strip()
+        async with stage.upset("gateway", "archive", "bank", "delivery", "quorum"):
+            sales = [
+                it for first in range(0, 30, 3) for it in await asyncio.gather(*map(sell, range(first, first + 3)))
+            ]
+        for till in tills:
+            till.is_killed_often = False
+        count, back = sum(len(ids) for ids, _ in sales), Counter[str]()
+
+        async def has_returned_all() -> bool:
+            back.clear()
+            back.update(it.pays_back.id for it in await stage.paid_by(bob, set()) if it.pays_back)
+            return all(sum(back[id] for id in ids) == len(ids) - is_sold for ids, is_sold in sales)
+
+        await expect(has_returned_all, "the shop keeps one payment of each sale, and none that was given up")
+        await expect(lambda: all(len(it.events) >= count for it in tills), "each till has every payment")
+        for till, (ids, is_sold) in itertools.product(tills, sales):
+            said = {it["id"]: it["disposition"] for it in till.events if it["id"] in ids}
+            verdict(("paid" in said.values()) == is_sold, f"{till.name} says {said}")
+            verdict(all(back[id] == 1 for id in ids if said[id] not in ("paid", "doubtful")), f"some of {said} stays")
+        sold = sum(is_sold for _, is_sold in sales)
+        return (
+            f"{sold} sales stayed and {len(sales) - sold} were given up, through {sum(it.kills for it in tills)} kills"
+        )
+
+    purse = asyncio.Lock()
+    work = [trade(), *(it.run() for it in tills), *(it.read_events() for it in tills)]
+    return str(
+        (await asyncio.wait(map(asyncio.create_task, work), return_when=asyncio.FIRST_COMPLETED))[0].pop().result()
+    )
 
 
 @story("D55 D25 D26")

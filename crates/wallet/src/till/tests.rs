@@ -228,3 +228,27 @@ fn an_old_till_takes_nothing_again_with_its_index_without_it_or_with_another_til
         assert_eq!(store.taking(number).unwrap().paid(&sample.network), saved.proven.paid(&sample.network));
     }
 }
+
+/// The programs of commit 5de9e3f4 wrote these rows, and gave these answers.
+#[tokio::test]
+async fn the_first_orders_of_format_2_keep_their_endings() {
+    use tallyline_protocol::{Amount, PaymentRequest};
+    let scratch = scratch();
+    let table = changed(scratch.path(), &["another"]).await;
+    let database = rusqlite::Connection::open(scratch.path().join("orders/orders.sqlite")).unwrap();
+    for line in include_str!("format-2-orders.jsonl").lines() {
+        let saved: serde_json::Value = serde_json::from_str(line).unwrap();
+        let [label, row] = ["label", "row"].map(|name| saved[name].as_str().unwrap());
+        database.execute("INSERT INTO orders VALUES (?1, ?2)", (label, hex::decode(row).unwrap())).unwrap();
+        let order = table.read(label).await.unwrap();
+        let request =
+            PaymentRequest::named(Sample::new(1, 1).account(0), Amount(100), order.latest().unwrap());
+        match order.state(&request.unwrap()) {
+            crate::RequestState::Paid(id) => {
+                assert_eq!(saved["payment"], id.to_string());
+                assert_eq!(saved["returned"], order.returned(id).0);
+            }
+            state => assert_eq!(saved["state"], serde_json::json!(state)),
+        }
+    }
+}
