@@ -67,17 +67,19 @@ const PAGE_SIZE = "10";
 
 const get = <T>(path: string) => call<T>("", `/v1/${path}`, { token: pass?.text });
 
+/** An archive that may be behind gives what it holds with its refusal. */
+const held = <T>(path: string) =>
+  get<T>(path).catch((error: TallylineError) => {
+    if (!error.members?.held) throw error;
+    return error.members.held as T;
+  });
+
 export const archive = {
-  network: () => get<{ file: NetworkFile }>("network"),
+  network: () => held<{ file: NetworkFile }>("network"),
   status: () => get<Status>("status"),
   pass: () => get<object>("pass"),
   positions: () => get<{ banks: Position[]; horizon: number | null }>("positions"),
-  /** An archive that may lack some gives the rest with its refusal. Each piece proves itself. */
-  evidence: () =>
-    get<Accusation[]>("evidence").catch((error: TallylineError) => {
-      if (!Array.isArray(error.members.held)) throw error;
-      return error.members.held as Accusation[];
-    }),
+  evidence: () => held<Accusation[]>("evidence"),
   history: (address: string, direction: "incoming" | "outgoing", cursor: string) =>
     get<Page>(`accounts/${address}/payments?${new URLSearchParams({ direction, cursor, limit: PAGE_SIZE })}`),
   withReference: (reference: string, cursor: string) =>

@@ -6,6 +6,7 @@
 //! A read stays on the thread that took the request, and the runtime moves its other work away. Sending it to
 //! another thread and back would wait for a core twice more, and on busy cores those waits outweigh the read.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 
 use crate::address::Address;
+use crate::completeness::Finding;
 use crate::error::{Error, Result};
 use crate::metrics::Metrics;
 use crate::query::QueryContext;
@@ -85,17 +87,19 @@ impl Frontend {
         &self,
         pool: Pool,
         read: impl FnOnce(&Store) -> Result<T>,
-    ) -> std::result::Result<T, Problem> {
+    ) -> std::result::Result<Finding<T>, Problem> {
         let turn = timeout(QUEUE_TIMEOUT, self.pools[pool as usize].acquire()).await;
         let _turn = turn.map_err(|_| Self::busy())?;
-        tokio::task::block_in_place(|| read(&self.store)).map_err(|error| {
-            tracing::error!(%error, "cannot read the archive's own disk");
-            // Only what the store reports counts: no cursor that a client makes up may cost a rebuild.
-            if matches!(error, Error::Index(_)) && error.is_damage_to_index() {
-                self.index_damaged.trigger();
-            }
-            Problem::unavailable("damaged", "this archive cannot read its disk; ask another")
-        })
+        tokio::task::block_in_place(|| self.metrics.completeness.find(|| read(&self.store))).map_err(
+            |error| {
+                tracing::error!(%error, "cannot read the archive's own disk");
+                // Only what the store reports counts: no cursor that a client makes up may cost a rebuild.
+                if matches!(error, Error::Index(_)) && error.is_damage_to_index() {
+                    self.index_damaged.trigger();
+                }
+                Problem::unavailable("damaged", "this archive cannot read its disk; ask another")
+            },
+        )
     }
 
     /// For an answer that rests on votes, which is held back until they are durable. Whoever hears that a payment is
@@ -104,12 +108,13 @@ impl Frontend {
         &self,
         pool: Pool,
         ask: impl FnOnce(&mut QueryContext) -> Result<T>,
-    ) -> std::result::Result<T, Problem> {
+    ) -> std::result::Result<Finding<T>, Problem> {
+        let mut end = Address(0);
         let read = |store: &Store| {
             let mut context = QueryContext::new(store);
-            Ok((ask(&mut context)?, context.read_up_to))
+            ask(&mut context).inspect(|_| end = context.read_up_to)
         };
-        let (answer, end) = self.read(pool, read).await?;
+        let answer = self.read(pool, read).await?;
         self.sync_up_to(end).await.map(|()| answer)
     }
 
@@ -117,7 +122,7 @@ impl Frontend {
         if self.store.journal.is_durable(end) {
             return Ok(());
         }
-        self.read(Pool::Syncs, |store| store.journal.sync_up_to(end)).await
+        self.read(Pool::Syncs, |store| store.journal.sync_up_to(end)).await.map(Finding::held)
     }
 
     /// For a question that judges payments. If that takes a long search, it is asked again in the pool for those.
@@ -125,7 +130,7 @@ impl Frontend {
         &self,
         pool: Pool,
         ask: impl Fn(&mut QueryContext) -> Result<T>,
-    ) -> std::result::Result<T, Problem> {
+    ) -> std::result::Result<Finding<T>, Problem> {
         let briefly = |context: &mut QueryContext| {
             context.max_rows = SHORT_SEARCH_ROWS;
             match ask(context) {
@@ -133,7 +138,7 @@ impl Frontend {
                 answer => answer.map(Some),
             }
         };
-        match self.read_votes(pool, briefly).await? {
+        match self.read_votes(pool, briefly).await?.transpose() {
             Some(answer) => Ok(answer),
             None => self.read_votes(Pool::Searches, ask).await,
         }
@@ -149,9 +154,10 @@ impl Frontend {
         written.await.map_err(|_| Self::busy())
     }
 
-    /// Guards every answer that says what the archive has *not* seen.
-    pub fn require_ready(&self) -> std::result::Result<(), Problem> {
-        self.metrics.monitor.readiness().map_err(|reason| Problem::unavailable("catching_up", reason))
+    /// For an answer that comes from memory.
+    pub fn recollect<T>(&self, read: impl FnOnce(&Store) -> T) -> Finding<T> {
+        let Ok(found) = self.metrics.completeness.find(|| Ok::<_, Infallible>(read(&self.store)));
+        found
     }
 
     pub fn busy() -> Problem {

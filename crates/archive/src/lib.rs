@@ -10,12 +10,14 @@
 //! 4. `query` reads statuses, proofs, histories and feeds back, and `http` and `links` serve them through the `frontend`.
 //!
 //! Any start may be from an old or empty disk. `recall` finds out what the archive may have forgotten, and asks each `peer`.
+//! It may also fall behind at any time. `completeness` decides whether it may say that something is missing.
 //!
 //! Memory holds the index rows since the last checkpoint and a few bounded caches. It does not grow with history.
 
 mod address;
 mod background;
 mod caches;
+mod completeness;
 mod config;
 mod cursor;
 mod disk;

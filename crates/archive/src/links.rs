@@ -113,45 +113,45 @@ async fn answer(request: ToArchive, frontend: &Frontend, answers: &mut Answers<'
         }
         ToArchive::Heads => FromArchive::Heads(frontend.store.summary.read().heads()),
         ToArchive::Records(validator, from) => FromArchive::Records(
-            frontend.read(Pool::Bulk, |held| records(held, &frontend.stalls, validator, from)).await?,
+            frontend.read(Pool::Bulk, |held| records(held, &frontend.stalls, validator, from)).await?.held(),
         ),
         ToArchive::RecordsSince(validator, time) => FromArchive::Records(
             frontend
                 .read(Pool::Bulk, move |held| {
                     held.records(validator, held.sequence_before(validator, time)?, usize::MAX)
                 })
-                .await?,
+                .await?
+                .held(),
         ),
         ToArchive::Receipts(ids) => {
             let mut receipts = Receipts::default();
             for ids in ids.chunks(IDS_PER_READ) {
-                frontend.read_votes(Pool::Bulk, |context| receipts.add(context, ids)).await?;
+                frontend.read_votes(Pool::Bulk, |context| receipts.add(context, ids)).await?.held();
             }
             receipts.into_answer()
         }
         ToArchive::Imported(cursor) => {
             let cursor = cursor.parse().unwrap_or_default();
-            frontend.read_votes(Pool::Bulk, |context| context.imported(cursor)).await?
+            frontend.read_votes(Pool::Bulk, |context| context.imported(cursor)).await?.held()
         }
-        ToArchive::Branches(validator, cursor) => {
-            frontend
-                .read(Pool::Bulk, |held| held.branches(validator, cursor.parse().unwrap_or_default()))
-                .await?
-        }
+        ToArchive::Branches(validator, cursor) => frontend
+            .read(Pool::Bulk, |held| held.branches(validator, cursor.parse().unwrap_or_default()))
+            .await?
+            .held(),
         ToArchive::Deaths(ids) => {
             let ids = &ids[..ids.len().min(wire::MAX_RECEIPT_REQUESTS)];
             FromArchive::Deaths(
                 Default::default(),
-                frontend.query(Pool::Bulk, |context| context.deaths(ids)).await?,
+                frontend.query(Pool::Bulk, |context| context.deaths(ids)).await?.held(),
             )
         }
         ToArchive::Confirmed { cursor, since } => {
-            frontend.read(Pool::Delivery, |held| held.all_confirmed(cursor.parse().ok(), since)).await?
+            frontend.read(Pool::Delivery, |held| held.all_confirmed(cursor.parse().ok(), since)).await?.held()
         }
         ToArchive::Parcels(ids) => {
             let ids = &ids[..ids.len().min(wire::MAX_RECEIPT_REQUESTS)];
             FromArchive::Parcels(
-                frontend.read_votes(Pool::Delivery, |context| context.parcels(ids, |_| true)).await?.0,
+                frontend.read_votes(Pool::Delivery, |context| context.parcels(ids, |_| true)).await?.held().0,
             )
         }
         ToArchive::FirstHeld(from) => FromArchive::FirstHeld(
@@ -161,7 +161,8 @@ async fn answer(request: ToArchive, frontend: &Frontend, answers: &mut Answers<'
                     logs.map(|((validator, _), from)| first_held(held, &frontend.stalls, validator, from))
                         .collect()
                 })
-                .await?,
+                .await?
+                .held(),
         ),
         ToArchive::Bodies(roots) => return send_bodies(&roots, frontend, answers).await,
     };
@@ -222,7 +223,7 @@ async fn send_bodies(
             }
             Ok(frames)
         });
-        let frames: Vec<_> = read.await?;
+        let frames: Vec<_> = read.await?.held();
         for frame in frames {
             answers.feed(frame?).await?;
         }

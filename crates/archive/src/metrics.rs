@@ -12,11 +12,10 @@ use tallyline_protocol::{Network, Timestamp, ValidatorSet};
 use tallyline_service::api::archive::{Gap, Status, ValidatorStatus};
 use tallyline_service::{Clock, Monitor, SystemClock};
 
+use crate::completeness::Completeness;
 use crate::store::Store;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
-/// The journal is synced every second, even when nothing arrives.
-const STUCK_AFTER: Duration = Duration::from_secs(20);
 
 /// How records have been arriving from one validator.
 #[derive(Clone, Copy, Default)]
@@ -31,8 +30,7 @@ pub(crate) struct Metrics {
     pub contacts: Mutex<Vec<Contact>>,
     /// The validators whose logs are arriving, and up to date.
     pub live: Mutex<ValidatorSet>,
-    /// When a sync of the journal was last seen to have finished.
-    pub synced_at: Mutex<Instant>,
+    pub completeness: Completeness,
     pub reviews: Counter,
     pub resent: Counter,
     pub proposed: Counter,
@@ -65,7 +63,7 @@ impl Metrics {
         let counter = |name: &str, help| monitor.counter(&format!("archive_{name}"), help);
         Self {
             contacts: Mutex::new(vec![Contact::default(); network.quorum().validators()]),
-            synced_at: Mutex::new(Instant::now()),
+            completeness: Completeness::new(network.quorum(), monitor.clone(), Instant::now()),
             reviews: counter("reviews", "Looks at bundles that did not simply get their quorum"),
             resent: counter("resent_payments", "Pending payments offered to validators again"),
             proposed: counter("proposed_payments", "Payments for which a later round was proposed"),
@@ -104,20 +102,13 @@ impl Metrics {
         self.monitor.readiness().is_ok()
     }
 
-    pub fn is_stuck(&self, now: Instant) -> bool {
-        now.saturating_duration_since(*self.synced_at.lock()) >= STUCK_AFTER
-    }
-
     /// It never returns. It must run where nothing waits for the disk, or the metrics would stand still just when the disk does.
     pub async fn keep_sampling(&self, store: &Store) {
         let mut sampled = None;
         loop {
             let now = Instant::now();
             self.sample(store, SystemClock.now(), sampled.replace(now).map(|before| now - before));
-            if self.is_stuck(now) {
-                self.monitor
-                    .set_not_ready("it has stored nothing lately; its disk hangs, or is far too slow");
-            }
+            self.completeness.publish(Instant::now());
             tokio::time::sleep(SAMPLE_INTERVAL).await;
         }
     }
@@ -144,6 +135,7 @@ impl Metrics {
         let mut offsets: Vec<_> = contacts.iter().filter_map(|contact| Some(contact.last?.1)).collect();
         offsets.sort_unstable();
         let median = offsets.get(offsets.len() / 2).copied().unwrap_or(0);
+        let in_doubt = store.recall.read().in_doubt;
         let summary = store.summary.read();
         let validators = store.network.validators().zip(&summary.validators).zip(contacts);
         let validators = validators.map(|(((index, info), log), contact)| ValidatorStatus {
@@ -163,7 +155,7 @@ impl Metrics {
             ready: self.is_ready(),
             now,
             caught_up_to: summary.caught_up_to(quorum),
-            horizon: summary.horizon(quorum),
+            horizon: summary.horizon(quorum).max(in_doubt),
             past_perfect: quorum.past_perfect(&summary.head_times()),
             confirmed: summary.confirmed,
             dead: summary.dead,

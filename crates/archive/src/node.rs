@@ -163,6 +163,7 @@ impl Node {
             then_stop(writing, &stop),
             then_stop(serving, &stop),
             then_stop(watching, &stop),
+            stop.until(self.watch_listing(&metrics)),
             stop.until(metrics.keep_sampling(&frontend.store)),
             stop.until(links::serve(&self.listener, frontend.clone(), &self.amendments)),
             stop.until(self.amendments.keep_listing(&self.listener, links::listed)),
@@ -175,6 +176,16 @@ impl Node {
         match written.and(followed).and(recalled).and(scrubbed).and(served).and(watched) {
             Err(Error::DamagedJournal(at)) if self.mended.lock().insert(at) => self.mend(frontend, at).await,
             ended => ended,
+        }
+    }
+
+    /// Validators keep nothing for an archive that has been removed, and on a closed network they show it nothing.
+    async fn watch_listing(&self, metrics: &Metrics) {
+        let (key, mut changes) = (self.identity.public(), self.amendments.watch());
+        loop {
+            let is_removed = self.network.is_member(&key) && !changes.borrow_and_update().is_member(&key);
+            metrics.completeness.handle_listing(is_removed);
+            changes.changed().await.expect("the amendments outlive this");
         }
     }
 

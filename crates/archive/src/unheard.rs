@@ -21,6 +21,8 @@ pub(crate) struct Recall {
     /// For each list that may lack a payment, by the tag of its payee or search or the number of its bank, when the
     /// latest such was issued.
     pub horizons: HashMap<u64, Timestamp>,
+    /// When the latest payment was issued that is open here, and that votes in a skipped part of a log may have confirmed.
+    pub in_doubt: Option<Timestamp>,
     /// Any bank's exceptions may lack the void votes of a payment that was issued no later than this.
     pub deaths_horizon: Option<Timestamp>,
     /// These banks' exceptions may lack a death that needed a hidden vote, until the payment has ended again.
@@ -42,6 +44,11 @@ pub(crate) struct Unheard {
 }
 
 impl Recall {
+    /// When the latest payment was issued that is open here, and may have been confirmed.
+    pub fn latest_unlisted(&self) -> Option<Timestamp> {
+        self.horizons.values().max().copied().max(self.in_doubt)
+    }
+
     pub fn exceptions_horizon(&self, bank: BankIndex) -> Option<Timestamp> {
         self.deaths_horizon.or(self.ending_again.contains(&bank).then_some(self.unheard.issued_by))
     }

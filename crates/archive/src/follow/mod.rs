@@ -26,10 +26,12 @@ use tokio::task::JoinHandle;
 pub(crate) use self::skipping::Leave;
 use self::skipping::Skipping;
 use self::stalls::Stalls;
+use crate::completeness::LogReport;
 use crate::endings::Transmit;
 use crate::error::Result;
 use crate::metrics::{Contact, Metrics};
 use crate::store::Store;
+use crate::unheard::Recall;
 use crate::writer::{Input, Stall};
 
 /// The bodies of over a million payments, which is what validators log for one archive after an outage.
@@ -250,41 +252,52 @@ impl Following {
         *self.metrics.live.lock() = live;
         self.metrics.contacts.lock().clone_from(&self.contacts);
         self.metrics.stuck_logs.set(self.skipping.stuck_logs() as i64);
-        if self.metrics.is_ready() || self.metrics.is_stuck(Instant::now()) {
-            return;
-        }
-        if let Some(awaited) = &self.skipping.waits_for
-            && !self.store.recall.read().may_answer
-        {
-            self.metrics.monitor.set_not_ready(format!("catching up: {awaited}"));
+        self.report_logs();
+    }
+
+    fn report_logs(&self) {
+        let (heads, now) = (self.store.summary.read().heads(), Instant::now());
+        let logs = self.store.network.validators().zip(heads).map(|((validator, _), head)| LogReport {
+            head: head.map(|seal| seal.header),
+            end: self.follower.progress(validator).welcomed_at,
+        });
+        let completeness = &self.metrics.completeness;
+        completeness.handle_logs(&Vec::from_iter(logs), now);
+        completeness.handle_start(self.check_start());
+        completeness.publish(now);
+    }
+
+    /// Whether it holds all that it may have held before the start, or else what it waits for.
+    fn check_start(&self) -> std::result::Result<(), String> {
+        let Recall { may_answer, has_quorum, .. } = *self.store.recall.read();
+        if let Some(awaited) = self.skipping.waits_for.as_ref().filter(|_| !may_answer) {
+            Err(format!("catching up: {awaited}"))
         } else if let stalled @ 1.. = self.stalls.len() {
             // The archive is not ready until it has those logs again, since it once answered from them and must take nothing
             // back.
-            self.metrics.monitor.set_not_ready(format!(
+            Err(format!(
                 "salvaging a damaged journal: {stalled} logs lack something that must come from a validator or \
                  another archive (if none has it, see `skip_lost_history`)"
-            ));
-        } else if self.store.recall.read().may_answer {
-            self.metrics.monitor.set_ready();
-        } else if self.store.recall.read().has_quorum {
-            self.metrics
-                .monitor
-                .set_not_ready("catching up: reading the last logs, and asking the other archives");
+            ))
+        } else if may_answer {
+            Ok(())
+        } else if has_quorum {
+            Err("catching up: reading the last logs, and asking the other archives".to_owned())
         } else if let Some(ahead) = self.start_ahead_of_logs() {
-            self.metrics.monitor.set_not_ready(format!(
+            Err(format!(
                 "catching up: a quorum of the logs has been read, and ends {} s before the start; if the validators are \
                  sealing, check this archive's clock",
                 ahead.as_secs()
-            ));
+            ))
         } else {
             let connected = self.contacts.iter().filter(|contact| contact.connected).count();
             let network = &self.store.network;
             let pruned = network.validators().filter(|&(it, _)| self.follower.progress(it).pruned).count();
             let needed = network.quorum().size();
-            self.metrics.monitor.set_not_ready(format!(
+            Err(format!(
                 "catching up: {connected} validators are connected and {needed} are needed; \
                  {pruned} logs are pruned and must come from another archive (if none has them, see `skip_lost_history`)"
-            ));
+            ))
         }
     }
 
@@ -300,7 +313,7 @@ impl Following {
     async fn acknowledge(&mut self) -> Result<()> {
         if let Some(finished) = self.syncing.take_if(|syncing| syncing.is_finished()) {
             let durable = finished.await.expect("a sync does not panic")?;
-            *self.metrics.synced_at.lock() = Instant::now();
+            self.metrics.completeness.handle_synced(Instant::now());
             for ((validator, _), next) in self.store.network.validators().zip(durable) {
                 self.follower.send(validator, ToValidator::Archived(next));
             }

@@ -1,7 +1,7 @@
 //! The follower's driver, on a clock that the test sets.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use tallyline_protocol::sample::{Sample, key};
@@ -11,6 +11,7 @@ use tallyline_store::FaultyDisk;
 use tempfile::TempDir;
 
 use super::Following;
+use crate::completeness::LogReport;
 use crate::metrics::Metrics;
 use crate::writer::Writer;
 
@@ -43,17 +44,15 @@ async fn an_archive_that_started_on_a_fast_clock_is_level_once_the_clock_is_corr
 
 #[tokio::test]
 async fn an_archive_whose_syncs_do_not_finish_is_not_ready() {
-    let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
-    let network = Arc::new(sample.network.clone());
-    let writer = Writer::open(network.clone(), Arc::new(FaultyDisk::new()), folder.path(), 24).unwrap();
-    let (store, metrics) = (writer.store.clone(), Arc::new(Metrics::new(&network)));
-    let channels = (std::sync::mpsc::sync_channel(1).0, tokio::sync::mpsc::channel(1).1);
-    let mut following =
-        Following::start(store.clone(), metrics.clone(), &key(1, "archive", 0), None, Vec::new(), channels);
+    let (_folder, mut following) = following();
+    let (store, metrics) = (following.store.clone(), following.metrics.clone());
     store.recall.write().may_answer = true;
+    let level =
+        LogReport { head: store.summary.read().heads()[0].map(|it| it.header), end: Some(Sequence(1)) };
+    metrics.completeness.handle_logs(&[level; 6], Instant::now() + Duration::from_secs(3600));
     metrics.monitor.set_ready();
 
-    *metrics.synced_at.lock() -= Duration::from_secs(20);
+    metrics.completeness.handle_synced(Instant::now() - Duration::from_secs(20));
     assert!(metrics.keep_sampling(&store).now_or_never().is_none());
     following.report();
     assert!(metrics.monitor.readiness().unwrap_err().contains("its disk hangs"));

@@ -27,7 +27,6 @@ pub(super) async fn history(
 ) -> Answer<Json<History>> {
     let (account, from) = (parse("account", &account)?, parse_cursor(query.cursor.as_deref())?);
     let limit = page_size(query.limit);
-    frontend.require_ready()?;
     if query.direction == Some(Direction::Incoming) {
         check_cursor(&frontend, from)?;
     }
@@ -35,7 +34,7 @@ pub(super) async fn history(
         Direction::Outgoing => context.outgoing(&account, query.above, from, limit),
         Direction::Incoming => context.incoming(&account, from, limit),
     });
-    page.await.map(Json)
+    page.await?.whole().map(Json)
 }
 
 /// Every confirmed payment to an account with its receipt, as server-sent `payment` events: first those that
@@ -88,7 +87,7 @@ impl IncomingStream {
             let (account, cursor) = (self.account, self.cursor);
             let read =
                 self.frontend.read_votes(Pool::Proofs, move |context| context.stream(&account, cursor));
-            match read.await.ok()? {
+            match read.await.ok()?.held() {
                 (payments, Some(cursor)) => (self.unsent, self.cursor) = (payments.into(), cursor),
                 (_, None) => self.subscription.wait().await,
             }

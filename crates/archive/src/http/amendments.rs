@@ -1,29 +1,33 @@
 //! Amendments, which an archive keeps for every node and client that missed them.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use axum::extract::{ConnectInfo, FromRequest, Path, Request, State};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
-use tallyline_protocol::{Retry, SignedAmendment};
+use tallyline_protocol::{Network, Retry, SignedAmendment};
 use tallyline_service::Problem;
 use tallyline_service::amendments::{Amendments, NotTaken};
 use tallyline_service::api::archive::Amended;
 
 use super::turns::{Kind, Turns};
-use super::{Answer, whole_list};
+use super::{Answer, whole_or_held};
+use crate::completeness::Finding;
 use crate::frontend::{Frontend, Pool};
 
-/// Guards every answer that says which amendments there are *not*. The other archives may have some that this one once had.
-pub(super) fn require_all(frontend: &Frontend, amendments: &Amendments) -> Answer<()> {
-    frontend.require_ready()?;
-    frontend.others.iter().find(|other| !amendments.has_heard(&other.http)).map_or(Ok(()), |other| {
+/// The network as amended. The other archives may have amendments that this one once had.
+pub(super) fn network(frontend: &Frontend, amendments: &Amendments) -> Finding<Arc<Network>> {
+    let listed = amendments.network();
+    let mut others = frontend.others.iter().filter(|other| listed.archive_index(&other.link_key).is_some());
+    let heard = others.find(|other| !amendments.has_heard(&other.http)).map_or(Ok(()), |other| {
         let detail = format!(
             "{} has not been heard since this archive started, and may have more amendments",
             other.name
         );
         Err(Problem::unavailable("catching_up", detail))
-    })
+    });
+    frontend.recollect(|_| amendments.network()).and(heard)
 }
 
 /// The topics that have an amendment, in an order in which those can be checked. While it may lack some, its `catching_up` has the rest under `held`.
@@ -33,10 +37,10 @@ pub(super) async fn list(
     State(frontend): State<Frontend>,
     Extension(amendments): Extension<Amendments>,
 ) -> Answer<Json<Vec<Amended>>> {
-    whole_list(require_all(&frontend, &amendments), amendments.versions())
+    whole_or_held(network(&frontend, &amendments).map(|_| amendments.versions()))
 }
 
-/// A topic's newest amendment, as `{amendment, signatures}`.
+/// A topic's newest amendment, as `{amendment, signatures}`. While there may be a newer one, its `catching_up` has it under `held`.
 #[utoipa::path(get, path = "/v1/amendments/{topic}", params(("topic" = String, Path)),
     responses((status = 200, body = Object), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn newest(
@@ -44,8 +48,11 @@ pub(super) async fn newest(
     Extension(amendments): Extension<Amendments>,
     Path(topic): Path<String>,
 ) -> Answer<Json<SignedAmendment>> {
-    let whole = require_all(&frontend, &amendments);
-    amendments.newest(&topic).map(Json).map_err(|none| whole.err().unwrap_or(none))
+    let network = network(&frontend, &amendments);
+    match amendments.newest(&topic) {
+        Ok(signed) => whole_or_held(network.map(|_| signed)),
+        Err(none) => network.whole().and(Err(none)),
+    }
 }
 
 /// Takes an amendment that a quorum has signed, as `{amendment, signatures}`. It is on disk before the answer.
@@ -66,7 +73,7 @@ pub(super) async fn publish(
     let given = Amended::from(&signed);
     let checked =
         frontend.read(Pool::Amendments, |_| Ok(amendments.network().is_superseded_by(&signed))).await?;
-    let taken = match checked {
+    let taken = match checked.held() {
         Ok(_) => amendments.take(signed).await,
         Err(reason) => Err(NotTaken::Refused(reason)),
     };

@@ -13,9 +13,9 @@ use tallyline_service::api::archive::{
     FeedPage, FeedQuery, MAX_SURVEYED, Position, Positions, Survey, Surveyed,
 };
 
-use super::amendments::require_all;
 use super::turns::{Kind, Turn, Turns};
 use super::{Answer, MAX_WAIT_MS, parse, parse_cursor};
+use crate::completeness::Finding;
 use crate::cursor::Cursor;
 use crate::error::Result;
 use crate::frontend::{Frontend, Pool};
@@ -76,17 +76,15 @@ pub(super) async fn survey(
             format!("a survey has at most {MAX_SURVEYED} lines"),
         ));
     }
-    frontend.require_ready()?;
-    let lines = frontend.query(Pool::Surveys, |context| context.survey(BankIndex(bank), &lines)).await?;
+    let lines =
+        frontend.query(Pool::Surveys, |context| context.survey(BankIndex(bank), &lines)).await?.whole()?;
     Ok(Json(Surveyed { lines }))
 }
 
 fn known_bank(frontend: &Frontend, amendments: &Amendments, bank: u16) -> Answer<BankIndex> {
-    let readiness = require_all(frontend, amendments);
-    if amendments.network().bank(BankIndex(bank)).is_some() {
-        return Ok(BankIndex(bank));
-    }
-    readiness.and(Err(Problem::not_found("unknown_bank", format!("bank {bank} is not in the network"))))
+    let found = super::amendments::network(frontend, amendments).map(|it| it.bank(BankIndex(bank)).is_some());
+    let unknown = || Problem::not_found("unknown_bank", format!("bank {bank} is not in the network"));
+    found.whole_unless(|&is_known| is_known)?.then_some(BankIndex(bank)).ok_or_else(unknown)
 }
 
 async fn long_poll<F: Future<Output = Answer<Turn>>>(
@@ -100,13 +98,14 @@ async fn long_poll<F: Future<Output = Answer<Turn>>>(
     let wait = Duration::from_millis(query.wait_ms.unwrap_or(DEFAULT_WAIT_MS).min(MAX_WAIT_MS).into());
     let began = Instant::now();
     loop {
-        let (turn, readiness) = (turn().await?, frontend.require_ready());
-        let (page, has_news) = frontend.read_votes(pool, |context| read(context, cursor)).await?;
+        let turn = turn().await?;
+        let ((page, has_news), readiness) =
+            frontend.read_votes(pool, |context| read(context, cursor)).await?.partial();
         // A bank takes the feed's end to mean that it is up to date, so an archive that is not never shows one.
         if has_news || page.more {
             let page = FeedPage { more: page.more || readiness.is_err(), ..page };
             // Megabytes of JSON take milliseconds, for which no other request may wait.
-            return frontend.read(pool, |_| Ok(turn.answer(&page))).await;
+            return frontend.read(pool, |_| Ok(turn.answer(&page))).await.map(Finding::held);
         }
         drop(turn);
         if began.elapsed() >= wait {
@@ -124,9 +123,11 @@ pub(super) async fn positions(
     State(frontend): State<Frontend>,
     Extension(amendments): Extension<Amendments>,
 ) -> Answer<Json<Positions>> {
-    frontend.require_ready()?;
-    let unlisted = frontend.store.recall.read().horizons.values().max().copied();
-    let (network, summary) = (amendments.network(), frontend.store.summary.read().clone());
+    let found = frontend.recollect(|store| {
+        let unlisted = store.recall.read().latest_unlisted();
+        (unlisted, store.summary.read().clone())
+    });
+    let ((unlisted, summary), network) = (found.whole()?, amendments.network());
     frontend.sync_up_to(summary.end).await?;
     let banks = (0..).map(BankIndex).zip(&summary.banks).map(|(bank, totals)| Position {
         bank,

@@ -19,9 +19,10 @@ pub(super) async fn settled(
     Path(account): Path<String>,
     Query(query): Query<SettledQuery>,
 ) -> Answer<Json<Settled>> {
-    let (account, readiness) = (parse("account", &account)?, frontend.require_ready());
+    let account = parse("account", &account)?;
     let from = query.from.unwrap_or_default();
-    let page = frontend.query(Pool::Lines, |context| context.settled(&account, from)).await?;
+    let (page, readiness) =
+        frontend.query(Pool::Lines, |context| context.settled(&account, from)).await?.partial();
     match readiness {
         Err(behind) if page.proofs.is_empty() => Err(behind),
         readiness => Ok(Json(Settled { more: page.more || readiness.is_err(), ..page })),
@@ -38,8 +39,7 @@ pub(super) async fn old_receipts(
     Query(query): Query<OldReceiptsQuery>,
 ) -> Answer<Json<Settled>> {
     let (account, from) = (parse("account", &account)?, query.from.unwrap_or_default());
-    frontend.require_ready()?;
-    frontend.query(Pool::Lines, |context| context.old_receipts(&account, from)).await.map(Json)
+    frontend.query(Pool::Lines, |context| context.old_receipts(&account, from)).await?.whole().map(Json)
 }
 
 /// Takes a release, which may rest on votes that liars hide from this archive. Success means that it is durable.
@@ -59,9 +59,9 @@ pub(super) async fn import(
             Err(error) => Err(error.to_string()),
         })
     });
-    let (proof, release) = verified.await?.map_err(|why| unprocessable("invalid_release", why))?;
+    let (proof, release) = verified.await?.held().map_err(|why| unprocessable("invalid_release", why))?;
     let account = release.account();
-    if !frontend.query(Pool::Lines, |context| context.holds(&release)).await? {
+    if !frontend.query(Pool::Lines, |context| context.holds(&release)).await?.held() {
         frontend.write(|reply| Input::Release(Box::new((proof, release)), reply)).await?;
     }
     frontend.sync_up_to(frontend.store.journal.written()).await.map(|()| Json(Filed { account }))

@@ -13,7 +13,7 @@ use tallyline_service::api::text::Base64;
 use tallyline_service::doors::Visitor;
 
 use super::turns::{Kind, Turns};
-use super::{Answer, parse, whole_list};
+use super::{Answer, parse, whole_or_held};
 use crate::frontend::{Frontend, Pool};
 use crate::store::Store;
 
@@ -30,9 +30,10 @@ pub(super) async fn bundle(
     Path(root): Path<String>,
 ) -> Answer<Response> {
     let turn = turns.take(client, Kind::Bundle).await?;
-    let (root, readiness) = (parse("root", &root)?, frontend.require_ready());
-    let Some(body) = frontend.read(Pool::Bulk, move |store| store.body(&root)).await? else {
-        readiness?;
+    let root = parse("root", &root)?;
+    let Some(body) =
+        frontend.read(Pool::Bulk, move |store| store.body(&root)).await?.whole_unless(Option::is_some)?
+    else {
         let detail = "this archive has seen no stamp for that bundle so far";
         return Err(Problem::new(StatusCode::NOT_FOUND, "unknown_bundle", Retry::Later, detail));
     };
@@ -60,7 +61,6 @@ pub(super) async fn log(
         ));
     }
     let limit = query.limit.unwrap_or(DEFAULT_PAGE) as usize;
-    frontend.require_ready()?;
     let turn = turns.take(client, Kind::Log).await?;
     // Read before the records, so that a log which grows meanwhile does not seem to have a hole.
     let unheard = frontend.store.recall.read().unheard;
@@ -70,6 +70,7 @@ pub(super) async fn log(
         hole.max(unheard.logs.contains(validator).then_some(unheard.issued_by))
     };
     let records = frontend.read(Pool::Bulk, move |store| store.records(validator, from, limit)).await?;
+    let records = records.whole_unless(|records| !records.is_empty())?;
     let next = records.last().map_or(from, |last| last.seal.header.sequence.next());
     Ok(turn.answer(&LogPage {
         records: records.iter().map(|record| Base64(wire::encode(record))).collect(),
@@ -82,10 +83,8 @@ pub(super) async fn log(
 #[utoipa::path(get, path = "/v1/evidence",
     responses((status = 200, body = Vec<Accusation>), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn evidence(State(frontend): State<Frontend>) -> Answer<Json<Vec<Accusation>>> {
-    let mut readiness = frontend.require_ready();
-    if frontend.store.recall.read().unheard.archives {
-        let detail = "an archive that has not been heard since this one started may have more evidence";
-        readiness = readiness.and(Err(Problem::unavailable("catching_up", detail)));
-    }
-    whole_list(readiness, frontend.read(Pool::Bulk, Store::accusations).await?)
+    let detail = "an archive that has not been heard since this one started may have more evidence";
+    let is_unheard = frontend.store.recall.read().unheard.archives;
+    let heard = if is_unheard { Err(Problem::unavailable("catching_up", detail)) } else { Ok(()) };
+    whole_or_held(frontend.read(Pool::Bulk, Store::accusations).await?.and(heard))
 }

@@ -1,7 +1,8 @@
 //! The public API. Its JSON is in `tallyline_service::api::archive`.
 //!
 //! An archive that is not ready may give what proves itself, but never says that something is missing or that a list has ended.
-//! The test `an_archive_that_is_not_ready_says_so_on_every_route` holds every route in [`Api`] to that.
+//! Each read gives a [`Finding`], which a handler cannot use without choosing between those. The tests in `behind.rs` hold every
+//! route in [`Api`] to that.
 //!
 //! After a start it *lacks* a log until it has reached that validator, and holds all that the validator had then. Meanwhile:
 //!
@@ -41,6 +42,7 @@ use tallyline_service::api::gateway::NetworkDescription;
 use tallyline_service::{Clock, Problem, SystemClock, doors};
 use utoipa::OpenApi;
 
+use crate::completeness::Finding;
 use crate::frontend::Frontend;
 use crate::query::HistoryCursor;
 
@@ -111,7 +113,8 @@ pub(crate) fn routes(
     let routes = Router::new()
         .route("/", get(async || Html(EXPLORER)))
         .route("/v1/status", get(status))
-        .route("/v1/network", get(network))
+        // A wallet uses HEAD to see whether it can send payments here.
+        .route("/v1/network", get(network).head(async || ()))
         .route("/v1/pass", get(passes::check))
         .route("/v1/payments", get(payments::search))
         .route("/v1/payments/lookup", post(payments::lookup))
@@ -154,11 +157,17 @@ async fn status(State(frontend): State<Frontend>) -> Json<Status> {
     Json(frontend.metrics.status(&frontend.store, SystemClock.now()))
 }
 
-/// The network file. A client that has no copy of its own is trusting this archive.
+/// The network file. A client that has no copy of its own is trusting this archive. While it may lack an amendment, its
+/// `catching_up` has the file under `held`.
 #[utoipa::path(get, path = "/v1/network",
     responses((status = 200, body = NetworkDescription), (status = "default", body = Problem, content_type = "application/problem+json")))]
-async fn network(Extension(amendments): Extension<Amendments>) -> Json<NetworkDescription> {
-    Json(NetworkDescription::from(&*amendments.network()))
+async fn network(
+    State(frontend): State<Frontend>,
+    Extension(amendments): Extension<Amendments>,
+) -> Answer<Json<NetworkDescription>> {
+    whole_or_held(
+        amendments::network(&frontend, &amendments).map(|network| NetworkDescription::from(&*network)),
+    )
 }
 
 fn parse<T: FromStr<Err: Display>>(what: &str, text: &str) -> Answer<T> {
@@ -178,13 +187,14 @@ fn parse_cursor<T: FromStr<Err: Display> + Default>(text: Option<&str>) -> Answe
 /// For a list of incoming payments, whose order is the journal's.
 fn check_cursor(frontend: &Frontend, cursor: HistoryCursor) -> Answer<()> {
     let detail = "the cursor is not from this archive's journal, which may have been replaced; start again without one";
-    let fits = cursor.fits(&frontend.store.summary.read().runs);
+    let fits = frontend.recollect(|store| cursor.fits(&store.summary.read().runs)).whole()?;
     fits.then_some(()).ok_or_else(|| Problem::bad_request("malformed", detail))
 }
 
-/// For a list whose items prove themselves, and are of use even if it may lack some.
-fn whole_list<T: Serialize>(readiness: Answer<()>, held: Vec<T>) -> Answer<Json<Vec<T>>> {
-    readiness.map_err(|behind| behind.with("held", &held)).map(|()| Json(held))
+/// For signed matter that is of use even if there may be more, or newer.
+fn whole_or_held<T: Serialize>(found: Finding<T>) -> Answer<Json<T>> {
+    let (held, completeness) = found.partial();
+    completeness.map_err(|behind| behind.with("held", &held)).map(|()| Json(held))
 }
 
 fn unprocessable(code: &str, detail: impl Display) -> Problem {

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Instant;
 
 use axum::http::StatusCode;
 use parking_lot::Mutex;
@@ -44,13 +45,13 @@ impl Keeper for Revocations {
 
     async fn judge(&self, pass: &Pass, viewer: Viewer) -> Answer<Viewer> {
         let Holder::Account(account, generation) = pass.holder else { return Ok(viewer) };
-        let readiness = self.frontend.require_ready();
+        let readiness = self.frontend.metrics.completeness.check_seen(Instant::now());
         let read =
             self.frontend.read(Pool::Status, |store| self.generation(QueryContext::new(store), &account));
-        if generation < read.await? {
+        if generation < read.await?.held() {
             return Ok(Viewer::Stranger(PassError::Revoked));
         }
-        // Accept the pass only once the archive is ready, since an old disk may lack its revocation.
+        // One vote shows a revocation, so this needs no quorum, and payers can fetch their receipts while there is none.
         readiness.map(|()| viewer)
     }
 }

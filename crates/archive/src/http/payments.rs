@@ -102,14 +102,13 @@ pub(super) async fn search(
         Search::PayingBack(original) => {
             // A short page's cursor would give away a payment that is left out below.
             limit = page_size(Some(u32::MAX));
-            let original = frontend.query(Pool::Proofs, |context| context.find(original)).await?;
+            let original = frontend.query(Pool::Proofs, |context| context.find(original)).await?.whole()?;
             original.is_none_or(|known| viewer.sees(&known.payment.terms))
         }
         Search::All(_) | Search::Labelled(_) => false,
     })?;
-    frontend.require_ready()?;
     let mut page =
-        frontend.query(Pool::Proofs, |context| context.with_reference(search, from, limit)).await?;
+        frontend.query(Pool::Proofs, |context| context.with_reference(search, from, limit)).await?.whole()?;
     page.payments.retain(|status| status.is_seen_by(viewer));
     Ok(Json(page))
 }
@@ -182,13 +181,12 @@ pub(super) async fn endorsement(
     visitor.require_a_pass()?;
     let id = parse("id", &id)?;
     // Votes prove themselves, so they are given however far behind the archive is.
-    let readiness = frontend.require_ready();
     let votes = frontend.query(Pool::Proofs, |context| match context.find(id)? {
         Some(known) if !visitor.0.sees(&known.payment.terms) => Ok(Err(visitor.refusal())),
         Some(known) => context.first_round(&known).map(Ok),
-        None => Ok(readiness.clone().and(Err(unseen(context)))),
+        None => Ok(Err(unseen(context))),
     });
-    Ok(Json(Endorsed { endorsement: Base64(wire::encode(&votes.await??)) }))
+    Ok(Json(Endorsed { endorsement: Base64(wire::encode(&votes.await?.whole_unless(is_settled)??)) }))
 }
 
 /// A confirmed payment's receipt.
@@ -227,7 +225,7 @@ pub(super) async fn death(
 }
 
 /// Where a payment stands, with its proof. A payment that every validator refused is in no log, so only its
-/// bytes can show that it is dead. If it has no yes, and too few votes against it, the archive has the validators log their noes.
+/// bytes can show that it is dead. If it has no yes, and either some votes against it or a deadline that has passed, the archive has the validators log their noes.
 #[utoipa::path(post, path = "/v1/payments/lookup", request_body = Lookup, params(WaitQuery),
     responses((status = 200, body = PaymentStatus), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn lookup(
@@ -241,7 +239,7 @@ pub(super) async fn lookup(
         .map_err(|error| Problem::bad_request("malformed", format!("this is not a payment: {error}")))?;
     let wait = Wait::new(query.wait_ms);
     let verdict = frontend.read(Pool::Proofs, |store| Ok(payment.verify(&store.network))).await?;
-    verdict.map_err(|invalid| unprocessable("invalid_payment", invalid).with("reason", invalid))?;
+    verdict.held().map_err(|invalid| unprocessable("invalid_payment", invalid).with("reason", invalid))?;
     // Require the payer's pass or a sound allowance. The noes would tell how much the payer has spent, and a valid payment's
     // allowance may be forged, or signed by a stolen key.
     let (network, terms) = (amendments.network(), &payment.terms);
@@ -273,10 +271,10 @@ pub(super) async fn import(
         let proof = ProofFile::decode(network, &offered.proof.0).map_err(|error| error.to_string());
         Ok(proof.and_then(|proof| check(proof).map_err(|error| error.to_string())))
     });
-    let receipt = verified.await?.map_err(|why| unprocessable("invalid_receipt", why))?;
+    let receipt = verified.await?.held().map_err(|why| unprocessable("invalid_receipt", why))?;
     let payment = *receipt.payment();
     // Nearly always the logs have shown every vote, and the writer need not be troubled.
-    if frontend.read(Pool::Proofs, |store| QueryContext::new(store).adds_anything(&receipt)).await? {
+    if frontend.read(Pool::Proofs, |store| QueryContext::new(store).adds_anything(&receipt)).await?.held() {
         frontend.write(|reply| Input::Receipt(Box::new(receipt), reply)).await?;
     }
     frontend.sync_up_to(frontend.store.journal.written()).await?;
@@ -285,16 +283,16 @@ pub(super) async fn import(
 
 /// Where a payment stands. The caller has checked that it is valid.
 async fn look_up(frontend: &Frontend, visitor: Visitor, payment: Payment) -> Answer<PaymentStatus> {
-    let readiness = frontend.require_ready();
     let status = frontend.query(Pool::Proofs, |context| {
         let known = context.with_votes(payment)?;
         let judged = context.judge(&known)?;
-        if judged.fate == Fate::Pending && !judged.tally.has_a_yes() && judged.tally.counts().next().is_some()
-        {
+        let is_opposed =
+            judged.tally.counts().next().is_some() || context.caught_up_to > payment.terms.deadline;
+        if judged.fate == Fate::Pending && !judged.tally.has_a_yes() && is_opposed {
             // If the writer has no room, the next look asks again.
             _ = frontend.writer.try_send(Input::Lookup(Box::new((payment, judged.tally.clone()))));
         }
-        if let Err(behind) = check_known(context, &known, &judged, &readiness) {
+        if let Err(behind) = check_known(context, &known, &judged) {
             return Ok(Err(behind));
         }
         if !may_have_proof(visitor, &known, &judged) {
@@ -302,22 +300,22 @@ async fn look_up(frontend: &Frontend, visitor: Visitor, payment: Payment) -> Ans
         }
         Ok(Ok(PaymentStatus { proof: context.proof(&known, &judged)?, ..context.status(&known, &judged) }))
     });
-    status.await?
+    status.await?.whole_unless(is_final)?
+}
+
+/// Whether asking again could not turn a refusal into an answer.
+fn is_settled<T>(answer: &Answer<T>) -> bool {
+    !answer.as_ref().is_err_and(|problem| problem.retry)
 }
 
 /// What is final is told at any time. Anything less might be only what an old disk thinks.
-fn check_known(
-    context: &QueryContext,
-    known: &KnownPayment,
-    judged: &Judgement,
-    readiness: &Answer<()>,
-) -> Answer<()> {
+fn check_known(context: &QueryContext, known: &KnownPayment, judged: &Judgement) -> Answer<()> {
     if context.may_have_forgotten(known, judged) {
         let detail = "a validator or an archive that has not been heard since this archive started may have \
                       the votes that decide this payment";
         return Err(Problem::unavailable("catching_up", detail));
     }
-    if judged.fate.is_final() { Ok(()) } else { readiness.clone() }
+    Ok(())
 }
 
 async fn proof(
@@ -354,18 +352,19 @@ async fn find<T>(
     id: &str,
     answer: impl Fn(&mut QueryContext, &KnownPayment, &Judgement) -> Result<T>,
 ) -> Answer<T> {
-    let (id, readiness) = (parse("id", id)?, frontend.require_ready());
+    let id = parse("id", id)?;
     let found = frontend.query(pool, |context| {
         let Some(known) = context.find(id)? else {
-            return Ok(readiness.clone().and(Err(unseen(context))));
+            return Ok(Err(unseen(context)));
         };
         let judged = context.judge(&known)?;
-        match check_known(context, &known, &judged, &readiness) {
-            Ok(()) => answer(context, &known, &judged).map(Ok),
+        match check_known(context, &known, &judged) {
+            Ok(()) => answer(context, &known, &judged).map(|answer| Ok((judged.fate, answer))),
             Err(behind) => Ok(Err(behind)),
         }
     });
-    found.await?
+    let found = found.await?.whole_unless(|found| found.as_ref().is_ok_and(|(fate, _)| fate.is_final()))?;
+    found.map(|(_, answer)| answer)
 }
 
 /// What a ready archive says of an id that it has not seen.

@@ -77,12 +77,10 @@ pub(super) async fn of_bank(
 }
 
 async fn fetch(frontend: &Frontend, pool: Pool, audience: Audience, ids: &[u8]) -> Answer<Page> {
-    let (ids, readiness) = (wanted(ids)?, frontend.require_ready());
-    let (parcels, _) =
+    let ids = wanted(ids)?;
+    let found =
         frontend.read_votes(pool, |context| context.parcels(&ids, |terms| audience.gets(terms))).await?;
-    if parcels.is_empty() {
-        readiness?;
-    }
+    let (parcels, _) = found.whole_unless(|(parcels, _)| !parcels.is_empty())?;
     Ok(Page { parcels, ..Page::default() })
 }
 
@@ -113,7 +111,7 @@ impl Takings {
                 Ok(page) if !page.is_empty() || page.more != had_more || speak_by <= Instant::now() => {
                     return Some(page);
                 }
-                Ok(_) if self.frontend.require_ready().is_err() => {
+                Ok(_) if self.frontend.metrics.completeness.check(Instant::now().into_std()).is_err() => {
                     _ = timeout_at(Instant::now() + READINESS_POLL, self.subscription.wait()).await;
                 }
                 Ok(_) => {}
@@ -128,7 +126,6 @@ impl Takings {
     }
 
     async fn read(&mut self) -> Answer<Page> {
-        let is_ready = self.frontend.require_ready().is_ok();
         let read = |context: &mut QueryContext| {
             let mut page =
                 self.unsent.clone().map_or_else(|| context.takings(&self.account, self.cursor), Ok)?;
@@ -139,7 +136,7 @@ impl Takings {
             }
             Ok(page)
         };
-        let mut page = self.frontend.read_votes(Pool::Streams, read).await?;
+        let (mut page, completeness) = self.frontend.read_votes(Pool::Streams, read).await?.partial();
         if self.only_ids || page.ids.is_empty() {
             (self.cursor, self.unsent) = (parse("cursor", &page.cursor)?, None);
         } else {
@@ -147,7 +144,7 @@ impl Takings {
             let part = Page { parcels, cursor: self.cursor.to_string(), more: true, ..Page::default() };
             self.unsent = Some(std::mem::replace(&mut page, part));
         }
-        page.more |= !is_ready;
+        page.more |= completeness.is_err();
         self.had_more = page.more;
         Ok(page)
     }

@@ -26,14 +26,15 @@ pub(super) async fn expiry(
         .ok_or_else(|| Problem::bad_request("malformed", "the reference is not that of a payment request"))?;
     let wait = Wait::new(query.wait_ms);
     loop {
-        let is_ready = frontend.require_ready().is_ok();
         // An expiry rests on the seals that it quotes, so the archive may sign one before it is ready.
-        let state =
-            frontend.query(Pool::Proofs, |context| context.request_state(&request, &identity)).await?;
+        let (state, completeness) = frontend
+            .query(Pool::Proofs, |context| context.request_state(&request, &identity))
+            .await?
+            .partial();
         let RequestState::Open { waits_for } = state else { return Ok(Json(state)) };
         if !wait.pause().await {
             return Ok(Json(RequestState::Open {
-                waits_for: if is_ready { waits_for } else { Awaited::CatchingUp },
+                waits_for: if completeness.is_ok() { waits_for } else { Awaited::CatchingUp },
             }));
         }
     }

@@ -17,7 +17,7 @@ use crate::error::{Error, Result};
 use crate::known_payment::{Judgement, KnownPayment, PaymentCopy};
 use crate::store::Store;
 use crate::tally::BundleTally;
-use crate::unheard::Unheard;
+use crate::unheard::{Recall, Unheard};
 
 /// A payment can have its votes in as many bundles as there are validators. These are 75 MB if all are full.
 const MAX_CACHED: usize = 256;
@@ -111,7 +111,7 @@ impl Store {
 
 impl<'a> QueryContext<'a> {
     pub fn new(store: &'a Store) -> Self {
-        let unheard = store.recall.read().unheard;
+        let Recall { unheard, in_doubt, .. } = *store.recall.read();
         let (quorum, summary) = (store.network.quorum(), store.summary.read());
         Self {
             store,
@@ -119,7 +119,7 @@ impl<'a> QueryContext<'a> {
             heads: summary.head_times(),
             whole_since: summary.validators.iter().map(|log| log.whole_since).collect(),
             caught_up_to: summary.caught_up_to(quorum),
-            horizon: summary.horizon(quorum),
+            horizon: summary.horizon(quorum).max(in_doubt),
             unheard,
             read_up_to: Address(0),
             max_rows: usize::MAX,

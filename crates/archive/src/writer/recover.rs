@@ -53,7 +53,7 @@ impl Writer {
             store: store.clone(),
             review_queue: ReviewQueue::new(),
             splits: Splits::default(),
-            doubts: Default::default(),
+            doubts: super::Doubts::new(store.clone()),
             touched: BTreeSet::from_iter(open),
             checkpoint_bytes: checkpoint_kib.max(1) << 10,
             checkpointed: end,

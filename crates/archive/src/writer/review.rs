@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tallyline_protocol::{
-    Choice, Evidence, Fate, Kind, Part, Payment, PaymentId, Round, ValidatorIndex, ValidatorSet,
+    Choice, Evidence, Fate, Kind, Part, Payment, PaymentId, Round, Timestamp, ValidatorIndex, ValidatorSet,
 };
 
 use super::case::CaseVotes;
@@ -58,7 +58,7 @@ pub(super) struct Findings {
     /// The payments that have a yes, and that the logs have not ended.
     pub open: Vec<Open>,
     /// One that votes in skipped parts of the logs may have confirmed.
-    pub in_doubt: Option<PaymentId>,
+    pub in_doubt: Option<(Timestamp, PaymentId)>,
     /// The payments that awaited the logs, and need not be sent to anybody any more.
     pub logged: Bitmap,
     /// The payments that are dead or contested, or have no yes.
@@ -369,7 +369,7 @@ impl<'a, 'b> Review<'a, 'b> {
         let mut hoped_for = judged.tally.clone();
         hoped_for.add(Round::FIRST, Choice::Yes, skipped - judged.tally.voters(Round::FIRST, Choice::No));
         if hoped_for.standing(quorum, terms.kind()).fate == Fate::Confirmed {
-            self.findings.in_doubt = Some(known.id);
+            self.findings.in_doubt = self.findings.in_doubt.max(Some((terms.issued_at, known.id)));
         }
     }
 

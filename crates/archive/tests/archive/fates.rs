@@ -1,5 +1,7 @@
 //! Each way in which a payment's fate is decided.
 
+use std::time::Duration;
+
 use tallyline_protocol::wire::{decode, encode};
 use tallyline_protocol::{
     Endorsement, Part, Payment, ProofFile, Receipt, ReleaseProof, Signature, Stamp, Timestamp, Verdict,
@@ -10,6 +12,7 @@ use tallyline_service::api::archive::{
     Accusation, Endorsed, Filed, History, Lookup, PaymentStatus, Positions, Proof, Settled, State, Votes,
 };
 use tallyline_service::api::text::Base64;
+use tallyline_service::{Clock, SystemClock};
 
 use crate::rig::{Bank, Rig, eventually};
 
@@ -296,4 +299,22 @@ async fn a_release_that_is_handed_in_outlives_a_power_cut_and_then_the_archives_
     comes_to_hold(1).await;
     let _archive = rig.replace_disk(0, archive).await;
     comes_to_hold(0).await;
+}
+
+#[tokio::test]
+async fn asking_about_a_payment_that_is_in_no_log_sends_it_to_the_validators_only_after_its_deadline() {
+    let rig = Rig::new().await;
+    let (_archive, sample) = (rig.start(0).await, &rig.committee.sample);
+    let (now, hour) = (SystemClock.now(), Duration::from_secs(3600));
+    let [live, expired] = [(0, now + hour), (2, now - hour)]
+        .map(|(payer, at)| sample.terms(payer, 1, 0, 1).dated(at).sign(rig.network(), &sample.wallet(payer)));
+    let submitted = eventually("the validators are asked for their noes", async || {
+        for payment in [live, expired] {
+            _ = rig
+                .post::<PaymentStatus>("/v1/payments/lookup", &Lookup { payment: Base64(encode(&payment)) })
+                .await;
+        }
+        rig.committee.logs[0].lock().submitted.first().copied()
+    });
+    assert_eq!(submitted.await, rig.committee.bundle(vec![expired]).root());
 }

@@ -1,5 +1,6 @@
 //! Real archive processes, following scripted validators over real links.
 
+mod behind;
 mod committee;
 mod fates;
 mod faults;

@@ -10,6 +10,7 @@ use tallyline_service::api::text::Base64;
 use tallyline_service::{Clock, SystemClock};
 
 use crate::faults::copy;
+use crate::process::Process;
 use crate::rig::{Bank, Rig, eventually};
 
 /// The state, or the code of the error, just now.
@@ -415,4 +416,38 @@ async fn a_death_that_needed_a_vote_which_nobody_has_any_more_has_a_horizon_unti
     say_no(&rig, payment, 1, 0..5);
     assert_eq!(eventually("the horizon ends", async || deaths_if_whole(&rig).await).await, 1);
     assert_eq!(said(&rig, &payment).await, Ok(State::Dead));
+}
+
+/// An archive on an empty disk cannot reach the one validator whose log has a dead payment, which is dated this far ahead.
+async fn lacking_a_dead_payment(ahead: Duration) -> (Rig, Process, Payment) {
+    let rig = Rig::new().await;
+    let sample = &rig.committee.sample;
+    let payment =
+        sample.terms(0, 1, 0, 70).dated(SystemClock.now() + ahead).sign(rig.network(), &sample.wallet(0));
+    rig.write_off(1);
+    rig.committee.logs[0].seal(payment.terms.issued_at, Vec::new());
+    rig.stamp(&[payment], [0], &[]);
+    rig.stamp(&[rig.fresh_payment(0, 1, 0, 71)], 1..6, &[]);
+    rig.committee.logs[0].go_away();
+    let archive = rig.spawn(0);
+    eventually("it is ready", async || rig.request("/ready").send().await.ok()?.error_for_status().ok())
+        .await;
+    (rig, archive, payment)
+}
+
+#[tokio::test]
+#[should_panic(expected = "the list seems whole")]
+async fn a_payers_list_that_lacks_a_dead_payment_has_a_horizon() {
+    let (rig, _archive, _) = lacking_a_dead_payment(Duration::ZERO).await;
+    let list: Value = rig.get(&format!("/v1/accounts/{}/payments", rig.account(0))).await.unwrap();
+    assert!(list["horizon"].is_u64(), "the list seems whole");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the horizon is too early")]
+async fn a_horizon_covers_a_dead_payment_that_only_a_leapt_log_has() {
+    let (rig, _archive, payment) = lacking_a_dead_payment(Duration::from_secs(3600)).await;
+    let horizon =
+        rig.problem(&format!("/v1/payments/{}", rig.id(&payment))).await.extensions["horizon"].as_u64();
+    assert!(horizon >= Some(payment.terms.issued_at.0), "the horizon is too early");
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use tallyline_protocol::{Amount, PaymentRequest, ProofFile, Receipt, Timestamp, wire};
+use tallyline_protocol::{ProofFile, Receipt, Timestamp};
 use tallyline_service::amendments::Amendments;
 use tallyline_service::api::archive::{Accusation, History, PaymentStatus, Proof, State, Status};
 use tallyline_service::api::text::Base64;
@@ -17,7 +17,7 @@ use crate::recall::has_copied;
 use crate::rig::{Rig, eventually};
 
 /// The status and the body of the first archive's answer.
-async fn answer(rig: &Rig, path: &str) -> (u16, Value) {
+pub async fn answer(rig: &Rig, path: &str) -> (u16, Value) {
     let response = eventually("it listens", async || rig.request(path).send().await.ok()).await;
     (response.status().as_u16(), response.json().await.unwrap())
 }
@@ -163,59 +163,6 @@ async fn a_historys_cursor_outlasts_a_restart_and_is_refused_after_a_refill() {
 
     let _archive = rig.replace_disk(0, archive).await;
     assert_eq!(answer(&rig, &rest).await.0, 400);
-}
-
-/// The routes come from the archive's own description, so a new one is held to this too.
-#[tokio::test]
-async fn an_archive_that_is_not_ready_says_so_on_every_route() {
-    // None of these says that anything is missing, or has ended.
-    const EXEMPT: [&str; 5] = [
-        "/v1/status",
-        "/v1/network",
-        "/v1/pass",
-        "/v1/accounts/{account}/incoming",
-        "/v1/accounts/{account}/receipts",
-    ];
-    let rig = Rig::silent().await;
-    let (_archive, payment) = (rig.spawn(0), rig.payment(0, 1, 0, 1));
-    let (_, api) = answer(&rig, "/openapi.json").await;
-    let routes = api["paths"].as_object().unwrap().iter();
-    let routes = routes.filter(|(path, it)| it["get"].is_object() && !EXEMPT.contains(&path.as_str()));
-    let (id, account) = (rig.id(&payment).to_string(), rig.account(0).to_string());
-    let request =
-        PaymentRequest::new(&[0; 32], rig.account(0), Amount(1), "order", Timestamp(1 << 40), 1).unwrap();
-    let reference = serde_json::to_value(request.reference).unwrap().as_str().unwrap().to_owned();
-    let mut paths: Vec<_> = routes
-        .map(|(path, _)| {
-            let values = [
-                ("{id}", &*id),
-                ("{root}", &id),
-                ("{account}", &account),
-                ("{bank}", "1"),
-                ("{topic}", "1"),
-                ("{index}", "0"),
-            ];
-            let path = values.iter().fold(path.clone(), |path, (name, value)| path.replace(name, value));
-            format!("{path}?wait_ms=0&reference={reference}&payee={account}&amount=1")
-        })
-        .collect();
-    assert!(paths.len() >= 15, "{paths:?}");
-    // An amendment may have added this bank.
-    paths.push("/v1/banks/99/feed?wait_ms=0".to_owned());
-    let mut wrong = Vec::new();
-    for path in paths {
-        let (status, body) = answer(&rig, &path).await;
-        wrong.extend(
-            (body["code"] != "catching_up" && body["waits_for"] != "catching_up")
-                .then(|| format!("{path}: {status} {body}")),
-        );
-    }
-    assert!(wrong.is_empty(), "{wrong:#?}");
-    let lookup = json!({ "payment": Base64(wire::encode(&payment)) });
-    assert_eq!(
-        rig.post::<PaymentStatus>("/v1/payments/lookup", &lookup).await.unwrap_err().code,
-        "catching_up"
-    );
 }
 
 #[tokio::test]

@@ -10,13 +10,16 @@ use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tallyline_protocol::{Account, Bundle, Network, Payment, PaymentId, ProofFile, Stamp, Verdict};
+use tallyline_protocol::{
+    Account, Bundle, Network, NetworkFile, Payment, PaymentId, ProofFile, Stamp, Verdict,
+};
 use tallyline_service::Problem;
 use tallyline_service::api::archive::{FeedPage, Incoming, PaymentStatus, Proof, State, Status};
 use tallyline_service::api::text::Base64;
 use tallyline_service::{Clock, SystemClock};
 use tallyline_store::{Disk, RealDisk, Watermark};
 use tempfile::TempDir;
+use tokio::task::AbortHandle;
 
 use crate::committee::Committee;
 use crate::process::{Process, become_archive_if_asked};
@@ -75,14 +78,15 @@ impl Rig {
         Self { committee, http: reqwest::Client::builder().no_proxy().build().unwrap(), folder }
     }
 
-    pub fn start_heartbeats(&self, validators: std::ops::Range<u16>) {
+    pub fn start_heartbeats(&self, validators: std::ops::Range<u16>) -> AbortHandle {
         let committee = self.committee.clone();
         tokio::spawn(async move {
             loop {
                 validators.clone().for_each(|validator| committee.seal(validator, Vec::new()));
                 tokio::time::sleep(Duration::from_millis(100)).await;
             }
-        });
+        })
+        .abort_handle()
     }
 
     pub fn network(&self) -> &Network {
@@ -140,8 +144,13 @@ impl Rig {
 
     /// Takes an archive out of the network file, from the others' next start on.
     pub fn write_off(&self, archive: usize) {
+        self.edit_network_file(|file| drop(file.archives.remove(archive)));
+    }
+
+    /// It holds from each archive's next start on.
+    pub fn edit_network_file(&self, edit: impl FnOnce(&mut NetworkFile)) {
         let mut file = self.network().file().clone();
-        file.archives.remove(archive);
+        edit(&mut file);
         std::fs::write(self.folder.path().join("network.toml"), Network::new(file).unwrap().to_toml())
             .unwrap();
     }

@@ -154,7 +154,9 @@ impl Chain {
 
     pub(super) fn progress(&self) -> Progress {
         let pruned = self.taken.map_or(Sequence(0), |seal| seal.header.sequence.next()) < self.retained_from;
-        Progress { connected: self.link == Link::Up, behind: self.is_behind(), pruned, taken: self.taken }
+        let connected = self.link == Link::Up;
+        let welcomed_at = connected.then_some(self.backlog_end);
+        Progress { connected, behind: self.is_behind(), pruned, taken: self.taken, welcomed_at }
     }
 
     /// What to ask any source for. Until the log has passed the start it is asked for from there, so that a source which

@@ -50,4 +50,6 @@ pub struct Progress {
     pub pruned: bool,
     /// The last seal taken.
     pub taken: Option<Seal>,
+    /// The first record that the validator did not have when it welcomed the reader, if that link is still up.
+    pub welcomed_at: Option<Sequence>,
 }

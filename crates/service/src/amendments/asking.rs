@@ -5,7 +5,6 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tallyline_protocol::{ServiceInfo, SignedAmendment, random};
 use tokio::task::spawn_blocking;
@@ -97,15 +96,8 @@ impl Amendments {
         server: &str,
         patience: Duration,
     ) -> Result<(bool, Vec<Amended>), CallError> {
-        let answer = self.get(format!("{server}/v1/amendments"), patience).await;
-        let is_whole = answer.is_ok();
-        let listed: Vec<Amended> = match answer {
-            // An archive that is catching up may wait for this very node, and what it holds proves itself.
-            Err(CallError::Refused(ref problem)) if let Some(held) = problem.extensions.get("held") => {
-                Vec::deserialize(held).map_err(|error| CallError::Malformed(error.to_string()))?
-            }
-            listed => listed?,
-        };
+        let (is_whole, listed) =
+            self.get::<Vec<Amended>>(format!("{server}/v1/amendments"), patience).await?;
         let is_new = |it: &Amended| it.version > self.network().version_of(it.topic);
         let new = Vec::from_iter(listed.iter().copied().filter(is_new));
         for group in new.chunks(AT_ONCE) {
@@ -113,7 +105,7 @@ impl Amendments {
             let group = Vec::from_iter(group.iter().copied().filter(is_new));
             let fetch = |it: &Amended| self.get(format!("{server}/v1/amendments/{}", it.topic), patience);
             for (wanted, signed) in group.iter().zip(join_all(group.iter().map(fetch)).await) {
-                if let Err(error) = self.take(signed?).await {
+                if let Err(error) = self.take(signed?.1).await {
                     tracing::warn!(server, %error, "a server's amendment was not taken");
                 }
                 // Stop at the first amendment that fails, so that a liar costs only one check each time it is asked.
@@ -126,9 +118,20 @@ impl Amendments {
         Ok((is_whole, listed))
     }
 
-    async fn get<T: DeserializeOwned>(&self, url: String, patience: Duration) -> Result<T, CallError> {
+    /// Returns whether the server says that there is nothing more or newer, and what it holds.
+    async fn get<T: DeserializeOwned>(
+        &self,
+        url: String,
+        patience: Duration,
+    ) -> Result<(bool, T), CallError> {
         let answer = self.http().await?.get(url).timeout(patience).send().await?;
-        client::read(client::successful(answer).await?, MAX_ANSWER_BYTES).await
+        match client::successful(answer).await {
+            // An archive that is catching up may wait for this very node, and what it holds proves itself.
+            Err(CallError::Refused(ref problem)) if let Some(held) = problem.extensions.get("held") => {
+                Ok((false, T::deserialize(held).map_err(|error| CallError::Malformed(error.to_string()))?))
+            }
+            answer => Ok((true, client::read(answer?, MAX_ANSWER_BYTES).await?)),
+        }
     }
 
     async fn http(&self) -> Result<&reqwest::Client, CallError> {

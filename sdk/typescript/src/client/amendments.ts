@@ -14,6 +14,12 @@ const LEARNING_PAUSE_MS = 200;
 /** So many amendments are fetched in one round trip. */
 const AT_ONCE = 16;
 
+/** An archive that may be behind gives what it holds with its refusal. */
+function held<T>(error: TallylineError): T {
+  if (!error.members?.held) throw error;
+  return error.members.held as T;
+}
+
 /**
  * Takes into `network` the newest amendment of each of these banks that any archive can prove. Once `isEnough` says so,
  * it waits only a little for the other archives.
@@ -28,7 +34,7 @@ export async function fetchAmendments(
   const scope = new Scope(signal).endAfter(PATIENCE_MS);
   let wasEnough = false;
   const ask = async (archive: string, bank: number) => {
-    const signed = await call<SignedAmendment>(archive, `/v1/amendments/${bank}`, { signal: scope.signal });
+    const signed = await call<SignedAmendment>(archive, `/v1/amendments/${bank}`, { signal: scope.signal }).catch(held<SignedAmendment>);
     if (signed?.signatures?.some?.((it) => it?.term)) await takeAll(network, archive, scope.signal);
     network.amend(signed);
     if (!wasEnough && isEnough()) scope.endAfter(SECOND_OPINION_MS);
@@ -56,10 +62,9 @@ async function takeAll(network: Network, server: string, signal?: AbortSignal): 
   type Listed = { topic: string; version: number };
   const get = <T>(path: string) => {
     const scope = new Scope(signal).endAfter(PATIENCE_MS);
-    return call<T>(server, `/v1/amendments${path}`, { signal: scope.signal }).finally(() => scope.end());
+    return call<T>(server, `/v1/amendments${path}`, { signal: scope.signal }).catch(held<T>).finally(() => scope.end());
   };
-  // An archive that may lack some gives the rest with its refusal.
-  const listed = await get<Listed[]>("").catch((error: TallylineError) => error.members.held as Listed[]);
+  const listed = await get<Listed[]>("");
   const isNew = ({ topic, version }: Listed) => version > network.versionOf(topic);
   for (let first = 0; first < listed.length; first += AT_ONCE) {
     const group = listed.slice(first, first + AT_ONCE).filter(isNew);

@@ -131,13 +131,14 @@ impl<K: Copy + Ord> Proposer<K> {
     }
 
     /// Takes a payment that has no yes in the logs, and whose sender wants a proof. Validators log their noes to such a payment
-    /// only if an archive sends it. One that nobody has voted against is left alone, or asking about it could pay it.
+    /// only if an archive sends it. One that nobody has voted against is left alone until a quorum of the logs has passed its
+    /// deadline, or asking about it could pay it.
     pub fn hand_in(&mut self, payment: Payment, tally: &Tally, now: Duration) {
         let (id, step) = (payment.id(&self.network), Step { round: Round::FIRST, lane: Lane::Lookups });
         let to = self.logs.live - tally.voters(Round::FIRST, Choice::No);
         if self.has_quorum()
             && payment.terms.kind() == Kind::Transfer
-            && tally.counts().any(|count| count.no > 0)
+            && (tally.counts().any(|count| count.no > 0) || self.logs.time > payment.terms.deadline)
             && !to.is_empty()
             && self.lanes.has_room_for(step.lane, &payment.terms.payer)
             && self.attempts.get(&id).is_none_or(|last| last.retry_at() <= now)

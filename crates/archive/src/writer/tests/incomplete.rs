@@ -196,8 +196,10 @@ fn a_payment_that_lacks_only_a_skipped_vote_is_re_sent_and_in_doubt_until_it_con
     stage.stamp(0..4, &[short]);
     stage.stamp(0..3, &[hopeless]);
     assert_eq!((stage.wait()[0].0.ids().len(), stage.writer.indexer.doubts.len()), (2, 1));
+    assert_eq!(stage.horizon(), Some(short.terms.issued_at));
     stage.stamp([5], &[short]);
     assert_eq!((stage.confirmed(), stage.writer.indexer.doubts.len()), (1, 0));
+    assert_eq!(stage.horizon(), None);
 }
 
 #[test]

@@ -1,0 +1,171 @@
+//! An archive that may be behind gives what proves itself, and refuses the rest.
+
+use std::process::Command;
+
+use serde_json::{Value, json};
+use tallyline_protocol::{
+    Amendment, Amount, BankIndex, Generation, Holder, NodeRole, Pass, PaymentRequest, Subject, Timestamp,
+    wire,
+};
+use tallyline_service::api::archive::{Amended, Proof, Settled};
+use tallyline_service::api::delivery::Page;
+use tallyline_service::api::text::Base64;
+use tallyline_service::{Clock, SystemClock};
+
+use crate::refill::answer;
+use crate::rig::{Rig, eventually};
+
+/// None of these says that anything is missing, or has ended.
+const EXEMPT: [&str; 7] = [
+    "get /v1/status",
+    "get /v1/accounts/{account}/incoming",
+    "post /v1/amendments",
+    "post /v1/payments",
+    "post /v1/payments/batch",
+    "post /v1/receipts",
+    "post /v1/releases",
+];
+
+fn pass(rig: &Rig, holder: Holder) -> String {
+    let bank = if let Holder::Account(account, _) = holder { account.bank } else { BankIndex(0) };
+    Pass::issue(rig.network(), &rig.committee.sample.bank_key(bank), holder, SystemClock.now()).to_text()
+}
+
+async fn closed_rig() -> Rig {
+    let rig = Rig::silent().await;
+    rig.edit_network_file(|file| {
+        file.closed = true;
+        file.archives.truncate(1);
+    });
+    rig
+}
+
+/// Asks about a payment that the archive has not seen, and about an amendment that may have been superseded. The routes come
+/// from the archive's own description, so a new one is held to this too.
+async fn assert_every_route_says_so(rig: &Rig) {
+    let ((_, api), payment) = (answer(rig, "/openapi.json").await, rig.payment(4, 5, 0, 1));
+    let sample = &rig.committee.sample;
+    let amendment = sample.signed(sample.amendment(BankIndex(1), 1, false));
+    rig.post::<Amended>("/v1/amendments", &amendment).await.unwrap();
+    let (id, account) = (rig.id(&payment).to_string(), rig.account(4).to_string());
+    let request =
+        PaymentRequest::new(&[0; 32], rig.account(4), Amount(1), "order", Timestamp(1 << 60), 1).unwrap();
+    let reference = serde_json::to_value(request.reference).unwrap().as_str().unwrap().to_owned();
+    let values = [
+        ("{id}", &*id),
+        ("{root}", &id),
+        ("{account}", &account),
+        ("{bank}", "1"),
+        ("{topic}", "1"),
+        ("{index}", "0"),
+    ];
+    let paths = api["paths"].as_object().unwrap().iter();
+    let routes =
+        paths.flat_map(|(path, it)| it.as_object().unwrap().keys().map(move |it| format!("{it} {path}")));
+    let mut routes = Vec::from_iter(routes.filter(|route| !EXEMPT.contains(&route.as_str())));
+    assert!(routes.len() >= 24, "{routes:?}");
+    // An amendment may have added this bank.
+    routes.push("get /v1/banks/99/feed".to_owned());
+    let mut wrong = Vec::new();
+    for route in routes {
+        let (method, path) = route.split_once(' ').unwrap();
+        let path = values.iter().fold(path.to_owned(), |path, (name, value)| path.replace(name, value));
+        let query = format!("wait_ms=0&from=1000000&reference={reference}&payee={account}&amount=1");
+        let url = format!("{}{path}?{query}", rig.committee.url(0));
+        let request = match method {
+            "get" => rig.http.get(url),
+            _ if path.ends_with("/receipts") => rig.http.post(url).body(wire::encode(&rig.id(&payment))),
+            _ if path.ends_with("/survey") => rig.http.post(url).json(&json!({ "lines": [] })),
+            _ => rig.http.post(url).json(&json!({ "payment": Base64(wire::encode(&payment)) })),
+        };
+        let holder = match path.as_str() {
+            "/v1/pass" => Holder::Account(rig.account(4), Generation::default()),
+            _ => Holder::Bank(BankIndex(0)),
+        };
+        let mut response = request.bearer_auth(pass(rig, holder)).send().await.unwrap();
+        if response.headers().get("content-type").is_some_and(|it| it == "application/vnd.tallyline.pages") {
+            let bytes = response.chunk().await.unwrap().unwrap();
+            let first: Page = wire::decode(&bytes.slice(4..)).unwrap();
+            wrong.extend((!first.more).then(|| format!("{route}: a last page")));
+            continue;
+        }
+        let (status, body) = (response.status(), response.json::<Value>().await.unwrap_or_default());
+        wrong.extend(
+            (body["code"] != "catching_up" && body["waits_for"] != "catching_up")
+                .then(|| format!("{route}: {status} {body}")),
+        );
+    }
+    assert!(wrong.is_empty(), "{wrong:#?}");
+    assert_eq!(
+        (answer(rig, "/ready").await.0, &answer(rig, "/v1/status").await.1["ready"]),
+        (503, &json!(false))
+    );
+}
+
+#[tokio::test]
+async fn an_archive_that_is_not_ready_says_so_on_every_route() {
+    let rig = closed_rig().await;
+    let _archive = rig.spawn(0);
+    assert_every_route_says_so(&rig).await;
+}
+
+#[tokio::test]
+async fn an_archive_on_an_old_disk_says_so_on_every_route() {
+    let rig = closed_rig().await;
+    rig.start_heartbeats(0..6);
+    rig.start(0).await.stop();
+    let backup = rig.data(0).with_extension("backup");
+    assert!(Command::new("cp").arg("-a").args([&rig.data(0), &backup]).status().unwrap().success());
+    rig.stamp(&[rig.payment(4, 5, 0, 1)], 0..6, &[]);
+    rig.start(0).await.stop();
+    std::fs::remove_dir_all(rig.data(0)).unwrap();
+    std::fs::rename(backup, rig.data(0)).unwrap();
+    rig.committee.logs.iter().for_each(|log| log.go_away());
+    let _archive = rig.spawn(0);
+    assert_every_route_says_so(&rig).await;
+}
+
+#[tokio::test]
+async fn an_archive_that_is_cut_off_while_it_runs_says_so_on_every_route_and_still_gives_proofs() {
+    let (rig, paid) = (closed_rig().await, 7);
+    let [first, second] = [0..3, 3..6].map(|validators| rig.start_heartbeats(validators));
+    let (_archive, payment) = (rig.start(0).await, rig.payment(0, 0, 0, paid));
+    rig.stamp(&[payment], 0..6, &[]);
+    rig.catch_up(0).await;
+    let payer = pass(&rig, Holder::Account(rig.account(0), Generation::default()));
+    let receipt = async |pass: &str| {
+        rig.get::<Proof>(&format!("/v1/payments/{}/receipt?pass={pass}", rig.id(&payment))).await
+    };
+
+    // Three logs would show any order that voids a pass.
+    first.abort();
+    rig.waits_because("only 3 logs").await;
+    rig.verify(&receipt(&payer).await.unwrap().proof);
+    let line: Settled =
+        rig.get(&format!("/v1/accounts/{}/settled?pass={payer}", rig.account(0))).await.unwrap();
+    assert_eq!((line.to, line.more), (paid, true));
+
+    second.abort();
+    rig.waits_because("only 0 logs").await;
+    assert_every_route_says_so(&rig).await;
+    assert_eq!(receipt(&payer).await.unwrap_err().code, "catching_up");
+    rig.verify(&receipt(&pass(&rig, Holder::Bank(BankIndex(0)))).await.unwrap().proof);
+
+    rig.start_heartbeats(0..5);
+    eventually("it is ready again", async || {
+        (answer(&rig, "/v1/status").await.1["ready"] == true).then_some(())
+    })
+    .await;
+    rig.verify(&receipt(&payer).await.unwrap().proof);
+}
+
+#[tokio::test]
+async fn an_archive_that_has_been_removed_is_not_ready() {
+    let rig = Rig::new().await;
+    let _archive = rig.start(0).await;
+    let subject = Subject::Node { role: NodeRole::Archive, address: None };
+    let listing = Amendment::of_key(rig.network(), subject, rig.network().file().archives[0].link_key);
+    let removal = rig.committee.sample.signed(Amendment { suspended: true, ..listing });
+    rig.post::<Amended>("/v1/amendments", &removal).await.unwrap();
+    rig.waits_because("removed").await;
+}
