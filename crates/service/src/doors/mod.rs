@@ -4,6 +4,8 @@
 //! nothing for them.
 
 mod table;
+#[cfg(test)]
+mod tests;
 
 use std::collections::HashSet;
 use std::convert::Infallible;
@@ -23,6 +25,7 @@ use parking_lot::Mutex;
 use serde::Deserialize;
 pub use table::{ARCHIVE, Access, BANK, COMMON, DELIVERY, GATEWAY, Table};
 use tallyline_protocol::{Account, BankIndex, Network, Pass, PassError, PublicKey, Retry, Viewer};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::http::is_stream;
 use crate::{Clock, Problem, SystemClock};
@@ -34,8 +37,10 @@ pub const OTHER_PASS_NEEDED: &str = "other_pass_needed";
 
 const ADVICE: &str = "This network is closed. An account's bank gives its signer a pass (`tallyline pass`, or POST \
                       /v1/accounts/{account}/pass), to be sent as `Authorization: Bearer` or as `?pass=`";
-/// How often the pass of an open stream is checked again.
-const RECHECK: Duration = Duration::from_secs(30);
+/// How often the pass of an open stream is checked against the network and the clock.
+const REVERIFY: Duration = Duration::from_secs(2);
+/// The pause before the keeper judges it again. With two slow judgements, that stays under 30 s.
+const REJUDGE: Duration = Duration::from_secs(18);
 /// About 30 MB of passes whose signatures need no second check.
 const MAX_REMEMBERED: usize = 200_000;
 
@@ -111,19 +116,33 @@ async fn enter<K: Keeper>(
     if !is_stream(response.headers()) {
         return Ok(response);
     }
-    // A stream ends once its pass no longer opens it. One that cannot be checked just now goes on.
-    let lapse = async move {
-        loop {
-            tokio::time::sleep(RECHECK).await;
-            if doors.viewer(pass).await.is_ok_and(|viewer| viewer != visitor.0) {
-                return;
-            }
-        }
-    };
-    Ok(response.map(|body| Body::from_stream(body.into_data_stream().take_until(lapse))))
+    // The watch has a task of its own, since nothing polls a body that its client does not read.
+    let watch = AbortOnDropHandle::new(tokio::spawn(async move { doors.lapse(pass, visitor.0).await }));
+    Ok(response.map(|body| Body::from_stream(body.into_data_stream().take_until(watch))))
 }
 
 impl<K: Keeper> Doors<K> {
+    /// Returns once a pass no longer shows `viewer`. One that cannot be judged just now has not lapsed.
+    async fn lapse(&self, pass: Result<Pass, PassError>, viewer: Viewer) {
+        let unverified = async {
+            while pass.and_then(|pass| self.verify(pass)).unwrap_or_else(Viewer::Stranger) == viewer {
+                tokio::time::sleep(REVERIFY).await;
+            }
+        };
+        let revoked = async {
+            loop {
+                tokio::time::sleep(REJUDGE).await;
+                if self.viewer(pass).await.is_ok_and(|now| now != viewer) {
+                    return;
+                }
+            }
+        };
+        tokio::select! {
+            () = unverified => {}
+            () = revoked => {}
+        }
+    }
+
     fn access(&self, request: &Parts) -> Result<Access, Problem> {
         let method = if request.method == Method::HEAD { "GET" } else { request.method.as_str() };
         let path = request.extensions.get().map_or("", MatchedPath::as_str);

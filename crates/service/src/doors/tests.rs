@@ -1,0 +1,68 @@
+//! Open streams, in virtual time.
+
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use axum::routing::get;
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::{Amendment, Holder, NodeRole, Subject};
+use tower::ServiceExt;
+
+use super::*;
+
+struct Fickle {
+    network: Mutex<Arc<Network>>,
+    has_revoked: AtomicBool,
+}
+
+impl Keeper for Arc<Fickle> {
+    fn network(&self) -> Arc<Network> {
+        self.network.lock().clone()
+    }
+
+    /// It takes as long as a delivery node may wait for the archives.
+    async fn judge(&self, _: &Pass, viewer: Viewer) -> Result<Viewer, Problem> {
+        let has_revoked = self.has_revoked.load(SeqCst);
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        Ok(if has_revoked { Viewer::Stranger(PassError::Revoked) } else { viewer })
+    }
+}
+
+/// Whether an endless stream gives anything after a change, during which its client has read nothing for so many seconds.
+async fn goes_on(change: impl FnOnce(&Sample, &Fickle), seconds: u64) -> bool {
+    let sample = Sample::new(1, 6).with_archives(2).closed();
+    let keeper =
+        Arc::new(Fickle { network: Arc::new(sample.network.clone()).into(), has_revoked: false.into() });
+    let endless = async || {
+        let events = futures_util::stream::repeat(Ok::<_, Infallible>("data: a payment\n\n"));
+        ([("content-type", "text/event-stream")], Body::from_stream(events))
+    };
+    let routes =
+        guard(Router::new().route("/", get(endless)), &[("GET", "/", Access::Members)], keeper.clone());
+    let key = sample.archive_key(0);
+    let pass = Pass::issue(&sample.network, &key, Holder::Member(key.public()), SystemClock.now());
+    let request = Request::get(format!("/?pass={}", pass.to_text())).body(Body::empty()).unwrap();
+    let response = routes.oneshot(request).await.unwrap();
+    assert_eq!(response.status(), StatusCode::OK);
+    let mut stream = response.into_body().into_data_stream();
+    assert!(stream.next().await.is_some());
+    change(&sample, &keeper);
+    tokio::time::sleep(Duration::from_secs(seconds)).await;
+    stream.next().await.is_some()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_that_is_not_read_ends_with_its_pass() {
+    assert!(goes_on(|_, _| {}, 100).await);
+    assert!(!goes_on(|_, keeper| keeper.has_revoked.store(true, SeqCst), 30).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removed_members_stream_ends_within_seconds() {
+    let remove = |sample: &Sample, keeper: &Fickle| {
+        let subject = Subject::Node { role: NodeRole::Archive, address: None };
+        let listing = Amendment::of_key(&sample.network, subject, sample.archive_key(0).public());
+        let removal = sample.signed(Amendment { suspended: true, ..listing });
+        Arc::make_mut(&mut keeper.network.lock()).amend(&removal).unwrap();
+    };
+    assert!(!goes_on(remove, 3).await);
+}
