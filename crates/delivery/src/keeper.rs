@@ -10,13 +10,17 @@ use tallyline_service::Problem;
 use tallyline_service::amendments::Amendments;
 use tallyline_service::api::client::{self, CallError};
 use tallyline_service::doors::Keeper;
+use tokio::time::{Instant, timeout_at};
 
-/// How long one archive has to itself, before the next is asked as well.
+/// How long a majority of the archives has to itself, before the rest are asked as well.
 const HEAD_START: Duration = Duration::from_millis(100);
+/// How long after the first answer a majority is waited for.
+pub(crate) const SECOND_OPINION: Duration = Duration::from_millis(500);
 
 pub(crate) struct AskingArchives {
     pub amendments: Amendments,
     pub http: reqwest::Client,
+    pub second_opinion: Duration,
 }
 
 impl Keeper for AskingArchives {
@@ -24,34 +28,82 @@ impl Keeper for AskingArchives {
         self.amendments.network()
     }
 
-    /// Accepts a pass on one archive's word. An archive that lied about it could as well show the payments itself.
+    /// Goes by a majority of the archives, since one may be stale or lie. If too few answer, it goes by most of those, and a tie
+    /// refuses the pass.
     async fn judge(&self, pass: &Pass, viewer: Viewer) -> Result<Viewer, Problem> {
         let Viewer::Account(account) = viewer else { return Ok(viewer) };
         let unchecked = || Problem::unavailable("not_ready", "no archive says whether this pass still holds");
         let network = self.network();
         let archives = &network.file().archives;
+        let majority = archives.len() / 2 + 1;
         let ask = |rank: usize| {
             let url = &archives[(usize::from(account.key.0[0]) + rank) % archives.len()].http;
             let request =
                 self.http.get(format!("{url}/v1/pass")).bearer_auth(pass.to_text()).timeout(PROMISED);
             async move {
-                tokio::time::sleep(HEAD_START * rank as u32).await;
+                tokio::time::sleep(HEAD_START * u32::from(rank >= majority)).await;
                 client::open(request).await
             }
         };
-        let (mut answers, mut verdict) =
-            (FuturesUnordered::from_iter((0..archives.len()).map(ask)), Err(unchecked()));
-        while let Some(answer) = answers.next().await {
+        let mut answers = FuturesUnordered::from_iter((0..archives.len()).map(ask));
+        let (mut holds, mut revoked, mut deadline) = (0_usize, 0, Instant::now() + HEAD_START + PROMISED);
+        while holds.max(revoked) < majority
+            && let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await
+        {
             match answer {
-                Ok(_) => return Ok(viewer),
+                Ok(_) => holds += 1,
                 Err(CallError::Refused(problem))
                     if problem.extensions.get("reason").is_some_and(|it| it == "revoked") =>
                 {
-                    verdict = Ok(Viewer::Stranger(PassError::Revoked));
+                    revoked += 1;
                 }
-                Err(_) => {}
+                Err(_) => continue,
             }
+            deadline = deadline.min(Instant::now() + self.second_opinion);
         }
-        verdict
+        if holds + revoked == 0 {
+            return Err(unchecked());
+        }
+        Ok(if holds > revoked { viewer } else { Viewer::Stranger(PassError::Revoked) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::http::StatusCode;
+    use tallyline_protocol::sample::Sample;
+    use tallyline_protocol::{Generation, Holder};
+    use tallyline_service::doors::Visitor;
+
+    use super::*;
+
+    /// Whether a pass is accepted, when each archive says whether it holds.
+    async fn accepts(answers: &[bool]) -> bool {
+        let sample = Sample::new(1, 6).with_archives(answers.len() as u64);
+        let mut file = sample.network.file().clone();
+        for (archive, &holds) in file.archives.iter_mut().zip(answers) {
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            archive.http = format!("http://{}", listener.local_addr().unwrap());
+            let answer = async move || {
+                Visitor(Viewer::Stranger(PassError::Revoked)).require(holds).map(|()| StatusCode::NO_CONTENT)
+            };
+            tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+        }
+        let (account, amendments) =
+            (sample.account(0), Amendments::new(Arc::new(Network::new(file).unwrap())));
+        let holder = Holder::Account(account, Generation::default());
+        let pass = Pass::issue(&sample.network, &sample.bank_key(account.bank), holder, Sample::EPOCH);
+        let keeper =
+            AskingArchives { amendments, http: client::new().unwrap(), second_opinion: 2 * PROMISED };
+        keeper.judge(&pass, Viewer::Account(account)).await.unwrap() == Viewer::Account(account)
+    }
+
+    #[tokio::test]
+    async fn one_archive_of_three_neither_admits_a_voided_pass_nor_bars_a_good_one() {
+        for odd in 0..3 {
+            assert!(!accepts(&[0, 1, 2].map(|it| it == odd)).await);
+            assert!(accepts(&[0, 1, 2].map(|it| it != odd)).await);
+        }
+        assert!(!accepts(&[true, false]).await);
     }
 }
