@@ -15,13 +15,15 @@ use tallyline_store::{FolderLock, RealDisk};
 use crate::Config;
 use crate::disk::{Index, Journal};
 use crate::error::{Error, Result};
-use crate::writer::{Stall, Writer};
+use crate::writer::{Remainder, Stall, Writer};
 
 /// What a running archive has learnt that the next opening of its folder must act on.
 #[derive(Default)]
 pub(crate) struct SalvagePlan {
     /// For each log that is held up, the record before which nobody else has what it lacks.
     pub skip_until: Mutex<BTreeMap<ValidatorIndex, Sequence>>,
+    /// If the last opening lacked a key, how many amendments about keys were known before it.
+    pub keys_known: Mutex<Option<usize>>,
 }
 
 /// Returns the writer, and the logs that must get something from elsewhere before a damaged journal gives the rest.
@@ -47,6 +49,7 @@ pub(crate) fn open(
         }
         opened => opened,
     }?;
+    *plan.keys_known.lock() = None;
     let mut stalls = Vec::new();
     for number in numbered(data, "damaged")? {
         stalls.extend(salvage(&mut writer, data, number, plan)?);
@@ -56,9 +59,13 @@ pub(crate) fn open(
 
 fn salvage(writer: &mut Writer, data: &Path, number: u32, plan: &SalvagePlan) -> Result<Vec<Stall>> {
     let damaged = path(data, "damaged", number);
-    let stalls =
+    let keys_known = writer.store.network.key_amendment_count();
+    let Remainder { stalls, lacks_keys } =
         writer.salvage(&Journal::open(Arc::new(RealDisk::open(&damaged)?))?, &plan.skip_until.lock())?;
-    if stalls.is_empty() {
+    if lacks_keys {
+        plan.keys_known.lock().get_or_insert(keys_known);
+        tracing::warn!(folder = %damaged.display(), "part of this journal is signed by keys that are not known yet; waiting for amendments");
+    } else if stalls.is_empty() {
         // An operator may bring a second backup under the number of one that has been salvaged.
         let taken = numbered(data, "salvaged")?;
         let free = (number..=u32::MAX).chain(0..number).find(|it| !taken.contains(it));
@@ -91,4 +98,65 @@ fn numbered(data: &Path, kind: &str) -> Result<Vec<u32>> {
 fn rename(data: &Path, from: &Path, to: &Path) -> Result<()> {
     fs::rename(from, to)?;
     Ok(fs::File::open(data)?.sync_all()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::borrow::Cow;
+
+    use tallyline_protocol::sample::Sample;
+    use tallyline_protocol::{Bundle, SealHeader, Term};
+    use tallyline_service::HttpConfig;
+
+    use super::*;
+    use crate::address::Address;
+    use crate::disk::Entry;
+
+    #[test]
+    fn a_backup_is_kept_until_what_a_new_key_signed_has_been_copied() {
+        for is_record in [true, false] {
+            let (sample, data) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
+            let (amendment, key) = sample.next_key(ValidatorIndex(0));
+            let mut record = sample.record(0, None, Sample::EPOCH, Vec::new());
+            let mut receipt =
+                sample.receipt(&Bundle::new(&sample.network, vec![sample.payment(0, 1, 0, 1)]), 0);
+            record.seal = SealHeader { term: Term(1), ..record.seal.header }.sign(&sample.network, &key);
+            // Only the key shows that this is a forgery.
+            receipt.0.parts[0].votes[0].term = Term(1);
+            let disk = RealDisk::open(data.path().join("damaged-9")).unwrap();
+            let backup = Arc::new(Journal::open(Arc::new(disk)).unwrap());
+            let mut appender = backup.append_from(Address(0), 1 << 20).unwrap();
+            appender.append(&if is_record {
+                Entry::Record(Cow::Owned(record))
+            } else {
+                Entry::Receipt(Cow::Owned(receipt))
+            });
+            appender.write().unwrap();
+            drop((appender, backup));
+
+            let listen = ([127, 0, 0, 1], 0).into();
+            let config = Config {
+                network: PathBuf::new(),
+                keys: PathBuf::new(),
+                data: data.path().to_owned(),
+                listen,
+                http: HttpConfig::new(listen),
+                skip_lost_history: Default::default(),
+                checkpoint_kib: 24,
+            };
+            let pass = || {
+                let (writer, stalls) =
+                    open(&Arc::new(sample.network.clone()), &config, &SalvagePlan::default()).unwrap();
+                let summary = writer.store.summary.read();
+                (
+                    summary.validators[0].next().0 + summary.confirmed,
+                    stalls.len(),
+                    data.path().join("salvaged-9").exists(),
+                )
+            };
+            assert_eq!(pass(), (0, usize::from(is_record), false));
+            sample.network.clone().amend(&amendment).unwrap();
+            assert_eq!(pass(), (u64::from(is_record), 0, true));
+        }
+    }
 }

@@ -163,6 +163,10 @@ impl Node {
             then_stop(writing, &stop),
             then_stop(serving, &stop),
             then_stop(watching, &stop),
+            stop.until(async {
+                self.new_keys_for_a_salvage().await;
+                stop.trigger();
+            }),
             stop.until(self.watch_listing(&metrics)),
             stop.until(metrics.keep_sampling(&frontend.store)),
             stop.until(links::serve(&self.listener, frontend.clone(), &self.amendments)),
@@ -177,6 +181,12 @@ impl Node {
             Err(Error::DamagedJournal(at)) if self.mended.lock().insert(at) => self.mend(frontend, at).await,
             ended => ended,
         }
+    }
+
+    /// Returns once another pass over a damaged journal could check more of it.
+    async fn new_keys_for_a_salvage(&self) {
+        let known = self.plan.keys_known.lock().unwrap_or(usize::MAX);
+        _ = self.amendments.watch().wait_for(|network| network.key_amendment_count() > known).await;
     }
 
     /// Validators keep nothing for an archive that has been removed, and on a closed network they show it nothing.

@@ -31,7 +31,7 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-pub(crate) use salvage::Stall;
+pub(crate) use salvage::{Remainder, Stall};
 use tallyline_protocol::{
     Ballot, Bundle, BundleRoot, Evidence, Network, Part, PaymentId, Receipt, Record, Round, Terms,
 };

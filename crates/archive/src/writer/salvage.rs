@@ -6,7 +6,8 @@
 //! and the next pass goes on from there. A pass skips what is held, so it may be cut short and repeated.
 //!
 //! All that is copied is checked as if a stranger had sent it. The journal may be another archive's backup, and what is
-//! found after damage may be something that a payer hid in a payment.
+//! found after damage may be something that a payer hid in a payment. What names a key that is not known yet is neither
+//! copied nor given up: it waits for a pass after the next amendment.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -14,7 +15,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_protocol::{Bundle, BundleRoot, Record, SealHeader, Sequence, ValidatorIndex};
+use tallyline_protocol::{Bundle, BundleRoot, ProofError, Record, SealHeader, Sequence, ValidatorIndex};
 use tallyline_reader::Followed;
 
 use super::Writer;
@@ -33,7 +34,7 @@ pub(crate) struct Stall {
     pub body: Option<BundleRoot>,
     /// The last record that waits.
     pub last: Sequence,
-    /// The records after `next` that wait with all their bundles.
+    /// The records that wait with all their bundles.
     pub whole: Vec<Range<Sequence>>,
     /// The records that wait and lack bundles, with those. Somebody else may have them, and lack the record.
     pub incomplete: Vec<(Record, Vec<BundleRoot>)>,
@@ -51,6 +52,13 @@ impl Stall {
     }
 }
 
+/// What a pass has left in a damaged journal.
+pub(crate) struct Remainder {
+    pub stalls: Vec<Stall>,
+    /// Whether some entry could not be checked, for lack of a key.
+    pub lacks_keys: bool,
+}
+
 /// How far a pass has got with one log.
 #[derive(Clone)]
 struct Strand {
@@ -65,18 +73,19 @@ impl Writer {
         &mut self,
         damaged: &Journal,
         skip_until: &BTreeMap<ValidatorIndex, Sequence>,
-    ) -> Result<Vec<Stall>> {
+    ) -> Result<Remainder> {
         let until = |validator| skip_until.get(&validator).copied().unwrap_or_default();
         let heads = self.store.summary.read().heads();
         let mut strands: Vec<_> =
             heads.iter().map(|head| Strand { unbroken: head.is_none(), stall: None }).collect();
-        let mut end = Address(0);
+        let (mut end, mut lacks_keys) = (Address(0), false);
         while let Some((address, entry, next)) = damaged.find_whole(end)? {
             if address != end {
                 tracing::warn!(from = end.0, to = address.0, "passing over damaged bytes of the old journal");
                 strands.iter_mut().for_each(|strand| strand.unbroken = false);
             }
             end = next;
+            let (misses, written) = (self.store.network.key_misses(), self.appender.end());
             match &entry {
                 Entry::Record(record) => {
                     if let Some(strand) = strands.get_mut(record.seal.header.validator.as_usize()) {
@@ -85,14 +94,15 @@ impl Writer {
                 }
                 other => self.salvage_unordered(other)?,
             }
+            lacks_keys |= self.store.network.key_misses() > misses && self.appender.end() == written;
             self.checkpoint_if_due()?;
         }
         self.store.journal.sync()?;
-        Ok(strands
-            .into_iter()
-            .filter_map(|strand| strand.stall)
-            .filter(|stall| stall.last >= until(stall.validator))
-            .collect())
+        let stalls = strands.into_iter().filter_map(|strand| strand.stall);
+        Ok(Remainder {
+            stalls: stalls.filter(|stall| stall.last >= until(stall.validator)).collect(),
+            lacks_keys,
+        })
     }
 
     fn salvage_record(&mut self, record: &Record, strand: &mut Strand, skip_until: Sequence) -> Result<()> {
@@ -105,7 +115,11 @@ impl Writer {
             strand.unbroken = head.is_some_and(|head| head.header.is_same_seal(&record.seal.header));
             return Ok(());
         }
-        if record.clone().verify(&self.store.network).is_err() {
+        let verdict = record.clone().verify(&self.store.network);
+        // Anyone can name an unknown key, so only a record that is next in its log makes that log wait.
+        let awaits_key = matches!(verdict, Err(ProofError::UnknownTerm(_)))
+            && sequence == strand.stall.as_ref().map_or(next, |stall| stall.last.next());
+        if verdict.is_err() && !awaits_key {
             strand.unbroken = false;
             return Ok(());
         }
@@ -113,7 +127,7 @@ impl Writer {
         let follows = strand.unbroken || if sequence == next { is_linked() } else { sequence <= skip_until };
         let missing = self.store.missing_bodies(record)?;
         let body = missing.first().copied().filter(|_| follows);
-        strand.unbroken = follows && body.is_none();
+        strand.unbroken = follows && body.is_none() && !awaits_key;
         if !strand.unbroken {
             let stall = strand.stall.get_or_insert(Stall {
                 validator,
@@ -126,7 +140,7 @@ impl Writer {
             stall.last = sequence;
             if !missing.is_empty() {
                 stall.incomplete.push((record.clone(), missing));
-            } else if sequence > next {
+            } else if sequence > next || awaits_key {
                 let run = stall.whole.pop_if(|run| run.end == sequence);
                 stall.whole.push(run.map_or(sequence, |run| run.start)..sequence.next());
             }

@@ -28,7 +28,7 @@ fn salvaged(alter: impl Fn(&mut Record)) -> (u64, usize) {
     appender.write().unwrap();
 
     let mut writer = open(&sample, &FaultyDisk::new(), folder.path()).unwrap();
-    let stalls = writer.salvage(&backup, &Default::default()).unwrap();
+    let stalls = writer.salvage(&backup, &Default::default()).unwrap().stalls;
     (writer.store.summary.read().confirmed, stalls.len())
 }
 
