@@ -145,6 +145,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 ## Archives and their storage
 
 - [Storage](archives/archive-storage.md): one journal, and an index that is a function of it. *Partly superseded.*
+- [Completeness](archives/completeness.md): when an archive may say that something is missing.
 - [Latency](archives/archive-latency.md): why statuses and tills waited, and what is still missed. *Partly superseded.*
 - [Backlog](archives/archive-backlog.md): why heavy hedging left an archive 37 payments short. *Partly superseded.*
 - [Falling behind](archives/half-a-million.md): why an archive that was a little late got slower, and the end of its one-thread limit.

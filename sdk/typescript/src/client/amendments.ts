@@ -34,7 +34,9 @@ export async function fetchAmendments(
   const scope = new Scope(signal).endAfter(PATIENCE_MS);
   let wasEnough = false;
   const ask = async (archive: string, bank: number) => {
-    const signed = await call<SignedAmendment>(archive, `/v1/amendments/${bank}`, { signal: scope.signal }).catch(held<SignedAmendment>);
+    const signed = await call<SignedAmendment>(archive, `/v1/amendments/${bank}`, {
+      signal: scope.signal,
+    }).catch(held<SignedAmendment>);
     if (signed?.signatures?.some?.((it) => it?.term)) await takeAll(network, archive, scope.signal);
     network.amend(signed);
     if (!wasEnough && isEnough()) scope.endAfter(SECOND_OPINION_MS);
@@ -62,7 +64,9 @@ async function takeAll(network: Network, server: string, signal?: AbortSignal): 
   type Listed = { topic: string; version: number };
   const get = <T>(path: string) => {
     const scope = new Scope(signal).endAfter(PATIENCE_MS);
-    return call<T>(server, `/v1/amendments${path}`, { signal: scope.signal }).catch(held<T>).finally(() => scope.end());
+    return call<T>(server, `/v1/amendments${path}`, { signal: scope.signal })
+      .catch(held<T>)
+      .finally(() => scope.end());
   };
   const listed = await get<Listed[]>("");
   const isNew = ({ topic, version }: Listed) => version > network.versionOf(topic);
