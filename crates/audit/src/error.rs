@@ -41,6 +41,10 @@ pub enum Fault {
     #[error("the body of bundle {0}, which it stamps, was changed")]
     ChangedBody(BundleRoot),
     #[error(
+        "the source veils bundle {0}, as a closed network does for a stranger; get the present network file, and give --keys if you are an auditor"
+    )]
+    VeiledBody(BundleRoot),
+    #[error(
         "this validator has declared more payments lost than one run takes; the next run with the same folder goes on from here, or raise --max-lost-payments"
     )]
     TooManyLost,

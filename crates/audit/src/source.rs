@@ -51,7 +51,10 @@ impl Wanted {
     /// Checks that `body` is the one wanted.
     pub(crate) fn check(&self, network: &Network, sight: Sight, body: Option<Body>) -> Result<Bundle, Flaw> {
         let body = body.ok_or_else(|| self.flaw(Fault::MissingBody(self.bundle)))?;
-        sight.decode_as(network, self.bundle, body).map_err(|_| self.flaw(Fault::ChangedBody(self.bundle)))
+        sight.decode_as(network, self.bundle, body.clone()).map_err(|_| {
+            let is_veiled = Sight::Veiled.decode_as(network, self.bundle, body).is_ok();
+            self.flaw(if is_veiled { Fault::VeiledBody } else { Fault::ChangedBody }(self.bundle))
+        })
     }
 
     /// Whether `notice` says that it is about this stamp.

@@ -24,10 +24,15 @@ impl Membership {
         if self.identity(&network).is_ok() { network } else { latest(network).await }
     }
 
-    /// The link key to show, if the network is closed and one was given.
+    /// The link key to show, if one was given. An open network needs none, but may have been closed since the file was written.
     pub fn identity(&self, network: &Network) -> Result<Option<SecretKey>> {
+        let key = self.listed_key(network);
+        if network.is_closed() { key } else { Ok(key.unwrap_or_default()) }
+    }
+
+    fn listed_key(&self, network: &Network) -> Result<Option<SecretKey>> {
         let given = || std::env::var_os("TALLYLINE_KEYS").filter(|it| !it.is_empty()).map(PathBuf::from);
-        let Some(path) = self.keys.clone().or_else(given).filter(|_| network.is_closed()) else {
+        let Some(path) = self.keys.clone().or_else(given) else {
             return Ok(None);
         };
         let key = NodeKeys::load(&path)?.link;

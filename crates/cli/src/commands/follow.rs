@@ -144,6 +144,12 @@ async fn follow(args: &Args, network: Arc<Network>, amended: watch::Receiver<Arc
             _ = seconds.tick() => {
                 let is_listed = auditor.is_none_or(|key| amended.borrow().is_member(&key));
                 ensure!(is_listed, "an amendment has removed this auditor, so it is shown no more payments");
+                ensure!(
+                    !reader.ask(|core| core.follower.is_shut_out()).await,
+                    "the validators now veil payments, as a closed network does for a stranger; get the present network file, give --keys if \
+                     you are an auditor, and go on with --from {}",
+                    summary.past_perfect
+                );
                 summary.print(args, &mut out)?;
             }
         }

@@ -1,8 +1,8 @@
 //! `tallyline follow` against real validators.
 
-use tallyline_devnet::Role;
+use tallyline_devnet::{Plan, Role};
 
-use crate::program::Background;
+use crate::program::{Background, command, finish};
 use crate::rig::Rig;
 
 #[test]
@@ -39,4 +39,23 @@ fn a_payee_sees_only_its_own_payments_and_keeps_following_through_restarts() {
     });
     assert_eq!(confirmed, all);
     rig.assert_audit(2);
+}
+
+#[test]
+fn with_a_file_from_before_the_network_was_closed_an_auditor_goes_on_and_a_stranger_is_told_why_it_cannot() {
+    let rig = Rig::start(&Plan { closed: true, banks: 0, key_only_banks: 2, ..Plan::default() });
+    let (dir, closed) = (rig.devnet.dir(), std::fs::read_to_string(rig.devnet.network_file()).unwrap());
+    assert!(closed.contains("closed = true"));
+    std::fs::write(dir.join("open.toml"), closed.replace("closed = true", "")).unwrap();
+    rig.stamp_at(0..6, rig.payment(0, 1));
+
+    assert_eq!(rig.run("audit --network open.toml --json").json()["confirmed"], 1);
+    let mut auditor = Background::start(dir, "follow --network open.toml --json");
+    auditor.events().find(|event| event["event"] == "confirmed").unwrap();
+    for line in ["audit --network open.toml", "follow --network open.toml"] {
+        let mut stranger = command(dir, line);
+        stranger.env_remove("TALLYLINE_KEYS");
+        let complaint = finish(stranger).expect(1).stderr;
+        assert!(complaint.contains("get the present network file"), "{complaint}");
+    }
 }

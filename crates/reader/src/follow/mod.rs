@@ -30,6 +30,7 @@ use std::time::Duration;
 use tallyline_protocol::wire::{FromArchive, FromValidator, Greeting, ToArchive, ToValidator};
 use tallyline_protocol::{
     Body, Bundle, BundleRoot, Network, PaymentId, Record, Seal, Sequence, Sight, Timestamp, ValidatorIndex,
+    ValidatorSet,
 };
 
 use self::backfill::{Backfill, Need};
@@ -50,6 +51,8 @@ pub struct Follower {
     network: Arc<Network>,
     skip_holes: bool,
     sight: Sight,
+    /// The validators that have veiled a body which was wanted whole.
+    veilers: ValidatorSet,
     chains: Vec<Chain>,
     bodies: Bodies,
     backfill: Backfill,
@@ -73,6 +76,7 @@ impl Follower {
         let mut follower = Self {
             skip_holes: options.skip_holes,
             sight: options.sight(&network),
+            veilers: ValidatorSet::default(),
             chains: network
                 .validators()
                 .map(|(validator, _)| Chain::new(validator, pace.most_saved(), start, now))
@@ -319,6 +323,12 @@ impl Follower {
         self.chains[validator.as_usize()].progress()
     }
 
+    /// Whether more validators than can be liars have veiled bodies that it needs whole. It can then get no further: the network has been
+    /// closed since its file was written, or no longer lists its key.
+    pub fn is_shut_out(&self) -> bool {
+        self.veilers.len() > self.network.quorum().byzantine()
+    }
+
     /// Whether logs that a quorum needs still have a backlog.
     pub fn is_catching_up(&self) -> bool {
         self.pace.backlog_at.is_some()
@@ -326,7 +336,15 @@ impl Follower {
 
     fn handle_body(&mut self, peer: Peer, root: BundleRoot, body: Option<Body>, now: Timestamp) {
         let bytes = body.as_ref().map_or(0, |body| body.0.len());
-        let decode = || self.sight.decode_as(&self.network, root, body?).ok().map(Arc::new);
+        let decode = || {
+            let bundle = self.sight.decode_as(&self.network, root, body.clone()?).ok();
+            if let (None, Peer::Validator(validator)) = (&bundle, peer)
+                && Sight::Veiled.decode_as(&self.network, root, body?).is_ok()
+            {
+                self.veilers.insert(validator);
+            }
+            bundle.map(Arc::new)
+        };
         self.followed.extend(self.bodies.handle_body(peer, (root, bytes), decode, now).map(Followed::Bundle));
     }
 
