@@ -8,7 +8,7 @@ import { payBackOf } from "../protocol/payback.js";
 import { MAX_ISSUED_AHEAD, MAX_LIFETIME, MAX_REFERENCE_BYTES, verifyAccount } from "../protocol/payment.js";
 import { greatest, least } from "../protocol/range.js";
 import { referenceBytes, showReference } from "../protocol/reference.js";
-import { opensAt, parseReference } from "../protocol/request.js";
+import { opensAt, parseReference, type RequestName } from "../protocol/request.js";
 import { type Ledger, subjectOf } from "./ledger.js";
 import type { OutgoingPayment } from "./outgoing.js";
 import type { Judgement, Now, Task } from "./payer.js";
@@ -52,8 +52,8 @@ export class BillTask implements Task {
   readonly #reference: Uint8Array;
   readonly #subject: string;
   readonly #withinMs: number | undefined;
-  /** A payment that is issued earlier does not pay the request that the reference names. */
-  readonly #opensAt: bigint = 0n;
+  /** What the reference names. Only a payment within its lifetime pays it. */
+  readonly #request: RequestName | undefined;
   /** When `withinMs` starts to run, on the steady clock. */
   #startMs: number;
   readonly #askedMs: number;
@@ -89,21 +89,23 @@ export class BillTask implements Task {
     // The disk is read now, and not for a whole run in one turn of the event loop.
     if (this.#reference.length > 0) ledger.about(this.#subject);
     // A request's reference may have been typed by hand, and its till still wants the request's dates.
-    const request = parseReference(this.#reference);
-    if (request && now.time < request.expiresAt)
-      [this.#opensAt, this.expiresAt] = [opensAt(request), least(expiresAt, request.expiresAt)];
+    this.#request = parseReference(this.#reference);
+    this.expiresAt = this.#latestDeadline(now);
   }
 
   judge(now: Now): Judgement {
     const earlier = this.#reference.length > 0 ? this.#judgeByReference() : this.#takeOver(now);
     if (earlier) return earlier;
-    const issuedAt = greatest(now.time, this.#opensAt);
+    const issuedAt = greatest(now.time, this.#request ? opensAt(this.#request) : 0n);
     const startMs = Math.min(this.#startMs, now.steadyMs);
     const left =
       this.#withinMs === undefined
         ? MAX_LIFETIME
         : BigInt(Math.round((startMs - now.steadyMs + this.#withinMs) * 1000));
-    const deadline = least(issuedAt + least(left, this.ledger.network.longestDeadline), this.expiresAt);
+    const deadline = least(
+      issuedAt + least(left, this.ledger.network.longestDeadline),
+      this.#latestDeadline(now),
+    );
     const waited = BigInt(Math.round((now.steadyMs - this.#askedMs) * 1000));
     if (least(left, deadline - now.time) < greatest(LEAST_LIFETIME - waited, LAST_CHANCE)) {
       if (this.ledger.isBehind) return { wait: { for: "history" } };
@@ -122,6 +124,12 @@ export class BillTask implements Task {
     return {
       sign: { payee: this.payee, amount: this.#amount, reference: this.#reference, issuedAt, deadline },
     };
+  }
+
+  /** It is worked out at each signature, since a fast clock that made the request look expired may have been corrected. */
+  #latestDeadline({ time }: Now): bigint {
+    const named = this.#request?.expiresAt ?? U64_MAX;
+    return time < named ? least(this.expiresAt, named) : this.expiresAt;
   }
 
   onSigned(now: Now): void {
