@@ -85,7 +85,7 @@ export class BankOperator {
   }
 }
 
-/** A bank waits only a moment for the validators to confirm an order, and is then to be given it again. */
+/** A bank waits only a moment for the validators to confirm an order, and may restart meanwhile. Giving it again is safe. */
 async function order(
   network: Network,
   account: Account,
@@ -96,8 +96,8 @@ async function order(
     try {
       return await ask(network, account, path, request);
     } catch (error) {
-      const isEarly = error instanceof TallylineError && error.code === "catching_up";
-      if (!isEarly || performance.now() > deadline) throw error;
+      const mayPass = error instanceof TallylineError && error.retry;
+      if (!mayPass || performance.now() > deadline) throw error;
     }
     await new Promise((resolve) => setTimeout(resolve, backoffMs(failures)));
   }
