@@ -2,7 +2,7 @@ import { deepEqual, equal } from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { test } from "node:test";
-import { parseAccount, parseRequest } from "@tallyline/sdk";
+import { parseAccount, parseRequest, SecretKey } from "@tallyline/sdk";
 import type { Page } from "playwright-core";
 import decodeQR from "qr/decode.js";
 import { Devnet, eventually, PATIENCE_MS } from "../../sdk/typescript/test/devnet.js";
@@ -102,5 +102,16 @@ test("the SDK's checkout example: requested, paid, refunded", { timeout: 5 * PAT
   await till.goBack();
   await shows(till, "Refunded 12.50 EUR");
   await shows(phone, "87.50 EUR");
+
+  // Another device with the shop's key refunds a sale that the page is showing.
+  await press(till, "New order");
+  await shows(till, "Scan to pay");
+  const link = (await till.getByRole("link").getAttribute("href")) ?? "";
+  const paid = await second.payRequest(decodeURIComponent(link.replace("phone#", "")));
+  await shows(till, "Paid, and final");
+  const seed = await till.evaluate((name) => localStorage[name], `${devnet.network.id}/shop`);
+  const office = await devnet.wallet(new SecretKey(seed), { bank: 1 });
+  await eventually("it is refunded", () => office.refund(paid, { number: 1 }).catch(() => false));
+  await shows(till, "Refunded 12.50 EUR");
   deepEqual(faults, []);
 });

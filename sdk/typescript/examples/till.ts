@@ -4,6 +4,7 @@
 //   npx tsx examples/till.ts net coffee-1
 
 import { readFileSync } from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
 import { accountOf, BankOperator, Network, SecretKey, Wallet, watchIncoming } from "@tallyline/sdk";
 import { FileJournal } from "@tallyline/sdk/node";
 
@@ -23,14 +24,25 @@ const [requestSecret, warrant] = [await merchant.requestSecret(), merchant.warra
 await merchant.close();
 console.log(`pay ${PRICE} to ${account}`);
 
-// A real till also saves each taking's mark with the sale, and starts `from` the last one.
-const journal = await FileJournal.open(`${path}-till`);
-const takings = watchIncoming({ network, account, requestSecret, warrant, journal });
-for await (const { id, payment, disposition, returned } of takings) {
-  if (disposition === "doubtful") console.log(`${id} may have been paid back by the bank`);
-  else if (returned) console.log(`${network.format(returned)} of ${id} has been paid back`);
-  else if (new TextDecoder().decode(payment.terms.reference) === bill && payment.terms.amount >= PRICE) {
-    console.log(`${bill} is paid by ${id}, and that is final`);
-    break;
+/** Reads the takings until the bill is paid, or until it cannot tell. */
+async function isPaid(): Promise<boolean> {
+  // A real till also saves each taking's mark with the sale, and starts `from` the last one.
+  const journal = await FileJournal.open(`${path}-till`);
+  const takings = watchIncoming({ network, account, requestSecret, warrant, journal });
+  for await (const { id, payment, disposition, returned } of takings) {
+    if (new TextDecoder().decode(payment.terms.reference) !== bill || payment.terms.amount < PRICE) continue;
+    if (disposition === "doubtful") console.log(`${id} may have been paid back by the bank`);
+    else if (returned === null) break;
+    else if (returned > 0n) console.log(`${network.format(returned)} of ${id} has been paid back`);
+    else {
+      console.log(`${bill} is paid by ${id}, and that is final`);
+      return true;
+    }
   }
+  return false;
+}
+
+while (!(await isPaid())) {
+  console.log("the money came, but too few archives can say whether it has been paid back");
+  await sleep(1000);
 }

@@ -532,9 +532,16 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     shop.restore(true);
     const hiding = await liar(t, says(200, EMPTY));
     const second = await shop.open({ archives: [hiding, devnet.node("archive", 0).http, NOWHERE] });
-    deepEqual(await second.till.outcome("tea"), paidBy(paid.id, 100n));
-    notEqual((await second.till.next()).disposition, "paid");
+    const taking = await second.till.next();
+    notEqual(taking.disposition, "paid");
+    equal(taking.returned, 100n);
+    await rejects(second.till.outcome("tea", { signal: AbortSignal.timeout(1500) }), {
+      name: "TimeoutError",
+    });
     await second.close();
+    const third = await shop.open();
+    equal((await third.till.outcome("tea")).state, "given_up");
+    await third.close();
     shop.restore(true);
     const { till } = await shop.open({ archives: [hiding, NOWHERE, `${NOWHERE}/`] });
     await till.accept(paid.proof);

@@ -120,7 +120,8 @@ class World {
 
 /** One process: a real wallet's decisions and a real till's record of the order, with a shell that needs no network. */
 class Process extends Device {
-  readonly tasks = new Set<Task>();
+  /** Each with the payment that it returns, if it is a pay-back. */
+  readonly tasks = new Map<Task, Received | undefined>();
   readonly order = new OrderRecord(
     (id) =>
       new Map(
@@ -131,26 +132,28 @@ class Process extends Device {
   );
 
   pay(reference: keyof typeof BILLS): void {
-    this.tasks.add(this.bill({ reference, amount: BILLS[reference] }));
+    this.tasks.set(this.bill({ reference, amount: BILLS[reference] }), undefined);
   }
 
   /** Hears of a payment, and pays it back if that is due. */
   take(taking: Received): void {
     const isRight = taking.terms.amount === PRICE;
-    this.order.requests[0] ??= { payee: taking.terms.payee, amount: PRICE, reference: "tea", expiresAt: 0n };
-    if (isRight && !this.order.payments.includes(taking)) this.order.payments.push(taking);
-    const disposition = this.order.disposition(taking, isRight ? "right" : "wrong_amount");
-    const others = this.order.payments.filter((it) => it !== taking).map(({ id }) => ({ id, amount: PRICE }));
-    if (disposition !== "paid")
-      this.tasks.add(this.refund(taking, { number: 0, whileKept: isRight ? others : undefined }));
+    if (isRight) this.order.add(taking, this.order.payments.length);
+    const { debt } = this.order.ruling(taking, isRight ? "right" : "wrong_amount", "disk");
+    const whileKept = typeof debt === "object" ? [{ id: debt.whileKept, amount: PRICE }] : undefined;
+    if (debt === "all" || whileKept) this.tasks.set(this.refund(taking, { number: 0, whileKept }), taking);
   }
 
   work(world: World): void {
     const [{ payer, ledger }, isLucky] = [this, () => world.isHealed || world.below(3) > 0];
     world.nowMs += 5000;
     const now = at(world.nowMs);
-    for (const [task, step] of payer.advance(now, [...this.tasks])) {
-      if ("refusal" in step) equal(step.refusal.code, "none_kept");
+    for (const [task, step] of payer.advance(now, [...this.tasks.keys()])) {
+      if ("refusal" in step) {
+        equal(step.refusal.code, "none_kept");
+        // A till's queue judges the payment again.
+        this.take(this.tasks.get(task) as Received);
+      }
       if ("refusal" in step || ("follow" in step && ledger.get(step.follow).state === "confirmed"))
         this.tasks.delete(task);
     }
@@ -180,7 +183,7 @@ class Process extends Device {
       payer.handleSettlement(now, release(network, released, world.voids));
     payer.handleListEnd(payer.doubts);
     payer.handleBank({ ...ALLOWANCE, limit: ALLOWANCE.limit + total(released) }, total(released), [
-      ...this.tasks,
+      ...this.tasks.keys(),
     ]);
   }
 }
@@ -232,7 +235,9 @@ test("no run of devices and tills pays a bill twice, loses money or returns a sa
     const references = world.transfers.map(
       ({ payment: { terms } }) => payBackOf(terms)?.original ?? Buffer.from(terms.reference).toString(),
     );
-    const sale = last.order.sale(PRICE)?.id;
+    const sale = last.order.payments.find(
+      (it) => last.order.ruling(it, "right", "whole").disposition === "paid",
+    )?.id;
     deepEqual(
       references.sort(),
       [...names, ...TAKINGS.map(({ id }) => id).filter((id) => id !== sale)].sort(),

@@ -7,6 +7,12 @@ import { element, explaining, onClick, show, showError } from "./view.js";
 const PRICE = 1250n;
 const PART = 250n;
 const EXPIRES_IN_MS = 120_000;
+const LOOK_AGAIN_MS = 1000;
+const UNPAID = {
+  expired: "Expired. It can no longer be paid.",
+  given_up: "Given up. Any payment for it goes back.",
+  unknown: "It can no longer be paid. The archives cannot say whether it was, so ask for the receipt.",
+};
 
 async function run(wallet: Wallet): Promise<void> {
   const till = await Till.open({
@@ -46,7 +52,7 @@ async function run(wallet: Wallet): Promise<void> {
 
     /** The till asks the archives what has gone back, so a refund shows after a reload, and whichever device made it. */
     function showOutcome(outcome: Outcome) {
-      if (outcome.state === "expired") return say("", "bad", "Expired. It can no longer be paid.");
+      if (outcome.state !== "paid") return say("", "bad", UNPAID[outcome.state]);
       const { returned } = outcome;
       if (returned === null)
         return say("paid", "wait", "The money came. No archive can say whether it was refunded.");
@@ -56,17 +62,26 @@ async function run(wallet: Wallet): Promise<void> {
 
     const outcome = await explaining(till.outcome(reference), explain);
     showOutcome(outcome);
-    if (outcome.state === "expired" || !isShown()) return;
+    if (outcome.state !== "paid" || !isShown()) return;
 
+    let shown: string | undefined = JSON.stringify(outcome);
     // Each button has a number of its own, so pressing it twice refunds once.
     const refund = (number: number, amount?: bigint) => async () => {
       await explaining(wallet.refund(outcome.id, { number, amount }), () =>
         say("paid", "wait", waitOf(wallet)),
       );
-      showOutcome(await till.outcome(reference));
+      shown = undefined;
     };
     onClick("refund-part", refund(1, PART));
     onClick("refund-rest", refund(2));
+
+    // Another device may refund it too. Only news is shown, so that an error or a refund's wait stays on the screen.
+    while (isShown()) {
+      await new Promise((resolve) => setTimeout(resolve, LOOK_AGAIN_MS));
+      const latest = await till.outcome(reference);
+      if (JSON.stringify(latest) !== shown) showOutcome(latest);
+      shown = JSON.stringify(latest);
+    }
   }
 
   element("price").textContent = network.format(PRICE);

@@ -21,16 +21,28 @@ export interface Search {
   onFound: (paid: Paid) => unknown;
 }
 
-type Page = { payments: { payment: string }[]; next: string | null; caught_up_to: number };
+type Page = {
+  payments: { payment: string }[];
+  next: string | null;
+  caught_up_to: number;
+  horizon?: number | null;
+};
 
-/** Reads one archive's answer to its end, and returns the time up to which that is complete. An archive that is slow is given ever longer. */
+/** An archive's list is complete up to `caughtUpTo`, but may lack what was confirmed by its `horizon`. */
+export interface Extent {
+  caughtUpTo: number;
+  horizon: number;
+}
+
+/** Reads one archive's answer to its end, and returns how complete that is. An archive that is slow is given ever longer. */
 export async function search(
   network: Network,
   archive: string,
   { query, isWanted, onFound }: Search,
   signal: AbortSignal,
-): Promise<number> {
-  let [withinMs, caughtUpTo] = [ANSWER_WITHIN_MS, Infinity];
+): Promise<Extent> {
+  const extent = { caughtUpTo: Infinity, horizon: -Infinity };
+  let withinMs = ANSWER_WITHIN_MS;
   const get = <T>(path: string): Promise<T> =>
     callWhenFree<T>(archive, path, signal, withinMs).catch((error) => {
       if (!(error instanceof TallylineError && error.code === "unreachable" && error.members.isLate))
@@ -39,7 +51,7 @@ export async function search(
       return get(path);
     });
   for (let cursor = ""; ; await pause(BETWEEN_PAGES_MS, signal)) {
-    const { payments, next, caught_up_to } = await get<Page>(
+    const { payments, next, caught_up_to, horizon } = await get<Page>(
       `/v1/payments?${new URLSearchParams({ ...query, cursor, limit: String(PAGE) })}`,
     );
     ensure(payments.length <= PAGE, "malformed", `${archive} lists too much`);
@@ -54,8 +66,9 @@ export async function search(
       ensure(fate.verdict === "confirmed", "malformed", `${archive} has no receipt for what it lists`);
       await onFound(fate);
     }
-    caughtUpTo = Math.min(caughtUpTo, caught_up_to);
-    if (next === null) return caughtUpTo;
+    extent.caughtUpTo = Math.min(extent.caughtUpTo, caught_up_to);
+    extent.horizon = Math.max(extent.horizon, horizon ?? -Infinity);
+    if (next === null) return extent;
     cursor = cursorFrom(next);
   }
 }
@@ -66,6 +79,20 @@ export type PayBacks = Map<Hex, Terms>;
 export const returnedBy = (payBacks: PayBacks): bigint =>
   [...payBacks.values()].reduce((sum, { amount }) => sum + amount, 0n);
 
+/** The search that adds a payment's other pay-backs to `found`. */
+export function payBacksSearch(original: { id: Hex; terms: Terms }, found: PayBacks): Search {
+  const { payer, payee } = original.terms;
+  return {
+    query: { pays_back: original.id },
+    isWanted: (id, terms) =>
+      !found.has(id) &&
+      terms.payer === payee &&
+      terms.payee === payer &&
+      payBackOf(terms)?.original === original.id,
+    onFound: ({ id, payment }) => found.set(id, payment.terms),
+  };
+}
+
 /** Adds to `found` the pay-backs of a payment that the archives have. Returns how many of them answered in time. */
 export async function fetchPayBacks(
   network: Network,
@@ -75,16 +102,7 @@ export async function fetchPayBacks(
   patienceMs: number,
   signal?: AbortSignal,
 ): Promise<number> {
-  const { payer, payee } = original.terms;
-  const wanted: Search = {
-    query: { pays_back: original.id },
-    isWanted: (id, terms) =>
-      !found.has(id) &&
-      terms.payer === payee &&
-      terms.payee === payer &&
-      payBackOf(terms)?.original === original.id,
-    onFound: ({ id, payment }) => found.set(id, payment.terms),
-  };
+  const wanted = payBacksSearch(original, found);
   const scope = new Scope(signal).endAfter(patienceMs);
   const heard = await hearMost(archives, scope.signal, (archive, signal) =>
     search(network, archive, wanted, signal),

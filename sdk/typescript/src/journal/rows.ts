@@ -14,13 +14,20 @@ export interface JournalIndex {
 
 /** Text by key. With no index, all of it stays in memory. */
 export class Rows {
+  /** Set once the index could not be read. Whoever was changing the rows then may have stopped halfway. */
+  failure: unknown;
   #recent = new Map<string, string>();
   #filing = new Map<string, string>();
 
   constructor(private readonly index?: JournalIndex) {}
 
   get(key: string): string | undefined {
-    return this.#recent.get(key) ?? this.#filing.get(key) ?? this.index?.get(key);
+    try {
+      return this.#recent.get(key) ?? this.#filing.get(key) ?? this.index?.get(key);
+    } catch (error) {
+      this.failure ??= error;
+      throw error;
+    }
   }
 
   has(key: string): boolean {
@@ -33,6 +40,7 @@ export class Rows {
 
   /** Moves the rows that have been set so far to the index, once `saved` resolves. After a failure they stay in memory. */
   async file(lines: number, note: string, saved: Promise<void>): Promise<void> {
+    if (this.failure) throw this.failure;
     if (this.#filing.size === 0) this.#filing = this.#recent;
     else for (const [key, value] of this.#recent) this.#filing.set(key, value);
     this.#recent = new Map();

@@ -98,6 +98,16 @@ export function parseOldStem(reference: Uint8Array): string | undefined {
   return new TextDecoder("utf-8", { ignoreBOM: true }).decode(reference).match(/^(.+)\.[a-z2-7]{13}$/s)?.[1];
 }
 
+/** Whether its shop may give the request up. The last three digits of its expiry say so. */
+export function isRevocable({ expiresAt }: RequestName): boolean {
+  return expiresAt % 1000n === 999n;
+}
+
+/** The reference of one of the two cancels by which a shop gives up a request. */
+export function giveUpMark(step: "notice" | "decision", reference: string): Hex {
+  return `${step === "notice" ? "fc00" : "fc01"}${bytesToHex(sha256(utf8ToBytes(reference)))}`;
+}
+
 /** When the request's lifetime begins. */
 export function opensAt({ expiresAt, lifetimeS }: RequestName): bigint {
   return greatest(0n, expiresAt - BigInt(lifetimeS) * 1_000_000n);
@@ -112,7 +122,11 @@ export function fitOf(secret: Hex, payee: Account, terms: Terms): Fit {
   const expected = utf8ToBytes(makeRequest(secret, payee, terms.amount, name).reference);
   const unpriced = (reference: Uint8Array) => reference.subarray(PRICED_CHARACTERS - NONCE_CHARACTERS);
   if (!equalBytes(unpriced(expected), unpriced(terms.reference))) return "unrelated";
-  if (!equalBytes(expected, terms.reference)) return "wrong_amount";
+  return equalBytes(expected, terms.reference) ? fitOfDates(name, terms) : "wrong_amount";
+}
+
+/** How a payment stands to a request whose very reference and amount it has. */
+export function fitOfDates(name: RequestName, terms: Terms): Fit {
   const isInTime =
     opensAt(name) <= terms.issuedAt && greatest(terms.issuedAt, terms.deadline) <= name.expiresAt;
   return isInTime ? "right" : "wrong_dates";

@@ -3,8 +3,9 @@
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import { call, fromBase64 } from "../client/http.js";
-import { search } from "../client/search.js";
+import { type Search, search } from "../client/search.js";
 import { backoffMs, pause, Scope } from "../client/time.js";
+import type { Account } from "../protocol/account.js";
 import { decode, type Hex } from "../protocol/codec.js";
 import { SignedExpiry, verifyExpiry } from "../protocol/expiry.js";
 import type { Network } from "../protocol/network.js";
@@ -15,7 +16,7 @@ import { type PaymentRequest, parseReference } from "../protocol/request.js";
 /** How long an archive is asked to wait for a request to end. */
 const LONG_POLL_MS = 1000;
 
-/** Why a request whose time is up is still open. The `message` says what its owner can do. */
+/** Why a request that may have ended is still open. The `message` says what its owner can do. */
 export interface Holdup {
   for: keyof typeof HOLDUPS;
   message: string;
@@ -30,6 +31,33 @@ const HOLDUPS = {
   archives:
     "fewer than a majority of the archives have signed that it expired; see that they are up and have caught up",
 };
+
+/** The holdup of a request that the till cannot judge until more archives have listed what it has asked for. */
+export const UNLISTED: Holdup = {
+  for: "archives",
+  message:
+    "too few archives have shown whether it was paid or given up; see that most of them are up and have caught up",
+};
+
+/** The search for the payments of a request's order, which may be under a request that this till has lost. */
+export function orderQuery({ payee, amount, reference }: PaymentRequest): Search["query"] {
+  const stem = parseReference(utf8ToBytes(reference))?.stem;
+  return {
+    [stem ? "label" : "reference"]: hex.encode(utf8ToBytes(stem ?? reference)),
+    payee,
+    amount: String(amount),
+  };
+}
+
+/** The search for a shop's own cancels with this reference. */
+export function markSearch(shop: Account, reference: Hex, onFound: Search["onFound"]): Search {
+  return {
+    query: { reference, cancels_of: shop },
+    isWanted: (_, terms) =>
+      terms.payer === shop && terms.payee === shop && hex.encode(terms.reference) === reference,
+    onFound,
+  };
+}
 
 export interface Inquirer {
   network: Network;
@@ -61,6 +89,13 @@ export class Inquiry {
     return awaited.length > 0 ? { for: reason, message: HOLDUPS[reason] } : undefined;
   }
 
+  /** Whether every archive has answered, and too few have signed because the rest have lost that part of history. */
+  get isLost(): boolean {
+    const [all, signed] = [this.till.network.archives.length, this.#signers.size];
+    const holed = [...this.#awaited.values()].filter((it) => it === "history").length;
+    return holed > 0 && 2 * signed <= all && signed + holed >= all;
+  }
+
   /** Asks until the request is proved to have expired, or the signal aborts. Says which. */
   async proveExpiry(signal: AbortSignal, onHoldup: () => void): Promise<boolean> {
     const scope = new Scope(signal);
@@ -88,7 +123,7 @@ export class Inquiry {
   async #ask(archive: string, signal: AbortSignal): Promise<string | undefined> {
     const [{ network }, { payee }, amount] = [this.till, this.request, String(this.request.amount)];
     const reference = utf8ToBytes(this.request.reference);
-    if (!parseReference(reference)) return this.#askAboutOld(archive, hex.encode(reference), signal);
+    if (!parseReference(reference)) return this.#askAboutOld(archive, signal);
     const query = new URLSearchParams({
       payee,
       amount,
@@ -96,27 +131,25 @@ export class Inquiry {
       wait_ms: String(LONG_POLL_MS),
     });
     const answer = await call<Answer>(archive, `/v1/expiry?${query}`, { signal });
-    if (answer.state === "open") return String(answer.waits_for);
+    if (answer.state === "open" && answer.waits_for !== "history") return String(answer.waits_for);
     const signer =
       answer.state === "expired"
         ? network.archives[
             verifyExpiry(network, this.request, decode(SignedExpiry, fromBase64(answer.statement)))
           ]
         : undefined;
-    // The order may have been paid under a request that this till has lost.
-    const label = hex.encode(utf8ToBytes(parseReference(reference)?.stem ?? ""));
-    await search(network, archive, { ...this.till, query: { label, payee, amount } }, signal);
-    if (signer === undefined) return "archives";
+    await search(network, archive, { ...this.till, query: orderQuery(this.request) }, signal);
+    if (signer === undefined) return answer.state === "open" ? "history" : "archives";
     this.#signers.add(signer.link_key);
     return undefined;
   }
 
   /** No archive signs for a request of format 1. Its word will do, since the till shows whatever is confirmed after all as unrequested. */
-  async #askAboutOld(archive: string, reference: Hex, signal: AbortSignal): Promise<string | undefined> {
-    const { payee, amount, expiresAt } = this.request;
-    const query = { reference, payee, amount: String(amount) };
-    const caughtUpTo = await search(this.till.network, archive, { ...this.till, query }, signal);
-    if (!(caughtUpTo > expiresAt)) return "archives";
+  async #askAboutOld(archive: string, signal: AbortSignal): Promise<string | undefined> {
+    const query = orderQuery(this.request);
+    const { caughtUpTo, horizon } = await search(this.till.network, archive, { ...this.till, query }, signal);
+    if (!(caughtUpTo > this.request.expiresAt)) return "archives";
+    if (horizon >= 0) return "history";
     this.#signers.add(archive);
     return undefined;
   }

@@ -1,22 +1,31 @@
-// Whether an order is paid, and what each payment that names it is. No I/O and no clock.
-//
-// Whether a payment is right depends only on its terms and the shop's secret, so no till's disk or clock changes that. What a till
-// remembers only chooses which of several right payments it calls the sale. Two tills may choose differently. That loses nothing,
-// since a wallet returns a right payment only while another has not gone back.
+// What a till remembers of one label, from which a sale is judged. No I/O and no clock.
 
+import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { base64 } from "@scure/base";
 import { type PayBacks, returnedBy } from "../client/search.js";
 import { decode, encode, type Hex } from "../protocol/codec.js";
 import { AUTOMATIC, payBackOf } from "../protocol/payback.js";
 import { Terms } from "../protocol/payment.js";
 import { referenceText } from "../protocol/reference.js";
-import { type Fit, type PaymentRequest, parseOldStem, parseReference } from "../protocol/request.js";
-
-/**
- * What a payment is to a till. The last three are paid back. One that names no request is `doubtful` until the bank has ruled out
- * that it went back for coming before the account was opened. One is `late` if its payer let it outlive its request.
- */
-export type Disposition = "unrequested" | "doubtful" | "paid" | "late" | "duplicate" | "wrong_amount";
+import {
+  type Fit,
+  isRevocable,
+  type PaymentRequest,
+  parseOldStem,
+  parseReference,
+  type RequestName,
+} from "../protocol/request.js";
+import {
+  claims,
+  type GivingUp,
+  judge,
+  type Lifetime,
+  type Ruling,
+  type Sale,
+  type SalePayment,
+  type Sight,
+  type Verdict,
+} from "./sale.js";
 
 /** A payment whose receipt the till has saved. */
 export interface Received {
@@ -30,8 +39,8 @@ export class OrderRecord {
   readonly requests: PaymentRequest[] = [];
   /** The references of those that are proved to have expired. */
   readonly expired = new Set<string>();
-  /** The right payments, in the order in which they came. */
-  readonly payments: Received[] = [];
+  /** The right payments, in the order of their numbers as takings. */
+  readonly payments: (Received & { number: number })[] = [];
   /** Set if its one request is of format 1. Before the upgrade it may have expired, or been paid by the payment whose id starts with `sale`. */
   old: { sale?: Hex; hadExpired?: boolean } | undefined;
   /** The reference that the order would have had in format 1, until a sale under it is found. */
@@ -41,14 +50,15 @@ export class OrderRecord {
   constructor(
     private readonly payBacksOf: (id: Hex) => PayBacks,
     row?: string,
+    private readonly savedGivingUp?: (reference: string) => GivingUp | undefined,
   ) {
     if (row === undefined) return;
     const { requests, expired, payments, old, former } = JSON.parse(row);
     for (const it of requests)
       this.requests.push({ ...it, amount: BigInt(it.amount), expiresAt: BigInt(it.expiresAt) });
     for (const reference of expired) this.expired.add(reference);
-    for (const [id, terms] of payments)
-      this.payments.push({ id, terms: decode(Terms, base64.decode(terms)) });
+    for (const [id, terms, number] of payments)
+      this.payments.push({ id, number, terms: decode(Terms, base64.decode(terms)) });
     this.old = old;
     this.former = former;
   }
@@ -61,7 +71,11 @@ export class OrderRecord {
         expiresAt: String(it.expiresAt),
       })),
       expired: [...this.expired],
-      payments: this.payments.map(({ id, terms }) => [id, base64.encode(encode(Terms, terms))]),
+      payments: this.payments.map(({ id, terms, number }) => [
+        id,
+        base64.encode(encode(Terms, terms)),
+        number,
+      ]),
       old: this.old,
       former: this.former,
     });
@@ -72,11 +86,58 @@ export class OrderRecord {
     return this.payments.filter(({ terms }) => terms.amount === amount);
   }
 
-  /** The payment that the shop keeps. If it has kept none, this is one that it refunded and did not turn down. */
-  sale(amount: bigint): Received | undefined {
-    const right = this.paymentsOf(amount).filter((it) => !this.old || this.#canPayOld(it));
-    const isKept = ({ id }: Received) => returnedBy(this.payBacksOf(id)) < amount;
-    return right.find(isKept) ?? right.find(({ id }) => !this.#wasTurnedDown(id)) ?? right[0];
+  /** Adds a right payment, unless it is there. */
+  add({ id, terms }: Received, number: number): void {
+    if (this.payments.some((it) => it.id === id)) return;
+    this.payments.push({ id, terms, number });
+    this.payments.sort((a, b) => a.number - b.number);
+  }
+
+  /** The judgement of a request's sale. By default it is by what the till holds. */
+  verdict(
+    { reference, amount, expiresAt }: PaymentRequest,
+    lifetime: Lifetime = "unseen",
+    sight: Sight = "disk",
+  ): Verdict {
+    const sale = this.#sale(amount, sight, reference);
+    const asked = {
+      expiresAt,
+      givingUp: this.givingUpOf(reference),
+      lifetime: this.expired.has(reference) ? "unpaid" : lifetime,
+    };
+    // Format 1 saved only the start of its sale's id, so nothing pays the request until that very payment is found.
+    const lacksItsSale = sale.fixed && !sale.payments.some(({ id }) => id === sale.fixed);
+    return judge(lacksItsSale ? { amount, asked, payments: [], sight } : { ...sale, asked });
+  }
+
+  /** What a payment is that names this order. */
+  ruling(received: Received, fit: Fit, sight: Sight): Ruling {
+    const sale = this.#sale(received.terms.amount, sight);
+    if (!sale.payments.some(({ id }) => id === received.id))
+      sale.payments.push(this.#describe(received, fit));
+    return judge(sale).rulings[sale.payments.findIndex(({ id }) => id === received.id)] as Ruling;
+  }
+
+  givingUpOf(reference: string): GivingUp {
+    const name = parseReference(utf8ToBytes(reference));
+    return name && isRevocable(name) ? (this.savedGivingUp?.(reference) ?? "possible") : "ruled_out";
+  }
+
+  /** The requests, opened here or paid, that may have been given up. */
+  get inDoubt(): (RequestName & { reference: string })[] {
+    const paid = this.payments.map(({ terms }) => referenceText(terms.reference));
+    return [...new Set([...paid, ...this.requests.map((it) => it.reference)])].flatMap((reference = "") => {
+      const name = parseReference(utf8ToBytes(reference));
+      return name && this.givingUpOf(reference) === "possible" ? [{ ...name, reference }] : [];
+    });
+  }
+
+  /** A payment that keeps any till which finds it from giving this request up. */
+  sureClaimant(reference: string, expiresAt: bigint): Hex | undefined {
+    const own = this.payments.find(({ terms }) => referenceText(terms.reference) === reference);
+    const request = this.requests.find((it) => it.reference === reference);
+    const others = request ? this.#sale(request.amount, "disk").payments : [];
+    return (own ?? others.find((it) => it.givingUp === "ruled_out" && claims(it, { expiresAt })))?.id;
   }
 
   /**
@@ -93,18 +154,36 @@ export class OrderRecord {
     return isInTime && this.expired.size === 0 ? "right" : "unrelated";
   }
 
-  disposition({ id, terms }: Received, fit: Fit): Disposition {
-    if (fit === "wrong_dates") return "late";
-    if (fit === "right")
-      return this.sale(terms.amount)?.id === id && !this.#wasTurnedDown(id) ? "paid" : "duplicate";
-    // If this till has lost a request of format 1, the pay-back shows that a till once held it. A bank also pays back what names none.
-    const namesOne = parseReference(terms.reference) || parseOldStem(terms.reference) !== undefined;
-    return fit === "wrong_amount" || (namesOne && this.#wasTurnedDown(id)) ? "wrong_amount" : "unrequested";
+  #sale(amount: bigint, sight: Sight, asked?: string): Sale {
+    const payments = this.paymentsOf(amount).map((it) =>
+      this.#describe(
+        it,
+        this.old && !parseReference(it.terms.reference) ? this.fitToOld(it) : "right",
+        asked,
+      ),
+    );
+    const start = this.old?.sale;
+    return {
+      amount,
+      payments,
+      sight,
+      fixed: start && (payments.find(({ id }) => id.startsWith(start))?.id ?? start),
+    };
   }
 
-  #canPayOld(received: Received): boolean {
-    const isRight = parseReference(received.terms.reference) || this.fitToOld(received) === "right";
-    return Boolean(isRight) && received.id.startsWith(this.old?.sale ?? "");
+  #describe({ id, terms }: Received, fit: Fit, asked?: string): SalePayment {
+    const reference = referenceText(terms.reference) ?? "";
+    // A bank too pays back unasked, and what names no request was turned down by no till.
+    const namesOne = (parseReference(terms.reference) ?? parseOldStem(terms.reference)) !== undefined;
+    return {
+      id,
+      issuedAt: terms.issuedAt,
+      fit,
+      namesAsked: reference === asked,
+      givingUp: this.givingUpOf(reference),
+      returned: returnedBy(this.payBacksOf(id)),
+      wasTurnedDown: (namesOne || fit !== "unrelated") && this.#wasTurnedDown(id),
+    };
   }
 
   #wasTurnedDown(id: Hex): boolean {

@@ -8,14 +8,16 @@ import { PATIENCE_MS } from "../client/archives.js";
 import type { PayBacks } from "../client/search.js";
 import { backoffMs, pause, Scope } from "../client/time.js";
 import { ensure, TallylineError } from "../error.js";
-import type { Rows } from "../journal/rows.js";
+import { RowList, type Rows } from "../journal/rows.js";
 import type { Account } from "../protocol/account.js";
 import { decode, encode, type Hex } from "../protocol/codec.js";
 import { pastedLabel } from "../protocol/pasted.js";
-import { MAX_ISSUED_AHEAD, Terms } from "../protocol/payment.js";
+import { isTransfer, MAX_ISSUED_AHEAD, Terms } from "../protocol/payment.js";
+import { referenceText } from "../protocol/reference.js";
 import {
   type Fit,
   fitOf,
+  fitOfDates,
   makeRequest,
   oldReferenceOf,
   oldStemOf,
@@ -27,9 +29,10 @@ import {
   requestUri,
   stemOf,
 } from "../protocol/request.js";
-import { type Holdup, type Inquirer, Inquiry } from "./findings.js";
+import { type Holdup, type Inquirer, Inquiry, UNLISTED } from "./findings.js";
 import { findFormerSales } from "./former.js";
-import { type Disposition, OrderRecord, type Received } from "./order.js";
+import { OrderRecord, type Received } from "./order.js";
+import type { GivingUp, Ruling, Sight } from "./sale.js";
 
 export interface Order {
   /** In minor units. */
@@ -51,7 +54,11 @@ export interface Order {
 export type RequestEntry =
   | { request: string; amount: string; former?: string; old?: { expiresAt: string } & OrderRecord["old"] }
   | { expired: string }
+  | { revocable: string; givingUp: GivingUp }
   | { soldBefore: string; sale: Hex; terms: string };
+
+/** How many of its latest requests a run remembers as its own. */
+const MAX_OWN = 1024;
 
 /** Keeps the orders of format 1 apart. No label has this character. */
 const OLD = "\ufffd";
@@ -61,6 +68,7 @@ const stemIn = (reference: Uint8Array) =>
 
 export interface Surroundings extends Omit<Inquirer, "isWanted"> {
   account: Account;
+  /** What new requests are made with. */
   secret: Hex | undefined;
   /** It has each order by its label's stem. */
   rows: Rows;
@@ -74,10 +82,35 @@ export interface Surroundings extends Omit<Inquirer, "isWanted"> {
 export class Requests {
   /** By the request's reference. */
   readonly #inquiries = new Map<string, { inquiry: Inquiry; scope: Scope }>();
+  /** Every secret that the till has had, by which it recognises the requests of the account's earlier keys too. */
+  readonly secrets = new Set<Hex>();
+  /** The payments that look like a request's, and that no secret had made when they came. */
+  readonly #strays: RowList<{ id: Hex; terms: string; number: number }>;
+  readonly #ofThisRun = new Set<string | undefined>();
 
-  constructor(private readonly till: Surroundings) {}
+  constructor(private readonly till: Surroundings) {
+    this.#strays = new RowList(till.rows, "strays");
+  }
+
+  /** Returns the number of the first taking that only this secret recognises, or Infinity. */
+  addSecret(secret: Hex): number {
+    this.secrets.add(secret);
+    let first = Infinity;
+    for (let at = 0; at < this.#strays.length; at++) {
+      const { id, number, ...stray } = this.#strays.at(at);
+      const terms = decode(Terms, base64.decode(stray.terms));
+      if (fitOf(secret, this.till.account, terms) === "unrelated") continue;
+      this.handlePayment({ id, terms }, number);
+      first = Math.min(first, number);
+    }
+    return first;
+  }
 
   apply(entry: RequestEntry): void {
+    if ("revocable" in entry) {
+      this.till.rows.set(`giving up ${entry.revocable}`, entry.givingUp);
+      return;
+    }
     const reference =
       "request" in entry ? entry.request : "expired" in entry ? entry.expired : entry.soldBefore;
     const expiresAt = parseReference(utf8ToBytes(reference))?.expiresAt ?? 0n;
@@ -85,10 +118,7 @@ export class Requests {
       if ("expired" in entry) return void order.expired.add(reference);
       if ("soldBefore" in entry) {
         order.former = undefined;
-        return void order.payments.unshift({
-          id: entry.sale,
-          terms: decode(Terms, base64.decode(entry.terms)),
-        });
+        return order.add({ id: entry.sale, terms: decode(Terms, base64.decode(entry.terms)) }, -1);
       }
       order.former ??= entry.former;
       const request = { payee: this.till.account, amount: BigInt(entry.amount), reference };
@@ -139,28 +169,51 @@ export class Requests {
       network,
       requestUri(network, makeRequest(secret, account, amount, name)),
     );
-    if (this.find(reference)?.reference !== reference) {
-      const former = order.old
-        ? latest?.reference
-        : latest
-          ? undefined
-          : oldReferenceOf(secret, amount, label);
-      this.#record({ request: reference, amount: String(amount), former });
-      const scope = new Scope(this.till.signal).endAfter(PATIENCE_MS);
-      void this.#recall(this.get(reference), scope.signal).finally(scope.end);
-    }
+    // An earlier key gave the same request another nonce.
+    const start = reference.slice(0, reference.lastIndexOf(".") + 1);
+    const same = this.#order(name.stem).requests.find((it) => it.reference.startsWith(start));
+    if (same) return same;
+    const former = order.old
+      ? latest?.reference
+      : latest
+        ? undefined
+        : oldReferenceOf([...this.secrets][0] ?? secret, amount, label);
+    this.#record({ request: reference, amount: String(amount), former });
+    if (expiresAt === undefined) this.#ofThisRun.add(reference);
+    if (this.#ofThisRun.size > MAX_OWN) this.#ofThisRun.delete(this.#ofThisRun.values().next().value);
+    const scope = new Scope(this.till.signal).endAfter(PATIENCE_MS);
+    this.#inBackground(this.#recall(this.get(reference), scope.signal).finally(scope.end));
     return this.get(reference);
   }
 
-  /** The till has saved a payment's receipt. */
-  handlePayment(received: Received): void {
-    if (this.#fitOf(received) !== "right") return;
-    const order = this.#change(this.#keyOf(received.terms), ({ payments }) => void payments.push(received));
-    for (const request of order.requests) if (order.sale(request.amount)) this.#endInquiry(request);
+  /** Whether this run chose the request's expiry, so that nobody could have paid it before the till started. */
+  isOfThisRun(reference: string | undefined): boolean {
+    return this.#ofThisRun.has(reference);
   }
 
-  dispositionOf(received: Received): Disposition {
-    return this.orderPaidBy(received.terms).disposition(received, this.#fitOf(received));
+  /** The till has saved a payment's receipt, as the taking with this number. */
+  handlePayment({ id, terms }: Received, number: number): void {
+    const fit = this.#fitOf({ id, terms });
+    if (fit === "unrelated" && parseReference(terms.reference))
+      this.#strays.push({ id, terms: base64.encode(encode(Terms, terms)), number });
+    if (fit !== "right") return;
+    const order = this.#change(this.#keyOf(terms), (order) => order.add({ id, terms }, number));
+    for (const request of order.requests)
+      if (this.#inquiries.has(request.reference) && order.verdict(request).isClaimed)
+        this.endInquiry(request);
+  }
+
+  /** The archives have shown the shop's decision, or that there can be none. */
+  handleGivingUp(reference: string, givingUp: GivingUp): void {
+    if (
+      !this.till.signal.aborted &&
+      this.orderOf(utf8ToBytes(reference)).givingUpOf(reference) === "possible"
+    )
+      this.#record({ revocable: reference, givingUp });
+  }
+
+  rulingOn(received: Received, sight: Sight): Ruling {
+    return this.orderPaidBy(received.terms).ruling(received, this.#fitOf(received), sight);
   }
 
   /** The order that a payment is judged by. */
@@ -173,13 +226,19 @@ export class Requests {
     return this.#order(stemIn(reference));
   }
 
+  /** What takes the right payments that a request's order lacks, as a search lists them. */
+  seeking({ reference }: PaymentRequest): Inquirer {
+    const isWanted = (id: Hex, terms: Terms) =>
+      this.#fitOf({ id, terms }) === "right" &&
+      !this.orderOf(utf8ToBytes(reference)).payments.some((it) => it.id === id);
+    return { ...this.till, isWanted };
+  }
+
   /** Starts asking the archives about a request whose time is up, unless that has begun. */
   inquire(request: PaymentRequest): void {
     if (this.#inquiries.has(request.reference)) return;
     const order = () => this.orderOf(utf8ToBytes(request.reference));
-    const isWanted = (id: Hex, terms: Terms) =>
-      this.#fitOf({ id, terms }) === "right" && !order().payments.some((it) => it.id === id);
-    const [inquiry, scope] = [new Inquiry({ ...this.till, isWanted }, request), new Scope(this.till.signal)];
+    const [inquiry, scope] = [new Inquiry(this.seeking(request), request), new Scope(this.till.signal)];
     this.#inquiries.set(request.reference, { inquiry, scope });
     let told: Holdup | undefined;
     const tell = () => {
@@ -194,17 +253,34 @@ export class Requests {
         ),
       );
     };
-    void inquiry.proveExpiry(scope.signal, tell).then(async (isProved) => {
+    const proving = inquiry.proveExpiry(scope.signal, tell).then(async (isProved) => {
       for (let asked = 0; isProved && !scope.signal.aborted && !(await this.#recall(request, scope.signal)); )
         await pause(backoffMs(asked++), scope.signal);
       if (!isProved || scope.signal.aborted || order().old?.sale) return;
-      this.#endInquiry(request);
-      this.#record({ expired: request.reference });
+      this.endInquiry(request);
+      if (!order().verdict(request).isClaimed) this.#record({ expired: request.reference });
     });
+    this.#inBackground(proving);
   }
 
-  holdup(request: PaymentRequest): Holdup | undefined {
-    return this.#inquiries.get(request.reference)?.inquiry.holdup;
+  holdup(request: PaymentRequest, isCutOff: boolean): Holdup | undefined {
+    const order = this.orderOf(utf8ToBytes(request.reference));
+    const { state, isClaimed } = order.verdict(request);
+    if (state !== "open") return undefined;
+    const inquiry = this.#inquiries.get(request.reference)?.inquiry;
+    const isInDoubt =
+      order.givingUpOf(request.reference) === "possible" && BigInt(Date.now()) * 1000n >= request.expiresAt;
+    return inquiry?.holdup ?? (isClaimed || isInDoubt || isCutOff ? UNLISTED : undefined);
+  }
+
+  /** Whether most archives have lost the history that would show how a request ended. */
+  isLost(request: PaymentRequest): boolean {
+    return this.#inquiries.get(request.reference)?.inquiry.isLost ?? false;
+  }
+
+  endInquiry(request: PaymentRequest): void {
+    this.#inquiries.get(request.reference)?.scope.end();
+    this.#inquiries.delete(request.reference);
   }
 
   /** Looks for a sale of the request's order under format 1, and says whether that question is settled. */
@@ -216,13 +292,17 @@ export class Requests {
     if (sale && !signal.aborted && formerNow()) {
       const terms = base64.encode(encode(Terms, sale.terms));
       this.#record({ soldBefore: request.reference, sale: sale.id, terms });
-      this.#endInquiry(request);
+      this.endInquiry(request);
     }
     return sales !== undefined;
   }
 
   #order(stem: string): OrderRecord {
-    return new OrderRecord(this.till.payBacksOf, this.till.rows.get(`order ${stem}`));
+    return new OrderRecord(
+      this.till.payBacksOf,
+      this.till.rows.get(`order ${stem}`),
+      (reference) => this.till.rows.get(`giving up ${reference}`) as GivingUp | undefined,
+    );
   }
 
   /** Another till may have asked anew for an order whose request of format 1 this one holds. A stem of 32 letters may be a hash. */
@@ -240,15 +320,20 @@ export class Requests {
     return order;
   }
 
-  #endInquiry(request: PaymentRequest): void {
-    this.#inquiries.get(request.reference)?.scope.end();
-    this.#inquiries.delete(request.reference);
+  #inBackground(work: Promise<unknown>): void {
+    work.catch((error) => this.till.onSetback?.("requests", error));
   }
 
   #fitOf({ id, terms }: Received): Fit {
-    const order = this.orderOf(terms.reference);
+    if (terms.payee !== this.till.account) return "unrelated";
+    const [order, name] = [this.orderOf(terms.reference), parseReference(terms.reference)];
     if (order.old) return order.fitToOld({ id, terms });
-    return this.till.secret ? fitOf(this.till.secret, this.till.account, terms) : "unrelated";
+    // A journal may hold a request and lack its secret, if the key was replaced before the SDK saved secrets.
+    const own = order.requests.find(({ reference }) => reference === referenceText(terms.reference));
+    if (own && name && isTransfer(terms))
+      return own.amount === terms.amount ? fitOfDates(name, terms) : "wrong_amount";
+    const fits = [...this.secrets].map((secret) => fitOf(secret, this.till.account, terms));
+    return fits.find((fit) => fit !== "unrelated") ?? "unrelated";
   }
 
   #ensureSecret(): Hex {

@@ -4,7 +4,6 @@
 // may also hand over a receipt. However a receipt came, the till sees it into every archive.
 
 import { sha256 } from "@noble/hashes/sha2.js";
-import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { base64, hex } from "@scure/base";
 import { type AmendmentEntry, learnKeysOnDemand, SavedAmendments } from "../client/amendments.js";
 import { forward, PATIENCE_MS, type SavedProof } from "../client/archives.js";
@@ -12,7 +11,7 @@ import { fetchCredit, fetchTotals } from "../client/bank.js";
 import { NO_WARRANT, type PassEntry, Passes } from "../client/passes.js";
 import { type Progress, WorkQueue } from "../client/queue.js";
 import { pause, Scope, until, type Waiting } from "../client/time.js";
-import { ensure } from "../error.js";
+import { ensure, TallylineError } from "../error.js";
 import { fromOldTill } from "../journal/format1.js";
 import { type Journal, JournalWriter } from "../journal/journal.js";
 import { RowList } from "../journal/rows.js";
@@ -25,9 +24,10 @@ import { checkProof, type Paid } from "../protocol/proof.js";
 import { type PaymentRequest, requestUri } from "../protocol/request.js";
 import { requestSecrets, type Wallet } from "../wallet/wallet.js";
 import type { Holdup } from "./findings.js";
-import type { Disposition, Received } from "./order.js";
+import { Judge, type Outcome, Patience } from "./judging.js";
 import { type Order, type RequestEntry, Requests } from "./requests.js";
 import { Returns } from "./returns.js";
+import type { Disposition } from "./sale.js";
 import { Streams } from "./streams.js";
 
 export interface TillOptions {
@@ -42,7 +42,10 @@ export interface TillOptions {
   from?: string | number;
   /** The account's wallet, with which the till opens requests, and pays back what is late, duplicate or wrong. */
   wallet?: Wallet;
-  /** For a terminal that has no wallet: what `wallet.requestSecret()` gives. It opens requests and tells how they end, and can spend nothing. */
+  /**
+   * For a terminal that has no wallet: what `wallet.requestSecret()` gives. It opens requests and tells how they end, and can spend nothing.
+   * Beside a `wallet`, it is that of an earlier key. The journal keeps every secret that it has been opened with.
+   */
   requestSecret?: Hex;
   /** On a closed network, a terminal also needs what `wallet.warrant()` gives. */
   warrant?: Hex;
@@ -64,26 +67,30 @@ export interface Taking extends Paid {
    * crashes too, and an old copy of the journal is refused.
    */
   mark: string;
-  /** Deliver nothing for a `doubtful` one: reading it again asks the bank again. */
+  /** Deliver nothing for a `doubtful` one: reading it again judges it again. */
   disposition: Disposition;
-  /** How much of it has been paid back. It is null if the archives could not be asked. */
+  /** How much of it has been paid back. It is null if none is known to have been, and too few archives can say. */
   returned: bigint | null;
 }
-
-/** How a request ended. `paid` says that the money came, and `returned` how much of it has gone back, as a taking's does. */
-export type Outcome =
-  { state: "paid"; id: Hex; returned: bigint | null } | { state: "expired"; expiresAt: bigint };
 
 /** A receipt, its payment apart, and where each archive's stream had got to by then. */
 type ReceiptEntry = SavedProof & { id: Hex; payment: string; cursors: Record<string, string> };
 
-type Entry = ReceiptEntry | PassEntry | AmendmentEntry | Progress | RequestEntry | { paidBackUntil: number };
+type Entry =
+  | ReceiptEntry
+  | PassEntry
+  | AmendmentEntry
+  | Progress
+  | RequestEntry
+  | { paidBackUntil: number }
+  | { secret: Hex };
 
 /** A receipt. It stays in this line of the journal, and is verified again when it is needed. */
 type Saved = { id: Hex; mark: string; line: number };
 
 const PAY_BACKS = "pay-backs";
-const PAID_BACK: Disposition[] = ["late", "duplicate", "wrong_amount"];
+/** Names what the index's rows hold. An index that has other rows is made again. */
+const ROWS = "orders by every secret";
 /** How many verified receipts are kept in memory, since each is needed a few times soon after it comes. */
 const MAX_VERIFIED = 64;
 /** A timer does not notice that the clock has been set, or that the machine has slept. */
@@ -98,6 +105,7 @@ export class Till {
   readonly #streams: Streams;
   readonly #requests: Requests;
   readonly #returns: Returns;
+  readonly #judge: Judge;
   readonly #forwarding: WorkQueue<Saved>[];
   readonly #queues: WorkQueue<Saved>[];
   readonly #scope = new Scope();
@@ -123,7 +131,6 @@ export class Till {
       account,
       wallet,
       requestSecret,
-      onSetback,
       archives = network.archives.map(({ http }) => http),
       delivery = options.archives ? [] : network.delivery.map(({ http }) => http),
     } = options;
@@ -153,13 +160,26 @@ export class Till {
       : requestSecret === undefined
         ? undefined
         : parseId(requestSecret);
+    const onSetback = (server: string, error: unknown) => {
+      // No retry mends the index, so whoever waits must hear of it.
+      if (this.#writer.rows.failure) this.#announce();
+      options.onSetback?.(server, error);
+    };
     const take = (paid: Paid) => this.#take(paid, false);
-    this.#streams = new Streams({ ...options, archives, delivery, has: (id) => this.#has(id), take });
-    this.#returns = new Returns(network, archives, signal, wallet);
+    this.#streams = new Streams({
+      ...options,
+      archives,
+      delivery,
+      has: (id) => this.#has(id),
+      take,
+      onSetback,
+    });
+    this.#returns = new Returns(wallet);
     this.#requests = new Requests({
       ...options,
       archives,
       signal,
+      onSetback,
       secret: this.#secret,
       rows: this.#writer.rows,
       save: (entry) => {
@@ -168,6 +188,17 @@ export class Till {
       },
       payBacksOf: (id) => this.#returns.payBacksOf(id),
       onFound: async (paid) => void (await this.#take(paid, false)),
+    });
+    this.#judge = new Judge({
+      network,
+      account,
+      archives,
+      requests: this.#requests,
+      returns: this.#returns,
+      receiptOf: async (id) => {
+        const number = this.#writer.rows.get(`taken ${id}`);
+        return number === undefined ? undefined : this.#paid(this.#takings.at(Number(number)));
+      },
     });
     const queue = (name: string, work: (saved: Saved, signal: AbortSignal) => Promise<void>) =>
       new WorkQueue({
@@ -227,35 +258,37 @@ export class Till {
   /**
    * Waits until a request is no longer open. It is named by its order's reference or its own. It is `paid` once the till has the
    * receipt of a right payment for its order, and `expired` once a majority of the archives have signed that it can get none.
+   * It asks the archives each time what has gone back.
    */
   async outcome(reference: string, { signal }: Waiting = {}): Promise<Outcome> {
     const request = this.#requests.get(reference);
-    const { amount, expiresAt } = request;
-    for (;;) {
-      const order = this.#requests.orderOf(utf8ToBytes(request.reference));
-      const [changed, hasExpired] = [this.#changed, order.expired.has(request.reference)];
-      await this.#writer.saved();
-      this.#ensureOpen();
-      const returned = await until(this.#askReturns(order.paymentsOf(amount)), signal);
-      const id = order.sale(amount)?.id;
-      if (id) return printable({ state: "paid", id, returned: returned.get(id) ?? null });
-      if (hasExpired) return printable({ state: "expired", expiresAt });
-      const leftMs = Number(expiresAt / 1000n) - Date.now();
-      if (leftMs <= 0) this.#requests.inquire(request);
-      const scope = new Scope(this.#scope.signal);
-      const later = pause(leftMs > 0 ? Math.min(leftMs, LOOK_AT_CLOCK_MS) : LOOK_AT_CLOCK_MS, scope.signal);
-      await until(Promise.race([changed, later]), signal).finally(scope.end);
+    const [scope, patience] = [new Scope(this.#scope.signal), new Patience()];
+    try {
+      for (;;) {
+        const changed = this.#changed;
+        const outcome = await until(this.#judge.outcome(request, patience, scope.signal), signal);
+        await this.#writer.saved();
+        this.#ensureOpen();
+        if (outcome) return printable(outcome);
+        const leftMs = Number(request.expiresAt / 1000n) + 1 - Date.now();
+        const nap = new Scope(scope.signal);
+        const later = pause(leftMs >= 0 ? Math.min(leftMs, LOOK_AT_CLOCK_MS) : LOOK_AT_CLOCK_MS, nap.signal);
+        await until(Promise.race([changed, later]), signal).finally(nap.end);
+      }
+    } finally {
+      scope.end();
     }
   }
 
-  /** Why a request is still open, if `outcome` has found its time to be up. `onSetback` is told too. */
+  /** Why a request that may have ended is still open. Once `outcome` has found its time to be up, `onSetback` is told too. */
   holdup(reference: string): Holdup | undefined {
-    return this.#requests.holdup(this.#requests.get(reference));
+    return this.#requests.holdup(this.#requests.get(reference), this.isCutOff);
   }
 
   /**
    * The next payment from someone else: first those in the journal, then those it missed, then each as it comes. One that was made
-   * before the till started is called `paid` only once an archive has answered.
+   * before the till started is called `paid` only once an archive has answered. A second payment for an order is a `duplicate` once it
+   * has gone back, which is waited for.
    */
   async next({ signal }: Waiting = {}): Promise<Taking> {
     for (;;) {
@@ -264,7 +297,8 @@ export class Till {
         const saved = this.#takings.at(number);
         const paid = await this.#paid(saved);
         const scope = new Scope(this.#scope.signal);
-        const judged = await until(this.#judge(paid, scope.signal), signal).finally(scope.end);
+        const judged = await until(this.#describe(paid, scope.signal), signal).finally(scope.end);
+        await this.#writer.saved();
         if (number === this.#next) return { ...paid, ...judged, number: this.#next++, mark: saved.mark };
       } else {
         await this.#writer.saved();
@@ -305,23 +339,23 @@ export class Till {
   async #start(): Promise<void> {
     const { from = 0 } = this.#options;
     const visit = (entry: Entry) => {
-      if ("queue" in entry) {
-        this.#notes.set(entry.queue, entry);
-        for (const queue of this.#queues) queue.apply(entry);
-      } else if ("paidBackUntil" in entry) this.#paidBackUntil = entry.paidBackUntil;
+      if ("queue" in entry) this.#applyNote(entry);
+      else if ("paidBackUntil" in entry) this.#paidBackUntil = entry.paidBackUntil;
       else if ("pass" in entry) this.#passes.apply(entry);
       else if ("amendment" in entry) this.#amendments.apply(entry);
       else if ("proof" in entry) this.#apply(entry, decode(Payment, base64.decode(entry.payment)));
+      else if ("secret" in entry) this.#applySecret(entry.secret);
       else this.#requests.apply(entry);
     };
     const snapshot = () => ({
       notes: [...this.#notes.values(), ...this.#passes.entries, ...this.#amendments.entries],
       cursors: this.#cursors,
+      secrets: [...this.#requests.secrets],
       paidBackUntil: this.#paidBackUntil,
     });
-    // Which payments are right depends on the secret.
-    const saved = await this.#writer.resume(snapshot, this.#secret);
+    const saved = await this.#writer.resume(snapshot, ROWS);
     if (saved) [this.#cursors, this.#paidBackUntil] = [saved.cursors, saved.paidBackUntil];
+    for (const secret of saved?.secrets ?? []) this.#requests.secrets.add(secret);
     saved?.notes.forEach(visit);
     await this.#writer.scan(visit, (old) => fromOldTill(this.#options.network, old));
     Object.assign(this.#streams.cursors, this.#cursors);
@@ -329,10 +363,32 @@ export class Till {
     const advice = "it is new, or an old copy; read it from 0, and match the payments by id";
     const leadsThere = this.#next >= 0 && this.#next <= this.#durable && isAt(this.#markAt(this.#next), from);
     ensure(leadsThere, "other_till", `the journal does not lead to ${from}: ${advice}`);
+    this.#saveSecrets();
     // Asked now, so that the first payment need not wait for the bank.
     this.#askBank().catch(() => {});
     this.#streams.start(this.#scope.signal);
     for (const queue of this.#queues) void queue.run(0);
+  }
+
+  #saveSecrets(): void {
+    const { requestSecret } = this.#options;
+    for (const secret of [requestSecret && parseId(requestSecret), this.#secret]) {
+      if (!secret || this.#requests.secrets.has(secret)) continue;
+      this.#writer.write({ secret }).catch(() => {});
+      this.#applySecret(secret);
+    }
+  }
+
+  #applySecret(secret: Hex): void {
+    const [isNewKey, first] = [this.#requests.secrets.size > 0, this.#requests.addSecret(secret)];
+    // Other tills may have had the new key first, and this one has passed their payments as naming no request.
+    if (isNewKey && first < (this.#notes.get(PAY_BACKS)?.done ?? 0))
+      this.#applyNote({ queue: PAY_BACKS, done: first });
+  }
+
+  #applyNote(note: Progress): void {
+    this.#notes.set(note.queue, note);
+    for (const queue of this.#queues) queue.apply(note);
   }
 
   #saveAmendments(): void {
@@ -351,7 +407,8 @@ export class Till {
     this.#saveAmendments();
     try {
       const written = this.#writer.write(entry);
-      this.#returns.handlePayment(this.#remember(paid));
+      written.catch(() => {});
+      this.#remember(paid);
       this.#apply(entry, payment);
       const count = this.#takings.length;
       await written;
@@ -363,12 +420,11 @@ export class Till {
     }
   }
 
-  async #judge(paid: Paid, signal: AbortSignal): Promise<Pick<Taking, "disposition" | "returned">> {
-    const received = { id: paid.id, terms: paid.payment.terms };
-    let returned = (await this.#askReturns([received, ...this.#othersLike(received)])).get(paid.id) ?? null;
-    if (returned === null && this.#requests.dispositionOf(received) === "paid")
-      returned = await this.#returns.askOfSale(paid, signal).finally(() => this.#ensureOpen());
-    const disposition = this.#requests.dispositionOf(received);
+  async #describe(paid: Paid, signal: AbortSignal): Promise<Pick<Taking, "disposition" | "returned">> {
+    const { disposition, returned } = await this.#judge.taking(paid, signal).catch((error) => {
+      this.#ensureOpen();
+      throw error;
+    });
     return {
       returned,
       disposition: disposition === "unrequested" && !(await this.#stays(paid)) ? "doubtful" : disposition,
@@ -378,29 +434,16 @@ export class Till {
   /** Resolves once nothing of the payment is owed to its payer. */
   async #payBack(wallet: Wallet, saved: Saved, signal: AbortSignal): Promise<void> {
     const paid = await this.#paid(saved);
-    const received = { id: paid.id, terms: paid.payment.terms };
-    const disposition = this.#requests.dispositionOf(received);
-    if (PAID_BACK.includes(disposition))
-      await this.#returns.payBack(
-        wallet,
-        paid,
-        disposition === "duplicate" ? this.#othersLike(received) : undefined,
-        signal,
+    const debt = await this.#judge.debt({ id: paid.id, terms: paid.payment.terms }, signal);
+    this.#ensureOpen();
+    if (debt === "unknown")
+      throw new TallylineError(
+        "undecided",
+        `too few archives have shown whether payment ${paid.id} is to go back`,
+        true,
       );
-  }
-
-  /** The other right payments for the same order. */
-  #othersLike({ id, terms }: Received): Received[] {
-    return this.#requests
-      .orderPaidBy(terms)
-      .paymentsOf(terms.amount)
-      .filter((it) => it.id !== id);
-  }
-
-  async #askReturns(payments: Received[]): Promise<Map<Hex, bigint | null>> {
-    return new Map(
-      await Promise.all(payments.map(async (it) => [it.id, await this.#returns.ask(it)] as const)),
-    );
+    if (debt !== "nothing")
+      await this.#returns.payBack(wallet, paid, debt === "all" ? undefined : debt.whileKept, signal);
   }
 
   /**
@@ -432,15 +475,15 @@ export class Till {
 
   /** Takes in the journal's last entry. */
   #apply(entry: ReceiptEntry, { terms }: Payment): void {
-    const { id } = entry;
-    this.#writer.rows.set(`taken ${id}`);
+    const [{ id }, number] = [entry, this.#takings.length];
+    this.#writer.rows.set(`taken ${id}`, String(number));
     this.#takings.push({
       id,
       line: this.#writer.keep(entry),
-      mark: markAfter(this.#markAt(this.#takings.length), id),
+      mark: markAfter(this.#markAt(number), id),
     });
     Object.assign(this.#cursors, entry.cursors);
-    this.#requests.handlePayment({ id, terms });
+    this.#requests.handlePayment({ id, terms }, number);
   }
 
   #has(id: Hex): boolean {
@@ -479,6 +522,7 @@ export class Till {
 
   #ensureOpen(): void {
     ensure(!this.#scope.signal.aborted, "closed", "the till is closed");
+    if (this.#writer.rows.failure) throw this.#writer.rows.failure;
   }
 }
 

@@ -1,0 +1,243 @@
+// Finding out what `sale.ts` needs to know. Takings, outcomes and pay-backs all get their answers here.
+
+import { utf8ToBytes } from "@noble/hashes/utils.js";
+import { GLANCE_MS } from "../client/archives.js";
+import { type Extent, returnedBy, type Search, search } from "../client/search.js";
+import { backoffMs, pause } from "../client/time.js";
+import type { Account } from "../protocol/account.js";
+import type { Hex } from "../protocol/codec.js";
+import type { Network } from "../protocol/network.js";
+import { canBePaidBack } from "../protocol/payback.js";
+import { type Paid, voidsIn } from "../protocol/proof.js";
+import { least } from "../protocol/range.js";
+import { referenceText } from "../protocol/reference.js";
+import { giveUpMark, opensAt, type PaymentRequest, parseReference } from "../protocol/request.js";
+import { Archives, FRESH_MS } from "./archives.js";
+import { markSearch, orderQuery } from "./findings.js";
+import type { OrderRecord, Received } from "./order.js";
+import type { Requests } from "./requests.js";
+import type { Returns } from "./returns.js";
+import { type Debt, type Disposition, isRuledOut, type Sight, vouchedFor } from "./sale.js";
+
+/** For so long the takings wait at a second payment for one of the two to go back. The till with the key may be off. */
+const PAY_BACK_WAIT_MS = 10_000;
+/** How long the archives have, if a debt cannot be judged without them. */
+const SLOWEST_ARCHIVE_MS = 20_000;
+/** How many microseconds later than the others a vote may be, and still be believed. */
+const STRAGGLING = 2_000_000n;
+
+/**
+ * How a request ended. `paid` says that the money came, and `returned` how much of it has gone back, as a taking's does. It is `unknown` if
+ * it can no longer be paid, and most archives have lost the history that would show whether it was. A payer's receipt then still pays it.
+ */
+export type Outcome =
+  | { state: "paid"; id: Hex; returned: bigint | null }
+  | { state: "expired" | "given_up" | "unknown"; expiresAt: bigint };
+
+interface Surroundings {
+  network: Network;
+  account: Account;
+  archives: readonly string[];
+  requests: Requests;
+  returns: Returns;
+  /** A payment's receipt, if the till has taken it. */
+  receiptOf: (id: Hex) => Promise<Paid | undefined>;
+}
+
+/** What to ask about. The order and its payments may change while the archives answer. */
+interface Topic {
+  order: () => OrderRecord;
+  payments: () => Received[];
+  /** If given, the order's other payments are asked for too. */
+  request?: PaymentRequest;
+  awaitsLaggards?: boolean;
+}
+
+/** It doubles whenever it is used up, so that slow archives hold nothing up for good. */
+export class Patience {
+  #ms = GLANCE_MS;
+
+  async spendOn<T>(work: (patienceMs: number) => Promise<T>): Promise<T> {
+    const began = performance.now();
+    const result = await work(this.#ms);
+    if (performance.now() - began >= this.#ms / 2) this.#ms = Math.min(2 * this.#ms, SLOWEST_ARCHIVE_MS);
+    return result;
+  }
+}
+
+export class Judge {
+  readonly #archives: Archives;
+  readonly #startedAtMs = Date.now();
+  /** By the validators' clocks, the till was running by then. */
+  #runningByMs = Infinity;
+  /** The taking that waits for a pay-back. Its caller may give up and come again. */
+  #waiting: { id: Hex; sinceMs: number } | undefined;
+
+  constructor(private readonly till: Surroundings) {
+    this.#archives = new Archives(till.archives);
+  }
+
+  /** What to tell the shop of a payment. It asks the archives as little as it must, and waits for them if it needs them. */
+  async taking(
+    paid: Paid,
+    signal: AbortSignal,
+  ): Promise<{ disposition: Disposition; returned: bigint | null }> {
+    const [{ requests }, received, patience] = [
+      this.till,
+      { id: paid.id, terms: paid.payment.terms },
+      new Patience(),
+    ];
+    const unasked = requests.rulingOn(received, "whole");
+    if (unasked.disposition && this.#ownSight(paid) === "whole")
+      return { disposition: unasked.disposition, returned: unasked.returned };
+    for (let asked = 0; ; await pause(Math.min(backoffMs(asked++), GLANCE_MS), signal)) {
+      const heard = await patience.spendOn((ms) => this.#askAbout(received, ms, signal));
+      signal.throwIfAborted();
+      const own = this.#ownSight(paid);
+      const { disposition, awaits, returned } = requests.rulingOn(
+        received,
+        heard === "disk" || own === "whole" ? own : heard,
+      );
+      if (disposition) return { disposition, returned };
+      // Until an archive answers, the other payment may have been refunded, and this one be the sale.
+      if (awaits !== "pay_back" || heard === "disk") continue;
+      if (this.#waiting?.id !== paid.id) this.#waiting = { id: paid.id, sinceMs: performance.now() };
+      if (performance.now() - this.#waiting.sinceMs >= PAY_BACK_WAIT_MS)
+        return { disposition: "doubtful", returned };
+    }
+  }
+
+  /** What is still to go back of a payment. */
+  async debt(received: Received, signal: AbortSignal): Promise<Debt> {
+    const { requests, returns } = this.till;
+    const debt = () =>
+      returns.hasAllGoneBack(received) ? "nothing" : requests.rulingOn(received, "disk").debt;
+    if (debt() === "nothing") return "nothing";
+    // Another till may have returned this payment, or the one that this till takes for the sale. No archive need answer for that,
+    // since the wallet checks what is kept before it signs.
+    await this.#askAbout(received, debt() === "unknown" ? SLOWEST_ARCHIVE_MS : GLANCE_MS, signal);
+    return debt();
+  }
+
+  /** How a request has ended, unless it is open. If only its expiry is left to prove, that is begun. */
+  async outcome(
+    request: PaymentRequest,
+    patience: Patience,
+    signal: AbortSignal,
+  ): Promise<Outcome | undefined> {
+    const [{ requests, returns }, { reference, amount, expiresAt }] = [this.till, request];
+    const order = () => requests.orderOf(utf8ToBytes(reference));
+    const isInDoubt = () => order().givingUpOf(reference) === "possible";
+    const [known, isOver] = [order().verdict(request), BigInt(Date.now()) * 1000n >= expiresAt];
+    const needsNews =
+      known.state === "open" ? known.isClaimed || (isOver && isInDoubt()) : typeof known.state === "object";
+    const listed = known.state === "open" ? request : undefined;
+    const { sight, listedTo } = needsNews
+      ? await patience.spendOn((ms) =>
+          this.#consult(
+            { order, payments: () => order().paymentsOf(amount), request: listed, awaitsLaggards: true },
+            ms,
+            signal,
+          ),
+        )
+      : ({ sight: "disk", listedTo: 0 } as const);
+    const lifetime = requests.isLost(request) ? "lost" : listed && listedTo > expiresAt ? "listed" : "unseen";
+    const { state, isClaimed } = order().verdict(request, lifetime, sight);
+    if (state === "open") {
+      if (isOver && !isClaimed && !isInDoubt()) requests.inquire(request);
+      return undefined;
+    }
+    requests.endInquiry(request);
+    if (typeof state === "string") return { state, expiresAt };
+    return {
+      state: "paid",
+      id: state.paid,
+      returned: vouchedFor(sight, returnedBy(returns.payBacksOf(state.paid))),
+    };
+  }
+
+  /** How well the till knows a payment's pay-backs without asking. */
+  #ownSight({ id, timestamp, payment: { terms } }: Paid): Sight {
+    const atMs = Number(timestamp / 1000n);
+    if (this.till.requests.isOfThisRun(referenceText(terms.reference)))
+      this.#runningByMs = Math.min(this.#runningByMs, atMs);
+    const isSinceStart =
+      !this.#archives.doubtsTheClock && this.#startedAtMs <= atMs && atMs < Date.now() + FRESH_MS;
+    const isFresh = isSinceStart && Date.now() - atMs < FRESH_MS;
+    if (isFresh || !canBePaidBack(terms)) return "whole";
+    // Neither of these rests on this machine's clock.
+    const wasRunning = this.#runningByMs <= atMs || this.#archives.sawTillBy(atMs);
+    return isSinceStart || wasRunning || this.till.returns.hasAllGoneBack({ id, terms }) ? "partial" : "disk";
+  }
+
+  async #askAbout(received: Received, patienceMs: number, signal: AbortSignal): Promise<Sight> {
+    const order = () => this.till.requests.orderPaidBy(received.terms);
+    const others = () =>
+      order()
+        .paymentsOf(received.terms.amount)
+        .filter(({ id }) => id !== received.id);
+    return (await this.#consult({ order, payments: () => [received, ...others()] }, patienceMs, signal))
+      .sight;
+  }
+
+  /** Asks what has gone back of some payments, and whether their order's requests were given up, which it saves. */
+  async #consult(
+    topic: Topic,
+    patienceMs: number,
+    signal: AbortSignal,
+  ): Promise<{ sight: Sight; listedTo: number }> {
+    const { order, payments, request, awaitsLaggards = false } = topic;
+    const [{ network, account, requests, returns }, asked] = [this.till, payments()];
+    const doubts = order().inDoubt.map((it) => ({ ...it, notices: [] as bigint[] }));
+    const name = request && parseReference(utf8ToBytes(request.reference));
+    const starts = [
+      ...asked.map(({ terms }) => terms.issuedAt),
+      ...[...doubts, ...(name ? [name] : [])].map(opensAt),
+    ];
+    const finding =
+      (searches: Search[]) =>
+      (archive: string, signal: AbortSignal): Promise<Extent[]> =>
+        Promise.all(searches.map((it) => search(network, archive, it, signal)));
+    const question = {
+      awaitsLaggards,
+      since: starts.reduce((a, b) => least(a, b), starts[0] ?? 0n),
+      findPayments: finding([
+        ...asked.map((it) => returns.searchFor(it)),
+        ...(request ? [{ ...requests.seeking(request), query: orderQuery(request) }] : []),
+      ]),
+      findMarks: finding(
+        doubts.flatMap(({ reference, notices }) => [
+          markSearch(account, giveUpMark("notice", reference), ({ payment }) =>
+            notices.push(payment.terms.deadline),
+          ),
+          markSearch(account, giveUpMark("decision", reference), () =>
+            requests.handleGivingUp(reference, "done"),
+          ),
+        ]),
+      ),
+    };
+    const { isHeard, reach } = await this.#archives.ask(question, patienceMs, signal);
+    for (const { reference, expiresAt, notices } of doubts) {
+      const claimant = order().sureClaimant(reference, expiresAt);
+      const paid = claimant && (await this.till.receiptOf(claimant));
+      // A sale that was found under format 1 has no receipt here, and is older than any notice.
+      const endedAt = claimant ? least(expiresAt, paid ? heldAt(network, paid) : 0n) : expiresAt;
+      if (reach && isRuledOut(endedAt, notices, reach.marks)) requests.handleGivingUp(reference, "ruled_out");
+    }
+    // Nobody has been asked about a payment that has come meanwhile.
+    if (payments().length > asked.length) return this.#consult(topic, patienceMs, signal);
+    return {
+      sight: reach?.isWhole && reach.isRecent ? "whole" : isHeard ? "partial" : "disk",
+      listedTo: reach?.isWhole ? reach.payments : 0,
+    };
+  }
+}
+
+/** When, by the validators' clocks, a receipt had all its votes. An archive that has caught up beyond that lists the payment. */
+function heldAt(network: Network, { proof }: Paid): bigint {
+  const votes = voidsIn(network, proof).flatMap(({ endorsement }) =>
+    endorsement.parts.flatMap((it) => it.votes),
+  );
+  const times = votes.map(({ timestamp }) => timestamp).sort((a, b) => Number(b - a));
+  return least(times[0] as bigint, (times[network.quorum.byzantine] as bigint) + STRAGGLING);
+}

@@ -1,0 +1,171 @@
+// The one judgement of a sale: how its request stands, what each payment is, and what is owed back. No I/O and no clock.
+//
+// With any number of tills, restarts and old copies:
+//
+// 1. If any till calls a sale paid, the shop keeps one payment for it, unless the merchant refunds that.
+// 2. A payment that a till says goes back does go back, once.
+// 3. A request's ending never changes.
+// 4. "Nothing returned" is said only when it is known.
+//
+// Only one thing depends on the order of arrival: which of two right payments a till calls the sale while the shop still has both.
+// Neither is a duplicate until one has gone back. The cases are in vectors/sales.jsonl.
+
+import type { Hex } from "../protocol/codec.js";
+import type { Fit } from "../protocol/request.js";
+
+/**
+ * What a payment is to a till. The last four are paid back. One is `late` if its payer let it outlive its request.
+ *
+ * It is `doubtful` while it is not known whether the shop keeps it. Either it names no request, and the bank has not ruled out that it
+ * came before the account was opened; or its order has an earlier payment, and neither has gone back yet.
+ */
+export type Disposition =
+  "unrequested" | "doubtful" | "paid" | "late" | "duplicate" | "wrong_amount" | "given_up";
+
+export type RequestState = "open" | { paid: Hex } | "expired" | "given_up" | "unknown";
+
+/** Whether a request is given up. Only `possible` ever changes. */
+export type GivingUp = "possible" | "ruled_out" | "done";
+
+/**
+ * How well a till knows a sale's pay-backs. Its `disk` may be an old copy. The sight is `partial` if an archive has listed them, or the
+ * till has been running since before the payment. It is `whole` if a majority has, up to date and with no hole there, or if the payment
+ * has only just been made.
+ */
+export type Sight = "disk" | "partial" | "whole";
+
+/**
+ * What the archives have shown of a request's whole lifetime. A majority has `listed` every payment in it, or signed that the request is
+ * `unpaid`. It is `lost` if all have passed it, and most have lost a part.
+ */
+export type Lifetime = "unseen" | "listed" | "unpaid" | "lost";
+
+/** The request whose state is wanted. */
+export interface Asked {
+  expiresAt: bigint;
+  givingUp: GivingUp;
+  lifetime: Lifetime;
+}
+
+/** A payment whose receipt the till has verified. */
+export interface SalePayment {
+  id: Hex;
+  issuedAt: bigint;
+  /** How it stands to the request that it names. */
+  fit: Fit;
+  /** Whether that is the request that is asked about, and not another of the same sale. */
+  namesAsked: boolean;
+  /** Of the request that it names. */
+  givingUp: GivingUp;
+  /** The sum of its pay-backs that the till has verified. */
+  returned: bigint;
+  /** Whether one of those was made unasked. */
+  wasTurnedDown: boolean;
+}
+
+/** All that a till knows of one label and amount. */
+export interface Sale {
+  amount: bigint;
+  asked?: Asked;
+  /** In the order in which the till heard of them. */
+  payments: SalePayment[];
+  /** The payment that ended the sale under format 1, which no other can replace. */
+  fixed?: Hex;
+  sight: Sight;
+}
+
+/** What a till with the key pays back. With `whileKept` it is all, but only if that payment has not gone back in full when the wallet signs. */
+export type Debt = "nothing" | "all" | { whileKept: Hex } | "unknown";
+
+/** What one payment is, or else what that `awaits`. */
+export interface Ruling {
+  disposition?: Disposition;
+  awaits?: "archives" | "pay_back";
+  debt: Debt;
+  /** It is null if none is known to have gone back, and some may have. */
+  returned: bigint | null;
+}
+
+export interface Verdict {
+  state: RequestState;
+  /** Whether a payment stands in the way of giving the request up, though perhaps not one that is known to pay it. */
+  isClaimed: boolean;
+  /** One for each payment. */
+  rulings: Ruling[];
+}
+
+export function judge(sale: Sale): Verdict {
+  const [{ asked, payments, sight }, kept] = [sale, keptOf(sale)];
+  return {
+    state: asked ? stateOf(sale, asked, kept) : "open",
+    isClaimed: asked !== undefined && payments.some((it) => claims(it, asked)),
+    rulings: payments.map((it) => ({
+      ...rulingOn(sale, it, kept),
+      returned: vouchedFor(sight, it.returned),
+    })),
+  };
+}
+
+/** What a till says has gone back, given the sum that it knows of. */
+export function vouchedFor(sight: Sight, returned: bigint): bigint | null {
+  return sight === "whole" || returned > 0n ? returned : null;
+}
+
+/**
+ * Whether a request that was paid or expired at `endedAt`, and for which the archives show no decision, can never have one. They show
+ * notices with these deadlines. One that they lack is later than `caughtUpTo`, so whoever gave it finds the ending, and decides nothing.
+ */
+export function isRuledOut(endedAt: bigint, notices: bigint[], caughtUpTo: number): boolean {
+  return [endedAt, ...notices].every((time) => time < caughtUpTo);
+}
+
+/** A payment for another request of the sale pays this one too, unless it was issued after this had expired. */
+export function claims(payment: SalePayment, { expiresAt }: Pick<Asked, "expiresAt">): boolean {
+  return mayPay(payment) && (payment.namesAsked || payment.issuedAt <= expiresAt);
+}
+
+const mayPay = ({ fit, givingUp }: SalePayment): boolean => fit === "right" && givingUp !== "done";
+
+/** The payment that the shop keeps, if any, unless the archives must be asked first. */
+type Kept = { isKnown: boolean; id?: Hex };
+
+/** The first right payment that has not gone back in full, or else the first that the merchant chose to refund. */
+function keptOf({ amount, payments, fixed }: Sale): Kept {
+  if (fixed) return { isKnown: true, id: fixed };
+  const candidates = payments.filter((it) => mayPay(it) && !it.wasTurnedDown);
+  const first = candidates.find(({ returned }) => returned < amount) ?? candidates[0];
+  return first?.givingUp === "possible" ? { isKnown: false } : { isKnown: true, id: first?.id };
+}
+
+function stateOf({ payments, fixed, sight }: Sale, asked: Asked, kept: Kept): RequestState {
+  const claimants = payments.filter((it) => claims(it, asked));
+  const isPaid =
+    asked.givingUp === "ruled_out" && (fixed || claimants.some((it) => it.givingUp === "ruled_out"));
+  const isNamed = claimants.some((it) => it.namesAsked);
+  if (asked.givingUp === "done") return "given_up";
+  if (asked.lifetime === "unpaid" && !isNamed) return "expired";
+  if (!kept.isKnown) return "open";
+  if (kept.id && isPaid) return { paid: kept.id };
+  // Every right payment went back unasked, so a till that left no decision in the log gave it up.
+  if (!kept.id && asked.lifetime === "listed" && isNamed && sight === "whole") return "given_up";
+  return asked.lifetime === "lost" ? "unknown" : "open";
+}
+
+function rulingOn(sale: Sale, payment: SalePayment, kept: Kept): Omit<Ruling, "returned"> {
+  const back = (disposition: Disposition) => ({ disposition, debt: "all" }) as const;
+  const stays = (disposition: Disposition) => ({ disposition, debt: "nothing" }) as const;
+  if (payment.fit === "wrong_dates") return back("late");
+  if (payment.fit === "wrong_amount") return back("wrong_amount");
+  // If this till has lost a request of format 1, the pay-back shows that some till held it, and turned the payment down.
+  if (payment.fit === "unrelated") return payment.wasTurnedDown ? back("wrong_amount") : stays("unrequested");
+  if (payment.givingUp === "done") return back("given_up");
+  if (payment.givingUp === "possible") return { awaits: "archives", debt: "unknown" };
+  if (payment.wasTurnedDown) return back("duplicate");
+  if (!kept.id) return { awaits: "archives", debt: "unknown" };
+  // An old disk may have forgotten that this one went back as a duplicate.
+  if (kept.id === payment.id)
+    return sale.sight === "disk" ? { awaits: "archives", debt: "nothing" } : stays("paid");
+  if (sale.fixed) return back("duplicate");
+  if (payment.returned >= sale.amount) return stays("duplicate");
+  return { awaits: "pay_back", debt: { whileKept: kept.id } };
+}

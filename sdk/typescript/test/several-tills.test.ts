@@ -1,0 +1,298 @@
+// What a till says agrees with the shop's money, whatever other tills, keys and clocks there are.
+
+import { deepEqual, equal, ok, rejects } from "node:assert/strict";
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { readFileSync, writeFileSync } from "node:fs";
+import { after, before, describe, type TestContext, test } from "node:test";
+import { BankOperator, call, Network, parseRequest, SecretKey, Till, type TillOptions } from "@tallyline/sdk";
+import { JournalWriter } from "../src/journal/journal.js";
+import { Devnet, eventually, inMemory, PATIENCE_MS, TALLYLINE } from "./devnet.js";
+import { liar, says } from "./liar.js";
+
+const NOWHERE = "http://127.0.0.1:1";
+const TEA = { amount: 100n, reference: "tea" };
+
+describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
+  let devnet: Devnet;
+  before(async () => {
+    devnet = await Devnet.start();
+  });
+  after(() => devnet.stop());
+
+  const customer = async () => devnet.wallet(await devnet.customer());
+  const patiently = () => ({ signal: AbortSignal.timeout(PATIENCE_MS) });
+  async function open(t: TestContext, options: Partial<TillOptions> & Pick<TillOptions, "account">) {
+    const till = await Till.open({ network: devnet.network, journal: inMemory(), ...options });
+    t.after(() => till.close());
+    return till;
+  }
+  async function shop() {
+    const wallet = await customer();
+    return { wallet, terminal: { account: wallet.account, requestSecret: await wallet.requestSecret() } };
+  }
+  /** Has a new customer pay, and hand the till the receipt. */
+  async function pay(till: Till, uri: string) {
+    const paid = await (await customer()).payRequest(uri);
+    return till.accept(paid.proof);
+  }
+  /** Moves the clock for the rest of the test. */
+  function clock(t: TestContext) {
+    const [now, shift] = [Date.now, { ms: 0 }];
+    t.mock.method(Date, "now", () => now() + shift.ms);
+    return shift;
+  }
+  /** Three archives that list nothing, with a page's other fields as told. */
+  const archivesThatSay = (t: TestContext, more: () => object) =>
+    Promise.all(
+      [0, 1, 2].map(() =>
+        liar(t, (response) => {
+          const now = Date.now() * 1000;
+          says(200, { now, payments: [], next: null, caught_up_to: now, ...more() })(response);
+        }),
+      ),
+    );
+  const returnedOf = async (till: Till) => {
+    const outcome = await till.outcome("tea", patiently());
+    ok(outcome.state === "paid");
+    return outcome.returned;
+  };
+
+  test("a second payment is no duplicate while the shop has it, and becomes the sale if the first is refunded", async (t) => {
+    const { wallet, terminal } = await shop();
+    const till = await open(t, terminal);
+    const { uri } = await till.request(TEA);
+    const [first, second] = [await pay(till, uri), await pay(till, uri)];
+    equal((await till.next()).disposition, "paid");
+    // A caller that keeps giving up and coming again does not start the wait again.
+    let said: string | undefined;
+    await eventually("it is reported", async () => {
+      said = (await till.next({ signal: AbortSignal.timeout(4000) }).catch(() => undefined))?.disposition;
+      return said;
+    });
+    equal(said, "doubtful");
+    await devnet.archived((await wallet.refund(first)).id);
+    await eventually("the second is the sale", async () =>
+      JSON.stringify(await till.outcome("tea")).includes(second.id),
+    );
+  });
+
+  for (const hasSecrets of [true, false]) {
+    test(`a new key loses no sale${hasSecrets ? "" : " of a journal that has no secrets"}`, async (t) => {
+      const [{ wallet, terminal }, key] = [await shop(), SecretKey.generate()];
+      const [{ account }, lines] = [wallet, [] as string[]];
+      const first = await open(t, { account, wallet, journal: inMemory(lines) });
+      const tea = await first.request(TEA);
+      const cake = await (hasSecrets ? await open(t, terminal) : first).request({
+        ...TEA,
+        reference: "cake",
+      });
+      const { id } = await pay(first, tea.uri);
+      await first.close().then(() => wallet.close());
+      const entries = await new JournalWriter<object>(inMemory(lines.splice(0))).read();
+      const writer = new JournalWriter<object>(inMemory(lines));
+      for (const entry of entries) if (hasSecrets || !("secret" in entry)) await writer.write(entry);
+
+      await devnet.order("PUT", `${account}/frozen`);
+      await devnet.order("PUT", `${account}/signer`, { key: key.publicKey });
+      await devnet.order("DELETE", `${account}/frozen`);
+      const rekeyed = await devnet.wallet(key, { account });
+      const till = await open(t, { account, wallet: rekeyed, journal: inMemory(lines) });
+      equal((await till.next()).disposition, "paid");
+      deepEqual(await till.request({ ...TEA, expiresAt: tea.expiresAt }), tea);
+      equal(((await till.outcome("tea")) as { id?: string }).id, id);
+      await pay(till, cake.uri);
+      equal((await till.next()).disposition, "paid");
+      const duplicate = await pay(till, cake.uri);
+      await eventually("the second has gone back", () => rekeyed.payBacksOf(duplicate.id).length === 1);
+    });
+  }
+
+  test("a till that learns a secret late pays back what it had passed over", async (t) => {
+    const [wallet, lines, requestSecret] = [await customer(), [] as string[], "07".repeat(32)];
+    const own = { account: wallet.account, wallet };
+    const first = await open(t, { ...own, journal: inMemory(lines) });
+    const { uri } = await (await open(t, { account: wallet.account, requestSecret })).request(TEA);
+    const [, second] = [await pay(first, uri), await pay(first, uri)];
+    await eventually("it has passed them", () => lines.some((it) => it.includes('"pay-backs","done":2')));
+    await first.close();
+    const till = await open(t, { ...own, requestSecret, journal: inMemory(lines) });
+    equal((await till.next()).disposition, "paid");
+    await eventually("the second has gone back", () => wallet.payBacksOf(second.id).length === 1);
+  });
+
+  test("an outcome says that nothing has gone back only on the word of archives that can know", async (t) => {
+    let more: object = { horizon: Date.now() * 1000 + 1e10 };
+    const till = await open(t, {
+      ...(await shop()).terminal,
+      archives: await archivesThatSay(t, () => more),
+    });
+    const { timestamp } = await pay(till, (await till.request(TEA)).uri);
+    // However slow this machine is, the payment has only just been made.
+    t.mock.method(Date, "now", () => Number(timestamp / 1000n) + 1);
+    equal(await returnedOf(till), null);
+    more = { caught_up_to: Number(timestamp) - 3e6 };
+    equal(await returnedOf(till), null);
+    more = {};
+    await eventually("it knows", async () => (await returnedOf(till)) === 0n);
+  });
+
+  test("a taking does not pass for new by a clock that the archives have shown to be slow", async (t) => {
+    const archives = await archivesThatSay(t, () => ({ now: Date.now() * 1000 + 3.6e9 }));
+    const till = await open(t, { ...(await shop()).terminal, archives });
+    const { timestamp } = await pay(till, (await till.request(TEA)).uri);
+    t.mock.method(Date, "now", () => Number(timestamp / 1000n) + 1);
+    for (const _ of "ab") await till.outcome("tea");
+    equal((await till.next()).returned, null);
+  });
+
+  test("a request whose history most archives have lost is unknown, until its receipt comes", async (t) => {
+    const archives = await archivesThatSay(t, () => ({ state: "open", waits_for: "history" }));
+    const till = await open(t, { ...(await shop()).terminal, archives });
+    const { proof } = await (await customer()).payRequest((await till.request(TEA)).uri);
+    clock(t).ms = 400_000;
+    equal((await till.outcome("tea", patiently())).state, "unknown");
+    await till.accept(proof);
+    equal((await till.outcome("tea")).state, "paid");
+  });
+
+  test("a sale that `wallet serve` has given up is so at a terminal, and any other is paid", async (t) => {
+    const place = ["--dir", devnet.dir, "--name", "bob"];
+    execFileSync(TALLYLINE, ["wallet", "terminal", ...place, "--out", `${devnet.dir}/lane`], {
+      stdio: "pipe",
+    });
+    const file = readFileSync(`${devnet.dir}/lane/terminal.toml`, "utf8");
+    const [account = "", requestSecret] = ["account", "request_secret"].map(
+      (name) => file.match(`${name} = "(\\w+)"`)?.[1],
+    );
+    const server = spawn(TALLYLINE, ["wallet", "serve", ...place, "--listen", "127.0.0.1:0", "--json"], {
+      stdio: ["ignore", "pipe", "ignore"],
+    });
+    t.after(() => server.kill() && once(server, "exit"));
+    const { url } = JSON.parse(String(await once(server.stdout, "data")));
+    const token = readFileSync(`${devnet.dir}/wallets/bob/api-token`, "utf8").trim();
+    const ask = (method: string, label: string, body?: object) =>
+      call<{ uri: string; state: string }>(url, `/v1/sales/${label}`, {
+        method: method as "PUT",
+        token,
+        body,
+      });
+    const sell = async (label: string) => (await ask("PUT", label, { amount: 100, expires_in_s: 300 })).uri;
+    const [tea, cake] = [await sell("tea"), await sell("cake")];
+    await eventually(
+      "it is given up",
+      async () => (await ask("DELETE", "tea").catch(() => {}))?.state === "given_up",
+    );
+
+    const lines: string[] = [];
+    const cutOff = await open(t, { account, requestSecret, archives: [NOWHERE], journal: inMemory(lines) });
+    for (const uri of [tea, cake]) await pay(cutOff, uri);
+    await rejects(cutOff.next({ signal: AbortSignal.timeout(500) }), { name: "TimeoutError" });
+    for (const [reference, uri] of Object.entries({ tea, cake }))
+      await cutOff.request({ ...TEA, reference, expiresAt: parseRequest(devnet.network, uri).expiresAt });
+    equal(cutOff.holdup("cake")?.for, "archives");
+    await cutOff.close();
+    const till = await open(t, { account, requestSecret, journal: inMemory(lines) });
+    deepEqual([(await till.next()).disposition, (await till.next()).disposition], ["given_up", "paid"]);
+    await till.close();
+    const again = await open(t, { account, requestSecret, archives: [NOWHERE], journal: inMemory(lines) });
+    deepEqual(
+      [(await again.outcome("tea")).state, (await again.outcome("cake")).state],
+      ["given_up", "paid"],
+    );
+  });
+
+  test("a request that could be given up, and is not, expires", async (t) => {
+    const till = await open(t, (await shop()).terminal);
+    await till.request({ ...TEA, expiresAt: BigInt(Date.now()) * 1000n - 1n });
+    equal((await till.outcome("tea", patiently())).state, "expired");
+  });
+
+  for (const [name, ms] of [
+    ["slow", -200_000],
+    ["fast", 25_000],
+  ] as const) {
+    test(`a till whose clock is ${name} reports its sale with no archive, and what has gone back with them`, async (t) => {
+      const [{ terminal }, payer, shift] = [await shop(), await customer(), clock(t)];
+      shift.ms = ms;
+      const [cutOff, till] = [await open(t, { ...terminal, archives: [NOWHERE] }), await open(t, terminal)];
+      const { uri, expiresAt } = await cutOff.request({ ...TEA, expiresInMs: 900_000 });
+      shift.ms = 0;
+      const { proof } = await payer.payRequest(uri);
+      shift.ms = ms;
+      await cutOff.accept(proof);
+      equal((await cutOff.next(patiently())).disposition, "paid");
+      await till.request({ ...TEA, expiresInMs: 900_000, expiresAt });
+      await eventually("it knows", async () => (await returnedOf(till)) === 0n);
+    });
+  }
+
+  test("a phone whose clock is fast pays within the lifetime of a request that has yet to begin", async (t) => {
+    const [till, phone, shift] = [await open(t, (await shop()).terminal), await customer(), clock(t)];
+    shift.ms = 25_000;
+    const { uri } = await till.request(TEA);
+    shift.ms = 3_600_000;
+    await phone.payRequest(uri);
+    shift.ms = 0;
+    equal((await till.next()).disposition, "paid");
+  });
+
+  test("a till whose index is damaged says so to whoever waits, and has the sale once it is opened again", async (t) => {
+    const [{ terminal }, payer] = [await shop(), await customer()];
+    const reopen = async () => open(t, { ...terminal, journal: await devnet.journal("damaged") });
+    const first = await reopen();
+    await first.accept((await payer.pay({ payee: terminal.account, amount: 1n })).proof);
+    // These fill the journal, so that it gets an index.
+    await Promise.all(
+      Array.from({ length: 150 }, async (_, number) =>
+        first.accept(
+          (await payer.pay({ payee: terminal.account, amount: 1n, reference: `tip-${number}` })).proof,
+        ),
+      ),
+    );
+    await eventually("the archives have them all", async () => {
+      await first.forwarded();
+      return readFileSync(`${devnet.dir}/damaged.journal`, "utf8").split('"done":151').length > 3;
+    });
+    await first.close();
+    const path = `${devnet.dir}/damaged.journal.index/rows`;
+    const rows = readFileSync(path);
+    rows.write("T", rows.lastIndexOf("takings 150"));
+    writeFileSync(path, rows);
+
+    const till = await reopen();
+    const { uri } = await till.request(TEA);
+    await Promise.all([
+      rejects(till.outcome("tea", patiently()), { code: "damaged_index" }),
+      payer.payRequest(uri),
+    ]);
+    await rejects(till.request({ ...TEA, reference: "cake" }), { code: "damaged_index" });
+    await till.close();
+    equal((await (await reopen()).outcome("tea")).state, "paid");
+  });
+
+  test("an operator repeats an order while its bank restarts", async (t) => {
+    const [{ account }, { http = "" }] = [await customer(), devnet.network.bank(0)];
+    const answers = [undefined, undefined, await call(http, `/v1/accounts/${account}`)];
+    const restarting = await liar(t, (response) => {
+      const answer = answers.shift();
+      return answer ? says(200, answer)(response) : response.destroy();
+    });
+    const file = readFileSync(`${devnet.dir}/network.toml`, "utf8").replace(`"${http}"`, `"${restarting}"`);
+    equal(
+      (await new BankOperator(Network.fromToml(file), "token").deposit(account, "first", 1000n)).limit,
+      1000n,
+    );
+  });
+});
+
+test("the README ships only a sale of which it is known that nothing has gone back", () => {
+  const condition = readFileSync(new URL("../README.md", import.meta.url), "utf8").match(
+    /^if \((.*)\) ship\(\);/m,
+  )?.[1];
+  const ships = new Function("outcome", `return ${condition}`);
+  deepEqual(
+    [0n, 1n, null].map((returned) => ships({ state: "paid", returned })),
+    [true, false, false],
+  );
+});
