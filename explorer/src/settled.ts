@@ -1,6 +1,6 @@
 // What a chain of statements has settled. An archive knows of no statement, so the treasurer gives the page their files.
 
-import type { Network } from "@tallyline/sdk";
+import { type Network, readStatement, type Statement, TallylineError } from "@tallyline/sdk";
 
 /** The sum of statements 0 to `number`. */
 export interface Settled {
@@ -10,25 +10,19 @@ export interface Settled {
   net: Record<string, string>;
 }
 
-interface Statement {
-  number: number;
-  hash: string;
-  previous: string | null;
-  positions: { bank: number; net: string }[];
-  cut: { network: string };
-}
-
 const MAX_FILE_BYTES = 256 << 20;
 
 async function read(network: Network, file: File): Promise<Statement> {
-  let statement: Statement | undefined;
+  let statement: Statement;
   try {
-    // A position may have more digits than a JavaScript number holds.
-    if (file.size <= MAX_FILE_BYTES)
-      statement = JSON.parse((await file.text()).replace(/("net":\s*)(-?\d+)/g, '$1"$2"'));
-  } catch {}
-  if (!Array.isArray(statement?.positions)) throw new Error(`${file.name} is not a statement.`);
-  if (statement.cut?.network !== network.id)
+    statement = readStatement(file.size <= MAX_FILE_BYTES ? await file.text() : "");
+  } catch (error) {
+    const isChanged = error instanceof TallylineError && error.code === "changed_statement";
+    throw new Error(
+      isChanged ? `${file.name} was changed: ${error.message}.` : `${file.name} is not a statement.`,
+    );
+  }
+  if (statement.cut.network !== network.id)
     throw new Error(`${file.name} is a statement of another network.`);
   return statement;
 }

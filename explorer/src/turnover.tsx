@@ -45,6 +45,12 @@ export function Turnover({ network }: { network: Network }) {
           );
         })}
       </ul>
+      {settled && (
+        <p class="muted">
+          Nobody signs a statement. Check that the banks have agreed on this hash:{" "}
+          <code style={{ overflowWrap: "anywhere" }}>{settled.hash}</code>
+        </p>
+      )}
       {refusal && <p role="alert">{refusal}</p>}
       <label class="drop statements">
         <input type="file" multiple accept=".json" onChange={(event) => choose(event.currentTarget)} />

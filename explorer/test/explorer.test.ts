@@ -221,6 +221,9 @@ describe("the page that a real archive serves", { timeout: 5 * PATIENCE_MS }, ()
     await shows("Turnover between banks", "Statement 0 is missing");
     await choose(`${devnet.dir}/devnet.json`);
     await shows("Turnover between banks", "devnet.json is not a statement");
+    writeFileSync(`${books}/edited.json`, readFileSync(first, "utf8").replace('"net": -', '"net": -1'));
+    await choose(`${books}/edited.json`);
+    await shows("Turnover between banks", "edited.json was changed");
     await choose(first);
     await shows("Positions since statement 0", "bank-0 owes 1.34 EUR");
     await page.reload();

@@ -40,6 +40,7 @@ export {
   stemOf,
 } from "./protocol/request.js";
 export { SecretKey } from "./protocol/signature.js";
+export { readStatement, type Statement } from "./protocol/statement.js";
 export { readVeils } from "./protocol/veil.js";
 export { LogRecord } from "./protocol/vote.js";
 export type { Holdup } from "./till/findings.js";

@@ -83,7 +83,7 @@ export function limited<T>(codec: Codec<T>, holds: (value: T) => boolean, rule: 
 
 export const U64_MAX = 2n ** 64n - 1n;
 
-const leb128: Codec<bigint> = {
+export const leb128: Codec<bigint> = {
   write(value, out) {
     let rest = value;
     for (; rest >= 0x80n; rest >>= 7n) out.push(Number(rest & 0x7fn) | 0x80);

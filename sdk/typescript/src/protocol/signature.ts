@@ -11,7 +11,7 @@ import { remembering } from "./recent.js";
 
 export type Label =
   | `tl/${"amendment" | "allowance" | "payment" | "seal" | "vote" | "no" | "expiry" | "pass" | "warrant" | "apply"}`
-  | `tl/${"network" | "terms" | "signature" | "run" | "nonce" | "leaf/pay" | "leaf/stamp" | "node" | "root"}`;
+  | `tl/${"network" | "terms" | "signature" | "run" | "nonce" | "leaf/pay" | "leaf/stamp" | "node" | "root" | "statement"}`;
 
 function labelled<T>(
   label: Label,
