@@ -5,14 +5,14 @@
 use tallyline_protocol::{Account, Amount, Network, PayBack, PaymentId, Reference, Terms, Timestamp};
 
 use crate::line::Line;
-use crate::{Bill, Declined, Dossier, OutgoingPayment, Return};
+use crate::{Bill, Declined, Dossier, OutgoingPayment, Return, Standing};
 
 /// What a task comes to.
 pub(crate) enum Verdict {
     /// This payment does what it asks.
     Follow(PaymentId),
-    /// That depends on how an open payment ends.
-    Undecided,
+    /// That depends on how an open payment ends. If that is a payment of its own bill, this is where it stands meanwhile.
+    Undecided(Option<Standing>),
     /// It needs a payment of this amount and reference.
     Sign(Amount, Reference),
 }
@@ -32,6 +32,10 @@ fn left(original: &Terms, pay_backs: &[(u16, &OutgoingPayment)]) -> Amount {
     Amount(pay_backs.iter().fold(original.amount.0, |left, (_, it)| left.saturating_sub(amount(it).0)))
 }
 
+fn undecided(id: PaymentId, is_same: bool) -> Verdict {
+    Verdict::Undecided(Some(if is_same { Standing::Pending(id) } else { Standing::Unknown(Some(id)) }))
+}
+
 impl Judge<'_> {
     /// `is_returned` says whether a confirmed payment has been paid back in full.
     pub fn bill(
@@ -46,15 +50,30 @@ impl Judge<'_> {
         if bill.payee == self.account {
             return Err(Declined::ToSelf);
         }
+        self.by_reference(bill, dossier, is_returned)
+    }
+
+    /// The same for any reference, a pay-back's too.
+    pub fn by_reference(
+        &self,
+        bill: &Bill,
+        dossier: Option<Dossier>,
+        is_returned: impl Fn(PaymentId) -> bool,
+    ) -> Result<Verdict, Declined> {
         let is_same =
             |it: &OutgoingPayment| (amount(it), it.payment.terms.reference) == (bill.amount, bill.reference);
-        let counted = self.line.alive(dossier).filter(|it| is_same(it) || !is_returned(it.id));
+        let pay_back = PayBack::from_reference(&bill.reference);
+        let alike = self
+            .line
+            .alive(dossier)
+            .filter(|it| PayBack::from_reference(&it.payment.terms.reference) == pay_back);
+        let counted = alike.filter(|it| is_same(it) || !is_returned(it.id));
         let Some(known) = counted.min_by_key(|it| (it.state.is_open(), !is_same(it))) else {
             return Ok(Verdict::Sign(bill.amount, bill.reference));
         };
         let (id, reference) = (known.id, known.payment.terms.reference);
         if self.is_doubtful(known) {
-            Ok(Verdict::Undecided)
+            Ok(undecided(id, is_same(known)))
         } else if is_same(known) {
             Ok(Verdict::Follow(id))
         } else if reference == bill.reference {
@@ -79,12 +98,24 @@ impl Judge<'_> {
                 is_unfinished && refund.amount.map_or(left.0 == 0, |wanted| wanted == amount(it))
             }
         };
+        let fits = |it| refund.amount.is_none_or(|wanted| wanted == amount(it));
         if let Some((_, same)) = earlier.iter().filter(|(_, it)| !self.is_doubtful(it)).find(is_same) {
-            let fits = refund.amount.is_none_or(|wanted| wanted == amount(same));
-            return if fits { Ok(Verdict::Follow(same.id)) } else { Err(Declined::ReferenceTaken(same.id)) };
+            return if fits(same) {
+                Ok(Verdict::Follow(same.id))
+            } else {
+                Err(Declined::ReferenceTaken(same.id))
+            };
         }
-        if earlier.iter().any(|(_, it)| it.state.is_open()) {
-            return Ok(Verdict::Undecided);
+        if let Some((_, same)) = earlier.iter().find(is_same) {
+            return Ok(undecided(same.id, fits(same)));
+        }
+        if let Some((_, open)) = earlier.iter().find(|(_, it)| it.state.is_open()) {
+            // Only a number shows that the caller means another refund than the open one.
+            return Ok(if refund.number.is_some() {
+                Verdict::Undecided(None)
+            } else {
+                undecided(open.id, false)
+            });
         }
 
         let next = earlier.last().map_or(1, |(number, _)| number.saturating_add(1));
@@ -125,7 +156,7 @@ impl Judge<'_> {
                 return Ok(sign);
             }
             if pay_backs.iter().any(|(_, it)| it.state.is_open()) {
-                verdict = Ok(Verdict::Undecided);
+                verdict = Ok(Verdict::Undecided(None));
             }
         }
         verdict

@@ -113,7 +113,7 @@ pub enum Wait {
     Pause,
 }
 
-/// Why a task was not done. It has no payment that could still be confirmed.
+/// Why a task was not done. Only [`crate::Payer::standing`] says whether its bill is unpaid.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Declined {
@@ -184,6 +184,25 @@ pub enum Declined {
 }
 
 impl Declined {
+    /// Whether a caller would take this to mean that its bill has not been paid. The others name a payment, or say that there can be no such bill.
+    pub fn implies_unpaid(&self) -> bool {
+        !matches!(
+            self,
+            Self::Invalid(_)
+                | Self::ToSelf
+                | Self::ReservedReference
+                | Self::NotRefundable
+                | Self::ReservedNumber
+                | Self::ReferenceTaken(_)
+                | Self::LookAlike { .. }
+                | Self::HeldBack(_)
+                | Self::AlreadyPaid(_)
+                | Self::Repeated { .. }
+                | Self::TooMuch { .. }
+                | Self::NoneKept
+        )
+    }
+
     /// Whether the same request may succeed later.
     pub fn retry(&self) -> Retry {
         match self {

@@ -24,6 +24,9 @@ pub enum Error {
     /// The waiting ended, and the payment did not. It is saved, and [`crate::Wallet::fate`] tells how it ends.
     #[error("payment {id} is {state}")]
     TimedOut { id: PaymentId, state: PaymentState },
+    /// This wallet has not paid the bill, because of `cause`, and cannot say that no other device has. See [`crate::Standing::Unknown`].
+    #[error("{}. On this device: {cause}", Self::doubt(*.rival))]
+    Unknown { rival: Option<PaymentId>, cause: Box<Error> },
     #[error("cancel {0} has no proof and needs none: all of its range is spent or released")]
     Released(PaymentId),
     #[error("the bank has not credited payment {0}, so it cannot be paid back yet")]
@@ -122,6 +125,15 @@ impl From<tallyline_store::Error> for Error {
 }
 
 impl Error {
+    /// Why it is not known whether a bill is paid.
+    pub fn doubt(rival: Option<PaymentId>) -> String {
+        let why = rival
+            .map_or("too few archives have shown all that the account has paid".to_owned(), |id| {
+                format!("payment {id} for it has other terms, and may still go through")
+            });
+        format!("do not pay the bill another way, but ask again: {why}")
+    }
+
     /// Whether the same request may succeed later.
     pub fn retry(&self) -> Retry {
         match self {
@@ -129,7 +141,9 @@ impl Error {
             Self::Bank(CallError::Refused(problem)) if !problem.retry => Retry::No,
             Self::Bank(_) | Self::NotKnownOpen(_) | Self::Archive(_) | Self::InUse(_) => Retry::Later,
             Self::BankUnchecked(_) | Self::DailyLimit { .. } | Self::MayBePaid => Retry::Later,
-            Self::TimedOut { .. } | Self::NotCredited(_) | Self::NoReceipt(_) => Retry::Later,
+            Self::TimedOut { .. } | Self::Unknown { .. } | Self::NotCredited(_) | Self::NoReceipt(_) => {
+                Retry::Later
+            }
             _ => Retry::No,
         }
     }

@@ -33,7 +33,8 @@ pub use identity::Identity;
 pub use inquiry::{Barred, Inquirer};
 pub use mark::{BadMark, Mark};
 pub use tallyline_payer::{
-    Balance, Bill, Declined, Fate, LEAST_LIFETIME, OutgoingPayment, Paid, PaymentState, Refund, Wait,
+    Balance, Bill, Declined, Fate, LEAST_LIFETIME, OutgoingPayment, Paid, PaymentState, Refund, Standing,
+    Wait,
 };
 pub use till::{
     Disposition, Findings, Holdup, Inbox, Learned, OldEnd, Opener, Order, Reach, RequestState, Requests,

@@ -16,7 +16,7 @@ use tallyline_paperwork::report::{self, Status};
 use tallyline_paperwork::{Batch, Directory, Faults, MAX_BYTES, Transfer, amounts};
 use tallyline_protocol::{Currency, MAX_RUN_BILLS, Network, Retry};
 use tallyline_service::{Clock, SystemClock, write_atomic};
-use tallyline_wallet::{Bill, Declined, Error, PaymentState, Pending, Wallet};
+use tallyline_wallet::{Bill, Declined, Error, PaymentState, Pending, Standing, Wallet};
 
 use super::paying::{HAND_OVER, Paying, explain};
 use crate::exit::Usage;
@@ -98,25 +98,33 @@ impl Payroll<'_> {
                     Ok(Some((id, _))) => Status::Pending(id),
                     _ => {
                         due += u128::from(transfer.amount.0);
-                        Status::NotSigned(String::new())
+                        Status::Unknown(Error::doubt(None))
                     }
                 });
             }
         }
         faults.check().map_err(|faults| refusal(path, faults))?;
         let available = u128::from(balance.spendable.0) + u128::from(balance.returning.0);
-        if let Some(refusal) = wallet.refusal_by_bank().filter(|_| due > 0) {
-            return Err(refusal.into());
-        }
-        if due > available {
-            refreshed?;
-            let short = explain(wallet.network(), wallet.shortfall(balance.spendable));
-            return Err(short.context(format!(
-                "nothing was paid, since the batch needs {}",
-                amounts::readable(currency, due)
-            )));
-        }
-        Ok(())
+        let is_checked = refreshed.as_ref().is_ok_and(|it| !it.unchecked);
+        let error = match wallet.refusal_by_bank() {
+            Some(refusal) if due > 0 => refusal.into(),
+            _ if due > available => {
+                refreshed?;
+                let needed = amounts::readable(currency, due);
+                let short = explain(wallet.network(), wallet.shortfall(balance.spendable));
+                short.context(format!("nothing was paid, since the batch needs {needed}"))
+            }
+            _ => return Ok(()),
+        };
+        let begun = self.statuses.iter().filter(|it| !matches!(it, Status::Unknown(_))).count();
+        let earlier = if begun > 0 {
+            format!("{begun} of the batch's payments are final or on their way")
+        } else if is_checked || (wallet.look().await? && !wallet.is_behind()) {
+            return Err(error);
+        } else {
+            "too few archives have shown whether an earlier run paid this batch".to_owned()
+        };
+        Err(error.context(format!("{earlier}, so do not pay it another way. In this run")))
     }
 
     /// Once a run has been waited for in vain, no more are started.
@@ -130,7 +138,7 @@ impl Payroll<'_> {
             ProgressBar::new(unpaid.len() as u64).with_style(style.expect("the template is valid"));
         let (mut runs, mut started, mut shown_at) =
             (unpaid.chunks(MAX_RUN_BILLS), VecDeque::new(), Instant::now());
-        let mut is_stuck = false;
+        let (began, mut is_stuck) = (Instant::now(), false);
         loop {
             while started.len() < RUNS_AHEAD
                 && !is_stuck
@@ -156,9 +164,20 @@ impl Payroll<'_> {
             }
         }
         progress.finish_and_clear();
-        for &at in runs.flatten() {
-            if let Status::NotSigned(why) = &mut self.statuses[at] {
-                "the batch stopped at an earlier payment".clone_into(why);
+        for places in runs {
+            let bills: Vec<_> = places.iter().map(|&at| self.bill(&self.batch.transfers[at])).collect();
+            // If the disk has failed, they stay pending or unknown, as the check left them.
+            let standings = self.wallet.standings(&bills, began).await.unwrap_or_default();
+            for (&at, standing) in places.iter().zip(standings) {
+                self.statuses[at] = match standing {
+                    Ok(Standing::Paid(id)) => Status::Paid(id),
+                    Ok(Standing::Pending(id)) => Status::Pending(id),
+                    Ok(Standing::Unknown(rival)) => Status::Unknown(Error::doubt(rival)),
+                    Ok(Standing::Unpaid) => {
+                        Status::NotSigned("the batch stopped at an earlier payment".to_owned())
+                    }
+                    Err(declined) => status(self.wallet.network(), declined.into()),
+                };
             }
         }
     }
@@ -222,11 +241,20 @@ async fn respelled(wallet: &Wallet, batch: &Batch, new: Vec<&Transfer>) -> Resul
 }
 
 fn status(network: &Network, error: Error) -> Status {
+    let why = |error| explain(network, error).to_string();
     match error {
         Error::TimedOut { id, .. } | Error::Declined(Declined::HeldBack(id)) => Status::Pending(id),
-        Error::Stopped | Error::History(_) => Status::Unknown(error.to_string()),
-        error if error.retry() == Retry::Later => Status::NotSigned(explain(network, error).to_string()),
-        error => Status::Failed(explain(network, error).to_string()),
+        // The wallet gives these only for a bill that is unpaid. A later run may well pay it.
+        Error::Dead(_)
+        | Error::DailyLimit { .. }
+        | Error::Bank(_)
+        | Error::Archive(_)
+        | Error::BankRefused(_)
+        | Error::BankUnchecked(_)
+        | Error::Declined(Declined::Frozen | Declined::OtherKey) => Status::NotSigned(why(error)),
+        Error::Declined(_) if error.retry() == Retry::Later => Status::NotSigned(why(error)),
+        Error::Declined(_) => Status::Failed(why(error)),
+        error => Status::Unknown(why(error)),
     }
 }
 

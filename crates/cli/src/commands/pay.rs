@@ -23,6 +23,7 @@ With --reference, --request or --batch, running the same command again shows the
 Without either, it pays anew, unless an equal payment is still on its way: then it finishes that one.
 A time-out is not a failure to pay: the payment is saved, and may go through until its deadline. With --json it prints `\"error\": \"timed_out\"`.
 A bill is signed only once the wallet's earlier payments have ended. If that takes too long, it prints `\"error\": \"not_signed\"`.
+A bill is called unpaid only once most archives show that no other device has paid it. Otherwise it prints `\"error\": \"unknown\"`: run it again.
 A payment that misses the deadline of --within-s, or of its request, prints `\"error\": \"dead\"`, and is not made again.")]
 pub struct Args {
     /// The payee: an address such as tl1qqqj2q7x…, or the name of a devnet wallet

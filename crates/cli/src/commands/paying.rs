@@ -136,6 +136,9 @@ impl Paying {
             Error::TimedOut { id, state } if self.json => {
                 println!("{}", json!({"error": "timed_out", "id": id, "state": state}));
             }
+            Error::Unknown { rival, .. } if self.json => {
+                println!("{}", json!({"error": "unknown", "id": rival}))
+            }
             Error::Declined(Declined::Waiting(_) | Declined::TooLate | Declined::NoList)
             | Error::Archive(_)
                 if self.json =>
@@ -165,6 +168,9 @@ pub fn explain(network: &Network, error: Error) -> anyhow::Error {
             anyhow!(
                 "timed out: {error}. It is saved, and `tallyline wallet resume` sends it again and tells how it ends"
             )
+        }
+        Error::Unknown { rival, cause } => {
+            anyhow!("{}. On this device: {}", Error::doubt(rival), explain(network, *cause))
         }
         Error::Declined(Declined::Waiting(Wait::Payment(_))) => {
             anyhow!("{error}. See `tallyline wallet list`, `resume` and `cancel`")
@@ -198,7 +204,7 @@ async fn report_long_waits(pending: &Pending) -> Infallible {
             Some(_) => eprintln!(
                 "No receipt yet: {wait}. It is saved, and Ctrl-C does not call it off: the wallet sends it again."
             ),
-            None => eprintln!("The bill has no payment yet: {wait}."),
+            None => eprintln!("Nothing new is signed yet: {wait}."),
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::fs;
 
 use tallyline_devnet::OPENING_DEPOSIT;
+use tallyline_devnet::Role;
 
 use crate::program::{Background, eventually};
 use crate::rig::Rig;
@@ -19,6 +20,12 @@ impl Rig {
             .replace("ALICE", &customers[0].account.to_string())
             .replace("BOB", &customers[1].account.to_string());
         fs::write(self.devnet.dir().join("wages.csv"), file).unwrap();
+    }
+
+    /// Another wallet with alice's key.
+    pub fn add_device(&self, name: &str) {
+        let identity = tallyline_wallet::Identity::load(&self.devnet.wallet("alice")).unwrap();
+        identity.save(&self.devnet.wallet(name)).unwrap();
     }
 
     fn reported(&self, state: &str) -> usize {
@@ -140,4 +147,32 @@ fn a_wallet_lists_money_in_and_out_with_dates() {
     eventually("what the wallet did not sign is listed too", || {
         list().filter(|it| it.contains("-0.30 EUR to the bank for \"fee\""))
     });
+}
+
+#[test]
+fn no_device_calls_a_bill_unpaid_that_is_live_or_may_be_paid() {
+    let mut rig = Rig::whole();
+    rig.wallet("alice", "balance");
+    rig.write_wages(3, "");
+    ["laptop", "backup"].into_iter().for_each(|name| rig.add_device(name));
+    let one = "pay --dir . --from alice --json --to bob --amount 2 --reference wage-0";
+    let from =
+        |rig: &Rig, name, line: &str| rig.run(&(line.replace("alice", name) + " --timeout-s 1")).expect(1);
+
+    rig.kill(Role::Validator, 0..2);
+    eventually("the laptop hears of the payments", || {
+        from(&rig, "alice", PAY);
+        (rig.wallet("laptop", "balance")[0]["in_flight"] == 6).then_some(())
+    });
+    from(&rig, "laptop", PAY);
+    let report = fs::read_to_string(rig.devnet.dir().join("paid.csv")).unwrap();
+    assert_eq!(rig.reported("pending"), 3, "{report}");
+    let said: serde_json::Value = serde_json::from_str(&from(&rig, "laptop", one).stdout).unwrap();
+    assert!(said["error"] == "timed_out" && report.contains(said["id"].as_str().unwrap()), "{said}");
+
+    rig.kill(Role::Archive, 0..3);
+    assert!(from(&rig, "backup", one).stdout.contains(r#""error":"unknown""#));
+    fs::remove_file(rig.devnet.dir().join("paid.csv")).unwrap();
+    from(&rig, "backup", PAY);
+    assert_eq!(rig.reported("pending"), 3);
 }

@@ -449,8 +449,8 @@ fn an_old_wallet_whose_first_payment_is_refused_pays_no_bill_until_an_archive_is
     rig.kill(Role::Archive, 0..3);
 
     pay(&rig, "--amount 150 --reference gas --timeout-s 1").expect(1);
-    for bill in ["--amount 1", "--amount 100 --reference rent"] {
-        assert!(pay(&rig, &format!("{bill} --timeout-s 1")).expect(1).stdout.contains("not_signed"));
+    for (bill, said) in [("--amount 1", "not_signed"), ("--amount 100 --reference rent", "unknown")] {
+        assert!(pay(&rig, &format!("{bill} --timeout-s 1")).expect(1).stdout.contains(said));
     }
     rig.restart(Role::Archive, 0..3);
     rig.wait_ready();
@@ -488,7 +488,7 @@ fn a_restore_does_not_end_on_the_word_of_an_archive_that_lists_nothing() {
     rig.run("wallet restore --dir . --name alice --timeout-s 2").expect(1);
     for bill in ["tea", "rent"] {
         let ran = rig.pay(&format!("--amount 100 --reference {bill} --timeout-s 1")).expect(1);
-        assert!(ran.stdout.contains("not_signed") && ran.stderr.contains("no new bill"), "{}", ran.stderr);
+        assert!(ran.stdout.contains("unknown") && ran.stderr.contains("no new bill"), "{}", ran.stderr);
     }
 
     // One honest archive is enough, though the liar stays.

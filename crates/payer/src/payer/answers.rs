@@ -133,10 +133,12 @@ impl Payer {
         if let Some(time) = time {
             self.clock.handle_archives(now, time);
         }
-        let latest = self.latest_date(Now { wall: time.map_or(now.wall, |time| time.max(now.wall)), ..now });
+        // Only the archives' time shows that a payment is dated ahead. The machine's own clock may be the one that is wrong.
+        let latest = time.map(|time| self.latest_date(Now { wall: time.max(now.wall), ..now }));
         let is_stuck = |&id: &PaymentId| {
             let Terms { payer, payee, issued_at, .. } = self.line.payment(id).terms;
-            issued_at > latest || self.network.clears(payer.bank, payee.bank) == Err(BankRefusal::Suspended)
+            latest.is_some_and(|latest| issued_at > latest)
+                || self.network.clears(payer.bank, payee.bank) == Err(BankRefusal::Suspended)
         };
         let sent = self.line.open.iter().map(|&(_, id)| id).filter(|id| self.tracker.sent.contains(id));
         for id in sent.filter(is_stuck).collect::<Vec<_>>() {

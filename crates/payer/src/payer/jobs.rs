@@ -185,7 +185,9 @@ impl Payer {
         let dossier = Dossier::of(bill.payee, &bill.reference);
         match self.judge(now).bill(bill, dossier, |id| self.returned.contains(&id))? {
             Verdict::Follow(id) => Ok(Some(id)),
-            Verdict::Undecided => Ok(self.line.alive(dossier).find(|it| it.state.is_open()).map(|it| it.id)),
+            Verdict::Undecided(_) => {
+                Ok(self.line.alive(dossier).find(|it| it.state.is_open()).map(|it| it.id))
+            }
             Verdict::Sign(amount, reference) => {
                 self.network.clears(self.account.bank, bill.payee.bank).map_err(Declined::Barred)?;
                 Draft::new(bill.payee, amount, reference, Default::default()).map(|_| None)
@@ -308,7 +310,7 @@ impl Payer {
         };
         let (amount, reference) = match verdict {
             Verdict::Follow(id) => return Ok(Step::Follow(id)),
-            Verdict::Undecided => return self.queue_up(now, job, None),
+            Verdict::Undecided(_) => return self.queue_up(now, job, None),
             Verdict::Sign(amount, reference) => (amount, reference),
         };
         self.network.clears(self.account.bank, payee.bank).map_err(Declined::Barred)?;
@@ -328,7 +330,7 @@ impl Payer {
         }
     }
 
-    fn judge(&self, now: Now) -> Judge<'_> {
+    pub(super) fn judge(&self, now: Now) -> Judge<'_> {
         Judge { network: &self.network, account: self.account, line: &self.line, date: self.clock.date(now) }
     }
 

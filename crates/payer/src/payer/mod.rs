@@ -9,6 +9,7 @@ mod notes;
 mod old_line;
 mod recovery;
 mod signing;
+mod standing;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -20,6 +21,7 @@ pub use filing::Stale;
 use jobs::Jobs;
 pub use signing::LEAST_LIFETIME;
 use signing::Signer;
+pub use standing::Standing;
 use tallyline_protocol::{
     Account, Allowance, Amount, Network, Offset, PROMISED, PaymentId, ProofFile, Range, Reference, SecretKey,
     Terms, Timestamp,

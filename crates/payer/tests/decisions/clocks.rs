@@ -84,6 +84,11 @@ fn a_payment_and_a_cancel_that_are_dated_ahead_hold_up_no_bill_once_the_clock_is
             world.cancel(&mut phone, id);
         }
         let mut phone = world.reopen(&phone.log);
+        // Without its owner's word or the archives' time, it cannot tell which of its two clocks was the wrong one.
+        if !is_cancelled {
+            assert_eq!(world.pay(&mut phone, 40, "rent"), Err(Declined::Waiting(Wait::Payment(id))));
+            world.archive_is_up = true;
+        }
         assert_ne!(world.pay(&mut phone, 40, "rent").unwrap(), id);
         world.now = phone.terms(id).issued_at;
         world.stamp(phone.payment(id), 0..6);
@@ -143,5 +148,20 @@ fn a_device_that_has_missed_anothers_payment_catches_up_within_the_shortest_dead
             );
             assert!(answer.ok().flatten().is_none_or(|id| phone.terms(id).deadline <= latest));
         }
+    }
+}
+
+#[test]
+fn a_slow_clock_calls_nothing_off_while_the_device_is_offline() {
+    let mut world = World::new();
+    let mut phone = world.device();
+    let id = world.strand(&mut phone, 40, "rent");
+    for (is_online, state) in [(false, PaymentState::Pending), (true, PaymentState::Confirmed)] {
+        phone = world.reopen(&phone.log);
+        (world.gateway_is_up, world.archive_is_up) = (is_online, is_online);
+        phone.clock_is_ahead_s = if is_online { 0 } else { -120 };
+        phone.payer.handle_resume(world.now(&phone));
+        world.run(&mut phone, 5 * SECOND);
+        assert_eq!((phone.state(id), phone.cancels()), (state, Vec::new()));
     }
 }

@@ -322,3 +322,24 @@ fn a_bank_that_hangs_holds_up_the_next_payment_for_less_than_half_a_second() {
     run_while_the_bank_hangs(&mut world, &mut device, 8);
     assert!(device.answers[&ticket].is_ok());
 }
+
+#[test]
+fn a_bill_stands_unpaid_only_if_most_archives_show_no_payment_for_it() {
+    let mut world = World::new();
+    let [mut phone, mut tablet] = [(); 2].map(|()| world.device());
+    let id = world.strand(&mut phone, 10, "rent");
+    let standing = |world: &World, payer: &Payer, amount, reference, is_checked| {
+        payer.standing(world.now.into(), &Task::Pay(world.bill(amount, reference)), is_checked).unwrap()
+    };
+    let mut cancelling = phone.clone();
+    world.cancel(&mut cancelling, id);
+    assert_eq!(standing(&world, &cancelling.payer, 10, "rent", true), Standing::Pending(id));
+    assert_eq!(standing(&world, &cancelling.payer, 11, "rent", true), Standing::Unknown(Some(id)));
+    assert_eq!(world.pay(&mut phone, 10, "rent"), Ok(id));
+    assert_eq!(standing(&world, &tablet.payer, 10, "rent", false), Standing::Unknown(None));
+    world.perform(&mut tablet, Task::Look).unwrap();
+    assert_eq!(standing(&world, &tablet.payer, 10, "rent", true), Standing::Paid(id));
+    assert_eq!(standing(&world, &tablet.payer, 10, "gas", true), Standing::Unpaid);
+    tablet.payer.handle_doubt();
+    assert_eq!(standing(&world, &tablet.payer, 10, "gas", true), Standing::Unknown(None));
+}

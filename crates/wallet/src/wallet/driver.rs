@@ -5,7 +5,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use futures_util::FutureExt;
@@ -292,10 +292,12 @@ async fn inquire(shared: Arc<Shared>, inquiry: Inquiry) {
 }
 
 async fn list(shared: Arc<Shared>, question: ListQuestion) {
+    let asked_at = Instant::now();
     let lists = shared.inquirer.read_line(shared.account, &*shared, question.is_repeat).await;
     let listing = Listing { payments: lists.payments, is_whole: lists.failure.is_none() };
     shared.tell(|state, now| {
-        (state.list_failure, state.is_checked) = (lists.failure, lists.is_checked);
+        state.list_failure = lists.failure;
+        state.checked_at = lists.is_checked.then_some(asked_at).or(state.checked_at);
         state.payer.handle_listing(now, question, listing);
     });
 }

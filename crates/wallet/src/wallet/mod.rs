@@ -7,6 +7,7 @@ mod pending;
 mod progress;
 mod shared;
 mod sieve;
+mod standing;
 pub(crate) mod storage;
 mod turnstile;
 
@@ -60,7 +61,7 @@ pub struct WalletOptions {
     /// Whether to send unsettled payments again on opening. Turn it off to cancel one.
     pub resume: bool,
     /// How long a bill waits for its turn: for earlier payments to end, or for the wallet to catch up. After that it
-    /// fails with [`Declined::Waiting`], and has not been signed. The time starts anew with each receipt, so a history of any length is read.
+    /// fails, with [`Declined::Waiting`] if it is unpaid. The time starts anew with each receipt, so a history of any length is read.
     pub patience: Duration,
 }
 
@@ -138,6 +139,7 @@ impl Wallet {
             storage,
             state: Mutex::new(State::new(payer)),
             changed: Notify::new(),
+            glance: Default::default(),
             started: Instant::now(),
         });
         if options.resume {
@@ -192,9 +194,10 @@ impl Wallet {
 
     /// Learns what the archives know of the account's payments, and says whether a majority answered. It signs nothing.
     pub async fn look(&self) -> Result<bool, Error> {
+        let began = Instant::now();
         // Set no time limit: the task ends by itself, and a long history may take any time to read.
         Pending::new(&Self { patience: Duration::MAX, ..self.clone() }, Task::Look).end().await?;
-        Ok(self.shared.state.lock().is_checked)
+        Ok(self.shared.state.lock().checked_at >= Some(began))
     }
 
     /// For a wallet that may be an old copy. It takes on every payment of this key that the archives know, has the

@@ -1,7 +1,7 @@
 //! Paying bills and pay-backs, and learning how a payment ends.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use tallyline_payer::{Dossier, Return, Task};
@@ -14,7 +14,7 @@ use tokio::time::timeout;
 use super::storage::Wanted;
 use super::{Pending, Wallet};
 use crate::inquiry::patiently;
-use crate::{Bill, Declined, Error, Fate, OutgoingPayment, Paid, PaymentState, Refund};
+use crate::{Bill, Declined, Error, Fate, OutgoingPayment, Paid, PaymentState, Refund, Standing};
 
 impl Wallet {
     /// Pays, and waits for the receipt for as long as it takes. See [`Self::start`].
@@ -81,8 +81,8 @@ impl Wallet {
         })
     }
 
-    /// Signs and saves one payment for a bill, and starts sending it. Unlike [`Self::pay`], it signs no other if that dies. An
-    /// error other than [`Error::Stopped`] means that it was not signed.
+    /// Signs and saves one payment for a bill, and starts sending it. Unlike [`Self::pay`], it signs no other if that dies. It
+    /// fails as [`Pending::paid_within`] does.
     pub async fn begin(
         &self,
         payee: Account,
@@ -188,21 +188,21 @@ impl Wallet {
     /// Waits until the bill of the payment `id` is paid, or fails with [`Error::Dead`]. It signs no other payment for the bill.
     /// But another device may have paid it, and the receipt is then that payment's.
     pub async fn receipt(&self, mut id: PaymentId) -> Result<Paid, Error> {
+        let began = Instant::now();
         loop {
             let proof = match self.fate(id).await? {
                 Fate::Paid(paid) => return Ok(paid),
                 Fate::Dead(proof) => Box::new(proof),
             };
             let Terms { payee, amount, reference, .. } = proof.payment.terms;
-            if self.is_behind() && !reference.as_bytes().is_empty() {
-                self.look().await?;
-            }
-            let others = self.payments_for(payee, reference)?;
-            match (others.iter().find(|other| other.payment.terms.amount == amount), others.first()) {
-                (Some(same), _) => id = same.id,
-                (None, Some(other)) => return Err(Declined::ReferenceTaken(other.id).into()),
-                (None, None) => return Err(Error::Dead(proof)),
-            }
+            let bill = Bill::new(payee, amount, reference);
+            id = match Box::pin(self.standings(&[bill], began)).await?.remove(0)? {
+                Standing::Paid(same) | Standing::Pending(same) => same,
+                Standing::Unknown(rival) => {
+                    return Err(Error::Unknown { rival, cause: Error::Dead(proof).into() });
+                }
+                Standing::Unpaid => return Err(Error::Dead(proof)),
+            };
         }
     }
 

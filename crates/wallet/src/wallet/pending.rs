@@ -1,7 +1,7 @@
 //! A caller's hold on a task. While it lasts, a bill whose payment dies is signed again.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tallyline_payer::{PreparedTask, Task, Ticket};
 use tallyline_protocol::PaymentId;
@@ -13,12 +13,14 @@ use super::shared::State;
 use super::storage::Wanted;
 use crate::disk::Proven;
 use crate::inquiry::PATIENCE;
-use crate::{Declined, Error, Fate, POLL, Paid, PaymentState, Wait};
+use crate::{Declined, Error, Fate, POLL, Paid, PaymentState, Standing, Wait};
 
 /// A bill that is being paid. Dropping it calls nothing off, but nothing more is signed for it.
 pub struct Pending {
     wallet: Wallet,
+    task: Task,
     ticket: Ticket,
+    began: Instant,
     /// How many entries the wallet had when this began.
     entries: u64,
     progress: Arc<Reports>,
@@ -35,19 +37,30 @@ impl Pending {
 
     /// Gives the payer all these tasks at once, with the filed payments that they are judged by. It reads the disk.
     pub(super) fn each(wallet: &Wallet, tasks: Vec<Task>) -> Vec<Self> {
-        let tasks: Vec<_> = tasks.into_iter().map(|task| PreparedTask::new(wallet.network(), task)).collect();
-        let dossiers: Vec<_> = tasks.iter().flat_map(PreparedTask::dossiers).copied().collect();
-        let unstarted = |_| {
+        let prepared =
+            Vec::from_iter(tasks.iter().map(|task| PreparedTask::new(wallet.network(), task.clone())));
+        let dossiers: Vec<_> = prepared.iter().flat_map(PreparedTask::dossiers).copied().collect();
+        let (began, ticket) = (Instant::now(), Ticket(0));
+        let unstarted = |task| {
             let (wallet, progress) = (wallet.clone(), Arc::<Reports>::default());
             let reporter = Reporter(progress.clone());
             (
-                Self { wallet, ticket: Ticket(0), entries: 0, progress, is_unchecked: false, failure: None },
+                Self {
+                    wallet,
+                    task,
+                    ticket,
+                    began,
+                    entries: 0,
+                    progress,
+                    is_unchecked: false,
+                    failure: None,
+                },
                 reporter,
             )
         };
-        let (mut all, reporters): (Vec<_>, Vec<_>) = tasks.iter().map(unstarted).unzip();
+        let (mut all, reporters): (Vec<_>, Vec<_>) = tasks.into_iter().map(unstarted).unzip();
         let started = wallet.shared.recalling(Wanted::Dossiers(&dossiers), |state, now| {
-            for ((pending, reporter), task) in all.iter_mut().zip(reporters).zip(tasks) {
+            for ((pending, reporter), task) in all.iter_mut().zip(reporters).zip(prepared) {
                 (pending.ticket, pending.entries) =
                     (state.payer.handle_prepared_task(now, task), state.payer.entries());
                 state.callers.as_mut().map(|callers| callers.tasks.insert(pending.ticket, reporter));
@@ -59,12 +72,13 @@ impl Pending {
         all
     }
 
-    /// Waits until the bill has a saved payment. An error other than [`Error::Stopped`] means that it has none.
+    /// Waits until the bill has a saved payment. It fails as [`Self::paid_within`] does.
     pub async fn signed(&self) -> Result<PaymentId, Error> {
         let progress = |it: &Progress| it.payment.map(Ok).or_else(|| it.end.as_ref()?.0.clone().transpose());
-        match self.until(progress).await? {
-            Ok(id) => Ok(id),
-            Err(declined) => Err(self.explain(declined).await),
+        match self.until(progress).await {
+            Ok(Ok(id)) => Ok(id),
+            Ok(Err(declined)) => self.conclude(declined.into()).await,
+            Err(error) => self.conclude(error).await,
         }
     }
 
@@ -81,8 +95,8 @@ impl Pending {
         Ok(self.end().await?.0.expect("a bill is answered with its payment"))
     }
 
-    /// [`Self::paid`], or else [`Error::TimedOut`] if it has a payment that goes on, and [`Declined::Waiting`] if it has none.
-    /// After an error, ask the wallet for the bill anew.
+    /// [`Self::paid`], or else [`Error::TimedOut`] if the bill has a payment that goes on, [`Error::Unknown`] if it may have, and
+    /// [`Declined::Waiting`] if it has none. A failure of the disk says nothing either way. After an error, ask the wallet for the bill anew.
     pub async fn paid_within(&self, patience: Duration) -> Result<Paid, Error> {
         self.confirmed_within(patience).await?;
         self.paid().await
@@ -95,7 +109,9 @@ impl Pending {
         let has_moved_on = |it: &Progress| (it.end.is_some() || it.payment != Some(first)).then_some(());
         while !left.is_zero() {
             if let Ok(moved_on) = timeout(left, self.until(has_moved_on)).await {
-                moved_on?;
+                if let Err(error) = moved_on {
+                    self.conclude(error).await?;
+                }
                 return self.paid_within(patience).await;
             }
             left = patience.saturating_sub(shared.state.lock().payer.stalled_for(shared.now()));
@@ -111,8 +127,10 @@ impl Pending {
             Some(id) => id,
             None => {
                 let has_ended = self.give_up(&mut self.wallet.shared.state.lock());
-                self.wallet.save().await.and(has_ended)?;
-                self.confirmed().await
+                match self.wallet.save().await.and(has_ended) {
+                    Ok(()) => self.confirmed().await,
+                    Err(error) => self.conclude(error).await,
+                }
             }
         }
     }
@@ -133,9 +151,44 @@ impl Pending {
     }
 
     pub(super) async fn end(&self) -> Result<(Option<PaymentId>, Option<Proven>), Error> {
-        match self.until(|progress| progress.end.clone()).await? {
-            (Ok(id), paid) => Ok((id, paid)),
-            (Err(declined), _) => Err(self.explain(declined).await),
+        let error = match self.until(|progress| progress.end.clone()).await {
+            Ok((Ok(id), paid)) => return Ok((id, paid)),
+            Ok((Err(declined), _)) => declined.into(),
+            Err(error) => error,
+        };
+        Ok((Some(self.conclude(error).await?), None))
+    }
+
+    /// Waits until nothing more will be reported.
+    pub(super) async fn closed(&self) {
+        loop {
+            let changed = self.progress.changed.notified();
+            if self.progress.latest.lock().is_closed {
+                return;
+            }
+            changed.await;
+        }
+    }
+
+    /// Every failure leaves by this way. A refusal is passed on only if the bill is [unpaid](Standing::Unpaid), and a bill that
+    /// turns out to be paid is no failure.
+    async fn conclude(&self, error: Error) -> Result<PaymentId, Error> {
+        let declined = match error {
+            Error::Declined(declined) if declined.implies_unpaid() => declined,
+            error => return Err(error),
+        };
+        // It is boxed to keep the future of a bill that is simply paid small.
+        let standings = Box::pin(self.wallet.standings_of(std::slice::from_ref(&self.task), self.began));
+        match standings.await?.remove(0)? {
+            Standing::Paid(id) => {
+                self.progress.latest.lock().end = Some((Ok(Some(id)), None));
+                Ok(id)
+            }
+            Standing::Pending(id) => Err(Error::TimedOut { id, state: PaymentState::Pending }),
+            Standing::Unknown(rival) => {
+                Err(Error::Unknown { rival, cause: self.explain(declined).await.into() })
+            }
+            Standing::Unpaid => Err(self.explain(declined).await),
         }
     }
 

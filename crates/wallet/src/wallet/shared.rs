@@ -14,6 +14,7 @@ use tallyline_service::{Clock, SystemClock};
 use tokio::sync::{Notify, watch};
 
 use super::progress::Reporter;
+use super::standing::Glance;
 use super::storage::{Storage, Wanted};
 use crate::history::LineReader;
 use crate::old_line::OldLineReader;
@@ -28,6 +29,7 @@ pub(super) struct Shared {
     pub state: Mutex<State>,
     /// Wakes the driver.
     pub changed: Notify,
+    pub glance: tokio::sync::Mutex<Option<Glance>>,
     pub started: Instant,
     /// How many entries the last checkpoint had that was filed, or could not be. It is dropped after the storage.
     pub filed: watch::Sender<u64>,
@@ -43,8 +45,8 @@ pub(super) struct State {
     pub daily_limit: Option<Amount>,
     /// Why the archives' last lists were of no use.
     pub list_failure: Option<Error>,
-    /// Whether a majority of the archives gave them.
-    pub is_checked: bool,
+    /// When it last asked for lists that a majority of the archives then gave.
+    pub checked_at: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -62,7 +64,7 @@ impl State {
             bank_failure: None,
             daily_limit: None,
             list_failure: None,
-            is_checked: false,
+            checked_at: None,
         }
     }
 }

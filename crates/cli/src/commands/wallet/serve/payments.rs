@@ -121,7 +121,7 @@ pub async fn balance(State(shop): Shared) -> Result<Json<Balance>, Problem> {
 #[utoipa::path(post, path = "/v1/payments", params(Waiting), request_body = NewPayment, responses(
     (status = 200, description = "The payment is final", body = Outgoing),
     (status = 202, description = "It is signed and may still go through. Ask again", body = Outgoing),
-    (status = "default", description = "`insufficient`, `daily_limit`, `reference_taken`, `look_alike`, `expired`, `dead` or `not_signed`", body = Problem, content_type = "application/problem+json"),
+    (status = "default", description = "`insufficient`, `daily_limit`, `reference_taken`, `look_alike`, `expired`, `dead`, `not_signed`, or `unknown` if another device may have paid it", body = Problem, content_type = "application/problem+json"),
 ))]
 pub async fn pay(
     State(shop): Shared,
@@ -154,7 +154,7 @@ pub async fn show(State(shop): Shared, Path(id): Path<PaymentId>) -> Result<Json
     responses(
         (status = 200, description = "The refund is final", body = Outgoing),
         (status = 202, description = "It is signed and may still go through. Ask again", body = Outgoing),
-        (status = "default", description = "`unknown_payment`, `not_refundable`, `too_much`, `reference_taken` or `insufficient`", body = Problem, content_type = "application/problem+json"),
+        (status = "default", description = "`unknown_payment`, `not_refundable`, `too_much`, `reference_taken`, `insufficient`, `not_signed` or `unknown`", body = Problem, content_type = "application/problem+json"),
     )
 )]
 pub async fn refund(
@@ -195,8 +195,11 @@ impl NewPayment {
 
 impl Shop {
     async fn finish(&self, pending: Pending, waiting: Waiting) -> Answer {
-        pending.signed().await.map_err(|error| self.problem(error))?;
-        let outgoing = match pending.confirmed_within(waiting.or(self.patience)).await {
+        let confirmed = async {
+            pending.signed().await?;
+            pending.confirmed_within(waiting.or(self.patience)).await
+        };
+        let outgoing = match confirmed.await {
             Ok(id) | Err(Error::TimedOut { id, .. }) => self.outgoing(id)?,
             Err(error) => return Err(self.problem(error)),
         };

@@ -1,0 +1,49 @@
+//! What may be said of a bill whose caller gets no receipt. Whoever hears "not paid" may pay it another way.
+
+use tallyline_protocol::PaymentId;
+
+use super::Payer;
+use crate::judging::Verdict;
+use crate::{Declined, Dossier, Now, Task};
+
+/// Where a bill or a pay-back stands, on all of the account's devices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// This payment for it is final.
+    Paid(PaymentId),
+    /// This payment for it may still be confirmed.
+    Pending(PaymentId),
+    /// It may have been paid: by this open payment, which differs from what was asked, or else by one that the payer has not heard of.
+    Unknown(Option<PaymentId>),
+    /// Neither the payer nor a majority of the archives has a payment for it that is not dead.
+    Unpaid,
+}
+
+impl Payer {
+    /// Where a task stands, or why the payments that it has would have it declined. `is_checked` says whether a majority of the
+    /// archives have just listed the account's payments. It starts nothing.
+    pub fn standing(&self, now: Now, task: &Task, is_checked: bool) -> Result<Standing, Declined> {
+        let is_informed = is_checked && !self.is_behind();
+        let verdict = match task {
+            Task::Pay(bill) if let dossier @ Some(_) = Dossier::of(bill.payee, &bill.reference) => {
+                self.judge(now).by_reference(bill, dossier, |id| self.returned.contains(&id))?
+            }
+            Task::PayBack(pay_back) => match self.judge(now).pay_back(pay_back) {
+                // It would quote a remainder or a number that may be wrong.
+                Err(_) if !is_informed => return Ok(Standing::Unknown(None)),
+                verdict => verdict?,
+            },
+            // It names no bill, so no other device can have paid it.
+            _ => return Ok(Standing::Unpaid),
+        };
+        Ok(match verdict {
+            Verdict::Follow(id) if self.line.get(id).is_some_and(|it| it.state.is_settled()) => {
+                Standing::Paid(id)
+            }
+            Verdict::Follow(id) => Standing::Pending(id),
+            Verdict::Undecided(Some(standing)) => standing,
+            Verdict::Undecided(None) | Verdict::Sign(..) if is_informed => Standing::Unpaid,
+            Verdict::Undecided(None) | Verdict::Sign(..) => Standing::Unknown(None),
+        })
+    }
+}

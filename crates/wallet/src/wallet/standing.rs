@@ -1,0 +1,67 @@
+//! Asking the archives before a bill is called unpaid. Any wallet may be an old copy, or one of several devices.
+
+use std::time::Instant;
+
+use tallyline_payer::{PreparedTask, Task};
+use tokio::time::timeout;
+
+use super::Wallet;
+use super::storage::Wanted;
+use crate::inquiry::PATIENCE;
+use crate::{Bill, Declined, Error, Standing};
+
+/// One such question. Thousands of bills may fail together, and they share it.
+#[derive(Clone, Copy)]
+pub(super) struct Glance {
+    began: Instant,
+    ended: Instant,
+    is_checked: bool,
+}
+
+impl Wallet {
+    /// Where each of some thousands of bills stands, by what the archives have said `since` then. It signs nothing.
+    pub async fn standings(
+        &self,
+        bills: &[Bill],
+        since: Instant,
+    ) -> Result<Vec<Result<Standing, Declined>>, Error> {
+        self.standings_of(&Vec::from_iter(bills.iter().copied().map(Task::Pay)), since).await
+    }
+
+    pub(super) async fn standings_of(
+        &self,
+        tasks: &[Task],
+        since: Instant,
+    ) -> Result<Vec<Result<Standing, Declined>>, Error> {
+        let prepared =
+            Vec::from_iter(tasks.iter().map(|task| PreparedTask::new(self.network(), task.clone())));
+        let dossiers = Vec::from_iter(prepared.iter().flat_map(PreparedTask::dossiers).copied());
+        let judge = |is_checked| {
+            self.shared.recalling(Wanted::Dossiers(&dossiers), |state, now| {
+                Vec::from_iter(tasks.iter().map(|task| state.payer.standing(now, task, is_checked)))
+            })
+        };
+        let mut standings = judge(false)?;
+        if standings.contains(&Ok(Standing::Unknown(None))) {
+            standings = judge(self.glance(since).await)?;
+        }
+        self.save().await.map(|()| standings)
+    }
+
+    /// Whether a majority of the archives have listed the account's payments, lately and `since` then.
+    async fn glance(&self, since: Instant) -> bool {
+        if self.shared.inquirer.archives().is_empty() {
+            return true;
+        }
+        let mut last = self.shared.glance.lock().await;
+        if let Some(glance) = last.filter(|it| it.began >= since && it.ended.elapsed() < PATIENCE) {
+            return glance.is_checked;
+        }
+        let began = Instant::now();
+        let look = super::Pending::new(self, Task::Look);
+        let _ended = timeout(PATIENCE, look.closed()).await;
+        let is_checked = self.shared.state.lock().checked_at >= Some(began);
+        *last = Some(Glance { began, ended: Instant::now(), is_checked });
+        is_checked
+    }
+}
