@@ -42,3 +42,35 @@ export class Died extends TallylineError {
     super("dead", `payment ${id} can never be confirmed`);
   }
 }
+
+/** This wallet has not paid the bill, because of `cause`, and cannot say that no other device has. */
+export class Unknown extends TallylineError {
+  constructor(
+    override readonly cause: TallylineError,
+    /** A payment that may be for the bill, if that is the reason. */
+    readonly id?: string,
+  ) {
+    const why = id
+      ? `payment ${id} may be for it`
+      : "too few archives have shown all that the account has paid";
+    super(
+      "unknown",
+      `do not pay the bill another way, but ask again: ${why}. On this device: ${cause.message}`,
+      true,
+    );
+  }
+}
+
+/** The wallet was closed during a call. The same call is safe once it has been opened again. */
+export class Closed extends TallylineError {
+  constructor(
+    /** The call's payment, which is saved and may still go through. */
+    readonly id: string,
+  ) {
+    super(
+      "closed",
+      `the wallet is closed, and payment ${id} may still go through; open it and ask again`,
+      true,
+    );
+  }
+}

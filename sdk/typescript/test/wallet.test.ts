@@ -182,9 +182,11 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     await first.close();
 
     const reopened = await devnet.wallet(key, { network });
-    deepEqual([await reopened.balance(), reopened.horizon], [1500n, 7n]);
+    await rejects(reopened.balance(), { code: "catching_up", retry: true, members: { atLeast: 1500n } });
+    equal(reopened.horizon, 7n);
     const empty = await devnet.wallet(key, { network, journal: inMemory([]) });
-    deepEqual([await empty.balance(), empty.horizon], [1000n, 7n]);
+    await rejects(empty.balance(), { code: "catching_up", members: { atLeast: 1000n } });
+    equal(empty.horizon, 7n);
     equal((await fetchAllowance(network, account)).horizon, 7n);
     answer = { ...old, horizon: undefined };
     deepEqual([await reopened.balance(), reopened.horizon], [1500n, undefined]);

@@ -45,8 +45,11 @@ async function run(wallet: Wallet): Promise<void> {
 
   async function showBalance() {
     element("balance").textContent = await wallet.balance().then(
-      (balance) => (wallet.horizon === undefined ? "" : "at least ") + network.format(balance),
-      () => "Waiting for the bank",
+      (balance) => network.format(balance),
+      ({ members }) =>
+        members?.atLeast === undefined
+          ? "Waiting for the bank"
+          : `at least ${network.format(members.atLeast)}`,
     );
     const id = shown;
     const returned = id && (await wallet.returned(id).catch(() => undefined));

@@ -93,8 +93,20 @@ export class BillTask implements Task {
     this.expiresAt = this.#latestDeadline(now);
   }
 
+  get isNamed(): boolean {
+    return this.#reference.length > 0;
+  }
+
+  earlier(): ReturnType<Task["earlier"]> {
+    const alike = this.ledger.about(this.#subject);
+    const same = alike.filter((it) => this.#hasReference(it) && it.payment.terms.amount === this.#amount);
+    const counted = same.length > 0 ? same : alike.filter(({ id }) => !this.returned.has(id));
+    const outgoing = counted.find(({ state }) => state === "confirmed") ?? counted[0];
+    return outgoing && { outgoing, isSame: same.length > 0 };
+  }
+
   judge(now: Now): Judgement {
-    const earlier = this.#reference.length > 0 ? this.#judgeByReference() : this.#takeOver(now);
+    const earlier = this.isNamed ? this.#judgeByReference() : this.#takeOver(now);
     if (earlier) return earlier;
     const issuedAt = greatest(now.time, this.#request ? opensAt(this.#request) : 0n);
     const startMs = Math.min(this.#startMs, now.steadyMs);
@@ -136,20 +148,21 @@ export class BillTask implements Task {
     this.#startMs = Math.min(this.#startMs, now.steadyMs);
   }
 
+  #hasReference({ payment }: OutgoingPayment): boolean {
+    return equalBytes(payment.terms.reference, this.#reference);
+  }
+
   #judgeByReference(): Judgement | undefined {
-    const { ledger } = this;
-    const hasReference = ({ payment }: OutgoingPayment) =>
-      equalBytes(payment.terms.reference, this.#reference);
-    const alike = ledger.about(this.#subject);
-    const same = alike.filter((it) => hasReference(it) && it.payment.terms.amount === this.#amount);
-    const own = same.find(({ state }) => state === "confirmed") ?? same[0];
-    if (own) return follow(ledger, own);
-    const others = alike.filter(({ id }) => !this.returned.has(id));
-    const other = others.find(({ state }) => state === "confirmed") ?? others[0];
-    if (!other) return undefined;
+    const [{ ledger }, earlier] = [this, this.earlier()];
+    if (!earlier) return undefined;
+    const other = earlier.outgoing;
+    if (earlier.isSame) return follow(ledger, other);
     if (isInDoubt(ledger, other)) return { wait: { for: "payment", id: other.id } };
-    const ids = others.map(({ id }) => id);
-    if (hasReference(other))
+    const ids = ledger
+      .about(this.#subject)
+      .map(({ id }) => id)
+      .filter((id) => !this.returned.has(id));
+    if (this.#hasReference(other))
       throw new Resembles(
         "reference_taken",
         `payment ${other.id} is for the same bill, but another amount`,
@@ -164,21 +177,26 @@ export class BillTask implements Task {
 
   /** Takes over an equal payment whose caller has left. With no reference, nothing else tells a retry from a new bill. */
   #takeOver(now: Now): Judgement | undefined {
-    const { abandoned, takenOver } = this.ledger;
+    const { abandoned, takenOver, cutShort } = this.ledger;
+    const own = takenOver.get(this);
     takenOver.delete(this);
     const taken = new Set(takenOver.values());
+    const isEqual = (id: Hex) => {
+      const { state, payment } = this.ledger.get(id);
+      const isRecent = id === own || now.time < payment.terms.issuedAt + MAX_LIFETIME;
+      const isCurrent = state === "pending" || (state === "confirmed" && isRecent);
+      return isCurrent && payment.terms.payee === this.payee && payment.terms.amount === this.#amount;
+    };
     for (const id of abandoned) {
-      if (taken.has(id)) continue;
-      const {
-        state,
-        payment: { terms },
-      } = this.ledger.get(id);
-      const isCurrent =
-        state === "pending" || (state === "confirmed" && now.time < terms.issuedAt + MAX_LIFETIME);
-      if (isCurrent && terms.payee === this.payee && terms.amount === this.#amount) {
-        takenOver.set(this, id);
-        return follow(this.ledger, this.ledger.get(id));
-      }
+      if (taken.has(id) || !isEqual(id)) continue;
+      takenOver.set(this, id);
+      return follow(this.ledger, this.ledger.get(id));
+    }
+    for (const id of cutShort) {
+      if (!isEqual(id)) continue;
+      const advice = "`wallet.fate(id)` gives its receipt, and an equal bill after that is a new one";
+      const message = `equal payment ${id} is final, and the program ended as it was told so; ${advice}`;
+      throw new TallylineError("repeated", message, false, { id });
     }
     return undefined;
   }

@@ -9,7 +9,7 @@ import { fetchTotals } from "../client/bank.js";
 import { Courier, type CourierOptions } from "../client/courier.js";
 import { FIRST_DEADLINE_MS } from "../client/retry.js";
 import { inSlices, nextTurn, SLICE, Turnstile } from "../client/slices.js";
-import { backoffMs, listenersOf, pause, Scope } from "../client/time.js";
+import { backoffMs, listenersOf, pause, Scope, until } from "../client/time.js";
 import { ensure, TallylineError } from "../error.js";
 import type { Journal } from "../journal/journal.js";
 import { type Account, parseAccount } from "../protocol/account.js";
@@ -51,7 +51,7 @@ export interface DriverOptions extends CourierOptions {
   journal: Journal;
   /**
    * How long a bill waits for its turn: for the end of earlier payments, or for the wallet to catch up. After that it
-   * throws `not_signed`. The time starts anew with each transfer's receipt, so a history of any length is read. It is 30,000 unless told.
+   * throws, `not_signed` if it is unpaid. The time starts anew with each transfer's receipt, so a history of any length is read. It is 30,000 unless told.
    */
   patienceMs?: number;
 }
@@ -101,6 +101,9 @@ export class Driver {
   #progressMs = 0;
   /** The doubt that there was when the bank was last asked. */
   #askedAbout: Payer["allowanceDoubt"];
+  /** When it last asked for a history that most archives then gave. */
+  #checkedMs = -Infinity;
+  #glance = { askedMs: -Infinity, read: Promise.resolve(false) };
   #isSigning = false;
   #nextFillMs = 0;
   #isDue = false;
@@ -193,12 +196,15 @@ export class Driver {
     return wanted.callers;
   }
 
-  /** Takes in what the archives have of the account's line, and returns how many of them came to its end. It signs nothing. */
-  async readHistory(patienceMs: number): Promise<number> {
+  /** Takes in what the archives have of the account's line, and says whether most of them gave all of it. It signs nothing. */
+  async readHistory(patienceMs: number): Promise<boolean> {
+    const askedMs = performance.now();
     const { doubts } = this.payer;
-    const heard = await readHistory(this.archives, this.#reader(patienceMs), this.#open.signal);
-    if (heard > 0 || this.archives.length === 0) this.payer.handleListEnd(doubts);
-    return heard;
+    const reader = this.#reader(patienceMs);
+    const { isHeard, isChecked } = await readHistory(this.archives, reader, this.#open.signal);
+    if (isHeard || this.archives.length === 0) this.payer.handleListEnd(doubts);
+    if (isChecked) this.#checkedMs = Math.max(this.#checkedMs, askedMs);
+    return isChecked;
   }
 
   #reader(patienceMs: number): HistoryReader {
@@ -221,6 +227,19 @@ export class Driver {
       onInherited: (id, payment, paid) => payer.handleInherited(now(), id, payment, paid),
       onLapsed: (id) => payer.handleLapsed(id),
     };
+  }
+
+  /** Whether most archives have shown all that the account has paid, since that time. Bills that fail together ask them once. */
+  async glance(sinceMs: number, signal?: AbortSignal): Promise<boolean> {
+    if (!signal?.aborted) {
+      if (this.#glance.askedMs < Math.max(sinceMs, performance.now() - PATIENCE_MS))
+        this.#glance = { askedMs: performance.now(), read: this.readHistory(PATIENCE_MS) };
+      const patience = new Scope(signal).endAfter(PATIENCE_MS);
+      await until(this.#glance.read, patience.signal).then(patience.end, patience.end);
+    }
+    const { isBehind, old, known, allowance } = this.ledger;
+    const isChecked = this.#checkedMs >= sinceMs || this.archives.length === 0;
+    return isChecked && !isBehind && !old.isShort && known >= (allowance?.floor ?? 0n);
   }
 
   connect(signal?: AbortSignal): Promise<void> {

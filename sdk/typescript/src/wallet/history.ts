@@ -1,7 +1,7 @@
 // What a wallet learns of its own line from the archives. An archive can leave anything out, so nothing here is taken for
 // complete. It can only bring payments and proofs that verify.
 
-import { callWhenFree, hearMost } from "../client/archives.js";
+import { callWhenFree, hearMost, isMost } from "../client/archives.js";
 import { cursorFrom, fromBase64 } from "../client/http.js";
 import { pause, Scope } from "../client/time.js";
 import { ensure } from "../error.js";
@@ -31,12 +31,15 @@ export interface HistoryReader extends ProofReader {
   onLapsed: (id: Hex) => void;
 }
 
-/** Reads the receipts and releases from `known` on, and then the payments beyond them. Returns how many archives came to the end. */
+/**
+ * Reads the receipts and releases from `known` on, and then the payments beyond them. Says whether any archive came to the end,
+ * and whether most did without saying that they may lack something.
+ */
 export async function readHistory(
   archives: readonly string[],
   reader: HistoryReader,
   signal: AbortSignal,
-): Promise<number> {
+): Promise<{ isHeard: boolean; isChecked: boolean }> {
   // One timer serves all the archives, since checking the proofs of one keeps this thread from hearing the others.
   const patience = new Scope(signal).endAfter(reader.patienceMs);
   const onProgress = () => patience.signal.aborted || patience.endAfter(reader.patienceMs);
@@ -55,16 +58,19 @@ export async function readHistory(
     taking = taken.catch(() => {});
     return taken;
   };
-  const heard = await hearMost(archives, patience.signal, async (archive, signal) => {
+  let isHeard = false;
+  const whole = await hearMost(archives, patience.signal, async (archive, signal) => {
     // A wallet that has yet to hear from its bank asks for format 1 just in case, and carries on without an answer.
     await readOldLine(archive, reader, signal, onProgress).catch((error) => {
       if (reader.ledger.old.isShort) throw error;
     });
     await readSettled(archive, reader, signal, take);
-    await readList(archive, reader, signal, onProgress);
+    const hasHorizon = await readList(archive, reader, signal, onProgress);
+    isHeard = true;
+    ensure(!hasHorizon, "catching_up", `${archive} may lack payments`);
   }).finally(patience.end);
   await judgeOldPayments(archives, reader, signal);
-  return heard;
+  return { isHeard, isChecked: isMost(whole, archives) };
 }
 
 async function readSettled(
@@ -83,19 +89,22 @@ async function readSettled(
   }
 }
 
-type Page = { payments: { payment: string; votes: number }[]; next: string | null };
+type Page = { payments: { payment: string; votes: number }[]; next: string | null; horizon?: unknown };
 
+/** Returns whether the archive says that it may lack some payments. */
 async function readList(
   archive: string,
   reader: HistoryReader,
   signal: AbortSignal,
   onProgress: () => void,
-): Promise<void> {
+): Promise<boolean> {
+  let hasHorizon = false;
   const [{ network, account, ledger }, seen] = [reader, new Set<Hex>()];
   const path = `/v1/accounts/${account}/payments?direction=outgoing&above=${ledger.known}&limit=${PAGE}`;
   for (let cursor: string | null = ""; cursor !== null; ) {
     const page: Page = await callWhenFree(archive, `${path}&${new URLSearchParams({ cursor })}`, signal);
     cursor = page.next === null ? null : cursorFrom(page.next);
+    hasHorizon ||= (page.horizon ?? null) !== null;
     for (const listed of page.payments) {
       const payment = decode(Payment, fromBase64(listed.payment));
       const [id, { terms }] = [paymentId(network, payment.terms), payment];
@@ -117,4 +126,5 @@ async function readList(
       onProgress();
     }
   }
+  return hasHorizon;
 }

@@ -31,6 +31,8 @@ export type LedgerEntry =
   | { calledOff: Hex; by: "owner" | "wallet" }
   /** Whether a payment with no reference has lost its caller, who may ask for it again. */
   | { abandoned: Hex; is: boolean }
+  /** Whether these payments with no reference have yet to reach their callers. It is cleared only after they have. */
+  | { unheard: Hex[]; is: boolean }
   | { id: Hex; state: "confirmed" | "dead"; atMs: number; proof: string }
   /** Transfers whose receipts share their votes, as a `ReceiptBatch`. */
   | { confirmed: Hex[]; atMs: number; receipts: string }
@@ -84,6 +86,9 @@ export class Ledger {
     has: (id: Hex): boolean => this.#live.get(id)?.isAdopted ?? this.rows.has(`adopted ${id}`),
   };
   readonly abandoned = new Set<Hex>();
+  readonly unheard = new Set<Hex>();
+  /** Those of them that were confirmed when an earlier run of the program ended, so that nobody knows if their callers heard. */
+  readonly cutShort = new Set<Hex>();
   /** The abandoned payment that each running call has taken for its own. It is never saved, since no call outlives the wallet. */
   readonly takenOver = new Map<object, Hex>();
   readonly calledOff = new Map<Hex, "owner" | "wallet">();
@@ -145,6 +150,7 @@ export class Ledger {
       sets: this.#sets.map(ids),
       held: [...this.held],
       abandoned: [...this.abandoned],
+      unheard: [...this.unheard] as Hex[] | undefined,
       calledOff: [...this.calledOff],
       old: { opening: this.old.opening, paid: String(this.old.paid) },
     };
@@ -166,6 +172,7 @@ export class Ledger {
       for (const id of saved.sets[at] ?? []) set.add(this.get(id));
     for (const id of saved.held) this.held.add(id);
     for (const id of saved.abandoned) this.abandoned.add(id);
+    for (const id of saved.unheard ?? []) this.unheard.add(id);
     for (const [id, by] of saved.calledOff) this.calledOff.set(id, by);
   }
 
@@ -189,6 +196,8 @@ export class Ledger {
     else if ("sent" in entry) this.held.delete(entry.sent);
     else if ("calledOff" in entry) this.calledOff.set(entry.calledOff, entry.by);
     else if ("abandoned" in entry) this.abandoned[entry.is ? "add" : "delete"](entry.abandoned);
+    else if ("unheard" in entry)
+      for (const id of entry.unheard) this.unheard[entry.is ? "add" : "delete"](id);
     else if ("state" in entry) {
       const outgoing = this.get(entry.id);
       this.#end(outgoing, entry.state, entry.atMs);
@@ -273,6 +282,7 @@ export class Ledger {
     this.transfers.delete(outgoing);
     this.cancels.delete(outgoing);
     this.held.delete(outgoing.id);
+    if (state === "dead") this.unheard.delete(outgoing.id);
     const encoded = this.#live.get(outgoing.id)?.encoded ?? base64.encode(encode(Payment, outgoing.payment));
     this.rows.set(`payment ${outgoing.id}`, `${encoded} ${state} ${settledAtMs ?? ""}`);
     this.#letGoIfDone(outgoing);

@@ -75,6 +75,10 @@ export type Judgement = { follow: Hex } | { wait: Wait } | { sign: Draft };
 export interface Task {
   /** It is to be signed alone, and not sent. */
   readonly isHeld?: boolean;
+  /** Whether another device could pay the same thing, as it can all but a bill with no reference. */
+  readonly isNamed: boolean;
+  /** A payment that is not dead and may be for it, and whether that is surely what it asks for. */
+  earlier(): { outgoing: OutgoingPayment; isSame: boolean } | undefined;
   /** `run` has the drafts that would be signed with it, by subject. It throws to refuse. */
   judge(now: Now, run: ReadonlyMap<string, Draft>): Judgement;
   onSigned?(now: Now): void;
@@ -434,7 +438,7 @@ export class Payer {
   record(entry: LedgerEntry, decoded?: Added[]): void {
     const isReceipt =
       "state" in entry && entry.state === "confirmed" && this.ledger.transfers.has(this.ledger.get(entry.id));
-    if (!(isReceipt || "confirmed" in entry || "allowance" in entry)) this.#upsets++;
+    if (!(isReceipt || "confirmed" in entry || "allowance" in entry || "unheard" in entry)) this.#upsets++;
     this.ledger.apply(entry, decoded);
     this.save(entry);
   }
@@ -516,6 +520,8 @@ export class Payer {
       }
       if (this.#randomRun) this.#randomRun.end = end;
       this.record({ signed: payments.map((it) => it.encoded), ...(isHeld && { held: true }) }, payments);
+      const unheard = payments.filter((_, at) => !tasks[at]?.isNamed).map(({ id }) => id);
+      if (unheard.length > 0) this.record({ unheard, is: true });
       for (const task of tasks) task.onSigned?.(now);
       return payments.map(({ id }) => id);
     };

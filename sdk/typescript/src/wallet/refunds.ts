@@ -28,6 +28,10 @@ const sumOf = (payments: OutgoingPayment[]) =>
   payments.reduce((sum, { payment }) => sum + payment.terms.amount, 0n);
 
 export class RefundTask implements Task {
+  readonly isNamed = true;
+  /** The refunds that had been confirmed when it was last judged to be a new one. */
+  #others: Hex[] = [];
+
   constructor(
     private readonly network: Network,
     private readonly ledger: Ledger,
@@ -45,6 +49,19 @@ export class RefundTask implements Task {
       "malformed",
       "a refund's `number` is a whole number, such as 1, or is left out",
     );
+  }
+
+  earlier(): ReturnType<Task["earlier"]> {
+    const { amount, number } = this.refund;
+    const hasAmount = ({ payment }: OutgoingPayment) =>
+      (amount ?? payment.terms.amount) === payment.terms.amount;
+    const mayBeMeant = (it: OutgoingPayment) =>
+      number === undefined
+        ? it.state === "pending" || (hasAmount(it) && !this.#others.includes(it.id))
+        : numberOf(it) === number;
+    const outgoing = this.ledger.about(this.original.id).find(mayBeMeant);
+    const isNamed = number !== undefined || (amount !== undefined && outgoing?.state === "pending");
+    return outgoing && { outgoing, isSame: isNamed && hasAmount(outgoing) };
   }
 
   judge({ time }: Now, run: ReadonlyMap<string, Draft>): Judgement {
@@ -90,6 +107,7 @@ export class RefundTask implements Task {
       );
       ensure(isOneKept, "none_kept", `payment ${id} is all that is left of its order's payments`);
     }
+    this.#others = earlier.map((it) => it.id);
     const reference = payBackReference({ original: id, number: number ?? next });
     return {
       sign: {

@@ -5,12 +5,13 @@ import { fetchReceipt, GLANCE_MS, isMost, noArchive, PATIENCE_MS } from "../clie
 import { fetchCredit } from "../client/bank.js";
 import { fetchPayBacks, type PayBacks, returnedBy } from "../client/search.js";
 import { backoffMs, Scope, until, type Waiting } from "../client/time.js";
-import { Died, ensure, TallylineError, TimedOut } from "../error.js";
+import { Closed, Died, ensure, TallylineError, TimedOut } from "../error.js";
 import { type Account, accountOf, parseAccount, parseAddress } from "../protocol/account.js";
 import type { Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import { applicantOf } from "../protocol/pass.js";
 import { parseId } from "../protocol/pasted.js";
+import { MAX_LIFETIME } from "../protocol/payment.js";
 import type { Fate, Paid } from "../protocol/proof.js";
 import { total } from "../protocol/range.js";
 import { parseRequest, requestSecretOf } from "../protocol/request.js";
@@ -19,6 +20,7 @@ import { Driver, type DriverOptions, now } from "./driver.js";
 import type { OutgoingPayment } from "./outgoing.js";
 import type { Task } from "./payer.js";
 import { type Refund, RefundTask } from "./refunds.js";
+import { conclude } from "./standing.js";
 import type { Wait } from "./wait.js";
 
 export interface WalletOptions extends DriverOptions {
@@ -36,6 +38,8 @@ export class Wallet {
   readonly #network: Network;
   readonly #driver: Driver;
   readonly #warrant: () => Hex;
+  /** The payments with no reference that callers have been given in this turn of the event loop. */
+  readonly #told: Hex[] = [];
   #closing: Promise<void> | undefined;
 
   private constructor(options: WalletOptions) {
@@ -57,8 +61,14 @@ export class Wallet {
       if (ledger.allowance && !payer.isSignerOf(ledger.allowance)) ledger.allowance = undefined;
       if (!ledger.allowance && parseAccount(wallet.account).key !== options.key.publicKey)
         payer.handleDoubt();
-      for (const { id } of ledger.transfers)
+      for (const { id } of [...ledger.transfers, ...ledger.old.pending])
         if (!ledger.held.has(id) && !ledger.adopted.has(id)) payer.setAbandoned(id, true);
+      for (const id of ledger.unheard) {
+        const { state, payment } = ledger.get(id);
+        if (state !== "confirmed" || ledger.abandoned.has(id)) continue;
+        if (now().time < payment.terms.issuedAt + MAX_LIFETIME) ledger.cutShort.add(id);
+        else ledger.unheard.delete(id);
+      }
       return wallet;
     } catch (error) {
       await options.journal.close();
@@ -83,7 +93,6 @@ export class Wallet {
 
   /**
    * Set while the balance may be too low, because the bank last said that it may lack money which came by this time.
-   * Read it after `balance`, and show that as "at least".
    */
   get horizon(): bigint | undefined {
     return this.#driver.horizon;
@@ -96,14 +105,22 @@ export class Wallet {
 
   /**
    * What is left to spend. It signs nothing. Any journal may be an old copy, or one of several devices', so it throws
-   * `no_archive` unless at least half of the archives say what the account has paid. With a `horizon` it may be too low.
+   * `no_archive` unless at least half of the archives say what the account has paid. While the bank may lack some of the account's
+   * money, it throws `catching_up`, whose `members.atLeast` is what can be spent meanwhile.
    */
-  async balance({ signal }: Waiting = {}): Promise<bigint> {
-    const [driver, { ledger, payer, archives }] = [this.#driver, this.#driver];
+  async balance(waiting: Waiting = {}): Promise<bigint> {
+    const atLeast = await this.#refresh(waiting);
+    if (this.horizon === undefined) return atLeast;
+    const message = `the bank may lack some of the account's money; at least ${this.#network.format(atLeast)} can be spent`;
+    throw new TallylineError("catching_up", message, true, { atLeast });
+  }
+
+  async #refresh({ signal }: Waiting): Promise<bigint> {
+    const [driver, { ledger, payer }] = [this.#driver, this.#driver];
     driver.ensureOpen();
     await this.#learnOfAmendments(this.account, signal);
     await driver.askBank(signal);
-    if (!isMost(await until(driver.readHistory(PATIENCE_MS), signal), archives)) throw noArchive();
+    if (!(await until(driver.readHistory(PATIENCE_MS), signal))) throw noArchive();
     // Wait for the payments that are past their deadlines. They are about to end, and may well leave their money in the account.
     const { time } = payer.corrected(now());
     const isEnding = ({ id, payment }: OutgoingPayment) =>
@@ -199,7 +216,10 @@ export class Wallet {
   async prepare(bill: Bill, waiting: Waiting = {}): Promise<Hex> {
     const task = await this.#taskFor(bill, true, waiting);
     return this.#running(task, async () => {
-      const id = await this.#sign(task, waiting);
+      const [driver, sinceMs] = [this.#driver, performance.now()];
+      const id = await this.#sign(task, waiting).catch((error) =>
+        conclude(driver, task, error, sinceMs, waiting.signal),
+      );
       await this.#handOver(id);
       return id;
     });
@@ -237,7 +257,7 @@ export class Wallet {
     ensure(driver.archives.length > 0, "no_archive", "there is no archive to restore from");
     driver.ensureOpen();
     driver.payer.handleDoubt();
-    await this.balance(waiting);
+    await this.#refresh(waiting);
     await this.reclaim(waiting);
   }
 
@@ -261,6 +281,7 @@ export class Wallet {
 
   /** Stops sending, and offers the archives the receipts that they lack. What is pending stays in the journal. */
   close(): Promise<void> {
+    this.#noteHeard();
     this.#driver.stop(new TallylineError("closed", "the wallet is closed"));
     this.#closing ??= this.#driver.store.close();
     return this.#closing;
@@ -279,25 +300,29 @@ export class Wallet {
     return task;
   }
 
-  /** Signs a task, and again after each death, until it has a receipt. */
   #complete(task: Task, waiting: Waiting): Promise<Paid> {
-    const [driver, { payer, ledger }] = [this.#driver, this.#driver];
-    return this.#running(task, async () => {
-      let id = await this.#sign(task, waiting);
-      for (let [first, firstSentMs, giveUpMs] = [id, performance.now(), Infinity]; ; ) {
-        if (ledger.held.has(id)) payer.record({ sent: id });
-        const fate = await this.#follow(id, waiting, firstSentMs);
-        await this.#handOver(id);
-        if (fate.verdict === "confirmed") return fate;
-        // The first death starts no clock, since a history of any length may have to be read after it.
-        if (id !== first) giveUpMs = Math.min(giveUpMs, performance.now() + driver.patienceMs);
-        if (ledger.calledOff.get(id) === "owner" || performance.now() > giveUpMs)
-          throw new Died(id, fate.proof);
-        id = await this.#sign(task, waiting).catch((error) => {
-          throw error?.code === "expired" ? new Died(fate.id, fate.proof) : error;
-        });
-      }
-    });
+    const [driver, sinceMs] = [this.#driver, performance.now()];
+    const orElse = async (error: unknown) =>
+      (await driver.fate(await conclude(driver, task, error, sinceMs, waiting.signal))) as Paid;
+    return this.#running(task, () => this.#insist(task, waiting).catch(orElse));
+  }
+
+  /** Signs a task, and again after each death, until it has a receipt. */
+  async #insist(task: Task, waiting: Waiting): Promise<Paid> {
+    const { ledger, patienceMs } = this.#driver;
+    let id = await this.#sign(task, waiting);
+    for (let [first, firstSentMs, giveUpMs] = [id, performance.now(), Infinity]; ; ) {
+      const fate = await this.#send(id, waiting, firstSentMs);
+      await this.#handOver(id);
+      if (fate.verdict === "confirmed") return fate;
+      // The first death starts no clock, since a history of any length may have to be read after it.
+      if (id !== first) giveUpMs = Math.min(giveUpMs, performance.now() + patienceMs);
+      if (ledger.calledOff.get(id) === "owner" || performance.now() > giveUpMs)
+        throw new Died(id, fate.proof);
+      id = await this.#sign(task, waiting).catch((error) => {
+        throw error?.code === "expired" ? new Died(fate.id, fate.proof) : error;
+      });
+    }
   }
 
   async #sign(task: Task, { signal }: Waiting): Promise<Hex> {
@@ -314,14 +339,14 @@ export class Wallet {
     }
   }
 
-  async #send(id: Hex, waiting: Waiting): Promise<Fate> {
+  async #send(id: Hex, waiting: Waiting, firstSentMs?: number): Promise<Fate> {
     const driver = this.#driver;
     if (driver.ledger.held.has(id)) {
       driver.ensureOpen();
       waiting.signal?.throwIfAborted();
       driver.payer.record({ sent: id });
     }
-    return this.#follow(id, waiting);
+    return this.#follow(id, waiting, firstSentMs);
   }
 
   async #follow(id: Hex, { signal }: Waiting, firstSentMs?: number): Promise<Fate> {
@@ -331,6 +356,7 @@ export class Wallet {
       return await this.#signing(() => until(this.#driver.fate(id, firstSentMs), signal));
     } catch (error) {
       if (wasPending) payer.setAbandoned(id, true);
+      if (error instanceof TallylineError && error.code === "closed") throw new Closed(id);
       throw error === signal?.reason && signal?.reason?.name === "TimeoutError" ? new TimedOut(id) : error;
     }
   }
@@ -341,9 +367,18 @@ export class Wallet {
    */
   async #handOver(id: Hex): Promise<void> {
     const { payer, ledger, store } = this.#driver;
-    if (!ledger.abandoned.has(id)) return;
-    payer.setAbandoned(id, false);
-    await store.saved();
+    if (ledger.abandoned.has(id)) {
+      payer.record({ unheard: [id], is: true });
+      payer.setAbandoned(id, false);
+      await store.saved();
+    }
+    ledger.cutShort.delete(id);
+    // The journal says that the caller has heard only once the caller has had its turn.
+    if (ledger.unheard.has(id) && this.#told.push(id) === 1) setTimeout(() => this.#noteHeard());
+  }
+
+  #noteHeard(): void {
+    if (this.#told.length > 0) this.#driver.payer.record({ unheard: this.#told.splice(0), is: false });
   }
 
   /** However a call ends, a payment that it took over and was not handed is left for the next repeat. */

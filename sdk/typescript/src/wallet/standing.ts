@@ -1,0 +1,41 @@
+// What may be said of a bill whose caller gets no receipt. Whoever hears "not paid" may pay it another way.
+
+import { TallylineError, TimedOut, Unknown } from "../error.js";
+import type { Hex } from "../protocol/codec.js";
+import type { Driver } from "./driver.js";
+import type { Task } from "./payer.js";
+
+/** These name a payment, or say that there can be no such bill. A caller would take any other to mean that its bill is unpaid. */
+const NO_CLAIM = [
+  "timed_out",
+  "held_back",
+  "reference_taken",
+  "look_alike",
+  "repeated",
+  "too_much",
+  "none_kept",
+  "malformed",
+];
+
+/**
+ * Every failure of a task that began at `sinceMs` leaves by this way. A refusal is thrown only if neither the wallet nor most
+ * archives have a payment for the bill that is not dead. If the bill turns out to be paid, this returns that payment.
+ */
+export async function conclude(
+  driver: Driver,
+  task: Task,
+  error: unknown,
+  sinceMs: number,
+  signal?: AbortSignal,
+): Promise<Hex> {
+  if (!(error instanceof TallylineError) || NO_CLAIM.includes(error.code) || !task.isNamed) throw error;
+  driver.ensureOpen();
+  const isInformed = !task.earlier() && (await driver.glance(sinceMs, signal));
+  await driver.store.saved();
+  const earlier = task.earlier();
+  if (!earlier) throw isInformed ? error : new Unknown(error);
+  const { id, state } = earlier.outgoing;
+  if (!earlier.isSame) throw new Unknown(error, id);
+  if (state === "pending") throw new TimedOut(id);
+  return id;
+}
