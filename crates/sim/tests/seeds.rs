@@ -223,9 +223,7 @@ fn a_device_that_has_missed_a_payment_may_lose_all_that_it_sends_at_once() {
     run(Scenario::with_a_plot(41_001_707, None), false).unwrap_or_else(|violation| panic!("{violation}"));
 }
 
-/// A known issue: gateways answer the cancel with `overlaps`, so its payer never hears of the holes for which others refuse it.
 #[test]
-#[should_panic(expected = "device 0 cannot pay")]
 fn a_cancel_that_overlaps_at_some_validators_and_meets_holes_at_others_ends() {
     run(Scenario::with_a_plot(2073, None), false).unwrap_or_else(|violation| panic!("{violation}"));
 }

@@ -388,7 +388,8 @@ impl Flight {
             away: awaited.filter(|&it| is_away(it)).count(),
             awaits_cited_votes: self.awaits_cited_votes(now, is_gone),
         };
-        let hopeless = self.refusals.hopeless(self.quorum, turnout, &self.claimed, self.open);
+        let is_cancel = |position: usize| self.bundle.payments()[position].terms.is_self_payment();
+        let hopeless = self.refusals.hopeless(self.quorum, turnout, &self.claimed, self.open, is_cancel);
         self.open = self.open - hopeless.iter().map(|&(position, _)| position).collect();
         hopeless.into_iter().map(|(position, why)| (self.key(position), why)).collect()
     }

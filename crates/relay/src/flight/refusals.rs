@@ -82,12 +82,13 @@ impl Refusals {
         turnout: Turnout,
         votes: &Tally,
         open: Positions,
+        is_cancel: impl Fn(usize) -> bool,
     ) -> Vec<(usize, Failure)> {
         let none = Reasons::default();
         let failure = |position| {
             let reasons = self.reasons.get(&position).unwrap_or(&none);
             let [yeses, noes] = [Choice::Yes, Choice::No].map(|choice| votes.count(choice, position));
-            Some((position, reasons.failure(quorum, turnout, yeses, noes)?))
+            Some((position, reasons.failure(quorum, turnout, yeses, noes, is_cancel(position))?))
         };
         (self.opposed & open).iter().filter_map(failure).collect()
     }
@@ -100,10 +101,17 @@ impl Reasons {
         Turnout { answers, gone, away, awaits_cited_votes }: Turnout,
         yeses: usize,
         noes: usize,
+        is_cancel: bool,
     ) -> Option<Failure> {
         let spare = quorum.validators() - quorum.size();
+        let holes = || Failure::TooManyHoles(self.holes.iter().copied().collect());
         if self.overlaps > spare {
-            return Some(Failure::Overlaps);
+            // A cancel that can get no receipt still needs the other validators' yeses for a release. So its payer must hear of
+            // their holes, however slow they are to name them.
+            if is_cancel && answers + gone.max(away) < quorum.validators() {
+                return None;
+            }
+            return Some(if is_cancel && self.too_many_holes > 0 { holes() } else { Failure::Overlaps });
         }
         let may_die = fate(quorum, 0, noes + quorum.validators() - answers - gone).is_final();
         // Mixed reasons wait for a quorum's answers, lest a few quick liars choose which is reported.
@@ -119,7 +127,7 @@ impl Reasons {
             Some(Failure::Split)
         } else if self.too_many_holes > 0 && unhelpful + away > spare {
             // The wallet can mend holes now, and need not wait for anyone to come back.
-            Some(Failure::TooManyHoles(self.holes.iter().copied().collect()))
+            Some(holes())
         } else if for_good + gone > spare {
             Some(Failure::Split)
         } else {
