@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_protocol::{Allowance, Network, Offset, Payment, PaymentId, Timestamp};
+use tallyline_protocol::{Allowance, Network, Offset, Payment, PaymentId, Terms, Timestamp};
 
 use crate::{Declined, Ticket};
 
@@ -37,6 +37,8 @@ pub enum Action {
     AskBank,
     /// Ask the archives for amendments and the time. The answer is [`crate::Payer::handle_news`].
     AskNews,
+    /// Ask the archives whether this confirmed payment has been paid back in full. The answer is [`crate::Payer::handle_returned`].
+    AskReturned(Box<Terms>),
     /// Give the bank the proofs that were saved with the entries of these numbers. It has released less than they show.
     HandToBank(Vec<u64>),
     /// A task now waits for this payment. If that dies, another may follow.

@@ -105,6 +105,8 @@ pub enum Wait {
         .0.start.0, .0.end.0
     )]
     Proofs(Range),
+    #[error("the wallet waits for the archives to show whether payment {0} has been paid back")]
+    PayBacks(PaymentId),
     #[error("the wallet waits for its bank's allowance")]
     Bank,
     #[error("the wallet waits for its bank to give back money that it has cancelled")]
@@ -184,6 +186,11 @@ pub enum Declined {
 }
 
 impl Declined {
+    /// The payment that a bill is refused for resembling.
+    pub fn resembled(&self) -> Option<PaymentId> {
+        if let Self::ReferenceTaken(id) | Self::LookAlike { id, .. } = self { Some(*id) } else { None }
+    }
+
     /// Whether a caller would take this to mean that its bill has not been paid. The others name a payment, or say that there can be no such bill.
     pub fn implies_unpaid(&self) -> bool {
         !matches!(

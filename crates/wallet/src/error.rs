@@ -129,7 +129,7 @@ impl Error {
     pub fn doubt(rival: Option<PaymentId>) -> String {
         let why = rival
             .map_or("too few archives have shown all that the account has paid".to_owned(), |id| {
-                format!("payment {id} for it has other terms, and may still go through")
+                format!("payment {id} may be for it")
             });
         format!("do not pay the bill another way, but ask again: {why}")
     }

@@ -14,7 +14,7 @@ use tallyline_payer::{Inquiry, Listed, Settlement};
 use tallyline_protocol::{Account, Offset, PROMISED, PayBack, Payment, PaymentId, ProofFile, Terms, wire};
 use tallyline_service::Passes;
 use tallyline_service::amendments::once_learned;
-use tallyline_service::api::archive::{History, Lookup, PaymentStatus, Settled};
+use tallyline_service::api::archive::{History, Lookup, PaymentStatus, Settled, State};
 use tallyline_service::api::client::CallError;
 use tallyline_service::api::text::Base64;
 use tokio::time::{Instant, sleep, timeout};
@@ -140,25 +140,33 @@ impl Inquirer {
         lists
     }
 
-    /// Whether verified receipts show that its payee has paid a payment back in full.
-    pub(crate) async fn is_returned(&self, original: &Terms) -> bool {
+    /// Whether verified receipts show that its payee has paid a payment back in full. A no needs a majority of the archives.
+    pub(crate) async fn is_returned(&self, original: &Terms) -> Option<bool> {
         let id = original.id(self.network());
         let shows = async |archive: &str| {
             let url = format!("{archive}/v1/payments?pays_back={id}&limit={PAGE}");
-            let found: History = self.passes.call(self.http().await.ok()?.get(url), PATIENCE).await.ok()?;
+            let http = self.http().await.ok()?;
+            let found: History = page(&self.passes, || http.get(&url)).await.ok()?;
             let mut amounts = HashMap::new();
-            for status in
-                found.payments.iter().filter(|it| (it.payer, it.payee) == (original.payee, original.payer))
-            {
+            let confirmed = found.payments.iter().filter(|it| it.state == State::Confirmed);
+            for status in confirmed.filter(|it| (it.payer, it.payee) == (original.payee, original.payer)) {
                 let terms = self.receipt(status.id).await.ok()??.receipt.payment().terms;
                 let is_back = (terms.payer, terms.payee) == (original.payee, original.payer);
                 (is_back && PayBack::from_reference(&terms.reference)?.original == id).then_some(())?;
                 amounts.insert(status.id, u128::from(terms.amount.0)).is_none().then_some(())?;
             }
-            (amounts.values().sum::<u128>() >= original.amount.0.into()).then_some(())
+            let is_returned = amounts.values().sum::<u128>() >= original.amount.0.into();
+            (is_returned || found.horizon.is_none()).then_some(is_returned)
         };
-        let answers: FuturesUnordered<_> = self.archives().iter().map(|it| shows(&it.http)).collect();
-        answers.any(|shown| std::future::ready(shown.is_some())).await
+        let mut answers: FuturesUnordered<_> = self.archives().iter().map(|it| shows(&it.http)).collect();
+        let mut noes = 0;
+        while let Some(answer) = answers.next().await {
+            if answer == Some(true) {
+                return answer;
+            }
+            noes += usize::from(answer.is_some());
+        }
+        (2 * noes > self.archives().len() || self.archives().is_empty()).then_some(false)
     }
 
     async fn read_settled(

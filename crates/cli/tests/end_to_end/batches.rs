@@ -176,3 +176,20 @@ fn no_device_calls_a_bill_unpaid_that_is_live_or_may_be_paid() {
     from(&rig, "backup", PAY);
     assert_eq!(rig.reported("pending"), 3);
 }
+
+#[test]
+fn a_wage_that_was_paid_back_can_be_corrected_by_a_batch_and_from_any_device() {
+    let rig = Rig::whole();
+    rig.add_device("laptop");
+    for reference in ["wage-0", "wage-1"] {
+        let wrong = rig.pay(&format!("--amount 9 --reference {reference}")).json();
+        let refund =
+            format!("refund --dir . --name bob --number 1 --payment {}", wrong["id"].as_str().unwrap());
+        eventually("it goes back", || (rig.run(&refund).code == Some(0)).then_some(()));
+    }
+    rig.assert_spendable("alice", START);
+    rig.run("pay --dir . --from laptop --to bob --amount 2 --reference wage-1").expect(0);
+    rig.write_wages(2, "");
+    rig.run(PAY).expect(0);
+    rig.assert_spendable("bob", START + 4);
+}

@@ -10,7 +10,7 @@ use tallyline_protocol::{
 
 use super::Payer;
 use crate::line::covers;
-use crate::{Entry, Fate, ListQuestion, Listing, News, Now, OutgoingPayment, Settlement};
+use crate::{Declined, Entry, Fate, ListQuestion, Listing, News, Now, OutgoingPayment, Settlement, Wait};
 
 impl Payer {
     /// The key may have paid elsewhere, or the log may be an old copy. The next run waits for an archive's list.
@@ -152,9 +152,20 @@ impl Payer {
         self.network = network;
     }
 
-    /// Verified receipts show that the payee has paid the payment `id` back in full. Its bill may now be paid in another amount.
-    pub fn handle_returned(&mut self, id: PaymentId) {
-        self.returned.insert(id);
+    /// The answer to [`crate::Action::AskReturned`], which is absent if too few archives gave one. A yes must rest on verified
+    /// receipts, since the payment's bill may then be paid in another amount.
+    pub fn handle_returned(&mut self, id: PaymentId, is_returned: Option<bool>) {
+        self.asked_returned.remove(&id);
+        self.jobs.review_all();
+        if is_returned == Some(true) {
+            self.returned.insert(id);
+        }
+        for ticket in self.jobs.waiting_for(Wait::PayBacks(id)) {
+            match is_returned {
+                Some(_) => self.jobs.get_mut(ticket).asked_about = Some(id),
+                None => self.answer(ticket, Err(Declined::Waiting(Wait::PayBacks(id)))),
+            }
+        }
     }
 
     fn handle_death(&mut self, now: Now, proof: DeathProof) {

@@ -57,6 +57,12 @@ impl Bank {
         self.question.has_answered(serial) && matches!(self.last, BankAnswer::Account { .. })
     }
 
+    /// How much more than this total it has given back.
+    pub fn beyond(&self, released: Amount) -> Amount {
+        let given = self.released.map_or(0, |total| total.try_into().unwrap_or(u64::MAX));
+        Amount(given.saturating_sub(released.0))
+    }
+
     /// How much of a total that is released it has yet to give back.
     pub fn owed(&self, released: Amount) -> Amount {
         let given = self.released.and_then(|total| total.try_into().ok()).unwrap_or(u64::MAX);
@@ -150,7 +156,7 @@ impl Payer {
             BankAnswer::Closed => Declined::Closed,
             BankAnswer::Silent if is_late => Declined::NoAllowance,
             BankAnswer::Account { .. } if (is_late || is_pay_back) && !is_owed => {
-                Declined::Insufficient { spendable: self.line.balance().spendable }
+                Declined::Insufficient { spendable: self.balance().spendable }
             }
             _ => return,
         };

@@ -43,6 +43,8 @@ pub(super) struct Job {
     pub wait: Option<Wait>,
     /// Since when it has needed the bank, and the first question after that.
     pub short: Option<(Timestamp, u64)>,
+    /// The payment of another amount or spelling whose pay-backs it has heard of.
+    pub asked_about: Option<PaymentId>,
     pub recovery: super::recovery::Progress,
 }
 
@@ -89,6 +91,10 @@ impl Jobs {
     /// The first queued task after `ticket`.
     pub fn after(&self, ticket: Ticket) -> Option<Ticket> {
         self.queued.range(Ticket(ticket.0 + 1)..).next().copied()
+    }
+
+    pub fn waiting_for(&self, wait: Wait) -> Vec<Ticket> {
+        self.waiting.iter().copied().filter(|&ticket| self.get(ticket).wait == Some(wait)).collect()
     }
 
     pub fn review_all(&mut self) {
@@ -173,6 +179,7 @@ impl Payer {
             is_cancelled: false,
             wait: None,
             short: None,
+            asked_about: None,
             recovery: Default::default(),
         };
         self.jobs.all.insert(ticket, Box::new(job));
@@ -240,6 +247,9 @@ impl Payer {
                 match wait {
                     Wait::History | Wait::OldReceipts => self.list.want(),
                     Wait::Bank => self.bank.question.want(),
+                    Wait::PayBacks(id) if self.asked_returned.insert(id) => {
+                        self.act(Action::AskReturned(Box::new(self.line.payment(id).terms)))
+                    }
                     Wait::Release => self.await_release(now, ticket),
                     _ => {}
                 }
@@ -289,10 +299,18 @@ impl Payer {
             Task::Reclaim | Task::Restore | Task::Note(..) => return self.queue_up(now, job, None),
             Task::Pay(bill) => match self.equal_payment(bill) {
                 Some(id) => return Ok(Step::Follow(id)),
-                None => (
-                    bill.payee,
-                    judge.bill(bill, job.dossiers.first().copied(), |id| self.returned.contains(&id))?,
-                ),
+                None => {
+                    match judge.bill(bill, job.dossiers.first().copied(), |id| self.returned.contains(&id)) {
+                        Err(declined)
+                            if let Some(id) = declined.resembled()
+                                && job.asked_about != Some(id)
+                                && self.open(id).is_none() =>
+                        {
+                            return Ok(Step::Aside(Wait::PayBacks(id)));
+                        }
+                        verdict => (bill.payee, verdict?),
+                    }
+                }
             },
             Task::PayBack(pay_back) => match judge.pay_back(pay_back) {
                 Ok(Verdict::Follow(id)) => return Ok(Step::Follow(id)),

@@ -69,6 +69,8 @@ pub struct Payer {
     is_cancelling: bool,
     /// Confirmed payments that their payees have paid back in full.
     returned: BTreeSet<PaymentId>,
+    /// Those that it is asking about.
+    asked_returned: BTreeSet<PaymentId>,
     unsaved: Vec<Record>,
     saved: u64,
     /// Each with the number of entries that must be saved first.
@@ -96,6 +98,7 @@ impl Payer {
             is_resumed: false,
             is_cancelling: false,
             returned: BTreeSet::new(),
+            asked_returned: BTreeSet::new(),
             unsaved: Vec::new(),
             saved: 0,
             actions: VecDeque::new(),
@@ -240,7 +243,11 @@ impl Payer {
     /// Where the money is, by the newest allowance seen.
     pub fn balance(&self) -> Balance {
         let returning = self.bank.owed(self.line.released.amount());
-        Balance { returning, horizon: self.bank.horizon, ..self.line.balance() }
+        let Balance { spendable, in_flight, unclaimed, .. } = self.line.balance();
+        // The limit already makes up for points whose release it has yet to see, so those are not unused as well.
+        let unseen = self.bank.beyond(self.line.released.amount()).min(unclaimed).0;
+        let (spendable, unclaimed) = (Amount(spendable.0 - unseen), Amount(unclaimed.0 - unseen));
+        Balance { spendable, in_flight, unclaimed, returning, horizon: self.bank.horizon, unchecked: false }
     }
 
     fn record(&mut self, entry: Entry, proof: Option<ProofFile>) {

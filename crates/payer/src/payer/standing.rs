@@ -13,7 +13,7 @@ pub enum Standing {
     Paid(PaymentId),
     /// This payment for it may still be confirmed.
     Pending(PaymentId),
-    /// It may have been paid: by this open payment, which differs from what was asked, or else by one that the payer has not heard of.
+    /// It may have been paid: by this payment, which differs from what was asked, or else by one that the payer has not heard of.
     Unknown(Option<PaymentId>),
     /// Neither the payer nor a majority of the archives has a payment for it that is not dead.
     Unpaid,
@@ -26,7 +26,11 @@ impl Payer {
         let is_informed = is_checked && !self.is_behind();
         let verdict = match task {
             Task::Pay(bill) if let dossier @ Some(_) = Dossier::of(bill.payee, &bill.reference) => {
-                self.judge(now).by_reference(bill, dossier, |id| self.returned.contains(&id))?
+                match self.judge(now).by_reference(bill, dossier, |id| self.returned.contains(&id)) {
+                    // That payment may have been paid back, and another device may then have paid this bill.
+                    Err(declined) => return Ok(Standing::Unknown(declined.resembled())),
+                    Ok(verdict) => verdict,
+                }
             }
             Task::PayBack(pay_back) => match self.judge(now).pay_back(pay_back) {
                 // It would quote a remainder or a number that may be wrong.

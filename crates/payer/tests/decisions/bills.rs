@@ -97,7 +97,9 @@ fn the_right_amount_can_be_paid_once_the_wrong_one_has_come_back() {
     let mut phone = world.device();
     let wrong = world.pay(&mut phone, 6, "sale").unwrap();
     assert_eq!(world.pay(&mut phone, 10, "sale"), Err(Declined::ReferenceTaken(wrong)));
-    phone.payer.handle_returned(wrong);
+    (world.returned, world.archive_is_up) = (vec![wrong], false);
+    assert_eq!(world.pay(&mut phone, 10, "sale"), Err(Declined::Waiting(Wait::PayBacks(wrong))));
+    world.archive_is_up = true;
     let right = world.pay(&mut phone, 10, "sale").unwrap();
     assert_eq!(world.pay(&mut phone, 11, "sale"), Err(Declined::ReferenceTaken(right)));
     let mut phone = world.reopen(&phone.log);

@@ -343,3 +343,22 @@ fn a_bill_stands_unpaid_only_if_most_archives_show_no_payment_for_it() {
     tablet.payer.handle_doubt();
     assert_eq!(standing(&world, &tablet.payer, 10, "gas", true), Standing::Unknown(None));
 }
+
+#[test]
+fn another_devices_cancel_above_an_unsent_payment_counts_once_in_the_balance() {
+    let mut world = World::new();
+    let [mut office, mut laptop] = [(); 2].map(|()| world.device());
+    world.ask(&mut office, Task::Pay(world.bill(1, "expenses")));
+    let wage = world.strand(&mut office, 50, "wage");
+    let cancels = world.cancel(&mut office, wage);
+    let payment = office.payment(cancels[0]);
+    world.stamp(payment, 0..6);
+    // An archive's proofs stop at the first point that is not settled, so it only lists the cancel.
+    let listing = Listing { payments: vec![Listed { payment, has_a_yes: true }], is_whole: true };
+    let question = ListQuestion { from: laptop.payer.known(), serial: 0, is_repeat: false };
+    laptop.payer.handle_listing(world.now(&laptop), question, listing);
+    laptop.questions.push(Action::AskBank);
+    world.answer_questions(&mut laptop);
+    let Balance { spendable, unclaimed, .. } = laptop.payer.balance();
+    assert_eq!((laptop.payer.allowance().unwrap().limit.0, spendable.0, unclaimed.0), (150, 100, 1));
+}

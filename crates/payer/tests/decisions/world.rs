@@ -50,6 +50,8 @@ pub struct World {
     pub archive_lies: bool,
     /// It leaves this payment out of its lists.
     pub archive_hides: Option<PaymentId>,
+    /// The payments that it shows to have been paid back.
+    pub returned: Vec<PaymentId>,
     pub bank_is_up: bool,
     /// It has lost its releases, and counts only these, which it has been handed since.
     pub bank_has_only: Option<RangeSet>,
@@ -110,6 +112,7 @@ impl World {
             archive_is_up: true,
             archive_lies: false,
             archive_hides: None,
+            returned: Vec::new(),
             bank_is_up: true,
             bank_has_only: None,
             validators: Default::default(),
@@ -281,6 +284,10 @@ impl World {
                 Action::AskNews => {
                     let time = self.archive_is_up.then_some(self.now);
                     device.payer.handle_news(now, News { network: self.network.clone(), time });
+                }
+                Action::AskReturned(terms) => {
+                    let id = terms.id(&self.network);
+                    device.payer.handle_returned(id, self.archive_is_up.then(|| self.returned.contains(&id)));
                 }
                 Action::HandToBank(entries) => {
                     entries.into_iter().for_each(|entry| self.hand_to_bank(&device.log[entry as usize]))

@@ -12,7 +12,7 @@ use futures_util::FutureExt;
 use tallyline_payer::{
     Action, BankAnswer, Checkpoint, Inquiry, ListQuestion, Listing, News, Opening, Payer, Record,
 };
-use tallyline_protocol::{Amount, MAX_BUNDLE_PAYMENTS, PaymentId, Retry, random};
+use tallyline_protocol::{Amount, MAX_BUNDLE_PAYMENTS, PaymentId, Retry, Terms, random};
 use tallyline_service::api::client::CallError;
 use tallyline_store::Log;
 use tokio::sync::watch;
@@ -165,6 +165,9 @@ impl Driver {
                 Action::List(question) => _ = self.errands.spawn(list(shared(), question)),
                 Action::AskBank => _ = self.errands.spawn(ask_bank(shared())),
                 Action::AskNews => _ = self.errands.spawn(ask_news(shared())),
+                Action::AskReturned(terms) => {
+                    _ = self.errands.spawn(ask_returned(shared(), *terms).map(drop))
+                }
                 Action::HandToBank(entries) => _ = self.errands.spawn(hand_to_bank(shared(), entries)),
                 Action::Signed(ticket, id) => _ = tasks.get(&ticket).inspect(|task| task.signed(id)),
                 Action::Answered(ticket, answer) => {
@@ -341,6 +344,13 @@ async fn ask_bank(shared: Arc<Shared>) {
 async fn ask_news(shared: Arc<Shared>) {
     let (_, time) = tokio::join!(shared.inquirer.learn_amendments(), shared.inquirer.time());
     shared.tell(|state, now| state.payer.handle_news(now, News { network: shared.inquirer.amended(), time }));
+}
+
+/// Tells the payer whether a payment has been paid back in full, and returns the same.
+pub(super) async fn ask_returned(shared: Arc<Shared>, terms: Terms) -> Option<bool> {
+    let is_returned = shared.inquirer.is_returned(&terms).await;
+    shared.tell(|state, _| state.payer.handle_returned(terms.id(&shared.network), is_returned));
+    is_returned
 }
 
 /// Gives the bank the void votes that were saved with these entries, and stops if it cannot answer. Whoever waits for the money

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
 use tallyline_payer::{Dossier, Return, Task};
 use tallyline_protocol::{
     Account, Amount, BankIndex, PaymentId, PaymentRequest, Range, Reference, ReleaseProof, Terms,
@@ -11,10 +12,15 @@ use tallyline_protocol::{
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
+use super::driver::ask_returned;
 use super::storage::Wanted;
 use super::{Pending, Wallet};
 use crate::inquiry::patiently;
-use crate::{Bill, Declined, Error, Fate, OutgoingPayment, Paid, PaymentState, Refund, Standing};
+use crate::{Bill, Declined, Error, Fate, OutgoingPayment, Paid, PaymentState, Refund, Standing, Wait};
+
+/// A file of a million wrong amounts is refused after so many questions to the archives.
+const MOST_REFUSALS: usize = 100;
+const ASKED_AT_ONCE: usize = 4;
 
 impl Wallet {
     /// Pays, and waits for the receipt for as long as it takes. See [`Self::start`].
@@ -27,20 +33,10 @@ impl Wallet {
     ///
     /// Give each bill a reference. Paying the same payee and reference again then gives the first payment and makes no second.
     pub async fn start(&self, bill: Bill) -> Pending {
-        // If the disk cannot be read, starting the task says so.
-        let earlier = self.payments_for(bill.payee, bill.reference).unwrap_or_default();
-        if earlier.iter().all(|it| it.state.is_settled() && it.payment.terms.amount != bill.amount) {
-            for wrong in earlier {
-                if self.shared.inquirer.is_returned(&wrong.payment.terms).await {
-                    self.shared.tell(|state, _| state.payer.handle_returned(wrong.id));
-                }
-            }
-        }
         self.start_task(bill.payee, Task::Pay(bill)).await
     }
 
-    /// [`Self::start`] for thousands of bills at once, which are signed in this order. It does not ask whether an earlier
-    /// payment of another amount has been paid back, so such a bill fails with [`Declined::ReferenceTaken`].
+    /// [`Self::start`] for thousands of bills at once, which are signed in this order.
     pub async fn start_all(&self, bills: &[Bill]) -> Vec<Pending> {
         let unchecked = self.learn_amendments(bills.iter().map(|bill| bill.payee.bank).collect()).await;
         let (wallet, tasks) = (self.clone(), bills.iter().copied().map(Task::Pay).collect());
@@ -55,12 +51,44 @@ impl Wallet {
     }
 
     /// For each of some thousands of bills: the payment that it has so far, if any, or why [`Self::start_all`] would decline it.
-    /// It signs nothing, and several calls can read the disk at once.
+    /// It signs nothing, and several calls can read the disk at once. After a hundred refusals, it no longer asks whether
+    /// the payment that a bill resembles has been paid back.
     pub async fn foresee(
         &self,
         bills: &[Bill],
     ) -> Result<Vec<Result<Option<(PaymentId, PaymentState)>, Declined>>, Error> {
         self.learn_amendments(bills.iter().map(|bill| bill.payee.bank).collect()).await;
+        let mut kept = BTreeSet::new();
+        loop {
+            let foreseen = self.foresee_as_known(bills).await?;
+            let resembled = foreseen.iter().filter_map(|it| it.as_ref().err()?.resembled());
+            let unasked = Vec::from_iter(resembled.filter(|id| !kept.contains(id)));
+            if unasked.is_empty() || kept.len() >= MOST_REFUSALS {
+                return Ok(foreseen);
+            }
+            let mut answers =
+                stream::iter(unasked).map(|id| self.unless_returned(id)).buffered(ASKED_AT_ONCE);
+            while kept.len() < MOST_REFUSALS
+                && let Some(answer) = answers.next().await
+            {
+                kept.extend(answer?);
+            }
+        }
+    }
+
+    async fn unless_returned(&self, id: PaymentId) -> Result<Option<PaymentId>, Error> {
+        let OutgoingPayment { state, payment, .. } = self.payment(id)?;
+        let is_returned = state.is_settled()
+            && ask_returned(self.shared.clone(), payment.terms)
+                .await
+                .ok_or(Declined::Waiting(Wait::PayBacks(id)))?;
+        Ok((!is_returned).then_some(id))
+    }
+
+    async fn foresee_as_known(
+        &self,
+        bills: &[Bill],
+    ) -> Result<Vec<Result<Option<(PaymentId, PaymentState)>, Declined>>, Error> {
         let (shared, bills) = (self.shared.clone(), bills.to_vec());
         let foresee = move || {
             let dossiers =
@@ -198,6 +226,7 @@ impl Wallet {
             let bill = Bill::new(payee, amount, reference);
             id = match Box::pin(self.standings(&[bill], began)).await?.remove(0)? {
                 Standing::Paid(same) | Standing::Pending(same) => same,
+                Standing::Unknown(Some(other)) => return Err(Declined::ReferenceTaken(other).into()),
                 Standing::Unknown(rival) => {
                     return Err(Error::Unknown { rival, cause: Error::Dead(proof).into() });
                 }

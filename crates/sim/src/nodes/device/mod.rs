@@ -237,6 +237,10 @@ impl Device {
             Action::List(question) => self.memory.replies.push((arrival, asker.list(question))),
             Action::AskBank => self.memory.replies.push((arrival, asker.ask_bank())),
             Action::AskNews => self.memory.replies.push((arrival, asker.ask_news())),
+            // No simulated bill is corrected after a pay-back.
+            Action::AskReturned(terms) => {
+                self.memory.payer.handle_returned(terms.id(&context.scenario.network), Some(false))
+            }
             Action::HandToBank(numbers) => {
                 for number in numbers {
                     read(&self.log, number)?.1.into_iter().for_each(|proof| asker.hand_to_bank(proof));
