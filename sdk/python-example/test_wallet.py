@@ -138,6 +138,14 @@ class Devnet(unittest.TestCase):
         paid = [proof.payment for proof in wallet.proofs.values() if isinstance(proof, Confirmed)]
         self.assertCountEqual([(p.amount, p.reference.decode()) for p in paid if not p.is_cancel], bills)
 
+    def test_a_bill_can_be_corrected_once_it_has_been_paid_back(self):
+        wrong = self.python_pays(9, "rent")
+        self.run_program(TALLYLINE, "refund", "--dir", self.dir, "--name", "bob", "--payment", wrong)
+        wallet = self.device()
+        while not (wallet.catch_up() and any(wallet.returned(it.payment) for it in wallet.proofs.values())):
+            wallet.pause(0.2, "the pay-back")
+        self.assertNotEqual(self.python_pays(2, "rent"), wrong)
+
     def test_a_bill_is_paid_once_by_either_wallet(self):
         network, receipt = self.dir / "network.toml", self.dir / "rent.receipt"
         bill = "--network", network, "--amount", 100, "--reference", "rent"

@@ -87,14 +87,14 @@ class Wallet:
         self.learn_keys()
         while True:
             allowance = self.catch_up()
-            for proof in self.proofs.values():
-                if isinstance(proof, Confirmed) and (proof.payment.payee, proof.payment.reference) == (
-                    payee,
-                    reference,
-                ):
-                    if proof.payment.amount != amount:
-                        raise Refused(f"This bill has been paid already, with {proof.payment.amount}.")
+            receipts = (proof for proof in self.proofs.values() if isinstance(proof, Confirmed))
+            earlier = [it for it in receipts if (it.payment.payee, it.payment.reference) == (payee, reference)]
+            for proof in sorted(earlier, key=lambda it: it.payment.amount != amount):
+                if proof.payment.amount == amount:
                     return proof
+                if self.returned(proof.payment) < proof.payment.amount:
+                    paid = f"This bill has been paid already, with {proof.payment.amount}"
+                    raise Refused(f"{paid}, and no archive has shown that all of that came back.")
             if death and deadline - now() < 1_000_000:
                 return death
             if self.known + amount > allowance.limit:
@@ -123,6 +123,22 @@ class Wallet:
                     if allowance.floor <= start <= allowance.limit and not any(a <= start < b for a, b in self.settled):
                         self.cancel(allowance, (start, min(end, allowance.limit + 1)))
             self.pause(0.1, f"an archive's proof of the point {self.known}")
+
+    def returned(self, original: Payment) -> int:
+        """How much of a payment its payee has paid back, by the receipts that the archives give."""
+        name, amounts = original.id(self.network), {}
+        for url in self.network.urls["archives"]:
+            with untrusted(url):
+                for entry in self.ask(f"{url}/v1/payments?pays_back={name.hex()}&limit=500")["payments"]:
+                    if entry["state"] != "confirmed":
+                        continue
+                    given = self.ask(f"{url}/v1/payments/{entry['id']}/receipt")["proof"]
+                    proof = verify(self.network, b64decode(given))
+                    back = proof.payment
+                    is_back = (back.payer, back.payee) == (original.payee, original.payer)
+                    if isinstance(proof, Confirmed) and is_back and back.reference[:-2] == b"\xff" + name:
+                        amounts[back.id(self.network)] = back.amount
+        return sum(amounts.values())
 
     def allowance(self) -> Allowance:
         url = self.network.urls["banks"][self.account.bank]

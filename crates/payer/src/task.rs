@@ -71,6 +71,12 @@ impl Bill {
     pub fn new(payee: Account, amount: Amount, reference: Reference) -> Self {
         Self { payee, amount, reference, within: None, expires_at: None, finishes_equal: false }
     }
+
+    /// See [`Self::finishes_equal`].
+    pub(crate) fn may_repeat(&self, terms: &Terms) -> bool {
+        (self.finishes_equal && self.reference == Reference::EMPTY)
+            && (terms.payee, terms.amount, terms.reference) == (self.payee, self.amount, self.reference)
+    }
 }
 
 impl From<&PaymentRequest> for Bill {

@@ -67,6 +67,8 @@ pub enum Error {
     BankUnchecked(tallyline_protocol::BankRefusal),
     #[error("no archive answered: {0}")]
     Archive(#[source] CallError),
+    #[error("too few archives have shown all that the account has paid; retry later")]
+    Unchecked,
     #[error("the network file lists no archive")]
     NoArchive,
     #[error("the wallet was used on another network")]
@@ -140,7 +142,9 @@ impl Error {
             Self::Declined(declined) => declined.retry(),
             Self::Bank(CallError::Refused(problem)) if !problem.retry => Retry::No,
             Self::Bank(_) | Self::NotKnownOpen(_) | Self::Archive(_) | Self::InUse(_) => Retry::Later,
-            Self::BankUnchecked(_) | Self::DailyLimit { .. } | Self::MayBePaid => Retry::Later,
+            Self::Unchecked | Self::BankUnchecked(_) | Self::DailyLimit { .. } | Self::MayBePaid => {
+                Retry::Later
+            }
             Self::TimedOut { .. } | Self::Unknown { .. } | Self::NotCredited(_) | Self::NoReceipt(_) => {
                 Retry::Later
             }

@@ -5,7 +5,7 @@ import { readFileSync } from "node:fs";
 import { after, before, describe, type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { base64 } from "@scure/base";
-import { type Account, accountOf, call, decode, Network, verifyFate } from "@tallyline/sdk";
+import { type Account, accountOf, call, decode, Network, NotSigned, verifyFate } from "@tallyline/sdk";
 import { Proof, proofFile } from "../src/protocol/proof.js";
 import { Devnet, eventually, inMemory, PATIENCE_MS } from "./devnet.js";
 import { liar, says } from "./liar.js";
@@ -53,7 +53,10 @@ describe("a wallet that catches up", { timeout: 5 * PATIENCE_MS }, () => {
     const open = () => devnet.wallet(key, { journal: inMemory(), archives: [dripping], patienceMs: 4000 });
     equal((await (await open()).pay(bill("rent"))).payment.terms.offset, 60n);
     left = 3;
-    await rejects((await open()).pay(bill("gas")), { code: "not_signed", wait: { for: "history" } });
+    await rejects((await open()).pay(bill("gas")), {
+      code: "unknown",
+      cause: new NotSigned({ for: "history" }),
+    });
   });
 
   test("gives up a bill that another device always beats", async (t) => {

@@ -77,7 +77,10 @@ test("they learn a validator's and a bank's new keys, and keep them", {
     "propose --network network.toml --bank-key 0 --new-keys keys/bank-0.key.next --overlap-s 0",
   );
   await sell("jam");
-  await eventually("only the three sales are spent", async () => (await phone.balance()) === 700n);
+  await eventually(
+    "only the three sales are spent",
+    async () => (await phone.balance().catch(({ members }) => members.atLeast)) === 700n,
+  );
 
   await phone.close();
   const network = founding();

@@ -2,8 +2,11 @@
 
 import { deepEqual, equal, notEqual, rejects } from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
-import { type Account, accountOf, type Closed, type Unknown } from "@tallyline/sdk";
-import { Devnet, eventually, inMemory, PATIENCE_MS } from "./devnet.js";
+import { base64 } from "@scure/base";
+import { type Account, accountOf, type Closed, type Unknown, type Wallet } from "@tallyline/sdk";
+import { encode } from "../src/protocol/codec.js";
+import { Payment, signPayment, type Terms } from "../src/protocol/payment.js";
+import { Devnet, inMemory, PATIENCE_MS } from "./devnet.js";
 import { EMPTY, liar, says } from "./liar.js";
 
 describe("a call that gets no receipt", { timeout: 5 * PATIENCE_MS }, () => {
@@ -31,14 +34,29 @@ describe("a call that gets no receipt", { timeout: 5 * PATIENCE_MS }, () => {
       return true;
     });
     const tablet = await devnet.wallet(key, { journal: inMemory() });
-    const known = (reference: string) =>
-      eventually("the archives answer", () =>
-        tablet.pay(bill(5n, reference)).then(
-          (paid) => paid.id,
-          ({ code }) => code !== "unknown" && code,
-        ),
+    const known = (reference: string): Promise<string> =>
+      tablet.pay(bill(5n, reference)).then(
+        (paid) => paid.id,
+        ({ code }) => (code === "unknown" ? known(reference) : code),
       );
     deepEqual([await known("rent"), await known("gas")], [id, "account_frozen"]);
+  });
+
+  test("does not say that a wrong amount was kept, unless the archives do", async (t) => {
+    const wallet = await devnet.wallet(await devnet.customer(), { archives: [await liar(t, says(502, ""))] });
+    const { id } = await wallet.pay(bill(6n, "rent"));
+    await rejects(wallet.pay(bill(5n, "rent")), { code: "unknown", id });
+  });
+
+  test("is not paid again if it had no reference, and was pending at the upgrade", async () => {
+    const [key, lines] = [await devnet.customer(), [] as string[]];
+    const wallet = await devnet.wallet(key, { journal: inMemory(lines) });
+    await wallet.prepare(bill(5n));
+    const terms = { ...(wallet.payments[0]?.payment.terms as Terms), format: 1 } as const;
+    const signed = base64.encode(encode(Payment, signPayment(devnet.network, key, terms)));
+    const old = [{ ...JSON.parse(lines[0] ?? ""), format: 1 }, { signed }].map((it) => JSON.stringify(it));
+    const upgraded = await devnet.wallet(key, { journal: inMemory(old) });
+    await rejects(upgraded.pay(bill(5n)), { code: "held_back" });
   });
 
   test("takes no balance from archives that say they may lack payments", async (t) => {
@@ -48,8 +66,15 @@ describe("a call that gets no receipt", { timeout: 5 * PATIENCE_MS }, () => {
   });
 
   test("names its payment if the wallet is closed meanwhile", async (t) => {
-    const options = { gateways: [await liar(t, () => void wallet.close())], archives: [] };
-    const wallet = await devnet.wallet(await devnet.customer(), options);
+    const options = {
+      gateways: [
+        await liar(t, (response) =>
+          wallet.payments.length > 0 ? void wallet.close() : says(502, "")(response),
+        ),
+      ],
+      archives: [],
+    };
+    const wallet: Wallet = await devnet.wallet(await devnet.customer(), options);
     await rejects(wallet.pay(bill(5n, "rent")), ({ code, retry, id }: Closed) => {
       deepEqual([code, retry, id], ["closed", true, wallet.payments[0]?.id]);
       return true;

@@ -285,8 +285,9 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     );
     await wallet.close();
     // The owner, the allowance, the run and two receipts.
-    equal(lines.length, 5);
-    return { held, lines };
+    const kept = lines.filter((line) => !line.includes('"unheard"'));
+    equal(kept.length, 5);
+    return { held, lines: kept };
   };
 
   test("does not let a payment that a gateway held be confirmed beside an old copy's", async (t) => {

@@ -176,3 +176,37 @@ fn a_bill_is_paid_once_however_often_it_is_posted_and_a_terminal_pays_none() {
     assert_eq!(counter.get(&rig, "/v1/sales/tea?wait_s=100")["state"], "paid");
     rig.assert_spendable("alice", START + 5 - 100);
 }
+
+#[test]
+fn reports_and_lists_have_another_devices_payments_or_fail() {
+    let mut rig = Rig::whole();
+    ["shop", "laptop"].into_iter().for_each(|name| rig.add_device(name));
+    rig.wallet("laptop", "balance");
+    let shop = Shop::start(&rig, "shop");
+    let pay = |amount: u64, in_all| {
+        let paid = rig.pay(&format!("--amount {amount}")).json();
+        rig.assert_spendable("bob", START + in_all);
+        for archive in &rig.devnet.network().file().archives {
+            rig.await_page(&format!("{}/v1/payments/{}/receipt", archive.http, paid["id"].as_str().unwrap()));
+        }
+        paid
+    };
+    let paid = pay(5, 5);
+    assert_eq!(
+        shop.get(&rig, &format!("/v1/payments/{}", paid["id"].as_str().unwrap()))["state"],
+        "confirmed"
+    );
+    let paid = pay(7, 12);
+    let listed = rig.wallet("laptop", "list");
+    assert_eq!((listed.len(), &listed[1]["id"]), (2, &paid["id"]));
+    let day =
+        tallyline_paperwork::dates::date(serde_json::from_value(listed[1]["issued_at"].clone()).unwrap());
+    let report = shop.get(&rig, &format!("/v1/report?day={day}"));
+    assert_eq!(report["outgoing"].as_array().unwrap().last().unwrap()["id"], paid["id"]);
+
+    rig.kill(tallyline_devnet::Role::Archive, 0..2);
+    for path in ["/v1/report", &format!("/v1/payments/{}", "0".repeat(64))] {
+        assert_eq!(shop.ask(&rig, Method::GET, path, Value::Null).0, 503);
+    }
+    assert!(rig.run("wallet list --dir . --name laptop --json").expect(0).stderr.contains("may be missing"));
+}

@@ -62,7 +62,7 @@ impl Payer {
         self.filing.recalled = 0;
         self.line.forget_all_but(
             &dossiers,
-            &self.jobs.all().filter_map(|job| job.payment).collect(),
+            &self.jobs.all().flat_map(|job| [job.payment, job.repeats]).flatten().collect(),
             just_filed,
         )
     }

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use smallvec::SmallVec;
-use tallyline_protocol::{PaymentId, Terms, Timestamp};
+use tallyline_protocol::{PaymentId, Timestamp};
 
 use super::draft::Draft;
 use super::{PATIENCE, Payer};
 use crate::judging::{Judge, Verdict};
-use crate::{Action, Bill, Declined, Dossier, Now, PreparedTask, Task, Ticket, Wait};
+use crate::{Action, Bill, Declined, Dossier, Now, PaymentState, PreparedTask, Task, Ticket, Wait};
 
 /// How often waiting tasks are looked at for the passing of time alone.
 const REVIEW: Duration = Duration::from_millis(250);
@@ -45,6 +45,8 @@ pub(super) struct Job {
     pub short: Option<(Timestamp, u64)>,
     /// The payment of another amount or spelling whose pay-backs it has heard of.
     pub asked_about: Option<PaymentId>,
+    /// The payment of format 1 that it [repeats](Bill::finishes_equal). That was open when it arrived.
+    pub repeats: Option<PaymentId>,
     pub recovery: super::recovery::Progress,
 }
 
@@ -166,7 +168,11 @@ impl Payer {
         }
         self.jobs.tickets += 1;
         let (ticket, list_serial) = (Ticket(self.jobs.tickets), self.list.next_serial());
+        let mut old = self.line.old.pending.iter().copied();
         let job = Job {
+            repeats: old.find(
+                |&id| matches!(&task, Task::Pay(bill) if bill.may_repeat(&self.line.payment(id).terms)),
+            ),
             dossiers,
             task,
             bank_serial: self.bank.question.next_serial(),
@@ -297,7 +303,7 @@ impl Payer {
                 return Ok(Step::Aside(Wait::Release));
             }
             Task::Reclaim | Task::Restore | Task::Note(..) => return self.queue_up(now, job, None),
-            Task::Pay(bill) => match self.equal_payment(bill) {
+            Task::Pay(bill) => match self.equal_payment(job, bill) {
                 Some(id) => return Ok(Step::Follow(id)),
                 None => {
                     match judge.bill(bill, job.dossiers.first().copied(), |id| self.returned.contains(&id)) {
@@ -374,14 +380,15 @@ impl Payer {
     }
 
     /// See [`Bill::finishes_equal`].
-    fn equal_payment(&self, bill: &Bill) -> Option<PaymentId> {
+    fn equal_payment(&self, job: &Job, bill: &Bill) -> Option<PaymentId> {
         let is_equal = |id: &PaymentId| {
-            let Terms { payee, amount, reference, .. } = self.line.payment(*id).terms;
-            (payee, amount, reference) == (bill.payee, bill.amount, bill.reference)
+            bill.may_repeat(&self.line.payment(*id).terms)
                 && self.line.get(*id).is_some_and(|it| !it.is_adopted)
                 && self.jobs.followers.get(id).is_none_or(Followers::is_empty)
         };
-        let may_be_a_retry = bill.finishes_equal && bill.reference.as_bytes().is_empty();
-        may_be_a_retry.then(|| self.line.open.iter().map(|&(_, id)| id).find(is_equal))?
+        let old =
+            job.repeats.filter(|&id| self.line.get(id).is_some_and(|it| it.state != PaymentState::Dead));
+        let may_be_a_retry = bill.finishes_equal && job.dossiers.is_empty();
+        old.or(may_be_a_retry.then(|| self.line.open.iter().map(|&(_, id)| id).find(is_equal))?)
     }
 }

@@ -73,8 +73,8 @@ impl Payer {
 
     /// What a task waits for if it depends on a pending payment of format 1, which no validator can end.
     pub(super) fn await_old_payment(&self, job: &Job) -> Result<Option<Wait>, Declined> {
-        let mut alive =
-            job.dossiers.iter().flat_map(|&dossier| self.line.alive(Some(dossier))).map(|it| it.id);
+        let alive = job.dossiers.iter().flat_map(|&dossier| self.line.alive(Some(dossier)));
+        let mut alive = alive.map(|it| it.id).chain(job.repeats);
         let pending = &self.line.old.pending;
         match if pending.is_empty() { None } else { alive.find(|id| pending.contains(id)) } {
             None => Ok(None),

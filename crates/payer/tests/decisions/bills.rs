@@ -222,3 +222,16 @@ fn a_bill_that_cannot_be_signed_is_refused_and_gets_no_range_in_a_run() {
     assert_eq!([first, last].map(|it| phone.range(it.unwrap().unwrap())), [0..1, 1..3]);
     world.assert_nothing_is_stuck(&mut phone);
 }
+
+#[test]
+fn a_repeat_with_no_reference_finishes_a_payment_that_timed_out_before_the_upgrade() {
+    let mut world = World::new();
+    let mut phone = world.reopen(&[]);
+    let old = world.sample.old_payment(0, 1, 0, 10);
+    phone.payer.handle_inherited(old, PaymentState::Pending, None);
+    let ticket = world.ask(&mut phone, Task::Pay(Bill { finishes_equal: true, ..world.bill(10, "") }));
+    world.advance(&mut phone);
+    phone.payer.handle_inherited(old, PaymentState::Confirmed, None);
+    assert_eq!(world.finish(&mut phone, ticket), Ok(Some(old.id(&world.network))));
+    assert_eq!(world.paid(), []);
+}

@@ -1,14 +1,15 @@
-//! Asking the archives before a bill is called unpaid. Any wallet may be an old copy, or one of several devices.
+//! Asking the archives before a bill is called unpaid, or a list whole. Any wallet may be an old copy, or one of several devices.
 
 use std::time::Instant;
 
 use tallyline_payer::{PreparedTask, Task};
+use tallyline_protocol::PaymentId;
 use tokio::time::timeout;
 
 use super::Wallet;
 use super::storage::Wanted;
 use crate::inquiry::PATIENCE;
-use crate::{Bill, Declined, Error, Standing};
+use crate::{Bill, Declined, Error, OutgoingPayment, Standing};
 
 /// One such question. Thousands of bills may fail together, and they share it.
 #[derive(Clone, Copy)]
@@ -19,6 +20,22 @@ pub(super) struct Glance {
 }
 
 impl Wallet {
+    /// Learns all that the account has paid, or fails with [`Error::Unchecked`]. Call it before giving a list or a sum as whole.
+    pub async fn catch_up(&self) -> Result<(), Error> {
+        let is_checked = self.shared.inquirer.archives().is_empty() || self.look().await?;
+        self.save().await?;
+        (is_checked && !self.is_behind()).then_some(()).ok_or(Error::Unchecked)
+    }
+
+    /// [`Self::payment`], but it catches up before it says that there is no such payment.
+    pub async fn find(&self, id: PaymentId) -> Result<OutgoingPayment, Error> {
+        if let Some(outgoing) = self.shared.payment(id)? {
+            return Ok(outgoing);
+        }
+        let caught_up = self.catch_up().await;
+        self.payment(id).or_else(|error| caught_up.and(Err(error)))
+    }
+
     /// Where each of some thousands of bills stands, by what the archives have said `since` then. It signs nothing.
     pub async fn standings(
         &self,

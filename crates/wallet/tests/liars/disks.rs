@@ -155,6 +155,12 @@ impl World {
     }
 }
 
+/// Why a bill that has in fact been paid was not paid here.
+fn why_unknown(error: &Error) -> &Error {
+    let Error::Unknown { cause, .. } = error else { panic!("a paid bill is called unpaid: {error}") };
+    cause
+}
+
 fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }
@@ -207,7 +213,10 @@ async fn a_copy_of_a_wallet_signs_nothing_until_it_has_heard_from_an_archive() {
     *world.archive_is_up.lock() = false;
     let rent = world.open_and_pay(&original, "rent").await.unwrap();
     for _ in 0..2 {
-        assert!(matches!(world.open_and_pay(&old, "rent").await, Err(Error::Archive(_))));
+        assert!(matches!(
+            why_unknown(&world.open_and_pay(&old, "rent").await.unwrap_err()),
+            Error::Archive(_)
+        ));
     }
     *world.archive_is_up.lock() = true;
     assert_eq!(world.open_and_pay(&old, "rent").await.unwrap(), rent);
@@ -262,7 +271,7 @@ async fn no_bill_passes_the_first_payment_of_a_wallet_that_has_gone_back_in_time
     for _ in 0..2 {
         let refusal = world.pay(&wallet, "rent").await.unwrap_err();
         assert!(
-            matches!(refusal, Error::Declined(Declined::Waiting(Wait::Payment(id))) if id == tea),
+            matches!(why_unknown(&refusal), Error::Declined(Declined::Waiting(Wait::Payment(id))) if *id == tea),
             "{refusal}"
         );
         assert_eq!(wallet.payments().unwrap().len(), 1);

@@ -8,6 +8,7 @@ import type { Task } from "./payer.js";
 /** These name a payment, or say that there can be no such bill. A caller would take any other to mean that its bill is unpaid. */
 const NO_CLAIM = [
   "timed_out",
+  "closed",
   "held_back",
   "reference_taken",
   "look_alike",

@@ -108,11 +108,17 @@ export class Wallet {
    * `no_archive` unless at least half of the archives say what the account has paid. While the bank may lack some of the account's
    * money, it throws `catching_up`, whose `members.atLeast` is what can be spent meanwhile.
    */
-  async balance(waiting: Waiting = {}): Promise<bigint> {
-    const atLeast = await this.#refresh(waiting);
-    if (this.horizon === undefined) return atLeast;
-    const message = `the bank may lack some of the account's money; at least ${this.#network.format(atLeast)} can be spent`;
-    throw new TallylineError("catching_up", message, true, { atLeast });
+  balance(waiting: Waiting = {}): Promise<bigint> {
+    return soon(
+      async () => {
+        const atLeast = await this.#refresh(waiting);
+        if (this.horizon === undefined) return atLeast;
+        const message = `the bank may lack some of the account's money; at least ${this.#network.format(atLeast)} can be spent`;
+        throw new TallylineError("catching_up", message, true, { atLeast });
+      },
+      waiting.signal,
+      ["catching_up"],
+    );
   }
 
   async #refresh({ signal }: Waiting): Promise<bigint> {
@@ -332,7 +338,9 @@ export class Wallet {
       if (!(error instanceof Resembles && task instanceof BillTask)) throw error;
       for (const id of error.payments) {
         const { amount } = this.#driver.ledger.get(id).payment.terms;
-        if (((await this.returned(id, { signal })) ?? 0n) < amount) throw error;
+        const returned = await this.returned(id, { signal });
+        if (returned === null) throw noArchive();
+        if (returned < amount) throw error;
         task.returned.add(id);
       }
       return this.#sign(task, { signal });
@@ -412,14 +420,16 @@ export class Wallet {
 }
 
 /** Archives and banks hear of a payment a moment after its payee may have. */
-async function soon<T>(ask: () => Promise<T>, signal?: AbortSignal): Promise<T> {
+async function soon<T>(
+  ask: () => Promise<T>,
+  signal?: AbortSignal,
+  passing = ["unknown_payment", "no_archive", "not_credited"],
+): Promise<T> {
   for (let [failures, deadline] = [0, performance.now() + PATIENCE_MS]; ; failures++) {
     try {
       return await ask();
     } catch (error) {
-      const isEarly =
-        error instanceof TallylineError &&
-        ["unknown_payment", "no_archive", "not_credited"].includes(error.code);
+      const isEarly = error instanceof TallylineError && passing.includes(error.code);
       if (!isEarly || performance.now() > deadline) throw error;
     }
     await until(new Promise((resolve) => setTimeout(resolve, backoffMs(failures))), signal);

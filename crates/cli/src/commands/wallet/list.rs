@@ -44,16 +44,21 @@ pub async fn run(Args { common, direction, since, last }: Args) -> Result<()> {
     if direction != Direction::In {
         let wallet = common.look().await?;
         // Only the archives know of withdrawals, of other devices' payments, and of receipts that came after a kill.
-        // A wallet that is behind is told to restore itself instead.
-        let wants_all = !common.json || direction == Direction::All;
-        if (wants_all && !wallet.is_behind()) || !wallet.open_payments().is_empty() {
-            wallet.look().await?;
+        // A wallet that is behind may have its whole history to read, and is told to restore itself instead.
+        match if wallet.is_behind() && wallet.open_payments().is_empty() {
+            Err(Error::Unchecked)
+        } else {
+            wallet.catch_up().await
+        } {
+            Err(Error::Unchecked) => eprintln!(
+                "This wallet has not caught up with most archives, so some of the money that went out may be missing here. Run `tallyline wallet restore` before taking a bill for unpaid."
+            ),
+            caught_up => caught_up?,
         }
         for outgoing in latest(&wallet, since).take(most) {
             rows.push(outgoing.map(|it| (it.id, it.payment.terms, it.state))?);
         }
         rows.sort_by_key(|(_, terms, _)| (terms.check_current().is_ok(), terms.offset, terms.issued_at));
-        super::warn_if_behind(&wallet);
     }
     if direction != Direction::Out {
         let inquirer =

@@ -141,7 +141,11 @@ pub async fn run(args: Args) -> Result<()> {
         Args::Resume(send_args) => {
             let wallet = send_args.open(true).await?;
             let outcome = send_args.see_out(&wallet, unsettled(&wallet)).await;
-            warn_if_behind(&wallet);
+            if wallet.is_behind() {
+                eprintln!(
+                    "This wallet is catching up, and its key may have made payments that it lacks. Run `tallyline wallet restore` before taking a bill for unpaid."
+                );
+            }
             if !wallet.hand_over_receipts(send_args.sending.patience()).await {
                 eprintln!("Not every archive has this wallet's receipts yet.");
             }
@@ -228,7 +232,7 @@ async fn balance(common: &CommonArgs, wallet: &Wallet) -> Result<()> {
 
 async fn proof(common: &CommonArgs, id: PaymentId, file: &std::path::Path, release: bool) -> Result<()> {
     let wallet = common.look().await?;
-    let outgoing = wallet.payment(id).inspect_err(|_| warn_if_behind(&wallet))?;
+    let outgoing = wallet.find(id).await?;
     if outgoing.state.is_open() {
         bail!("payment {id} has no proof yet: it is {}", outgoing.state);
     }
@@ -250,7 +254,8 @@ async fn release_proof(wallet: &Wallet, terms: &Terms) -> Result<ProofFile> {
 
 async fn cancel(send_args: &SendArgs, id: PaymentId) -> Result<()> {
     let wallet = send_args.open(false).await?;
-    let mut race = wallet.cancel(id).await.inspect_err(|_| warn_if_behind(&wallet))?;
+    wallet.find(id).await?;
+    let mut race = wallet.cancel(id).await?;
     race.retain(|&cancel| cancel != id);
     race.push(id);
     send_args.see_out(&wallet, race).await?;
@@ -258,14 +263,6 @@ async fn cancel(send_args: &SendArgs, id: PaymentId) -> Result<()> {
         Ok(Fate::Dead(_)) | Err(Error::Released(_)) => Ok(()),
         Ok(Fate::Paid(_)) => bail!("it was too late to cancel: the payment is final"),
         Err(error) => Err(error.into()),
-    }
-}
-
-fn warn_if_behind(wallet: &Wallet) {
-    if wallet.is_behind() {
-        eprintln!(
-            "This wallet is catching up, and its key may have made payments that it lacks. Run `tallyline wallet restore` before taking a bill for unpaid."
-        );
     }
 }
 

@@ -135,9 +135,10 @@ pub async fn pay(
 /// One of the wallet's own payments, with its proof once it has ended.
 #[utoipa::path(get, path = "/v1/payments/{id}", operation_id = "show_payment", params(("id" = String, Path)), responses(
     (status = 200, description = "The payment", body = Outgoing),
-    (status = "default", description = "`unknown_payment`", body = Problem, content_type = "application/problem+json"),
+    (status = "default", description = "`unknown_payment` or `unavailable`", body = Problem, content_type = "application/problem+json"),
 ))]
 pub async fn show(State(shop): Shared, Path(id): Path<PaymentId>) -> Result<Json<Outgoing>, Problem> {
+    shop.wallet()?.find(id).await.map_err(|error| shop.problem(error))?;
     let mut outgoing = shop.outgoing(id)?;
     if outgoing.state.is_settled() {
         outgoing.proof = match shop.wallet()?.fate(id).await {

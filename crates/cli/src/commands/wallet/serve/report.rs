@@ -46,14 +46,14 @@ pub struct Report {
     paid: Minor,
     /// What the till has taken, including what it then paid back.
     incoming: Vec<Payment>,
-    /// What this wallet knows the account to have paid. A terminal knows nothing.
+    /// What the account has paid, on any device. A terminal knows nothing.
     outgoing: Vec<Payment>,
 }
 
 /// One day's final payments, in and out.
 #[utoipa::path(get, path = "/v1/report", operation_id = "report", params(Which), responses(
     (status = 200, description = "The report", content((Report = "application/json"), (String = "text/csv"))),
-    (status = "default", description = "`malformed`", body = Problem, content_type = "application/problem+json"),
+    (status = "default", description = "`malformed`, or `unavailable` while too few archives answer", body = Problem, content_type = "application/problem+json"),
 ))]
 pub async fn day(
     State(shop): Shared,
@@ -61,6 +61,9 @@ pub async fn day(
 ) -> Result<Response, Problem> {
     let day = day.unwrap_or_else(|| dates::date(SystemClock.now()));
     let period = dates::day(&day).map_err(|why| Problem::bad_request("malformed", why))?;
+    if let Some(wallet) = &shop.wallet {
+        wallet.catch_up().await.map_err(|error| shop.problem(error))?;
+    }
     let answer = move || {
         let report = Report::read(&shop, period).map_err(|error| shop.problem(error))?;
         Ok(match format {
