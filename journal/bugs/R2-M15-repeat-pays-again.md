@@ -19,3 +19,5 @@ A program that exits in the turn of its answer, without `close`, is refused too,
 **A repeat after the upgrade.** Neither wallet counted a pending payment of format 1 among those that an equal bill may repeat. Both now do.
 
 Those have tests in `sdk/typescript/test/standing.test.ts`, and `a_repeat_with_no_reference_finishes…` in `crates/payer/tests`.
+
+**What the first fix broke.** A tester of the clients (a model) found that after a kill and `resume`, a new equal bill got the old receipt, and no money moved. That bill may as well be a repeat, so it is `repeated` too.

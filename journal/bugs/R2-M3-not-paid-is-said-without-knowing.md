@@ -18,3 +18,5 @@ No wallet can know of a payment that another device has signed and no archive ha
 **Tests.** `no_device_calls_a_bill_unpaid_that_is_live_or_may_be_paid` in `crates/cli/tests`, `a_bill_stands_unpaid_only_if…` in `crates/payer/tests`, and `sdk/typescript/test/standing.test.ts`.
 
 **What it costs.** A bill that fails takes one more question to the archives, of at most 3 s. With most archives away its code is `unknown`, and the refusal is in the message.
+
+**The same elsewhere.** Testers (models) also found a paid bill refused for a suspension at a second device, `RJCT` for a row that the next run paid, and a final refund refused once its shop was frozen. The last failed before it had a task, on asking for the credit. That failure now gets the same check.

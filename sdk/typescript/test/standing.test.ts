@@ -1,12 +1,13 @@
 // What a call says of its bill when it ends without a receipt, and what its repeat then does.
 
 import { deepEqual, equal, notEqual, rejects } from "node:assert/strict";
+import { createHash } from "node:crypto";
 import { after, before, describe, test } from "node:test";
 import { base64 } from "@scure/base";
 import { type Account, accountOf, type Closed, type Unknown, type Wallet } from "@tallyline/sdk";
 import { encode } from "../src/protocol/codec.js";
 import { Payment, signPayment, type Terms } from "../src/protocol/payment.js";
-import { Devnet, inMemory, PATIENCE_MS } from "./devnet.js";
+import { Devnet, eventually, inMemory, PATIENCE_MS } from "./devnet.js";
 import { EMPTY, liar, says } from "./liar.js";
 
 describe("a call that gets no receipt", { timeout: 5 * PATIENCE_MS }, () => {
@@ -54,9 +55,35 @@ describe("a call that gets no receipt", { timeout: 5 * PATIENCE_MS }, () => {
     await wallet.prepare(bill(5n));
     const terms = { ...(wallet.payments[0]?.payment.terms as Terms), format: 1 } as const;
     const signed = base64.encode(encode(Payment, signPayment(devnet.network, key, terms)));
-    const old = [{ ...JSON.parse(lines[0] ?? ""), format: 1 }, { signed }].map((it) => JSON.stringify(it));
+    const old: string[] = [];
+    for (const entry of [{ ...JSON.parse(lines[0]?.slice(17) ?? ""), format: 1 }, { signed }]) {
+      const json = JSON.stringify(entry);
+      const checksum = createHash("sha256").update(`${old[0]?.slice(0, 16) ?? ""}${json}`);
+      old.push(`${checksum.digest("hex").slice(0, 16)} ${json}`);
+    }
     const upgraded = await devnet.wallet(key, { journal: inMemory(old) });
     await rejects(upgraded.pay(bill(5n)), { code: "held_back" });
+  });
+
+  test("gives a final refund again once the shop is frozen", async () => {
+    const key = await devnet.customer();
+    const [shop, customer] = [await devnet.wallet(key), await devnet.wallet(await devnet.customer())];
+    const sale = await customer.pay({ payee: shop.account, amount: 9n, reference: "sofa" });
+    await eventually("it is credited", async () => (await shop.balance()) > 1000n);
+    const { id } = await shop.refund(sale, { number: 1 });
+    await devnet.archived(id);
+    await devnet.order("PUT", `${shop.account}/frozen`);
+    for (const wallet of [shop, await devnet.wallet(key, { journal: inMemory() })])
+      equal((await wallet.refund(sale, { number: 1 })).id, id);
+  });
+
+  test("is not answered with an old receipt after a kill and `resume`", async () => {
+    const [key, lines] = [await devnet.customer(), [] as string[]];
+    const { id } = await (await devnet.wallet(key, { journal: inMemory(lines) })).pay(bill(5n));
+    const killed = lines.slice(0, lines.findIndex((line) => line.includes('"signed"')) + 1);
+    const wallet = await devnet.wallet(key, { journal: inMemory(killed) });
+    await wallet.resume();
+    await rejects(wallet.pay(bill(5n)), { code: "repeated", members: { id } });
   });
 
   test("takes no balance from archives that say they may lack payments", async (t) => {

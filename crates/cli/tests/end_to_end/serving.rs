@@ -210,3 +210,14 @@ fn reports_and_lists_have_another_devices_payments_or_fail() {
     }
     assert!(rig.run("wallet list --dir . --name laptop --json").expect(0).stderr.contains("may be missing"));
 }
+
+#[test]
+fn a_final_refund_is_shown_again_once_the_shop_is_frozen() {
+    let rig = Rig::whole();
+    let sale = rig.pay("--amount 9").json();
+    let refund =
+        format!("refund --dir . --name bob --json --number 1 --payment {}", sale["id"].as_str().unwrap());
+    let first = eventually("it goes back", || Some(rig.run(&refund)).filter(|it| it.code == Some(0))).json();
+    rig.order(Method::PUT, rig.devnet.customers().unwrap()[1].account, "/frozen", json!({})).unwrap();
+    assert_eq!(rig.run(&refund).json()["id"], first["id"]);
+}

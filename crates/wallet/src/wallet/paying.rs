@@ -153,12 +153,24 @@ impl Wallet {
             return Err(Declined::NotRefundable.into());
         }
         let credit = || self.shared.inquirer.credit(paid);
-        let allowance = patiently(credit, |error| matches!(error, Error::NotCredited(_))).await?;
-        // Pass on only a later allowance. The payer must ask for its first itself, to get the bank's word on format 1 with it.
-        self.shared.tell(|state, _| state.payer.allowance().map(|_| state.payer.handle_allowance(allowance)));
-        Ok(self
-            .start_task(original.payer, Task::PayBack(Box::new(Return { original, refund, while_kept })))
-            .await)
+        let task = Task::PayBack(Box::new(Return { original, refund, while_kept }));
+        match patiently(credit, |error| matches!(error, Error::NotCredited(_))).await {
+            // Pass on only a later allowance. The payer must ask for its first itself, to get the bank's word on format 1 with it.
+            Ok(it) => {
+                _ = self
+                    .shared
+                    .tell(|state, _| state.payer.allowance().map(|_| state.payer.handle_allowance(it)))
+            }
+            Err(error) => {
+                match self.standings_of(std::slice::from_ref(&task), Instant::now()).await?.remove(0)? {
+                    // Whoever signed it had seen the credit.
+                    Standing::Paid(_) | Standing::Pending(_) => {}
+                    Standing::Unknown(rival) => return Err(Error::Unknown { rival, cause: error.into() }),
+                    Standing::Unpaid => return Err(error),
+                }
+            }
+        }
+        Ok(self.start_task(original.payer, task).await)
     }
 
     /// Has a cancel with this reference confirmed, by the deadline or never, for the account's other tills to find.

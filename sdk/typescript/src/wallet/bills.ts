@@ -177,7 +177,7 @@ export class BillTask implements Task {
 
   /** Takes over an equal payment whose caller has left. With no reference, nothing else tells a retry from a new bill. */
   #takeOver(now: Now): Judgement | undefined {
-    const { abandoned, takenOver, cutShort } = this.ledger;
+    const { abandoned, orphaned, takenOver, cutShort } = this.ledger;
     const own = takenOver.get(this);
     takenOver.delete(this);
     const taken = new Set(takenOver.values());
@@ -187,7 +187,7 @@ export class BillTask implements Task {
       const isCurrent = state === "pending" || (state === "confirmed" && isRecent);
       return isCurrent && payment.terms.payee === this.payee && payment.terms.amount === this.#amount;
     };
-    for (const id of abandoned) {
+    for (const id of [...abandoned, ...orphaned]) {
       if (taken.has(id) || !isEqual(id)) continue;
       takenOver.set(this, id);
       return follow(this.ledger, this.ledger.get(id));
@@ -195,7 +195,7 @@ export class BillTask implements Task {
     for (const id of cutShort) {
       if (!isEqual(id)) continue;
       const advice = "`wallet.fate(id)` gives its receipt, and an equal bill after that is a new one";
-      const message = `equal payment ${id} is final, and the program ended as it was told so; ${advice}`;
+      const message = `equal payment ${id} is final, and its call was cut short by the end of the program; ${advice}`;
       throw new TallylineError("repeated", message, false, { id });
     }
     return undefined;

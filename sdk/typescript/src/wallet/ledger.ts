@@ -87,7 +87,9 @@ export class Ledger {
   };
   readonly abandoned = new Set<Hex>();
   readonly unheard = new Set<Hex>();
-  /** Those of them that were confirmed when an earlier run of the program ended, so that nobody knows if their callers heard. */
+  /** Those of them that an earlier run of the program left pending. An equal bill is a repeat, until `resume` has reported them. */
+  readonly orphaned = new Set<Hex>();
+  /** Those that the program may have heard of, so that nobody knows whether an equal bill is a repeat. */
   readonly cutShort = new Set<Hex>();
   /** The abandoned payment that each running call has taken for its own. It is never saved, since no call outlives the wallet. */
   readonly takenOver = new Map<object, Hex>();

@@ -15,6 +15,7 @@ import type { Network } from "../protocol/network.js";
 import {
   isCancel,
   MAX_ISSUED_AHEAD,
+  MAX_LIFETIME,
   Payment,
   paymentId,
   rangeOf,
@@ -271,6 +272,26 @@ export class Payer {
     const { terms } = this.ledger.get(id).payment;
     if (terms.reference.length === 0 && !isCancel(terms) && this.ledger.abandoned.has(id) !== is)
       this.record({ abandoned: id, is });
+  }
+
+  /** The journal has just been read. Sorts the payments with no reference whose calls ended with the program. */
+  handleRestart({ time }: Now): void {
+    const { transfers, old, held, adopted, abandoned, unheard, orphaned, cutShort } = this.ledger;
+    for (const { id, payment } of [...transfers, ...old.pending])
+      if (
+        payment.terms.reference.length === 0 &&
+        !isCancel(payment.terms) &&
+        !adopted.has(id) &&
+        !unheard.has(id)
+      )
+        this.record({ unheard: [id], is: true });
+    for (const id of unheard) {
+      if (held.has(id) || abandoned.has(id)) continue;
+      const { state, payment } = this.ledger.get(id);
+      if (state === "pending") orphaned.add(id);
+      else if (time < payment.terms.issuedAt + MAX_LIFETIME) cutShort.add(id);
+      else unheard.delete(id);
+    }
   }
 
   /** There is a sign that the account has payments which the wallet does not know. */

@@ -11,7 +11,6 @@ import type { Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import { applicantOf } from "../protocol/pass.js";
 import { parseId } from "../protocol/pasted.js";
-import { MAX_LIFETIME } from "../protocol/payment.js";
 import type { Fate, Paid } from "../protocol/proof.js";
 import { total } from "../protocol/range.js";
 import { parseRequest, requestSecretOf } from "../protocol/request.js";
@@ -61,14 +60,7 @@ export class Wallet {
       if (ledger.allowance && !payer.isSignerOf(ledger.allowance)) ledger.allowance = undefined;
       if (!ledger.allowance && parseAccount(wallet.account).key !== options.key.publicKey)
         payer.handleDoubt();
-      for (const { id } of [...ledger.transfers, ...ledger.old.pending])
-        if (!ledger.held.has(id) && !ledger.adopted.has(id)) payer.setAbandoned(id, true);
-      for (const id of ledger.unheard) {
-        const { state, payment } = ledger.get(id);
-        if (state !== "confirmed" || ledger.abandoned.has(id)) continue;
-        if (now().time < payment.terms.issuedAt + MAX_LIFETIME) ledger.cutShort.add(id);
-        else ledger.unheard.delete(id);
-      }
+      payer.handleRestart(now());
       return wallet;
     } catch (error) {
       await options.journal.close();
@@ -172,11 +164,12 @@ export class Wallet {
     } = original;
     ensure(terms.payee === this.account, "wrong_payment", `payment ${id} was not to this account`);
     const task = new RefundTask(network, driver.ledger, { id, terms }, refund);
-    const allowance = await driver.store.passes.showFor(signal, (signal) =>
-      soon(() => fetchCredit(network, original, signal), signal),
-    );
-    if (!driver.ledger.allowance) await driver.askBank(signal);
-    driver.payer.allow(allowance);
+    try {
+      // Whoever signed the same refund before had seen the credit.
+      if (!task.earlier()?.isSame) await this.#awaitCredit(original, signal);
+    } catch (error) {
+      return (await driver.fate(await conclude(driver, task, error, performance.now(), signal))) as Paid;
+    }
     await this.#learnOfAmendments(terms.payer, signal);
     // An old journal would take a refund that has long ended for an unfinished one.
     if (refund.number === undefined) await until(driver.readHistory(GLANCE_MS), signal);
@@ -243,7 +236,10 @@ export class Wallet {
 
   /** Finishes every pending payment. The call that began one can still be repeated, and pays nothing more. */
   async resume(waiting: Waiting = {}): Promise<Fate[]> {
-    return Promise.all([...this.#driver.ledger.transfers].map(({ id }) => this.#send(id, waiting)));
+    const { transfers, orphaned, cutShort } = this.#driver.ledger;
+    const fates = await Promise.all([...transfers].map(({ id }) => this.#send(id, waiting)));
+    for (const { id } of fates) if (orphaned.delete(id)) cutShort.add(id);
+    return fates;
   }
 
   /** Races a payment with a cancel, and returns the payment's fate: `dead` if the cancel won, or `confirmed` if it came too late. */
@@ -291,6 +287,15 @@ export class Wallet {
     this.#driver.stop(new TallylineError("closed", "the wallet is closed"));
     this.#closing ??= this.#driver.store.close();
     return this.#closing;
+  }
+
+  async #awaitCredit(original: Paid, signal?: AbortSignal): Promise<void> {
+    const driver = this.#driver;
+    const allowance = await driver.store.passes.showFor(signal, (signal) =>
+      soon(() => fetchCredit(this.#network, original, signal), signal),
+    );
+    if (!driver.ledger.allowance) await driver.askBank(signal);
+    driver.payer.allow(allowance);
   }
 
   async #taskFor(bill: Bill, isHeld: boolean, { signal }: Waiting): Promise<BillTask> {
@@ -380,6 +385,7 @@ export class Wallet {
       payer.setAbandoned(id, false);
       await store.saved();
     }
+    ledger.orphaned.delete(id);
     ledger.cutShort.delete(id);
     // The journal says that the caller has heard only once the caller has had its turn.
     if (ledger.unheard.has(id) && this.#told.push(id) === 1) setTimeout(() => this.#noteHeard());
