@@ -5,14 +5,14 @@
 use tallyline_protocol::{Account, Amount, Network, PayBack, PaymentId, Reference, Terms, Timestamp};
 
 use crate::line::Line;
-use crate::{Bill, Declined, Dossier, OutgoingPayment, Return, Standing};
+use crate::{Bill, BillState, Declined, Dossier, OutgoingPayment, Return};
 
 /// What a task comes to.
 pub(crate) enum Verdict {
     /// This payment does what it asks.
     Follow(PaymentId),
     /// That depends on how an open payment ends. If that is a payment of its own bill, this is where it stands meanwhile.
-    Undecided(Option<Standing>),
+    Undecided(Option<BillState>),
     /// It needs a payment of this amount and reference.
     Sign(Amount, Reference),
 }
@@ -33,7 +33,7 @@ fn left(original: &Terms, pay_backs: &[(u16, &OutgoingPayment)]) -> Amount {
 }
 
 fn undecided(id: PaymentId, is_same: bool) -> Verdict {
-    Verdict::Undecided(Some(if is_same { Standing::Pending(id) } else { Standing::Unknown(Some(id)) }))
+    Verdict::Undecided(Some(if is_same { BillState::Pending(id) } else { BillState::Unknown(Some(id)) }))
 }
 
 impl Judge<'_> {

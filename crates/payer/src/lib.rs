@@ -24,6 +24,6 @@ pub use dossier::{Dossier, PreparedTask};
 pub use entry::{Balance, Entry, InvalidEntry, Opening, OutgoingPayment, PaymentState, Record};
 pub use line::{Checkpoint, Filed, Snapshot};
 pub use messages::{Action, BankAnswer, Inquiry, ListQuestion, Listed, Listing, News};
-pub use payer::{LEAST_LIFETIME, Payer, Stale, Standing};
+pub use payer::{BillState, LEAST_LIFETIME, Payer, Stale};
 pub use proofs::{Fate, Paid, Settlement};
 pub use task::{Bill, Declined, Refund, Return, Task, Ticket, Wait};

@@ -24,7 +24,7 @@ pub enum Error {
     /// The waiting ended, and the payment did not. It is saved, and [`crate::Wallet::fate`] tells how it ends.
     #[error("payment {id} is {state}")]
     TimedOut { id: PaymentId, state: PaymentState },
-    /// This wallet has not paid the bill, because of `cause`, and cannot say that no other device has. See [`crate::Standing::Unknown`].
+    /// This wallet has not paid the bill, because of `cause`, and cannot say that no other device has. See [`crate::BillState::Unknown`].
     #[error("{}. On this device: {cause}", Self::doubt(*.rival))]
     Unknown { rival: Option<PaymentId>, cause: Box<Error> },
     #[error("cancel {0} has no proof and needs none: all of its range is spent or released")]

@@ -33,7 +33,7 @@ pub use identity::Identity;
 pub use inquiry::{Barred, Inquirer};
 pub use mark::{BadMark, Mark};
 pub use tallyline_payer::{
-    Balance, Bill, Declined, Fate, LEAST_LIFETIME, OutgoingPayment, Paid, PaymentState, Refund, Standing,
+    Balance, Bill, BillState, Declined, Fate, LEAST_LIFETIME, OutgoingPayment, Paid, PaymentState, Refund,
     Wait,
 };
 pub use till::{

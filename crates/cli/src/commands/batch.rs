@@ -16,7 +16,7 @@ use tallyline_paperwork::report::{self, Status};
 use tallyline_paperwork::{Batch, Directory, Faults, MAX_BYTES, Transfer, amounts};
 use tallyline_protocol::{Currency, MAX_RUN_BILLS, Network, Retry};
 use tallyline_service::{Clock, SystemClock, write_atomic};
-use tallyline_wallet::{Bill, Declined, Error, PaymentState, Pending, Standing, Wallet};
+use tallyline_wallet::{Bill, BillState, Declined, Error, PaymentState, Pending, Wallet};
 
 use super::paying::{HAND_OVER, Paying, explain};
 use crate::exit::Usage;
@@ -170,10 +170,10 @@ impl Payroll<'_> {
             let standings = self.wallet.standings(&bills, began).await.unwrap_or_default();
             for (&at, standing) in places.iter().zip(standings) {
                 self.statuses[at] = match standing {
-                    Ok(Standing::Paid(id)) => Status::Paid(id),
-                    Ok(Standing::Pending(id)) => Status::Pending(id),
-                    Ok(Standing::Unknown(rival)) => Status::Unknown(Error::doubt(rival)),
-                    Ok(Standing::Unpaid) => {
+                    Ok(BillState::Paid(id)) => Status::Paid(id),
+                    Ok(BillState::Pending(id)) => Status::Pending(id),
+                    Ok(BillState::Unknown(rival)) => Status::Unknown(Error::doubt(rival)),
+                    Ok(BillState::Unpaid) => {
                         Status::NotSigned("the batch stopped at an earlier payment".to_owned())
                     }
                     Err(declined) => status(self.wallet.network(), declined.into()),

@@ -21,7 +21,7 @@ pub use filing::Stale;
 use jobs::Jobs;
 pub use signing::LEAST_LIFETIME;
 use signing::Signer;
-pub use standing::Standing;
+pub use standing::BillState;
 use tallyline_protocol::{
     Account, Allowance, Amount, Network, Offset, PROMISED, PaymentId, ProofFile, Range, Reference, SecretKey,
     Terms, Timestamp,

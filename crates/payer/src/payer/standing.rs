@@ -8,7 +8,7 @@ use crate::{Declined, Dossier, Now, Task};
 
 /// Where a bill or a pay-back stands, on all of the account's devices.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Standing {
+pub enum BillState {
     /// This payment for it is final.
     Paid(PaymentId),
     /// This payment for it may still be confirmed.
@@ -22,32 +22,32 @@ pub enum Standing {
 impl Payer {
     /// Where a task stands, or why the payments that it has would have it declined. `is_checked` says whether a majority of the
     /// archives have just listed the account's payments. It starts nothing.
-    pub fn standing(&self, now: Now, task: &Task, is_checked: bool) -> Result<Standing, Declined> {
+    pub fn standing(&self, now: Now, task: &Task, is_checked: bool) -> Result<BillState, Declined> {
         let is_informed = is_checked && !self.is_behind();
         let verdict = match task {
             Task::Pay(bill) if let dossier @ Some(_) = Dossier::of(bill.payee, &bill.reference) => {
                 match self.judge(now).by_reference(bill, dossier, |id| self.returned.contains(&id)) {
                     // That payment may have been paid back, and another device may then have paid this bill.
-                    Err(declined) => return Ok(Standing::Unknown(declined.resembled())),
+                    Err(declined) => return Ok(BillState::Unknown(declined.resembled())),
                     Ok(verdict) => verdict,
                 }
             }
             Task::PayBack(pay_back) => match self.judge(now).pay_back(pay_back) {
                 // It would quote a remainder or a number that may be wrong.
-                Err(_) if !is_informed => return Ok(Standing::Unknown(None)),
+                Err(_) if !is_informed => return Ok(BillState::Unknown(None)),
                 verdict => verdict?,
             },
             // It names no bill, so no other device can have paid it.
-            _ => return Ok(Standing::Unpaid),
+            _ => return Ok(BillState::Unpaid),
         };
         Ok(match verdict {
             Verdict::Follow(id) if self.line.get(id).is_some_and(|it| it.state.is_settled()) => {
-                Standing::Paid(id)
+                BillState::Paid(id)
             }
-            Verdict::Follow(id) => Standing::Pending(id),
+            Verdict::Follow(id) => BillState::Pending(id),
             Verdict::Undecided(Some(standing)) => standing,
-            Verdict::Undecided(None) | Verdict::Sign(..) if is_informed => Standing::Unpaid,
-            Verdict::Undecided(None) | Verdict::Sign(..) => Standing::Unknown(None),
+            Verdict::Undecided(None) | Verdict::Sign(..) if is_informed => BillState::Unpaid,
+            Verdict::Undecided(None) | Verdict::Sign(..) => BillState::Unknown(None),
         })
     }
 }

@@ -333,15 +333,15 @@ fn a_bill_stands_unpaid_only_if_most_archives_show_no_payment_for_it() {
     };
     let mut cancelling = phone.clone();
     world.cancel(&mut cancelling, id);
-    assert_eq!(standing(&world, &cancelling.payer, 10, "rent", true), Standing::Pending(id));
-    assert_eq!(standing(&world, &cancelling.payer, 11, "rent", true), Standing::Unknown(Some(id)));
+    assert_eq!(standing(&world, &cancelling.payer, 10, "rent", true), BillState::Pending(id));
+    assert_eq!(standing(&world, &cancelling.payer, 11, "rent", true), BillState::Unknown(Some(id)));
     assert_eq!(world.pay(&mut phone, 10, "rent"), Ok(id));
-    assert_eq!(standing(&world, &tablet.payer, 10, "rent", false), Standing::Unknown(None));
+    assert_eq!(standing(&world, &tablet.payer, 10, "rent", false), BillState::Unknown(None));
     world.perform(&mut tablet, Task::Look).unwrap();
-    assert_eq!(standing(&world, &tablet.payer, 10, "rent", true), Standing::Paid(id));
-    assert_eq!(standing(&world, &tablet.payer, 10, "gas", true), Standing::Unpaid);
+    assert_eq!(standing(&world, &tablet.payer, 10, "rent", true), BillState::Paid(id));
+    assert_eq!(standing(&world, &tablet.payer, 10, "gas", true), BillState::Unpaid);
     tablet.payer.handle_doubt();
-    assert_eq!(standing(&world, &tablet.payer, 10, "gas", true), Standing::Unknown(None));
+    assert_eq!(standing(&world, &tablet.payer, 10, "gas", true), BillState::Unknown(None));
 }
 
 #[test]

@@ -16,7 +16,7 @@ use super::driver::ask_returned;
 use super::storage::Wanted;
 use super::{Pending, Wallet};
 use crate::inquiry::patiently;
-use crate::{Bill, Declined, Error, Fate, OutgoingPayment, Paid, PaymentState, Refund, Standing, Wait};
+use crate::{Bill, BillState, Declined, Error, Fate, OutgoingPayment, Paid, PaymentState, Refund, Wait};
 
 /// A file of a million wrong amounts is refused after so many questions to the archives.
 const MOST_REFUSALS: usize = 100;
@@ -164,9 +164,9 @@ impl Wallet {
             Err(error) => {
                 match self.standings_of(std::slice::from_ref(&task), Instant::now()).await?.remove(0)? {
                     // Whoever signed it had seen the credit.
-                    Standing::Paid(_) | Standing::Pending(_) => {}
-                    Standing::Unknown(rival) => return Err(Error::Unknown { rival, cause: error.into() }),
-                    Standing::Unpaid => return Err(error),
+                    BillState::Paid(_) | BillState::Pending(_) => {}
+                    BillState::Unknown(rival) => return Err(Error::Unknown { rival, cause: error.into() }),
+                    BillState::Unpaid => return Err(error),
                 }
             }
         }
@@ -237,12 +237,12 @@ impl Wallet {
             let Terms { payee, amount, reference, .. } = proof.payment.terms;
             let bill = Bill::new(payee, amount, reference);
             id = match Box::pin(self.standings(&[bill], began)).await?.remove(0)? {
-                Standing::Paid(same) | Standing::Pending(same) => same,
-                Standing::Unknown(Some(other)) => return Err(Declined::ReferenceTaken(other).into()),
-                Standing::Unknown(rival) => {
+                BillState::Paid(same) | BillState::Pending(same) => same,
+                BillState::Unknown(Some(other)) => return Err(Declined::ReferenceTaken(other).into()),
+                BillState::Unknown(rival) => {
                     return Err(Error::Unknown { rival, cause: Error::Dead(proof).into() });
                 }
-                Standing::Unpaid => return Err(Error::Dead(proof)),
+                BillState::Unpaid => return Err(Error::Dead(proof)),
             };
         }
     }

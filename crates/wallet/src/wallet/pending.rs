@@ -13,7 +13,7 @@ use super::shared::State;
 use super::storage::Wanted;
 use crate::disk::Proven;
 use crate::inquiry::PATIENCE;
-use crate::{Declined, Error, Fate, POLL, Paid, PaymentState, Standing, Wait};
+use crate::{BillState, Declined, Error, Fate, POLL, Paid, PaymentState, Wait};
 
 /// A bill that is being paid. Dropping it calls nothing off, but nothing more is signed for it.
 pub struct Pending {
@@ -170,7 +170,7 @@ impl Pending {
         }
     }
 
-    /// Every failure leaves by this way. A refusal is passed on only if the bill is [unpaid](Standing::Unpaid), and a bill that
+    /// Every failure leaves by this way. A refusal is passed on only if the bill is [unpaid](BillState::Unpaid), and a bill that
     /// turns out to be paid is no failure.
     async fn conclude(&self, error: Error) -> Result<PaymentId, Error> {
         let declined = match error {
@@ -180,15 +180,15 @@ impl Pending {
         // It is boxed to keep the future of a bill that is simply paid small.
         let standings = Box::pin(self.wallet.standings_of(std::slice::from_ref(&self.task), self.began));
         match standings.await?.remove(0)? {
-            Standing::Paid(id) => {
+            BillState::Paid(id) => {
                 self.progress.latest.lock().end = Some((Ok(Some(id)), None));
                 Ok(id)
             }
-            Standing::Pending(id) => Err(Error::TimedOut { id, state: PaymentState::Pending }),
-            Standing::Unknown(rival) => {
+            BillState::Pending(id) => Err(Error::TimedOut { id, state: PaymentState::Pending }),
+            BillState::Unknown(rival) => {
                 Err(Error::Unknown { rival, cause: self.explain(declined).await.into() })
             }
-            Standing::Unpaid => Err(self.explain(declined).await),
+            BillState::Unpaid => Err(self.explain(declined).await),
         }
     }
 

@@ -9,7 +9,7 @@ use tokio::time::timeout;
 use super::Wallet;
 use super::storage::Wanted;
 use crate::inquiry::PATIENCE;
-use crate::{Bill, Declined, Error, OutgoingPayment, Standing};
+use crate::{Bill, BillState, Declined, Error, OutgoingPayment};
 
 /// One such question. Thousands of bills may fail together, and they share it.
 #[derive(Clone, Copy)]
@@ -41,7 +41,7 @@ impl Wallet {
         &self,
         bills: &[Bill],
         since: Instant,
-    ) -> Result<Vec<Result<Standing, Declined>>, Error> {
+    ) -> Result<Vec<Result<BillState, Declined>>, Error> {
         self.standings_of(&Vec::from_iter(bills.iter().copied().map(Task::Pay)), since).await
     }
 
@@ -49,7 +49,7 @@ impl Wallet {
         &self,
         tasks: &[Task],
         since: Instant,
-    ) -> Result<Vec<Result<Standing, Declined>>, Error> {
+    ) -> Result<Vec<Result<BillState, Declined>>, Error> {
         let prepared =
             Vec::from_iter(tasks.iter().map(|task| PreparedTask::new(self.network(), task.clone())));
         let dossiers = Vec::from_iter(prepared.iter().flat_map(PreparedTask::dossiers).copied());
@@ -59,7 +59,7 @@ impl Wallet {
             })
         };
         let mut standings = judge(false)?;
-        if standings.contains(&Ok(Standing::Unknown(None))) {
+        if standings.contains(&Ok(BillState::Unknown(None))) {
             standings = judge(self.glance(since).await)?;
         }
         self.save().await.map(|()| standings)
