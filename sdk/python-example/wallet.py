@@ -134,9 +134,11 @@ class Wallet:
                         continue
                     given = self.ask(f"{url}/v1/payments/{entry['id']}/receipt")["proof"]
                     proof = verify(self.network, b64decode(given))
+                    if not isinstance(proof, Confirmed):
+                        continue
                     back = proof.payment
                     is_back = (back.payer, back.payee) == (original.payee, original.payer)
-                    if isinstance(proof, Confirmed) and is_back and back.reference[:-2] == b"\xff" + name:
+                    if is_back and back.reference[:-2] == b"\xff" + name:
                         amounts[back.id(self.network)] = back.amount
         return sum(amounts.values())
 
