@@ -51,7 +51,7 @@ pub async fn run(Args { common, direction, since, last }: Args) -> Result<()> {
             wallet.catch_up().await
         } {
             Err(Error::Unchecked) => eprintln!(
-                "This wallet has not caught up with most archives, so some of the money that went out may be missing here. Run `tallyline wallet restore` before taking a bill for unpaid."
+                "This wallet is catching up, or too few archives answered, so some of the money that went out may be missing here. Run `tallyline wallet restore` before taking a bill for unpaid."
             ),
             caught_up => caught_up?,
         }
