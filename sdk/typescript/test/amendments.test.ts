@@ -48,3 +48,12 @@ test("a stale archive that answers first does not hide a later suspension", asyn
   await fetchAmendments(network, [0], undefined, () => version === 2);
   equal(version, 3);
 });
+
+test("an amendment is taken from an archive that may lack a newer one", async (t) => {
+  t.mock.method(globalThis, "fetch", async () =>
+    Response.json({ code: "catching_up", retry: true, held: 3 }, { status: 503 }),
+  );
+  const amend = t.mock.fn();
+  await fetchAmendments({ archives: [{ http: "http://restarted" }], amend } as unknown as Network, [0]);
+  equal(amend.mock.calls[0]?.arguments[0], 3);
+});
