@@ -62,3 +62,7 @@ None of this was timed.
 
 `crates/sim/src/shops` runs up to six tills with the real orders and judgement, over a model of the log, the archives and the wallet. It was written after the function, so the old rules
 are planted in `crates/sim/bugs.txt` to show that it finds them.
+
+It also found a fault in this design, in one seed of 300,000. Two tills with the key opened one label in the same millisecond, and so made the same request. One gave it up, and the other,
+which took it for its own, said `paid` without asking. A program that sends one `PUT` to two servers would often do that. So such a request's expiry is now up to 1 s later, and its lifetime
+starts up to 1,000 s earlier, both at random. The reference has no room for more, so two openings in one second still have up to one chance in a million of being the same.

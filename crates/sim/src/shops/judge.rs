@@ -18,8 +18,8 @@ const STALENESS: Duration = Duration::from_secs(2);
 pub(super) struct Judge {
     is_delivered: bool,
     going_back: BTreeSet<PaymentId>,
-    /// By each request's expiry: the endings that tills have told, each with the memory that it came from.
-    endings: BTreeMap<Timestamp, BTreeSet<(&'static str, u64)>>,
+    /// By each request's reference: the endings that tills have told, each with the memory that it came from.
+    endings: BTreeMap<Vec<u8>, BTreeSet<(&'static str, u64)>>,
     counts: BTreeMap<&'static str, u64>,
     broken: Option<String>,
 }
@@ -53,7 +53,7 @@ impl Judge {
             RequestState::Expired => "expired",
             RequestState::GivenUp => "given up",
         };
-        let endings = self.endings.entry(request.expires_at).or_default();
+        let endings = self.endings.entry(request.reference.as_bytes().to_vec()).or_default();
         if !endings.insert((ending, memory)) {
             return;
         }

@@ -1,7 +1,7 @@
 //! One sale at a shop with several tills, which open it, give it up, refund it, restart, and go back to old copies.
 //!
 //! The tills run the real orders and the real judgement. The network, the archives and the wallet's rule for pay-backs are a
-//! model, so a seed takes well under a millisecond. The other scenarios run the real ones.
+//! model, so a seed takes a few milliseconds. The other scenarios run the real ones.
 
 mod judge;
 mod ledger;
@@ -10,6 +10,7 @@ mod till;
 use std::time::Duration;
 
 use tallyline_protocol::{Amount, PaymentRequest, RequestReference, Terms};
+use tallyline_wallet::Opener;
 
 use crate::dice::Dice;
 use crate::{Run, Violation};
@@ -19,7 +20,7 @@ use till::Till;
 
 const PRICE: Amount = Amount(10);
 const SECRET: [u8; 32] = [1; 32];
-const LIFETIME_S: u32 = 30;
+const LIFETIME: Duration = Duration::from_secs(30);
 const STEPS: usize = 300;
 /// Enough for every till to hear all, pay back, and hear of that.
 const QUIET_ROUNDS: usize = 6;
@@ -41,7 +42,9 @@ pub fn run(seed: u64, trace: bool) -> Result<Run, Violation> {
     let (ledger, eagerness) = (Ledger::new(dice.percent(30), trace), dice.pick(&[5, 20, 60]));
     let town = &mut Town { dice, ledger, judge: Judge::default(), requests: Vec::new() };
     for _ in 0..STEPS {
-        town.ledger.pass(town.dice.up_to(Duration::from_millis(400)), &mut town.dice);
+        // Some steps come at one instant.
+        let longest = Duration::from_millis(town.dice.pick(&[0, 500, 500, 500]));
+        town.ledger.pass(town.dice.up_to(longest), &mut town.dice);
         let at = town.dice.index(tills.len());
         match town.dice.roll(0..=39) {
             0 | 1 if town.dice.percent(eagerness) => town.pay(),
@@ -82,10 +85,12 @@ impl Town {
         }
     }
 
-    fn new_request(&self, is_revocable: bool) -> PaymentRequest {
-        let expires_at = self.ledger.now + Duration::from_secs(LIFETIME_S.into());
-        let expires_at = RequestReference::expiry_near(expires_at, is_revocable);
-        PaymentRequest::new(&SECRET, self.ledger.shop(), PRICE, "tea", expires_at, LIFETIME_S)
+    fn new_request(&mut self, is_revocable: bool) -> PaymentRequest {
+        let (expires_at, lifetime) = match self.ledger.now + LIFETIME {
+            time if is_revocable => Opener::dates(time, LIFETIME, self.dice.seed()),
+            time => (RequestReference::expiry_near(time, false), LIFETIME),
+        };
+        PaymentRequest::new(&SECRET, self.ledger.shop(), PRICE, "tea", expires_at, lifetime.as_secs() as u32)
             .expect("it is sound")
     }
 }

@@ -61,6 +61,18 @@ pub struct Opener {
     pub run: u128,
 }
 
+impl Opener {
+    /// The expiry and lifetime of a new request that can be given up. Two tills that open one label at one moment must not make the
+    /// same request, since each would take it for its own. So `random` picks one of a million, up to a second longer.
+    pub fn dates(expires_at: Timestamp, lifetime: Duration, random: u64) -> (Timestamp, Duration) {
+        let expires_at = expires_at + Duration::from_millis(random % 1000);
+        (
+            RequestReference::expiry_near(expires_at, true),
+            lifetime + Duration::from_secs(1 + random / 1000 % 1000),
+        )
+    }
+}
+
 /// A request that can be given up, which this till has opened or seen paid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Revocable {

@@ -18,7 +18,7 @@ use tokio::task::spawn_blocking;
 
 use super::RequestState;
 use super::archives::{Archives, Holdup};
-use super::order::Order;
+use super::order::{Opener, Order};
 use super::order_files::OrderFiles;
 use super::secrets::Secrets;
 use super::shared_wallet::SharedWallet;
@@ -104,9 +104,12 @@ impl Requests {
         label: &str,
         expires_in: Duration,
     ) -> Result<PaymentRequest, Error> {
-        let has_wallet = self.wallet.open.get().is_some();
-        let expires_at = RequestReference::expiry_near(SystemClock.now() + expires_in, has_wallet);
-        self.open_as(amount, label, expires_at, expires_in, false).await
+        if self.wallet.open.get().is_none() {
+            return self.open(amount, label, expires_in).await;
+        }
+        let random = u64::from_be_bytes(random::value());
+        let (expires_at, lifetime) = Opener::dates(SystemClock.now() + expires_in, expires_in, random);
+        self.open_as(amount, label, expires_at, lifetime, false).await
     }
 
     /// Opens the request that can be paid in the `lifetime` before `expires_at`. The same arguments give the same request at

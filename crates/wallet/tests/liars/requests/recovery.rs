@@ -127,3 +127,21 @@ async fn a_reader_that_begins_after_a_quick_refund_is_not_told_that_nothing_went
     shop.wallet.receipt(shop.wallet.begin_refund(&sale, Default::default()).await.unwrap()).await.unwrap();
     assert_eq!(till.takings().after(0).unwrap().next().await.unwrap().returned, None);
 }
+
+#[tokio::test]
+async fn two_tills_that_open_a_label_at_one_moment_do_not_take_one_request_for_their_own() {
+    let (shop, folder) = (Shop::new().await, tempfile::tempdir().unwrap());
+    let (other, wallet) =
+        (Requests::new(&folder, shop.network.clone(), shop.sample.account(0)), shop.wallet.clone());
+    other.use_wallet(move || std::future::ready(Ok(wallet.clone())));
+    let (own, mut same) = (shop.requests(), 0);
+    for label in (0..20).map(|number| format!("order-{number}")) {
+        let both = tokio::try_join!(
+            own.open_revocable(PRICE, &label, LONG),
+            other.open_revocable(PRICE, &label, LONG)
+        );
+        same += both.map(|(first, second)| usize::from(first == second)).unwrap();
+    }
+    // Each pair has one chance in a million.
+    assert!(same <= 1, "{same}");
+}
