@@ -16,7 +16,7 @@ use crate::refusals::RefusalPace;
 pub(crate) struct Api {
     pub network: Arc<Network>,
     pub relay: Relay,
-    pub batches: tokio::sync::Semaphore,
+    pub batches: tallyline_link::Slots,
     pub archives: Archives,
     pub parking: Parking,
     pub origins: RandomState,

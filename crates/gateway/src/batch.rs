@@ -7,7 +7,7 @@ use std::sync::Arc;
 use axum::body::Bytes;
 use axum::extract::{ConnectInfo, Query, State};
 use tallyline_protocol::Payment;
-use tallyline_protocol::wire::{self, Failure, FromGateway};
+use tallyline_protocol::wire::{self, Attempt, Failure, FromGateway};
 use tallyline_service::Problem;
 use tallyline_service::api::gateway::{SubmitQuery, problem};
 use tokio::time::{Instant, timeout_at};
@@ -15,6 +15,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::api::Api;
 
 /// The most requests that are served at once. Each holds its payments, and then its receipts, in memory.
+/// When there are so many, the network that has the most gives one up to a network with fewer.
 pub(crate) const MAX_OPEN: usize = 256;
 const MAX_PAYMENTS: usize = 512;
 /// An answer takes no more batches once it is this long.
@@ -48,7 +49,16 @@ pub(crate) async fn submit_batch(
                 format_args!("this is not a list of up to {MAX_PAYMENTS} payments"),
             )
         })?;
-    let _place = api.batches.try_acquire().map_err(|_| problem(&Failure::Busy { retry_after_ms: 100 }))?;
+    let busy = || problem(&Failure::Busy { retry_after_ms: 100 });
+    let place = api.batches.take(client.ip()).ok_or_else(busy)?;
+    tokio::select! {
+        biased;
+        receipts = receipts(&api, client, attempt, payments) => Ok(receipts),
+        () = place.lost() => Err(busy()),
+    }
+}
+
+async fn receipts(api: &Api, client: SocketAddr, attempt: Attempt, payments: Vec<Payment>) -> Bytes {
     let mut open: HashSet<_> = payments.iter().map(|payment| payment.id(&api.network)).collect();
     let (submitter, mut replies) = api.relay.session_from(Some(api.origin(client.ip())));
     let (deadline, mut batches, mut bytes) = (Instant::now() + tallyline_relay::TIMEOUT, Vec::new(), 0);
@@ -69,5 +79,5 @@ pub(crate) async fn submit_batch(
             FromGateway::Alive => {}
         }
     }
-    Ok(wire::encode(&batches))
+    wire::encode(&batches)
 }

@@ -64,7 +64,7 @@ pub(crate) fn payment_routes(
         .with_state(Arc::new(Api {
             network,
             relay,
-            batches: tokio::sync::Semaphore::new(crate::batch::MAX_OPEN),
+            batches: tallyline_link::Slots::for_requests(crate::batch::MAX_OPEN),
             archives,
             parking,
             origins: RandomState::default(),

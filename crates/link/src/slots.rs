@@ -122,7 +122,13 @@ impl Slots {
         Self::within_descriptors(capacity, 100, idle)
     }
 
-    /// The same, but in so many `percent` of this process's descriptors. Clients must never take them all, or a node
+    /// Room for requests, which take no descriptors of their own and are never idle. One address may have all that no other wants.
+    pub fn for_requests(capacity: usize) -> Self {
+        let (share, idle) = (capacity, Duration::MAX);
+        Self(Arc::new(Table { capacity, share, idle, opened: Instant::now(), taken: Mutex::default() }))
+    }
+
+    /// [`Self::idle_after`], but in so many `percent` of this process's descriptors. Clients must never take them all, or a node
     /// could neither open a file nor reach its peers again, just when an outage has brought a crowd.
     pub(crate) fn within_descriptors(wanted: usize, percent: u64, idle: Duration) -> Self {
         let part = getrlimit(Resource::Nofile)
@@ -294,5 +300,20 @@ impl Drop for InUse {
 impl Drop for Slot {
     fn drop(&mut self) {
         self.table.taken.lock().change(self.address, |slots| slots.remove(&self.number));
+    }
+}
+
+#[cfg(test)]
+mod requests {
+    use super::*;
+
+    #[test]
+    fn an_address_that_holds_every_place_for_requests_gives_way_only_to_another() {
+        let (slots, crowd) = (Slots::for_requests(8), IpAddr::from([192, 0, 2, 1]));
+        let held = Vec::from_iter((0..8).map(|_| slots.take(crowd).unwrap()));
+        assert!(slots.take(crowd).is_none());
+        let other = slots.take(IpAddr::from([192, 0, 2, 2])).unwrap();
+        assert!(slots.take(crowd).is_none() && !other.holder.evicted.is_cancelled());
+        assert_eq!(held.iter().filter(|it| it.holder.evicted.is_cancelled()).count(), 1);
     }
 }

@@ -30,14 +30,42 @@ pub fn decimal(currency: &Currency, text: &str) -> Result<Amount, String> {
             currency.code
         ));
     };
-    if fraction.len() == 3 && whole.len() <= 3 && !whole.starts_with('0') && currency.decimals < 3 {
-        return Err(format!(
-            "the amount {} could be {whole}{fraction} or {whole} and a fraction; write it with no mark between thousands, and at most {} decimals",
-            quoted(text),
-            currency.decimals
-        ));
+    // `1.250` is how a currency of three decimals is printed.
+    if currency.decimals < 3 || bare.contains(',') {
+        check_not_thousands(currency, text)?;
     }
     scaled(currency, text, &digits, fraction)
+}
+
+/// Fails if a [`decimal`] has one mark, which could as well set its thousands apart.
+pub(crate) fn check_not_thousands(currency: &Currency, text: &str) -> Result<(), String> {
+    match without_unit(currency, text).split_once(['.', ',']) {
+        Some((whole, rest)) if rest.len() == 3 && whole.len() <= 3 && !whole.starts_with('0') => {
+            let advice = match currency.decimals {
+                most @ ..3 => format!("with no mark between thousands, and at most {most} decimals"),
+                _ => format!("as {whole}{rest} or as {whole}.{rest}0"),
+            };
+            Err(format!(
+                "the amount {} could be {whole}{rest} or {whole} and a fraction; write it {advice}",
+                quoted(text)
+            ))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Whether a [`decimal`] is written as it is where full stops set thousands apart, such as `12,5` or `1.000.000`.
+pub(crate) fn implies_full_stops_in_thousands(text: &str) -> bool {
+    text.matches('.').count() > 1 || text.split_once(',').is_some_and(|(_, rest)| !rest.contains(['.', ',']))
+}
+
+/// Fails unless this is the currency's code or its sign.
+pub(crate) fn check_currency(currency: &Currency, text: &str) -> Result<(), String> {
+    let mut names = units(currency).chain((currency.code == "EUR").then_some("euro"));
+    match names.any(|name| name.eq_ignore_ascii_case(text)) {
+        true => Ok(()),
+        false => Err(format!("it is in {}, and this network pays in {}", quoted(text), currency.code)),
+    }
 }
 
 /// An amount as XML has it: digits, and perhaps a full stop and decimals.
@@ -76,10 +104,14 @@ pub(crate) fn are_halves(currency: &Currency, start: &str, rest: &str) -> bool {
     is_rest && ungrouped(without_unit(currency, start), |it| is_gap(it) || it == '.').is_some()
 }
 
-fn without_unit<'a>(currency: &Currency, text: &'a str) -> &'a str {
+fn units(currency: &Currency) -> impl Iterator<Item = &str> {
     let symbol =
         SYMBOLS.iter().filter(|(_, codes)| codes.contains(&currency.code)).map(|&(symbol, _)| symbol);
-    symbol.chain([&*currency.code]).fold(pasted::trim(text), |text, unit| {
+    symbol.chain([&*currency.code])
+}
+
+fn without_unit<'a>(currency: &Currency, text: &'a str) -> &'a str {
+    units(currency).fold(pasted::trim(text), |text, unit| {
         text.strip_prefix(unit).or(text.strip_suffix(unit)).unwrap_or(text).trim()
     })
 }

@@ -6,10 +6,31 @@ use tallyline_protocol::{Account, Currency, Reference, Timestamp, appearance, pa
 use crate::pain001::{self, Origin};
 use crate::sheet::{Row, Sheet};
 use crate::transfer::{MAX_TRANSFERS, Transfer, reference, too_many};
-use crate::{Directory, Faults, amounts, quoted, respelling};
+use crate::{Directory, Faults, amounts, cell_dates, dates, quoted, respelling};
 
 /// The longest file.
 pub const MAX_BYTES: u64 = 512 << 20;
+
+/// The columns that say in what a row is to be paid, and those that say from when.
+const CURRENCY_COLUMNS: [&str; 9] = [
+    "currency",
+    "currency_code",
+    "payment_currency",
+    "ccy",
+    "währung",
+    "waehrung",
+    "devise",
+    "divisa",
+    "moneda",
+];
+const DATE_COLUMNS: [&str; 6] = [
+    "execution_date",
+    "requested_execution_date",
+    "payment_date",
+    "pay_date",
+    "value_date",
+    "ausführungsdatum",
+];
 
 /// A whole file, in which every payment is well formed and no two name the same bill.
 #[derive(Clone, Debug)]
@@ -17,6 +38,18 @@ pub struct Batch {
     /// In the file's order.
     pub transfers: Vec<Transfer>,
     pub(crate) origin: Option<Origin>,
+    ending: Ending,
+}
+
+/// What shows that a file's last reference is whole.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Ending {
+    /// Something must follow it: an amount, a payee or a closing tag.
+    Checked,
+    /// Only a line end, which a file may lack.
+    LineEnd,
+    /// Nothing.
+    Abrupt,
 }
 
 impl Batch {
@@ -32,9 +65,9 @@ impl Batch {
         let batch = match text.trim_ascii_start().starts_with(b"<") {
             true => {
                 let (transfers, origin) = pain001::read(file, currency, directory, payer, now)?;
-                Self { transfers, origin: Some(origin) }
+                Self { transfers, origin: Some(origin), ending: Ending::Checked }
             }
-            false => Self { transfers: read_sheet(&text, currency, directory)?, origin: None },
+            false => read_sheet(&text, currency, directory, now)?,
         };
         if batch.transfers.is_empty() {
             return Err("it has no payments".to_owned().into());
@@ -56,9 +89,21 @@ impl Batch {
         let Some(text) = transfer.reference.as_text().filter(|_| self.origin.is_none()) else {
             return Vec::new();
         };
-        let spellings =
-            respelling::marked_otherwise(text).chain(respelling::date_of_serial(respelling::unmarked(text)));
-        spellings.filter_map(|it| Reference::new(it.as_bytes())).collect()
+        let mut spellings = Vec::from_iter(respelling::marked_otherwise(text));
+        spellings.extend(cell_dates::spellings(respelling::unmarked(text)));
+        spellings.extend(respelling::before_lost_digits(text));
+        spellings.extend(respelling::encoded_otherwise(text));
+        spellings.iter().filter(|&it| it != text).filter_map(|it| Reference::new(it.as_bytes())).collect()
+    }
+
+    /// Whether a copy of the file that was cut short inside a reference would be a sound batch too.
+    pub fn can_be_cut(&self) -> bool {
+        self.ending != Ending::Checked
+    }
+
+    /// The last transfer, if the file may itself have been cut short inside that one's reference.
+    pub fn perhaps_cut(&self) -> Option<&Transfer> {
+        self.transfers.last().filter(|_| self.ending == Ending::Abrupt)
     }
 
     /// Where a transfer is in the file, for a message.
@@ -67,7 +112,12 @@ impl Batch {
     }
 }
 
-fn read_sheet(file: &[u8], currency: &Currency, directory: &Directory) -> Result<Vec<Transfer>, Faults> {
+fn read_sheet(
+    file: &[u8],
+    currency: &Currency,
+    directory: &Directory,
+    now: Timestamp,
+) -> Result<Batch, Faults> {
     let in_decimals = amounts::column(currency);
     let sheet = Sheet::new(file, &["address", "iban", "amount", &in_decimals, "reference"])?;
     if sheet.has_more_rows_than(MAX_TRANSFERS) {
@@ -84,6 +134,18 @@ fn read_sheet(file: &[u8], currency: &Currency, directory: &Directory) -> Result
             return Err(format!("the header needs either `amount`, in minor units, or `{in_decimals}`, in decimals; it has {found}").into());
         }
     };
+    let all = |names: &[&str]| {
+        Vec::from_iter((0..sheet.columns().len()).filter(|&at| names.contains(&&*sheet.columns()[at])))
+    };
+    let (currencies, days) = (all(&CURRENCY_COLUMNS), all(&DATE_COLUMNS));
+    // Only the other rows show whether `1.250` has three decimals.
+    let mut has_full_stops_in_thousands = false;
+    if currency.decimals >= 3 && !is_minor {
+        _ = sheet.each(|row| {
+            row.text(column)
+                .map(|it| has_full_stops_in_thousands |= amounts::implies_full_stops_in_thousands(it))
+        });
+    }
     let read = |row: Row| {
         let cell = |column: Option<usize>| column.map_or(Ok(""), |column| row.text(column));
         let (payee, payees) = match (cell(addresses)?, cell(ibans)?) {
@@ -110,6 +172,15 @@ fn read_sheet(file: &[u8], currency: &Currency, directory: &Directory) -> Result
                 ));
             }
         }
+        for &at in &currencies {
+            Some(row.text(at)?)
+                .filter(|it| !it.is_empty())
+                .map_or(Ok(()), |it| amounts::check_currency(currency, it))?;
+        }
+        days.iter().try_for_each(|&at| check_due(row.text(at)?, now))?;
+        if has_full_stops_in_thousands {
+            amounts::check_not_thousands(currency, row.text(column)?)?;
+        }
         let amount = match is_minor {
             true => amounts::minor(row.text(column)?)
                 .map_err(|fault| format!("{fault}; a column `{in_decimals}` takes decimals"))?,
@@ -129,5 +200,23 @@ fn read_sheet(file: &[u8], currency: &Currency, directory: &Directory) -> Result
     }
     let mut transfers = Vec::new();
     sheet.each(|row| read(row).map(|transfer| transfers.push(transfer)))?;
-    Ok(transfers)
+    let ending = match references > column && addresses.into_iter().chain(ibans).any(|at| references > at) {
+        true if sheet.ends_abruptly() => Ending::Abrupt,
+        true => Ending::LineEnd,
+        false => Ending::Checked,
+    };
+    Ok(Batch { transfers, origin: None, ending })
+}
+
+/// Fails unless a row's day has begun, however it is read. An empty cell asks for no day.
+fn check_due(cell: &str, now: Timestamp) -> Result<(), String> {
+    let is_due = |day: &jiff::civil::Date| dates::due_from(&day.to_string()).map(|from| from <= now);
+    let fault = match &cell_dates::readings(cell)[..] {
+        _ if cell.is_empty() => return Ok(()),
+        [.., latest] if is_due(latest)? => return Ok(()),
+        [] => "is not a date such as 2027-01-31".to_owned(),
+        [one, other] if is_due(one)? => format!("could be {one} or {other}; write it as one of those"),
+        _ => "is still to come, and payments are made at once; run it on that day".to_owned(),
+    };
+    Err(format!("its day of payment, {}, {fault}", quoted(cell)))
 }

@@ -29,8 +29,9 @@ pub fn date(time: Timestamp) -> String {
 
 /// From the start of the day with this [`date`] to the start of the next.
 pub fn day(date: &str) -> Result<Range<Timestamp>, String> {
+    let zone = zone()?;
     let start = |date: Date| {
-        let micros = date.to_zoned(TimeZone::system()).ok()?.timestamp().as_microsecond();
+        let micros = date.to_zoned(zone.clone()).ok()?.timestamp().as_microsecond();
         Some(Timestamp(micros.max(0) as u64))
     };
     // The parser would take a time or a zone too, and drop it.
@@ -70,19 +71,21 @@ pub fn span(text: &str) -> Result<Range<Timestamp>, String> {
     let found = match text.rsplit_once(' ') {
         // Fewer digits would be seconds or a date, which must not pass for a moment in 1970.
         _ if is_digits(text) => text.parse().ok().filter(|&it| it == 0 || text.len() >= 15).map(moment),
-        _ if text.len() <= DATE_BYTES => day(text).ok(),
+        _ if text.len() <= DATE_BYTES => zone().map(|_| day(text).ok())?,
         // The parsers would ignore a zone's name.
         _ if text.contains('[') => None,
         // A URL turns the sign of an offset into a space.
         Some((time, offset)) if time.contains([':', 'T']) => {
             format!("{time}+{offset}").parse().ok().map(|it: jiff::Timestamp| moment(it.as_microsecond()))
         }
-        _ => (text.parse::<jiff::Timestamp>().ok())
-            .or_else(|| {
-                let zone = TimeZone::system();
-                zone.to_ambiguous_timestamp(text.parse().ok()?).unambiguous().ok()
-            })
-            .map(|time| moment(time.as_microsecond())),
+        _ => match text.parse::<jiff::Timestamp>() {
+            Ok(time) => Some(time),
+            Err(_) => {
+                let zone = zone()?;
+                text.parse().and_then(|time| zone.to_ambiguous_timestamp(time).unambiguous()).ok()
+            }
+        }
+        .map(|time| moment(time.as_microsecond())),
     };
     found.ok_or_else(|| {
         format!(
@@ -92,7 +95,17 @@ pub fn span(text: &str) -> Result<Range<Timestamp>, String> {
     })
 }
 
-/// A payer chooses its payment's date, so that may be beyond any calendar.
+/// A machine that names no zone is on UTC.
+fn zone() -> Result<TimeZone, String> {
+    TimeZone::try_system().or_else(|_| match std::env::var_os("TZ") {
+        Some(name) => Err(format!(
+            "the variable TZ is {name:?}, which is no time zone that this machine knows; set it to one such as Europe/Berlin"
+        )),
+        None => Ok(TimeZone::UTC),
+    })
+}
+
+/// A payer chooses its payment's date, so that may be beyond any calendar. In an unknown zone a time is shown as UTC, and says so.
 fn local(time: Timestamp) -> Zoned {
     let time = time.0.try_into().ok().and_then(|micros| jiff::Timestamp::from_microsecond(micros).ok());
     time.unwrap_or(jiff::Timestamp::MAX).to_zoned(TimeZone::system())

@@ -6,6 +6,7 @@
 pub mod amounts;
 mod batch;
 mod category;
+mod cell_dates;
 pub mod dates;
 mod directory;
 mod pain001;

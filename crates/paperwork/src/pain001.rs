@@ -214,11 +214,11 @@ impl Group {
         if !matches!(self.pmt_mtd.trim(), "TRF" | "TRA") {
             return Err(format!("its PmtMtd is {}, and only transfers can be paid", quoted(&self.pmt_mtd)));
         }
-        match self.dbtr_acct.account(directory) {
-            Ok(debtor) if debtor != payer => {
+        match self.dbtr_acct.known(directory).map_err(|fault| format!("its DbtrAcct: {fault}"))? {
+            Some(debtor) if debtor != payer => {
                 return Err(format!("it is to be paid from {debtor}, which is not this wallet"));
             }
-            Ok(_) if first.dbtr_acct.account(directory).is_ok() => {}
+            Some(_) if first.dbtr_acct.account(directory).is_ok() => {}
             _ if self.dbtr_acct != first.dbtr_acct => {
                 return Err(
                     "its DbtrAcct is not that of the first PmtInf, and a batch is paid from one account"
@@ -248,13 +248,7 @@ impl Transaction {
         directory: &Directory,
     ) -> Result<Transfer, String> {
         let money = self.amt.instd_amt.as_ref().ok_or("it has no InstdAmt")?;
-        if money.currency != currency.code {
-            return Err(format!(
-                "it is in {}, and this network pays in {}",
-                quoted(&money.currency),
-                currency.code
-            ));
-        }
+        amounts::check_currency(currency, &money.currency)?;
         let payee = self.cdtr_acct.as_ref().ok_or("it has no CdtrAcct")?.account(directory)?;
         // Remittance text such as "Salary" comes again each month, so it cannot name a bill.
         let reference = match self.pmt_id.end_to_end_id.trim() {
@@ -266,13 +260,21 @@ impl Transaction {
 }
 
 impl CashAccount {
-    /// An address is longer than the schema lets `Othr` be, so a valid file can carry one only as a proxy.
     fn account(&self, directory: &Directory) -> Result<Account, String> {
-        let mut ids = self.prxy.iter().chain(&self.id.othr).map(|it| it.id.trim());
-        match (ids.find(|id| id.get(..3).is_some_and(|it| it.eq_ignore_ascii_case("tl1"))), &self.id.iban) {
-            (Some(text), iban) => directory.confirm(text, iban.as_deref().unwrap_or_default()),
+        match (self.known(directory)?, &self.id.iban) {
+            (Some(account), _) => Ok(account),
             (None, Some(iban)) => directory.find(iban),
             (None, None) => Err("its account has neither an IBAN nor an address".to_owned()),
+        }
+    }
+
+    /// Nothing if it has neither an address nor an IBAN that is listed. An address is longer than the schema lets `Othr` be, so a
+    /// valid file can carry one only as a proxy.
+    fn known(&self, directory: &Directory) -> Result<Option<Account>, String> {
+        let mut ids = self.prxy.iter().chain(&self.id.othr).map(|it| it.id.trim());
+        match (ids.find(|id| id.get(..3).is_some_and(|it| it.eq_ignore_ascii_case("tl1"))), &self.id.iban) {
+            (Some(text), iban) => directory.confirm(text, iban.as_deref().unwrap_or_default()).map(Some),
+            (None, iban) => Ok(iban.as_ref().and_then(|iban| directory.find(iban).ok())),
         }
     }
 }

@@ -2,12 +2,17 @@
 //!
 //! A whole number that has lost its leading zeros needs no rule here, since a wallet refuses it as a look-alike.
 
+use std::iter::successors;
+
+use encoding_rs::{MACINTOSH, WINDOWS_1250, WINDOWS_1251, WINDOWS_1252};
+
 use crate::amounts::is_digits;
 use crate::quoted;
 
-/// As spreadsheets shorten them in English, German, Dutch, French, Italian, Spanish and Portuguese.
+/// As spreadsheets shorten them in English, German, Dutch, French, Italian, Spanish, Portuguese, the Scandinavian languages and Polish.
 const MONTHS: &str = "jan feb mar apr may jun jul aug sep sept oct nov dec jän mär mrz mai okt dez mrt mei janv févr mars avr \
-                      juin juil août déc gen mag giu lug ago set ott dic ene abr fev out";
+                      juin juil août déc gen mag giu lug ago set ott dic ene abr fev out maj des \
+                      sty lut kwi cze lip sie wrz paź lis gru";
 
 /// The longer names in English and German.
 const LONG_MONTHS: &str = "january february march april june july august september october november december \
@@ -15,6 +20,9 @@ const LONG_MONTHS: &str = "january february march april june july august septemb
 
 /// The most digits to which a reference is padded with zeros: those of a Swiss QR bill's.
 const WIDEST_NUMBER: usize = 27;
+
+/// Sound numbers often end in so many zeros. They are not refused, but looked up with every other ending.
+const MOST_DIGITS_TRIED: usize = 3;
 
 /// Whether a spreadsheet would take this for a number, a sum of money, a date, a time or a truth value.
 pub(crate) fn is_a_value(text: &str) -> bool {
@@ -30,8 +38,13 @@ pub(crate) fn is_a_value(text: &str) -> bool {
 /// Fails if a spreadsheet has probably rewritten this reference, or could do so and leave no sign.
 pub(crate) fn check(text: &str) -> Result<(), String> {
     let is_rounded = text.contains("E+") && text.replace(',', ".").parse::<f64>().is_ok();
-    let why = if is_rounded || has_lost_digits(text) || is_local_date(text) {
+    let why = if is_rounded || lost_digits(text) > MOST_DIGITS_TRIED || is_local_date(text) {
         "is what a spreadsheet makes of a number or a date, so it may have been paid under its old spelling; put that back, or if it is new"
+    } else if text.contains(char::REPLACEMENT_CHARACTER) {
+        return Err(format!(
+            "the reference {} has lost a letter to a wrong encoding, so it may have been paid under its old spelling; put the letter back",
+            quoted(text)
+        ));
     } else if may_lose_a_part(text) {
         "is a number that a spreadsheet may shorten, and it would then be paid again; to keep it as text"
     } else {
@@ -56,20 +69,40 @@ pub(crate) fn marked_otherwise(text: &str) -> impl Iterator<Item = String> {
     (std::iter::once(bare).chain(short).filter(|it| !it.is_empty()))
         .flat_map(|it| [it.to_owned(), format!("'{it}"), format!("=\"{it}\"")])
         .chain(widths.map(move |width| format!("=\"{:0>width$}\"", short.unwrap_or(bare))))
-        .filter(move |it| it != text)
 }
 
-/// Such as `2100000000031390000`. A spreadsheet keeps 15 digits of a number, and writes zeros for the rest.
-fn has_lost_digits(text: &str) -> bool {
+/// A spreadsheet keeps 15 digits of a number, and writes zeros for the rest. So `2100000000031390000` may have lost four.
+fn lost_digits(text: &str) -> usize {
     let rest = text.trim_start_matches('0').get(15..).unwrap_or_default();
-    is_digits(text) && !rest.is_empty() && rest.bytes().all(|digit| digit == b'0')
+    if is_digits(text) && rest.bytes().all(|digit| digit == b'0') { rest.len() } else { 0 }
 }
 
-/// The date, as ISO writes it, that a spreadsheet saves as this number if its cell has lost its format.
-pub(crate) fn date_of_serial(text: &str) -> Option<String> {
-    const FIRST_OF_2000: i32 = 36_526;
-    let days = text.parse::<i32>().ok().filter(|it| (FIRST_OF_2000..2 * FIRST_OF_2000).contains(it))?;
-    Some((jiff::civil::date(2000, 1, 1) + jiff::Span::new().days(days - FIRST_OF_2000)).to_string())
+/// The numbers that this one may have been before it lost a few digits.
+pub(crate) fn before_lost_digits(text: &str) -> impl Iterator<Item = String> {
+    let lost = Some(lost_digits(text)).filter(|&lost| lost <= MOST_DIGITS_TRIED).unwrap_or(0);
+    (1..10u32.pow(lost as u32)).map(move |end| format!("{}{end:0lost$}", &text[..text.len() - lost]))
+}
+
+/// The same text after a program has read its UTF-8 in an older encoding, once or twice, and before that was done.
+pub(crate) fn encoded_otherwise(text: &str) -> Vec<String> {
+    if text.is_ascii() {
+        return Vec::new();
+    }
+    let mut others = vec![text.replace(|it: char| !it.is_ascii(), "\u{fffd}")];
+    for encoding in [WINDOWS_1252, WINDOWS_1250, WINDOWS_1251, MACINTOSH] {
+        let garbled =
+            |text: &String| Some(encoding.decode_without_bom_handling(text.as_bytes()).0.into_owned());
+        // The second byte of `à` becomes a no-break space, which is lost at a cell's end.
+        let mended = |text: &String| {
+            [text.clone(), format!("{text}\u{a0}")].iter().find_map(|text| {
+                let (bytes, _, is_lossy) = encoding.encode(text);
+                String::from_utf8(bytes.into_owned()).ok().filter(|_| !is_lossy)
+            })
+        };
+        others.extend(successors(Some(text.to_owned()), garbled).skip(1).take(2));
+        others.extend(successors(Some(text.to_owned()), mended).skip(1).take(2));
+    }
+    others
 }
 
 /// Such as `31/01/2027`, `1/31/27 9:00`, `Okt 27` or `2-Jan`. ISO's `2027-01-31` is the spelling that they come from.
@@ -105,5 +138,5 @@ fn may_lose_a_part(text: &str) -> bool {
 }
 
 fn is_among(names: &str, word: &str) -> bool {
-    names.split(' ').any(|name| name.eq_ignore_ascii_case(word))
+    names.split(' ').any(|name| name.chars().eq(word.chars().flat_map(char::to_lowercase)))
 }

@@ -46,11 +46,14 @@ pub fn cell(text: &str) -> Cow<'_, str> {
 
 /// A [`cell`] as it stands between commas, for a row whose other cells never need quotation marks.
 pub fn field(text: &str) -> Cow<'_, str> {
-    match cell(text) {
-        cell if cell.contains([',', ';', '"', '\t', '\r', '\n']) => {
-            format!("\"{}\"", cell.replace('"', "\"\"")).into()
-        }
-        cell => cell,
+    enclosed(cell(text))
+}
+
+/// Spreadsheets split a row at more than its commas.
+fn enclosed(cell: Cow<'_, str>) -> Cow<'_, str> {
+    match cell.contains([',', ';', '"', '\t', '\r', '\n']) {
+        true => format!("\"{}\"", cell.replace('"', "\"\"")).into(),
+        false => cell,
     }
 }
 
@@ -61,10 +64,15 @@ pub fn write(header: &[&str], rows: impl Iterator<Item = Vec<String>>) -> Vec<u8
 }
 
 /// Some rows of a CSV file, all of one length.
-pub fn rows(rows: impl IntoIterator<Item = impl IntoIterator<Item = impl AsRef<[u8]>>>) -> Vec<u8> {
-    let mut writer = csv::Writer::from_writer(Vec::new());
-    rows.into_iter().for_each(|row| writer.write_record(row).expect("each row is as long as the first"));
-    writer.into_inner().expect("memory takes any write")
+pub fn rows(rows: impl IntoIterator<Item = impl IntoIterator<Item = impl AsRef<str>>>) -> Vec<u8> {
+    let mut file = String::new();
+    for row in rows {
+        for (at, cell) in row.into_iter().enumerate() {
+            file.extend([if at == 0 { "" } else { "," }, &enclosed(cell.as_ref().into())]);
+        }
+        file.push('\n');
+    }
+    file.into_bytes()
 }
 
 fn needs_apostrophe(text: &str) -> bool {
@@ -136,6 +144,11 @@ impl<'a> Sheet<'a> {
         self.column(name)?.ok_or_else(|| format!("the header has no column `{name}`"))
     }
 
+    /// Whether its last row has no line end, as in a file that was cut short.
+    pub fn ends_abruptly(&self) -> bool {
+        !matches!(self.body.last(), Some(b'\r' | b'\n'))
+    }
+
     /// Whether it has more rows than this. It is far quicker than reading them.
     pub fn has_more_rows_than(&self, most: usize) -> bool {
         let rows = || {
@@ -158,7 +171,7 @@ impl<'a> Sheet<'a> {
             } else if line_ends(text.trim_ascii()) > 0 && !has_whole_quotes(text, self.delimiter) {
                 Err("a quotation mark is not closed, so the rows after it would be lost in its cell"
                     .to_owned())
-            } else if end == self.body.len() && ends_inside_a_cell(text, self.delimiter) {
+            } else if end == self.body.len() && ends_inside_a_cell(text, &cells, self.delimiter) {
                 Err("a quotation mark is not closed, so the file may have been cut short".to_owned())
             } else if hides_a_row(&cells, self.delimiter) {
                 Err(HIDDEN_ROW.to_owned())
@@ -179,15 +192,17 @@ impl<'a> Sheet<'a> {
 impl Row<'_> {
     /// A cell's text, without the blanks around it.
     pub fn text(&self, column: usize) -> Result<&str, String> {
-        let text = str::from_utf8(self.cells.get(column).unwrap_or_default());
+        let cell = self.cells.get(column).unwrap_or_default();
+        if is_left_open(cell) {
+            return Err(format!(
+                "a quotation mark is not closed in cell {}; remove the space before it",
+                column + 1
+            ));
+        }
+        let text = str::from_utf8(cell);
         let text =
             text.map_err(|_| format!("cell {} is not UTF-8; save the file as CSV UTF-8", column + 1))?.trim();
-        // After a space, the reader does not see that a cell is quoted.
-        let text = if text.starts_with('"') && self.cells[column].starts_with(b" ") {
-            pasted::trim(text)
-        } else {
-            text
-        };
+        let text = if is_quoted_after_a_space(cell) { pasted::trim(text) } else { text };
         Ok(text.strip_prefix('\'').filter(|rest| needs_apostrophe(rest)).unwrap_or(text))
     }
 
@@ -228,8 +243,18 @@ fn has_whole_quotes(row: &[u8], delimiter: u8) -> bool {
 }
 
 /// Whether a row ends inside a quoted cell, which would then take in a further line. The reader accepts that silently.
-fn ends_inside_a_cell(row: &[u8], delimiter: u8) -> bool {
-    reader(&[row, b"\nmore"].concat(), delimiter).into_byte_records().count() == 1
+fn ends_inside_a_cell(row: &[u8], cells: &ByteRecord, delimiter: u8) -> bool {
+    cells.iter().next_back().is_some_and(is_left_open)
+        || reader(&[row, b"\nmore"].concat(), delimiter).into_byte_records().count() == 1
+}
+
+/// After a space, the reader does not see that a cell is quoted, and keeps its marks.
+fn is_quoted_after_a_space(cell: &[u8]) -> bool {
+    cell.starts_with(b" ") && cell.trim_ascii_start().starts_with(b"\"")
+}
+
+fn is_left_open(cell: &[u8]) -> bool {
+    is_quoted_after_a_space(cell) && cell.iter().filter(|&&byte| byte == b'"').count() % 2 == 1
 }
 
 /// Whether a cell of several lines has one that is itself divided into cells, with a payee among them.

@@ -409,3 +409,108 @@ fn a_rounded_reference_is_refused_and_a_mark_of_text_makes_no_new_bill() {
         assert!(with(&format!("1001\nANN;1;{marked}")).unwrap_err().contains("of row 2"));
     }
 }
+
+#[test]
+fn a_cell_that_is_quoted_after_a_space_must_be_closed() {
+    let whole =
+        "\"address\", \"amount\", \"reference\", \"note\"\n\"ANN\", \"5\", \"wage 2027-01\", \"thanks\"";
+    assert_eq!(bills(&read(whole).unwrap())[0].2, "wage 2027-01");
+    for file in [&whole[..whole.len() - 3], &whole[..whole.len() - 16], &whole.replace("\", \"thanks", ", b")]
+    {
+        assert!(read(file).map(drop).expect_err(file).contains("quotation mark"), "{file}");
+    }
+}
+
+#[test]
+fn a_row_is_paid_only_in_its_currency_and_from_its_day() {
+    let with = |column, cell| read(&format!("address;amount;{column};reference\nANN;5;{cell};a")).map(drop);
+    for cell in ["EUR", "eur", "€", "Euro", ""] {
+        with("Currency", cell).expect(cell);
+    }
+    for (column, cell) in [("currency", "HUF"), ("Ccy", "$"), ("Währung", "CHF")] {
+        assert!(with(column, cell).expect_err(cell).contains("this network pays in EUR"));
+    }
+    for cell in
+        ["2027-01-02", "12.01.2027", "1/13/27", "13/01/2027 00:00", "2027/01/02", "20270102", "46392", ""]
+    {
+        with("Execution date", cell).expect(cell);
+    }
+    for (cell, fault) in [
+        ("2099-01-31", "run it on that day"),
+        ("2099-01-31T09:00:00Z", "run it on that day"),
+        ("01.02.27", "run it on that day"),
+        ("1/31/2027", "run it on that day"),
+        ("47000", "run it on that day"),
+        ("12/01/2027", "could be 2027-01-12 or 2027-12-01"),
+        ("Friday", "is not a date"),
+    ] {
+        let found = with("execution_date", cell).expect_err(cell);
+        assert!(found.contains(fault), "{found}");
+    }
+}
+
+#[test]
+fn a_debtor_that_cannot_be_read_is_not_taken_for_an_unknown_one() {
+    let [own, _, ben] = accounts().map(|it| it.to_string());
+    for (iban, proxy) in [("DE02", &*own), ("DE02", &ben[..ben.len() - 1]), ("DE99", &ben[..ben.len() - 1])] {
+        let debtor = format!("{iban}</IBAN></Id><Prxy><Id>{proxy}</Id></Prxy>");
+        let found = read(&pain001().replace("DE99</IBAN></Id>", &debtor)).map(drop).expect_err(&debtor);
+        assert!(found.contains("its DbtrAcct"), "{found}");
+    }
+}
+
+#[test]
+fn thousands_do_not_pass_for_three_decimals() {
+    let dinar = Currency { code: "KWD".to_owned(), decimals: 3 };
+    let with = |one: &str, other: &str| {
+        let file = spelled_out(&format!("address;amount_kwd;reference\nANN;{one};a\nANN;{other};b"));
+        let batch = Batch::read(file.as_bytes(), &dinar, &Directory::default(), accounts()[0], NOW);
+        batch.map(|it| it.transfers[0].amount.0).map_err(|faults| faults.to_string())
+    };
+    for (one, other) in
+        [("1,250", "2,400.500"), ("1,250", "7"), ("1.250", "2.400,500"), ("1.250", "1.000.000")]
+    {
+        assert!(with(one, other).expect_err(other).contains("could be 1250"));
+    }
+    for (one, other) in
+        [("1.250", "2,400.500"), ("1.250", "1,000,000"), ("1,25", "2.400,500"), ("1,2500", "7")]
+    {
+        assert_eq!(with(one, other), Ok(1250));
+    }
+}
+
+#[test]
+fn a_reference_is_looked_up_as_it_was_before_an_encoding_or_a_format_changed_it() {
+    let with = |reference: &str| read(&format!("address;amount;reference\nANN;1;{reference}"));
+    let leads_to = |text: &str, other: &str| {
+        let batch = with(text).unwrap();
+        let others = batch.other_spellings(&batch.transfers[0]);
+        assert!(others.iter().any(|it| it.to_string().trim() == other), "{text}: {others:?}");
+    };
+    for (one, other) in [
+        ("Lohn März", "Lohn MÃ¤rz"),
+        ("Lohn März", "Lohn MÃƒÂ¤rz"),
+        ("Lohn März", "Lohn M√§rz"),
+        ("indennità", "indennitÃ"),
+        ("płaca", "pĹ‚aca"),
+        ("2027-01-05", "46392"),
+        ("2027-01", "46388"),
+        ("January 2027", "46388"),
+        ("5 January 2027", "46392"),
+        ("January 2027", "Jan 2027"),
+    ] {
+        leads_to(one, other);
+        leads_to(other, one);
+    }
+    leads_to("Lohn März", "Lohn M\u{fffd}rz");
+    assert!(with("Lohn M\u{fffd}rz").map(drop).unwrap_err().contains("lost a letter"));
+    for text in ["maj-27", "des.27", "paź-27", "MÄR 27"] {
+        assert!(with(text).map(drop).expect_err(text).contains("a spreadsheet"));
+    }
+}
+
+#[test]
+fn a_written_cell_is_quoted_if_any_delimiter_would_split_it() {
+    let row = sheet::rows([["x;=1+1;y", "a\tb", "27\"", "", "plain"]]);
+    assert_eq!(String::from_utf8(row).unwrap(), "\"x;=1+1;y\",\"a\tb\",\"27\"\"\",,plain\n");
+}

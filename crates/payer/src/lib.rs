@@ -26,4 +26,4 @@ pub use line::{Checkpoint, Filed, Snapshot};
 pub use messages::{Action, BankAnswer, Inquiry, ListQuestion, Listed, Listing, News};
 pub use payer::{BillState, LEAST_LIFETIME, Payer, Stale};
 pub use proofs::{Fate, Paid, Settlement};
-pub use task::{Bill, Declined, Refund, Return, Task, Ticket, Wait};
+pub use task::{Bill, Declined, Knowledge, Refund, Return, Task, Ticket, Wait};

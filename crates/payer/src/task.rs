@@ -43,7 +43,14 @@ pub struct Bill {
     pub expires_at: Option<Timestamp>,
     /// With no reference, whether this is a retry of any open payment of the same amount to the same payee that nobody waits for.
     pub finishes_equal: bool,
+    /// For a caller that has compared the bill with earlier payments: what [`crate::Payer::learned`] was before it did. If that
+    /// has changed when the bill is to be signed, the answer is [`Declined::Outdated`].
+    pub compared_with: Option<Knowledge>,
 }
+
+/// Changes whenever a payer learns of a payment that was signed elsewhere.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Knowledge(pub(crate) u64);
 
 /// A pay-back.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -69,7 +76,15 @@ pub struct Refund {
 impl Bill {
     /// A bill with no deadline of its own.
     pub fn new(payee: Account, amount: Amount, reference: Reference) -> Self {
-        Self { payee, amount, reference, within: None, expires_at: None, finishes_equal: false }
+        Self {
+            payee,
+            amount,
+            reference,
+            within: None,
+            expires_at: None,
+            finishes_equal: false,
+            compared_with: None,
+        }
     }
 
     /// See [`Self::finishes_equal`].
@@ -189,6 +204,10 @@ pub enum Declined {
     ReservedNumber,
     #[error("every other payment for the same order has gone back, so this one stays")]
     NoneKept,
+    #[error(
+        "the wallet has learned of more payments since this bill was compared with them; compare it again"
+    )]
+    Outdated,
 }
 
 impl Declined {
@@ -213,6 +232,7 @@ impl Declined {
                 | Self::Repeated { .. }
                 | Self::TooMuch { .. }
                 | Self::NoneKept
+                | Self::Outdated
         )
     }
 
@@ -223,6 +243,7 @@ impl Declined {
             | Self::Waiting(_)
             | Self::TooLate
             | Self::NoAllowance
+            | Self::Outdated
             | Self::NoList => Retry::Later,
             _ => Retry::No,
         }

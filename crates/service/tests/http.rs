@@ -222,3 +222,9 @@ async fn the_longest_cursor_fits_a_request_however_it_is_escaped() {
     let request = client().get(format!("{url}/echo/7")).query(&[("cursor", "%".repeat(MAX_CURSOR_BYTES))]);
     assert!(open(request).await.unwrap().url().as_str().len() < NGINX_REQUEST_LINE_BYTES / 2);
 }
+
+#[tokio::test]
+async fn a_server_that_could_take_no_connection_does_not_start() {
+    let refusal = Server::bind(HttpConfig { max_connections: 0, ..config() }).await.map(drop).unwrap_err();
+    assert!(refusal.to_string().contains("max_connections"), "{refusal}");
+}

@@ -33,8 +33,8 @@ pub use identity::Identity;
 pub use inquiry::{Barred, Inquirer};
 pub use mark::{BadMark, Mark};
 pub use tallyline_payer::{
-    Balance, Bill, BillState, Declined, Fate, LEAST_LIFETIME, OutgoingPayment, Paid, PaymentState, Refund,
-    Wait,
+    Balance, Bill, BillState, Declined, Fate, Knowledge, LEAST_LIFETIME, OutgoingPayment, Paid, PaymentState,
+    Refund, Wait,
 };
 pub use till::{
     Disposition, Findings, Holdup, Inbox, Learned, OldEnd, Opener, Order, Reach, RequestState, Requests,

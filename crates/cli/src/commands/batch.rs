@@ -16,9 +16,10 @@ use tallyline_paperwork::report::{self, Status};
 use tallyline_paperwork::{Batch, Directory, Faults, MAX_BYTES, Transfer, amounts};
 use tallyline_protocol::{Currency, MAX_RUN_BILLS, Network, Retry};
 use tallyline_service::{Clock, SystemClock, write_atomic};
-use tallyline_wallet::{Bill, BillState, Declined, Error, PaymentState, Pending, Wallet};
+use tallyline_wallet::{Bill, BillState, Declined, Error, Knowledge, PaymentState, Pending, Wallet};
 
 use super::paying::{HAND_OVER, Paying, explain};
+use super::repeated_rows;
 use crate::exit::Usage;
 
 /// How many runs the wallet is given at once. The next is then ready whenever one ends.
@@ -41,6 +42,8 @@ struct Payroll<'a> {
     batch: &'a Batch,
     within: Option<Duration>,
     statuses: Vec<Status>,
+    /// What the wallet knew when the whole file was checked.
+    checked_with: Knowledge,
 }
 
 pub async fn run(paying: &Paying, files: Files, within: Option<Duration>) -> Result<()> {
@@ -56,7 +59,13 @@ pub async fn run(paying: &Paying, files: Files, within: Option<Duration>) -> Res
     files.check_report()?;
 
     let wallet = paying.open(&network).await?;
-    let mut payroll = Payroll { wallet: &wallet, batch: &batch, within, statuses: Vec::new() };
+    let mut payroll = Payroll {
+        wallet: &wallet,
+        batch: &batch,
+        within,
+        statuses: Vec::new(),
+        checked_with: wallet.learned(),
+    };
     payroll.check(&files.batch).await?;
     payroll.pay(paying.sending.patience_beyond(within.unwrap_or_default())).await;
     let statuses = payroll.statuses;
@@ -77,19 +86,18 @@ impl Payroll<'_> {
         let (wallet, batch, currency) = (self.wallet, self.batch, self.wallet.network().currency());
         // A bank that is down stops no batch that the saved allowance covers.
         let refreshed = wallet.refresh().await;
+        self.checked_with = wallet.learned();
         let (balance, mut faults, mut due) = (wallet.balance(), Faults::default(), 0);
         let parts = stream::iter(self.batch.transfers.chunks(CHECKED_TOGETHER)).map(|transfers| async move {
-            let bills =
-                Vec::from_iter(transfers.iter().map(|it| Bill::new(it.payee, it.amount, it.reference)));
-            let foreseen = wallet.foresee(&bills).await?;
-            let new = transfers.iter().zip(&foreseen).filter(|(_, known)| matches!(known, Ok(None)));
-            let respelled = respelled(wallet, batch, new.map(|(transfer, _)| transfer).collect()).await?;
-            Ok::<_, Error>((transfers, foreseen, respelled))
+            let (foreseen, repeats) = repeated_rows::foresee(wallet, batch, transfers).await?;
+            Ok::<_, Error>((transfers, foreseen, repeats))
         });
         let mut parts = parts.buffered(CHECKED_AT_ONCE);
         while let Some(part) = parts.next().await {
-            let (transfers, foreseen, respelled) = part?;
-            respelled.iter().for_each(|fault| faults.add(fault));
+            let (transfers, foreseen, repeats) = part?;
+            repeats
+                .iter()
+                .for_each(|(&at, why)| faults.add(format_args!("{}: {why}", batch.place(&transfers[at]))));
             for (transfer, foreseen) in transfers.iter().zip(foreseen) {
                 let known = foreseen
                     .inspect_err(|why| faults.add(format_args!("{}: {why}", self.batch.place(transfer))));
@@ -136,28 +144,45 @@ impl Payroll<'_> {
             ProgressStyle::with_template("{wide_bar} {human_pos} of {human_len} payments, {eta} left");
         let progress =
             ProgressBar::new(unpaid.len() as u64).with_style(style.expect("the template is valid"));
-        let (mut runs, mut started, mut shown_at) =
-            (unpaid.chunks(MAX_RUN_BILLS), VecDeque::new(), Instant::now());
+        let mut runs = VecDeque::from_iter(unpaid.chunks(MAX_RUN_BILLS).map(<[_]>::to_vec));
+        let (mut started, mut shown_at, mut advanced_at) = (VecDeque::new(), Instant::now(), Instant::now());
         let (began, mut is_stuck) = (Instant::now(), false);
         loop {
             while started.len() < RUNS_AHEAD
                 && !is_stuck
-                && let Some(places) = runs.next()
+                && let Some(mut places) = runs.pop_front()
             {
-                let bills: Vec<_> = places.iter().map(|&at| self.bill(&self.batch.transfers[at])).collect();
-                started.push_back((places, self.wallet.start_all(&bills).await));
+                match self.start(&mut places).await {
+                    Ok(run) => started.push_back((places, run)),
+                    Err(error) => {
+                        eprintln!("The rest of the batch could not be checked: {error}");
+                        runs.push_front(places);
+                        is_stuck = true;
+                    }
+                }
             }
-            let Some((places, run)): Option<(_, Vec<Pending>)> = started.pop_front() else { break };
-            let waited_from = Instant::now();
+            let Some((places, run)) = started.pop_front() else { break };
+            let (waited_from, mut outdated) = (Instant::now(), Vec::new());
             for (&at, pending) in places.iter().zip(run) {
                 let left =
                     if is_stuck { Duration::ZERO } else { patience.saturating_sub(waited_from.elapsed()) };
                 let outcome = pending.confirmed_within(left).await;
+                if matches!(outcome, Err(Error::Declined(Declined::Outdated))) {
+                    outdated.push(at);
+                    continue;
+                }
                 self.statuses[at] =
                     outcome.map_or_else(|error| status(self.wallet.network(), error), Status::Paid);
                 is_stuck |= !matches!(self.statuses[at], Status::Paid(_) | Status::Failed(_));
             }
-            progress.inc(places.len() as u64);
+            if outdated.len() < places.len() {
+                advanced_at = Instant::now();
+            }
+            progress.inc((places.len() - outdated.len()) as u64);
+            if !outdated.is_empty() {
+                is_stuck |= advanced_at.elapsed() > patience;
+                runs.insert(runs.partition_point(|run| *run < outdated), outdated);
+            }
             if progress.is_hidden() && shown_at.elapsed() >= PROGRESS_EVERY && !is_stuck {
                 eprintln!("{} of {} payments have ended.", progress.position(), unpaid.len());
                 shown_at = Instant::now();
@@ -180,6 +205,22 @@ impl Payroll<'_> {
                 };
             }
         }
+    }
+
+    /// Starts a run. If the wallet has learned of more payments since the file was checked, as one from a backup does, the rows
+    /// that repeat one of those fail, and are taken out of `places`.
+    async fn start(&mut self, places: &mut Vec<usize>) -> Result<Vec<Pending>, Error> {
+        let learned = self.wallet.learned();
+        if learned != self.checked_with {
+            let transfers = Vec::from_iter(places.iter().map(|&at| self.batch.transfers[at]));
+            for (at, why) in repeated_rows::foresee(self.wallet, self.batch, &transfers).await?.1 {
+                self.statuses[places[at]] = Status::Failed(why);
+            }
+            places.retain(|&at| !matches!(self.statuses[at], Status::Failed(_)));
+        }
+        let bill =
+            |&at: &usize| Bill { compared_with: Some(learned), ..self.bill(&self.batch.transfers[at]) };
+        Ok(self.wallet.start_all(&Vec::from_iter(places.iter().map(bill))).await)
     }
 
     fn bill(&self, transfer: &Transfer) -> Bill {
@@ -214,30 +255,6 @@ impl Files {
             format!("{} was not written; run the batch again, which pays nothing twice", path.display())
         })
     }
-}
-
-/// A fault for each of these transfers that has a payment under another spelling. The wallet would pay each as it stands, so
-/// any other answer for a spelling comes from an earlier payment.
-async fn respelled(wallet: &Wallet, batch: &Batch, new: Vec<&Transfer>) -> Result<Vec<String>, Error> {
-    let (mut transfers, mut bills) = (Vec::new(), Vec::new());
-    for transfer in new {
-        for spelling in batch.other_spellings(transfer) {
-            transfers.push(transfer);
-            bills.push(Bill::new(transfer.payee, transfer.amount, spelling));
-        }
-    }
-    if bills.is_empty() {
-        return Ok(Vec::new());
-    }
-    let foreseen = wallet.foresee(&bills).await?;
-    let fault = |at: usize| {
-        let (place, text, other) = (batch.place(transfers[at]), transfers[at].reference, bills[at].reference);
-        let what = if text.as_bytes().iter().all(u8::is_ascii_digit) { "number" } else { "spelling" };
-        format!(
-            "{place}: the reference \"{text}\" is a spreadsheet's {what} for \"{other}\", which has a payment; put that back, or if it is new, add a word"
-        )
-    };
-    Ok((0..bills.len()).filter(|&at| !matches!(foreseen[at], Ok(None))).map(fault).collect())
 }
 
 fn status(network: &Network, error: Error) -> Status {

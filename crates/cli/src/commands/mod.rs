@@ -14,6 +14,7 @@ mod pass;
 mod pay;
 pub mod paying;
 mod refund;
+mod repeated_rows;
 mod request;
 mod settle;
 mod status;

@@ -193,3 +193,18 @@ fn a_wage_that_was_paid_back_can_be_corrected_by_a_batch_and_from_any_device() {
     rig.run(PAY).expect(0);
     rig.assert_spendable("bob", START + 4);
 }
+
+#[test]
+fn a_day_is_not_read_in_a_time_zone_that_is_mistyped() {
+    let rig = Rig::whole();
+    let list_in = |zone| {
+        let mut list =
+            crate::program::command(rig.devnet.dir(), "wallet list --dir . --name bob --since 2027-01-01");
+        list.env("TZ", zone);
+        crate::program::finish(list)
+    };
+    assert!(list_in("Europe/Berln").expect(2).stderr.contains("Europe/Berln"));
+    for zone in ["", "UTC", "CET-1"] {
+        list_in(zone).expect(0);
+    }
+}

@@ -7,6 +7,7 @@ mod amending;
 mod amnesia;
 mod auditing;
 mod bad_input;
+mod batch_repeats;
 mod batches;
 mod bills;
 mod checkout;

@@ -75,6 +75,7 @@ impl Line {
 
     pub fn restore(snapshot: Snapshot) -> Self {
         let mut line = Self {
+            learned: Default::default(),
             entries: snapshot.entries,
             allowance: snapshot.allowance,
             settled: snapshot.settled,

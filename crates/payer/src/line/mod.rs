@@ -60,6 +60,7 @@ pub(crate) struct Line {
     dossiers: HashMap<Dossier, SmallVec<[PaymentId; 1]>>,
     pub old: OldLine,
     pub entries: u64,
+    pub learned: crate::Knowledge,
 }
 
 pub(crate) fn covers(points: &RangeSet, range: Range) -> bool {
@@ -205,6 +206,9 @@ impl Line {
                 self.settle(&[Range::below(*point)], false, &mut ended);
             }
             Entry::Top(top) => self.top = self.top.max(*top),
+        }
+        if let Entry::Adopted(payment) | Entry::Inherited(payment, _) = entry {
+            self.learned.0 += u64::from(!payment.terms.is_self_payment());
         }
         self.entries += 1;
         ended

@@ -340,6 +340,11 @@ impl Payer {
         self.network.clears(self.account.bank, payee.bank).map_err(Declined::Barred)?;
         match (self.dates(now, job), job.payment) {
             (Ok(dates), _) if !job.is_cancelled => {
+                if let Task::Pay(Bill { compared_with: Some(learned), .. }) = job.task
+                    && learned != self.line.learned
+                {
+                    return Err(Declined::Outdated);
+                }
                 self.queue_up(now, job, Some(Box::new(Draft::new(payee, amount, reference, dates)?)))
             }
             // Look at the history before reporting the death, since another device may have paid the bill.

@@ -203,6 +203,11 @@ impl Payer {
         self.line.is_behind || self.line.known() < self.line.floor() || self.line.old.is_short()
     }
 
+    /// See [`crate::Bill::compared_with`].
+    pub fn learned(&self) -> crate::Knowledge {
+        self.line.learned
+    }
+
     /// One payment.
     pub fn outgoing(&self, id: PaymentId) -> Option<&OutgoingPayment> {
         self.line.get(id)

@@ -44,6 +44,11 @@ pub struct Server {
 impl Server {
     /// Binds the port and reads the TLS files.
     pub async fn bind(mut config: HttpConfig) -> io::Result<Self> {
+        if config.max_connections == 0 {
+            return Err(io::Error::other(
+                "`max_connections` is 0, so no client could connect; remove it for the default",
+            ));
+        }
         let tls = config.tls.as_ref().map(acceptor).transpose().map_err(io::Error::other)?;
         let listener = tcp::listen(config.listen)?;
         // Each connection inherits these.

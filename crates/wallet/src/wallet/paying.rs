@@ -76,6 +76,11 @@ impl Wallet {
         }
     }
 
+    /// See [`Bill::compared_with`].
+    pub fn learned(&self) -> crate::Knowledge {
+        self.shared.state.lock().payer.learned()
+    }
+
     async fn unless_returned(&self, id: PaymentId) -> Result<Option<PaymentId>, Error> {
         let OutgoingPayment { state, payment, .. } = self.payment(id)?;
         let is_returned = state.is_settled()

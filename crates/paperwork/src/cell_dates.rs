@@ -1,0 +1,48 @@
+//! Dates as spreadsheets save them.
+
+use jiff::civil::{Date, date};
+
+/// The day that a spreadsheet counts from.
+const SERIAL_ZERO: Date = date(1899, 12, 30);
+/// The serial numbers of the years from 2000 to 2099.
+const SERIALS: std::ops::Range<i32> = 36_526..73_051;
+
+/// How people type a day that a spreadsheet then keeps as a date, and the same for a month.
+const TYPED_DAYS: [&str; 3] = ["%Y-%m-%d", "%-d %B %Y", "%-d %b %Y"];
+const TYPED_MONTHS: [&str; 3] = ["%Y-%m", "%B %Y", "%b %Y"];
+
+/// Every day that a cell may mean. `01/02/2027` is another in Britain than in America.
+pub(crate) fn readings(cell: &str) -> Vec<Date> {
+    if let Some(day) = typed(cell) {
+        return vec![day];
+    }
+    let text = cell.split([' ', 'T']).next().unwrap_or(cell);
+    let formats = ["%d.%m.%Y", "%d/%m/%Y", "%m/%d/%Y", "%d-%m-%Y", "%m-%d-%Y", "%d-%b-%Y"];
+    let formats = formats.into_iter().flat_map(|it| [it.to_owned(), it.replace('Y', "y")]);
+    let formats = formats.chain(["%Y-%m-%d", "%Y/%m/%d", "%Y%m%d"].map(str::to_owned));
+    let mut days = Vec::from_iter(formats.filter_map(|format| parse(&format, text)));
+    days.sort();
+    days.dedup();
+    days
+}
+
+/// If this is a day or a month, all that it may have been typed as, and the number that is saved if its cell loses its format.
+pub(crate) fn spellings(text: &str) -> Vec<String> {
+    let Some(day) = typed(text) else { return Vec::new() };
+    let formats = TYPED_DAYS.iter().chain(TYPED_MONTHS.iter().filter(|_| day.day() == 1));
+    let serial = (day - SERIAL_ZERO).get_days();
+    formats.map(|format| day.strftime(format).to_string()).chain([serial.to_string()]).collect()
+}
+
+fn typed(text: &str) -> Option<Date> {
+    if let Ok(serial) = text.parse() {
+        return SERIALS.contains(&serial).then(|| SERIAL_ZERO + jiff::Span::new().days(serial));
+    }
+    let month = |format| parse(&format!("%d {format}"), &format!("01 {text}"));
+    TYPED_DAYS.iter().find_map(|format| parse(format, text)).or_else(|| TYPED_MONTHS.iter().find_map(month))
+}
+
+/// A year of two digits must not pass for one in antiquity, nor for one of the last century.
+fn parse(format: &str, text: &str) -> Option<Date> {
+    Date::strptime(format, text).ok().filter(|day| (2000..2100).contains(&day.year()))
+}
