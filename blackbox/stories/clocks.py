@@ -45,6 +45,23 @@ async def a_witness_is_a_minute_slow(stage: Stage) -> str:
     return verdict(not false and not is_ready, f"{false} seals claim a part of the outage; it is ready: {is_ready}")
 
 
+@story("D46")
+async def two_witnesses_clocks_step(stage: Stage) -> str:
+    """Their validators are not ready, and vote all the same, so `status` must not say that nobody can pay."""
+    witnesses, validators = (stage.named(role)[:2] for role in ("witness", "validator"))
+    shift = await restart_with_a_clock(stage, witnesses, 0)
+    await stage.ready()
+    shift.write_text("8")
+    await expect(lambda: not any(it.is_ready() for it in validators), "both raise the alarm", 60)
+
+    async def counts_both() -> bool:
+        done = await stage.session.command("status")
+        return done["code"] == 0 and all(it.get("serving") for it in done["lines"][0]["nodes"][:2])
+
+    await expect(counts_both, "`status` counts both", 60)
+    return "`status` counts both"
+
+
 @story("D14 D17", is_in_ci=False)
 async def a_pairs_clocks_leap(stage: Stage) -> str:
     """Both go a day ahead and are corrected. The validator must go on pruning, or its disk would fill."""

@@ -7,3 +7,4 @@
 - **Rejected:** voting by the corrected clock. A no in round 0 is not remembered, and is safe only because its reason lasts, so the same payment could get a no and then a yes.
 - **Tests:** `a_clock_that_stood_still_while_the_validator_was_off_raises_the_alarm` and `the_alarm_lasts_while_the_log_is_ahead_of_a_corrected_clock`.
 - **Cost:** a validator whose witness's clock has stepped is not ready until that is corrected, though it still votes.
+- **What the fix broke:** `status` then said that wallets could not pay while they did, as a tester of the fix (a model) showed. It now counts a validator that declares gaps and seals the right time.

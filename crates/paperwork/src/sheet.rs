@@ -10,7 +10,6 @@ use crate::{Faults, respelling};
 /// The header is looked for in so many rows, since a title may come first.
 const HEADER_WITHIN: usize = 50;
 const DELIMITERS: [u8; 4] = *b",;\t|";
-const SHORTEST_IBAN: usize = 15;
 const HIDDEN_ROW: &str =
     "two quotation marks enclose what looks like another row, which would be lost; remove them";
 /// Without it, some spreadsheets do not take a file for UTF-8.
@@ -265,11 +264,11 @@ fn hides_a_row(cells: &ByteRecord, delimiter: u8) -> bool {
     )
 }
 
-/// Whether a cell is shaped like an address or an IBAN. A postcode starts as an IBAN does, but has at most three digits.
+/// Whether a cell starts as an address or an IBAN does, and is no British postcode.
 fn looks_like_a_payee(cell: &[u8]) -> bool {
     match pasted::code(&String::from_utf8_lossy(cell)).to_ascii_lowercase().as_bytes() {
-        code @ [b'a'..=b'z', b'a'..=b'z', b'0'..=b'9', b'0'..=b'9', ..] => {
-            code.len() >= SHORTEST_IBAN && code.iter().filter(|it| it.is_ascii_digit()).count() > 3
+        [b'a'..=b'z', b'a'..=b'z', b'0'..=b'9', b'0'..=b'9', rest @ ..] => {
+            !matches!(rest, [b'0'..=b'9', b'a'..=b'z', b'a'..=b'z', town @ ..] if !town.iter().any(u8::is_ascii_digit))
         }
         code => code.starts_with(b"tl1"),
     }

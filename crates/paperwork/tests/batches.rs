@@ -341,6 +341,7 @@ fn quotation_marks_neither_shorten_a_cell_nor_hide_a_row() {
         "address,amount,reference\nANN,1,\"wage 20",
         "address,reference,amount\nANN,wage,\"12\n",
         "address;amount;reference;note\nANN;1;a;\"urgent\nBEN;1;b;screen 27\"\n",
+        "name;iban;amount;reference\nA;DE02;1;a\n\";DE02;1;b\n\";DE02;1;c\n",
         "name;iban;amount;reference\n\";NO93 8601 1117 947;1;b\n\";DE02;1;c\n",
         "address;amount;reference;\"note\nANN;1;a;27\"\nBEN;1;b;\n",
     ] {

@@ -50,7 +50,7 @@ struct Row {
     index: usize,
     name: String,
     ready: bool,
-    /// A bank that is not ready, and gives allowances all the same.
+    /// A node that is not ready, and votes or gives allowances all the same.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     serving: bool,
     version: Option<String>,
@@ -141,9 +141,9 @@ async fn validator(network: &Network, probe: &Probe, index: ValidatorIndex, info
     let mut row = Row::new("validator", index.as_usize(), &info.name);
     let asked = timeout(PROBE_TIMEOUT, ask_validator(network, index, info, &mut row)).await;
     match asked.unwrap_or_else(|_| bail!("no new seal in {} s", PROBE_TIMEOUT.as_secs())) {
-        Ok(()) => row.ready = true,
-        Err(error) => {
-            row.reason = Some(error.to_string());
+        Ok(()) if row.reason.is_none() => row.ready = true,
+        outcome => {
+            row.reason = row.reason.or(outcome.err().map(|error| error.to_string()));
             // One that publishes its readiness can say more, even before it takes links.
             if let Some(http) = &info.http
                 && let (version @ Some(_), Err(reason)) = probe.version_and_readiness(http).await
@@ -171,8 +171,7 @@ async fn ask_validator(
     row.round_trip_ms = Some(asked.elapsed().as_millis());
     (row.version, row.witness) = (Some(version), Some(WitnessCell { connected, version: witness }));
     ensure!(connected, "it is waiting for its witness");
-    // Seals alone do not show readiness, since a validator with a full disk still seals heartbeats.
-    ensure!(ready, "it is not ready, and its own /ready says why");
+    row.reason = (!ready).then(|| "it is not ready, and its own /ready says why".to_owned());
 
     sender.send(&ToValidator::Greeting(Box::new(Greeting::to_read(network.id())))).await?;
     let FromValidator::Welcome { next, .. } = receiver.next().await? else { bail!("it sent no welcome") };
@@ -186,6 +185,8 @@ async fn ask_validator(
         now.since(header.timestamp) <= MAX_ISSUED_AHEAD,
         "its clock is so far behind that it refuses payments"
     );
+    // One that doubts its clock declares gaps, and its votes are good if its time is right after all.
+    row.serving = !ready && header.gap.is_some() && header.timestamp.since(now) <= MAX_ISSUED_AHEAD;
     Ok(())
 }
 

@@ -346,3 +346,21 @@ fn a_bank_with_a_new_key_and_an_empty_disk_waits_for_an_archive() {
     rig.wait_ready();
     pay(&rig, "after");
 }
+
+#[test]
+fn one_archive_cannot_tell_a_bank_that_its_key_is_unknown() {
+    let mut rig = Rig::whole();
+    rig.run(
+        "amendment propose --network network.toml --bank-key 0 --new-keys new.key --overlap-s 0 --out draft",
+    )
+    .expect(0);
+    rig.await_page(&format!("{}/v1/amendments", rig.node(Archive.node(0)).http));
+    rig.kill(Bank, 0..1);
+    rig.kill(Archive, 1..3);
+    fs::rename(rig.devnet.dir().join("new.key"), &rig.node(Bank.node(0)).keys).unwrap();
+    rig.restart(Bank, 0..1);
+    let said = eventually("it has asked", || {
+        fs::read_to_string(&rig.node(Bank.node(0)).log).ok().filter(|it| it.contains("signing key"))
+    });
+    assert!(said.contains("waiting for most archives"), "{said}");
+}

@@ -25,11 +25,16 @@ impl Amendments {
     /// Asks every archive at once, and some gateways if none answers. Returns whether any archive gave all that it has, and did not
     /// say that it may lack some.
     pub async fn catch_up(&self) -> bool {
+        self.count_whole_answers().await > 0
+    }
+
+    /// [`Self::catch_up`], with the number of those archives.
+    pub(super) async fn count_whole_answers(&self) -> usize {
         let answers = self.ask_all(INTERVAL).await;
         if !answers.is_empty() && answers.iter().all(Result::is_err) {
             self.ask_gateways(GATEWAYS_FOR_ARCHIVES).await;
         }
-        answers.iter().any(|answer| matches!(answer, Ok((true, _))))
+        answers.iter().filter(|answer| matches!(answer, Ok((true, _)))).count()
     }
 
     /// Asks up to `count` gateways at once, from a random place in the list.

@@ -33,14 +33,18 @@ pub fn latest_blocking(network: Arc<Network>) -> Arc<Network> {
 }
 
 /// [`latest_blocking`] for a node that starts with `key`. Its disk may be too old to list that, so it waits until the key is listed,
-/// an archive has given all that it has, or `shutdown`.
+/// most archives have given all that they have, or `shutdown`.
 pub fn latest_for(key: PublicKey, network: Arc<Network>, shutdown: &Shutdown) -> Arc<Network> {
     let amendments = Amendments::new(network);
-    let is_known = async || amendments.catch_up().await || amendments.network().keys().any(|it| it == key);
+    let is_known = async || {
+        let (whole, network) = (amendments.count_whole_answers().await, amendments.network());
+        let archives = network.file().archives.len();
+        archives == 0 || 2 * whole > archives || network.keys().any(|it| it == key)
+    };
     let learn = async || {
         if !is_known().await {
             tracing::warn!(
-                "this signing key is not in the network file; waiting for an archive to say whether an amendment has added it"
+                "this signing key is not in the network file; waiting for most archives to say whether an amendment has added it"
             );
             while !is_known().await {
                 sleep(INTERVAL).await;

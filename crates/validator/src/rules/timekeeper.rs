@@ -39,6 +39,8 @@ pub(super) struct Timekeeper {
     disagrees: bool,
     /// The time that the witness's clock has stepped over, if that may have been a pause of this whole machine, ends here.
     maybe_slept_to: Timestamp,
+    /// How far its last step went back. A reply that was held up looks so, and the next one makes up for it.
+    held_up: Duration,
 }
 
 impl Anchor {
@@ -59,6 +61,7 @@ impl Timekeeper {
             reference: None,
             disagrees: false,
             maybe_slept_to: Timestamp::ZERO,
+            held_up: Duration::ZERO,
         }
     }
 
@@ -71,13 +74,20 @@ impl Timekeeper {
                 Anchor { time: reference.at(uptime) + time.since(foretold) - foretold.since(time), uptime };
         }
         let last = std::mem::replace(&mut self.witness, Anchor { time, uptime });
-        let now = self.believed.at(uptime);
-        let slept = time.since(foretold).min(time.since(now));
-        if !is_step || slept <= STEP {
+        if !is_step {
+            return None;
+        }
+        let (now, step) = (self.believed.at(uptime), time.since(foretold));
+        let held_up = std::mem::replace(&mut self.held_up, foretold.since(time));
+        // A witness that was far behind is being corrected, as far as it only catches up.
+        let unexplained =
+            if now.since(foretold) > LEAP + held_up { Duration::ZERO } else { step.saturating_sub(held_up) };
+        let slept = unexplained.max(step.min(time.since(now)));
+        if slept <= STEP {
             return None;
         }
         // Beyond a leap the clocks disagree, which lasts until one of them is corrected.
-        if slept <= LEAP {
+        if time.since(now) <= LEAP {
             self.maybe_slept_to = self.maybe_slept_to.max(now + slept);
         }
         Some(now - uptime.saturating_sub(last.uptime))

@@ -192,13 +192,14 @@ fn a_restart_reaches_back_no_further_than_a_silence_can_go_undeclared() {
 /// Both of its clocks stand still, so only the witness's shows the pause.
 #[test]
 fn the_time_for_which_a_whole_machine_was_paused_is_declared() {
-    for (seconds, is_alarming) in [(3, false), (12, true)] {
-        let mut site = Site::new();
+    for (seconds, skew, is_alarming) in [(3, 0, false), (12, 0, true), (3, 2, false), (6, 2, false)] {
+        let (mut site, skew) = (Site::new(), Duration::from_secs(skew));
+        site.witness_clock = site.witness_clock - skew;
         let mut running = site.start().unwrap();
         (0..2).for_each(|_| drop(site.heartbeat(&mut running)));
         let mut declared_to = site.now.wall;
         let woke = declared_to + Duration::from_secs(seconds);
-        site.witness_clock = woke;
+        site.witness_clock = woke - skew;
         while site.now.wall < woke {
             if let Some(gap) = site.heartbeat(&mut running).seal.header.gap {
                 assert_eq!(std::mem::replace(&mut declared_to, gap.to), gap.from);
