@@ -186,6 +186,7 @@ fn write_wallet() {
         horizon: None,
         paid_back_until: None,
         paid_before: None,
+        lost_history_before: None,
         unsettled: Vec::new(),
     };
     let status = |index: usize| {
