@@ -53,7 +53,7 @@ impl Bank {
         let saved = Amendments::open(&load_network(&config.network)?, &config.data).network();
         let key = NodeKeys::load(&config.keys)?.signing;
         let network = latest_for(key.public(), saved, shutdown);
-        if shutdown.is_triggered() {
+        if shutdown.is_triggered() && network.indexes_of(&key.public()).is_empty() {
             return Ok(None);
         }
         let index = config.index_in(&network, &key.public())?;

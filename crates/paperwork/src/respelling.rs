@@ -77,10 +77,13 @@ fn lost_digits(text: &str) -> usize {
     if is_digits(text) && rest.bytes().all(|digit| digit == b'0') { rest.len() } else { 0 }
 }
 
-/// The numbers that this one may have been before it lost a few digits.
+/// The numbers that this one may have been before a few digits were cut off, or rounded away.
 pub(crate) fn before_lost_digits(text: &str) -> impl Iterator<Item = String> {
     let lost = Some(lost_digits(text)).filter(|&lost| lost <= MOST_DIGITS_TRIED).unwrap_or(0);
-    (1..10u32.pow(lost as u32)).map(move |end| format!("{}{end:0lost$}", &text[..text.len() - lost]))
+    let (number, unit, width) = (text.parse::<u64>().unwrap_or(0), 10u64.pow(lost as u32), text.len());
+    (number - unit / 2..=number + (unit - 1))
+        .filter(move |&it| it != number)
+        .map(move |it| format!("{it:0width$}"))
 }
 
 /// The same text after a program has read its UTF-8 in an older encoding, once or twice, and before that was done.

@@ -43,7 +43,11 @@ pub async fn issue(
     if !application.is_from(&bank.network, &account, signer) {
         let detail =
             "this key is not the one that the bank has for the account, so it gets no pass; ask the bank";
-        return Err(knowledge.deny(Problem::new(StatusCode::FORBIDDEN, "not_the_signer", Retry::No, detail)));
+        let mut refusal =
+            knowledge.deny(Problem::new(StatusCode::FORBIDDEN, "not_the_signer", Retry::No, detail));
+        // Strangers get the same bytes for every account. A horizon is about payments, and moves with the clock.
+        refusal.extensions.remove("horizon");
+        return Err(refusal);
     }
     let pass = Pass::issue(&bank.network, &bank.key, Holder::Account(account, generation), now);
     Ok(Json(IssuedPass { pass: pass.to_text(), expires_at: pass.expires_at }))

@@ -77,7 +77,7 @@ fn a_backup_that_catches_up_while_it_pays_checks_its_rows_again() {
 fn a_long_number_that_ends_in_zero_is_refused_only_if_it_has_lost_a_digit() {
     let rig = Rig::whole();
     rig.pay_rows("BOB,1,4179975002813160\nBOB,1,4179975002813177\nBOB,1,417997500281318123\n", 0);
-    for shortened in ["4179975002813170", "417997500281318000"] {
+    for shortened in ["4179975002813170", "4179975002813180", "417997500281318000"] {
         assert!(rig.pay_rows(&format!("BOB,1,{shortened}\n"), 2).contains("which has a payment"));
     }
     rig.pay_rows("BOB,1,4179975002813177\nBOB,1,4179975002813170\n", 0);
