@@ -159,6 +159,19 @@ class Banks(Closed):
 class Archives(Closed):
     def test_the_old_program_cannot_open_an_upgraded_journal(self) -> None:
         self.close()
+        self.assert_the_old_program_is_kept_out()
+
+    def test_nor_one_that_has_been_salvaged_since(self) -> None:
+        self.close()
+        with self.net.without(self.net.of("archive")[:1]):
+            self.lose("data/archive-0/index")
+            with self.path("data/archive-0/journal/0000000000000000.journal").open("r+b") as file:
+                file.seek(3000)
+                file.write(b"x" * 50)
+        until("it is salvaged", self.path("data/archive-0/salvaged-1").exists)
+        self.assert_the_old_program_is_kept_out()
+
+    def assert_the_old_program_is_kept_out(self) -> None:
         journal = self.path("data/archive-0/journal")
         # This is the file that it opens first.
         last = max(int(path.stem, 16) for path in journal.glob("*.journal"))

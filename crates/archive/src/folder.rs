@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tallyline_protocol::{Network, Sequence, ValidatorIndex};
-use tallyline_store::{FolderLock, RealDisk};
+use tallyline_store::{DataFolder, FolderLock, RealDisk};
 
 use crate::Config;
 use crate::disk::{Index, Journal};
@@ -52,6 +52,11 @@ pub(crate) fn open(
     *plan.keys_known.lock() = None;
     let mut stalls = Vec::new();
     for number in numbered(data, "damaged")? {
+        if path(data, "damaged", number).join(DataFolder::STOP).try_exists()? {
+            DataFolder::write_number(&journal)?;
+            fs::File::create(journal.join(DataFolder::STOP))?;
+            fs::File::open(&journal)?.sync_all()?;
+        }
         stalls.extend(salvage(&mut writer, data, number, plan)?);
     }
     Ok((writer, stalls))

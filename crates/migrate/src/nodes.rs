@@ -9,10 +9,6 @@ use tallyline_store::DataFolder;
 
 use crate::folders::{list, lock, name};
 
-/// An archive of format 1 knows no folder's number, and would salvage the journal as damaged. It takes this empty file for the
-/// journal's last, seeks it in small letters, and stops.
-const STOP: &str = "FFFFFFFFFFFFFFFF.journal";
-
 /// Upgrades a validator's or a witness's folder, and says whether it was of format 1.
 pub fn log(data: &Path) -> Result<bool> {
     let is_old = DataFolder::Log.is_old(data)?;
@@ -29,7 +25,7 @@ pub fn archive(data: &Path) -> Result<bool> {
     for journal in list(data)?.iter().filter(|path| DataFolder::Archive.is_data(name(path))) {
         if DataFolder::Log.is_old(journal)? {
             let _lock = lock(journal)?;
-            File::create(journal.join(STOP))?;
+            File::create(journal.join(DataFolder::STOP))?;
         }
         was_old |= log(journal)?;
     }

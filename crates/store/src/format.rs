@@ -39,6 +39,10 @@ pub enum DataFolder {
 }
 
 impl DataFolder {
+    /// An empty file in an upgraded archive's journal. An archive of format 1 knows no folder's number, and would salvage the
+    /// journal as damaged. It takes this file for the journal's last, seeks it in small letters, and stops.
+    pub const STOP: &str = "FFFFFFFFFFFFFFFF.journal";
+
     /// Makes the folder if need be, and gives it this program's number. If it is in another format, it fails with
     /// [`ErrorKind::Unsupported`] and changes nothing. Several processes may call it at once.
     pub fn claim(self, folder: &Path) -> io::Result<()> {
