@@ -115,7 +115,11 @@ pub fn stories() -> Result<()> {
 /// Upgrades the data of format 1, and uses all of it.
 pub fn upgrade() -> Result<()> {
     crate::node::prepare()?;
-    tool(&install(&[CRYPTOGRAPHY])?, "python", "-m unittest upgrade.test_upgrade upgrade.test_mishaps")
+    tool(
+        &install(&[CRYPTOGRAPHY])?,
+        "python",
+        "-m unittest upgrade.test_upgrade upgrade.test_mishaps upgrade.test_short_records",
+    )
 }
 
 /// Checks the ISO 20022 messages and the webhooks against tools by others.

@@ -51,7 +51,7 @@ pub async fn run(bank: Arc<Bank>, config: Config) -> Result<Infallible> {
         if owed.is_upgraded || writer.teller.books.date_from_format_1()? {
             writer.teller.handle_upgraded()?;
         }
-        writer.teller.books.lost_before()
+        Ok(writer.teller.books.lost_before().clone())
     };
     bank.lost_before.set(bank.with(look_back).await?).expect("a process opens once");
     // The file goes first, since it may say that these were made in format 1.

@@ -8,6 +8,7 @@ use tallyline_protocol::{
     Account, Amount, Confirmation, Format, Generation, Network, Offset, PaymentId, PublicKey, Range,
     Reference, Terms, Timestamp, ValidatorSet, Void,
 };
+use tallyline_service::api::bank::UPGRADE_DEPOSIT;
 
 use super::Standing;
 use crate::statements::Rebooking;
@@ -47,7 +48,7 @@ pub enum Fact {
 pub struct LostBefore {
     /// Whether the closing may lack confirmed payments.
     pub history: bool,
-    /// How much each account had spent of deposits that the bank's records lacked. If those are repeated, that much is only for
+    /// How much each account had spent, or may have, of deposits that the bank's records lacked. If those are repeated, that much is only for
     /// the bank to withdraw.
     pub overdrawn: BTreeMap<PublicKey, Amount>,
     /// The [names](Self::name_of) of the accounts that format 1 opened, and that the opening orders lack.
@@ -55,15 +56,24 @@ pub struct LostBefore {
 }
 
 impl LostBefore {
+    /// This follows the name of an account's opening deposit, in that of a withdrawal which takes back what it had overdrawn.
+    pub const OVERDRAWN: &str = ".overdrawn";
+
+    /// Whether a withdrawal of this name does so. Anything may follow, so that it can be made in parts.
+    pub(crate) fn takes_back(name: &[u8]) -> bool {
+        let rest = str::from_utf8(name).ok().and_then(|it| it.strip_prefix(UPGRADE_DEPOSIT));
+        rest.is_some_and(|it| it.trim_start_matches('+').starts_with(Self::OVERDRAWN))
+    }
+
     /// What stood for an account in format 1's log, when its bank opened it.
     pub fn name_of(account: &PublicKey) -> u64 {
         u64::from_be_bytes(*Sha256::digest(account.0).first_chunk().expect("a hash is longer")) | 1
     }
 
-    /// The highest limit that an account's holder may be given.
+    /// The highest limit that an account's holder may be given, and that any other withdrawal may reach.
     pub fn highest_limit(&self, account: &PublicKey, standing: &Standing) -> Offset {
         let spent =
-            self.overdrawn.get(account).map_or(0, |it| u128::from(it.0).saturating_sub(standing.withdrawn));
+            self.overdrawn.get(account).map_or(0, |it| u128::from(it.0).saturating_sub(standing.taken_back));
         Offset(standing.limit().0.saturating_sub(spent as u64))
     }
 }

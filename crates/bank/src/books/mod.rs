@@ -41,6 +41,7 @@ pub struct Books<R> {
     quorum: Quorum,
     treasury: Account,
     overview: Overview,
+    lost_before: LostBefore,
     /// The accounts that have changed since [`Self::handle_saved`].
     changed: HashMap<PublicKey, Standing>,
     unsaved: Vec<Fact>,
@@ -77,12 +78,15 @@ impl<R: Rows> Books<R> {
             .map(|overview| decode(&overview))
             .transpose()?
             .unwrap_or_default();
+        let lost_before =
+            rows.get(&Key::note(LOST_BEFORE))?.map_or(Ok(LostBefore::default()), |it| decode(&it))?;
         let treasury = Account::treasury(bank);
         Ok(Self {
             rows,
             quorum,
             treasury,
             overview,
+            lost_before,
             changed: HashMap::default(),
             unsaved: Vec::new(),
             has_met_a_repeat: false,
@@ -109,7 +113,10 @@ impl<R: Rows> Books<R> {
                 self.standing_mut(account)?.unsettled.insert(*payment, awaited.clone()) != Some(awaited)
             }
             Fact::WentBackBefore(payment) => self.note_once(Key::returned(payment), &())?,
-            Fact::LostBefore(lost) => self.note_once(Key::note(LOST_BEFORE), lost)?,
+            Fact::LostBefore(lost) => {
+                self.lost_before = lost.clone();
+                self.note_once(Key::note(LOST_BEFORE), lost)?
+            }
             Fact::Opened(hash) => self.overview.openings.replace(*hash) != Some(*hash),
             &Fact::Skipped(point) => {
                 let treasury = self.standing_mut(&self.treasury().key)?;
@@ -172,8 +179,8 @@ impl<R: Rows> Books<R> {
     }
 
     /// See [`Fact::LostBefore`].
-    pub fn lost_before(&self) -> Result<LostBefore> {
-        Ok(self.read(&Key::note(LOST_BEFORE))?.unwrap_or_default())
+    pub fn lost_before(&self) -> &LostBefore {
+        &self.lost_before
     }
 
     /// Whether their earliest payment is of format 1.

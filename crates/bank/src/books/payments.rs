@@ -6,7 +6,7 @@ use tallyline_protocol::{
     Timestamp, ValidatorSet, pasted,
 };
 
-use super::{Books, Entry, Key, Movement, OPENING, Order, Rows, Standing, Table};
+use super::{Books, Entry, Key, LostBefore, Movement, OPENING, Order, Rows, Standing, Table};
 use crate::Result;
 use crate::statements::Checksum;
 
@@ -186,6 +186,9 @@ impl<R: Rows> Books<R> {
         if entry.by_bank && entry.payee == treasury {
             standing.withdrawn += amount;
             let name = entry.reference.as_bytes();
+            if LostBefore::takes_back(name) {
+                standing.taken_back += amount;
+            }
             return self.name(&entry.payer.key, Movement::Withdrawal, name, entry.into()).map(drop);
         }
         standing.paid += amount;

@@ -62,12 +62,14 @@ pub struct Standing {
     pub(super) first_spent: Option<Offset>,
     /// What its holder paid on the day before [`Self::last_day`], if that is known.
     pub(super) day_before: Option<u128>,
+    /// The part of `withdrawn` that took back what it had overdrawn in format 1.
+    pub(super) taken_back: u128,
 }
 
 impl Standing {
-    /// Reads a row. One that was written without `day_before` lacks just the byte that says `None`.
+    /// Reads a row. An older one lacks `taken_back`, or `day_before` too, and a zero byte stands for each.
     pub(crate) fn decode(row: &[u8]) -> Result<Self> {
-        decode(row).or_else(|_| decode(&[row, &[0]].concat()))
+        decode(row).or_else(|_| decode(&[row, &[0, 0]].concat())).or_else(|_| decode(&[row, &[0]].concat()))
     }
 
     /// [`Self::was_opened`] of an encoded one, which is its first field.

@@ -12,7 +12,7 @@ use tallyline_protocol::{
 use super::spender::{CANCEL_AGAIN, Draft, Spender};
 use super::{Arrival, REVIEW, Refused, Teller, Ticket};
 use crate::Result;
-use crate::books::{Books, Entry, Movement, OPENING, Rows, Standing, Unclaimed};
+use crate::books::{Books, Entry, LostBefore, Movement, OPENING, Rows, Standing, Unclaimed};
 
 /// How long a revoking cancel that joins the last is waited for. One that the books lack may have its point, and it then gets no votes.
 const JOINING: Duration = Duration::from_secs(1);
@@ -139,7 +139,7 @@ impl<R: Rows> Teller<R> {
         } else if (must_clear || desk.has_payments() || desk.spender.is_busy())
             && desk.spender.clear(now, &self.books, &mut self.outbox)?
         {
-            let drafts = self.plan_at_desk(&mut desk, &standing);
+            let drafts = self.plan_at_desk(&mut desk, &account, &standing);
             if !drafts.is_empty() {
                 desk.spender.sign(now, &standing, drafts, &mut self.outbox);
             }
@@ -185,11 +185,17 @@ impl<R: Rows> Teller<R> {
 
     /// The next run. Every point below it is settled, so the books know each name and pay-back that this line has paid.
     /// It has withdrawals or pay-backs, and never both, since a withdrawal's receipt shows that no pay-back is on its way.
-    fn plan_at_desk(&mut self, desk: &mut Desk, standing: &Standing) -> Vec<Draft> {
+    fn plan_at_desk(&mut self, desk: &mut Desk, account: &PublicKey, standing: &Standing) -> Vec<Draft> {
         let balance = Amount(standing.limit().0.saturating_sub(standing.known().0));
         let (mut drafts, mut references, mut left) = (Vec::new(), BTreeSet::new(), balance);
+        let overdrawn = standing.limit().0 - self.books.lost_before().highest_limit(account, standing).0;
         desk.signed.clear();
         desk.errands.retain(|&ticket, (arrival, errand)| {
+            let kept = match errand {
+                Errand::Withdraw(name, _) if !LostBefore::takes_back(name.as_bytes()) => overdrawn,
+                _ => 0,
+            };
+            let balance = Amount(balance.0.saturating_sub(kept));
             let draft @ (payee, reference, amount) = match errand {
                 Errand::Withdraw(..) if !standing.was_opened => return true,
                 Errand::Withdraw(_, amount) if *amount > balance && self.is_current(*arrival) => {
@@ -209,7 +215,7 @@ impl<R: Rows> Teller<R> {
                 _ => return true,
             };
             let is_withdrawal = |to: Account| to == self.books.treasury();
-            if amount <= left
+            if amount.0 <= left.0.saturating_sub(kept)
                 && drafts
                     .first()
                     .is_none_or(|&(first, ..): &Draft| is_withdrawal(first) == is_withdrawal(payee))

@@ -71,7 +71,7 @@ impl<R: Rows> Teller<R> {
         self.pay_backs.none_at = banks.is_empty().then_some(self.books.overview().unclaimed);
         self.pay_backs.after.retain(|bank, _| banks.binary_search(bank).is_ok());
         banks.rotate_left(banks.partition_point(|&bank| Some(bank) <= self.pay_backs.last_bank));
-        let (mut turns, once_open) = (0, self.books.lost_before()?.accounts);
+        let mut turns = 0;
         while turns < PAYERS_PER_BATCH
             && let Some(bank) = banks.pop_front()
         {
@@ -88,7 +88,8 @@ impl<R: Rows> Teller<R> {
                 let is_due = self.books.is_due_back(&owed.payee, &owed.id)?;
                 if (standing.was_opened && !is_due)
                     || is_absurd
-                    || (once_open.contains(&LostBefore::name_of(&owed.payee)) && !is_due)
+                    || (self.books.lost_before().accounts.contains(&LostBefore::name_of(&owed.payee))
+                        && !is_due)
                     || Some(owed.issued_at) <= self.books.overview().kept_until
                 {
                     self.books.keep(&owed);

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+use tallyline_bank::books::LostBefore;
 use tallyline_protocol::{
     Amount, MAX_ISSUED_AHEAD, Offset, PaymentId, PublicKey, Range, SecretKey, Timestamp,
 };
@@ -98,9 +99,9 @@ pub(super) struct Accounts {
     all: HashMap<PublicKey, OldAccount>,
     /// The offset of the highest marker that the journal knows, and of the highest that is confirmed.
     pub known_markers: Option<Offset>,
-    pub logged_markers: Option<Offset>,
+    logged_markers: Option<Offset>,
     /// The names of the accounts that confirmed markers open.
-    pub logged_names: BTreeSet<u64>,
+    logged_names: BTreeSet<u64>,
     place: u64,
     waiting: VecDeque<Order>,
     /// Each skip's place in the journal, and the latest date of a payment that may have gone back before it.
@@ -163,6 +164,16 @@ impl Accounts {
         Ok(())
     }
 
+    /// A marker that the log has as confirmed, with the names of the accounts that it opens.
+    pub fn handle_marker(&mut self, offset: Offset, names: impl Iterator<Item = u64>) {
+        self.logged_markers = self.logged_markers.max(Some(offset));
+        self.logged_names.extend(names);
+    }
+
+    pub fn logged_names(&self) -> &BTreeSet<u64> {
+        &self.logged_names
+    }
+
     /// Whether the bank has had orders confirmed that these accounts may lack.
     pub fn is_an_old_copy(&self) -> bool {
         self.logged_markers > self.known_markers
@@ -190,8 +201,12 @@ impl Accounts {
         let returners = self.doubtful.iter().map(|it| self.all.remove(&returner_of(bank_key, it.id)));
         let returners: Vec<_> = returners.map(Option::unwrap_or_default).collect();
         if self.is_an_old_copy() {
-            // Validators vote only on an allowance, which only an open account got.
-            self.all.values_mut().for_each(|it| it.is_open |= it.paid > 0 || !it.unsettled.is_empty());
+            self.doubtful.iter().for_each(|credit| _ = self.all.entry(credit.to).or_default());
+            for (key, account) in &mut self.all {
+                // Validators vote only on an allowance, which only an open account got.
+                let has_votes = account.paid > 0 || !account.unsettled.is_empty();
+                account.is_open |= has_votes || self.logged_names.contains(&LostBefore::name_of(key));
+            }
         }
         for (credit, returner) in std::mem::take(&mut self.doubtful).into_iter().zip(returners) {
             let has_gone_back = returner.paid > 0

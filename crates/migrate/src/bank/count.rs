@@ -62,8 +62,7 @@ impl Count<'_> {
         let amount = range.amount();
         if payer == payee {
             if payer.key == self.anchor && entry.state == Fate::Confirmed {
-                accounts.logged_markers = accounts.logged_markers.max(Some(range.start));
-                accounts.logged_names.extend(names_in(entry.reference.as_bytes()));
+                accounts.handle_marker(range.start, names_in(entry.reference.as_bytes()));
             }
         } else if entry.state == Fate::Confirmed {
             if is_from_here {

@@ -32,7 +32,7 @@ use tallyline_bank::books::LostBefore;
 use tallyline_bank::owed::{self, hash_of};
 use tallyline_protocol::{Account, BankIndex, Network, SecretKey, pasted};
 use tallyline_service::write_atomic;
-use tallyline_store::{DataFolder, FolderLock};
+use tallyline_store::{DataFolder, FORMAT, FolderLock};
 
 use crate::folders::{lock, name, set_aside, sync_name};
 use crate::{ClosedLog, Closing};
@@ -49,7 +49,7 @@ pub struct Bank {
     pub mirror: PathBuf,
     /// Which bank it is.
     pub index: BankIndex,
-    /// Its signing key.
+    /// Its signing key. Only its first will do for writing the orders.
     pub key: SecretKey,
     /// A file of the openings and deposits that its operator gave under format 1, if its disks may lack any.
     pub repeated_orders: Option<PathBuf>,
@@ -66,7 +66,9 @@ pub struct Summary {
 impl Bank {
     /// Whether either of its folders is of format 1.
     pub fn is_old(&self) -> Result<bool> {
-        Ok(DataFolder::Bank.is_old(&self.data)? | DataFolder::Log.is_old(&self.mirror)?)
+        Ok(DataFolder::Bank.is_old(&self.data)?
+            | DataFolder::Log.is_old(&self.mirror)?
+            | self.is_overlaid()?)
     }
 
     /// The file of what its operator must decide.
@@ -100,8 +102,17 @@ impl Bank {
     ) -> Result<()> {
         let _locks = self.lock()?;
         if !self.names_its_orders()? {
-            self.write_orders(network, Records::of(self, network)?, closed()?)?;
+            let records = Records::of(self, network)?;
+            if self.is_overlaid()? {
+                self.remove_numbers()?;
+            }
+            self.write_orders(network, records, closed()?)?;
         }
+        ensure!(
+            !self.is_overlaid()?,
+            "a backup of format 1 has been copied over an upgraded bank. Move aside all that is in each folder which got that copy, \
+             and start the bank, which recovers from its other folder or from the archives"
+        );
         owed::mark([&self.data, &self.mirror], &self.orders_file())
             .context("cannot mark the bank's folders")?;
         for (folder, kind) in [(&self.data, DataFolder::Bank), (&self.mirror, DataFolder::Log)] {
@@ -116,6 +127,22 @@ impl Bank {
     pub fn summary(&self) -> Result<Option<Summary>> {
         let is_there = !self.is_old()? && self.summary_file().try_exists()?;
         Ok(is_there.then(|| json::read(&self.summary_file())).transpose()?)
+    }
+
+    /// Whether a backup of format 1 has been copied over what a start of this program left. Only format 1's books have a log.
+    fn is_overlaid(&self) -> Result<bool> {
+        Ok(DataFolder::is_claimed(&self.data) && DataFolder::Log.is_old(&self.data.join("books/log"))?)
+    }
+
+    /// Makes such folders plainly of format 1. `data` goes last, so a run that is killed is repeated.
+    fn remove_numbers(&self) -> Result<()> {
+        let folders = [&self.mirror, &self.data.join("orders"), &self.data.join("books"), &self.data];
+        for folder in folders.into_iter().filter(|it| DataFolder::is_claimed(it)) {
+            let number = folder.join(format!("FORMAT-{FORMAT}"));
+            fs::remove_file(&number).context(number.display().to_string())?;
+            sync_name(&number)?;
+        }
+        Ok(())
     }
 
     fn lock(&self) -> Result<[Option<FolderLock>; 2]> {
@@ -156,7 +183,7 @@ impl Bank {
                 "the journal is an old copy, and may lack accounts and deposits; repeat your orders once the bank has started"
             );
         }
-        let mut lost_accounts = std::mem::take(&mut accounts.logged_names);
+        let mut lost_accounts = accounts.logged_names().clone();
         for (key, account) in accounts.finish(&self.key, heard.iter())? {
             if account.is_open {
                 lost_accounts.remove(&LostBefore::name_of(&key));
@@ -166,7 +193,7 @@ impl Bank {
             undecided.extend(lines.1);
         }
         let overdrawn = undecided.iter().filter(|it| it.why == Why::Overdrawn);
-        let overdrawn: Vec<_> = overdrawn.map(|it| (it.account, it.amount)).collect();
+        let overdrawn: Vec<_> = overdrawn.map(|it| (it.account, it.amount.min(u64::MAX.into()))).collect();
         let lost_history = closed.closing.may_miss_payments(network.quorum());
         if lost_history || !overdrawn.is_empty() || !lost_accounts.is_empty() {
             let lost = json!({ "lost_history": lost_history, "overdrawn": overdrawn, "lost_accounts": lost_accounts });

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use tallyline_bank::books::LostBefore;
 use tallyline_protocol::{Account, Amount, PaymentId, Range};
 use tallyline_service::api::bank::UPGRADE_DEPOSIT;
 use tallyline_service::api::text;
@@ -51,11 +52,14 @@ impl Opened {
             .iter()
             .map(|&(why, id, amount)| item(why, id.to_string(), amount.0.into(), vec![id]));
         let mut undecided: Vec<_> = incoming.collect();
-        if old.paid > old.paid_in {
+        // The bank settles the whole of a payment that is confirmed later, however little its records give the account.
+        let holds = if old.is_open { holds(&mut old.unsettled) } else { Vec::new() };
+        let spent = old.paid + holds.iter().map(|(range, _)| u128::from(range.amount().0)).sum::<u128>();
+        if spent > old.paid_in {
             undecided.push(item(
                 Why::Overdrawn,
-                format!("{stem}.overdrawn"),
-                old.paid - old.paid_in,
+                format!("{stem}{}", LostBefore::OVERDRAWN),
+                spent - old.paid_in,
                 Vec::new(),
             ));
         }
@@ -73,15 +77,13 @@ impl Opened {
                     json!({ "deposited_before": account, "name": name, "amount": amount.0.to_string() }),
                 );
             }
-            let mut balance = old.paid_in.saturating_sub(old.paid);
-            for (range, payments) in holds(&mut old.unsettled) {
-                let (name, amount) =
-                    (format!("{stem}.held.{}", range.start.0), balance.min(range.amount().0.into()));
+            let mut balance = old.paid_in.saturating_sub(spent);
+            for (range, payments) in holds {
+                let name = format!("{stem}.held.{}", range.start.0);
                 orders.extend(
                     payments.iter().map(|id| json!({ "held_back": account, "payment": id, "name": name })),
                 );
-                undecided.push(item(Why::HeldBack, name, amount, payments));
-                balance -= amount;
+                undecided.push(item(Why::HeldBack, name, range.amount().0.into(), payments));
             }
             let excess = balance.saturating_sub(MAX_DEPOSIT + ROOM_FOR_LARGE - self.large);
             undecided.extend(

@@ -8,7 +8,7 @@ use tallyline_audit::Sorter;
 use tallyline_bank::books::Movement;
 use tallyline_bank::lines::{self, Line};
 use tallyline_bank::teller::Request;
-use tallyline_protocol::{BankIndex, Network, pasted};
+use tallyline_protocol::{BankIndex, Network, Term, pasted};
 
 use super::Bank;
 use super::accounts::{Accounts, Credit};
@@ -25,9 +25,20 @@ pub(super) struct Records {
 
 impl Records {
     pub fn of(bank: &Bank, network: &Network) -> Result<Self> {
+        ensure!(
+            network.bank_key(bank.index, Term::FIRST)? == bank.key.public(),
+            "the bank has had a new key since format 1, and only its first key shows which payments it paid back. \
+             Name the first key's file as `keys` in {} for this run, and the new one again before you start the bank",
+            bank.config.display()
+        );
         let mut records = if bank.is_old()? {
+            let advice = if bank.is_overlaid()? {
+                ", which have files of both formats (put the backup into empty folders)"
+            } else {
+                ""
+            };
             Self::on_disk(bank, network).with_context(|| {
-                format!("cannot read the journal in {} and its mirror", bank.data.display())
+                format!("cannot read the journal in {} and its mirror{advice}", bank.data.display())
             })?
         } else {
             ensure!(

@@ -152,6 +152,38 @@ fn rivals_are_held_back_once() {
 }
 
 #[test]
+fn a_hold_is_whole_however_little_the_journal_gives_its_account() {
+    let log = [
+        logged(1, [ANN, STRANGER], 0..10, 5),
+        logged(2, [ANN, STRANGER], 10..40, 4),
+        logged(3, [ANN, STRANGER], 40..45, 4),
+    ];
+    for (journal, short) in [(vec![open()], 45), (vec![open(), deposit("a", 25)], 20)] {
+        assert_eq!(
+            money(&journal, &log),
+            (0, vec![(Why::Overdrawn, short), (Why::HeldBack, 30), (Why::HeldBack, 5)])
+        );
+    }
+}
+
+#[test]
+fn an_account_that_only_a_marker_opens_keeps_what_it_received() {
+    let anchor = Account { key: anchor_of(&bank_key()), ..ANN };
+    let opens = |key| {
+        let subject =
+            [&[0xfe, Purpose::Orders as u8][..], &[7; 8], &LostBefore::name_of(key).to_be_bytes()].concat();
+        Entry {
+            reference: tallyline_protocol::Reference::new(&subject).unwrap(),
+            ..logged(9, [anchor; 2], 0..1, 5)
+        }
+    };
+    let sale = logged(1, [STRANGER, ANN], 0..11, 5);
+    assert_eq!(money(&[], &[sale, opens(&ANN.key)]), (11, vec![]));
+    assert_eq!(money(&[], &[sale, opens(&ANN.key), pay_back(1, 11, 5)]), (0, vec![]));
+    assert_eq!(money(&[], &[sale, opens(&STRANGER.key)]), (0, vec![(Why::NotOpen, 11)]));
+}
+
+#[test]
 fn a_payment_that_came_before_its_account_is_credited_unless_it_may_have_gone_back() {
     let (early, payment) = ([doubtful(1, 11), open()], logged(1, [STRANGER, ANN], 0..11, 5));
     assert_eq!(money(&early, &[payment]), (11, vec![]));

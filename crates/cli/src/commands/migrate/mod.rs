@@ -140,6 +140,11 @@ fn node(path: &Path, args: &Args, report: &mut Report) -> Result<Network> {
         if let Some(statements) = &args.statements {
             let named = closing::named_in(statements)?;
             ensure!(
+                bank.opening_orders.is_some() || report.closing.is_some(),
+                "the bank has no opening orders, and its folders are of format 2. If it dates from format 1, put its backup into \
+                 empty folders, or give every opening and deposit with --orders. Otherwise it needs no upgrade"
+            );
+            ensure!(
                 report.closing.as_ref().is_none_or(|used| *used == named),
                 "the bank was upgraded from another closing than that in {}",
                 statements.display()
