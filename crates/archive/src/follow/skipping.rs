@@ -52,7 +52,7 @@ impl fmt::Display for Awaited {
         match self {
             Self::Archive(name) => write!(
                 f,
-                "nothing is skipped until {name} says what it holds (if it is gone for good, take it out of the network file)"
+                "nothing is skipped until {name} says what it holds (if it is gone for good, take it out of the network file, or remove it by amendment if one added it)"
             ),
             Self::Validator(ValidatorIndex(index)) => write!(
                 f,
