@@ -47,6 +47,7 @@ pub(crate) struct WorkQueue {
     progress: watch::Receiver<Progress>,
     /// Cuts the pause short.
     hurry: Arc<Notify>,
+    again: Arc<Notify>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -89,8 +90,14 @@ impl WorkQueue {
         let ((reporter, progress), hurry) =
             (watch::channel(Progress { done, tried: done }), Arc::<Notify>::default());
         let worker = Worker { note, seal: Box::new(seal), work, next: done, failed: VecDeque::new() };
-        let task = tokio::spawn(worker.run(backlog, count.clone(), reporter, hurry.clone()));
-        Self { count, progress, hurry, _task: AbortOnDropHandle::new(task) }
+        let again = Arc::<Notify>::default();
+        let task = tokio::spawn(worker.run(backlog, count.clone(), reporter, hurry.clone(), again.clone()));
+        Self { count, progress, hurry, again, _task: AbortOnDropHandle::new(task) }
+    }
+
+    /// Has every item done again, once the present round has ended.
+    pub fn start_over(&self) {
+        self.again.notify_one();
     }
 
     /// One queue for each archive, that hands it every receipt which it lacks, and every release.
@@ -167,6 +174,7 @@ impl<W: Fn(u64) -> F, F: Future<Output = Result<(), Error>>> Worker<W> {
         mut count: watch::Receiver<u64>,
         reporter: watch::Sender<Progress>,
         hurry: Arc<Notify>,
+        again: Arc<Notify>,
     ) {
         loop {
             self.round(end).await;
@@ -178,7 +186,16 @@ impl<W: Fn(u64) -> F, F: Future<Output = Result<(), Error>>> Worker<W> {
                 let _at_worst_the_work_is_repeated = spawn_blocking(move || write_atomic(note, text)).await;
             }
             reporter.send_replace(Progress { done, tried: end });
-            let Ok(items) = count.wait_for(|&count| count > done).await.map(|count| *count) else { return };
+            let items = tokio::select! {
+                biased;
+                () = again.notified() => {
+                    (self.next, self.failed) = Default::default();
+                    reporter.send_replace(Progress { done: 0, tried: 0 });
+                    continue;
+                }
+                items = async { count.wait_for(|&count| count > done).await.map(|count| *count) } => items,
+            };
+            let Ok(items) = items else { return };
             // After this pause, archives and banks nearly always have a payment from the logs.
             end = if tokio::time::timeout(PROMISED, hurry.notified()).await.is_ok() {
                 *count.borrow()

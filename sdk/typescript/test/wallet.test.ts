@@ -526,6 +526,27 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     );
   });
 
+  test("hands in its receipts again if its bank counts a daily limit without them", async (t) => {
+    const [key, lines] = [await devnet.customer(), [] as string[]];
+    // At first it claims to have the payment, which is in no log.
+    let hasLostIt = false;
+    const archive = await liar(t, async (response, body) => {
+      const { url = "", method = "GET" } = response.req;
+      if (!hasLostIt) return says(200, { ...EMPTY, state: "confirmed" })(response);
+      const request = method === "POST" ? { body: JSON.parse(body) } : {};
+      says(200, await call(devnet.node("archive", 0).http, url, request).catch(() => EMPTY))(response);
+    });
+    const options = { gateways: [await confirmingSevens(t)], archives: [archive], patienceMs: PATIENCE_MS };
+    await devnet.order("PUT", `${accountOf(0, key.publicKey)}/daily-limit`, { amount: "10" });
+    const wallet = await devnet.wallet(key, { ...options, journal: inMemory(lines) });
+    await wallet.pay(bill(7n, "gas"));
+    await eventually("it has noted the offer", () => lines.some((line) => line.includes('"done":1')));
+    hasLostIt = true;
+    await rejects(wallet.pay(bill(50n, "sofa")), { code: "insufficient" });
+    const books = () => call<{ paid: string }>(devnet.node("bank", 0).http, `/v1/accounts/${wallet.account}`);
+    await eventually("its bank counts the payment", async () => (await books()).paid === "7");
+  });
+
   test("gets its money back though a gateway keeps its cancel's receipt", async (t) => {
     const keeper = await liar(t, (_, body) => passOn(body));
     const wallet = await devnet.wallet(await devnet.customer(), {

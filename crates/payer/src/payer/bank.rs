@@ -26,6 +26,8 @@ pub(super) struct Bank {
     released: Option<u128>,
     /// How many of the newest releases have been handed over since it fell short.
     handed: usize,
+    /// What it had counted as spent when the receipts were last handed in again.
+    counted: Option<u128>,
 }
 
 impl Bank {
@@ -37,6 +39,7 @@ impl Bank {
             last: BankAnswer::Silent,
             released: None,
             handed: 0,
+            counted: None,
         }
     }
 
@@ -101,6 +104,15 @@ impl Payer {
             .collect();
         self.bank.handed = (self.bank.handed + entries.len()) % self.line.releases.len();
         self.act(Action::HandToBank(entries));
+    }
+
+    /// A bank counts a daily limit from this total, which its books show as spent. Says whether the archives should be offered
+    /// every receipt again: a task lacks money, and the bank and they may have lost some of those payments.
+    pub fn handle_counted(&mut self, counted: u128) -> bool {
+        let spent = self.line.settled.amount().0.saturating_sub(self.line.released.amount().0);
+        counted < u128::from(spent)
+            && self.jobs.all().any(|job| job.short.is_some())
+            && self.bank.counted.replace(counted) != Some(counted)
     }
 
     /// Takes a verified allowance, if it is for this key and newer than the last.

@@ -141,6 +141,7 @@ impl Wallet {
             changed: Notify::new(),
             glance: Default::default(),
             started: Instant::now(),
+            forwarding: Default::default(),
         });
         if options.resume {
             shared.tell(|state, now| state.payer.handle_resume(now));
@@ -167,13 +168,15 @@ impl Wallet {
             |done| Some(done.to_string()),
             owed,
         );
+        let forwarding = Arc::new(forwarding);
+        shared.forwarding.get_or_init(|| Arc::downgrade(&forwarding));
         let driver = tokio::spawn(Driver::new(shared.clone(), courier, progress).run(log));
         Ok(Self {
             shared,
             saved,
             patience: options.patience,
             key,
-            forwarding: Arc::new(forwarding),
+            forwarding,
             _refreshing: AbortOnDropHandle::new(tokio::spawn(amendments.refresh())).into(),
             _driver: AbortOnDropHandle::new(driver).into(),
         })

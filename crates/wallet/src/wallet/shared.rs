@@ -1,7 +1,7 @@
 //! What a wallet's handles and its driver share.
 
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Instant;
 
 use foldhash::HashMap;
@@ -18,6 +18,7 @@ use super::standing::Glance;
 use super::storage::{Storage, Wanted};
 use crate::history::LineReader;
 use crate::old_line::OldLineReader;
+use crate::queue::WorkQueue;
 use crate::{Error, Inquirer, OutgoingPayment, PaymentState};
 
 pub(super) struct Shared {
@@ -31,6 +32,8 @@ pub(super) struct Shared {
     pub changed: Notify,
     pub glance: tokio::sync::Mutex<Option<Glance>>,
     pub started: Instant,
+    /// The queues that hand the archives its proofs.
+    pub forwarding: OnceLock<Weak<Vec<WorkQueue>>>,
     /// How many entries the last checkpoint had that was filed, or could not be. It is dropped after the storage.
     pub filed: watch::Sender<u64>,
 }

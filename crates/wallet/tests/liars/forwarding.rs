@@ -146,3 +146,28 @@ async fn a_wallet_that_resumes_nothing_still_hands_over_its_receipts() {
     while !wallet.hand_over_receipts(PATIENCE).await {}
     assert_eq!(archive.lock().taken, [0].into());
 }
+
+#[tokio::test]
+async fn a_wallet_hands_in_its_receipts_again_if_its_bank_counts_a_daily_limit_without_them() {
+    let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
+    let state = AccountState { daily_limit: Some(10), ..account_state(&sample, 0) };
+    let ((archive, blind), mut file) = (blind_archive(&sample, &[]).await, sample.network.file().clone());
+    file.banks[0].http = Some(serve(serde_json::to_string(&state).unwrap()).await);
+    file.archives.push(archive);
+    Wallet::create(&folder, sample.account(0).bank, &sample.wallet(0)).unwrap();
+    let routes = vec![voting_gateway(sample.clone(), QUORUM).await];
+    let options = WalletOptions { routes, patience: PATIENCE, ..WalletOptions::default() };
+    let wallet = Wallet::open(&folder, Arc::new(Network::new(file).unwrap()), options).await.unwrap();
+    wallet.pay(sample.account(1), Amount(7), Reference::EMPTY).await.unwrap();
+    assert!(wallet.hand_over_receipts(PATIENCE).await);
+    assert_eq!(std::mem::take(&mut blind.lock().taken), [0].into());
+
+    let too_much = async {
+        wallet.pay(sample.account(1), Amount(state.limit), Reference::EMPTY).await.unwrap_err();
+        std::future::pending().await
+    };
+    tokio::select! {
+        () = too_much => {}
+        () = until_taken(&blind, [0]) => {}
+    }
+}

@@ -44,6 +44,8 @@ type Totals = {
   horizon: bigint | undefined;
   /** The most that the account may pay in one day, if there is a most. */
   dailyLimit?: bigint;
+  /** What the bank's books show as paid or withdrawn. */
+  counted: bigint;
   /** Only a payment issued by this time can have gone back for coming before the account was opened. If none can, it is -1. */
   paidBackUntil: number;
   /** Present if the account dates from format 1. */
@@ -129,6 +131,8 @@ async function askTotals(
     term: number;
     signature: string;
     released: string;
+    paid?: string;
+    withdrawn?: string;
     horizon?: number;
     daily_limit?: string;
     paid_back_until?: number;
@@ -152,7 +156,7 @@ async function askTotals(
   if (allowance.term > 0 && !network.keys.ofBank(parseAccount(account).bank, allowance.term))
     await learnAmendments(network, undefined, request.signal);
   verifyAllowance(network, { payer: account, allowance, format: 2 });
-  const released = /^[0-9]{1,39}$/.test(answer.released) ? BigInt(answer.released) : 0n;
+  const sum = (text = "") => (/^[0-9]{1,39}$/.test(text) ? BigInt(text) : 0n);
   const dailyLimit = /^[0-9]{1,20}$/.test(answer.daily_limit ?? "")
     ? BigInt(answer.daily_limit ?? 0)
     : undefined;
@@ -170,7 +174,8 @@ async function askTotals(
   const opening = paid === undefined ? undefined : { paid, unsettled };
   return {
     allowance,
-    released,
+    released: sum(answer.released),
+    counted: sum(answer.paid) + sum(answer.withdrawn),
     opening,
     lostHistoryBefore: answer.lost_history_before === true,
     horizon: horizon === undefined ? undefined : BigInt(horizon),

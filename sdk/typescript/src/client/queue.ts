@@ -29,6 +29,7 @@ export class WorkQueue<Item> {
   readonly #scope = new Scope();
   #done = 0;
   #running: Promise<void> | undefined;
+  #startsOver = false;
 
   constructor(private readonly options: QueueOptions<Item>) {}
 
@@ -45,6 +46,13 @@ export class WorkQueue<Item> {
       );
     }
     return this.#running ?? Promise.resolve();
+  }
+
+  /** Has every item done again, once the present round has ended. */
+  startOver(): void {
+    if (this.#running) this.#startsOver = true;
+    else this.#done = 0;
+    void this.run(0);
   }
 
   async close(): Promise<void> {
@@ -90,6 +98,7 @@ export class WorkQueue<Item> {
       const done = failed.reduce((least, number) => Math.min(least, number), next);
       if (done > this.#done) await save({ queue: name, done });
       this.#done = done;
+      if (this.#startsOver) [this.#startsOver, this.#done, next, failed.length] = [false, 0, 0, 0];
     }
     this.#running = undefined;
   }

@@ -41,6 +41,8 @@ const REFUSALS = ["account_frozen", "account_closed", "other_key", "not_the_sign
 const OVERDUE_MS = 1000;
 /** The least time between two fillings of holes, since a liar may name holes as often as it likes. */
 const FILL_EVERY_MS = 200;
+/** How often a bank that lacks payments is asked again. That takes two or three seconds. */
+const RECOUNTS = 5;
 
 export const now = (): Now => ({ time: BigInt(Date.now()) * 1000n, steadyMs: performance.now() });
 
@@ -108,6 +110,8 @@ export class Driver {
   #nextFillMs = 0;
   #isDue = false;
   #failure: unknown;
+  /** What the bank had counted as spent when the receipts were last handed in again. */
+  #counted: bigint | undefined;
 
   constructor(
     private readonly options: DriverOptions,
@@ -249,9 +253,7 @@ export class Driver {
   async askBank(signal?: AbortSignal): Promise<void> {
     const tasks = [...this.#waiters].flatMap(({ task }) => task ?? []);
     const { allowance, released, horizon, opening, lostHistoryBefore, dailyLimit } =
-      await this.store.passes.showFor(signal, (signal) =>
-        fetchTotals(this.options.network, this.account, signal),
-      );
+      await this.#fetchTotals(signal);
     const isOurs =
       this.payer.isSignerOf(allowance) || allowance.generation <= (this.ledger.allowance?.generation ?? -1n);
     const why = "it has replaced this wallet's key, or has yet to install it";
@@ -263,6 +265,27 @@ export class Driver {
     this.horizon = horizon;
     void this.store.releases.handleWord(released, total(this.ledger.released), this.#open.signal);
     this.wake();
+  }
+
+  /**
+   * A bank counts a daily limit from what its books show as spent. If a bill waits for money and that is too little, the bank and the
+   * archives may have lost payments. So they get the receipts again, and a moment to count them.
+   */
+  async #fetchTotals(signal?: AbortSignal): ReturnType<typeof fetchTotals> {
+    const ask = () =>
+      this.store.passes.showFor(signal, (signal) => fetchTotals(this.options.network, this.account, signal));
+    const spent = total(this.ledger.settled) - total(this.ledger.released);
+    let totals = await ask();
+    const isShort =
+      totals.dailyLimit !== undefined && totals.counted < spent && totals.counted !== this.#counted;
+    if (!isShort || ![...this.#waiters].some(({ wait }) => needsBank(wait))) return totals;
+    this.#counted = totals.counted;
+    this.store.offerAgain();
+    for (let tries = 0; tries < RECOUNTS && totals.counted < spent; tries++) {
+      await pause(backoffMs(tries), signal ?? this.#open.signal);
+      totals = await ask();
+    }
+    return totals;
   }
 
   /** Returns the archives' time, and goes by it from now on if the machine's clock is well ahead. */

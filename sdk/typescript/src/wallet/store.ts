@@ -135,6 +135,11 @@ export class Store {
     return saved && base64.decode(saved.proof);
   }
 
+  /** Offers the archives every proof again, since they may have lost some. */
+  offerAgain(): void {
+    for (const queue of this.#forwarding) queue.startOver();
+  }
+
   /** Offers the archives what they lack, which a payee's bank may need. */
   async close(): Promise<void> {
     await Promise.allSettled([this.saved(), ...this.#forwarding.map((queue) => queue.close())]);
