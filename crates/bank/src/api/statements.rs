@@ -236,23 +236,18 @@ impl Shelf {
             if matches!(needs[..], [Fact::BookedUntil(time)] if time > complete_until) {
                 return Err(incomplete("the bank has not yet read the archives up to its last statement"));
             }
-            let mut journal = None;
-            if !needs.is_empty() {
-                api.bank.with(move |writer| writer.take(needs)).await?;
-                journal = Some(api.bank.journal().await?);
-            }
+            // Do this even with nothing to add, since a caller that has left may have added what the daybook has yet to see.
+            api.bank.with(move |writer| writer.take(needs)).await?;
+            let journal = api.bank.journal().await?;
             let (bank, folder, shutdown) = (api.bank.clone(), self.folder.clone(), self.shutdown.clone());
             let work = move || {
                 // Take the daybook off the shelf, so that after an error the next request opens it afresh.
-                let mut daybook = shelved.take();
-                if let Some(journal) = journal {
-                    let open =
-                        daybook.take().map_or_else(|| Daybook::open(&folder, bank.index, &journal), Ok)?;
-                    let is_old =
-                        |key: &_| bank.directory.standing(key).is_some_and(|it| it.paid_before.is_some());
-                    daybook.insert(open).catch_up(&journal, is_old, &shutdown)?;
-                }
-                let daybook = shelved.insert(daybook.expect("it was open, or has been opened"));
+                let mut daybook =
+                    shelved.take().map_or_else(|| Daybook::open(&folder, bank.index, &journal), Ok)?;
+                let is_old =
+                    |key: &_| bank.directory.standing(key).is_some_and(|it| it.paid_before.is_some());
+                daybook.catch_up(&journal, is_old, &shutdown)?;
+                let daybook = shelved.insert(daybook);
                 Ok((daybook.needs(period.end)?, shelved))
             };
             (needs, shelved) = api.read_daybook(work).await?;

@@ -20,6 +20,7 @@ use std::ops::RangeInclusive;
 pub use fact::{Entry, Fact, LostBefore};
 use foldhash::HashMap;
 pub use order::{Control, Order};
+pub(crate) use payments::stands_for;
 pub use payments::{Made, Posting};
 pub(crate) use rows::Table;
 pub use rows::{Key, Memory, Movement, Rows};

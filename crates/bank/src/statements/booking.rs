@@ -26,6 +26,15 @@ impl Rebooking {
     pub(super) fn across(boundary: Timestamp, Line { booked_at: from, is_debit, payment }: Line) -> Self {
         Self { payment, is_debit, from, to: Timestamp(boundary.0 - u64::from(from >= boundary)) }
     }
+
+    /// The line before its move, and after.
+    pub(super) fn lines(self) -> [Line; 2] {
+        [self.from, self.to].map(|booked_at| Line {
+            booked_at,
+            is_debit: self.is_debit,
+            payment: self.payment,
+        })
+    }
 }
 
 /// What some of the journal adds to the statements.
@@ -46,10 +55,10 @@ impl Bookings {
     pub fn handle_fact(&mut self, bank: BankIndex, fact: &Fact, is_old: impl Fn(&PublicKey) -> bool) {
         match fact {
             &Fact::BookedUntil(time) => self.booked_until = self.booked_until.max(time),
-            &Fact::Rebooked(Rebooking { payment, is_debit, from, to }) => {
-                let line = |booked_at| Line { booked_at, is_debit, payment };
-                take_or_put(line(from), &mut self.lines, &mut self.removed);
-                take_or_put(line(to), &mut self.removed, &mut self.lines);
+            Fact::Rebooked(rebooking) => {
+                let [from, to] = rebooking.lines();
+                take_or_put(from, &mut self.lines, &mut self.removed);
+                take_or_put(to, &mut self.removed, &mut self.lines);
             }
             Fact::Confirmed(it)
                 if [it.payer, it.payee] == [Account::treasury(bank), Account::orders(bank)] =>

@@ -7,7 +7,10 @@ use std::ops::BitXorAssign;
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha512};
+use tallyline_paperwork::Category;
 use tallyline_paperwork::statement::Line;
+
+use crate::books::stands_for;
 
 const BITS: usize = 512;
 /// With so many, the chance that a wrong set of them fits is 2⁻⁶⁴.
@@ -18,8 +21,14 @@ pub const MAX_CANDIDATES: usize = BITS - 64;
 pub struct Checksum([[u8; 32]; 2]);
 
 impl Checksum {
+    /// A deposit that stands for a payment counts as that payment, since a bank books whichever of the two it meets first.
     pub(super) fn of(line: &Line) -> Self {
-        let hash = Sha512::new().chain_update(line.payment.id.0).chain_update([line.is_debit.into()]);
+        let named =
+            stands_for(line.payment.reference.as_bytes()).filter(|_| line.payment.kind == Category::Deposit);
+        let hash = Sha512::new()
+            .chain_update(named.unwrap_or(line.payment.id).0)
+            .chain_update(line.parties().0.key.0)
+            .chain_update(line.change().to_be_bytes());
         let mut sum = Self::default();
         sum.0.as_flattened_mut().copy_from_slice(&hash.finalize());
         sum

@@ -99,11 +99,23 @@ impl Daybook {
                 }
                 let facts;
                 (facts, place) = journal.read(place)?;
-                facts.iter().for_each(|fact| bookings.handle_fact(self.bank, fact, &is_old));
+                for fact in &facts {
+                    if !self.is_a_repeated_move(fact, &bookings)? {
+                        bookings.handle_fact(self.bank, fact, &is_old);
+                    }
+                }
             }
             self.load(&bookings, Note { place, booked_until: bookings.booked_until })?;
         }
         Ok(())
+    }
+
+    /// Whether it moves a line from where the tables, with `bookings` on top, no longer have it.
+    fn is_a_repeated_move(&self, fact: &Fact, bookings: &Bookings) -> Result<bool> {
+        let Fact::Rebooked(rebooking) = fact else { return Ok(false) };
+        let [line, _] = rebooking.lines();
+        Ok(!bookings.lines.contains(&line)
+            && (bookings.removed.contains(&line) || self.index.view().get(LINES, &key_of(&line))?.is_none()))
     }
 
     /// The statement of one account, or of them all, for a period that has been booked.

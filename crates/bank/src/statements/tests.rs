@@ -12,7 +12,7 @@ use tallyline_protocol::{
 use tallyline_service::Shutdown;
 use tempfile::TempDir;
 
-use super::{Coverage, Daybook};
+use super::{Coverage, Daybook, Rebooking};
 use crate::Journal;
 use crate::books::{Books, Entry, Fact, Memory, Order};
 use crate::events::{Event, Mark, Page};
@@ -66,6 +66,13 @@ impl Rig {
     fn take(&mut self, entries: impl IntoIterator<Item = Entry>) {
         entries.into_iter().for_each(|entry| _ = self.books.handle_fact(Fact::Confirmed(entry)).unwrap());
         self.journal.append(&self.books.poll_unsaved()).unwrap();
+    }
+
+    fn take_boundaries_of(&mut self, old: &Self) {
+        self.take((200..).zip(&old.boundaries).map(|(number, order)| Entry {
+            reference: order.reference(),
+            ..payment(number, Account::treasury(BANK), Account::orders(BANK), 1, 300, "")
+        }));
     }
 
     /// The opening balance, the lines and the closing balance.
@@ -187,14 +194,38 @@ fn a_bank_that_has_lost_its_journal_books_each_line_in_its_old_period_whatever_i
     old.take(payments(|_| 5));
     let given = statements(&mut old);
     restored.take(payments(|it| u64::from(it) * 7 % 11));
-    restored.take((200..).zip(&old.boundaries).map(|(number, order)| Entry {
-        reference: order.reference(),
-        ..payment(number, Account::treasury(BANK), Account::orders(BANK), 1, 300, "")
-    }));
+    restored.take_boundaries_of(&old);
     for _ in 0..2 {
         assert_eq!(statements(&mut restored), given);
         assert_eq!(std::mem::take(&mut restored.boundaries), old.boundaries);
         std::fs::remove_dir_all(restored.folder.path().join("daybook")).unwrap();
+    }
+}
+
+#[test]
+fn a_move_that_is_journaled_twice_is_made_once() {
+    let (mut rig, entry) = (Rig::new(), payment(1, ELSEWHERE, BEN, 5, 59, ""));
+    rig.take([entry]);
+    let moved = Rebooking::across(Timestamp(60 * SECOND), rig.statement(None, 0..120).1[0]);
+    for copies in [2, 1] {
+        rig.journal.append(&vec![Fact::Rebooked(moved); copies]).unwrap();
+        assert_eq!([0..60, 60..120].map(|it| rig.changes(BEN, it)), [(0, vec![], 0), (0, vec![5], 5)]);
+    }
+}
+
+#[test]
+fn a_restored_bank_takes_a_payment_for_the_deposit_that_stood_for_it_only_if_the_figures_agree() {
+    for (account, amount, agrees) in [(BEN, 300, true), (BEN, 301, false), (ANN, 300, false)] {
+        let paid = payment(1, ELSEWHERE, BEN, 300, 10, "");
+        let deposit = payment(2, Account::treasury(BANK), account, amount, 70, &paid.id.to_string());
+        let statements = |rig: &mut Rig| [0..60, 60..120].map(|period| rig.changes(BEN, period));
+        let (mut old, mut restored) = (Rig::new(), Rig::new());
+        old.take([deposit]);
+        let given = statements(&mut old);
+        restored.take([paid].into_iter().chain((account == BEN).then_some(deposit)));
+        restored.take_boundaries_of(&old);
+        assert_eq!(statements(&mut restored) == given, agrees);
+        assert_eq!(restored.boundaries == old.boundaries, agrees);
     }
 }
 

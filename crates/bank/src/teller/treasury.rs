@@ -76,7 +76,7 @@ enum Verdict {
 struct Plan {
     drafts: Vec<Draft>,
     amount: u64,
-    /// Each account with the name of a deposit, or with no name for an order.
+    /// Each account with the name of a deposit or the time of a boundary, or with nothing for any other order.
     subjects: BTreeSet<(PublicKey, Vec<u8>)>,
 }
 
@@ -248,6 +248,10 @@ impl<R: Rows> Teller<R> {
             }
             Verdict::Deposit(name, amount) => {
                 plan.add((job.account, &name.appearance()), (self.address(job.account), name, amount));
+                return Ok(false);
+            }
+            Verdict::Order(order @ Order::Boundary { time, .. }) => {
+                plan.add((job.account, &time.0.to_be_bytes()), self.draft(order));
                 return Ok(false);
             }
             Verdict::Order(order) => {

@@ -347,3 +347,15 @@ proptest! {
         prop_assert_eq!(restored.teller.books.awaiting_revocation().unwrap(), []);
     }
 }
+
+#[test]
+fn the_boundaries_of_many_statements_go_in_one_run_and_each_once() {
+    let (mut world, mut bank) = start();
+    let treasury = Account::treasury(BankIndex(0)).key;
+    for number in 0..40 {
+        let request = Request::Boundary(Sample::EPOCH + DAY * (number / 2), Default::default());
+        bank.teller.handle_request(world.now, treasury, request).unwrap();
+    }
+    world.think(&mut bank);
+    assert_eq!(bank.sending.len(), 20);
+}
