@@ -195,6 +195,13 @@ impl Cut {
         cut
     }
 
+    /// The same heads, with those holes and notices of `newer` that lie under them.
+    pub(crate) fn with_gaps_of(mut self, newer: &Self) -> Self {
+        self.holes = newer.holes.iter().copied().filter(|hole| self.spans(hole)).collect();
+        self.losses = newer.losses.iter().filter(|notice| self.covers(notice)).cloned().collect();
+        self
+    }
+
     /// What a statement carries: the cut without the notices of earlier statements. [`Self::following`] puts them back.
     pub(crate) fn since(&self, earlier: &Self) -> Self {
         let losses = self.losses.iter().filter(|notice| !earlier.covers(notice)).cloned().collect();

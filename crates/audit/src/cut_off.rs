@@ -6,22 +6,25 @@ use tallyline_protocol::{
 };
 
 use crate::cut::Cut;
+use crate::error::Error;
+use crate::source::Source;
 
 /// A time up to which to settle, with the logs that are not known that far.
 #[derive(Clone, Copy, Debug)]
-pub struct CutOff {
+pub struct CutOff<'a> {
     pub(crate) time: Timestamp,
     /// Only a seal of that time or later shows that a log has no more votes before it. That every source ends there shows nothing.
     pub(crate) short: ValidatorSet,
+    newest: &'a Cut,
 }
 
-impl CutOff {
+impl<'a> CutOff<'a> {
     /// For someone who has the logs up to `newest`.
-    pub fn new(network: &Network, time: Timestamp, newest: &Cut) -> Self {
+    pub fn new(network: &Network, time: Timestamp, newest: &'a Cut) -> Self {
         let heads = newest.timestamps();
         let short =
             network.validators().map(|(validator, _)| validator).filter(|it| heads[it.as_usize()] < time);
-        Self { time, short: short.collect() }
+        Self { time, short: short.collect(), newest }
     }
 
     /// Whether every log is known up to it.
@@ -35,6 +38,22 @@ impl CutOff {
             let [yes, no] = [Choice::Yes, Choice::No].map(|choice| tally.voters(count.round, choice));
             (yes | (self.short - no)).len() >= quorum.size()
         })
+    }
+
+    /// `cut`, with all the rest of each log whose very next date is too late to be true of a payment made in time. `None` if no log is so.
+    pub(crate) fn past_leaps(&self, cut: &Cut, source: &dyn Source) -> Result<Option<Cut>, Error> {
+        let (mut wider, latest_true) = (cut.clone(), self.time + MAX_LIFETIME + MAX_ISSUED_AHEAD);
+        for &head in self.newest.heads.iter().flatten() {
+            let (validator, end) = (head.header.validator, cut.end(head.header.validator));
+            if self.newest.stretches(validator).any(|stretch| stretch.contains(&end)) {
+                let next = source.records(validator, end).and_then(|mut records| records.next().transpose());
+                let next = next.map_err(|fault| fault.at(validator, end))?;
+                if next.is_some_and(|record| record.seal.header.timestamp > latest_true) {
+                    wider.heads[validator.as_usize()] = Some(head);
+                }
+            }
+        }
+        Ok((wider != *cut).then(|| wider.with_gaps_of(self.newest).following(cut)))
     }
 
     /// Whether a verified receipt's votes were all cast before it.

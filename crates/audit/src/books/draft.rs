@@ -62,7 +62,7 @@ struct Count<'a> {
     network: &'a Network,
     register: &'a Register,
     heads: Vec<Timestamp>,
-    cut_off: Option<CutOff>,
+    cut_off: Option<CutOff<'a>>,
     payments: Sorter<PaymentId>,
     overdue: Sorter<Watch>,
     open: Sorter<PaymentId>,

@@ -15,7 +15,7 @@ mod register;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use tallyline_protocol::{Digest, Network, PaymentId, ProofFile, Receipt};
+use tallyline_protocol::{Confirmation, Digest, Network, PaymentId, ProofFile, Receipt};
 
 use self::draft::{Claim, Draft, Undecided};
 use self::register::{Change, Head, Register, Watch};
@@ -125,8 +125,19 @@ impl<'a> Books<'a> {
         let (draft, Undecided { overdue, open }) =
             Draft::count(network, &self.register, (cut, cut_off), claims.finish()?)?;
         let mut open = open.iter().collect::<Result<BTreeSet<_>, _>>()?;
+        let wider = cut_off.map(|cut_off| cut_off.past_leaps(cut, source)).transpose()?.flatten();
+        let by_leapt_logs = match wider.filter(|_| overdue.count() > 0) {
+            Some(wider) => self.confirmed_among(&overdue, &wider, source)?,
+            None => BTreeSet::new(),
+        };
+        let is_in_time = |receipt: &Receipt, confirmation: &Confirmation| {
+            cut_off.is_none_or(|cut_off| cut_off.admits(receipt, confirmation))
+                || by_leapt_logs.contains(&confirmation.id())
+        };
         let left_over = match inquiry {
-            Some(inquiry) => self.inquire((&overdue, cut_off), inquiry, (&mut offered, &mut open), &draft)?,
+            Some(inquiry) => {
+                self.inquire((&overdue, is_in_time), inquiry, (&mut offered, &mut open), &draft)?
+            }
             None => LeftOver::default(),
         };
         if let Some((validator, id)) = short.zip(open.into_iter().find(|id| !offered.contains_key(id))) {
@@ -159,10 +170,23 @@ impl<'a> Books<'a> {
         self.register.apply(&changes, Head { number: statement.number, hash: statement.hash, cut })
     }
 
+    /// The overdue payments that a `wider` cut confirms. A receipt cannot show that, since it has only one of a payment's quorums.
+    fn confirmed_among(
+        &self,
+        overdue: &Sorted<Watch>,
+        wider: &Cut,
+        source: &dyn Source,
+    ) -> Result<BTreeSet<PaymentId>, Error> {
+        let claims = draft::claims(self.network, (&self.cut(), wider), source, &Progress::default())?;
+        let (draft, _) = Draft::count(self.network, &self.register, (wider, None), claims.finish()?)?;
+        let ids = overdue.iter().map(|watch| Ok(watch?.id)).collect::<Result<BTreeSet<_>, Error>>()?;
+        draft.payments.iter().filter(|id| id.as_ref().map_or(true, |id| ids.contains(id))).collect()
+    }
+
     /// Adds the receipts that it finds to `offered`, and takes the dead out of `open`.
     fn inquire(
         &self,
-        (overdue, cut_off): (&Sorted<Watch>, Option<CutOff>),
+        (overdue, is_in_time): (&Sorted<Watch>, impl Fn(&Receipt, &Confirmation) -> bool),
         inquiry: Inquiry,
         (offered, open): (&mut BTreeMap<PaymentId, Receipt>, &mut BTreeSet<PaymentId>),
         draft: &Draft,
@@ -180,7 +204,7 @@ impl<'a> Books<'a> {
                 match proof {
                     ProofFile::Receipt(receipt) => {
                         let Ok(confirmation) = receipt.verify(self.network) else { continue };
-                        if cut_off.is_none_or(|cut_off| cut_off.admits(&receipt, &confirmation)) {
+                        if is_in_time(&receipt, &confirmation) {
                             offered.entry(confirmation.id()).or_insert(receipt);
                         } else {
                             left_over.late.insert(confirmation.id());

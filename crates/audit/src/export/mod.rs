@@ -161,9 +161,7 @@ impl Export {
             }
             Ok::<_, Flaw>(())
         })?;
-        cut.holes = newest.holes.iter().copied().filter(|hole| cut.spans(hole)).collect();
-        cut.losses = newest.losses.iter().filter(|notice| cut.covers(notice)).cloned().collect();
-        Ok(cut)
+        Ok(cut.with_gaps_of(newest))
     }
 
     /// Whether its bodies are whole or veiled.

@@ -75,6 +75,24 @@ fn a_vote_that_is_dated_next_year_keeps_no_payment_out_of_its_statement() {
 }
 
 #[test]
+fn a_late_vote_in_a_receipt_does_not_hide_the_vote_of_a_log_that_has_leapt() {
+    for has_voted in [true, false] {
+        let mut transcript = Transcript::new(6);
+        let payments = [transcript.sample.payment(0, 1, 0, 777)];
+        let bundle = transcript.submit(&payments, 1..5);
+        let time = pass_time(&mut transcript, 1..6);
+        transcript.submit(&payments, [5]);
+        let archived = [receipt(&transcript, &bundle)];
+        transcript.clock = time + 365 * 24 * 60 * MINUTE;
+        transcript.seal(0, Vec::new());
+        transcript.submit(&payments, has_voted.then_some(0));
+        let mut books = Books::temporary(transcript.network());
+        let (payments, left_over) = settle(&mut books, &transcript, time, &archived).unwrap();
+        assert_eq!((payments, left_over.late.is_empty()), (has_voted.into(), has_voted));
+    }
+}
+
+#[test]
 fn a_vote_whose_date_may_be_true_puts_its_payment_off_until_then_and_that_is_said() {
     let (mut transcript, bundle) = postdated(1, MINUTE * 3 / 2);
     let first = pass_time(&mut transcript, 1..6);
