@@ -10,5 +10,7 @@
 
 **Test.** `a_name_that_looks_like_one_that_was_used_moves_no_money_even_in_the_same_run` in `crates/bank`.
 
-**Cost.** One more row for each. Two names of one account can no longer differ only in case. A name from an older release is known only as it is spelled, padded or decomposed,
-until `books` is moved aside and rebuilt.
+**Cost.** One more row for each. Two names of one account can no longer differ only in case.
+
+**After an upgrade.** A tester of the bank's fixes (a model) saw `Wire-1`, deposited under the older release, count again as `WIRE-1`, since older books had no appearances.
+The first start now reads the whole journal once and adds them, so it takes longer. `books_of_an_older_release_learn_from_the_journal_how_their_names_look` tests that.

@@ -17,9 +17,9 @@ use tallyline_service::api::bank::{PARTLY_RESTORED, Recovery};
 use tallyline_service::{Clock, Monitor, Shutdown, SystemClock};
 use tokio::sync::{oneshot, watch};
 
-use crate::books::{Books, Fact};
+use crate::books::{Books, Fact, Key, Rows};
 use crate::directory::Directory;
-use crate::disk::{Database, Journal};
+use crate::disk::{Database, Journal, Place};
 use crate::teller::{Action, Calendar, Phase, Refused, Teller, Ticket};
 use crate::{Error, Result};
 
@@ -80,6 +80,9 @@ pub fn replay(
     if !journal.has(books.rows().place)? {
         return Err(Error::BooksAhead);
     }
+    if !add_appearances(books, journal, shutdown)? {
+        return Ok(false);
+    }
     while !journal.ends_at(books.rows().place) && !shutdown.is_triggered() {
         let (facts, next) = journal.read(books.rows().place)?;
         facts.into_iter().try_for_each(|fact| books.handle_fact(fact).map(drop))?;
@@ -89,6 +92,25 @@ pub fn replay(
         books.rows().checkpoint_if_due()?;
     }
     Ok(journal.ends_at(books.rows().place))
+}
+
+/// Books of an older release have names, but not how they look. This adds that once, and says whether it came to the end.
+fn add_appearances(books: &mut Books<Database>, journal: &Journal, shutdown: &Shutdown) -> Result<bool> {
+    let (done, mut place) = (Key::note("appearances"), Place::default());
+    if books.rows().get(&done)?.is_some() {
+        return Ok(true);
+    }
+    while place.entries < books.rows().place.entries {
+        if shutdown.is_triggered() {
+            return Ok(false);
+        }
+        let facts;
+        (facts, place) = journal.read(place)?;
+        facts.iter().for_each(|fact| books.note_appearance(fact));
+        books.rows().checkpoint_if_due()?;
+    }
+    books.rows().set(done, Some(&[1]));
+    Ok(true)
 }
 
 impl Status {

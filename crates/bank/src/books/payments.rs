@@ -3,10 +3,10 @@
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
     Account, Amount, Format, Generation, Offset, PayBack, PaymentId, PublicKey, REVOKING_FROM, Reference,
-    Timestamp, ValidatorSet, pasted,
+    Timestamp, ValidatorSet,
 };
 
-use super::{Books, Entry, Key, LostBefore, Movement, OPENING, Order, Rows, Standing, Table};
+use super::{Books, Entry, Fact, Key, LostBefore, Movement, OPENING, Order, Rows, Standing, Table};
 use crate::Result;
 use crate::statements::Checksum;
 
@@ -59,13 +59,29 @@ impl<R: Rows> Books<R> {
         self.read(&Key::named(account, movement, name.as_bytes()))
     }
 
-    /// Whether one has a name that a person could take for this one. Books of an older release have only the names themselves.
+    /// Whether one has a name that a person could take for this one.
     pub fn has_look_alike(&self, account: &PublicKey, movement: Movement, name: &str) -> Result<bool> {
         let key =
             Key::appearance(account, movement, &Reference::new(name.as_bytes()).expect("a name is short"));
-        let clean = pasted::label(name);
-        Ok(self.rows.get(&key)?.is_some()
-            || (clean != name && self.made(account, movement, &clean)?.is_some()))
+        Ok(self.rows.get(&key)?.is_some())
+    }
+
+    /// Notes how the name in a fact looks, for books that took the fact under an older release.
+    pub(crate) fn note_appearance(&mut self, fact: &Fact) {
+        let (account, movement, name) = match fact {
+            Fact::DepositedBefore(account, name, _) => (*account, Movement::Deposit, name.as_bytes()),
+            Fact::Confirmed(it) if it.format == Format::One => return,
+            Fact::Confirmed(it) if it.payer == self.treasury && !it.payee.is_the_banks() => {
+                (it.payee.key, Movement::Deposit, it.reference.as_bytes())
+            }
+            Fact::Confirmed(it)
+                if it.by_bank && it.payee == self.treasury && it.payer.bank == it.payee.bank =>
+            {
+                (it.payer.key, Movement::Withdrawal, it.reference.as_bytes())
+            }
+            _ => return,
+        };
+        Reference::new(name).inspect(|name| self.write(Key::appearance(&account, movement, name), &()));
     }
 
     /// The end of an account's highest revoking cancel that has a receipt.

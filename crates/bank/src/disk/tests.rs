@@ -1,12 +1,17 @@
 //! The books' rows across checkpoints, and after damage.
 
 use proptest::prelude::*;
-use tallyline_protocol::{BankIndex, NetworkId, wire};
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::{
+    Account, Amount, BankIndex, Format, NetworkId, Offset, PaymentId, Range, Reference, wire,
+};
+use tallyline_service::Shutdown;
 use tallyline_store::drill::{Snapshot, scratch};
 
 use super::Database;
 use crate::Result;
-use crate::books::{Key, Memory, Rows, Standing, Table};
+use crate::books::{Books, Entry, Fact, Key, Memory, Movement, OPENING, Rows, Standing, Table};
+use crate::writer::replay;
 
 fn open(folder: &std::path::Path) -> Result<Database> {
     Database::open(folder, (NetworkId([3; 32]), BankIndex(0)), Default::default())
@@ -94,4 +99,40 @@ fn a_journal_whose_oldest_file_is_empty_is_still_refused_to_another_bank() {
         .unwrap();
     assert!(open(["other data", "mirror"], 1).is_err_and(|error| error.to_string().contains("another bank")));
     open(["data", "mirror"], 0).unwrap();
+}
+
+#[test]
+fn books_of_an_older_release_learn_from_the_journal_how_their_names_look() {
+    let (scratch, sample) = (scratch(), Sample::new(1, 6));
+    let (customer, treasury) = (sample.account(0), Account::treasury(BankIndex(0)));
+    let moved = |payer, payee, name: &str| {
+        Fact::Confirmed(Entry {
+            id: PaymentId([1; 32]),
+            format: Format::Two,
+            issued_at: Sample::EPOCH,
+            timestamp: Sample::EPOCH,
+            payer,
+            payee,
+            range: Range::below(Offset(5)),
+            reference: Reference::new(name.as_bytes()).unwrap(),
+            generation: OPENING,
+            by_bank: true,
+            is_repeat: false,
+        })
+    };
+    let copies = ["data", "mirror"].map(|name| scratch.path().join(name));
+    let mut journal = super::Journal::open(copies, (NetworkId([3; 32]), BankIndex(0))).unwrap();
+    let oldest = Fact::DepositedBefore(customer.key, "Cash".to_owned(), Amount(5));
+    journal.append(&[oldest, moved(treasury, customer, "Wire-1"), moved(customer, treasury, "007")]).unwrap();
+    let mut rows = open(&scratch.path().join("books")).unwrap();
+    rows.place = journal.read(rows.place).unwrap().1;
+    let mut books = Books::open(rows, sample.network.quorum(), BankIndex(0)).unwrap();
+    assert!(replay(&mut books, &journal, &Default::default(), &Shutdown::new()).unwrap());
+    let known = |movement| {
+        ["cash", "WIRE-1", "7"].map(|name| books.has_look_alike(&customer.key, movement, name).unwrap())
+    };
+    assert_eq!(
+        [Movement::Deposit, Movement::Withdrawal].map(known),
+        [[true, true, false], [false, false, true]]
+    );
 }
