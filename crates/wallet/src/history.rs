@@ -11,11 +11,13 @@ use reqwest::RequestBuilder;
 use serde::de::DeserializeOwned;
 use tallyline_link::Backoff;
 use tallyline_payer::{Inquiry, Listed, Settlement};
-use tallyline_protocol::{Account, Offset, PROMISED, PayBack, Payment, PaymentId, ProofFile, Terms, wire};
+use tallyline_protocol::{
+    Account, Offset, PROMISED, PayBack, Payment, PaymentId, ProofFile, Terms, Timestamp, wire,
+};
 use tallyline_service::Passes;
 use tallyline_service::amendments::once_learned;
-use tallyline_service::api::archive::{History, Lookup, PaymentStatus, Settled, State};
-use tallyline_service::api::client::CallError;
+use tallyline_service::api::archive::{History, Lookup, PaymentStatus, Settled, State, Status};
+use tallyline_service::api::client::{CallError, call};
 use tallyline_service::api::text::Base64;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -39,7 +41,7 @@ pub(crate) trait LineReader: OldLineReader {
 #[derive(Default)]
 pub(crate) struct Lists {
     pub payments: Vec<Listed>,
-    /// Whether a majority came to the end, and none of those says that it may lack something.
+    /// Whether a majority came to the end, and there is no sign that those lack something of this account.
     pub is_checked: bool,
     /// Why none came to the end, if none did.
     pub failure: Option<Error>,
@@ -119,15 +121,20 @@ impl Inquirer {
                 tracing::debug!(archive, %error, "cannot read the line of format 1");
             }
             self.read_settled(archive, account, reader).await?;
-            self.read_list(archive, account, reader.known()).await
+            let (payments, horizon) = self.read_list(archive, account, reader.known()).await?;
+            let is_whole = match horizon {
+                Some(horizon) => self.is_spared(archive, horizon, account, reader).await,
+                None => true,
+            };
+            Ok((payments, is_whole))
         };
         let mut answers: FuturesUnordered<_> = self.archives().iter().map(|it| read(&it.http)).collect();
         let (mut lists, mut whole) = (Lists { failure: Some(Error::NoArchive), ..Lists::default() }, 0);
         while is_thorough || !lists.is_checked {
             let known = reader.known();
             match timeout(if is_thorough { PATIENCE } else { PROMISED }, answers.next()).await {
-                Ok(Some(Ok((payments, has_horizon)))) => {
-                    whole += usize::from(!has_horizon);
+                Ok(Some(Ok((payments, is_whole)))) => {
+                    whole += usize::from(is_whole);
                     lists.payments.extend(payments);
                     (lists.failure, lists.is_checked) = (None, 2 * whole > self.archives().len());
                 }
@@ -138,6 +145,28 @@ impl Inquirer {
         }
         self.judge_old_payments(reader).await;
         lists
+    }
+
+    /// Whether an archive's horizon hides nothing of an account: it comes from a skip of lost history, and so will never go, and
+    /// the reader has proofs for all that the bank knows to be settled. A bank that hangs holds up a list only briefly.
+    async fn is_spared(
+        &self,
+        archive: &str,
+        horizon: Timestamp,
+        account: Account,
+        reader: &impl LineReader,
+    ) -> bool {
+        let settled = async {
+            let request = self.http().await.ok()?.get(format!("{archive}/v1/status"));
+            let status: Status = call(request, PATIENCE).await.ok()?;
+            let has_skipped = status.validators.iter().any(|log| log.whole_since.is_some());
+            (has_skipped && Some(horizon) <= status.horizon).then_some(())?;
+            let (_, said) = self.ask_bank(&account, "").await.ok()?;
+            Some(
+                said.paid.saturating_add(said.withdrawn).saturating_add(said.released).max(said.floor.into()),
+            )
+        };
+        matches!(timeout(PROMISED, settled).await, Ok(Some(settled)) if settled <= reader.known().0.into())
     }
 
     /// Whether verified receipts show that its payee has paid a payment back in full. A no needs a majority of the archives.
@@ -156,7 +185,7 @@ impl Inquirer {
                 amounts.insert(status.id, u128::from(terms.amount.0)).is_none().then_some(())?;
             }
             let is_returned = amounts.values().sum::<u128>() >= original.amount.0.into();
-            (is_returned || found.horizon.is_none()).then_some(is_returned)
+            (is_returned || found.horizon < Some(original.issued_at)).then_some(is_returned)
         };
         let mut answers: FuturesUnordered<_> = self.archives().iter().map(|it| shows(&it.http)).collect();
         let mut noes = 0;
@@ -211,13 +240,13 @@ impl Inquirer {
         }
     }
 
-    /// The account's payments above a point, and whether the archive says that it may lack some.
+    /// The account's payments above a point, and the time up to which the archive says that it may lack some.
     async fn read_list(
         &self,
         archive: &str,
         account: Account,
         above: Offset,
-    ) -> Result<(Vec<Listed>, bool), CallError> {
+    ) -> Result<(Vec<Listed>, Option<Timestamp>), CallError> {
         let url =
             format!("{archive}/v1/accounts/{account}/payments?direction=outgoing&above={above}&limit={PAGE}");
         let (http, started) = (self.http().await?, Instant::now());
@@ -236,7 +265,7 @@ impl Inquirer {
             }
             cursor = list.next;
             if cursor.is_none() {
-                return Ok((found.into_values().collect(), list.horizon.is_some()));
+                return Ok((found.into_values().collect(), list.horizon));
             }
         }
         Err(lie("it is too slow, or its list does not end"))

@@ -394,3 +394,13 @@ test("of two payments for one order, one run does not pay back both", () => {
   match(first, /^[0-9a-f]{64}$/);
   equal(refusal, "none_kept");
 });
+
+test("a restart with a fast clock forgets no payment whose call was cut short", () => {
+  const killed = new Subject();
+  const id = killed.sign(killed.bill());
+  killed.payer.handleFate(at(0), receipt(network, killed.ledger.get(id).payment));
+  const phone = new Subject(killed.journal);
+  phone.payer.handleRestart();
+  throws(() => phone.sign(phone.bill()), { code: "repeated" });
+  notEqual(phone.sign(phone.bill({}, at(2 * HOUR_MS)), at(2 * HOUR_MS)), id);
+});

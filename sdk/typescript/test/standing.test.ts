@@ -1,12 +1,17 @@
 // What a call says of its bill when it ends without a receipt, and what its repeat then does.
 
 import { deepEqual, equal, notEqual, rejects } from "node:assert/strict";
+import { execFile } from "node:child_process";
 import { createHash } from "node:crypto";
 import { after, before, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
 import { base64 } from "@scure/base";
-import { type Account, accountOf, type Closed, type Unknown, type Wallet } from "@tallyline/sdk";
+import { type Account, accountOf, type Closed, SecretKey, type Unknown, type Wallet } from "@tallyline/sdk";
+import { fetchTotals } from "../src/client/bank.js";
 import { encode } from "../src/protocol/codec.js";
-import { Payment, signPayment, type Terms } from "../src/protocol/payment.js";
+import { Payment, paymentId, signPayment, type Terms } from "../src/protocol/payment.js";
+import { Driver } from "../src/wallet/driver.js";
 import { Devnet, eventually, inMemory, PATIENCE_MS } from "./devnet.js";
 import { EMPTY, liar, says } from "./liar.js";
 
@@ -61,6 +66,9 @@ describe("a call that gets no receipt", { timeout: 5 * PATIENCE_MS }, () => {
       const checksum = createHash("sha256").update(`${old[0]?.slice(0, 16) ?? ""}${json}`);
       old.push(`${checksum.digest("hex").slice(0, 16)} ${json}`);
     }
+    const cutOff = await devnet.wallet(key, { journal: inMemory([...old]), patienceMs: 100 });
+    const repeat = devnet.pausing("bank", [0], () => cutOff.pay(bill(5n)));
+    await rejects(repeat, { code: "timed_out", id: paymentId(devnet.network, terms) });
     const upgraded = await devnet.wallet(key, { journal: inMemory(old) });
     await rejects(upgraded.pay(bill(5n)), { code: "held_back" });
   });
@@ -90,6 +98,76 @@ describe("a call that gets no receipt", { timeout: 5 * PATIENCE_MS }, () => {
     const archives = [await liar(t, says(200, { ...EMPTY, horizon: 7 }))];
     const wallet = await devnet.wallet(await devnet.customer(), { archives });
     await rejects(wallet.balance(), { code: "no_archive" });
+  });
+
+  test("leaves a payment to the call that still waits for it, though `resume` has given up", async () => {
+    const wallet = await devnet.wallet(await devnet.customer());
+    await wallet.pay(bill(1n, "first"));
+    const calls = await devnet.pausing("validator", [0, 1], async () => {
+      const first = wallet.pay(bill(5n));
+      await eventually("it is signed", () => wallet.payments.some((it) => it.payment.terms.amount === 5n));
+      await rejects(wallet.resume({ signal: AbortSignal.timeout(1) }), { code: "timed_out" });
+      return [first, wallet.pay(bill(5n))];
+    });
+    const [first, second] = await Promise.all(calls);
+    notEqual(first?.id, second?.id);
+  });
+
+  test("does not call a bill unpaid on what the archives said long ago", async (t) => {
+    let isUp = true;
+    const archive = await liar(t, (response) => {
+      (isUp ? says(200, EMPTY) : says(502, ""))(response);
+    });
+    const [{ network }, key] = [devnet, await devnet.customer()];
+    const options = { network, key, journal: inMemory(), archives: [archive] };
+    const driver = new Driver(options, accountOf(0, key.publicKey));
+    t.after(() => driver.stop(undefined));
+    await eventually("it has an answer", () => driver.glance(0));
+    isUp = false;
+    await sleep(3100);
+    equal(await driver.glance(0), false);
+  });
+
+  test("is not taken to be one whose program exited on its receipt", async () => {
+    const secret = "07".repeat(32);
+    const key = new SecretKey(secret);
+    const funds = { payee: accountOf(0, key.publicKey), amount: 100n };
+    await devnet.order("PUT", funds.payee);
+    await (await devnet.wallet(await devnet.customer())).pay(funds);
+    const program = `
+      import { readFileSync, writeSync } from "node:fs";
+      import { Network, SecretKey, Wallet } from "@tallyline/sdk";
+      import { FileJournal } from "@tallyline/sdk/node";
+      const [dir, secret, payee] = process.argv.slice(1);
+      const network = Network.fromToml(readFileSync(dir + "/network.toml", "utf8"));
+      const journal = await FileJournal.open(dir + "/kiosk.journal");
+      const wallet = await Wallet.open({ network, key: new SecretKey(secret), bank: 0, journal });
+      while (!(await wallet.balance().catch(() => 0n)));
+      writeSync(1, (await wallet.pay({ payee, amount: 5n })).id);
+      process.exit(0);`;
+    const run = () =>
+      promisify(execFile)(process.execPath, [
+        "--input-type=module",
+        "-e",
+        program,
+        devnet.dir,
+        secret,
+        payee,
+      ]);
+    notEqual((await run()).stdout, (await run()).stdout);
+  });
+
+  test("counts an archive that has skipped lost history, unless the bank knows of a payment that it lacks", async (t) => {
+    const archives = [await liar(t, says(200, { ...EMPTY, horizon: 7, validators: [{ whole_since: 5 }] }))];
+    const key = await devnet.customer();
+    const tablet = await devnet.wallet(key, { journal: inMemory(), archives });
+    equal(await tablet.balance(), 1000n);
+    await (await devnet.wallet(key)).pay(bill(5n, "rent"));
+    await eventually(
+      "the bank has it",
+      async () => (await fetchTotals(devnet.network, tablet.account)).counted,
+    );
+    await rejects(tablet.balance(), { code: "no_archive" });
   });
 
   test("names its payment if the wallet is closed meanwhile", async (t) => {

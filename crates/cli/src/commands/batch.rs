@@ -111,11 +111,11 @@ impl Payroll<'_> {
                 });
             }
         }
-        faults.check().map_err(|faults| refusal(path, faults))?;
         let available = u128::from(balance.spendable.0) + u128::from(balance.returning.0);
         let is_checked = refreshed.as_ref().is_ok_and(|it| !it.unchecked);
-        let error = match wallet.refusal_by_bank() {
-            Some(refusal) if due > 0 => refusal.into(),
+        let error = match (faults.check(), wallet.refusal_by_bank()) {
+            (Err(faults), _) => refusal(path, faults).into(),
+            (_, Some(refusal)) if due > 0 => refusal.into(),
             _ if due > available => {
                 refreshed?;
                 let needed = amounts::readable(currency, due);

@@ -175,6 +175,9 @@ fn no_device_calls_a_bill_unpaid_that_is_live_or_may_be_paid() {
     fs::remove_file(rig.devnet.dir().join("paid.csv")).unwrap();
     from(&rig, "backup", PAY);
     assert_eq!(rig.reported("pending"), 3);
+    // Bob cannot pay himself, and cannot know what the file has paid before.
+    let refused = rig.run(&PAY.replace("alice", "bob")).expect(2);
+    assert!(refused.stderr.contains("do not pay it another way"), "{}", refused.stderr);
 }
 
 #[test]

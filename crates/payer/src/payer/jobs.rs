@@ -168,11 +168,8 @@ impl Payer {
         }
         self.jobs.tickets += 1;
         let (ticket, list_serial) = (Ticket(self.jobs.tickets), self.list.next_serial());
-        let mut old = self.line.old.pending.iter().copied();
         let job = Job {
-            repeats: old.find(
-                |&id| matches!(&task, Task::Pay(bill) if bill.may_repeat(&self.line.payment(id).terms)),
-            ),
+            repeats: if let Task::Pay(bill) = &task { self.repeated_old_payment(bill) } else { None },
             dossiers,
             task,
             bank_serial: self.bank.question.next_serial(),

@@ -71,6 +71,11 @@ impl Payer {
         Some(missing)
     }
 
+    /// The pending payment of format 1 that a bill with no reference may repeat.
+    pub(super) fn repeated_old_payment(&self, bill: &crate::Bill) -> Option<PaymentId> {
+        self.line.old.pending.iter().copied().find(|&id| bill.may_repeat(&self.line.payment(id).terms))
+    }
+
     /// What a task waits for if it depends on a pending payment of format 1, which no validator can end.
     pub(super) fn await_old_payment(&self, job: &Job) -> Result<Option<Wait>, Declined> {
         let alive = job.dossiers.iter().flat_map(|&dossier| self.line.alive(Some(dossier)));

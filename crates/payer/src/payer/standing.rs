@@ -32,6 +32,7 @@ impl Payer {
                     Ok(verdict) => verdict,
                 }
             }
+            Task::Pay(bill) if let Some(id) = self.repeated_old_payment(bill) => Verdict::Follow(id),
             Task::PayBack(pay_back) => match self.judge(now).pay_back(pay_back) {
                 // It would quote a remainder or a number that may be wrong.
                 Err(_) if !is_informed => return Ok(BillState::Unknown(None)),

@@ -229,7 +229,10 @@ fn a_repeat_with_no_reference_finishes_a_payment_that_timed_out_before_the_upgra
     let mut phone = world.reopen(&[]);
     let old = world.sample.old_payment(0, 1, 0, 10);
     phone.payer.handle_inherited(old, PaymentState::Pending, None);
-    let ticket = world.ask(&mut phone, Task::Pay(Bill { finishes_equal: true, ..world.bill(10, "") }));
+    let repeat = Task::Pay(Bill { finishes_equal: true, ..world.bill(10, "") });
+    let standing = phone.payer.standing(world.now.into(), &repeat, false);
+    assert_eq!(standing, Ok(tallyline_payer::BillState::Pending(old.id(&world.network))));
+    let ticket = world.ask(&mut phone, repeat);
     world.advance(&mut phone);
     phone.payer.handle_inherited(old, PaymentState::Confirmed, None);
     assert_eq!(world.finish(&mut phone, ticket), Ok(Some(old.id(&world.network))));

@@ -7,6 +7,7 @@ mod forwarding;
 mod pay_backs;
 mod releases;
 mod requests;
+mod skips;
 
 use std::path::Path;
 use std::sync::Arc;

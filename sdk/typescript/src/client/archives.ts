@@ -82,6 +82,18 @@ export async function fetchTime(
   return times.sort((a, b) => Number(a - b))[archives.length >> 1];
 }
 
+/** Whether an archive says that it has skipped lost history up to this horizon. No wait will then end the horizon. */
+export async function hasSkipped(
+  archive: string,
+  horizon: number | bigint,
+  signal?: AbortSignal,
+): Promise<boolean> {
+  type Status = { horizon: number | null; validators: { whole_since: number | null }[] };
+  return call<Status>(archive, "/v1/status", { signal })
+    .then((it) => it.validators.some((log) => log.whole_since !== null) && horizon <= (it.horizon ?? -1))
+    .catch(() => false);
+}
+
 /** A receipt, or with no `id` a release. */
 export interface SavedProof {
   id?: Hex;

@@ -1,12 +1,13 @@
 // A journal in a file, for Node. With its lock and its index, it is the only part of the SDK that browsers cannot load.
 
-import { createReadStream } from "node:fs";
+import { createReadStream, writeFileSync } from "node:fs";
 import {
   copyFile,
   type FileHandle,
   mkdir,
   open,
   readdir,
+  readFile,
   realpath,
   rename,
   rm,
@@ -26,6 +27,20 @@ const LINE_START_BYTES = 16;
 
 /** What an index covers: so many lines, of which the last lies from `start` to `end`, and `begins` like this. */
 type Covered = { kind: string; lines: number; start: number; end: number; begins: string; note: string };
+
+/** What each open journal saves as the program exits, by the file that it goes to. */
+const exitNotes = new Map<string, () => string>();
+
+function saveExitNotes(status: number): void {
+  for (const [path, note] of status === 0 ? exitNotes : []) {
+    try {
+      const text = note();
+      if (text) writeFileSync(path, text, { mode: 0o600 });
+    } catch {
+      // The next run then takes this one to have been killed, which is safe.
+    }
+  }
+}
 
 export class FileJournal implements Journal {
   #length = 0;
@@ -121,7 +136,18 @@ export class FileJournal implements Journal {
       .catch(() => {});
   }
 
+  async noteAtExit(note: () => string): Promise<string> {
+    const path = exitNote(this.path);
+    const last = await readFile(path, "utf8").catch(() => "");
+    await rm(path, { force: true });
+    if (exitNotes.size === 0) process.on("exit", saveExitNotes);
+    exitNotes.set(path, note);
+    return last;
+  }
+
   async close(): Promise<void> {
+    exitNotes.delete(exitNote(this.path));
+    if (exitNotes.size === 0) process.off("exit", saveExitNotes);
     this.#rows.close();
     await this.file.close();
     await this.unlock();
@@ -197,6 +223,8 @@ async function readLines(
   }
   return { edges, size };
 }
+
+const exitNote = (path: string) => `${path}.exit`;
 
 /** A folder with one empty file, whose name is the journal's length. Copying a backup over both leaves that name behind. */
 const notes = (path: string) => `${path}.length`;

@@ -12,6 +12,11 @@ export interface Journal {
   readonly identity?: string;
   /** A journal with this, `scan` and `line` is opened in the same time however long it is. */
   readonly index?: JournalIndex;
+  /**
+   * If it can: saves what `note` then gives when the program exits successfully without `close`, which leaves no time to append.
+   * Returns the note of the run before, once, or else "".
+   */
+  noteAtExit?(note: () => string): Promise<string>;
   /** Every line so far, oldest first. */
   read(): Promise<string[]>;
   /** As `read`, and called in its place, for a journal that need not hold all its lines in memory. */

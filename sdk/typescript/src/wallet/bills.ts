@@ -180,7 +180,7 @@ export class BillTask implements Task {
     const { abandoned, orphaned, takenOver, cutShort } = this.ledger;
     const own = takenOver.get(this);
     takenOver.delete(this);
-    const taken = new Set(takenOver.values());
+    let taken: Set<Hex> | undefined;
     const isEqual = (id: Hex) => {
       const { state, payment } = this.ledger.get(id);
       const isRecent = id === own || now.time < payment.terms.issuedAt + MAX_LIFETIME;
@@ -188,7 +188,9 @@ export class BillTask implements Task {
       return isCurrent && payment.terms.payee === this.payee && payment.terms.amount === this.#amount;
     };
     for (const id of [...abandoned, ...orphaned]) {
-      if (taken.has(id) || !isEqual(id)) continue;
+      if (taken?.has(id) || !isEqual(id)) continue;
+      taken ??= new Set(takenOver.values());
+      if (taken.has(id)) continue;
       takenOver.set(this, id);
       return follow(this.ledger, this.ledger.get(id));
     }

@@ -233,16 +233,17 @@ export class Driver {
     };
   }
 
-  /** Whether most archives have shown all that the account has paid, since that time. Bills that fail together ask them once. */
+  /** Whether most archives have shown all that the account has paid, lately and since that time. Bills that fail together ask them once. */
   async glance(sinceMs: number, signal?: AbortSignal): Promise<boolean> {
+    const freshMs = Math.max(sinceMs, performance.now() - PATIENCE_MS);
     if (!signal?.aborted) {
-      if (this.#glance.askedMs < Math.max(sinceMs, performance.now() - PATIENCE_MS))
+      if (this.#glance.askedMs < freshMs)
         this.#glance = { askedMs: performance.now(), read: this.readHistory(PATIENCE_MS) };
       const patience = new Scope(signal).endAfter(PATIENCE_MS);
       await until(this.#glance.read, patience.signal).then(patience.end, patience.end);
     }
     const { isBehind, old, known, allowance } = this.ledger;
-    const isChecked = this.#checkedMs >= sinceMs || this.archives.length === 0;
+    const isChecked = this.#checkedMs >= freshMs || this.archives.length === 0;
     return isChecked && !isBehind && !old.isShort && known >= (allowance?.floor ?? 0n);
   }
 

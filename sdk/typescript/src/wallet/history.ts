@@ -1,7 +1,8 @@
 // What a wallet learns of its own line from the archives. An archive can leave anything out, so nothing here is taken for
 // complete. It can only bring payments and proofs that verify.
 
-import { callWhenFree, hearMost, isMost } from "../client/archives.js";
+import { callWhenFree, hasSkipped, hearMost, isMost } from "../client/archives.js";
+import { fetchTotals } from "../client/bank.js";
 import { cursorFrom, fromBase64 } from "../client/http.js";
 import { pause, Scope } from "../client/time.js";
 import { ensure } from "../error.js";
@@ -33,7 +34,7 @@ export interface HistoryReader extends ProofReader {
 
 /**
  * Reads the receipts and releases from `known` on, and then the payments beyond them. Says whether any archive came to the end,
- * and whether most did without saying that they may lack something.
+ * and whether most did with no sign that they lack something of this account.
  */
 export async function readHistory(
   archives: readonly string[],
@@ -65,12 +66,25 @@ export async function readHistory(
       if (reader.ledger.old.isShort) throw error;
     });
     await readSettled(archive, reader, signal, take);
-    const hasHorizon = await readList(archive, reader, signal, onProgress);
+    const horizon = await readList(archive, reader, signal, onProgress);
     isHeard = true;
-    ensure(!hasHorizon, "catching_up", `${archive} may lack payments`);
+    const isWhole = horizon === undefined || (await isSpared(archive, horizon, reader, signal));
+    ensure(isWhole, "catching_up", `${archive} may lack payments`);
   }).finally(patience.end);
   await judgeOldPayments(archives, reader, signal);
   return { isHeard, isChecked: isMost(whole, archives) };
+}
+
+/** A skip's horizon never goes. It hides nothing of this account if all that the bank knows to be settled has been proved. */
+async function isSpared(
+  archive: string,
+  horizon: number,
+  { network, account, ledger }: HistoryReader,
+  signal: AbortSignal,
+): Promise<boolean> {
+  if (!(await hasSkipped(archive, horizon, signal))) return false;
+  const { allowance, counted, released } = await fetchTotals(network, account, signal);
+  return allowance.floor <= ledger.known && counted + released <= ledger.known;
 }
 
 async function readSettled(
@@ -89,22 +103,22 @@ async function readSettled(
   }
 }
 
-type Page = { payments: { payment: string; votes: number }[]; next: string | null; horizon?: unknown };
+type Page = { payments: { payment: string; votes: number }[]; next: string | null; horizon?: number | null };
 
-/** Returns whether the archive says that it may lack some payments. */
+/** Returns the time up to which the archive says that it may lack payments, if any. */
 async function readList(
   archive: string,
   reader: HistoryReader,
   signal: AbortSignal,
   onProgress: () => void,
-): Promise<boolean> {
-  let hasHorizon = false;
+): Promise<number | undefined> {
+  let horizon: number | undefined;
   const [{ network, account, ledger }, seen] = [reader, new Set<Hex>()];
   const path = `/v1/accounts/${account}/payments?direction=outgoing&above=${ledger.known}&limit=${PAGE}`;
   for (let cursor: string | null = ""; cursor !== null; ) {
     const page: Page = await callWhenFree(archive, `${path}&${new URLSearchParams({ cursor })}`, signal);
     cursor = page.next === null ? null : cursorFrom(page.next);
-    hasHorizon ||= (page.horizon ?? null) !== null;
+    if ((page.horizon ?? null) !== null) horizon = Math.max(horizon ?? 0, Number(page.horizon));
     for (const listed of page.payments) {
       const payment = decode(Payment, fromBase64(listed.payment));
       const [id, { terms }] = [paymentId(network, payment.terms), payment];
@@ -126,5 +140,5 @@ async function readList(
       onProgress();
     }
   }
-  return hasHorizon;
+  return horizon;
 }

@@ -91,7 +91,7 @@ export class Ledger {
   readonly orphaned = new Set<Hex>();
   /** Those that the program may have heard of, so that nobody knows whether an equal bill is a repeat. */
   readonly cutShort = new Set<Hex>();
-  /** The abandoned payment that each running call has taken for its own. It is never saved, since no call outlives the wallet. */
+  /** The payment with no reference that each running call has signed or taken over. It is never saved, since no call outlives the wallet. */
   readonly takenOver = new Map<object, Hex>();
   readonly calledOff = new Map<Hex, "owner" | "wallet">();
   /** The payments that are in any set above. The others are only rows. */

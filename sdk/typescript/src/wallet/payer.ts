@@ -275,7 +275,7 @@ export class Payer {
   }
 
   /** The journal has just been read. Sorts the payments with no reference whose calls ended with the program. */
-  handleRestart({ time }: Now): void {
+  handleRestart(): void {
     const { transfers, old, held, adopted, abandoned, unheard, orphaned, cutShort } = this.ledger;
     for (const { id, payment } of [...transfers, ...old.pending])
       if (
@@ -285,6 +285,9 @@ export class Payer {
         !unheard.has(id)
       )
         this.record({ unheard: [id], is: true });
+    // The machine's clock may be fast, so a payment is forgotten only by the date of a later one that validators took.
+    const final = [...unheard].map((id) => this.ledger.get(id)).filter(({ state }) => state === "confirmed");
+    const time = final.reduce((time, { payment }) => greatest(time, payment.terms.issuedAt), 0n);
     for (const id of unheard) {
       if (held.has(id) || abandoned.has(id)) continue;
       const { state, payment } = this.ledger.get(id);
@@ -543,7 +546,10 @@ export class Payer {
       this.record({ signed: payments.map((it) => it.encoded), ...(isHeld && { held: true }) }, payments);
       const unheard = payments.filter((_, at) => !tasks[at]?.isNamed).map(({ id }) => id);
       if (unheard.length > 0) this.record({ unheard, is: true });
-      for (const task of tasks) task.onSigned?.(now);
+      for (const [at, task] of tasks.entries()) {
+        if (!task.isNamed) this.ledger.takenOver.set(task, (payments[at] as Added).id);
+        task.onSigned?.(now);
+      }
       return payments.map(({ id }) => id);
     };
     const salts = randomBytes(SALT_BYTES * bills.length);

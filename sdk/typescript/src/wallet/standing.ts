@@ -29,7 +29,14 @@ export async function conclude(
   sinceMs: number,
   signal?: AbortSignal,
 ): Promise<Hex> {
-  if (!(error instanceof TallylineError) || NO_CLAIM.includes(error.code) || !task.isNamed) throw error;
+  if (!(error instanceof TallylineError) || NO_CLAIM.includes(error.code)) throw error;
+  if (!task.isNamed) {
+    // No other device can have paid it, but it may repeat a payment that could not be followed to its end.
+    const id = driver.ledger.takenOver.get(task);
+    if (!id || driver.ledger.get(id).state === "dead") throw error;
+    driver.ensureOpen();
+    throw error.retry ? new TimedOut(id) : new Unknown(error, id);
+  }
   driver.ensureOpen();
   const isInformed = !task.earlier() && (await driver.glance(sinceMs, signal));
   await driver.store.saved();

@@ -1,7 +1,7 @@
 // A wallet, as its callers see it. `payer.ts` decides, `driver.ts` does the I/O, and `store.ts` has the journal.
 
 import { fetchAmendments } from "../client/amendments.js";
-import { fetchReceipt, GLANCE_MS, isMost, noArchive, PATIENCE_MS } from "../client/archives.js";
+import { fetchReceipt, GLANCE_MS, hasSkipped, isMost, noArchive, PATIENCE_MS } from "../client/archives.js";
 import { fetchCredit } from "../client/bank.js";
 import { fetchPayBacks, type PayBacks, returnedBy } from "../client/search.js";
 import { backoffMs, Scope, until, type Waiting } from "../client/time.js";
@@ -39,6 +39,8 @@ export class Wallet {
   readonly #warrant: () => Hex;
   /** The payments with no reference that callers have been given in this turn of the event loop. */
   readonly #told: Hex[] = [];
+  /** Those, and the earlier ones that the journal has yet to save as heard. */
+  readonly #unsaved = new Set<Hex>();
   #closing: Promise<void> | undefined;
 
   private constructor(options: WalletOptions) {
@@ -60,7 +62,10 @@ export class Wallet {
       if (ledger.allowance && !payer.isSignerOf(ledger.allowance)) ledger.allowance = undefined;
       if (!ledger.allowance && parseAccount(wallet.account).key !== options.key.publicKey)
         payer.handleDoubt();
-      payer.handleRestart(now());
+      const heard = await options.journal.noteAtExit?.(() => [...wallet.#unsaved].join(" "));
+      for (const id of heard?.split(" ") ?? []) wallet.#tell(id);
+      wallet.#noteHeard();
+      payer.handleRestart();
       return wallet;
     } catch (error) {
       await options.journal.close();
@@ -104,7 +109,11 @@ export class Wallet {
     return soon(
       async () => {
         const atLeast = await this.#refresh(waiting);
-        if (this.horizon === undefined) return atLeast;
+        const { horizon, archives } = this.#driver;
+        if (horizon === undefined) return atLeast;
+        // What a skip gave up is credited only if someone posts its receipt, so there is nothing to wait for.
+        const skips = await Promise.all(archives.map((it) => hasSkipped(it, horizon, waiting.signal)));
+        if (skips.includes(true)) return atLeast;
         const message = `the bank may lack some of the account's money; at least ${this.#network.format(atLeast)} can be spent`;
         throw new TallylineError("catching_up", message, true, { atLeast });
       },
@@ -387,12 +396,25 @@ export class Wallet {
     }
     ledger.orphaned.delete(id);
     ledger.cutShort.delete(id);
-    // The journal says that the caller has heard only once the caller has had its turn.
-    if (ledger.unheard.has(id) && this.#told.push(id) === 1) setTimeout(() => this.#noteHeard());
+    this.#tell(id);
+  }
+
+  /** The journal says that the caller has heard only once the caller has had its turn. */
+  #tell(id: Hex): void {
+    if (!this.#driver.ledger.unheard.has(id)) return;
+    this.#unsaved.add(id);
+    if (this.#told.push(id) === 1) setTimeout(() => this.#noteHeard());
   }
 
   #noteHeard(): void {
-    if (this.#told.length > 0) this.#driver.payer.record({ unheard: this.#told.splice(0), is: false });
+    const [{ payer, store }, heard] = [this.#driver, this.#told.splice(0)];
+    if (heard.length === 0) return;
+    payer.record({ unheard: heard, is: false });
+    const forget = () => {
+      for (const id of heard) this.#unsaved.delete(id);
+    };
+    // A failure to save has already stopped the wallet.
+    store.saved().then(forget, () => {});
   }
 
   /** However a call ends, a payment that it took over and was not handed is left for the next repeat. */

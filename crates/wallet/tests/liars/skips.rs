@@ -1,0 +1,34 @@
+//! An archive whose lists have a horizon for good.
+
+use serde_json::json;
+
+use super::*;
+
+#[tokio::test]
+async fn an_archive_that_has_skipped_counts_unless_the_bank_knows_of_a_payment_that_it_lacks() {
+    let sample = Sample::new(1, 6);
+    for (whole_since, paid, counts) in [(Some(5), 0, true), (Some(5), 1, false), (None, 0, false)] {
+        let log = json!({
+            "index": 0, "name": "", "connected": true, "next": 0, "head": 9, "whole_since": whole_since,
+            "gap_count": 0, "gaps": [], "evidence": [],
+        });
+        // One answer serves as its status, its proofs and its list.
+        let answer = json!({
+            "ready": true, "now": 9, "caught_up_to": 9, "horizon": 7, "past_perfect": 0, "confirmed": 0, "dead": 0,
+            "payments_per_second": 0, "open_bundles": 0, "validators": [log],
+            "payments": [], "next": null, "proofs": [], "to": "0", "more": false,
+        });
+        let (state, mut file) =
+            (AccountState { paid, ..account_state(&sample, 0) }, sample.network.file().clone());
+        file.banks[0].http = Some(serve(serde_json::to_string(&state).unwrap()).await);
+        file.archives = vec![archive_at(serve(answer.to_string()).await)];
+        let (folder, network) = (tempfile::tempdir().unwrap(), Arc::new(Network::new(file).unwrap()));
+        Wallet::create(&folder, sample.account(0).bank, &sample.wallet(0)).unwrap();
+        let wallet = Wallet::open(&folder, network, WalletOptions::default()).await.unwrap();
+        if counts {
+            timeout(PATIENCE, async { while !wallet.look().await.unwrap() {} }).await.unwrap();
+        } else {
+            assert!(!wallet.look().await.unwrap());
+        }
+    }
+}
