@@ -79,7 +79,7 @@ test("they learn a validator's and a bank's new keys, and keep them", {
   await sell("jam");
   await eventually(
     "only the three sales are spent",
-    async () => (await phone.balance().catch(({ members }) => members.atLeast)) === 700n,
+    async () => (await phone.balance().catch(({ code }) => equal(code, "catching_up"))) === 700n,
   );
 
   await phone.close();

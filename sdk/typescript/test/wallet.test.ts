@@ -285,9 +285,8 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     );
     await wallet.close();
     // The owner, the allowance, the run and two receipts.
-    const kept = lines.filter((line) => !line.includes('"unheard"'));
-    equal(kept.length, 5);
-    return { held, lines: kept };
+    equal(lines.filter((line) => !line.includes('"unheard"')).length, 5);
+    return { held, lines };
   };
 
   test("does not let a payment that a gateway held be confirmed beside an old copy's", async (t) => {
