@@ -209,4 +209,5 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [Faults at the peak](measurements/faults-at-the-peak.md): with 150, 29 and 11 validators, and a long outage.
 - [On one machine](measurements/one-machine.md): with and without IFMA, saturation, readers, archives and audits.
 - [One machine, before and after the design for overload](measurements/one-machine-0.1.md): an outage and the usual cases, without IFMA.
+- [What the fixes since format 2 cost](measurements/cost-of-the-fixes.md): the two commits in turn.
 - [The first checks from outside](measurements/checks-from-outside.md): each run of the black box, and what it found.

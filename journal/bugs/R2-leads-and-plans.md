@@ -1,21 +1,35 @@
 # Leads, and plans for open bugs
 
-Testers and a fixer (models) left these. None has been isolated or tried, unless it says so.
+Testers and fixers (models) left these. None has been isolated or tried, unless it says so.
+
+## What the fixes leave
+
+Each bug's own entry has more.
+
+- **Where `5de9e3f4` did the upgrade,** M8 remains for exactly equal sums until the operator takes the changelog's step, and M9 for accounts that were already opened.
+- **With lost disks and lost history,** an upgraded bank does not see a pay-back in the lost part, and may credit that payment.
+- **A cut-off reference** is paid again if the rows were reordered, or if the number after its stump was paid too.
+- **`pay` with no reference,** killed after it has saved its receipt, pays anew when it is run again.
+- **For the first 10 s of a cut,** an archive or a bank gives old answers, and an archive takes a pass that was voided meanwhile.
+- **An order that changes nothing** and names a stale `replaces` counts as a copy, and fences nothing.
+- **A restored bank** refuses a statement's boundary with more than 448 lines within the timestamps' error of it.
+- **Two tills with the key** that open one label in one second make the same request once in a million times. Only one of them then knows of giving it up.
+- **A gateway's** places for parking, and its 32 inquiries of archives, go to whoever comes first. S11's test would not notice if the route stopped using its fix.
 
 ## Plans
 
-- **M5.** `judge` in `teller/treasury.rs` gives no new generation to a change that changes nothing. Issuing an `Order::Change` when `replaces` is the present
-  generation would fence older orders. One with no `replaces`, or a stale one, would still fence nothing.
-- **M6.** `grant` forgets the old day's total at midnight, and `count_for_the_day` drops payments dated before `last_day`. Counting those toward the latest day would make the
-  books depend on the order of facts. A second day's total in `Standing` would not, but needs a migration.
-- **U1.** `Opened::add` in `migrate/src/bank/orders.rs` writes `paid_before` only for an account that the old books have as open. M9 is in the same branch.
-- **U2.** `migrate` does nothing for a bank with no old data, and the new bank ignores payments of format 1 without asking whether opening orders cover them.
-- **U3.** An archive answers `NewestSeal` before it has caught up. Waiting for its `/ready` would probably deadlock after a power cut, since that needs a quorum of validators.
+- **U3.** An archive answers `NewestSeal` before it has caught up. Waiting for its `/ready` would deadlock after a power cut, since that needs a quorum of validators. It could remember on disk that it began empty, and not count until it has once been level.
+- **S5.** No message asks a validator for its amendments. `Amendments::exchange`, which a validator and its witness use, could serve.
 
 ## Leads
 
-- An archive whose disk hung for 12 s said ready, with 101 ms of lag. Seen once.
-- After a bank's new key, `migrate` of its older backup exits with 2 and asks for `amendment fetch`.
-- A restored till calls a returned `duplicate` `late` or `wrong_amount`.
-- In a recorded run at `5de9e3f4`, an SDK till's `paid` payment went back while its `duplicate` stayed. The SDK has not been given the fix of T2 and T3.
-- `wallet accept` of a second payment, with no archive in reach, wrongly prints a sentence about the bank.
+- Under a load average of 600, both readers of `test_beside` once quit or did not catch up. Its logs were not kept. Thirteen more recordings passed, twelve of them on one core.
+- A second bank process did not take over within 20 s while the first was busy with orders. Seen 8 times in one run.
+- A bank that restarts with one of three archives down still gave a `horizon` 45 s later.
+- An account that is opened just after any restart of an upgraded bank shows good payments as `doubtful` while its bank is down. Seen twice.
+- A gateway says ready while two of six validators are short of room.
+- A stalled bulk request can give 503 to an unfreeze whose new key was refused, so resending it lets the old key pay.
+- A closed shop may go on selling, and cannot pay back.
+- `wallet serve` gave 500 for `pass_needed` while its account was being changed. The SDK's `pay` threw a bare `TimeoutError`.
+- The SDK's `wallet.returned` can say 0 on the word of archives that lag.
+- After a refill, only the payee's bank's feed may have a `horizon`.

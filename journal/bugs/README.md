@@ -283,19 +283,139 @@ The scripts that they name are gone, and [a table](../testing/reproductions-reti
 
 ## Rows of the open bugs
 
-These are numbered as in [open-bugs](../../open-bugs), which lists the rest.
+These were found at `5de9e3f4` or since. Each entry says what was fixed, what that cost, and what is left. [open-bugs](../../open-bugs) has the tests of those that are open, wholly or in part.
 
-| | Bug | Status |
-|---|---|---|
-| M1 | [An upgraded bank paid back what was sent to its own customers](R2-M1-pay-backs-before-the-opening.md) | fixed |
-| M2 | [A batch paid a row again once its reference was marked as text, or rounded](R2-M2-marks-of-text.md) | fixed, but for the case that it names |
-| M15 | [M15. The SDK pays again when a call with no reference is repeated](R2-M15-repeat-pays-again.md) | fixed, but for the case that it names |
-| M16 | [M16. The SDK drops a reference that is a number](R2-M16-numeric-reference.md) | fixed |
-| M18 | [A CSV file that was cut off was paid, and stray quotation marks hid rows](R2-M18-quotation-marks.md) | fixed, but for the case that it names |
-| M19 | [A pain.001 paid another debtor's transfers, or tomorrow's](R2-M19-debtor-and-day.md) | fixed |
-| T1 | [T1. An old copy of a till gave up a paid sale](R2-T1-restored-till-gives-up-a-paid-sale.md) | fixed |
-| T2 | [T2. A payment was called a duplicate, and was kept](R2-T2-duplicate-after-a-refund-is-kept.md) | fixed, but for the case that it names |
-| T3 | [T3. A till called both payments of a sale duplicates](R2-T3-both-payments-are-duplicates.md) | fixed |
-| T10 | [T10. A `FileJournal` acknowledges into a file that was removed or renamed over](R2-T10-removed-journal.md) | fixed |
+| | Bug |
+|---|---|
+| M1 | [An upgraded bank paid back what was sent to its own customers](R2-M1-pay-backs-before-the-opening.md) |
+| M2 | [A batch paid a row again once its reference was marked as text, or rounded](R2-M2-marks-of-text.md) |
+| M3 | ["Not paid" is said of bills that are live or paid](R2-M3-not-paid-is-said-without-knowing.md) |
+| M4 | [A daily limit below a dead payment locked the account](R2-M4-daily-limit-locks-an-account.md) |
+| M5 | [A late unfreeze undid a newer freeze](R2-M5-late-unfreeze.md) |
+| M6 | [An account paid its daily limit many times at midnight](R2-M6-daily-limit-at-midnight.md) |
+| M7 | [A deposit ended a payment that a late validator then confirmed](R2-M7-deposit-ends-a-held-payment.md) |
+| M8 | [An upgraded wallet called a confirmed payment dead](R2-M8-sums-end-a-paid-bill.md) |
+| M9 | [A till took a payment that had gone back before the upgrade](R2-M9-paid-back-before-the-upgrade.md) |
+| M10 | [An upgraded bank was ready with no accounts](R2-M10-opening-orders-dropped.md) |
+| M11 | [A confirmed payment was in no statement with a cut-off](R2-M11-payment-in-no-cut-off-statement.md) |
+| M12 | [An export whose manifest was missing was emptied](R2-M12-export-is-emptied.md) |
+| M13 | [A restored bank left a deposit off its statements](R2-M13-restored-bank-changes-its-statements.md) |
+| M14 | [A bank found too late that it could not upgrade](R2-M14-bank-cannot-upgrade.md) |
+| M15 | [The SDK pays again when a call with no reference is repeated](R2-M15-repeat-pays-again.md) |
+| M16 | [The SDK drops a reference that is a number](R2-M16-numeric-reference.md) |
+| M17 | [A slow clock cancels a good payment](R2-M17-slow-clock-cancels-a-good-payment.md) |
+| M18 | [A CSV file that was cut off was paid, and stray quotation marks hid rows](R2-M18-quotation-marks.md) |
+| M19 | [A pain.001 paid another debtor's transfers, or tomorrow's](R2-M19-debtor-and-day.md) |
+| T1 | [An old copy of a till gave up a paid sale](R2-T1-restored-till-gives-up-a-paid-sale.md) |
+| T2 | [A payment was called a duplicate, and was kept](R2-T2-duplicate-after-a-refund-is-kept.md) |
+| T3 | [A till called both payments of a sale duplicates](R2-T3-both-payments-are-duplicates.md) |
+| T4 | [Only one till knew that a sale was given up](R2-T4-giving-up-is-local.md) |
+| T5 | [A refunded sale showed nothing returned](R2-T5-nothing-returned.md) |
+| T6 | [A paid sale reopened after its orders were lost](R2-T6-paid-sale-reopens.md) |
+| T7 | [After a new key, a paid sale expired or never ended](R2-T7-new-key-and-secrets.md) |
+| T8 | [An expired sale became paid](R2-T8-expired-becomes-paid.md) |
+| T9 | [Sales were acknowledged into a folder that was removed](R2-T9-moved-orders.md) |
+| T10 | [A `FileJournal` acknowledges into a file that was removed or renamed over](R2-T10-removed-journal.md) |
+| T10 | [The SDK kept a payment that it had called a duplicate](R2-T10-sdk-duplicate-is-kept.md) |
+| T10 | [After a new key, the SDK's till forgot its sales](R2-T10-sdk-new-key.md) |
+| T11 | [A phone with a fast clock paid before the request's lifetime](R2-T11-fast-phone.md) |
+| A1 | [A stranger's audit gave a false past-perfect time](R2-A1-public-past-perfect-is-false.md) |
+| A2 | [An audit and a settlement believed a lagging archive](R2-A2-lagging-archive-is-believed.md) |
+| A3 | [A validator claimed time that it did not see](R2-A3-undeclared-silences.md) |
+| A4 | [A cut-off archive stayed ready, gave old answers and took voided passes](R2-A4-cut-off-archive-stays-ready.md) |
+| A5 | [A bank that was behind gave old answers as the truth](R2-A5-bank-behind.md) |
+| A6 | [A balance counts cancelled money twice](R2-A6-balance-counts-cancelled-money-twice.md) |
+| A7 | [Lists and a shop's report leave out payments, and say nothing](R2-A7-lists-leave-out-payments.md) |
+| A8 | [A resumed reader never confirmed a payment](R2-A8-resumed-follow-loses-a-payment.md) |
+| A9 | [A corrected bill is refused for a false reason](R2-A9-corrected-bill-is-refused.md) |
+| A10 | [A pay-back was journaled as a payment](R2-A10-pay-back-after-a-new-key.md) |
+| A11 | [Two webhook senders posted events twice, and a large page stuck](R2-A11-H15-webhooks.md) |
+| A12 | [A statement's time was misread](R2-A12-statement-time.md) |
+| A13 | [A lookup said `pending` for good of an expired payment](R2-A13-lookup-never-ends-an-expired-payment.md) |
+| A13 | [`status` passed while no wallet could pay](R2-A13-status-under-a-replaced-key.md) |
+| C1 | [A wallet from a backup paid a respelled row again](R2-C1-restored-wallet-pays-a-respelled-row.md) |
+| C2 | [A cut-off cell was paid if a space came before its quotation mark](R2-C2-cut-off-cell-after-a-space.md) |
+| C4 | [A row's currency and day were ignored](R2-C4-currency-and-date-columns.md) |
+| C5 | [A reference was paid again once its accents were garbled](R2-C5-garbled-references.md) |
+| C6 | [A debtor that could not be read passed for an unknown one](R2-C6-unreadable-debtor.md) |
+| C9 | [A postcode was taken for a hidden row](R2-C9-postcode-taken-for-a-row.md) |
+| C14 | [Thousands were read as three decimals](R2-C14-thousands-as-three-decimals.md) |
+| C17 | [A mistyped time zone passed for UTC](R2-C17-mistyped-time-zone.md) |
+| U1 | [A bank that was upgraded from a backup forgot what an account had paid](R2-U1-backup-forgets-what-was-paid.md) |
+| U2 | [A bank that lost its disks during the upgrade was ready with no accounts](R2-U2-lost-disks-upgrade-to-nothing.md) |
+| U4 | [A restored till misjudged requests of format 1](R2-U4-restored-till-and-format-1.md) |
+| U5 | [The old programs wrote into an upgraded till and archive](R2-U5-old-programs-in-upgraded-folders.md) |
+| U6 | [An old backup that was copied over an upgraded wallet could not be migrated](R2-U6-old-backup-over-a-wallet.md) |
+| S1 | [A retired key halted its validator at every start](R2-S1-retired-key-halts-a-validator.md) |
+| S2 | [One stale archive made every delivery node take a voided pass](R2-S2-delivery-node-overrules-a-revocation.md) |
+| S3 | [A removed auditor's stream went on for up to 30 s](R2-S3-removed-auditor-keeps-its-stream.md) |
+| S4 | [A starting validator kept its retired key, or exited for good](R2-S4-validator-starts-before-its-new-key-is-known.md) |
+| S6 | [A reader took a new key for a forgery, and shunned every archive](R2-S6-reader-shuns-archives.md) |
+| S7 | [`member init` after a new key broke the member](R2-S7-init-after-a-new-key.md) |
+| S8 | [An abandoned draft locked a bank out](R2-S8-abandoned-draft-locks-a-bank-out.md) |
+| S9 | [A stream that was not read outlived its voided pass](R2-S9-unread-stream-outlives-its-pass.md) |
+| S11 | [One address took all of a gateway's places for batches](R2-S11-one-address-takes-every-batch-place.md) |
+| V1 | [A starting validator waited for good for archives that had been removed](R2-V1-validator-waits-for-removed-archives.md) |
+| V2 | [A till stopped showing payments after a validator's new key](R2-V2-till-remembers-an-unknown-key.md) |
+| V3 | [A bank with a new key and an empty disk exited for good](R2-V3-rekeyed-bank-gives-up.md) |
+| H3 | [A validator with a wrong clock said that it was ready, and refused every payment](R2-H3-wrong-clock-says-ready.md) |
+| H4 | [A barred pay-back blocked withdrawals](R2-H4-barred-pay-back.md) |
+| H5 | [A restored wallet paid nothing while one validator had not upgraded](R2-H5-wallet-awaits-a-late-validator.md) |
+| H6 | [A request never ended after history was lost](R2-H6-request-never-ends.md) |
+| H7 | [Withdrawals used up a bank's quota for good](R2-H7-revoking-cancels-use-up-the-quota.md) |
+| H11 | [A reader's memory grew behind a slow consumer](R2-H11-follow-memory-grows.md) |
+| H14 | [`BankOperator` gave up at a bank's restart](R2-H14-sdk-bank-order.md) |
+| H14 | [A till with a slow clock reported nothing without archives](R2-H14-sdk-slow-till.md) |
+| KC1 | [An account at its limit of holes cannot finish a cancel](R2-KC1-cancel-never-hears-of-holes.md) |
+| KC4 | [A device that pays without a pause shuts out a slower one](R2-KC4-quick-device-shuts-out-a-slow-one.md) |
+| KC20 | [An audit gave up although its sources had everything](R2-KC20-audit-gives-up.md) |
+| KL8 | [A shop that loses every copy of its request secret does not recognise its sales](R2-KL8-lost-request-secret.md) |
+| KL9 | [A till's open requests were on one disk](R2-KL9-requests-on-one-disk.md) |
+| KL16 | [A journal's folder could stop saying whose it was](R2-KL16-whose-journal.md) |
+| KS5 | [A settlement believed a forged index](R2-KS5-forged-index-is-believed.md) |
+| KW1 | [A reader never reported the end of a payment that it had forgotten](R2-KW1-forgotten-payment-never-ends.md) |
+| KW2 | [A forgotten payment's range began below an earlier past-perfect time](R2-KW2-forgotten-range-below-past-perfect.md) |
+| KW3 | [Two tills named different payments of one sale](R2-KW3-tills-name-different-payments.md) |
+| KW4 | [After a skip, a payment that may be final was in no list, with no horizon](R2-KW4-payment-in-doubt-has-no-horizon.md) |
+| KW5 | [An old copy shows an old balance and a short list](R2-KW5-old-balance-with-no-warning.md) |
+| KW6 | [An old copy said `open`, and not that it was behind](R2-KW6-old-copy-says-open.md) |
+| KW7 | [A removed archive said that it was ready](R2-KW7-removed-archive-says-ready.md) |
+| KW10 | [The SDK's balance is a bare number while the bank is behind](R2-KW10-sdk-balance-hides-a-horizon.md) |
+| KW11 | [An archive on an old disk gave an old network file and old amendments](R2-KW11-old-amendments-without-a-warning.md) |
+| KW12 | [A refilled archive leaves out an unconfirmed payment (still open)](R2-KW12-unconfirmed-payment-in-an-unheard-log.md) |
+| KW13 | [An audit listed as pending a payment that had a receipt](R2-KW13-audit-lacks-a-final-payment.md) |
+| KW18 | [The SDK's `closed` names no payment, and an aborted `pay` sends a prepared one](R2-KW18-closed-names-no-payment.md) |
+|  | [A bank that was upgraded from a backup held nothing back](R2-backup-holds-nothing-back.md) |
+|  | [The checkout example missed a refund from another device](R2-checkout-misses-a-refund.md) |
+|  | [Closing a network stalled its readers](R2-closing-a-network-stalls-readers.md) |
+|  | [A deposit could stand for a payment of another amount](R2-deposit-for-a-payment-with-another-amount.md) |
+|  | [An SDK program that exited on its receipt could not pay an equal bill](R2-exit-on-a-receipt.md) |
+|  | [The explorer believed an edited statement](R2-explorer-believes-an-edited-statement.md) |
+|  | [An SDK wallet with a fast clock paid a repeat again](R2-fast-clock-forgets-a-payment.md) |
+|  | [A caller's hang-up made a restored bank abort at every statement](R2-hang-up-moves-a-line-twice.md) |
+|  | [Archives that lag by under 10 s let a paid bill be called unpaid](R2-lagging-archives-unpaid.md) |
+|  | [A late vote took a payment out of its cut-off](R2-late-vote-changes-a-cut-off.md) |
+|  | [A server with `max_connections = 0` started](R2-lead-no-connections.md) |
+|  | [Reports left semicolons unquoted](R2-lead-unquoted-semicolons.md) |
+|  | [A deposit counted twice under a name that looked the same](R2-look-alike-names.md) |
+|  | [A bank with a new key credited what it had paid back](R2-new-key-undoes-pay-backs.md) |
+|  | [One stale archive made a resumed reader lose a payment](R2-one-archive-answers-a-sweep.md) |
+|  | [After a refused start, a backup could not be upgraded](R2-refused-bank-and-its-backup.md) |
+|  | [A refused batch said that nothing was paid of wages that were final](R2-refused-batch-says-nothing-was-paid.md) |
+|  | [A repeat with no reference was `not_signed` after the upgrade](R2-repeat-after-the-upgrade-not-signed.md) |
+|  | [A sale was listed as paid to an account that was never opened](R2-sale-listed-as-never-opened.md) |
+|  | [A salvage dropped what a new key had signed](R2-salvage-drops-what-a-new-key-signed.md) |
+|  | [A salvage let the old archive in again](R2-salvage-lets-the-old-archive-in.md) |
+|  | [A damaged index silenced the SDK's till](R2-sdk-damaged-index.md) |
+|  | [An SDK outcome showed nothing returned after a quick refund](R2-sdk-quick-refund.md) |
+|  | [The SDK's README shipped a refunded sale](R2-sdk-readme-ships-a-refunded-sale.md) |
+|  | [After a skip, an account with a daily limit could not pay](R2-skip-locks-a-daily-limit.md) |
+|  | [A deposit under a payment's id made a restored bank refuse its statements](R2-stand-in-deposit-voids-statements.md) |
+|  | [Statements that were asked for together got 503](R2-statements-at-once-are-refused.md) |
+|  | [A stuck order set the bank's calendar back](R2-stuck-order-sets-the-calendar-back.md) |
+|  | [Two SDK bills with no reference shared one payment](R2-two-bills-share-one-payment.md) |
+|  | [The SDK called a bill unpaid on an old answer](R2-unpaid-on-an-old-answer.md) |
+|  | [After a skip of lost history, no wallet got a checked answer again](R2-wallets-in-doubt-after-a-skip.md) |
+|  | [An ordinary withdrawal freed what was overdrawn](R2-withdrawal-frees-what-was-overdrawn.md) |
 
 [Leads, and plans for open bugs](R2-leads-and-plans.md) are kept apart.

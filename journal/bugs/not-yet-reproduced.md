@@ -1,7 +1,7 @@
 # Faults that were read, but not yet reproduced
 
 A model listed these by reading the documents, the journal and the history at `5de9e3f4`, and ran nothing. Some may be gone. Each counts as open until it has been tried,
-and most have no test yet. Those that the README's known issues already name are left out.
+and most have no test yet. Those that the README's known issues already name are left out, and so are those with [an entry of their own](README.md#rows-of-the-open-bugs).
 
 ## Loses data or money
 
@@ -14,36 +14,22 @@ and most have no test yet. Those that the README's known issues already name are
 | KL5 | A salvage or skip gives up what a validator may still have. It does not wait for one whose stamp it never read. It does not ask one that is named as gone, even if that is up. |
 | KL6 | A validator or witness says ready with rot inside a file. Replacing the other disk then loses those entries. |
 | KL7 | An old backup of `amendments/signed` silently replaces a damaged copy. With both files gone the validator signs any draft. If both are damaged, no alert says so. |
-| KL8 | A shop that loses its key, its till's folder and its terminals' files loses its request secret. Earlier sales show as `unrequested`. So they do after a new key if `till` is not moved by hand. |
-| KL9 | A till's open requests are on one disk. If it is lost they are gone. A wrong amount for a lost request stays until it is refunded by hand. So does a late payment for a request that was open at the upgrade. |
 | KL10 | After lost history and a bank's skip, a balance is too high by the lost payments, and nothing can be withdrawn. A replaced key can pay again unless the operator repeats every freeze. A deposit can be made for a payment that went back. |
 | KL11 | After a bank's key is stolen, an account on which the thief signed may be unusable. If it is the treasury, the bank must be added anew. |
 | KL12 | Damage to the last lines of an SDK journal just after a power cut passes for a torn write. No test cuts the power of that journal. |
 | KL13 | Two machines on a shared folder, or two containers that mount only the file, can both open one SDK journal. |
 | KL14 | A bank takes two file systems on one disk for two disks. |
 | KL15 | A payment to a treasury is never returned. One to an unopened account waits for good if it is over 2^48 or is itself a pay-back. |
-| KL16 | Lead: a bank folder whose oldest file is empty no longer says whose it is. Another bank that is given it mixes the two journals. |
 
 ## Wrong answer
 
 | | What happens |
 |---|---|
-| KW3 | If a label is paid twice, two tills may each call a different payment the sale. One of those payments is paid back. |
-| KW4 | After a skip, a payment that may be final is in no feed or position, and no `horizon` says so. Only `PaymentsInDoubt` rises. |
-| KW5 | A wallet on a silent snapshot, or an empty SDK journal, shows an old or too high balance and a short list with no warning. It needs archives that are away, lag or lie. |
-| KW6 | A till from a backup says `open` for a paid sale while no archive shows it. It does not say that it is behind. |
-| KW7 | A removed archive that keeps running says that it is ready. |
 | KW8 | After an archive is added or removed, running archives, banks and tills trust a majority of the old list until they restart. |
-| KW9 | A bank whose clock is behind accepts an older feed at its start. It can sign a limit that is too low, with no horizon. |
-| KW10 | The SDK's `balance` is a bare number even when the bank is behind. The caller must read `horizon` too. |
-| KW11 | An archive on an old disk gives old answers on `/v1/network` and `/v1/amendments` with no warning. |
-| KW12 | A refilled archive can leave out or deny an unconfirmed payment with no horizon, or too early a one. It needs a validator that is away, a slow clock or a leapt log. |
-| KW13 | An audit of a given cut, or with no archive, lists as pending a payment that readers confirmed past a liar's broken link. One that only loss notices name stays `lost`, though an archive has its receipt. |
 | KW14 | To a stranger on a closed network, a payment that only a rival's votes killed stays pending. |
 | KW15 | An idle gateway says ready while its validators' witnesses are paused. An archive that hears too few validators stays ready. |
 | KW16 | An account statement can change after both of a bank's disks are lost or put back. |
 | KW17 | If a liar shows a vote to one archive, which then loses its disk, a payment that only liars voted for is forgotten. |
-| KW18 | Leads: the SDK's `closed` has no payment id and says not to retry, though the payment may be saved. `pay` with an aborted signal sends a prepared payment. |
 | KW19 | The explorer's "Lately stamped" can show a liar's stamp. |
 
 ## Crash, hang or stuck
@@ -52,7 +38,6 @@ and most have no test yet. Those that the README's known issues already name are
 |---|---|
 | KC2 | About 40,000 payments died although their deadlines fell after the quorum was back. |
 | KC3 | Two added archives on a closed network exited within 40 s. The load average was over 400. |
-| KC4 | A device that pays without a pause shuts out a slower one with the same key. Its bills fail unpaid. |
 | KC5 | A running client never calls an added archive. `request --wait` goes on waiting once most of its archives are removed. The SDK calls only the nodes in its file. |
 | KC6 | A bank never returns to a gateway that was removed and listed again, until it restarts. |
 | KC7 | With every archive down just after its bank's old key ended, a wallet cannot pay. The SDK still waited after 25 s. |
@@ -68,7 +53,6 @@ and most have no test yet. Those that the README's known issues already name are
 | KC17 | A sector that cannot be read stops a salvage and blocks a skip. It stops a bank that has a sound second copy. By reading, one near the end of an old file keeps a node from starting. |
 | KC18 | Damaged bank `books` or till `takings` stop the program until someone moves the folder. An archive stops at the second damage to its index. All three can be recomputed. |
 | KC19 | An archive can stop for a full disk after there is room again. A node that gets no descriptor for 10 s stops. |
-| KC20 | An audit fails if its only archive is busy twice, if it reads hardly faster than the logs grow, on a line under 12 Mbit/s, or if a source gives a short piece of a fork. |
 | KC21 | If the only gateways that answer refuse falsely, wallets wait. `pay` needs `--direct`. |
 | KC23 | Banks and archives were still growing when that run ended. Archives went from 235 to 300 MiB in four minutes. |
 | KC24 | What waits in a reader's links and for bodies is outside `--memory-mib`. It is some megabytes for each liar. |
@@ -81,7 +65,6 @@ and most have no test yet. Those that the README's known issues already name are
 | KS1 | A removed node can use the passes that it has seen until they expire: 28 days for an account, 2 for a member. An open wallet shows it new ones for an hour. With slow archives, commands do so until `amendment fetch`. |
 | KS3 | An abandoned draft never lapses. One validator that kept its signature back can complete it later, such as a resumption or a bank's key. |
 | KS4 | A replaced account key can still learn how much of its line is spent. |
-| KS5 | `settle` believes a forged `books/index`. A statement with false figures passes `verify --kind statement`. |
 | KS6 | 256 separate networks can take all of a validator's places for unlisted clients. Readers, auditors and direct payers are locked out. Beyond 128 honest readers, they take turns. |
 | KS7 | Some 30 banks at their quotas exhaust every validator. One customer with 64 accounts can use half of a bank's quota. Its other accounts then get 32 holes each, near the limit at which KC1 showed. |
 | KS8 | One customer can grow a bank's books for ever, by 203 bytes a payment at 3,100 a second. A liar can add 256 KiB a second to every archive. Both stop on a full disk, and no alert comes before. |
