@@ -202,6 +202,24 @@ fn a_bank_that_has_lost_its_journal_books_each_line_in_its_old_period_whatever_i
     }
 }
 
+/// Expected to fail: a checksum can place only the 448 lines that are nearest to its boundary.
+#[test]
+#[should_panic = "the boundary is refused"]
+fn a_restored_bank_gives_a_statement_again_that_ended_in_a_rush() {
+    let rush = (0..500u64).map(|number| {
+        let mut entry = payment(0, ELSEWHERE, BEN, 1, 59, "");
+        entry.id.0[..8].copy_from_slice(&number.to_be_bytes());
+        entry
+    });
+    let (mut old, mut restored) = (Rig::new(), Rig::new());
+    old.take(rush.clone().chain([payment(1, ELSEWHERE, BEN, 5, 60, "")]));
+    old.statement(None, 0..60);
+    restored.take(rush.chain([payment(1, ELSEWHERE, BEN, 5, 58, "")]));
+    restored.take_boundaries_of(&old);
+    restored.statement(None, 0..60);
+    assert_eq!(restored.boundaries, old.boundaries, "the boundary is refused");
+}
+
 #[test]
 fn a_move_that_is_journaled_twice_is_made_once() {
     let (mut rig, entry) = (Rig::new(), payment(1, ELSEWHERE, BEN, 5, 59, ""));
