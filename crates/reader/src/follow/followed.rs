@@ -31,10 +31,10 @@ pub enum Followed {
     /// The newest seals that an archive was shown, unchecked. A validator that shows each reader a different log
     /// contradicts itself to none of them. Seals are chained, so comparing any one after the fork finds it.
     Heads(Vec<Seal>),
-    /// An archive's index, and its answer to [`crate::Follower::ask_for_receipts`], unchecked.
-    Receipts(usize, Vec<Receipt>, Vec<Body>),
+    /// An archive's answer to [`crate::Follower::ask_for_receipts`], unchecked.
+    Receipts(Vec<Receipt>, Vec<Body>),
     /// The same, to a stranger on a closed network.
-    VeiledReceipts(usize, Vec<VeiledReceipt>, Vec<Body>),
+    VeiledReceipts(Vec<VeiledReceipt>, Vec<Body>),
     /// An archive's answer to [`crate::Follower::ask_for_deaths`], unchecked.
     Deaths(Vec<DeathProof>),
 }

@@ -180,15 +180,15 @@ impl Follower {
                 self.bodies.handle_loss(&self.network, Peer::Archive(archive), *notice, now)
             }
             FromArchive::Receipts(receipts, bodies) if self.backfill.handle_receipts(archive) => {
-                self.followed.push_back(Followed::Receipts(archive, receipts, bodies));
+                self.followed.push_back(Followed::Receipts(receipts, bodies));
             }
             FromArchive::Deaths(_, proofs) if self.backfill.handle_deaths(archive) => {
                 self.followed.push_back(Followed::Deaths(proofs));
             }
             FromArchive::VeiledReceipts(receipts, bodies) if self.backfill.handle_receipts(archive) => {
                 self.followed.push_back(match self.sight {
-                    Sight::Veiled => Followed::VeiledReceipts(archive, receipts, bodies),
-                    Sight::Whole => Followed::Receipts(archive, Vec::new(), Vec::new()),
+                    Sight::Veiled => Followed::VeiledReceipts(receipts, bodies),
+                    Sight::Whole => Followed::Receipts(Vec::new(), Vec::new()),
                 });
             }
             _ => {}

@@ -34,10 +34,8 @@ pub(super) struct Inquiries {
     levels: [[VecDeque<(Timestamp, PaymentId)>; LEVELS]; 2],
     /// What the unanswered question asks for, by level.
     asked: Vec<(Priority, usize, PaymentId)>,
-    /// What it also asks for, and forgets once most archives have denied it.
+    /// What it also asks for, and forgets once that is denied.
     once: BTreeSet<PaymentId>,
-    /// The archives that have.
-    deniers: BTreeSet<usize>,
     ask_at: Timestamp,
     denials: usize,
 }
@@ -85,7 +83,6 @@ impl Inquiries {
             self.once.extend(next((MAX_RECEIPT_REQUESTS - self.asked.len()).min(MAX_RECEIPT_REQUESTS / 2)));
             if !self.once.is_empty() {
                 self.denials = 0;
-                self.deniers.clear();
             }
         }
     }
@@ -156,24 +153,11 @@ impl Inquiries {
 
     /// An answer that proved something may have been cut short, and another archive may have what one denies. So the
     /// question is put again at once, until each archive has had its turn to deny it.
-    pub(super) fn handle_answer(
-        &mut self,
-        archive: usize,
-        proved_something: bool,
-        past: &mut Past,
-        now: Timestamp,
-    ) {
+    pub(super) fn handle_answer(&mut self, proved_something: bool, past: &mut Past, now: Timestamp) {
         (self.ask_at, self.denials) = (now, if proved_something { 0 } else { self.denials + 1 });
-        self.deniers.extend((!proved_something).then_some(archive));
         if self.denials >= self.archives {
-            // One archive may have had every turn, and be behind.
-            let is_denied = 2 * self.deniers.len() > self.archives;
             // The past-perfect time may be waiting for more of those that are asked about once.
-            let pause = if is_denied && !std::mem::take(&mut self.once).is_empty() {
-                TICK
-            } else {
-                CONFIRMATION_DEADLINE
-            };
+            let pause = if std::mem::take(&mut self.once).is_empty() { CONFIRMATION_DEADLINE } else { TICK };
             (self.ask_at, self.denials) = (now + pause, 0);
             for (priority, level, id) in self.asked.drain(..) {
                 if level >= YIELDING_LEVEL
@@ -226,7 +210,7 @@ mod tests {
             let mut asked = BTreeSet::new();
             for now in (300 * round..300 * (round + 1)).map(at) {
                 asked.extend(inquiries.poll(&mut past, now).into_iter().flatten());
-                inquiries.handle_answer(0, false, &mut past, now);
+                inquiries.handle_answer(false, &mut past, now);
                 assert!(inquiries.open.len() <= 5 * MAX_RECEIPT_REQUESTS);
             }
             assert_eq!(asked.len(), 20_000);
@@ -243,7 +227,7 @@ mod tests {
             let Some(asked) = inquiries.poll(&mut past, now) else { continue };
             let proved: Vec<_> = asked.iter().filter(|id| lacking.remove(id)).take(500).collect();
             proved.iter().for_each(|id| inquiries.handle_decided(id));
-            inquiries.handle_answer(0, !proved.is_empty(), &mut past, now);
+            inquiries.handle_answer(!proved.is_empty(), &mut past, now);
         }
         assert_eq!(lacking.len(), 0, "it is still behind after ten seconds");
     }

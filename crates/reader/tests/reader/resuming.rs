@@ -61,17 +61,3 @@ fn a_payment_that_has_no_receipt_holds_the_past_perfect_time_only_until_the_arch
     rig.run(ms(2000));
     assert_eq!(rig.core.view.past_perfect(), at(100));
 }
-
-#[test]
-fn one_archive_that_denies_a_payment_again_and_again_does_not_speak_for_the_others() {
-    let (mut rig, id) = history(&[Serves::Honestly; 3], Begin::Horizon(at(32)));
-    let receipts = std::mem::take(&mut rig.receipts);
-    rig.connect();
-    (1..3).for_each(|archive| rig.core.follower.set_archive_link(archive, false));
-    rig.run(ms(5000));
-    rig.receipts = receipts;
-    (1..3).for_each(|archive| rig.core.follower.set_archive_link(archive, true));
-    rig.run(ms(15_000));
-    assert!(resumes_from(&rig, id) < at(33));
-    assert_eq!(rig.core.view.past_perfect(), at(100));
-}
