@@ -1,4 +1,4 @@
-"""A sale is paid. The shop loses its key and its till's folder, has no terminal, and gets a new key. The sale's payment is now `unrequested`,
+"""A sale is paid. The shop loses its key and its till's folder, has no terminal, and gets a new key. The sale's payment is now `doubtful`,
 and its label opens again, so a second payment for it stays too. Breaks D33 and B20. The control keeps the till's folder."""
 
 from till_rig import *

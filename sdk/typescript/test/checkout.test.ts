@@ -527,7 +527,7 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     const { shop, payer, paid } = await paidWhileOff(t, { isSilent: true });
     const lost = await shop.open({ archives: [NOWHERE] });
     await has(lost.wallet, 1100n);
-    await archived((await lost.wallet.refund(paid, { number: 0 })).id);
+    await archived((await lost.wallet.refund(paid, { number: 0, isTurnedDown: true })).id);
     await Promise.all([has(payer, 1000n), lost.close()]);
     shop.restore(true);
     const hiding = await liar(t, says(200, EMPTY));
@@ -546,6 +546,18 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     const { till } = await shop.open({ archives: [hiding, NOWHERE, `${NOWHERE}/`] });
     await till.accept(paid.proof);
     deepEqual(await till.outcome("tea"), { state: "paid", id: paid.id, returned: null });
+  });
+
+  test("finds a merchant's refund past an archive that hides it", async (t) => {
+    const { shop, payer, paid } = await paidWhileOff(t, { isSilent: true });
+    const lost = await shop.open({ archives: [NOWHERE] });
+    await has(lost.wallet, 1100n);
+    await archived((await lost.wallet.refund(paid, { number: 1 })).id);
+    await Promise.all([has(payer, 1000n), lost.close()]);
+    shop.restore(true);
+    const hiding = await liar(t, says(200, EMPTY));
+    const { till } = await shop.open({ archives: [hiding, devnet.node("archive", 0).http, NOWHERE] });
+    deepEqual(await till.outcome("tea"), paidBy(paid.id, 100n));
   });
 
   test("gives one answer if its archives are away at the expiry", async (t) => {

@@ -121,6 +121,22 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
     await eventually("the second has gone back", () => wallet.payBacksOf(second.id).length === 1);
   });
 
+  test("a payment for a request of an unknown secret is doubtful", async (t) => {
+    const { terminal } = await shop();
+    const { uri } = await (await open(t, { ...terminal, requestSecret: "07".repeat(32) })).request(TEA);
+    const till = await open(t, terminal);
+    await pay(till, uri);
+    equal((await till.next()).disposition, "doubtful");
+  });
+
+  test("a merchant's refund cannot have the number that turns a sale down", async (t) => {
+    const { wallet, terminal } = await shop();
+    const till = await open(t, terminal);
+    const paid = await pay(till, (await till.request(TEA)).uri);
+    await rejects(wallet.refund(paid, { number: 0 }), { code: "malformed" });
+    equal(wallet.payBacksOf(paid.id).length, 0);
+  });
+
   test("an outcome says that nothing has gone back only on the word of archives that can know", async (t) => {
     let more: object = { horizon: Date.now() * 1000 + 1e10 };
     const till = await open(t, {

@@ -127,3 +127,20 @@ fn a_till_calls_no_payment_a_duplicate_that_another_till_keeps() {
         (said == ["paid", "duplicate"] || said == ["duplicate", "paid"]).then_some(())
     });
 }
+
+#[test]
+fn an_event_is_not_kept_while_a_second_payment_is_waited_for() {
+    let rig = Rig::whole();
+    let lanes = ["first", "second"].map(|name| {
+        rig.wallet("bob", &format!("terminal --out wallets/{name}"));
+        Shop::start(&rig, name)
+    });
+    for pay in lanes.each_ref().map(|lane| lane.sell(&rig, "tea")) {
+        rig.run(&pay).expect(0);
+    }
+    let events = |query| lanes[0].get(&rig, &format!("/v1/events?{query}"))["events"].as_array().cloned();
+    let first = eventually("the first is an event", || events("wait_s=1".to_owned())?.first().cloned());
+    let after = format!("wait_s=1&after={}", first["mark"].as_str().unwrap());
+    assert_eq!(eventually("so is the second", || events(after.clone())?.pop())["disposition"], "doubtful");
+    assert_eq!(eventually("it answers", || events(String::new()).filter(|it| !it.is_empty())).len(), 1);
+}

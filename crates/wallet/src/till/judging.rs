@@ -144,7 +144,11 @@ impl Requests {
                 ruling.disposition = ruling.disposition.or(Err(Awaits::Archives));
             }
         }
-        if ruling.disposition == Ok(Disposition::Unrequested) && !Box::pin(self.stays(paid)).await {
+        // A till with the secret of another of the account's keys may know the request, and pay this back.
+        let may_be_requested = case.key.is_some() && RequestReference::parse(&case.terms.reference).is_some();
+        if ruling.disposition == Ok(Disposition::Unrequested)
+            && (may_be_requested || !Box::pin(self.stays(paid)).await)
+        {
             ruling.disposition = Ok(Disposition::Doubtful);
         }
         Ok(ruling)

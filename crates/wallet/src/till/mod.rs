@@ -158,8 +158,11 @@ impl Till {
         let (note, count) = (self.home.join(PAID_BACK), self.takings.count.clone());
         // Orders that are new, or a copy, may lack a payment that the note has passed. So the note counts only for these.
         let (takings, orders) = (seal(&self.store), Arc::downgrade(&self.requests.files.orders));
-        let seal =
-            move |done| Some(format!("{} {}", takings(done)?, orders.upgrade()?.identity().unwrap_or(0)));
+        // A till that lacked a secret has passed that secret's payments as owing nothing.
+        let secrets = self.requests.secrets_digest();
+        let seal = move |done| {
+            Some(format!("{} {} {secrets}", takings(done)?, orders.upgrade()?.identity().unwrap_or(0)))
+        };
         self.paying_back = Some(WorkQueue::start(note, count, seal, settle));
     }
 

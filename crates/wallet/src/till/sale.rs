@@ -39,8 +39,9 @@ pub enum Disposition {
     /// It names no request, and the bank does not pay it back.
     Unrequested,
     /// It is not known yet whether the shop keeps it. Deliver nothing for it, and ask again later. Either it names no request,
-    /// and the bank has not ruled out that it came before the account was opened; or its order has an earlier payment, and neither
-    /// has gone back yet; or too few archives answer, for which [`Takings`](super::Takings) waits instead.
+    /// and the bank has not ruled out that it came before the account was opened; or it names a request of a secret that this till
+    /// lacks; or its order has an earlier payment, and neither has gone back yet; or too few archives answer, for which
+    /// [`Takings`](super::Takings) waits instead.
     Doubtful,
     /// It pays the order that it names. Deliver once for each label.
     Paid,
@@ -244,6 +245,11 @@ impl Sale {
         let is_paid = asked.giving_up == GivingUp::RuledOut
             && (self.fixed.is_some() || claims().any(|it| it.giving_up == GivingUp::RuledOut));
         let is_named = claims().any(|it| it.names_asked);
+        // A refunded payment stays the sale's until another is known to take its place.
+        let refunded = claims().find(|it| {
+            is_paid && it.giving_up == GivingUp::RuledOut && !it.was_turned_down && it.returned >= self.amount
+        });
+        let kept = kept.or_else(|awaits| refunded.map(|it| Some(it.id)).ok_or(awaits));
         match (kept, asked.lifetime) {
             _ if asked.giving_up == GivingUp::Done => RequestState::GivenUp,
             (_, Lifetime::Unpaid) if !is_named => RequestState::Expired,

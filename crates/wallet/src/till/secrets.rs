@@ -1,5 +1,8 @@
 //! The request secrets of a till. It makes requests with that of its present key, and recognises those of every key that it has had.
 
+use std::collections::BTreeSet;
+
+use sha2::{Digest, Sha256};
 use tallyline_protocol::{Account, Applicant, Fit, PaymentRequest, RequestReference, SecretKey, Terms};
 use tallyline_service::api::client::CallError;
 use tokio::sync::OnceCell;
@@ -95,6 +98,13 @@ impl Requests {
             }
             fit => Ok(fit),
         }
+    }
+
+    /// Stands for those that the till has without opening its wallet, and gives none away. It blocks.
+    pub(super) fn secrets_digest(&self) -> String {
+        let mut all = BTreeSet::from_iter(self.files.secrets());
+        all.extend(self.secrets.present.get());
+        hex::encode(&all.iter().fold(Sha256::new(), Sha256::chain_update).finalize()[..8])
     }
 
     async fn saved_secrets(&self) -> Result<&[[u8; 32]], Error> {

@@ -42,6 +42,7 @@ export class Returns {
     const scope = new Scope(signal).endAfter(PATIENCE_MS);
     const refund = {
       number: AUTOMATIC,
+      isTurnedDown: true,
       whileKept: whileKept ? [{ id: whileKept, amount: terms.amount }] : undefined,
     };
     await wallet

@@ -17,7 +17,8 @@ import type { Fit } from "../protocol/request.js";
  * What a payment is to a till. The last four are paid back. One is `late` if its payer let it outlive its request.
  *
  * It is `doubtful` while it is not known whether the shop keeps it. Either it names no request, and the bank has not ruled out that it
- * came before the account was opened; or its order has an earlier payment, and neither has gone back yet.
+ * came before the account was opened; or it names a request of a secret that this till lacks; or its order has an earlier payment, and
+ * neither has gone back yet.
  */
 export type Disposition =
   "unrequested" | "doubtful" | "paid" | "late" | "duplicate" | "wrong_amount" | "given_up";
@@ -137,14 +138,18 @@ function keptOf({ amount, payments, fixed }: Sale): Kept {
   return first?.givingUp === "possible" ? { isKnown: false } : { isKnown: true, id: first?.id };
 }
 
-function stateOf({ payments, fixed, sight }: Sale, asked: Asked, kept: Kept): RequestState {
+function stateOf({ amount, payments, fixed, sight }: Sale, asked: Asked, kept: Kept): RequestState {
   const claimants = payments.filter((it) => claims(it, asked));
   const isPaid =
     asked.givingUp === "ruled_out" && (fixed || claimants.some((it) => it.givingUp === "ruled_out"));
   const isNamed = claimants.some((it) => it.namesAsked);
   if (asked.givingUp === "done") return "given_up";
   if (asked.lifetime === "unpaid" && !isNamed) return "expired";
-  if (!kept.isKnown) return "open";
+  // A refunded payment stays the sale's until another is known to take its place.
+  const refunded = claimants.find(
+    (it) => it.givingUp === "ruled_out" && !it.wasTurnedDown && it.returned >= amount,
+  );
+  if (!kept.isKnown) return refunded && isPaid ? { paid: refunded.id } : "open";
   if (kept.id && isPaid) return { paid: kept.id };
   // Every right payment went back unasked, so a till that left no decision in the log gave it up.
   if (!kept.id && asked.lifetime === "listed" && isNamed && sight === "whole") return "given_up";

@@ -21,7 +21,7 @@ import type { Network } from "../protocol/network.js";
 import { parseId } from "../protocol/pasted.js";
 import { isCancel, Payment } from "../protocol/payment.js";
 import { checkProof, type Paid } from "../protocol/proof.js";
-import { type PaymentRequest, requestUri } from "../protocol/request.js";
+import { type PaymentRequest, parseReference, requestUri } from "../protocol/request.js";
 import { requestSecrets, type Wallet } from "../wallet/wallet.js";
 import type { Holdup } from "./findings.js";
 import { Judge, type Outcome, Patience } from "./judging.js";
@@ -447,10 +447,12 @@ export class Till {
   }
 
   /**
-   * Whether the bank has ruled out that it pays this payment back. Both times that are compared are some payment's own
+   * Whether neither another till nor the bank pays this payment back. Both times that are compared are some payment's own
    * `issuedAt`, so it does not matter whose clock is wrong.
    */
   async #stays(paid: Paid): Promise<boolean> {
+    // A till with the secret of another of the account's keys may know the request, and pay this back.
+    if (this.#requests.secrets.size > 0 && parseReference(paid.payment.terms.reference)) return false;
     try {
       if (paid.payment.terms.issuedAt > (await this.#askBank())) return true;
       const scope = new Scope(this.#scope.signal).endAfter(PATIENCE_MS);

@@ -19,6 +19,8 @@ export interface Refund {
    * amount, or else the next. A second refund of one amount must give it, since nothing else tells that from a retry of the first.
    */
   number?: number;
+  /** For a till: it allows the number 0, after which no till takes the payment for a sale. */
+  isTurnedDown?: boolean;
   /** For a till: nothing is signed unless one of these payments has not gone back in full. Otherwise it throws `none_kept`. */
   whileKept?: { id: Hex; amount: bigint }[];
 }

@@ -11,6 +11,7 @@ import type { Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import { applicantOf } from "../protocol/pass.js";
 import { parseId } from "../protocol/pasted.js";
+import { AUTOMATIC } from "../protocol/payback.js";
 import type { Fate, Paid } from "../protocol/proof.js";
 import { total } from "../protocol/range.js";
 import { parseRequest, requestSecretOf } from "../protocol/request.js";
@@ -173,6 +174,9 @@ export class Wallet {
     } = original;
     ensure(terms.payee === this.account, "wrong_payment", `payment ${id} was not to this account`);
     const task = new RefundTask(network, driver.ledger, { id, terms }, refund);
+    // Whoever is told to use another number must not have paid under this one.
+    const isAllowed = refund.number !== AUTOMATIC || refund.isTurnedDown || task.earlier();
+    ensure(isAllowed, "malformed", "a refund's `number` counts from 1, since 0 turns the sale down");
     try {
       // Whoever signed the same refund before had seen the credit.
       if (!task.earlier()?.isSame) await this.#awaitCredit(original, signal);

@@ -145,3 +145,26 @@ async fn two_tills_that_open_a_label_at_one_moment_do_not_take_one_request_for_t
     // Each pair has one chance in a million.
     assert!(same <= 1, "{same}");
 }
+
+#[tokio::test]
+async fn a_till_that_learns_a_secret_late_pays_back_what_it_had_passed_over() {
+    let (shop, lane) = (Shop::new().await, tempfile::tempdir().unwrap());
+    shop.open(LONG).await;
+    let request = shop.terminal(lane.path(), [7; 32]).open(PRICE, "cake", LONG).await.unwrap();
+    let [first, second] = [1, 2].map(|payer| shop.pay(payer, &request, right));
+    shop.take(&[&first, &second]).await;
+    shop.terminal(shop.folder.path(), [7; 32]);
+    shop.take(&[]).await;
+    shop.assert_paid_back(&[&second]);
+}
+
+#[tokio::test]
+async fn a_payment_for_a_request_of_an_unknown_secret_is_doubtful() {
+    let (shop, lane) = (Shop::new().await, tempfile::tempdir().unwrap());
+    shop.open(LONG).await;
+    let request = shop.terminal(lane.path(), [7; 32]).open(PRICE, "cake", LONG).await.unwrap();
+    let (sale, tip) =
+        (shop.pay(1, &request, right), shop.pay(2, &request, |terms| terms.reference = Reference::EMPTY));
+    assert_eq!(shop.requests().disposition(&tip).await.unwrap(), Disposition::Unrequested);
+    assert_eq!(shop.requests().disposition(&sale).await.unwrap(), Disposition::Doubtful);
+}

@@ -24,6 +24,8 @@ use super::{Shared, Shop, Waiting};
 const PAGE: usize = 1000;
 /// An answer that has an event is not kept for longer to give it more.
 const PAGE_WITHIN: Duration = Duration::from_secs(1);
+/// Nor is an event kept for longer than this while the next is judged, since it may be refunded meanwhile.
+const KEPT_FOR: Duration = Duration::from_secs(2);
 /// An event that waits longer than this for an archive is left for the next request.
 const JUDGED_WITHIN: Duration = Duration::from_secs(20);
 
@@ -175,10 +177,12 @@ pub async fn events(
         .map_err(|why| Problem::bad_request("malformed", why))?;
     let mut takings = shop.takings.after(after).map_err(|error| shop.problem(error))?;
     let (mut events, began) = (Vec::<Event>::new(), Instant::now());
+    let mut send_by = None;
     while events.is_empty() || (takings.waiting() > 0 && events.len() < PAGE && began.elapsed() < PAGE_WITHIN)
     {
         let patience = if takings.waiting() == 0 { waiting.or(Duration::ZERO) } else { JUDGED_WITHIN };
-        let Ok(taking) = timeout_at(began + patience, takings.next()).await else { break };
+        let Ok(taking) = timeout_at(send_by.unwrap_or(began + patience), takings.next()).await else { break };
+        send_by.get_or_insert_with(|| Instant::now() + KEPT_FOR);
         let taking = taking.map_err(|error| shop.problem(error))?;
         events.push(Event {
             mark: taking.mark.to_string(),
