@@ -205,7 +205,12 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
     for (const uri of [tea, cake]) await pay(cutOff, uri);
     await rejects(cutOff.next({ signal: AbortSignal.timeout(500) }), { name: "TimeoutError" });
     for (const [reference, uri] of Object.entries({ tea, cake }))
-      await cutOff.request({ ...TEA, reference, expiresAt: parseRequest(devnet.network, uri).expiresAt });
+      await cutOff.request({
+        ...TEA,
+        reference,
+        expiresAt: parseRequest(devnet.network, uri).expiresAt,
+        expiresInMs: 1000 * Number(parseRequest(devnet.network, uri).reference.split(".").at(-2)),
+      });
     equal(cutOff.holdup("cake")?.for, "archives");
     await cutOff.close();
     const till = await open(t, { account, requestSecret, journal: inMemory(lines) });
