@@ -186,7 +186,7 @@ fn write_wallet() {
         horizon: None,
         paid_back_until: None,
         paid_before: None,
-        lost_history_before: None,
+        lost_history_before: false,
         unsettled: Vec::new(),
     };
     let status = |index: usize| {

@@ -12,13 +12,15 @@ Each bug's own entry has more.
 - **`pay` with no reference,** killed after it has saved its receipt, pays anew when it is run again.
 - **For the first 10 s of a cut,** an archive or a bank gives old answers, and an archive takes a pass that was voided meanwhile.
 - **An order that changes nothing** and names a stale `replaces` counts as a copy, and fences nothing.
-- **A restored bank** refuses a statement's boundary with more than 448 lines within the timestamps' error of it.
+- **After a skip,** a wallet says `unknown` for a frozen account, while its bank is down, and for another amount on a bill from before the horizon.
+- **A falsely dated vote** between two runs of `settle --until` can make them differ.
 - **Two tills with the key** that open one label in one second make the same request once in a million times. Only one of them then knows of giving it up.
 - **A gateway's** places for parking, and its 32 inquiries of archives, go to whoever comes first. S11's test would not notice if the route stopped using its fix.
 
 ## Plans
 
 - **U3.** An archive answers `NewestSeal` before it has caught up. Waiting for its `/ready` would deadlock after a power cut, since that needs a quorum of validators. It could remember on disk that it began empty, and not count until it has once been level.
+- **A8.** [This patch](R2-one-archive-answers-a-sweep.patch) ends a sweep only when most archives have denied it. It lets the simulator's readers reach every honest archive, which eases a check, so it awaits a review.
 - **S5.** No message asks a validator for its amendments. `Amendments::exchange`, which a validator and its witness use, could serve.
 
 ## Leads

@@ -447,15 +447,21 @@ fn a_full_validator_starts_without_writing_and_prunes_once_both_archives_hold_it
     rig.kill(Validator, 0..1);
     let data = rig.node(Validator.node(0)).data.clone();
     let end = || (newest_segment(&data), fs::metadata(newest_segment(&data)).unwrap().len());
-    let full_at = end();
     let path = &rig.node(Validator.node(0)).config;
     let mut config: toml::Table = fs::read_to_string(path).unwrap().parse().unwrap();
     config["tuning"].as_table_mut().unwrap().insert("reserve_mib".into(), 1_000_000_000_000i64.into());
     fs::write(path, config.to_string()).unwrap();
-    rig.restart(Validator, 0..1);
-    eventually("the validator says that a disk is full", || {
-        rig.readiness(rig.node(Validator.node(0))).err().filter(|why| why.contains("nearly full"))
-    });
+    let start_full = |rig: &mut Rig| {
+        rig.restart(Validator, 0..1);
+        eventually("the validator says that a disk is full", || {
+            rig.readiness(rig.node(Validator.node(0))).err().filter(|why| why.contains("nearly full"))
+        });
+    };
+    // The first start copies any entry that the kill left only at the witness.
+    start_full(&mut rig);
+    rig.kill(Validator, 0..1);
+    let full_at = end();
+    start_full(&mut rig);
     assert_eq!(extent(&rig).0, Sequence(0));
     rig.restart(Archive, 1..2);
     eventually("the log is pruned", || (extent(&rig).0 > stamped).then_some(()));
