@@ -13,6 +13,8 @@ Each bug's own entry has more.
 - **For the first 10 s of a cut,** an archive or a bank gives old answers, and an archive takes a pass that was voided meanwhile.
 - **An order that changes nothing** and names a stale `replaces` counts as a copy, and fences nothing.
 - **After a skip,** a wallet says `unknown` for a frozen account, while its bank is down, and for another amount on a bill from before the horizon.
+- **The Rust library's `Refund`** takes the number 0, which makes a till call a paid sale unpaid.
+- **Two tests of the till are weaker,** says their reviewer (a model): `a_request_is_paid_once…` reads events only after the pay-backs, and `give_up` in `serving.rs` retries any 503. The simulator's judge of gaps accepts an earlier start after a witness's clock has jumped.
 - **A falsely dated vote** between two runs of `settle --until` can make them differ.
 - **Two tills with the key** that open one label in one second make the same request once in a million times. Only one of them then knows of giving it up.
 - **A gateway's** places for parking, and its 32 inquiries of archives, go to whoever comes first. S11's test would not notice if the route stopped using its fix.
@@ -26,6 +28,7 @@ Each bug's own entry has more.
 ## Leads
 
 - Under a load average of 600, both readers of `test_beside` once quit or did not catch up. Its logs were not kept. Thirteen more recordings passed, twelve of them on one core.
+- Under heavy load, `a_node_that_starts_without_some_files…` once found a ready validator without its first payment, and the SDK's "takes a receipt from its payer…" once got `in_use` just after `close`.
 - A second bank process did not take over within 20 s while the first was busy with orders. Seen 8 times in one run.
 - A bank that restarts with one of three archives down still gave a `horizon` 45 s later.
 - An account that is opened just after any restart of an upgraded bank shows good payments as `doubtful` while its bank is down. Seen twice.

@@ -389,6 +389,7 @@ These were found at `5de9e3f4` or since. Each entry says what was fixed, what th
 |  | [The checkout example missed a refund from another device](R2-checkout-misses-a-refund.md) |
 |  | [Closing a network stalled its readers](R2-closing-a-network-stalls-readers.md) |
 |  | [A deposit could stand for a payment of another amount](R2-deposit-for-a-payment-with-another-amount.md) |
+|  | [An event that had waited hid a refund](R2-event-hides-a-refund.md) |
 |  | [An SDK program that exited on its receipt could not pay an equal bill](R2-exit-on-a-receipt.md) |
 |  | [The explorer believed an edited statement](R2-explorer-believes-an-edited-statement.md) |
 |  | [An SDK wallet with a fast clock paid a repeat again](R2-fast-clock-forgets-a-payment.md) |
@@ -399,7 +400,12 @@ These were found at `5de9e3f4` or since. Each entry says what was fixed, what th
 |  | [Reports left semicolons unquoted](R2-lead-unquoted-semicolons.md) |
 |  | [A deposit counted twice under a name that looked the same](R2-look-alike-names.md) |
 |  | [A bank with a new key credited what it had paid back](R2-new-key-undoes-pay-backs.md) |
+|  | [A till with only the new key said to deliver a sale that was given up](R2-new-lane-delivers-a-given-up-sale.md) |
+|  | [No sale is given up while the bank is down](R2-no-sale-is-given-up-while-the-bank-is-down.md) |
 |  | [One stale archive made a resumed reader lose a payment](R2-one-archive-answers-a-sweep.md) |
+|  | [A sale that 5de9e3f4 called paid is now expired](R2-paid-sale-expires-when-this-release-is-installed.md) |
+|  | [A refund with the number 0 unpaid a sale](R2-refund-number-0-unpays-a-sale.md) |
+|  | [A refunded sale opened again at a second payment](R2-refunded-sale-opens-again.md) |
 |  | [After a refused start, a backup could not be upgraded](R2-refused-bank-and-its-backup.md) |
 |  | [A refused batch said that nothing was paid of wages that were final](R2-refused-batch-says-nothing-was-paid.md) |
 |  | [A repeat with no reference was `not_signed` after the upgrade](R2-repeat-after-the-upgrade-not-signed.md) |
@@ -409,10 +415,13 @@ These were found at `5de9e3f4` or since. Each entry says what was fixed, what th
 |  | [A damaged index silenced the SDK's till](R2-sdk-damaged-index.md) |
 |  | [An SDK outcome showed nothing returned after a quick refund](R2-sdk-quick-refund.md) |
 |  | [The SDK's README shipped a refunded sale](R2-sdk-readme-ships-a-refunded-sale.md) |
+|  | [A second payment undoes a partial refund](R2-second-payment-undoes-a-partial-refund.md) |
 |  | [After a skip, an account with a daily limit could not pay](R2-skip-locks-a-daily-limit.md) |
+|  | [A slow till believes archives that lag](R2-slow-till-believes-archives-that-lag.md) |
 |  | [A deposit under a payment's id made a restored bank refuse its statements](R2-stand-in-deposit-voids-statements.md) |
 |  | [Statements that were asked for together got 503](R2-statements-at-once-are-refused.md) |
 |  | [A stuck order set the bank's calendar back](R2-stuck-order-sets-the-calendar-back.md) |
+|  | [A till that learned a secret late paid nothing back](R2-till-learns-a-secret-late.md) |
 |  | [Two SDK bills with no reference shared one payment](R2-two-bills-share-one-payment.md) |
 |  | [The SDK called a bill unpaid on an old answer](R2-unpaid-on-an-old-answer.md) |
 |  | [After a skip of lost history, no wallet got a checked answer again](R2-wallets-in-doubt-after-a-skip.md) |
