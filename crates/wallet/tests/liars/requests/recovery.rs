@@ -151,7 +151,8 @@ async fn a_till_that_learns_a_secret_late_pays_back_what_it_had_passed_over() {
     let (shop, lane) = (Shop::new().await, tempfile::tempdir().unwrap());
     shop.open(LONG).await;
     let request = shop.terminal(lane.path(), [7; 32]).open(PRICE, "cake", LONG).await.unwrap();
-    let [first, second] = [1, 2].map(|payer| shop.pay(payer, &request, right));
+    // Of two right payments either may go back, so the second is late.
+    let (first, second) = (shop.pay(1, &request, right), shop.pay(2, &request, late));
     shop.take(&[&first, &second]).await;
     shop.terminal(shop.folder.path(), [7; 32]);
     shop.take(&[]).await;
