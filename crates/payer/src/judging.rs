@@ -150,9 +150,11 @@ impl Judge<'_> {
         sign: Verdict,
     ) -> Result<Verdict, Declined> {
         let mut verdict = Err(Declined::NoneKept);
+        let own = self.line.pay_backs(original.payer, original.id(self.network));
+        let refunded = original.amount.0 - left(original, &own).0;
         for other in others.iter().filter(|&other| other != original) {
             let pay_backs = self.line.pay_backs(other.payer, other.id(self.network));
-            if left(other, &pay_backs).0 > 0 {
+            if (1..=other.amount.0.saturating_sub(refunded)).contains(&left(other, &pay_backs).0) {
                 return Ok(sign);
             }
             if pay_backs.iter().any(|(_, it)| it.state.is_open()) {

@@ -59,7 +59,8 @@ pub struct Return {
     pub original: Terms,
     /// Which part of it.
     pub refund: Refund,
-    /// If there are any, it is signed only while one of these other confirmed payments has not gone back in full.
+    /// If there are any, it is signed only while one of these other confirmed payments has not gone back in full, and has
+    /// had no less refunded.
     pub while_kept: Vec<Terms>,
 }
 
@@ -68,7 +69,7 @@ pub struct Return {
 pub struct Refund {
     /// By default, all that has not been paid back.
     pub amount: Option<Amount>,
-    /// See [`tallyline_protocol::PayBack::number`]. By default, that of an unfinished refund of the same amount, or else the next.
+    /// From 1. See [`tallyline_protocol::PayBack::number`]. By default, that of an unfinished refund of the same amount, or else the next.
     /// A second refund of one amount must give it, since nothing else tells that from a retry of the first.
     pub number: Option<u16>,
 }
@@ -200,9 +201,11 @@ pub enum Declined {
         "refund {number} of this payment has that amount, and is final; ask for number {number} to see it, or for number {next} to make another"
     )]
     Repeated { number: u16, next: u16 },
-    #[error("pay-back number 0 is for all that is left; a refund of a part has a number from 1")]
+    #[error("pay-back number 0 is a till's, for all that is left; a refund has a number from 1")]
     ReservedNumber,
-    #[error("every other payment for the same order has gone back, so this one stays")]
+    #[error(
+        "every other payment for the same order has gone back, or has had less refunded, so this one stays"
+    )]
     NoneKept,
     #[error(
         "the wallet has learned of more payments since this bill was compared with them; compare it again"

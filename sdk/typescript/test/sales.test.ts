@@ -140,7 +140,8 @@ class Process extends Device {
     const isRight = taking.terms.amount === PRICE;
     if (isRight) this.order.add(taking, this.order.payments.length);
     const { debt } = this.order.ruling(taking, isRight ? "right" : "wrong_amount", "disk");
-    const whileKept = typeof debt === "object" ? [{ id: debt.whileKept, amount: PRICE }] : undefined;
+    const whileKept =
+      typeof debt === "object" && "whileKept" in debt ? [{ id: debt.whileKept, amount: PRICE }] : undefined;
     if (debt === "all" || whileKept) this.tasks.set(this.refund(taking, { number: 0, whileKept }), taking);
   }
 

@@ -77,6 +77,39 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
     );
   });
 
+  test("a second payment that is heard first undoes no refund", async (t) => {
+    const { wallet, terminal } = await shop();
+    const [lane, lines] = [await open(t, terminal), [] as string[]];
+    const { uri } = await lane.request(TEA);
+    const sale = await pay(lane, uri);
+    await wallet.refund(sale, { amount: 40n, number: 1 });
+    const till = await open(t, { ...terminal, wallet, archives: [NOWHERE], journal: inMemory(lines) });
+    const second = await pay(till, uri);
+    await eventually("it has passed that", () => lines.some((it) => it.includes('"pay-backs","done":1')));
+    await till.accept(sale.proof);
+    await eventually("it owes nothing", () => lines.some((it) => it.includes('"pay-backs","done":2')));
+    deepEqual(
+      [sale, second].map(({ id }) => wallet.payBacksOf(id).map(({ payment }) => payment.terms.amount)),
+      [[40n], [100n]],
+    );
+  });
+
+  test("a request that a later code paid stays paid, in a journal from before such a code stopped counting", async (t) => {
+    const [{ terminal }, lines] = [await shop(), [] as string[]];
+    const first = await open(t, { ...terminal, journal: inMemory(lines) });
+    await first.request({ ...TEA, expiresInMs: 0 });
+    await pay(first, (await (await open(t, terminal)).request(TEA)).uri);
+    await first.close();
+    const entries = await new JournalWriter<object>(inMemory(lines.splice(0))).read();
+    const writer = new JournalWriter<object>(inMemory(lines));
+    for (const entry of entries) if (!("secret" in entry)) await writer.write(entry);
+    for (const _ of "ab") {
+      const till = await open(t, { ...terminal, journal: inMemory(lines) });
+      equal((await till.outcome("tea", patiently())).state, "paid");
+      await till.close();
+    }
+  });
+
   for (const hasSecrets of [true, false]) {
     test(`a new key loses no sale${hasSecrets ? "" : " of a journal that has no secrets"}`, async (t) => {
       const [{ wallet, terminal }, key] = [await shop(), SecretKey.generate()];

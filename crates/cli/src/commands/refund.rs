@@ -60,11 +60,11 @@ pub async fn start(
     // A refund that was made while the request was open keeps its number.
     let reference = refund.number.map(|number| PayBack { original: id, number }.reference());
     let is_begun = !wallet.payments_for(terms.payer, reference.unwrap_or(Reference::EMPTY))?.is_empty();
-    let refund = match requests.pay_back(&original).await? {
-        // Returning all of what a request has turned down is the till's own pay-back.
-        Some(pay_back) if is_all && !is_begun => Refund { amount: refund.amount, ..pay_back },
-        _ => refund,
+    // Returning all of what a request has turned down is the till's own pay-back.
+    let pending = if requests.turns_down(&original).await? && is_all && !is_begun {
+        wallet.turn_down(&original, refund.amount, Vec::new()).await?
+    } else {
+        wallet.start_pay_back(&original, refund, Vec::new()).await?
     };
-    let pending = wallet.start_pay_back(&original, refund, Vec::new()).await?;
     Ok((original, pending))
 }

@@ -200,13 +200,11 @@ fn a_request_is_paid_once_and_what_is_wrong_or_comes_twice_goes_back_though_the_
         let _till = rig.till();
         std::thread::sleep(Duration::from_millis(life_ms));
     }
-    let till = rig.till();
-    rig.assert_paid_back(&twice.iter().map(|id| (&**id, 100)).chain([(&*wrong, 99)]).collect::<Vec<_>>());
-    drop(till);
     let mut till = rig.till();
     let mut seen: Vec<_> = till.events().take(8).map(|it| text(&it["disposition"]).to_owned()).collect();
     seen.sort();
     assert_eq!(seen, [&["duplicate"; 5][..], &["paid", "unrequested", "wrong_amount"]].concat());
+    rig.assert_paid_back(&twice.iter().map(|id| (&**id, 100)).chain([(&*wrong, 99)]).collect::<Vec<_>>());
     rig.assert_spendable("bob", START + 107);
     rig.assert_audit(14 + rig.sweeps("bob"));
 }

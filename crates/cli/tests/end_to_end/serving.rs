@@ -47,10 +47,8 @@ impl Shop {
         assert_eq!(self.server.wait(), Some(1));
     }
 
-    /// Asks again for as long as the answer says that this can help.
     pub fn give_up(&self, rig: &Rig, label: &str) -> (u16, Value) {
-        let ask = || self.ask(rig, Method::DELETE, &format!("/v1/sales/{label}"), Value::Null);
-        eventually("it is known", || Some(ask()).filter(|(_, answer)| answer["retry"] != true))
+        self.ask(rig, Method::DELETE, &format!("/v1/sales/{label}"), Value::Null)
     }
 
     pub fn sell(&self, rig: &Rig, label: &str) -> String {

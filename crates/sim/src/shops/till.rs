@@ -1,8 +1,9 @@
 //! A till around the real [`Order`]. Anything may happen between a question and its answer, and between the steps of giving up.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tallyline_protocol::{Fit, GiveUpStep, PayBack, PaymentRequest, Terms, Timestamp};
+use tallyline_protocol::{Fit, GiveUpStep, PayBack, PaymentId, PaymentRequest, Terms, Timestamp};
 use tallyline_wallet::sale::{Debt, Sight};
 use tallyline_wallet::{Findings, Learned, Opener, Order, RequestState};
 
@@ -15,6 +16,8 @@ struct Disk {
     order: Order,
     requests: Vec<PaymentRequest>,
     takings: Vec<Entry>,
+    /// The takings that owed nothing when the till looked. It never looks at their debts again.
+    passed: BTreeSet<PaymentId>,
 }
 
 struct Answer {
@@ -147,20 +150,28 @@ impl Till {
     }
 
     /// Tells the shop all that it would be told now, and perhaps pays back what is owed.
-    fn report(&self, town: &mut Town, sight: Sight, asked_at: Timestamp) {
+    fn report(&mut self, town: &mut Town, sight: Sight, asked_at: Timestamp) {
         for request in &self.disk.requests {
             town.judge.told_state(self.memory, request, self.disk.order.state(request), &town.ledger);
         }
         for entry in &self.disk.takings {
             let ruling = self.disk.order.ruling(entry.id, &entry.terms, fit(&entry.terms), sight);
             town.judge.told_ruling(entry.id, ruling, asked_at, &town.ledger);
-            let is_owed = match ruling.debt {
-                Debt::Nothing | Debt::Unknown => false,
-                Debt::All => true,
-                Debt::WhileKept(other) => town.ledger.left(other).0 > 0,
+            let while_kept =
+                |id, kept| (1..=town.ledger.left(id).0).contains(&town.ledger.left(kept).0).then_some(id);
+            let owed = match ruling.debt {
+                _ if self.disk.passed.contains(&entry.id) => None,
+                Debt::Nothing | Debt::Unknown => None,
+                Debt::All => Some(entry.id),
+                Debt::WhileKept(other) => while_kept(entry.id, other),
+                Debt::Displaces(other) => while_kept(other, entry.id),
             };
-            if is_owed && self.has_key && (sight == Sight::Whole || town.dice.percent(30)) {
-                town.ledger.pay_back(entry, PayBack::AUTOMATIC, None, &mut town.dice);
+            self.disk.passed.extend((ruling.debt == Debt::Nothing).then_some(entry.id));
+            if let Some(&owed) = town.ledger.entries.iter().find(|it| Some(it.id) == owed)
+                && self.has_key
+                && (sight == Sight::Whole || town.dice.percent(30))
+            {
+                town.ledger.pay_back(&owed, PayBack::AUTOMATIC, None, &mut town.dice);
             }
         }
     }

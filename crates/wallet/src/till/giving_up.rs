@@ -12,7 +12,6 @@ use tokio::time::timeout;
 use super::requests::key;
 use super::{Order, RequestState, Requests};
 use crate::Error;
-use crate::inquiry::PATIENCE;
 
 /// How long a notice lasts. A payment that overtakes the decision waits so long at every till.
 const NOTICE: Duration = Duration::from_secs(10);
@@ -28,7 +27,7 @@ impl Requests {
         if order.state(&request) != RequestState::Open {
             return Ok(order.state(&request));
         }
-        let before = self.learn(request, true, Timestamp::ZERO, PATIENCE).await?;
+        let before = self.learn(request, true, Timestamp::ZERO, NOTICE).await?;
         if before.verdict.state != RequestState::Open {
             return Ok(before.verdict.state);
         }
@@ -57,7 +56,7 @@ impl Requests {
             self.wallet.with(move |wallet| async move { wallet.put_in_log(mark, deadline).await })
         };
         let noticed_at = super::order::held_at(self.inquirer.network(), &sign(GiveUpStep::Notice).await?);
-        if !self.learn(request, false, noticed_at, PATIENCE).await?.allows_giving_up(noticed_at) {
+        if !self.learn(request, false, noticed_at, NOTICE).await?.allows_giving_up(noticed_at) {
             return Err(Error::MayBePaid);
         }
         sign(GiveUpStep::Decision).await.map(drop)

@@ -19,7 +19,7 @@ use super::sale::{Awaits, Debt, Disposition, Ruling, Sight};
 use super::store::Saved;
 use super::{Requests, secrets};
 use crate::retry::PROMISED;
-use crate::{Error, Paid, PaymentState, Refund, Wallet};
+use crate::{Error, Paid, PaymentState, Wallet};
 
 /// For so long the takings wait at a second payment for one of the two to go back. The till with the key may be off, so it is then
 /// called doubtful.
@@ -66,10 +66,9 @@ impl Requests {
         Ok(self.try_to_judge(paid, None, None, PROMISED).await?.disposition.unwrap_or(Disposition::Doubtful))
     }
 
-    /// The pay-back that the till makes of a payment whatever becomes of any other, if there is one.
-    pub async fn pay_back(&self, paid: &Paid) -> Result<Option<Refund>, Error> {
-        let is_owed = self.case_of(paid, None).await?.ruling(Sight::Disk).debt == Debt::All;
-        Ok(is_owed.then_some(Refund { amount: None, number: Some(PayBack::AUTOMATIC) }))
+    /// Whether the till [turns a payment down](Wallet::turn_down), whatever becomes of any other.
+    pub async fn turns_down(&self, paid: &Paid) -> Result<bool, Error> {
+        Ok(self.case_of(paid, None).await?.ruling(Sight::Disk).debt == Debt::All)
     }
 
     /// Tells the till of a payment's pay-back with this number, if the wallet has its receipt. The archives may not have yet.
@@ -157,7 +156,9 @@ impl Requests {
     /// Asks the archives for the payment's pay-backs, or for all of its order if those are not enough to judge it by.
     pub(super) async fn inquire(&self, case: &mut Case, patience: Duration) -> Result<Sight, Error> {
         let (Terms { payee, amount, reference, .. }, asked_at) = (case.terms, SystemClock.now());
-        if let Some(key) = case.key.as_ref().filter(|_| case.ruling(Sight::Whole).disposition.is_err()) {
+        let Ruling { disposition, debt, .. } = case.ruling(Sight::Whole);
+        let needs_all = disposition.is_err() || matches!(debt, Debt::Displaces(_));
+        if let Some(key) = case.key.as_ref().filter(|_| needs_all) {
             // The request's own state is not wanted, so its expiry plays no part.
             let request = PaymentRequest { payee, amount, reference, expires_at: Timestamp::ZERO };
             let (order, learned, _) = self.consult(key, request, false, Timestamp::ZERO, patience).await?;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
     Amount, Fit, Kind, Network, PayBack, PaymentId, PaymentRequest, Reference, RequestReference, Terms,
-    Timestamp,
+    Timestamp, wire,
 };
 
 use super::sale::{Asked, GivingUp, Lifetime, Received, RequestState, Ruling, Sale, Sight, Verdict};
@@ -124,6 +124,9 @@ pub struct Order {
     pub(super) former: Option<Reference>,
     #[serde(skip)]
     pub(super) annex: Annex,
+    /// The requests that [were saved as paid](Asked::was_paid). A row has them after its annex, if there are any.
+    #[serde(skip)]
+    were_paid: Vec<Reference>,
 }
 
 /// When, by the validators' clocks, a receipt had all its votes. An archive that has caught up beyond that lists the payment.
@@ -143,6 +146,29 @@ impl Order {
         let requests = vec![Opened { reference, amount, has_expired: end == Some(OldEnd::Expired) }];
         let key = format!("{OLD}{}", RequestReference::parse_old(&reference)?);
         Some((key, Self { requests, old: Some(Old { expires_at, end }), ..Self::default() }))
+    }
+
+    /// What is saved under `key`.
+    pub(super) fn to_row(&self, key: &str) -> Vec<u8> {
+        match &self.were_paid {
+            none if none.is_empty() => wire::encode(&(key, self, &self.annex)).into(),
+            were_paid => wire::encode(&(key, self, &self.annex, were_paid)).into(),
+        }
+    }
+
+    /// The key and the order of a row that any release has saved.
+    pub(super) fn from_row(row: &[u8]) -> Option<(String, Self)> {
+        if let Ok((key, order, annex)) = wire::decode::<(_, Self, _)>(row) {
+            return Some((key, Self { annex, ..order }));
+        }
+        if let Ok((key, order, annex, were_paid)) = wire::decode::<(_, Self, _, _)>(row) {
+            return Some((key, Self { annex, were_paid, ..order }));
+        }
+        // The release that wrote no annex let any right payment pay every request of its order.
+        let (key, order): (_, Self) = wire::decode(row).ok()?;
+        let is_paid = |it: &&Opened| order.payments.iter().any(|(_, terms)| terms.amount == it.amount);
+        let were_paid = order.requests.iter().filter(is_paid).map(|it| it.reference).collect();
+        Some((key, Self { were_paid, ..order }))
     }
 
     /// The key of the order that a reference names, if it has the form of a request's.
@@ -333,7 +359,8 @@ impl Order {
         let PaymentRequest { reference, amount, expires_at, .. } = *request;
         let has_expired = self.requests.iter().any(|it| it.reference == reference && it.has_expired);
         let lifetime = if has_expired { Lifetime::Unpaid } else { lifetime };
-        let asked = Some(Asked { expires_at, giving_up: self.giving_up(&reference), lifetime });
+        let was_paid = self.were_paid.contains(&reference);
+        let asked = Some(Asked { expires_at, giving_up: self.giving_up(&reference), lifetime, was_paid });
         Sale { asked, ..self.sale(amount, Some(&reference), sight) }
     }
 

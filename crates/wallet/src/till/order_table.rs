@@ -12,7 +12,6 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use rusqlite::{Connection, ErrorCode, TransactionBehavior};
-use tallyline_protocol::wire;
 use tallyline_store::{DataFolder, create_folder_durably};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
@@ -142,7 +141,7 @@ impl OrderTable {
                 change(&mut order).map(|()| (order != saved, order))
             });
             if let Ok((true, order)) = &changed {
-                let body = with_checksum(&wire::encode(&(stem.as_ref(), order, &order.annex)));
+                let body = with_checksum(&order.to_row(stem.as_ref()));
                 upsert.execute((stem.as_ref(), body)).map_err(failed)?;
                 has_changed = true;
             }
@@ -201,7 +200,7 @@ impl OrderTable {
             (Some(body), _) => body,
         };
         // A damaged index can lead to another order's row.
-        let saved = checked(&body).and_then(decode);
+        let saved = checked(&body).and_then(Order::from_row);
         let order = saved.and_then(|(owner, order)| (owner == stem).then_some(order));
         order.ok_or_else(|| self.damaged(format!("the order {stem:?} fails its checksum")))
     }
@@ -264,14 +263,6 @@ impl OrderTable {
         );
         at(&self.home.join(FOLDER))(io::Error::new(ErrorKind::InvalidData, advice))
     }
-}
-
-fn decode(row: &[u8]) -> Option<(String, Order)> {
-    let with_annex = |(stem, mut order, annex): (String, Order, _)| {
-        order.annex = annex;
-        (stem, order)
-    };
-    wire::decode(row).map(with_annex).or_else(|_| wire::decode(row)).ok()
 }
 
 /// A file keeps its number and its time of birth when it is renamed, and a copy gets others.

@@ -14,7 +14,7 @@ use super::sale::{Debt, Ruling, Sight};
 use crate::disk::Proven;
 use crate::inquiry::PATIENCE;
 use crate::retry::PROMISED;
-use crate::{Declined, Error, Inquirer, Paid, Refund, Wallet};
+use crate::{Declined, Error, Inquirer, Paid, Wallet};
 
 /// How long the archives have, if a payment cannot be judged without them.
 const SLOWEST_ARCHIVE: std::time::Duration = std::time::Duration::from_secs(20);
@@ -32,27 +32,39 @@ impl PayBacks {
         terms: Terms,
         receipt: impl Fn() -> Result<Proven, Error>,
     ) -> Result<(), Error> {
-        let Terms { payer, payee, amount, .. } = terms;
         let network = self.inquirer.network();
         let held_at = || Ok(held_at(network, &receipt()?.paid(network)));
-        let mut case = self.requests.case(id, terms, None, held_at).await?;
-        let is_settled = |it: Ruling| it.debt == Debt::Nothing || it.returned >= Some(amount);
-        if is_settled(case.ruling(Sight::Disk)) {
-            return Ok(());
-        }
-        // Another till may have returned this payment, or the one that this till takes for the sale. No archive need answer for
-        // that, since the wallet checks what is kept before it signs.
-        let is_unknown = case.ruling(Sight::Disk).debt == Debt::Unknown;
-        self.requests.inquire(&mut case, if is_unknown { SLOWEST_ARCHIVE } else { PROMISED }).await?;
-        let while_kept = match case.ruling(Sight::Disk) {
-            ruling if is_settled(ruling) => return Ok(()),
-            Ruling { debt: Debt::All, .. } => Vec::new(),
-            Ruling { debt: Debt::WhileKept(sale), .. } => {
-                vec![case.order.terms(sale).expect("it holds its sale")]
+        let is_settled = |it: Ruling| it.debt == Debt::Nothing || it.returned >= Some(terms.amount);
+        let mut returned = None;
+        loop {
+            let mut case = self.requests.case(id, terms, None, held_at).await?;
+            if is_settled(case.ruling(Sight::Disk)) {
+                return Ok(());
             }
-            _ => return Err(Error::MayBePaid),
-        };
-        let paid = &receipt()?.paid(self.inquirer.network());
+            // Another till may have returned this payment, or the one that this till takes for the sale. No archive need answer for
+            // that, since the wallet checks what is kept before it signs.
+            let is_unknown = case.ruling(Sight::Disk).debt == Debt::Unknown;
+            self.requests.inquire(&mut case, if is_unknown { SLOWEST_ARCHIVE } else { PROMISED }).await?;
+            let while_kept = match case.ruling(Sight::Disk) {
+                ruling if is_settled(ruling) => return Ok(()),
+                Ruling { debt: Debt::All, .. } => Vec::new(),
+                Ruling { debt: Debt::WhileKept(sale), .. } => {
+                    vec![case.order.terms(sale).expect("it holds its sale")]
+                }
+                // If the merchant had refunded it, only the archives can show that to the order.
+                Ruling { debt: Debt::Displaces(other), .. } if returned.replace(other) != Some(other) => {
+                    let other = self.inquirer.receipt(other).await?.ok_or(Error::NoReceipt(other))?;
+                    self.turn_down(&other, vec![terms]).await?;
+                    continue;
+                }
+                _ => return Err(Error::MayBePaid),
+            };
+            return self.turn_down(&receipt()?.paid(network), while_kept).await;
+        }
+    }
+
+    async fn turn_down(&self, paid: &Paid, while_kept: Vec<Terms>) -> Result<(), Error> {
+        let (id, Terms { payer, payee, .. }) = (paid.confirmation.id(), paid.receipt.payment().terms);
         // Check the credit and the banks first. The wallet would do so too, but need not be opened if they fail.
         self.inquirer.credit(paid).await?;
         if payer.bank != payee.bank {
@@ -68,8 +80,7 @@ impl PayBacks {
     }
 
     async fn pay_back(&self, wallet: Wallet, paid: &Paid, while_kept: Vec<Terms>) -> Result<(), Error> {
-        let refund = Refund { amount: None, number: Some(PayBack::AUTOMATIC) };
-        let pending = wallet.start_pay_back(paid, refund, while_kept).await?;
+        let pending = wallet.turn_down(paid, None, while_kept).await?;
         let paying = async {
             pending.signed().await?;
             pending.paid_within(PATIENCE).await

@@ -8,8 +8,10 @@
 //! 4. "Nothing returned" is said only when it is known.
 //!
 //! So each answer rests on a fact that every till can find, and is "not known yet" without it. Only one thing depends on the order
-//! of arrival: which of two right payments a till calls the sale while the shop still has both. Neither is a duplicate until one
+//! of arrival: which of two right payments a till calls the sale while the shop has as much of each. Neither is a duplicate until one
 //! has gone back, and the wallet returns one only while it has the other. See journal/wallets/one-judgement-of-a-sale.md.
+
+use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{Amount, Fit, PaymentId, Timestamp};
@@ -126,6 +128,9 @@ pub struct Asked {
     pub expires_at: Timestamp,
     pub giving_up: GivingUp,
     pub lifetime: Lifetime,
+    /// Whether it was saved as paid by a release in which any payment for its sale paid it.
+    #[serde(default)]
+    pub was_paid: bool,
 }
 
 /// A payment whose receipt the till has verified.
@@ -182,6 +187,8 @@ pub enum Debt {
     All,
     /// The same, but only if this other payment has not gone back in full when the wallet signs.
     WhileKept(PaymentId),
+    /// It stays. This other payment, which the till may have passed as the sale's, goes back while it does.
+    Displaces(PaymentId),
     /// Ask the archives first.
     Unknown,
 }
@@ -213,9 +220,14 @@ impl Received {
         self.fit == Fit::Right && self.giving_up != GivingUp::Done
     }
 
+    /// What has gone back of it, once that is known to be a refund of the sale.
+    fn refunded(&self) -> Amount {
+        if self.giving_up == GivingUp::RuledOut { self.returned } else { Amount(0) }
+    }
+
     /// A payment for another request of the sale pays this one too, unless it was issued after this had expired.
     pub(super) fn claims(&self, asked: &Asked) -> bool {
-        self.may_pay() && (self.names_asked || self.issued_at <= asked.expires_at)
+        self.may_pay() && (self.names_asked || asked.was_paid || self.issued_at <= asked.expires_at)
     }
 }
 
@@ -230,14 +242,23 @@ impl Sale {
         }
     }
 
-    /// The first right payment that has not gone back in full, or else the first that the merchant chose to refund.
+    fn candidates(&self) -> impl Iterator<Item = &Received> {
+        self.payments.iter().filter(|it| it.may_pay() && !it.was_turned_down)
+    }
+
+    /// Of the right payments that have not gone back in full, the first with the greatest refund, since keeping another would undo
+    /// that. Or else the first that the merchant chose to refund.
     fn kept(&self) -> Result<Option<PaymentId>, Awaits> {
-        let candidates = self.payments.iter().filter(|it| it.may_pay() && !it.was_turned_down);
-        match candidates.min_by_key(|it| it.returned >= self.amount) {
+        match self.candidates().min_by_key(|it| (it.returned >= self.amount, Reverse(it.refunded()))) {
             _ if self.fixed.is_some() => Ok(self.fixed),
             Some(first) if first.giving_up == GivingUp::Possible => Err(Awaits::Archives),
             first => Ok(first.map(|it| it.id)),
         }
+    }
+
+    fn displaced_by(&self, kept: PaymentId) -> Option<PaymentId> {
+        let mut earlier = self.candidates().take_while(|it| it.id != kept);
+        earlier.find(|it| it.giving_up == GivingUp::RuledOut && it.returned < self.amount).map(|it| it.id)
     }
 
     fn state(&self, asked: &Asked, kept: Result<Option<PaymentId>, Awaits>) -> RequestState {
@@ -276,7 +297,7 @@ impl Sale {
             // An old disk may have forgotten that this one went back as a duplicate.
             (.., Ok(Some(id))) if id == payment.id => (
                 (self.sight > Sight::Disk).then_some(Disposition::Paid).ok_or(Awaits::Archives),
-                Debt::Nothing,
+                self.displaced_by(id).map_or(Debt::Nothing, Debt::Displaces),
             ),
             _ if self.fixed.is_some() => back(Disposition::Duplicate),
             _ if payment.returned >= self.amount => (Ok(Disposition::Duplicate), Debt::Nothing),

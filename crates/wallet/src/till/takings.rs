@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesOrdered;
@@ -22,7 +23,11 @@ const TASKS: usize = 4;
 /// How many questions to the archives may be out at once. An old taking may need one.
 const QUESTIONS: usize = 64;
 
-type Judged = Result<(Paid, Judgement), Error>;
+/// A judgement that has waited so long for its reader is made again, since more may have gone back.
+const SHELF_LIFE: Duration = Duration::from_secs(1);
+
+/// It has the moment at which it was judged.
+type Judged = Result<(Paid, Judgement, Instant), Error>;
 
 /// A task that judges the takings up to `end`, and gives each as soon as it and those before it are judged.
 struct Judging {
@@ -100,20 +105,30 @@ impl Takings {
             if first == count {
                 break;
             }
-            let (end, (sender, judged)) = (count.min(first + TOGETHER), mpsc::unbounded_channel());
-            let company = Company {
-                began_at: self.began_at,
-                is_large: count - number > TOGETHER,
-                questions: self.questions.clone(),
-            };
-            let task = judge(self.store.clone(), self.requests.clone(), first..end, company, sender);
-            self.ahead.push_back(Judging { end, judged, _task: AbortOnDropHandle::new(tokio::spawn(task)) });
+            self.ahead.push_back(self.start_judging(first..count.min(first + TOGETHER)));
         }
-        let judged = self.ahead[0].judged.recv().await.map_or(Err(Error::TillStopped), |it| *it);
-        let (paid, Judgement { disposition, returned, .. }) = judged.inspect_err(|_| self.ahead.clear())?;
+        let (paid, Judgement { disposition, returned }) = loop {
+            let judged = self.ahead[0].judged.recv().await.map_or(Err(Error::TillStopped), |it| *it);
+            let (paid, judgement, judged_at) = judged.inspect_err(|_| self.ahead.clear())?;
+            if judged_at.elapsed() < SHELF_LIFE {
+                break (paid, judgement);
+            }
+            self.ahead[0] = self.start_judging(number..self.ahead[0].end);
+        };
         self.ahead.pop_front_if(|first| first.end == number + 1);
         self.mark = self.mark.after(paid.confirmation.id());
         Ok(Taking { number, mark: self.mark, paid, disposition, returned })
+    }
+
+    fn start_judging(&self, numbers: Range<u64>) -> Judging {
+        let (end, (sender, judged)) = (numbers.end, mpsc::unbounded_channel());
+        let company = Company {
+            began_at: self.began_at,
+            is_large: self.waiting() > TOGETHER,
+            questions: self.questions.clone(),
+        };
+        let task = judge(self.store.clone(), self.requests.clone(), numbers, company, sender);
+        Judging { end, judged, _task: AbortOnDropHandle::new(tokio::spawn(task)) }
     }
 
     /// Every taking that was issued in this period, wherever the mark is. It blocks.
@@ -146,7 +161,10 @@ async fn judge(
         let order = orders.next().flatten();
         judging.push_back(async move {
             let paid = taking?.paid(requests.inquirer.network());
-            requests.judge_for_delivery(&paid, order, company).await.map(|judgement| (paid, judgement))
+            requests
+                .judge_for_delivery(&paid, order, company)
+                .await
+                .map(|judgement| (paid, judgement, Instant::now()))
         });
     }
     while let Some(next) = judging.next().await {

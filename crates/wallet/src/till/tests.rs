@@ -252,3 +252,26 @@ async fn the_first_orders_of_format_2_keep_their_endings() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_request_that_was_saved_as_paid_by_a_later_code_stays_paid() {
+    use tallyline_protocol::{Amount, Fit, PaymentRequest, Terms, Timestamp, wire};
+    let (sample, scratch, id) = (Sample::new(1, 1), scratch(), PaymentId([1; 32]));
+    let [own, later] = [1_000_000, 9_000_000].map(|at| {
+        PaymentRequest::new(&[7; 32], sample.account(0), Amount(5), "tea", Timestamp(at), 1).unwrap()
+    });
+    let terms = Terms { reference: later.reference, issued_at: later.expires_at, ..sample.terms(1, 0, 0, 5) };
+    let mut order = Order::default();
+    order.open(&own, None).unwrap();
+    order.handle_payment(id, &terms, Fit::Right, later.expires_at, 0);
+    assert_eq!(Order::from_row(&order.to_row("tea")).unwrap().1.state(&own), crate::RequestState::Open);
+
+    let table = changed(scratch.path(), &["another"]).await;
+    let without_annex = super::checked_files::with_checksum(&wire::encode(&("tea", order)));
+    let database = rusqlite::Connection::open(scratch.path().join("orders/orders.sqlite")).unwrap();
+    database.execute("INSERT INTO orders VALUES ('tea', ?1)", [without_annex]).unwrap();
+    for _ in 0..2 {
+        assert_eq!(table.read("tea").await.unwrap().state(&own), crate::RequestState::Paid(id));
+        changed(scratch.path(), &["tea"]).await;
+    }
+}

@@ -7,7 +7,7 @@ use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use tallyline_payer::{Dossier, Return, Task};
 use tallyline_protocol::{
-    Account, Amount, BankIndex, PaymentId, PaymentRequest, Range, Reference, ReleaseProof, Terms,
+    Account, Amount, BankIndex, PayBack, PaymentId, PaymentRequest, Range, Reference, ReleaseProof, Terms,
 };
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -146,8 +146,36 @@ impl Wallet {
     }
 
     /// As [`Self::start`], for paying back all or part of a payment to this account, once the bank has credited it. If
-    /// `while_kept` has any payments, it is signed only while one of those has not gone back in full.
+    /// `while_kept` has any payments, it is signed only while one of those has not gone back in full, and has had no less refunded.
     pub async fn start_pay_back(
+        &self,
+        paid: &Paid,
+        refund: Refund,
+        while_kept: Vec<Terms>,
+    ) -> Result<Pending, Error> {
+        if refund.number == Some(PayBack::AUTOMATIC) {
+            // A retry of one that has been signed must not be told that it was refused.
+            let reference =
+                PayBack { original: paid.confirmation.id(), number: PayBack::AUTOMATIC }.reference();
+            if self.payments_for(paid.receipt.payment().terms.payer, reference)?.is_empty() {
+                return Err(Declined::ReservedNumber.into());
+            }
+        }
+        self.start_return(paid, refund, while_kept).await
+    }
+
+    /// The same for a till's own pay-back of all that is left, which must be `amount` if that is given. No till takes the payment
+    /// for a sale after that.
+    pub async fn turn_down(
+        &self,
+        paid: &Paid,
+        amount: Option<Amount>,
+        while_kept: Vec<Terms>,
+    ) -> Result<Pending, Error> {
+        self.start_return(paid, Refund { amount, number: Some(PayBack::AUTOMATIC) }, while_kept).await
+    }
+
+    async fn start_return(
         &self,
         paid: &Paid,
         refund: Refund,

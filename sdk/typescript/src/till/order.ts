@@ -39,6 +39,8 @@ export class OrderRecord {
   readonly requests: PaymentRequest[] = [];
   /** The references of those that are proved to have expired. */
   readonly expired = new Set<string>();
+  /** The references of those that were saved as paid by a release in which any payment for the order paid them. */
+  readonly werePaid = new Set<string>();
   /** The right payments, in the order of their numbers as takings. */
   readonly payments: (Received & { number: number })[] = [];
   /** Set if its one request is of format 1. Before the upgrade it may have expired, or been paid by the payment whose id starts with `sale`. */
@@ -53,10 +55,11 @@ export class OrderRecord {
     private readonly savedGivingUp?: (reference: string) => GivingUp | undefined,
   ) {
     if (row === undefined) return;
-    const { requests, expired, payments, old, former } = JSON.parse(row);
+    const { requests, expired, werePaid, payments, old, former } = JSON.parse(row);
     for (const it of requests)
       this.requests.push({ ...it, amount: BigInt(it.amount), expiresAt: BigInt(it.expiresAt) });
     for (const reference of expired) this.expired.add(reference);
+    for (const reference of werePaid) this.werePaid.add(reference);
     for (const [id, terms, number] of payments)
       this.payments.push({ id, number, terms: decode(Terms, base64.decode(terms)) });
     this.old = old;
@@ -71,6 +74,7 @@ export class OrderRecord {
         expiresAt: String(it.expiresAt),
       })),
       expired: [...this.expired],
+      werePaid: [...this.werePaid],
       payments: this.payments.map(({ id, terms, number }) => [
         id,
         base64.encode(encode(Terms, terms)),
@@ -104,6 +108,7 @@ export class OrderRecord {
       expiresAt,
       givingUp: this.givingUpOf(reference),
       lifetime: this.expired.has(reference) ? "unpaid" : lifetime,
+      wasPaid: this.werePaid.has(reference),
     };
     // Format 1 saved only the start of its sale's id, so nothing pays the request until that very payment is found.
     const lacksItsSale = sale.fixed && !sale.payments.some(({ id }) => id === sale.fixed);

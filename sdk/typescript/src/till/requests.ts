@@ -85,7 +85,7 @@ export class Requests {
   /** Every secret that the till has had, by which it recognises the requests of the account's earlier keys too. */
   readonly secrets = new Set<Hex>();
   /** The payments that look like a request's, and that no secret had made when they came. */
-  readonly #strays: RowList<{ id: Hex; terms: string; number: number }>;
+  readonly #strays: RowList<{ id: Hex; terms: string; number: number; isEarly: boolean }>;
   readonly #ofThisRun = new Set<string | undefined>();
 
   constructor(private readonly till: Surroundings) {
@@ -97,10 +97,10 @@ export class Requests {
     this.secrets.add(secret);
     let first = Infinity;
     for (let at = 0; at < this.#strays.length; at++) {
-      const { id, number, ...stray } = this.#strays.at(at);
+      const { id, number, isEarly, ...stray } = this.#strays.at(at);
       const terms = decode(Terms, base64.decode(stray.terms));
       if (fitOf(secret, this.till.account, terms) === "unrelated") continue;
-      this.handlePayment({ id, terms }, number);
+      this.handlePayment({ id, terms }, number, isEarly);
       first = Math.min(first, number);
     }
     return first;
@@ -191,13 +191,20 @@ export class Requests {
     return this.#ofThisRun.has(reference);
   }
 
-  /** The till has saved a payment's receipt, as the taking with this number. */
-  handlePayment({ id, terms }: Received, number: number): void {
+  /**
+   * The till has saved a payment's receipt, as the taking with this number. It `isEarly` if the journal has no secret before it. The
+   * release that saved requests and no secrets let any right payment pay every request of its order.
+   */
+  handlePayment({ id, terms }: Received, number: number, isEarly: boolean = this.secrets.size === 0): void {
     const fit = this.#fitOf({ id, terms });
     if (fit === "unrelated" && parseReference(terms.reference))
-      this.#strays.push({ id, terms: base64.encode(encode(Terms, terms)), number });
+      this.#strays.push({ id, terms: base64.encode(encode(Terms, terms)), number, isEarly });
     if (fit !== "right") return;
-    const order = this.#change(this.#keyOf(terms), (order) => order.add({ id, terms }, number));
+    const order = this.#change(this.#keyOf(terms), (order) => {
+      order.add({ id, terms }, number);
+      for (const { amount, reference } of order.requests)
+        if (isEarly && amount === terms.amount) order.werePaid.add(reference);
+    });
     for (const request of order.requests)
       if (this.#inquiries.has(request.reference) && order.verdict(request).isClaimed)
         this.endInquiry(request);

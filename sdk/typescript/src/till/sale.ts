@@ -7,7 +7,7 @@
 // 3. A request's ending never changes.
 // 4. "Nothing returned" is said only when it is known.
 //
-// Only one thing depends on the order of arrival: which of two right payments a till calls the sale while the shop still has both.
+// Only one thing depends on the order of arrival: which of two right payments a till calls the sale while the shop has as much of each.
 // Neither is a duplicate until one has gone back. The cases are in vectors/sales.jsonl.
 
 import type { Hex } from "../protocol/codec.js";
@@ -46,6 +46,8 @@ export interface Asked {
   expiresAt: bigint;
   givingUp: GivingUp;
   lifetime: Lifetime;
+  /** Whether it was saved as paid by a release in which any payment for its sale paid it. */
+  wasPaid?: boolean;
 }
 
 /** A payment whose receipt the till has verified. */
@@ -75,8 +77,11 @@ export interface Sale {
   sight: Sight;
 }
 
-/** What a till with the key pays back. With `whileKept` it is all, but only if that payment has not gone back in full when the wallet signs. */
-export type Debt = "nothing" | "all" | { whileKept: Hex } | "unknown";
+/**
+ * What a till with the key pays back. With `whileKept` it is all, but only if that payment has not gone back in full when the wallet signs.
+ * One that `displaces` another stays. The till may have passed that other as the sale's, and it goes back while this one is kept.
+ */
+export type Debt = "nothing" | "all" | { whileKept: Hex } | { displaces: Hex } | "unknown";
 
 /** What one payment is, or else what that `awaits`. */
 export interface Ruling {
@@ -121,8 +126,11 @@ export function isRuledOut(endedAt: bigint, notices: bigint[], caughtUpTo: numbe
 }
 
 /** A payment for another request of the sale pays this one too, unless it was issued after this had expired. */
-export function claims(payment: SalePayment, { expiresAt }: Pick<Asked, "expiresAt">): boolean {
-  return mayPay(payment) && (payment.namesAsked || payment.issuedAt <= expiresAt);
+export function claims(
+  payment: SalePayment,
+  { expiresAt, wasPaid }: Pick<Asked, "expiresAt" | "wasPaid">,
+): boolean {
+  return mayPay(payment) && (payment.namesAsked || wasPaid || payment.issuedAt <= expiresAt);
 }
 
 const mayPay = ({ fit, givingUp }: SalePayment): boolean => fit === "right" && givingUp !== "done";
@@ -130,11 +138,18 @@ const mayPay = ({ fit, givingUp }: SalePayment): boolean => fit === "right" && g
 /** The payment that the shop keeps, if any, unless the archives must be asked first. */
 type Kept = { isKnown: boolean; id?: Hex };
 
-/** The first right payment that has not gone back in full, or else the first that the merchant chose to refund. */
-function keptOf({ amount, payments, fixed }: Sale): Kept {
-  if (fixed) return { isKnown: true, id: fixed };
-  const candidates = payments.filter((it) => mayPay(it) && !it.wasTurnedDown);
-  const first = candidates.find(({ returned }) => returned < amount) ?? candidates[0];
+const candidatesOf = ({ payments }: Sale): SalePayment[] =>
+  payments.filter((it) => mayPay(it) && !it.wasTurnedDown);
+
+/**
+ * Of the right payments that have not gone back in full, the first with the greatest refund, since keeping another would undo that.
+ * Or else the first that the merchant chose to refund.
+ */
+function keptOf(sale: Sale): Kept {
+  if (sale.fixed) return { isKnown: true, id: sale.fixed };
+  const rank = ({ givingUp, returned }: SalePayment): bigint =>
+    (returned >= sale.amount ? 2n * sale.amount : 0n) - (givingUp === "ruled_out" ? returned : 0n);
+  const [first] = candidatesOf(sale).sort((a, b) => Number(rank(a) - rank(b)));
   return first?.givingUp === "possible" ? { isKnown: false } : { isKnown: true, id: first?.id };
 }
 
@@ -168,8 +183,14 @@ function rulingOn(sale: Sale, payment: SalePayment, kept: Kept): Omit<Ruling, "r
   if (payment.wasTurnedDown) return back("duplicate");
   if (!kept.id) return { awaits: "archives", debt: "unknown" };
   // An old disk may have forgotten that this one went back as a duplicate.
-  if (kept.id === payment.id)
-    return sale.sight === "disk" ? { awaits: "archives", debt: "nothing" } : stays("paid");
+  if (kept.id === payment.id) {
+    const candidates = candidatesOf(sale);
+    const displaced = candidates
+      .slice(0, candidates.indexOf(payment))
+      .find((it) => it.givingUp === "ruled_out" && it.returned < sale.amount);
+    const debt = displaced ? { displaces: displaced.id } : "nothing";
+    return sale.sight === "disk" ? { awaits: "archives", debt } : { disposition: "paid", debt };
+  }
   if (sale.fixed) return back("duplicate");
   if (payment.returned >= sale.amount) return stays("duplicate");
   return { awaits: "pay_back", debt: { whileKept: kept.id } };

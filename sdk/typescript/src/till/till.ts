@@ -90,7 +90,7 @@ type Saved = { id: Hex; mark: string; line: number };
 
 const PAY_BACKS = "pay-backs";
 /** Names what the index's rows hold. An index that has other rows is made again. */
-const ROWS = "orders by every secret";
+const ROWS = "orders by every secret, with what was saved as paid";
 /** How many verified receipts are kept in memory, since each is needed a few times soon after it comes. */
 const MAX_VERIFIED = 64;
 /** A timer does not notice that the clock has been set, or that the machine has slept. */
@@ -195,10 +195,7 @@ export class Till {
       archives,
       requests: this.#requests,
       returns: this.#returns,
-      receiptOf: async (id) => {
-        const number = this.#writer.rows.get(`taken ${id}`);
-        return number === undefined ? undefined : this.#paid(this.#takings.at(Number(number)));
-      },
+      receiptOf: (id) => this.#receiptOf(id),
     });
     const queue = (name: string, work: (saved: Saved, signal: AbortSignal) => Promise<void>) =>
       new WorkQueue({
@@ -442,8 +439,18 @@ export class Till {
         `too few archives have shown whether payment ${paid.id} is to go back`,
         true,
       );
-    if (debt !== "nothing")
-      await this.#returns.payBack(wallet, paid, debt === "all" ? undefined : debt.whileKept, signal);
+    if (debt === "nothing") return;
+    if (debt === "all") return this.#returns.payBack(wallet, paid, undefined, signal);
+    if ("whileKept" in debt) return this.#returns.payBack(wallet, paid, debt.whileKept, signal);
+    const displaced = await this.#receiptOf(debt.displaces);
+    if (!displaced) throw new TallylineError("undecided", `the till has yet to take ${debt.displaces}`, true);
+    await this.#returns.payBack(wallet, displaced, paid.id, signal);
+    return this.#payBack(wallet, saved, signal);
+  }
+
+  async #receiptOf(id: Hex): Promise<Paid | undefined> {
+    const number = this.#writer.rows.get(`taken ${id}`);
+    return number === undefined ? undefined : this.#paid(this.#takings.at(Number(number)));
   }
 
   /**

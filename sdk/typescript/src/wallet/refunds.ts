@@ -21,7 +21,7 @@ export interface Refund {
   number?: number;
   /** For a till: it allows the number 0, after which no till takes the payment for a sale. */
   isTurnedDown?: boolean;
-  /** For a till: nothing is signed unless one of these payments has not gone back in full. Otherwise it throws `none_kept`. */
+  /** For a till: nothing is signed unless one of these payments has not gone back in full, and has had no less refunded. Otherwise it throws `none_kept`. */
   whileKept?: { id: Hex; amount: bigint }[];
 }
 
@@ -104,10 +104,11 @@ export class RefundTask implements Task {
         .flatMap((it) => ledger.about(it.id))
         .find(({ state }) => state === "pending");
       if (returning) return { wait: { for: "payment", id: returning.id } };
-      const isOneKept = whileKept.some(
-        (it) => sumOf(ledger.about(it.id)) + (run.get(it.id)?.amount ?? 0n) < it.amount,
-      );
-      ensure(isOneKept, "none_kept", `payment ${id} is all that is left of its order's payments`);
+      const isOneKept = whileKept.some((it) => {
+        const returned = sumOf(ledger.about(it.id)) + (run.get(it.id)?.amount ?? 0n);
+        return sumOf(earlier) <= returned && returned < it.amount;
+      });
+      ensure(isOneKept, "none_kept", `payment ${id} is the one that its order keeps`);
     }
     this.#others = earlier.map((it) => it.id);
     const reference = payBackReference({ original: id, number: number ?? next });

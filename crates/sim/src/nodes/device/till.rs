@@ -61,7 +61,7 @@ impl Till {
             }
             for (id, original, fit) in takings {
                 let while_kept = match order.ruling(id, &original, fit, Sight::Disk).debt {
-                    Debt::Nothing | Debt::Unknown => continue,
+                    Debt::Nothing | Debt::Unknown | Debt::Displaces(_) => continue,
                     Debt::All => Vec::new(),
                     Debt::WhileKept(sale) => Vec::from_iter(order.terms(sale)),
                 };

@@ -1,6 +1,7 @@
 //! Payment requests, against archives that are down, lag, hide or lie, and tills whose disks go back.
 
 mod recovery;
+mod refunds;
 
 use std::collections::HashMap;
 
@@ -382,7 +383,7 @@ async fn a_sale_does_not_expire_when_a_snapshot_and_one_archive_hide_it() {
     shop.show(1..2, &[&shop.pay(2, &request, late), &sale]);
     shop.archives[1].lock().waits_for = Some(Awaited::Payment);
     assert_eq!(shop.requests().outcome(request.reference).await.unwrap(), paid_by(&sale));
-    assert!(shop.requests().pay_back(&sale).await.unwrap().is_none());
+    assert!(!shop.requests().turns_down(&sale).await.unwrap());
 }
 
 #[tokio::test]
@@ -561,7 +562,11 @@ async fn a_payment_is_no_duplicate_of_one_that_has_gone_back() {
         let [first, second] = [1, 2].map(|payer| shop.just_confirmed(shop.pay(payer, &request, right)));
         assert_eq!(requests.disposition(&first).await.unwrap(), Disposition::Paid);
         let refund = tallyline_wallet::Refund { amount: None, number: Some(number) };
-        shop.wallet.receipt(shop.wallet.begin_refund(&first, refund).await.unwrap()).await.unwrap();
+        let pending = match number {
+            PayBack::AUTOMATIC => shop.wallet.turn_down(&first, None, Vec::new()).await,
+            _ => shop.wallet.start_pay_back(&first, refund, Vec::new()).await,
+        };
+        pending.unwrap().paid().await.unwrap();
         assert_eq!(requests.disposition(&second).await.unwrap(), Disposition::Doubtful);
         shop.show(0..3, &[&first, &second]);
         until(async || requests.disposition(&second).await.unwrap() != Disposition::Doubtful).await;

@@ -1,0 +1,67 @@
+//! A merchant's refunds, beside the till's own pay-backs.
+
+use tallyline_wallet::{Declined, Refund};
+
+use super::*;
+
+impl Shop {
+    async fn refund(&self, paid: &Paid, amount: u64) {
+        let refund = Refund { amount: Some(Amount(amount)), number: Some(1) };
+        self.wallet.pay_back(paid, refund, Vec::new()).await.unwrap();
+    }
+
+    fn returned(&self, paid: &Paid) -> u64 {
+        let all = self.wallet.payments().unwrap().into_iter().map(|it| it.payment.terms);
+        let returns_it = |terms: &Terms| {
+            PayBack::from_reference(&terms.reference).is_some_and(|it| it.original == paid.confirmation.id())
+        };
+        all.filter(returns_it).map(|it| it.amount.0).sum()
+    }
+}
+
+#[tokio::test]
+async fn a_second_payment_that_is_heard_first_undoes_no_refund() {
+    let shop = Shop::new().await;
+    let request = shop.open(LONG).await;
+    let [sale, second] = [1, 2].map(|payer| shop.pay(payer, &request, right));
+    shop.refund(&sale, 2).await;
+    shop.take(&[&second]).await;
+    // No archive shows the refund yet. Pay-backs are tried in order, so the sale's has been once the wrong payment is back.
+    let (mut till, wrong) = (shop.till(), shop.pay(3, &request, short));
+    for paid in [&sale, &wrong] {
+        till.accept(&shop.file(paid)).await.unwrap();
+    }
+    while shop.returned(&wrong) == 0 {
+        tokio::time::sleep(tallyline_wallet::POLL).await;
+    }
+    shop.show(0..3, &[&sale, &second]);
+    timeout(PATIENCE, till.paid_back()).await.unwrap();
+    assert_eq!([&sale, &second].map(|it| shop.returned(it)), [2, PRICE.0]);
+    assert_eq!(shop.state(&request).await, paid_by(&sale));
+}
+
+#[tokio::test]
+async fn a_taking_that_was_judged_ahead_of_its_reader_shows_a_later_refund() {
+    let shop = Shop::new().await;
+    let (mut till, mut sales) = (shop.till(), Vec::new());
+    for label in ["tea", "cake"] {
+        sales.push(shop.pay(1, &shop.requests().open(PRICE, label, LONG).await.unwrap(), right));
+        till.accept(&shop.file(sales.last().unwrap())).await.unwrap();
+    }
+    shop.show(0..3, &[]);
+    till.next().await.unwrap();
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    shop.refund(&sales[1], 2).await;
+    shop.show(0..3, &[]);
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_ne!(till.next().await.unwrap().returned, Some(Amount(0)));
+}
+
+#[tokio::test]
+async fn a_merchants_refund_cannot_have_the_number_that_turns_a_sale_down() {
+    let shop = Shop::new().await;
+    let sale = shop.pay(1, &shop.open(LONG).await, right);
+    let refusal = shop.wallet.begin_refund(&sale, Refund { amount: None, number: Some(0) }).await;
+    assert!(matches!(refusal, Err(Error::Declined(Declined::ReservedNumber))), "{refusal:?}");
+    shop.assert_paid_back(&[]);
+}
