@@ -38,10 +38,7 @@ impl Chain {
         let history = History { reader: log.reader(), patches, network, validator };
         let mut chain = Self { log, scrubber: Arc::new(Scrubber::new(history.clone())), history, tip: None };
         match chain.find_tip() {
-            // A resync was cut short just after it had passed over damage.
-            Err(error) if error.damaged().is_some() && chain.log.next() < chain.log.owed() => {
-                chain.reset(chain.history.first())?;
-            }
+            Err(error) if error.damaged().is_some() => chain.drop_damaged_end()?,
             found => found?,
         }
         Ok(chain)
@@ -143,7 +140,7 @@ impl Chain {
     }
 
     /// Drops the entries from `next` on. The caller answers for none of them having been signed.
-    /// A partly resynced copy that would then end in a skipped entry starts afresh, as it does when it is opened.
+    /// A partly resynced copy that would then end in a skipped entry starts afresh.
     pub fn truncate(&mut self, next: Sequence) -> Result<(), Error> {
         let Extent { first, owed, .. } = self.extent();
         if first < next && next < owed && self.history.head_if_whole(Sequence(next.0 - 1))?.is_none() {
@@ -168,6 +165,19 @@ impl Chain {
             return self.reset(source.first);
         }
         self.pruner().prune(source.first.0)
+    }
+
+    /// Goes back to the newest entry that the next can build on. The rest is owed, so this copy alone no longer passes for whole.
+    fn drop_damaged_end(&mut self) -> Result<(), Error> {
+        let Extent { first, next, .. } = self.extent();
+        self.log.owe(next.0)?;
+        for number in (first.0..next.0).rev() {
+            match self.history.reader.head(number) {
+                Err(tallyline_store::Error::Corrupt { .. }) => {}
+                head => return head.map_err(Error::from).and_then(|_| self.truncate(Sequence(number + 1))),
+            }
+        }
+        self.reset(first)
     }
 
     fn reset(&mut self, first: Sequence) -> Result<(), Error> {

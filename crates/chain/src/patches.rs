@@ -25,7 +25,7 @@ pub(crate) struct Patches {
 impl Patches {
     /// A patch that no longer reads back is left out, and the scrubber will ask for it again.
     pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
-        let log = Log::open(Arc::new(Suffixed(disk)), options)?;
+        let log = Log::open_past_damage(Arc::new(Suffixed(disk)), options)?;
         let reader = log.reader();
         let place = |number| {
             let head: Head = wire::decode(&reader.head(number).ok()?).ok()?;
@@ -99,6 +99,10 @@ impl Disk for Suffixed {
 
     fn sync(&self) -> io::Result<()> {
         self.0.sync()
+    }
+
+    fn salt(&self) -> std::num::NonZeroU32 {
+        self.0.salt()
     }
 
     fn free_bytes(&self) -> io::Result<u64> {

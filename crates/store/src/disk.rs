@@ -12,6 +12,9 @@ use std::sync::Arc;
 /// The kernel caches a file in aligned pieces of up to this size, and drops only whole ones.
 const CACHE_WINDOW_BYTES: u64 = 2 << 20;
 
+/// The least that a disk can fail to read.
+pub(crate) const SECTOR_BYTES: u64 = 512;
+
 /// One folder of files.
 pub trait Disk: Send + Sync {
     /// The names of the files, in any order.
@@ -41,7 +44,8 @@ pub trait Disk: Send + Sync {
 pub trait File: Send + Sync {
     /// Writes all of `bytes`, growing the file if need be. On failure, any part may have been written.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
-    /// Fills all of `buffer`, or fails with [`io::ErrorKind::UnexpectedEof`].
+    /// Fills all of `buffer`, or fails with [`io::ErrorKind::UnexpectedEof`]. If the disk has lost some of the bytes, it fails
+    /// with [`io::ErrorKind::InvalidData`]. That is damage, like a wrong checksum, and another copy can mend it.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     /// The length in bytes.
     fn len(&self) -> io::Result<u64>;
@@ -61,6 +65,28 @@ pub trait File: Send + Sync {
 }
 
 impl dyn File {
+    /// [`File::read_at`], with zeros for the sectors that the disk has lost. Returns how many bytes that is. The caller's
+    /// checksums then show what is damaged, but it must not take that for a torn write and cut it off.
+    pub fn read_past_damage(&self, offset: u64, buffer: &mut [u8]) -> io::Result<u64> {
+        let is_lost = |offset, buffer: &mut [u8]| match self.read_at(offset, buffer) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(true),
+            read => read.map(|()| false),
+        };
+        if !is_lost(offset, buffer)? {
+            return Ok(0);
+        }
+        let unaligned = buffer.len().min((offset.next_multiple_of(SECTOR_BYTES) - offset) as usize);
+        let ((first, rest), mut at, mut lost) = (buffer.split_at_mut(unaligned), offset, 0);
+        for sector in std::iter::once(first).chain(rest.chunks_mut(SECTOR_BYTES as usize)) {
+            if is_lost(at, sector)? {
+                sector.fill(0);
+                lost += sector.len() as u64;
+            }
+            at += sector.len() as u64;
+        }
+        Ok(lost)
+    }
+
     /// For a scrubber, which reads a file from its start and must see the disk, since a cached page hides rot until the next
     /// boot. Drops each window of the cache that begins within the `next` bytes, and says whether there was one.
     pub fn uncache_ahead(&self, next: Range<u64>) -> io::Result<bool> {

@@ -12,7 +12,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
-use crate::{Disk, File, RealDisk};
+use crate::{Disk, File, RealDisk, disk};
 
 /// Smaller than any real sector, so that even a test's short records are torn.
 const SECTOR_BYTES: usize = 64;
@@ -47,6 +47,7 @@ struct Contents {
     file: Arc<dyn File>,
     /// Oldest first.
     unsynced: Mutex<Vec<Undo>>,
+    bad_sectors: Mutex<Vec<Range<u64>>>,
 }
 
 struct Undo {
@@ -130,6 +131,13 @@ impl FaultyDisk {
     pub fn fail_after(&self, changes: u64) {
         let mut folder = self.folder.lock();
         folder.last_change = Some(folder.changes.saturating_add(changes));
+    }
+
+    /// Makes the sector that holds this byte unreadable, until it is written whole or cut off. A write to a part of it fails,
+    /// as it does where the kernel must first read the rest.
+    pub fn lose_sector(&self, name: &str, offset: u64) {
+        let start = offset - offset % disk::SECTOR_BYTES;
+        self.folder.lock().names[name].bad_sectors.lock().push(start..start + disk::SECTOR_BYTES);
     }
 
     /// Limits the total size of the files, or lifts the limit.
@@ -216,7 +224,14 @@ impl Folder {
 
 impl Contents {
     fn new(file: Arc<dyn File>) -> Arc<Self> {
-        Arc::new(Self { file, unsynced: Mutex::default() })
+        Arc::new(Self { file, unsynced: Mutex::default(), bad_sectors: Mutex::default() })
+    }
+
+    fn check_readable(&self, bytes: Range<u64>) -> io::Result<()> {
+        match self.bad_sectors.lock().iter().any(|bad| bad.start.max(bytes.start) < bad.end.min(bytes.end)) {
+            true => Err(io::Error::new(io::ErrorKind::InvalidData, "a simulated sector cannot be read")),
+            false => Ok(()),
+        }
     }
 
     /// As much of the range as there is.
@@ -323,6 +338,9 @@ impl File for Handle {
         let mut folder = self.disk.folder(self.boot)?;
         let (number, length) = (folder.change()?, self.contents.file.len()? as usize);
         let (start, wanted_end) = (offset as usize, offset as usize + bytes.len());
+        let covered = offset..if wanted_end < length { wanted_end as u64 } else { u64::MAX };
+        self.contents.bad_sectors.lock().retain(|bad| bad.start < covered.start || covered.end < bad.end);
+        self.contents.check_readable(covered).map_err(io::Error::other)?;
         // A full disk takes what fits, as a real one does.
         let end =
             folder.room().map_or(wanted_end, |room| wanted_end.min(length.saturating_add(room as usize)));
@@ -336,6 +354,7 @@ impl File for Handle {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         drop(self.disk.folder(self.boot)?);
+        self.contents.check_readable(offset..offset + buffer.len() as u64)?;
         self.contents.file.read_at(offset, buffer)
     }
 
@@ -347,6 +366,7 @@ impl File for Handle {
         let mut folder = self.disk.folder(self.boot)?;
         let (number, old, new) = (folder.change()?, self.contents.file.len()? as usize, len as usize);
         self.contents.remember(number, old.min(new)..old.max(new), old)?;
+        self.contents.bad_sectors.lock().retain(|bad| bad.start < len);
         self.contents.file.truncate(len)
     }
 

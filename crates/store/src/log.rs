@@ -9,7 +9,7 @@ use std::sync::Arc;
 use crate::catalog::{Catalog, Shared};
 use crate::name::SegmentId;
 use crate::record::Header;
-use crate::recovery::{Recovered, recover};
+use crate::recovery::{Copies, Recovered, recover};
 use crate::segment::{MAX_RECORDS, Segment};
 use crate::watermark::Watermark;
 use crate::{Disk, Error, LogReader, Pruner, Result, start};
@@ -47,14 +47,14 @@ impl Log {
     /// Opens the log in a folder, drops a torn tail and makes the rest durable. An empty folder gives an
     /// empty log that starts at 0. Files that are not the log's are left alone.
     pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
-        Self::recovered(recover(&*disk, Segment::open, 0)?, None, disk, options)
+        Self::recovered(recover(&*disk, Copies::One)?, None, disk, options)
     }
 
     /// [`open`](Self::open), for a log that can be repaired from elsewhere. A damaged header then costs
-    /// only its own record, and not those after it, unless it was among the last to be synced. And the records of a lost
-    /// oldest file read as damaged, not as pruned.
+    /// only its own record, and not those after it. Damaged records at the end are dropped, and [owed](Self::owed) if a torn
+    /// write cannot explain them. The records of a lost oldest file read as damaged, not as pruned.
     pub fn open_past_damage(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
-        let mut recovered = recover(&*disk, Segment::open_past_damage, disk.salt().get())?;
+        let mut recovered = recover(&*disk, Copies::Two)?;
         let start = start::recover(&*disk, &mut recovered.catalog)?;
         Self::recovered(recovered, Some(start), disk, options)
     }

@@ -22,6 +22,17 @@ pub(crate) fn with_a_descriptor<T>(open: impl Fn() -> io::Result<T>) -> io::Resu
     open()
 }
 
+/// Gives a failed read the kind that [`File::read_at`](crate::File::read_at) promises, if the disk or a file system's own
+/// checksum says that the bytes are lost.
+pub(crate) fn of_a_read(error: io::Error) -> io::Error {
+    match Errno::from_io_error(&error) {
+        Some(Errno::IO | Errno::BADMSG | Errno::ILSEQ | Errno::NODATA) => {
+            io::Error::new(io::ErrorKind::InvalidData, error)
+        }
+        _ => error,
+    }
+}
+
 /// Puts the path in an error. A process may have two disks, and its operator must not replace the sound one.
 pub(crate) fn at(path: &Path) -> impl Fn(io::Error) -> io::Error {
     move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))

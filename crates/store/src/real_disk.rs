@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use crate::name::SegmentId;
-use crate::os_errors::{at, with_a_descriptor};
+use crate::os_errors::{at, of_a_read, with_a_descriptor};
 use crate::{DataFolder, Disk, File, FolderLock, format};
 
 const RESERVED_BYTES: u64 = 4 << 20;
@@ -145,7 +145,7 @@ impl File for RealFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.file.read_exact_at(buffer, offset).map_err(at(&self.path))
+        self.file.read_exact_at(buffer, offset).map_err(of_a_read).map_err(at(&self.path))
     }
 
     fn len(&self) -> io::Result<u64> {

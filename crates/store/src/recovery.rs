@@ -7,15 +7,28 @@
 //!
 //! A damaged header hides the records after it. A log with a second copy searches past it, and a later header then says
 //! whether it was durable. One without a second copy must note its length, and is told that it is short.
+//!
+//! A sector that cannot be read is damage, and never a torn write. Only a log with a second copy drops it.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use crate::catalog::{Catalog, Closed};
 use crate::name::SegmentId;
 use crate::segment::Segment;
 use crate::watermark::Watermark;
-use crate::{Disk, Result};
+use crate::{Disk, Error, Result};
+
+/// If more of a log's end than this cannot be read, the disk has failed, perhaps only for now. So nothing is dropped.
+const MAX_UNREADABLE_BYTES: u64 = 16 << 10;
+
+/// Whether a log can be repaired from elsewhere.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Copies {
+    One,
+    Two,
+}
 
 pub(crate) struct Recovered {
     pub catalog: Catalog,
@@ -23,22 +36,32 @@ pub(crate) struct Recovered {
     pub term: Watermark,
 }
 
-/// Everything that this returns is durable. A new log gets `salt`.
-pub(crate) fn recover(
-    disk: &dyn Disk,
-    open: fn(&dyn Disk, SegmentId) -> Result<Segment>,
-    salt: u32,
-) -> Result<Recovered> {
+/// Everything that this returns is durable.
+pub(crate) fn recover(disk: &dyn Disk, copies: Copies) -> Result<Recovered> {
     // After `kill -9` the folder may show names that a power loss would still take back.
     disk.sync()?;
     let names = disk.list()?;
     let mut ids: Vec<_> = names.iter().filter_map(|name| SegmentId::parse(name)).collect();
     ids.sort_unstable();
-    let last = match ids.pop() {
-        Some(id) => open(disk, id)?,
-        None => Segment::create(disk, SegmentId { salt, ..SegmentId::default() })?,
+    let last = match (ids.pop(), copies) {
+        (Some(id), Copies::One) => Segment::open(disk, id)?,
+        (Some(id), Copies::Two) => Segment::open_past_damage(disk, id)?,
+        (None, Copies::One) => Segment::create(disk, SegmentId::default())?,
+        (None, Copies::Two) => {
+            Segment::create(disk, SegmentId { salt: disk.salt().get(), ..SegmentId::default() })?
+        }
     };
-    drop_torn_tail(&last)?;
+    let (mut owed, term) =
+        (Watermark::recover(disk, &names, "owed")?, Watermark::recover(disk, &names, "term")?);
+    let lost = find_end(&last)?;
+    if !lost.is_empty() {
+        if copies == Copies::One || last.unreadable_bytes_from(lost.start)? > MAX_UNREADABLE_BYTES {
+            return Err(Error::Corrupt { number: lost.start });
+        }
+        // Noted first, since the cut drops the only sign that the end was not a torn one.
+        owed.raise(disk, lost.end)?;
+    }
+    last.cut(lost.start)?;
 
     let mut closed = VecDeque::new();
     for id in ids {
@@ -48,7 +71,6 @@ pub(crate) fn recover(
             disk.remove(&id.name())?;
         }
     }
-    let (owed, term) = (Watermark::recover(disk, &names, "owed")?, Watermark::recover(disk, &names, "term")?);
     Ok(Recovered { catalog: Catalog::new(closed, Arc::new(last)), owed, term })
 }
 
@@ -64,14 +86,20 @@ pub(crate) fn reaches_its_note(disk: &dyn Disk) -> Result<bool> {
     Ok((1..=last.next()).contains(&noted))
 }
 
-fn drop_torn_tail(last: &Segment) -> Result<()> {
+/// From where the log can go on, to how far it is known to have reached.
+fn find_end(last: &Segment) -> Result<Range<u64>> {
     let mut next = last.last_header()?.map_or(0, |header| header.synced).max(last.id.first);
     // Syncing is not enough: pages whose fsync failed in an earlier run can read back whole and yet
     // count as clean. Writing them again makes the sync below cover them.
     while next < last.next() && last.rewrite_if_whole(next)? {
         next += 1;
     }
-    // Cutting just behind a damaged header would drop the only sign that it is not a torn one.
-    last.link_before(next)?;
-    last.cut(next)
+    let reached = next + u64::from(last.is_unreadable_from(next));
+    // The next record links to the header before it.
+    loop {
+        match last.link_before(next) {
+            Err(Error::Corrupt { .. }) => next -= 1,
+            link => return link.map(|_| next..reached),
+        }
+    }
 }

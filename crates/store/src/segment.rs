@@ -3,10 +3,12 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
 
+use crate::disk::SECTOR_BYTES;
 use crate::name::SegmentId;
 use crate::record::{HEADER_BYTES, Header, Part};
 use crate::{Disk, Error, File, Record, Result};
@@ -26,6 +28,8 @@ pub(crate) struct Segment {
     pub file: Arc<dyn File>,
     /// Record `first + i` lies between edges `i` and `i + 1`. The lock is never held across I/O.
     edges: RwLock<Vec<u64>>,
+    /// Where the furthest read ended that met a lost sector. It is remembered, since a second try may succeed.
+    unreadable_to: AtomicU64,
 }
 
 impl Segment {
@@ -33,12 +37,13 @@ impl Segment {
     pub fn create(disk: &dyn Disk, id: SegmentId) -> Result<Self> {
         let file = disk.create(&id.name())?;
         disk.sync()?;
-        Ok(Self { id, file, edges: RwLock::new(vec![0]) })
+        Ok(Self { id, file, edges: RwLock::new(vec![0]), unreadable_to: AtomicU64::new(0) })
     }
 
     /// Opens a segment and indexes it as far as its headers chain, checking no head or payload.
     pub fn open(disk: &dyn Disk, id: SegmentId) -> Result<Self> {
-        let segment = Self { id, file: disk.open(&id.name())?, edges: RwLock::new(vec![0]) };
+        let file = disk.open(&id.name())?;
+        let segment = Self { id, file, edges: RwLock::new(vec![0]), unreadable_to: AtomicU64::new(0) };
         segment.index_from(0)?;
         Ok(segment)
     }
@@ -63,7 +68,7 @@ impl Segment {
         let len = file.len()?;
         for from in (0..len.div_ceil(TAIL_BYTES)).rev().map(|piece| piece * TAIL_BYTES) {
             let mut bytes = vec![0; (len - from).min(TAIL_BYTES + HEADER_BYTES as u64 - 1) as usize];
-            file.read_at(from, &mut bytes)?;
+            file.read_past_damage(from, &mut bytes)?;
             let found = bytes.array_windows().enumerate().rev().find_map(|(at, bytes)| {
                 let number = Header::claimed_number(bytes);
                 let fits = number.checked_sub(id.first)? < MAX_RECORDS;
@@ -81,13 +86,14 @@ impl Segment {
         let (len, mut ahead, mut from) = (self.file.len()?, Vec::new(), self.end());
         for number in self.next()..self.id.first.saturating_add(MAX_RECORDS) {
             let header_end = self.end() + HEADER_BYTES as u64;
+            if header_end > len {
+                break;
+            }
             if header_end > from + ahead.len() as u64 {
                 from = self.end();
-                let to = header_end.next_multiple_of(PAGE_BYTES).min(len).max(header_end);
+                let to = header_end.next_multiple_of(PAGE_BYTES).min(len);
                 ahead.resize((to - from) as usize, 0);
-                if !read_if_present(&*self.file, from, &mut ahead)? {
-                    break;
-                }
+                self.read_past_damage(from, &mut ahead)?;
             }
             let bytes = ahead[(self.end() - from) as usize..].first_chunk().expect("it has been read");
             let header = Header::decode(bytes, self.id, number);
@@ -104,12 +110,12 @@ impl Segment {
     /// If the index ends at a header that is damaged, searches the rest of the file for that of a later record.
     fn find_later_header(&self) -> Result<Option<(u64, Header)>> {
         let (start, len, next) = (self.end(), self.file.len()?, self.next());
-        if read_header(&*self.file, start, self.id, next)?.is_some() {
+        if self.header_at(start, next)?.is_some() {
             return Ok(None);
         }
         for from in (start..len).step_by(SEARCH_BYTES) {
             let mut bytes = vec![0; (len - from).min((SEARCH_BYTES + HEADER_BYTES - 1) as u64) as usize];
-            self.file.read_at(from, &mut bytes)?;
+            self.read_past_damage(from, &mut bytes)?;
             let found = (from..).zip(bytes.array_windows()).find_map(|(offset, bytes)| {
                 let number = Header::claimed_number(bytes);
                 let skipped = number.checked_sub(next)?;
@@ -190,7 +196,7 @@ impl Segment {
     /// The file up to where record `next` starts, unchecked.
     pub fn bytes_before(&self, next: u64) -> Result<Vec<u8>> {
         let mut bytes = vec![0; self.start_of(next) as usize];
-        Ok(self.file.read_at(0, &mut bytes).map(|()| bytes)?)
+        Ok(self.read_past_damage(0, &mut bytes).map(|_| bytes)?)
     }
 
     /// Where a record's contents start, if its header says that these are they.
@@ -218,8 +224,10 @@ impl Segment {
                 break;
             }
             let whole = copy.read_extent(number, extent.start..extent.start + HEADER_BYTES as u64)?;
-            self.file.read_at(extent.start, &mut own)?;
-            match read_header(&*self.file, extent.start, self.id, number)? {
+            if !self.read_if_present(extent.start, &mut own)? {
+                break;
+            }
+            match Header::decode(&own, self.id, number) {
                 Some(_) if whole == own[..] => continue,
                 Some(_) => break,
                 None => self.file.write_at(extent.start, &whole)?,
@@ -227,6 +235,46 @@ impl Segment {
             mended += 1;
         }
         Ok(self.file.sync().map(|()| mended)?)
+    }
+
+    /// Writes the bytes of a copy over each page that cannot be read, and counts those pages. A disk takes a sector back into use
+    /// only if all of it is written.
+    ///
+    /// The files should hold the records before `next`. Bytes that the copy lacks are given up only if it has all of those.
+    pub fn mend_pages_from(&self, copy: &Self, next: u64) -> Result<u64> {
+        let (len, copy_len, mut mended) = (self.file.len()?, copy.file.len()?, 0);
+        for start in (0..len).step_by(PAGE_BYTES as usize) {
+            let mut page = vec![0; PAGE_BYTES.min(len - start) as usize];
+            if self.read_if_present(start, &mut page)? {
+                continue;
+            }
+            let mut is_whole = true;
+            for (at, sector) in
+                (start..).step_by(SECTOR_BYTES as usize).zip(page.chunks_mut(SECTOR_BYTES as usize))
+            {
+                let shared = sector.len().min(copy_len.saturating_sub(at) as usize);
+                is_whole &= self.read_if_present(at, sector)?
+                    || ((shared == sector.len() || next <= copy.next())
+                        && copy.read_if_present(at.min(copy_len), &mut sector[..shared])?);
+            }
+            if is_whole {
+                self.file.write_at(start, &page)?;
+                self.file.sync()?;
+                mended += 1;
+            }
+        }
+        Ok(mended)
+    }
+
+    /// Whether a sector that could not be read may be why record `next` is not whole. If so, no torn write explains it.
+    pub fn is_unreadable_from(&self, next: u64) -> bool {
+        self.start_of(next) < self.unreadable_to.load(Ordering::Relaxed)
+    }
+
+    /// How many bytes cannot be read, from where record `next` starts.
+    pub fn unreadable_bytes_from(&self, next: u64) -> Result<u64> {
+        let start = self.start_of(next);
+        Ok(self.read_past_damage(start, &mut vec![0; (self.file.len()? - start) as usize])?)
     }
 
     /// Writes a record over itself if it is whole, and says whether it was.
@@ -248,8 +296,7 @@ impl Segment {
     }
 
     fn header(&self, number: u64) -> Result<Header> {
-        read_header(&*self.file, self.extent(number)?.start, self.id, number)?
-            .ok_or(Error::Corrupt { number })
+        self.header_at(self.extent(number)?.start, number)?.ok_or(Error::Corrupt { number })
     }
 
     /// Callers ask only for records that belong here, so one that is not indexed has been lost.
@@ -262,20 +309,28 @@ impl Segment {
 
     fn read_extent(&self, number: u64, extent: Range<u64>) -> Result<Bytes> {
         let mut bytes = vec![0; (extent.end - extent.start) as usize];
-        let present = read_if_present(&*self.file, extent.start, &mut bytes)?;
+        let present = self.read_if_present(extent.start, &mut bytes)?;
         if present { Ok(bytes.into()) } else { Err(Error::Corrupt { number }) }
     }
-}
 
-fn read_header(file: &dyn File, offset: u64, id: SegmentId, number: u64) -> Result<Option<Header>> {
-    let mut bytes = [0; HEADER_BYTES];
-    let present = read_if_present(file, offset, &mut bytes)?;
-    Ok(Header::decode(&bytes, id, number).filter(|_| present))
-}
+    fn header_at(&self, offset: u64, number: u64) -> Result<Option<Header>> {
+        let mut bytes = [0; HEADER_BYTES];
+        let present = self.read_if_present(offset, &mut bytes)?;
+        Ok(Header::decode(&bytes, self.id, number).filter(|_| present))
+    }
 
-fn read_if_present(file: &dyn File, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
-    match file.read_at(offset, buffer) {
-        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
-        result => result.map(|()| true),
+    fn read_if_present(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
+        match self.read_past_damage(offset, buffer) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
+            result => result.map(|lost| lost == 0),
+        }
+    }
+
+    fn read_past_damage(&self, offset: u64, buffer: &mut [u8]) -> io::Result<u64> {
+        let lost = self.file.read_past_damage(offset, buffer)?;
+        if lost > 0 {
+            self.unreadable_to.fetch_max(offset + buffer.len() as u64, Ordering::Relaxed);
+        }
+        Ok(lost)
     }
 }

@@ -141,7 +141,8 @@ fn damage_at_a_witness_is_repaired_though_nobody_reads_it() {
 
 #[test]
 fn a_node_that_starts_without_some_files_is_ready_once_it_has_all_that_the_other_can_give() {
-    let validator = toml::toml! { tuning = { segment_kib = 1, checkpoint_cycle_kib = 4 } };
+    let validator =
+        toml::toml! { retention_s = 86400  tuning = { segment_kib = 1, checkpoint_cycle_kib = 4 } };
     let tuning = [(Validator, validator), (Witness, toml::toml! { segment_kib = 1 })].into();
     let mut rig = Rig::start(&Plan { archives: 0, banks: 0, key_only_banks: 2, tuning, ..Plan::default() });
     let payments: Vec<_> = (0..40).map(|offset| rig.payment(offset, 1)).collect();

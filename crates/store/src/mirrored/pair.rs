@@ -1,6 +1,6 @@
 //! The two copies of one file of a log: checking them, and repairing each from the other.
 //!
-//! But for a header that is damaged, nothing is written until the copies are known to agree wherever both can be read. A record that only one of them has
+//! But for a header that is damaged or a sector that cannot be read, nothing is written until the copies are known to agree wherever both can be read. A record that only one of them has
 //! is never written over, so a crash part-way loses nothing.
 
 use std::io::ErrorKind;
@@ -42,6 +42,10 @@ impl Pair {
     ///
     /// In closed files it goes on past such a record, and returns the first, since all else in them still needs two copies.
     pub(super) fn repair(&self, repaired: &mut [u64; 2]) -> Result<Option<u64>> {
+        if let [Half(Some(one)), Half(Some(other))] = self.halves()? {
+            repaired[0] += one.mend_pages_from(&other, self.end)?;
+            repaired[1] += other.mend_pages_from(&one, self.end)?;
+        }
         let mut halves = self.halves()?;
         // A damaged header hides the records after it, which may be the only whole ones. Both copies have the same headers.
         while let [Half(Some(one)), Half(Some(other))] = &halves {
@@ -102,7 +106,7 @@ impl Pair {
         let (short, long) = if one.file.len()? < other.file.len()? { (one, other) } else { (other, one) };
         let from = short.file.len()?;
         let mut bytes = vec![0; (long.file.len()? - from) as usize];
-        long.file.read_at(from, &mut bytes)?;
+        long.file.read_past_damage(from, &mut bytes)?;
         short.file.write_at(from, &bytes)?;
         Ok(short.file.sync()?)
     }

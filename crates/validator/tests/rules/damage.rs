@@ -327,3 +327,49 @@ fn an_old_disk_needs_room_only_for_what_the_other_copy_retains() {
         }
     }
 }
+
+#[test]
+fn either_copy_starts_and_is_mended_whichever_of_its_sectors_cannot_be_read() {
+    let (mut site, records) = unpruned_site();
+    let disks = [site.disk.clone(), site.witness_disk.clone()];
+    let sound = disks.each_ref().map(FaultyDisk::snapshot);
+    for (side, files) in sound.iter().enumerate() {
+        for (name, at) in
+            files.iter().flat_map(|(name, bytes)| (0..bytes.len()).step_by(512).map(move |at| (name, at)))
+        {
+            disks.iter().zip(&sound).for_each(|(disk, sound)| disk.restore(sound));
+            disks[side].lose_sector(name, at as u64);
+            site.restart_witness_on(site.witness_disk.clone());
+            let mut chain = open(&site.identity, &site.disk);
+            site.reconcile(Phase::Starting, &mut chain, usize::MAX).unwrap();
+            let copies = [&chain, site.witness.chain()];
+            let whole = copies[1 - side].history().copies(Sequence(0)..Sequence(u64::MAX)).unwrap();
+            copies[side].scrubber().repair(&whole).unwrap();
+            for copy in copies {
+                assert_eq!((copy.extent().next.0, damaged(copy)), (records.len() as u64 + 1, vec![]));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_copy_whose_last_entries_are_damaged_takes_them_from_the_other_and_does_not_do_alone() {
+    for (before, is_alone) in [0, HEADER_BYTES / 2].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut site = Site::new();
+        let mut running = site.start().unwrap();
+        let records: Vec<_> = (0..4).map(|_| site.heartbeat(&mut running)).collect();
+        rot(&site.witness_disk, &records[2], before);
+        rot(&site.witness_disk, &records[3], 0);
+        site.restart_witness_on(site.witness_disk.clone());
+        if is_alone {
+            site.disk = FaultyDisk::new();
+            assert!(matches!(site.start(), Err(ReconcileError::Incomplete(_))));
+        } else {
+            site.start().unwrap();
+            assert_eq!(
+                (site.witness.chain().extent().next, damaged(site.witness.chain())),
+                (Sequence(5), vec![])
+            );
+        }
+    }
+}

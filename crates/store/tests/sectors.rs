@@ -1,0 +1,125 @@
+//! Sectors that cannot be read, or that read as zeros, in every place of every kind of log.
+
+use std::sync::Arc;
+
+use tallyline_store::{Disk, Error, FaultyDisk, Log, MirroredLog, Options, Record, Scan};
+
+const OPTIONS: Options = Options { segment_bytes: 9000 };
+const RECORDS: u64 = 100;
+const SECTOR_BYTES: usize = 512;
+
+fn record(number: u64) -> Record {
+    Record { head: number.to_be_bytes().to_vec().into(), payload: vec![7; number as usize % 9 * 50].into() }
+}
+
+fn fill(mut log: Log) {
+    for number in 0..RECORDS {
+        log.append(&record(number).head, &[&record(number).payload]).unwrap();
+        if number % 5 == 4 {
+            log.sync().unwrap();
+        }
+    }
+}
+
+fn sectors(disk: &FaultyDisk) -> Vec<(String, u64)> {
+    let files = disk.snapshot().into_iter();
+    files
+        .flat_map(|(name, bytes)| {
+            (0..bytes.len()).step_by(SECTOR_BYTES).map(move |at| (name.clone(), at as u64))
+        })
+        .collect()
+}
+
+#[test]
+fn a_log_with_a_copy_elsewhere_opens_and_knows_what_a_bad_sector_cost_it() {
+    let open = |disk: &FaultyDisk| Log::open_past_damage(Arc::new(disk.clone()), OPTIONS).unwrap();
+    let filled = || {
+        let disk = FaultyDisk::new();
+        fill(open(&disk));
+        disk
+    };
+    for ((name, at), is_zeroed) in
+        sectors(&filled()).into_iter().flat_map(|it| [(it.clone(), true), (it, false)])
+    {
+        let disk = filled();
+        match is_zeroed {
+            true => disk.open(&name).unwrap().write_at(at, &[0; SECTOR_BYTES]).unwrap(),
+            false => disk.lose_sector(&name, at),
+        }
+        drop(open(&disk));
+        let mut log = open(&disk);
+        log.reader().missing().unwrap();
+        let whole = (0..log.next()).filter(|&number| match log.reader().read(number) {
+            Err(Error::Corrupt { .. }) => false,
+            read => read.unwrap() == record(number),
+        });
+        assert!(whole.count() as u64 >= RECORDS - 10, "{name} at {at}");
+        // Zeros at the very end look like a torn write.
+        assert!(is_zeroed || log.next() == RECORDS || log.next() < log.owed(), "{name} at {at}");
+        assert!(log.owed() <= RECORDS);
+        log.append(b"more", &[]).and_then(|_| log.sync()).unwrap();
+    }
+}
+
+#[test]
+fn a_log_with_no_other_copy_cuts_off_nothing_that_it_cannot_read() {
+    let open = |disk: &FaultyDisk| Log::open(Arc::new(disk.clone()), OPTIONS);
+    let filled = || {
+        let disk = FaultyDisk::new();
+        fill(open(&disk).unwrap());
+        disk
+    };
+    for (name, at) in sectors(&filled()) {
+        let disk = filled();
+        let length = disk.len_of(&name).unwrap();
+        disk.lose_sector(&name, at);
+        assert!(matches!(open(&disk).map(|log| log.next()), Ok(RECORDS) | Err(Error::Corrupt { .. })));
+        assert_eq!(disk.len_of(&name).unwrap(), length);
+    }
+}
+
+#[test]
+fn a_disk_that_reads_nothing_is_left_as_it_is() {
+    let disk = FaultyDisk::new();
+    let open = || Log::open_past_damage(Arc::new(disk.clone()), Options::default());
+    fill(open().unwrap());
+    let (sectors, before) = (sectors(&disk), disk.snapshot());
+    sectors.iter().for_each(|(name, at)| disk.lose_sector(name, *at));
+    assert!(matches!(open(), Err(Error::Corrupt { number: 0 })));
+    assert_eq!(disk.snapshot(), before);
+}
+
+#[test]
+fn each_copy_of_a_mirrored_log_mends_a_sector_that_the_other_cannot_read() {
+    let open = |disks: &[FaultyDisk; 2]| {
+        MirroredLog::open(disks.clone().map(|disk| Arc::new(disk) as _), OPTIONS, b"ours").unwrap()
+    };
+    let filled = || {
+        let disks = [FaultyDisk::new(), FaultyDisk::new()];
+        let mut log = open(&disks);
+        (1..RECORDS).for_each(|number| log.append(&[record(number)]).unwrap());
+        (disks, log)
+    };
+    let sectors = sectors(&filled().0[0]);
+    for (place, is_open) in (0..sectors.len()).flat_map(|place| [(place, false), (place, true)]) {
+        let (disks, mut log) = filled();
+        for (disk, (name, at)) in disks.iter().zip([&sectors[place], &sectors[(place + 3) % sectors.len()]]) {
+            disk.lose_sector(name, *at);
+        }
+        if !is_open {
+            log = open(&disks);
+        }
+        let mut scan = Scan::default();
+        while let Some(pair) = log.next_pair(&mut scan) {
+            if !pair.is_whole().unwrap() {
+                log.repair(&pair).unwrap();
+            }
+        }
+        assert!(log.repaired().iter().all(|&repaired| repaired > 0));
+        log.append(&[record(RECORDS)]).unwrap();
+        for disk in disks {
+            let alone = open(&[disk, FaultyDisk::new()]);
+            (1..=RECORDS).for_each(|number| assert_eq!(alone.read(number).unwrap(), record(number)));
+        }
+    }
+}
