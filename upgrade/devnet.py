@@ -113,10 +113,14 @@ class Devnet:
     def wallet(self, name: str, *words: object, expect: int = 0) -> list[Json]:
         return self.run(*words, "--network", "network.toml", "--wallet", f"wallets/{name}", expect=expect)
 
-    def order(self, bank: int, path: str, body: Json | None = None, method: str = "PUT") -> Json:
+    def ask_bank(self, bank: int, path: str, method: str = "GET", body: Json | None = None) -> Json:
+        """Asks as the bank's operator, until it answers."""
         token = (self.folder / f"keys/bank-{bank}.token").read_text().strip()
-        url = f"{self.of('bank')[bank]['http']}/v1/accounts/{path}"
+        url = f"{self.of('bank')[bank]['http']}/v1/{path}"
         return until(f"the bank takes {path}", lambda: ask(url, method, body, token))
+
+    def order(self, bank: int, path: str, body: Json | None = None, method: str = "PUT") -> Json:
+        return self.ask_bank(bank, f"accounts/{path}", method, body)
 
     def _start(self, argv: list[str]) -> int:
         with (self.folder / "nodes.log").open("a") as log:

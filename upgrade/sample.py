@@ -1,4 +1,4 @@
-"""Copies of the sample, for today's programs to upgrade."""
+"""Copies of the samples, for today's programs to upgrade."""
 
 import json
 import os
@@ -15,30 +15,35 @@ from upgrade.devnet import PATIENCE_S, Devnet, Json
 
 HERE = Path(__file__).parent
 PROGRAM = Path(os.environ.get("TALLYLINE_BIN", HERE.parent / "target/debug")).resolve() / "tallyline"
-# The sample's nodes take 54, and the rest are for nodes that a test adds.
-PORTS = 60
+# A sample's nodes take up to 63, and the rest are for nodes that a test adds.
+PORTS = 66
 
 
 @cache
 def workshop() -> tempfile.TemporaryDirectory[str]:
-    """Holds the sample as it was, and the library that kills a program."""
+    """Holds the samples as they were, and the library that kills a program."""
     folder = tempfile.TemporaryDirectory(prefix="tallyline-upgrade-")
-    original = Path(folder.name, "original")
-    if fresh := os.environ.get("FORMAT1"):
-        shutil.copytree(fresh, original)
-    else:
-        original.mkdir()
-        subprocess.run(["tar", "--no-same-owner", "-xf", HERE / "format1.tar.xz", "-C", original], check=True)
     subprocess.run(["cc", "-shared", "-fPIC", "-o", f"{folder.name}/kill.so", HERE / "kill.c", "-ldl"], check=True)
     return folder
 
 
-def original() -> Path:
-    return Path(workshop().name, "original")
+@cache
+def unpacked(format: int) -> Path:
+    folder = Path(workshop().name, f"format{format}")
+    if fresh := os.environ.get(f"FORMAT{format}"):
+        shutil.copytree(fresh, folder)
+    else:
+        folder.mkdir()
+        subprocess.run(["tar", "--no-same-owner", "-xf", HERE / f"format{format}.tar.xz", "-C", folder], check=True)
+    return folder
 
 
-def facts() -> Json:
-    return dict(json.loads((original() / "facts.json").read_text()))
+def original(format: int = 1) -> Path:
+    return unpacked(format)
+
+
+def facts(format: int = 1) -> Json:
+    return dict(json.loads((original(format) / "facts.json").read_text()))
 
 
 def is_free(port: int) -> bool:
@@ -49,12 +54,13 @@ def is_free(port: int) -> bool:
     return True
 
 
-def copy() -> Devnet:
+def copy(format: int = 1) -> Devnet:
     """A copy whose nodes are on free ports."""
     folder = Path(tempfile.mkdtemp(dir=workshop().name), "net")
-    shutil.copytree(original(), folder)
+    shutil.copytree(original(format), folder)
     plan = json.loads((folder / "plan.json").read_text())
-    lowest = int(os.environ.get("LOWEST_PORT", "12000"))
+    # Other tests, which may run meanwhile, take ports from 10,000 up.
+    lowest = int(os.environ.get("LOWEST_PORT", "9300"))
     bases = random.sample(range(lowest, lowest + 10 * PORTS, PORTS), 10)
     base = next(base for base in bases if all(is_free(port) for port in range(base, base + PORTS)))
     shift = base - plan["base_port"]

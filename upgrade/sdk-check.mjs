@@ -3,28 +3,13 @@
 import { deepEqual, equal, notEqual, ok, rejects } from "node:assert/strict";
 import { createHash } from "node:crypto";
 import { readFileSync } from "node:fs";
-import { Network, SecretKey, Till, verifyProof, Wallet } from "@tallyline/sdk";
+import { Till, verifyProof } from "@tallyline/sdk";
 import { FileJournal } from "@tallyline/sdk/node";
+import { facts, inMemory, network, open } from "./sdk-sample.mjs";
 
-const network = Network.fromToml(readFileSync("network.toml", "utf8"));
-const { sdk, accounts, split, bill } = JSON.parse(readFileSync("facts.json", "utf8"));
+const { sdk, accounts, split, bill } = facts;
 const linesOf = (path = "") => readFileSync(`wallets/${path}.journal`, "utf8").trimEnd().split("\n");
 const [payerLines, tillLines] = [linesOf("sdk-payer/wallet"), linesOf("sdk-shop/till")];
-
-/** @param {string[]} lines */
-const inMemory = (lines) => ({
-  read: async () => [...lines],
-  append: async (line = "") => void lines.push(line),
-  close: async () => {},
-});
-
-/** @param {string} name @param {string[]} [lines] */
-async function open(name, lines) {
-  const [, bank, secret = ""] =
-    /bank = (\d+)\nsecret = "(\w+)"/.exec(readFileSync(`wallets/${name}/key.toml`, "utf8")) ?? [];
-  const journal = lines ? inMemory(lines) : await FileJournal.open(`wallets/${name}/wallet.journal`);
-  return Wallet.open({ network, key: new SecretKey(secret), bank: Number(bank), journal });
-}
 
 const receipt = verifyProof(network, readFileSync("bill.receipt"));
 equal(receipt.verdict === "confirmed" && receipt.id, bill.id);

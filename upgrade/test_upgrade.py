@@ -84,9 +84,7 @@ class Devnets(Case):
         self.assertGreater(steps, 100)
 
     def test_statements_and_events_add_up_across_the_upgrade(self) -> None:
-        def read(bank: int, path: str) -> Json:
-            token = (self.net.folder / f"keys/bank-{bank}.token").read_text().strip()
-            return until(path, lambda: ask(f"{self.net.of('bank')[bank]['http']}/v1/{path}", token=token))
+        read = self.net.ask_bank
 
         def changes(statement: Json) -> dict[str, int]:
             found = {it["id"]: int(it["change"]) for it in statement["lines"]}

@@ -112,13 +112,13 @@ pub fn stories() -> Result<()> {
     tool(&tools, "python", "-B -m unittest blackbox.tests.heavy_smoke")
 }
 
-/// Upgrades the data of format 1, and uses all of it.
+/// Opens the data of each older release, and uses all of it.
 pub fn upgrade() -> Result<()> {
     crate::node::prepare()?;
     tool(
         &install(&[CRYPTOGRAPHY])?,
         "python",
-        "-m unittest upgrade.test_upgrade upgrade.test_mishaps upgrade.test_short_records",
+        "-m unittest upgrade.test_upgrade upgrade.test_mishaps upgrade.test_short_records upgrade.test_format2",
     )
 }
 

@@ -11,8 +11,8 @@ use crate::Step;
 
 /// These take every core, and Cargo lets only one run at a time.
 const COMPILING: [&str; 4] = ["format", "lint", "fuzz", "build"];
-/// Each of these has a lane to itself. The other tests share `node_modules`, and so take turns.
-const LONG: [&str; 3] = ["rust", "blackbox", "stories"];
+/// The steps of a lane take turns. The other tests make one more lane, since they share `node_modules`.
+const LANES: [&[&str]; 3] = [&["rust"], &["blackbox", "stories"], &["upgrade"]];
 
 type Outcome = (&'static str, Result<()>, Duration);
 
@@ -25,12 +25,14 @@ pub fn run(steps: &[Step]) -> ExitCode {
         timed(name, step)
     };
     let mut outcomes: Vec<_> = first.into_iter().map(here).collect();
-    let (long, short): (Vec<Step>, Vec<Step>) = tests.iter().partition(|(name, _)| LONG.contains(name));
+    let mut lanes = vec![Vec::new(); LANES.len() + 1];
+    for step in tests {
+        lanes[LANES.iter().position(|lane| lane.contains(&step.0)).unwrap_or(LANES.len())].push(step);
+    }
     std::thread::scope(|scope| {
         let in_turn =
             |lane: &[Step]| lane.iter().map(|(name, _)| timed(name, || apart(name))).collect::<Vec<_>>();
-        let lanes: Vec<_> =
-            long.chunks(1).chain([&short[..]]).map(|lane| scope.spawn(move || in_turn(lane))).collect();
+        let lanes: Vec<_> = lanes.iter().map(|lane| scope.spawn(move || in_turn(lane))).collect();
         outcomes.extend(
             lanes.into_iter().flat_map(|lane| lane.join().expect("running a command does not panic")),
         );

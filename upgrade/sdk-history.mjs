@@ -1,8 +1,8 @@
-// The SDK's part of format1.py: a payer's journal, and a shop's wallet, till and mirror. It runs in the devnet's folder.
+// The SDK's part of history.py: a payer's journal, and a shop's wallet and till. It runs in the devnet's folder.
 
 import { readFileSync } from "node:fs";
 
-const [checkout, bob] = process.argv.slice(2);
+const [checkout, bob, format] = process.argv.slice(2);
 const { Network, SecretKey, Till, Wallet } = await import(`${checkout}/sdk/typescript/dist/index.js`);
 const { FileJournal } = await import(`${checkout}/sdk/typescript/dist/journal/file.js`);
 const network = Network.fromToml(readFileSync("network.toml", "utf8"));
@@ -24,7 +24,7 @@ const till = await Till.open({
   account: shop.account,
   wallet: shop,
   journal: await FileJournal.open("wallets/sdk-shop/till.journal"),
-  mirror: await FileJournal.open("wallets/sdk-shop/mirror.journal"),
+  ...(format === "1" && { mirror: await FileJournal.open("wallets/sdk-shop/mirror.journal") }),
 });
 
 const bill = await payer.pay({ payee: bob, amount: 40n, reference: "sdk bill" });
