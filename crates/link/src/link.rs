@@ -39,13 +39,18 @@ pub async fn connect(
     identity: Option<&SecretKey>,
     max_frame: usize,
 ) -> Result<Link> {
-    connect_as(VERSION, address, expect, identity, max_frame).await
+    connect_as(VERSION, address, Some(expect), identity, max_frame).await
+}
+
+/// Connects anonymously to whoever answers at `address`. It is only for a public question whose answer proves itself.
+pub async fn connect_to_anyone(address: &str, max_frame: usize) -> Result<Link> {
+    connect_as(VERSION, address, None, None, max_frame).await
 }
 
 pub(crate) async fn connect_as(
     own_version: u32,
     address: &str,
-    expect: &PublicKey,
+    expect: Option<&PublicKey>,
     identity: Option<&SecretKey>,
     max_frame: usize,
 ) -> Result<Link> {

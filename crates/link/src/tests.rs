@@ -20,7 +20,7 @@ async fn raw_client(max_frame: usize) -> (TlsStream<TcpStream>, Receiver) {
     let listener = Listener::bind(ANY_PORT.parse().unwrap(), &key, max_frame).await.unwrap();
     let address = listener.local_addr();
     let socket = TcpStream::connect(address).await.unwrap();
-    let connector = TlsConnector::from(tls::client(&key.public(), None, VERSION));
+    let connector = TlsConnector::from(tls::client(Some(&key.public()), None, VERSION));
     let client = connector.connect(address.ip().into(), socket).await.unwrap();
     (client, listener.accept().await.split().0)
 }
@@ -76,7 +76,7 @@ async fn showing_the_pinned_key_without_holding_it_fails() {
 #[tokio::test]
 async fn a_client_cannot_claim_a_key_that_it_does_not_hold() {
     let (server, victim, impostor) = (SecretKey::generate(), SecretKey::generate(), SecretKey::generate());
-    let mut config = (*tls::client(&server.public(), None, VERSION)).clone();
+    let mut config = (*tls::client(Some(&server.public()), None, VERSION)).clone();
     let mut stolen = (*tls::certified(&victim)).clone();
     stolen.key = tls::certified(&impostor).key.clone();
     config.client_auth_cert_resolver =
@@ -118,7 +118,7 @@ async fn a_client_of_another_version_is_told_both_and_gets_no_link() {
     let listener = Listener::bind(ANY_PORT.parse().unwrap(), &key, 16).await.unwrap();
     let address = listener.local_addr().to_string();
     for version in [VERSION - 1, VERSION + 1] {
-        let error = connect_as(version, &address, &key.public(), None, 16).await.unwrap_err();
+        let error = connect_as(version, &address, Some(&key.public()), None, 16).await.unwrap_err();
         assert_names_both(&error, version, VERSION);
     }
     let _same = connect(&address, &key.public(), Some(&caller), 16).await.unwrap();
@@ -135,7 +135,7 @@ async fn a_server_without_alpn_is_of_version_1() {
     let (address, public) = (listener.local_addr().unwrap().to_string(), key.public());
     let call = async |version| {
         let accept = async { acceptor.accept(listener.accept().await.unwrap().0).await };
-        tokio::join!(connect_as(version, &address, &public, None, 16), accept).0
+        tokio::join!(connect_as(version, &address, Some(&public), None, 16), accept).0
     };
     call(1).await.unwrap();
     assert_names_both(&call(2).await.unwrap_err(), 2, 1);
@@ -145,7 +145,7 @@ async fn a_server_without_alpn_is_of_version_1() {
 async fn a_client_without_alpn_is_of_version_1() {
     let key = SecretKey::generate();
     let listener = Listener::bind(ANY_PORT.parse().unwrap(), &key, 16).await.unwrap();
-    let mut config = (*tls::client(&key.public(), None, VERSION)).clone();
+    let mut config = (*tls::client(Some(&key.public()), None, VERSION)).clone();
     config.alpn_protocols.clear();
     let (address, connector) = (listener.local_addr(), TlsConnector::from(Arc::new(config)));
     let mut client =

@@ -42,12 +42,16 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     Arc::new(provider)
 });
 
-pub(crate) fn client(expect: &PublicKey, identity: Option<&SecretKey>, version: u32) -> Arc<ClientConfig> {
+pub(crate) fn client(
+    expect: Option<&PublicKey>,
+    identity: Option<&SecretKey>,
+    version: u32,
+) -> Arc<ClientConfig> {
     let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&TLS13])
         .expect("the provider has TLS 1.3")
         .dangerous()
-        .with_custom_certificate_verifier(Arc::new(PinnedServer(*expect)))
+        .with_custom_certificate_verifier(Arc::new(PinnedServer(expect.copied())))
         .with_client_cert_resolver(Arc::new(ClientIdentity(identity.map(certified))));
     config.resumption = Resumption::disabled();
     config.enable_sni = false;
@@ -133,7 +137,7 @@ macro_rules! require_ed25519_raw_keys {
 }
 
 #[derive(Debug)]
-struct PinnedServer(PublicKey);
+struct PinnedServer(Option<PublicKey>);
 
 impl ServerCertVerifier for PinnedServer {
     require_ed25519_raw_keys!();
@@ -146,7 +150,7 @@ impl ServerCertVerifier for PinnedServer {
         _: &[u8],
         _: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        if public_key(presented) == Some(self.0) {
+        if public_key(presented).is_some_and(|key| self.0.is_none_or(|pinned| pinned == key)) {
             Ok(ServerCertVerified::assertion())
         } else {
             Err(WRONG_KEY)

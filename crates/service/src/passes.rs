@@ -31,6 +31,9 @@ const PAUSE: Duration = Duration::from_millis(250);
 /// would never finish one in the background.
 const EARLY_PATIENCE: Duration = Duration::from_millis(400);
 const EARLY_PAUSE: Duration = Duration::from_secs(600);
+/// How often amendments are asked for because a pass is shown, and because a node is out of reach.
+const HOURLY: Duration = Duration::from_secs(3600);
+const AFTER_A_FAILURE: Duration = Duration::from_secs(10);
 
 /// One holder's passes. Its clones share them. The default has none, and is a stranger.
 #[derive(Clone, Default)]
@@ -124,7 +127,7 @@ impl Passes {
         require_listed()?;
         let to_canvass = shared.to_canvass(request.url());
         let send = |pass: Option<Pass>| {
-            pass.and(to_canvass).inspect(|amendments| amendments.canvass());
+            pass.and(to_canvass).inspect(|amendments| amendments.canvass(HOURLY));
             let copy =
                 RequestBuilder::from_parts(http.clone(), request.try_clone().expect("no body is a stream"));
             client::open(pass.iter().fold(copy, |copy, pass| copy.bearer_auth(pass.to_text())))
@@ -160,7 +163,7 @@ impl Passes {
     pub fn vet(&self, node: &str) -> Result<(), CallError> {
         let Some(shared) = self.0.as_ref().filter(|shared| shared.network.is_closed()) else { return Ok(()) };
         let url = Url::parse(&format!("{node}/")).ok().filter(|url| !shared.is_removed(url));
-        shared.to_canvass(&url.ok_or(CallError::Silent)?).inspect(|amendments| amendments.canvass());
+        shared.to_canvass(&url.ok_or(CallError::Silent)?).inspect(|amendments| amendments.canvass(HOURLY));
         Ok(())
     }
 
@@ -195,9 +198,7 @@ fn lists_node(network: &Network, url: &Url) -> bool {
 impl Shared {
     fn is_removed(&self, url: &Url) -> bool {
         let Some(now) = self.amendments.get().map(Amendments::network) else { return false };
-        let has_changed = (&now.file().archives, &now.file().delivery)
-            != (&self.network.file().archives, &self.network.file().delivery);
-        has_changed && lists_node(&self.network, url) && !lists_node(&now, url)
+        !now.has_sources_of(&self.network) && lists_node(&self.network, url) && !lists_node(&now, url)
     }
 
     /// The amendments to canvass when a pass goes to this URL. A member follows them anyway, and an account's bank is never removed.
@@ -210,7 +211,7 @@ impl Shared {
     /// On an open network, which needs no passes, nothing else makes a short command learn of new nodes.
     fn handle_failure(&self, url: &Url, error: &CallError) {
         if matches!(error, CallError::Unreachable(_) | CallError::Intercepted(_)) {
-            self.to_canvass(url).inspect(|amendments| amendments.canvass());
+            self.to_canvass(url).inspect(|amendments| amendments.canvass(AFTER_A_FAILURE));
         }
     }
 

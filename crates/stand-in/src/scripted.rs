@@ -129,6 +129,7 @@ impl Validator {
             ToValidator::Follow(Start::Newest)
             | ToValidator::Describe
             | ToValidator::Amend(_)
+            | ToValidator::GetAmendments(_)
             | ToValidator::GetPlaces(_) => {}
         }
         answers

@@ -1,6 +1,6 @@
 //! Which amendments take effect, and what a network makes of them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{BankInfo, MAX_BANKS, Network, trim_url};
 use crate::amendment::{
@@ -25,6 +25,19 @@ impl Network {
     /// The version of a topic's newest amendment, or 0.
     pub fn version_of(&self, topic: impl Into<Topic>) -> u32 {
         self.amendment(topic).map_or(0, |signed| signed.amendment.version)
+    }
+
+    /// The version of each topic's newest amendment.
+    pub fn versions(&self) -> Vec<(Topic, u32)> {
+        self.amendments().iter().map(|it| (it.amendment.topic(), it.amendment.version)).collect()
+    }
+
+    /// The amendments that whoever has these `versions` lacks, in an order in which they can be checked.
+    pub fn amendments_beyond(&self, versions: Vec<(Topic, u32)>) -> impl Iterator<Item = &SignedAmendment> {
+        let theirs = BTreeMap::from_iter(versions);
+        self.amendments()
+            .iter()
+            .filter(move |it| theirs.get(&it.amendment.topic()) < Some(&it.amendment.version))
     }
 
     /// Whether a bank's newest amendment suspends it.

@@ -24,6 +24,11 @@ impl Network {
         self.file.nodes().find_map(|(role, listed)| (listed == link_key).then_some(role))
     }
 
+    /// Whether the two list the same archives and delivery nodes.
+    pub fn has_sources_of(&self, other: &Self) -> bool {
+        (&self.file.archives, &self.file.delivery) == (&other.file.archives, &other.file.delivery)
+    }
+
     /// Lists or removes the node that `amendment` names. The caller has checked the amendment, and filed it.
     pub(super) fn list_node(&mut self, role: NodeRole, address: Option<&str>, amendment: &Amendment) {
         let Self { file, positions, .. } = self;

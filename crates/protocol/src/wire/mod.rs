@@ -10,8 +10,8 @@ pub use gateway::{
     Attempt, Failure, Forwarded, FromGateway, LONGEST_BACKOFF, LONGEST_RETRY_AFTER, ToGateway,
 };
 pub use validator::{
-    Answer, Description, FromValidator, Greeting, LISTED_ALLOTMENT, MAX_BODY_REQUESTS, MAX_NAMED_HOLES,
-    PlacesFound, PlacesWanted, Refusal, STRANGER_ALLOTMENT, Start, ToValidator,
+    Answer, Description, FromValidator, Greeting, LISTED_ALLOTMENT, MAX_BODY_REQUESTS, MAX_GIVEN_AMENDMENTS,
+    MAX_NAMED_HOLES, PlacesFound, PlacesWanted, Refusal, STRANGER_ALLOTMENT, Start, ToValidator,
 };
 
 pub use crate::encoding::{DecodeError, decode, decode_canonical, encode, encode_frame};

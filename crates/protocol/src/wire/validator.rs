@@ -13,11 +13,15 @@ use crate::proposal::{Proposal, ProposalError};
 use crate::range::Range;
 use crate::seal::{Record, Seal};
 use crate::stamp::Stamp;
+use crate::topic::Topic;
 use crate::units::{Round, Sequence, Timestamp};
 use crate::vote::Vote;
 
 /// The most bodies that one [`ToValidator::GetBodies`] may name.
 pub const MAX_BODY_REQUESTS: usize = 1024;
+
+/// So many fit in a frame, even with 1,024 signatures each.
+pub const MAX_GIVEN_AMENDMENTS: usize = 12;
 
 /// How much may be unanswered on the link of a gateway or archive of the network file, by [`Body::cost`]. A validator
 /// answers every bundle that it reads, and stops reading a link that goes beyond its allotment.
@@ -79,6 +83,9 @@ pub enum ToValidator {
     GetPlaces(Box<PlacesWanted>),
     /// An archive asks for votes in a later round. Answered by [`FromValidator::Voted`] or [`FromValidator::Declined`].
     Propose(Box<Proposal>),
+    /// Asks for amendments that are newer than these versions, in place of `Describe`. The answer is a bare list of the first
+    /// [`MAX_GIVEN_AMENDMENTS`], in an order in which they can be checked.
+    GetAmendments(Vec<(Topic, u32)>),
 }
 
 impl ToValidator {

@@ -1,12 +1,12 @@
 //! Asking the archives for amendments, and giving them those that they lack.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use serde::de::DeserializeOwned;
-use tallyline_protocol::{ServiceInfo, SignedAmendment, random};
+use tallyline_protocol::{ServiceInfo, random};
 use tokio::task::spawn_blocking;
 
 use super::{Amended, Amendments};
@@ -18,23 +18,30 @@ pub(super) const INTERVAL: Duration = Duration::from_secs(1);
 const MAX_ANSWER_BYTES: usize = 2 << 20;
 /// So many amendments are fetched in one round trip.
 const AT_ONCE: usize = 16;
-/// So many gateways are asked when no archive answers, since one may be down or have restarted.
-const GATEWAYS_FOR_ARCHIVES: usize = 3;
+/// So many gateways, and as many validators, are asked in place of the archives, since one may be down or behind.
+const SUBSTITUTES: usize = 3;
 
 impl Amendments {
-    /// Asks every archive at once, and some gateways if none answers. Returns whether any archive gave all that it has, and did not
-    /// say that it may lack some.
+    /// Asks every archive at once, some validators unless most archives answer, and some gateways if none does. Returns whether any
+    /// archive gave all that it has, and did not say that it may lack some.
     pub async fn catch_up(&self) -> bool {
         self.count_whole_answers().await > 0
     }
 
-    /// [`Self::catch_up`], with the number of those archives.
+    /// [`Self::catch_up`], with the number of those archives. They are of the newest list, so it asks again if that has changed.
     pub(super) async fn count_whole_answers(&self) -> usize {
-        let answers = self.ask_all(INTERVAL).await;
-        if !answers.is_empty() && answers.iter().all(Result::is_err) {
-            self.ask_gateways(GATEWAYS_FOR_ARCHIVES).await;
+        loop {
+            let (asked, answers) = (self.network(), self.ask_all(INTERVAL).await);
+            let whole = answers.iter().filter(|answer| matches!(answer, Ok((true, _)))).count();
+            if 2 * whole <= answers.len() {
+                let are_silent = !answers.is_empty() && answers.iter().all(Result::is_err);
+                let gateways = self.ask_gateways(if are_silent { SUBSTITUTES } else { 0 });
+                tokio::join!(gateways, self.ask_validators(SUBSTITUTES));
+            }
+            if self.network().file().archives == asked.file().archives {
+                return whole;
+            }
         }
-        answers.iter().filter(|answer| matches!(answer, Ok((true, _)))).count()
     }
 
     /// Asks up to `count` gateways at once, from a random place in the list.
@@ -57,17 +64,22 @@ impl Amendments {
         join_all(network.file().archives.iter().map(|archive| self.ask(&archive.http, patience))).await
     }
 
-    /// Asks one archive after another, for ever, and gives each what it lacks.
+    /// Asks one archive after another, for ever, and gives each what it lacks. Unless most of them answer, it asks validators too.
     pub async fn follow(&self) -> Infallible {
-        let mut turn = 0;
+        let (mut turn, mut failing) = (0, BTreeSet::new());
         loop {
             let network = self.network();
             let archives = &network.file().archives;
-            if !archives.is_empty() {
-                self.visit(&archives[turn % archives.len()]).await;
+            if let Some(archive) = archives.get(turn % archives.len().max(1)) {
+                match self.visit(archive).await {
+                    true => failing.remove(&archive.link_key),
+                    false => failing.insert(archive.link_key),
+                };
             }
             turn += 1;
-            tokio::time::sleep(INTERVAL).await;
+            let whole = archives.iter().filter(|it| !failing.contains(&it.link_key)).count();
+            let validators = self.ask_validators((2 * whole <= archives.len()).into());
+            tokio::join!(validators, tokio::time::sleep(INTERVAL));
         }
     }
 
@@ -76,20 +88,20 @@ impl Amendments {
         join_all(self.network().file().archives.iter().map(|archive| self.visit(archive))).await;
     }
 
-    async fn visit(&self, archive: &ServiceInfo) {
-        let visit = async { self.give(&archive.http, &self.ask(&archive.http, INTERVAL).await?.1).await };
-        if let Err(error) = visit.await {
-            tracing::debug!(archive = archive.name, %error, "amendments were not compared");
-        }
+    /// Returns whether the archive gave all that it has, and did not say that it may lack some.
+    async fn visit(&self, archive: &ServiceInfo) -> bool {
+        let visit = async {
+            let (is_whole, listed) = self.ask(&archive.http, INTERVAL).await?;
+            self.give(&archive.http, &listed).await.map(|()| is_whole)
+        };
+        let note = |error: &CallError| tracing::debug!(archive = archive.name, %error, "amendments were not compared");
+        visit.await.inspect_err(note).unwrap_or(false)
     }
 
     /// Gives an archive an amendment that it has not `listed`. Only one, so that a liar wastes little.
     async fn give(&self, archive: &str, listed: &[Amended]) -> Result<(), CallError> {
-        let (network, listed) =
-            (self.network(), BTreeMap::from_iter(listed.iter().map(|it| (it.topic, it.version))));
-        let is_lacking =
-            |it: &&SignedAmendment| listed.get(&it.amendment.topic()) < Some(&it.amendment.version);
-        let Some(signed) = network.amendments().iter().find(is_lacking) else { return Ok(()) };
+        let (network, listed) = (self.network(), listed.iter().map(|it| (it.topic, it.version)).collect());
+        let Some(signed) = network.amendments_beyond(listed).next() else { return Ok(()) };
         let request = self.http().await?.post(format!("{archive}/v1/amendments")).json(signed);
         client::open(request.timeout(INTERVAL)).await.map(drop)
     }

@@ -9,7 +9,7 @@ use parking_lot::{Condvar, Mutex};
 use tokio_util::sync::CancellationToken;
 
 use super::Amendments;
-use super::learning::{REFRESH, block_on};
+use super::learning::block_on;
 
 /// How many canvasses this process has under way.
 static UNDER_WAY: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
@@ -26,10 +26,10 @@ pub fn finish_canvasses(patience: Duration) {
 }
 
 impl Amendments {
-    /// Begins a canvass, unless one has begun within the hour.
-    pub(crate) fn canvass(&self) {
+    /// Begins a canvass, unless one has begun `within` this time.
+    pub(crate) fn canvass(&self, within: Duration) {
         let mut last = self.0.canvass.lock();
-        if last.as_ref().is_some_and(|it| it.began.elapsed() < REFRESH) {
+        if last.as_ref().is_some_and(|it| it.began.elapsed() < within) {
             return;
         }
         let (this, ended) = (self.clone(), CancellationToken::new());

@@ -17,7 +17,7 @@ const PAUSE: Duration = Duration::from_millis(200);
 /// How often a check that lacks a key is repeated.
 const RECHECK: Duration = Duration::from_millis(20);
 /// How often a client that stays open asks what has changed.
-pub(super) const REFRESH: Duration = Duration::from_secs(3600);
+const REFRESH: Duration = Duration::from_secs(60);
 
 /// `network` with what the archives add to it. One that hangs costs a second.
 pub async fn latest(network: Arc<Network>) -> Arc<Network> {
@@ -154,7 +154,7 @@ impl Amendments {
         }
     }
 
-    /// Catches up every hour, so that a client knows the present nodes when it is next opened.
+    /// Catches up every minute, since a node that has been removed may go on answering.
     pub async fn refresh(self) {
         loop {
             sleep(REFRESH).await;
@@ -162,7 +162,7 @@ impl Amendments {
         }
     }
 
-    /// Every wallet asks after a key has changed, and only the gateways can serve so many.
+    /// Every wallet asks after a key has changed, and only the gateways can serve so many. The others are asked if that one fails.
     async fn ask_for_keys(&self) {
         let network = self.network();
         let (gateways, keys) = (&network.file().gateways, network.keys().count());

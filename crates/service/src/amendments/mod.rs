@@ -10,6 +10,7 @@ mod asking;
 mod canvass;
 pub mod drafts;
 mod learning;
+mod validators;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read};
@@ -143,6 +144,12 @@ impl Amendments {
         self.0.network.subscribe()
     }
 
+    /// Waits until the archives or the delivery nodes are no longer those of `network`.
+    pub async fn relisted(&self, network: &Network) {
+        let mut changes = self.watch();
+        changes.wait_for(|now| !now.has_sources_of(network)).await.expect("`self` has the sender");
+    }
+
     /// The newest version that is known of each topic, in an order in which they can be checked.
     pub fn versions(&self) -> Vec<Amended> {
         self.network().amendments().iter().map(Amended::from).collect()
@@ -251,16 +258,13 @@ impl Amendments {
     /// either cannot save them it fails, but only once all are in effect at both.
     pub async fn exchange(&self, receiver: &mut Receiver, sender: &mut Sender) -> Result<(), ExchangeError> {
         let network = self.network();
-        let ours = Vec::from_iter(
-            network.amendments().iter().map(|it| (it.amendment.topic(), it.amendment.version)),
-        );
+        let ours = network.versions();
         let ((), theirs) = tokio::try_join!(sender.send(&ours), receiver.next::<Vec<(Topic, u32)>>())?;
+        let lacking = Vec::from_iter(network.amendments_beyond(theirs.clone()));
         let theirs = BTreeMap::from_iter(theirs);
         let give = async {
-            for signed in network.amendments() {
-                if theirs.get(&signed.amendment.topic()) < Some(&signed.amendment.version) {
-                    sender.send(signed).await?;
-                }
+            for signed in lacking {
+                sender.send(signed).await?;
             }
             Ok::<_, ExchangeError>(())
         };

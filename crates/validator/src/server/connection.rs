@@ -154,6 +154,7 @@ impl Connection {
                     ToValidator::Greeting(_)
                     | ToValidator::Describe
                     | ToValidator::Amend(_)
+                    | ToValidator::GetAmendments(_)
                     | ToValidator::GetBodies(_) => {
                         return Err(Hangup::malformed(
                             "it belongs at the start of a link, or names too many bodies",
@@ -190,6 +191,13 @@ impl Connection {
             let answer = match receiver.next().await? {
                 ToValidator::Describe => wire::encode(&self.shared.health.describe()),
                 ToValidator::Amend(signed) => wire::encode(&self.amend(*signed, rate).await),
+                ToValidator::GetAmendments(known) => {
+                    let network = self.shared.amendments.in_effect.network();
+                    let lacking = network.amendments_beyond(known).take(wire::MAX_GIVEN_AMENDMENTS);
+                    let answer = wire::encode(&Vec::from_iter(lacking));
+                    rate.spend(answer.len().max(LEAST_FRAME_BYTES)).await;
+                    answer
+                }
                 first => return Ok(first),
             };
             let _closed = self.outbox.try_push(answer);

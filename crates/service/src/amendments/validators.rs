@@ -1,0 +1,44 @@
+//! Asking the validators for amendments. A quorum of them holds each one that was published, so whenever payments can be confirmed,
+//! amendments can be learned.
+
+use futures_util::future::join_all;
+use tallyline_link::connect_to_anyone;
+use tallyline_protocol::wire::{MAX_FRAME_BYTES, ToValidator};
+use tallyline_protocol::{SignedAmendment, random};
+use tokio::time::timeout;
+
+use super::Amendments;
+use super::asking::INTERVAL;
+
+impl Amendments {
+    /// Asks up to `count` validators at once, chosen at random.
+    pub(super) async fn ask_validators(&self, count: usize) {
+        let network = self.network();
+        let mut all = Vec::from_iter(&network.file().validators);
+        let chosen =
+            Vec::from_iter((0..count.min(all.len())).map(|_| all.swap_remove(random::within(0..all.len()))));
+        join_all(chosen.iter().map(|validator| self.ask_validator(&validator.address))).await;
+    }
+
+    /// Goes on for as long as every answer is news, so a liar costs one check.
+    async fn ask_validator(&self, address: &str) -> Option<()> {
+        loop {
+            let known = self.network();
+            let ask = async {
+                // Its link key may be the very thing to be learned. The question is no secret, and the answer proves itself.
+                let (mut receiver, mut sender) = connect_to_anyone(address, MAX_FRAME_BYTES).await?.split();
+                sender.send(&ToValidator::GetAmendments(known.versions())).await?;
+                receiver.next::<Vec<SignedAmendment>>().await
+            };
+            for signed in timeout(INTERVAL, ask).await.ok()?.ok().filter(|it| !it.is_empty())? {
+                let (topic, version) = (signed.amendment.topic(), signed.amendment.version);
+                if let Err(error) = self.take(signed).await {
+                    tracing::warn!(address, %error, "a validator's amendment was not taken");
+                }
+                if version <= known.version_of(topic) || self.network().version_of(topic) < version {
+                    return None;
+                }
+            }
+        }
+    }
+}
