@@ -1,8 +1,10 @@
 //! `tallyline validator`, `witness`, `gateway`, `archive`, `delivery` and `bank`: one node, until SIGTERM or Ctrl-C.
 
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::process::Command;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tallyline_service::{NodeConfig, Shutdown};
 
 use crate::runtime::block_on;
@@ -47,12 +49,23 @@ pub struct ValidatorArgs {
 }
 
 pub fn validator(args: ValidatorArgs) -> Result<()> {
-    use tallyline_validator::{Config, create_log, run, vouch_for_disks};
+    use tallyline_validator::{Config, Error, create_log, run, vouch_for_disks};
     let config = Config::load(&args.log.node.config)?;
     if args.vouch_for_disks {
         return Ok(vouch_for_disks(&config)?);
     }
-    if args.log.create_log { Ok(create_log(&config)?) } else { serve(1, config, run) }
+    if args.log.create_log {
+        return Ok(create_log(&config)?);
+    }
+    match serve(1, config, run) {
+        Err(error) if matches!(error.downcast_ref(), Some(Error::NewKey)) => {
+            tracing::info!("{error}");
+            // The process keeps its id, and no thread or file of the old key's stays.
+            let mut line = std::env::args_os();
+            Err(Command::new(line.next().unwrap_or_default()).args(line).exec()).context(error)
+        }
+        outcome => outcome,
+    }
 }
 
 pub fn witness(args: LogArgs) -> Result<()> {

@@ -114,6 +114,22 @@ pub(super) async fn identify_anew(
     config.identify(amendments.network())
 }
 
+/// Waits until a key that the validator has now, beside the one that it has chosen, is in effect. Whoever it has asked so far may have
+/// missed that amendment too.
+pub(super) fn other_key_in_effect(
+    config: &Config,
+    amendments: &Amendments,
+    identity: &Identity,
+) -> Result<impl Future<Output = ()> + use<>, ConfigError> {
+    let (mut changes, index) = (amendments.watch(), identity.index);
+    let other =
+        config.all_keys()?.pop().map(|it| it.signing.public()).filter(|&it| it != identity.key.public());
+    Ok(async move {
+        let is_in_effect = |network: &Arc<Network>| network.validator(index).map(|it| it.key) == other;
+        changes.wait_for(is_in_effect).await.expect("the validator has the amendments");
+    })
+}
+
 /// Tells the archives from when the earlier keys have been out of use, unless that is known. They signed no seal after `newest`.
 pub(super) async fn retire_earlier_keys(identity: &Identity, amendments: &Amendments, newest: Timestamp) {
     let Identity { network, index, key, .. } = identity;

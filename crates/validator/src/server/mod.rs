@@ -60,6 +60,8 @@ pub enum Error {
     Amnesia(#[from] Amnesia),
     #[error("this validator has stopped for good; the file `{}` in its data folder says why", start::HALTED)]
     Halted,
+    #[error("its next key is in effect, so it must start again")]
+    NewKey,
     #[error("cannot listen: {0}")]
     Listen(#[from] tallyline_link::Error),
     #[error(transparent)]

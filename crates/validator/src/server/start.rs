@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use tallyline_chain::Chain;
 use tallyline_link::{Backoff, Listener};
 use tallyline_protocol::wire::MAX_FRAME_BYTES;
-use tallyline_protocol::{Network, PublicKey};
+use tallyline_protocol::{Network, PublicKey, SecretKey};
 use tallyline_service::amendments::Amendments;
 use tallyline_service::{ConfigError, Monitor, Shutdown, SystemClock, http, load_network};
 use tallyline_store::{Disk, Options, RealDisk};
@@ -91,7 +91,24 @@ pub async fn run_in(config: Config, environment: Environment, shutdown: Shutdown
 
 async fn validate(config: &Config, environment: Environment, monitor: &Monitor) -> Result<Infallible, Error> {
     let amendments = Amendments::open(&load_network(&config.network)?, &config.data);
-    let (identity, link_key) = keys::identify_anew(config, &amendments, monitor).await?;
+    let chosen = keys::identify_anew(config, &amendments, monitor).await?;
+    let (other_key, mut following) =
+        (keys::other_key_in_effect(config, &amendments, &chosen.0)?, JoinSet::new());
+    let followed = amendments.clone();
+    following.spawn(async move { followed.follow().await });
+    tokio::select! {
+        failure = validate_as(chosen, config, environment, amendments.clone(), monitor) => failure,
+        () = other_key => Err(Error::NewKey),
+    }
+}
+
+async fn validate_as(
+    (identity, link_key): (Identity, SecretKey),
+    config: &Config,
+    environment: Environment,
+    amendments: Amendments,
+    monitor: &Monitor,
+) -> Result<Infallible, Error> {
     let archives = config.awaited_archives(&identity.network)?;
     warn_of_unknown_archives(&archives, &identity.network);
     let health = Health::new(monitor.clone());
@@ -179,8 +196,6 @@ async fn validate(config: &Config, environment: Environment, monitor: &Monitor) 
         pruning,
         acceptor,
     };
-    let mut following = JoinSet::new();
-    following.spawn(async move { amendments.follow().await });
     Node::new(parts, witness, inbox).run().await
 }
 
