@@ -1,5 +1,6 @@
 //! The handle by which the API, the feeds and the chores reach the books.
 
+use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -37,6 +38,7 @@ pub struct Bank {
     pub repaired_at_start: u64,
     /// The term of its key.
     pub term: Term,
+    key_file: PathBuf,
     pub amendments: Amendments,
     /// It is set before the bank answers anyone.
     pub lost_before: OnceLock<LostBefore>,
@@ -81,6 +83,7 @@ impl Bank {
             network,
             index,
             term,
+            key_file: config.keys.clone(),
             amendments,
             key,
             passes,
@@ -148,6 +151,11 @@ impl Bank {
     /// a cursor back by some seconds.
     pub async fn take_feed(&self, feed: &Feed, resume: Option<(String, String)>) -> Result<()> {
         let network = self.network_for(feed).await;
+        // A later key has given allowances, though nobody could say so at the start.
+        let mut own = feed.confirmed.iter().map(|(_, it)| &it.terms).filter(|it| it.payer.bank == self.index);
+        if own.any(|terms| terms.allowance.term > self.term) {
+            return Err(crate::config::replaced_key(&self.key_file).into());
+        }
         self.watch_floors(feed);
         let confirmed = feed
             .confirmed

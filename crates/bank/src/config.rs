@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{Account, Amount, BankIndex, Network, PublicKey, Term};
-use tallyline_service::{Clock, ConfigError, HttpConfig, NodeConfig, SystemClock};
+use tallyline_service::{ConfigError, HttpConfig, NodeConfig};
 
 /// All that a bank's service is told.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -81,14 +81,10 @@ impl Config {
         Err(ConfigError::new(&self.keys, reason))
     }
 
-    /// The term of its key, unless validators no longer vote on that key's allowances.
+    /// The term of its key, unless it has a later one. Even in the overlap, a wallet that has seen that ignores the old key's allowances.
     pub fn term_in(&self, network: &Network, index: BankIndex, key: &PublicKey) -> Result<Term, ConfigError> {
-        let term = network
-            .term_of_bank(index, key)
-            .filter(|&term| SystemClock.now() <= network.end_of_bank_key(index, term));
-        term.ok_or_else(|| {
-            ConfigError::new(&self.keys, "this key has been replaced; put the bank's new key file here")
-        })
+        let newest = network.keys_of_bank(index).pop().filter(|(_, newest)| newest == key);
+        newest.map(|(term, _)| term).ok_or_else(|| replaced_key(&self.keys))
     }
 
     /// Refuses a `mirror` that would be lost with `data`, as it is when its volume is not mounted. It makes no folder.
@@ -104,6 +100,10 @@ impl Config {
         };
         Err(ConfigError::new(&self.mirror, reason))
     }
+}
+
+pub(crate) fn replaced_key(file: &Path) -> ConfigError {
+    ConfigError::new(file, "this key has been replaced; put the bank's new key file here")
 }
 
 /// Where a folder is or would be made: its real path, and its file system.

@@ -28,7 +28,8 @@ impl Api {
     }
 
     async fn check_unconfirmed(&self, id: PaymentId) -> Result<(), Problem> {
-        let archives = &self.bank.network.file().archives;
+        let network = self.bank.amendments.network();
+        let archives = &network.file().archives;
         let is_confirmed_at = async |archive: &str| {
             let request = self.http.get(format!("{archive}/v1/payments/{id}"));
             match self.bank.passes.call::<PaymentStatus>(request, PATIENCE).await {

@@ -60,6 +60,16 @@ impl CatchUp {
         }
     }
 
+    /// From now on these are the archives. One that is new is awaited only if none of the others has been read, since the bank has
+    /// otherwise caught up by the list that was in effect.
+    pub fn handle_listing(&mut self, archives: &[PublicKey], now: Instant) {
+        self.awaited.retain(|feed, _| archives.contains(&feed.0));
+        self.ended.retain(|feed, _| archives.contains(&feed.0));
+        if self.ended.is_empty() {
+            *self = Self::new(archives.iter().copied(), now);
+        }
+    }
+
     /// A feed has been taken to its end.
     pub fn handle_end(&mut self, feed: FeedName, reach: Reach, now: Instant) {
         self.awaited.remove(&feed);

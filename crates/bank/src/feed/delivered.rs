@@ -183,7 +183,8 @@ impl Delivered {
     /// A few payments that are late at one node say little, since a slow gateway is late at all of them. So the bank turns to the
     /// next only if that has half of all that were `named`.
     async fn ask_next_node(&self, mut ids: Vec<PaymentId>, named: usize, named_at: Start) {
-        let nodes = self.audience().nodes(&self.bank.network);
+        let network = self.bank.amendments.network();
+        let nodes = self.audience().nodes(&network);
         if ids.is_empty() || nodes.len() < 2 {
             return;
         }
@@ -220,7 +221,15 @@ impl Delivered {
 
     async fn listen(self: Arc<Self>, changes: Counter) -> Result<Infallible, Error> {
         let mut backoff = Backoff::new();
-        for node in self.audience().nodes(&self.bank.network).into_iter().cycle() {
+        loop {
+            let network = self.bank.amendments.network();
+            let (nodes, relisted) =
+                (self.audience().nodes(&network), self.bank.amendments.relisted(&network));
+            let Some(node) = nodes.get(self.turn.load(Ordering::Relaxed) % nodes.len().max(1)) else {
+                self.is_live.store(false, Ordering::Relaxed);
+                relisted.await;
+                continue;
+            };
             let mut has_answered = false;
             let overtaken = async {
                 sleep(LEAST_TURN).await;
@@ -233,6 +242,7 @@ impl Delivered {
                     _ => tracing::debug!(node = node.name, %error, "cannot follow a delivery node"),
                 },
                 () = overtaken => tracing::debug!(node = node.name, "a delivery node is late with a payment"),
+                () = relisted => {}
             }
             self.is_live.fetch_and(has_answered, Ordering::Relaxed);
             self.stopwatch.set_stopped(false);
@@ -241,7 +251,6 @@ impl Delivered {
             changes.inc_by(has_answered.into());
             backoff.wait().await;
         }
-        std::future::pending().await
     }
 
     /// Pages are read while earlier ones are checked, and all that wait are checked together. So each costs less when time is short.

@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use prometheus_client::metrics::gauge::Gauge;
-use tallyline_protocol::{MAX_ISSUED_AHEAD, Network, ServiceInfo, Timestamp};
+use tallyline_protocol::{MAX_ISSUED_AHEAD, Network, PublicKey, ServiceInfo, Timestamp};
 use tallyline_service::api::bank::KEY_REPLACED;
 use tallyline_service::{Clock, Monitor, SystemClock};
 use tokio::sync::watch;
@@ -57,6 +57,13 @@ impl Health {
         };
         health.report(now);
         health
+    }
+
+    /// From now on these are the archives.
+    pub fn handle_listing(&mut self, archives: &[PublicKey], now: Instant) {
+        self.archives = archives.len();
+        self.catch_up.handle_listing(archives, now);
+        self.freshness.handle_listing(archives);
     }
 
     pub fn handle_progress(&mut self, archive: &ServiceInfo, kind: Kind, progress: &Progress, now: Instant) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use tallyline_protocol::Timestamp;
+use tallyline_protocol::{PublicKey, Timestamp};
 use tallyline_service::Problem;
 
 use super::catch_up::{FeedName, Kind};
@@ -56,6 +56,11 @@ impl Freshness {
         if std::mem::replace(last, caught_up_to) < caught_up_to {
             *rose_at = now;
         }
+    }
+
+    /// From now on only these archives count.
+    pub fn handle_listing(&mut self, archives: &[PublicKey]) {
+        self.0.retain(|feed, _| archives.contains(&feed.0));
     }
 
     /// How many archives have all these feeds near `date`, and still rising. The bank's clock may have stopped, so both are asked.

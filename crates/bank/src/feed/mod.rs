@@ -101,14 +101,7 @@ impl Follower {
     pub fn start(&self, tasks: &mut JoinSet<Result<Infallible, Error>>) {
         let delivered =
             Delivered::start(self.bank.clone(), self.http.clone(), self.node_changes.clone(), tasks);
-        for archive in &self.bank.network.file().archives {
-            for kind in [Kind::Credits, Kind::Exceptions] {
-                let pages = Pages::new(self.bank.clone(), self.http.clone(), archive.clone(), kind);
-                tasks.spawn(
-                    Subscription { follower: self.clone(), delivered: delivered.clone(), pages }.run(),
-                );
-            }
-        }
+        tasks.spawn(self.clone().follow_listed(delivered));
         let (health, bank) = (self.health.clone(), self.bank.clone());
         tasks.spawn(async move {
             loop {
@@ -119,6 +112,29 @@ impl Follower {
                 health.report(Instant::now());
             }
         });
+    }
+
+    /// Follows the archives that are listed. When the list changes, each feed goes on from its saved cursor.
+    async fn follow_listed(self, delivered: Arc<Delivered>) -> Result<Infallible, Error> {
+        loop {
+            let (network, mut feeds) = (self.bank.amendments.network(), JoinSet::new());
+            let keys = Vec::from_iter(network.file().archives.iter().map(|archive| archive.link_key));
+            self.health.lock().handle_listing(&keys, Instant::now());
+            self.coverage.send_modify(|coverage| coverage.handle_listing(&keys));
+            for archive in &network.file().archives {
+                for kind in [Kind::Credits, Kind::Exceptions] {
+                    let pages = Pages::new(self.bank.clone(), self.http.clone(), archive.clone(), kind);
+                    feeds.spawn(
+                        Subscription { follower: self.clone(), delivered: delivered.clone(), pages }.run(),
+                    );
+                }
+            }
+            tokio::select! {
+                Some(Ok(failure)) = feeds.join_next() => return failure,
+                // Wait for them to end, so that no removed archive has another word.
+                () = self.bank.amendments.relisted(&network) => feeds.shutdown().await,
+            }
+        }
     }
 
     /// How far the books are complete now. It fails, with the reason, until the bank has first caught up.

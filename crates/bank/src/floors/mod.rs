@@ -63,7 +63,8 @@ async fn survey(bank: &Bank, http: &Client, now: impl Fn() -> Duration) -> Resul
         };
         due.into_iter().map(line).collect()
     });
-    let (lines, archives): (Vec<_>, _) = (lines.await?, &bank.network.file().archives);
+    let network = bank.amendments.network();
+    let (lines, archives): (Vec<_>, _) = (lines.await?, &network.file().archives);
     let mut left = vec![lines.clone(); archives.len()];
     let answers: FuturesUnordered<_> =
         archives.iter().zip(&mut left).map(|(archive, left)| ask(bank, http, archive, left)).collect();

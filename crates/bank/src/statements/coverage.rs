@@ -31,6 +31,12 @@ impl Coverage {
         Self { archives: archives.map(|archive| (archive, Feeds::default())).collect() }
     }
 
+    /// From now on these are the archives.
+    pub fn handle_listing(&mut self, archives: &[PublicKey]) {
+        self.archives =
+            archives.iter().map(|&it| (it, self.archives.get(&it).copied().unwrap_or_default())).collect();
+    }
+
     /// An archive's feed of credits is on the bank's disks, to its end.
     pub fn handle_credits(
         &mut self,
