@@ -18,7 +18,6 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::address::Address;
 use crate::disk::Index;
-use crate::endings::Proposer;
 use crate::error::{Error, Result};
 use crate::folder::SalvagePlan;
 use crate::follow::{Following, Leave};
@@ -110,13 +109,13 @@ impl Node {
     }
 
     async fn work(&self, mut writer: Writer, stalls: Vec<Stall>, server: Server) -> Result<()> {
-        writer.proposer =
-            Proposer::new(self.network.clone(), self.network.archive_index(&self.identity.public()));
+        writer.link_key = Some(self.identity.public());
+        writer.store.listing.send_replace(self.amendments.network());
         let (stop, metrics) = (self.shutdown.child(), Arc::new(Metrics::new(&self.network)));
         let ((inputs, inbox), (transmits, outbox)) =
             (std::sync::mpsc::sync_channel(QUEUED_BATCHES), mpsc::channel(QUEUED_TRANSMITS));
         scrubber::show_alarm(&writer.store, &metrics);
-        let others = peer::others(&self.network, &self.identity).into_iter().cloned().collect();
+        let others = peer::others(&writer.store, &self.identity).into();
         let frontend =
             Frontend::new(writer.store.clone(), metrics.clone(), inputs.clone(), others, stalls.clone());
 
@@ -167,7 +166,7 @@ impl Node {
                 self.new_keys_for_a_salvage().await;
                 stop.trigger();
             }),
-            stop.until(self.watch_listing(&metrics)),
+            stop.until(self.watch_listing(&frontend)),
             stop.until(metrics.keep_sampling(&frontend.store)),
             stop.until(links::serve(&self.listener, frontend.clone(), &self.amendments)),
             stop.until(self.amendments.keep_listing(&self.listener, links::listed)),
@@ -190,11 +189,12 @@ impl Node {
     }
 
     /// Validators keep nothing for an archive that has been removed, and on a closed network they show it nothing.
-    async fn watch_listing(&self, metrics: &Metrics) {
+    async fn watch_listing(&self, Frontend { store, metrics, .. }: &Frontend) {
         let (key, mut changes) = (self.identity.public(), self.amendments.watch());
         loop {
-            let is_removed = self.network.is_member(&key) && !changes.borrow_and_update().is_member(&key);
-            metrics.completeness.handle_listing(is_removed);
+            let network = changes.borrow_and_update().clone();
+            metrics.completeness.handle_listing(self.network.is_member(&key) && !network.is_member(&key));
+            store.listing.send_replace(network);
             changes.changed().await.expect("the amendments outlive this");
         }
     }

@@ -4,17 +4,27 @@ use std::time::Duration;
 
 use tallyline_link::{Error, Receiver, Result, Sender, connect};
 use tallyline_protocol::wire::{FromArchive, MAX_FRAME_BYTES, ToArchive};
-use tallyline_protocol::{Body, BundleRoot, Network, SealHeader, SecretKey, ServiceInfo};
+use tallyline_protocol::{Body, BundleRoot, SealHeader, SecretKey, ServiceInfo};
 use tokio::time::timeout;
+
+use crate::store::Store;
 
 /// Longer than a question may wait for the other's disk.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Peer(Receiver, Sender);
 
-/// The archives of the network file, but for the one with this link key.
-pub(crate) fn others<'a>(network: &'a Network, identity: &SecretKey) -> Vec<&'a ServiceInfo> {
-    network.file().archives.iter().filter(|info| info.link_key != identity.public()).collect()
+/// The archives that are listed now, but for the one with this link key.
+pub(crate) fn others(store: &Store, identity: &SecretKey) -> Vec<ServiceInfo> {
+    store
+        .listing
+        .borrow()
+        .file()
+        .archives
+        .iter()
+        .filter(|info| info.link_key != identity.public())
+        .cloned()
+        .collect()
 }
 
 /// For an answer that an honest archive would not give.

@@ -18,6 +18,8 @@ use crate::unheard::Recall;
 /// therefore finds all that it speaks of: in particular, every vote below a head.
 pub(crate) struct Store {
     pub network: Arc<Network>,
+    /// The archives as they are listed now. `network` has those of the start.
+    pub listing: watch::Sender<Arc<Network>>,
     pub journal: Arc<Journal>,
     pub index: Index,
     pub summary: RwLock<Summary>,
@@ -49,6 +51,7 @@ pub(crate) struct Subscription {
 impl Store {
     pub fn new(network: Arc<Network>, journal: Arc<Journal>, index: Index, summary: Summary) -> Self {
         Self {
+            listing: watch::Sender::new(network.clone()),
             network,
             journal,
             index,

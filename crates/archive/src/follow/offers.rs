@@ -37,8 +37,9 @@ pub(super) async fn offers(
     stuck: Vec<(ValidatorIndex, Sequence)>,
     wanted: Vec<(SealHeader, BundleRoot)>,
 ) -> Result<Offers> {
+    let listed = peer::others(store, identity);
     let mut others = Others { store, peers: Vec::new(), lacking: BTreeSet::new() };
-    for info in peer::others(&store.network, identity) {
+    for info in &listed {
         others.peers.push((info, Peer::connect(info, identity).await.map_err(waits_for(info))?));
     }
     for (stamper, root) in wanted {

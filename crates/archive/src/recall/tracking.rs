@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use futures_util::future::{join, join_all};
-use tallyline_protocol::{PaymentId, SecretKey, ValidatorSet};
+use tallyline_protocol::{PaymentId, SecretKey, ServiceInfo, ValidatorSet};
 use tokio::time::sleep;
 
 use super::POLL;
@@ -25,10 +25,32 @@ use crate::unheard::Unheard;
 /// Readiness waits this long, and as long again as the quorum took, for validators and archives that may be lying.
 const PATIENCE: Duration = Duration::from_secs(3);
 
+/// Another archive, and how the copying from it stands.
+struct Source {
+    info: ServiceInfo,
+    /// Whether it may hold something that this archive has said, and forgotten.
+    is_awaited: bool,
+    report: Cell<Report>,
+    forks: Cell<ValidatorSet>,
+}
+
+/// The sources for a new list. An added archive is awaited only in place of a removed one that had not been copied.
+fn relist(sources: Vec<Source>, listed: Vec<ServiceInfo>) -> Vec<Source> {
+    let lacks_one =
+        sources.iter().any(|it| it.is_awaited && !it.report.get().is_copied && !listed.contains(&it.info));
+    let source = |info| {
+        let before = sources.iter().find(|it| it.info == info);
+        let (was_awaited, report, forks) =
+            before.map(|it| (it.is_awaited, it.report.clone(), it.forks.clone())).unwrap_or_default();
+        Source { info, is_awaited: was_awaited || lacks_one, report, forks }
+    };
+    listed.into_iter().map(source).collect()
+}
+
 /// Runs until the writer stops. It reads the disk, so it needs a thread of its own.
 pub(crate) async fn run(frontend: Frontend, identity: SecretKey) -> Result<()> {
     let (store, began) = (&frontend.store, Instant::now());
-    let others = peer::others(&store.network, &identity);
+    let others = peer::others(store, &identity);
     frontend.metrics.peers_not_copied.set(others.len() as i64);
     store.recall.write().unheard.copies = !others.is_empty();
     while !store.recall.read().has_quorum {
@@ -41,23 +63,33 @@ pub(crate) async fn run(frontend: Frontend, identity: SecretKey) -> Result<()> {
         (recall.unheard.boundary, recall.unheard.archives) = (boundary, !others.is_empty());
         recall.deaths_horizon = Some(recall.unheard.issued_by);
     }
-    let reports = vec![Cell::new(Report::default()); others.len()];
-    let forks = vec![Cell::new(ValidatorSet::default()); others.len()];
-    let copiers = others.into_iter().zip(&reports).zip(&forks).map(|((info, report), copied)| {
-        let (frontend, identity) = (&frontend, &identity);
-        join(
-            Copier { frontend, identity, info, report }.run(open.clone()),
-            ForkCopier { frontend, identity, info, copied }.run(),
-        )
-    });
-    let copying = async {
-        join_all(copiers).await;
-        std::future::pending().await
+    let awaited = |info| Source { info, is_awaited: true, report: Cell::default(), forks: Cell::default() };
+    let (frontend, identity, mut sources) =
+        (&frontend, &identity, Vec::from_iter(others.into_iter().map(awaited)));
+    let copy_listed = async {
+        let mut listing = store.listing.subscribe();
+        loop {
+            sources = relist(sources, peer::others(store, identity));
+            let copiers = sources.iter().map(|Source { info, report, forks: copied, .. }| {
+                join(
+                    Copier { frontend, identity, info, report }.run(open.clone()),
+                    ForkCopier { frontend, identity, info, copied }.run(),
+                )
+            });
+            let copying = async {
+                join_all(copiers).await;
+                std::future::pending().await
+            };
+            tokio::select! {
+                ended = watch(frontend, open.clone(), &sources, began, deadline) => return ended,
+                never = copying => return never,
+                _ = listing.changed() => {}
+            }
+        }
     };
     tokio::select! {
-        failed = watch(&frontend, open.clone(), (&reports, &forks), began, deadline) => failed,
-        Err(error) = report_the_rest(&frontend) => Err(error),
-        never = copying => never,
+        ended = copy_listed => ended,
+        Err(error) = report_the_rest(frontend) => Err(error),
     }
 }
 
@@ -75,16 +107,19 @@ async fn nearly_confirmed(frontend: &Frontend) -> Result<Option<(Address, Vec<Pa
 async fn watch(
     frontend: &Frontend,
     mut open: Vec<PaymentId>,
-    (reports, forks): (&[Cell<Report>], &[Cell<ValidatorSet>]),
+    sources: &[Source],
     started: Instant,
     deadline: Instant,
 ) -> Result<()> {
     let store = &frontend.store;
     loop {
         let (began, forkers) = (Instant::now(), store.summary.read().forkers());
-        let reports = Vec::from_iter(reports.iter().map(Cell::get).zip(forks).map(|(report, forks)| {
-            Report { is_copied: report.is_copied && (forkers - forks.get()).is_empty(), ..report }
-        }));
+        let reports = Vec::from_iter(sources.iter().filter(|it| it.is_awaited).map(
+            |Source { report, forks, .. }| {
+                let report = report.get();
+                Report { is_copied: report.is_copied && (forkers - forks.get()).is_empty(), ..report }
+            },
+        ));
         store.recall.write().unheard.archives = reports.iter().any(|report| !report.has_given_receipts);
         update_horizons(store, &mut open)?;
         let not_copied = reports.iter().filter(|report| !report.is_copied);

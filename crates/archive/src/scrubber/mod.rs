@@ -181,8 +181,8 @@ impl Scrubber<'_> {
         }
         // Mend from the end, since a damaged record is identified by the hash in the record after it.
         wanted.reverse();
-        let others = peer::others(&self.store.network, self.identity);
-        join_all(others.into_iter().map(|info| self.mend_from(info, &wanted))).await;
+        let others = peer::others(self.store, self.identity);
+        join_all(others.iter().map(|info| self.mend_from(info, &wanted))).await;
         let stretches = self.damage().stretches();
         for (from, to) in stretches {
             let mut at = from;

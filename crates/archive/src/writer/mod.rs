@@ -62,6 +62,8 @@ pub(crate) struct Writer {
     appender: Appender,
     indexer: Indexer,
     pub proposer: Proposer<Address>,
+    /// By which the proposer finds its place in the list of archives.
+    pub link_key: Option<tallyline_protocol::PublicKey>,
     pub searches: Arc<Searches>,
     /// The payments that a review had no time for.
     unfinished: BTreeMap<Address, Bitmap>,

@@ -73,7 +73,17 @@ impl Writer {
         let opened = Entry::Opened { network: store.network.id(), run: tallyline_protocol::random::value() };
         let ((searches, unfinished, ended_lots, now), proposer) =
             (Default::default(), Proposer::new(store.network.clone(), None));
-        let mut writer = Self { store, appender, indexer, proposer, searches, unfinished, ended_lots, now };
+        let mut writer = Self {
+            store,
+            appender,
+            indexer,
+            proposer,
+            link_key: None,
+            searches,
+            unfinished,
+            ended_lots,
+            now,
+        };
         writer.commit(&[opened])?;
         // Make this start durable at once. If a crash forgot it, the cursors given out since would resume from the very
         // beginning.

@@ -36,7 +36,11 @@ impl Writer {
         let (quorum, summary) = (self.store.network.quorum(), self.store.summary.read());
         // A forker's vote may be in no cut, so it is asked only if a quorum needs it.
         let sound = Some(live - summary.forkers()).filter(|sound| sound.len() >= quorum.size());
-        let (time, archives) = (summary.caught_up_to(quorum), self.store.network.file().archives.len());
+        let listing = self.store.listing.borrow().clone();
+        let (time, archives) = (summary.caught_up_to(quorum), listing.file().archives.len());
+        if let Some(key) = &self.link_key {
+            self.proposer.handle_listing(listing.clone(), listing.archive_index(key));
+        }
         if self.proposer.handle_logs(sound.unwrap_or(live), time) {
             self.searches.clear();
             self.indexer.review_queue.begin_sweep(self.now, self.proposer.position().unwrap_or(0), archives);

@@ -78,6 +78,11 @@ impl<K: Copy + Ord> Proposer<K> {
         }
     }
 
+    /// The list of archives as it is now, and this one's position in it. Validators give turns by that.
+    pub fn handle_listing(&mut self, network: Arc<Network>, me: Option<usize>) {
+        (self.network, self.me) = (network, me);
+    }
+
     /// Says which logs are arriving and up to date, and the time that a quorum of them has passed. Nothing is sent without a
     /// quorum. Returns true when one is back, and then every case is to be considered again.
     pub fn handle_logs(&mut self, live: ValidatorSet, time: Timestamp) -> bool {
