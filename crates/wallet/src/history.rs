@@ -87,11 +87,12 @@ impl Inquirer {
                 )
                 .await
         };
+        let archives = self.archives();
         let ask_after = async |pause: Duration, archive: usize| {
             sleep(pause).await;
-            (archive, ask(&self.archives()[archive].http).await)
+            (archive, ask(&archives[archive].http).await)
         };
-        let mut unheard: BTreeSet<_> = (0..self.archives().len()).collect();
+        let mut unheard: BTreeSet<_> = (0..archives.len()).collect();
         let mut answers: FuturesUnordered<_> =
             unheard.iter().map(|&it| ask_after(Duration::ZERO, it)).collect();
         while !unheard.is_empty() {
@@ -128,7 +129,8 @@ impl Inquirer {
             };
             Ok((payments, is_whole))
         };
-        let mut answers: FuturesUnordered<_> = self.archives().iter().map(|it| read(&it.http)).collect();
+        let archives = self.archives();
+        let mut answers: FuturesUnordered<_> = archives.iter().map(|it| read(&it.http)).collect();
         let (mut lists, mut whole) = (Lists { failure: Some(Error::NoArchive), ..Lists::default() }, 0);
         while is_thorough || !lists.is_checked {
             let known = reader.known();
@@ -136,7 +138,7 @@ impl Inquirer {
                 Ok(Some(Ok((payments, is_whole)))) => {
                     whole += usize::from(is_whole);
                     lists.payments.extend(payments);
-                    (lists.failure, lists.is_checked) = (None, 2 * whole > self.archives().len());
+                    (lists.failure, lists.is_checked) = (None, 2 * whole > archives.len());
                 }
                 Ok(Some(Err(error))) => lists.failure = lists.failure.and(Some(Error::Archive(error))),
                 Err(_) if lists.failure.is_some() || reader.known() > known => {}
@@ -187,7 +189,8 @@ impl Inquirer {
             let is_returned = amounts.values().sum::<u128>() >= original.amount.0.into();
             (is_returned || found.horizon < Some(original.issued_at)).then_some(is_returned)
         };
-        let mut answers: FuturesUnordered<_> = self.archives().iter().map(|it| shows(&it.http)).collect();
+        let archives = self.archives();
+        let mut answers: FuturesUnordered<_> = archives.iter().map(|it| shows(&it.http)).collect();
         let mut noes = 0;
         while let Some(answer) = answers.next().await {
             if answer == Some(true) {
@@ -195,7 +198,7 @@ impl Inquirer {
             }
             noes += usize::from(answer.is_some());
         }
-        (2 * noes > self.archives().len() || self.archives().is_empty()).then_some(false)
+        (2 * noes > archives.len() || archives.is_empty()).then_some(false)
     }
 
     async fn read_settled(

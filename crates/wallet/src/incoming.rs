@@ -26,13 +26,11 @@ impl Inquirer {
         since: Timestamp,
         most: usize,
     ) -> Result<(Vec<(PaymentId, Terms)>, bool), Error> {
-        let mut lists: FuturesUnordered<_> = self
-            .archives()
-            .iter()
-            .map(|archive| self.list_incoming(&archive.http, account, since, most))
-            .collect();
+        let archives = self.archives();
+        let mut lists: FuturesUnordered<_> =
+            archives.iter().map(|archive| self.list_incoming(&archive.http, account, since, most)).collect();
         let (mut listed, mut heard) = (BTreeSet::new(), 0);
-        while 2 * heard <= self.archives().len() {
+        while 2 * heard <= archives.len() {
             let next =
                 if heard == 0 { Ok(lists.next().await) } else { timeout(PROMISED, lists.next()).await };
             let Ok(Some(list)) = next else { break };
@@ -45,7 +43,7 @@ impl Inquirer {
         let verified = stream::iter(listed.into_iter().rev()).map(verify).buffered(AT_ONCE);
         let mut found: Vec<_> = verified.try_filter_map(async |it| Ok(it)).take(most).try_collect().await?;
         found.reverse();
-        Ok((found, 2 * heard > self.archives().len()))
+        Ok((found, 2 * heard > archives.len()))
     }
 
     /// An archive lists the payment that it saw last first.

@@ -152,8 +152,9 @@ impl Inquirer {
             let request = http.get(format!("{archive}/v1/payments/{id}/receipt"));
             Ok(verify_receipt(&self.network, id, &self.passes.call(request, PATIENCE).await?).await)
         };
-        let mut answers: FuturesUnordered<_> = self.archives().iter().map(|it| ask(&it.http)).collect();
-        let mut lacking = if self.archives().is_empty() { Err(Error::NoArchive) } else { Ok(None) };
+        let archives = self.archives();
+        let mut answers: FuturesUnordered<_> = archives.iter().map(|it| ask(&it.http)).collect();
+        let mut lacking = if archives.is_empty() { Err(Error::NoArchive) } else { Ok(None) };
         while let Some(answer) = answers.next().await {
             match answer {
                 Ok(Some(paid)) => return Ok(Some(paid)),
@@ -167,12 +168,12 @@ impl Inquirer {
 
     /// A time that a majority of the archives say their clocks have not passed. Nothing proves it.
     pub async fn time(&self) -> Option<Timestamp> {
-        let (http, majority) = (self.http().await.ok()?, self.archives().len() / 2 + 1);
+        let (http, archives) = (self.http().await.ok()?, self.archives());
         let ask =
             |archive: &ServiceInfo| call::<Status>(http.get(format!("{}/v1/status", archive.http)), PATIENCE);
         let (mut answers, mut times): (FuturesUnordered<_>, _) =
-            (self.archives().iter().map(ask).collect(), Vec::new());
-        while times.len() < majority {
+            (archives.iter().map(ask).collect(), Vec::new());
+        while 2 * times.len() <= archives.len() {
             times.extend(answers.next().await?.ok().map(|status| status.now));
         }
         times.into_iter().max()
@@ -184,10 +185,11 @@ impl Inquirer {
         let ask = |archive: &ServiceInfo| {
             Box::pin(client::open(http.get(format!("{}/ready", archive.http)).timeout(PATIENCE)))
         };
-        if self.archives().is_empty() {
+        let archives = self.archives();
+        if archives.is_empty() {
             return Err(Error::NoArchive);
         }
-        select_ok(self.archives().iter().map(ask)).await.map(drop).map_err(Error::Archive)
+        select_ok(archives.iter().map(ask)).await.map(drop).map_err(Error::Archive)
     }
 
     /// Whether an archive says that a payment is confirmed. That costs it far less than checking a receipt.
@@ -242,8 +244,9 @@ impl Inquirer {
         &self.network
     }
 
-    pub(crate) fn archives(&self) -> &[ServiceInfo] {
-        &self.network.file().archives
+    /// Those that are listed now. Take them once for each question, so that its majority is of the list that was asked.
+    pub(crate) fn archives(&self) -> Vec<ServiceInfo> {
+        self.amended().file().archives.clone()
     }
 
     /// The allowance, and the rest of the bank's answer, which nothing proves.

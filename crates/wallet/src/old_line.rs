@@ -59,7 +59,8 @@ impl Inquirer {
         reader: &impl OldLineReader,
     ) -> Result<(), Error> {
         let read = async |archive: &str| self.read_old_receipts(archive, account, reader).await.is_ok();
-        let answers = self.archives().iter().map(|it| read(&it.http)).collect();
+        let archives = self.archives();
+        let answers = archives.iter().map(|it| read(&it.http)).collect();
         most_agree(answers).await.then_some(()).ok_or(Error::Archive(CallError::Silent))
     }
 

@@ -9,7 +9,8 @@ use std::sync::Arc;
 
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use tallyline_protocol::{Payment, PaymentId, ProofFile};
+use parking_lot::Mutex;
+use tallyline_protocol::{Network, Payment, PaymentId, ProofFile, PublicKey, ServiceInfo};
 use tallyline_service::api::client::CallError;
 use tallyline_service::write_atomic;
 use tokio::sync::{Notify, watch};
@@ -49,6 +50,18 @@ pub(crate) struct WorkQueue {
     hurry: Arc<Notify>,
     again: Arc<Notify>,
     _task: AbortOnDropHandle<()>,
+}
+
+/// One queue for each archive that is listed. They work until this is dropped.
+pub(crate) struct Forwarding {
+    queues: Arc<Mutex<Arc<[WorkQueue]>>>,
+    _relisting: AbortOnDropHandle<()>,
+}
+
+impl Forwarding {
+    pub fn queues(&self) -> Arc<[WorkQueue]> {
+        self.queues.lock().clone()
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -111,22 +124,35 @@ impl WorkQueue {
         count: &watch::Receiver<u64>,
         seal: impl Fn(u64) -> Option<String> + Clone + Send + Sync + 'static,
         read: impl Fn(u64) -> Result<Owed, Error> + Clone + Send + Sync + 'static,
-    ) -> Vec<Self> {
-        let start = |(index, archive): (usize, &tallyline_protocol::ServiceInfo)| {
-            let listed = listed.cloned();
+    ) -> Forwarding {
+        let (amendments, listed) = (inquirer.amendments.clone(), listed.cloned());
+        let (folder, inquirer, count) = (folder.to_owned(), inquirer.clone(), count.clone());
+        let start = move |archive: &ServiceInfo| {
+            let listed = listed.clone().map(|listed| (listed, archive.link_key));
             let (inquirer, url, read) = (inquirer.clone(), archive.http.clone(), read.clone());
             Self::start(
                 folder.join(format!("forwarded-{:.16}", archive.link_key)),
                 count.clone(),
                 seal.clone(),
                 move |number| {
-                    let (inquirer, url, owed) = (inquirer.clone(), url.clone(), read(number));
-                    let listed = listed.clone().map(|listed| (listed, index));
+                    let (inquirer, url, listed, owed) =
+                        (inquirer.clone(), url.clone(), listed.clone(), read(number));
                     async move { forward(&inquirer, &url, listed, owed?).await }
                 },
             )
         };
-        inquirer.archives().iter().enumerate().map(start).collect()
+        let start_all = move |network: &Network| network.file().archives.iter().map(&start).collect();
+        let mut network = amendments.network();
+        let queues = Arc::new(Mutex::new(start_all(&network)));
+        let current = Arc::downgrade(&queues);
+        let relist = async move {
+            loop {
+                amendments.relisted(&network).await;
+                network = amendments.network();
+                current.upgrade().inspect(|queues| *queues.lock() = start_all(&network));
+            }
+        };
+        Forwarding { queues, _relisting: AbortOnDropHandle::new(tokio::spawn(relist)) }
     }
 
     /// Has each of these queues try all its items so far, at once. Says whether each has done them. Once one has, the others
@@ -238,13 +264,13 @@ impl<W: Fn(u64) -> F, F: Future<Output = Result<(), Error>>> Worker<W> {
 async fn forward(
     inquirer: &Inquirer,
     archive: &str,
-    listed: Option<(Listed, usize)>,
+    listed: Option<(Listed, PublicKey)>,
     Owed { proof, source, payment }: Owed,
 ) -> Result<(), Error> {
     let lacks = async |id| {
         Ok::<_, Error>(match &listed {
             _ if source == Source::Payer => true,
-            Some((listed, index)) if listed.by(*index, id).await => false,
+            Some((listed, key)) if listed.by(key, id).await => false,
             _ => !inquirer.has_confirmed(archive, id).await.map_err(Error::Archive)?,
         })
     };

@@ -28,7 +28,7 @@ async function judge(t: TestContext, answers: object[], list: object = NOTHING):
     ),
   );
   const inquiry = new Inquiry(
-    { network, archives, isWanted: () => true, onFound: async () => {} },
+    { network, nodes: { archives }, isWanted: () => true, onFound: async () => {} },
     parseRequest(network, given.uri),
   );
   let heard = 0;

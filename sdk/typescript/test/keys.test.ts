@@ -76,6 +76,8 @@ test("they learn a validator's and a bank's new keys, and keep them", {
     0,
     "propose --network network.toml --bank-key 0 --new-keys keys/bank-0.key.next --overlap-s 0",
   );
+  const { uri } = await till.request({ amount: 100n, reference: "jam" });
+  await devnet.pausing("archive", [0, 1, 2], () => phone.payRequest(uri));
   await sell("jam");
   await eventually(
     "only the three sales are spent",

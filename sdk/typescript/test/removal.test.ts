@@ -7,7 +7,17 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { promisify } from "node:util";
 import { Network, Till } from "@tallyline/sdk";
-import { Devnet, inMemory, PATIENCE_MS, TALLYLINE } from "./devnet.js";
+import { Devnet, eventually, inMemory, PATIENCE_MS, TALLYLINE } from "./devnet.js";
+
+async function remove({ dir }: Devnet, nodes: readonly { link_key: string }[]): Promise<void> {
+  const run = (line: string) => promisify(execFile)(TALLYLINE, `amendment ${line}`.split(" "), { cwd: dir });
+  for (const { link_key } of nodes) {
+    await run(`propose --network network.toml --remove ${link_key} --out ${link_key}`);
+    for (const signer of [0, 1, 2, 3, 4])
+      await run(`sign --config config/validator-${signer}.toml ${link_key}`);
+    await run(`publish --network network.toml ${link_key}`);
+  }
+}
 
 test("short runs learn of a removal, and then show those nodes no pass, payment or receipt", {
   timeout: 3 * PATIENCE_MS,
@@ -46,15 +56,32 @@ test("short runs learn of a removal, and then show those nodes no pass, payment 
   };
   ok((await shownInASale()) > 0);
 
-  const run = (line: string) =>
-    promisify(execFile)(TALLYLINE, `amendment ${line}`.split(" "), { cwd: devnet.dir });
-  for (const { link_key } of removed) {
-    await run(`propose --network network.toml --remove ${link_key} --out ${link_key}`);
-    for (const signer of [0, 1, 2, 3, 4])
-      await run(`sign --config config/validator-${signer}.toml ${link_key}`);
-    await run(`publish --network network.toml ${link_key}`);
-  }
+  await remove(devnet, removed);
   // Closing does not wait long for the answer, which a busy machine can miss.
   for (let tries = 1; (await shownInASale()) > 0; tries++) ok(tries < 5, "they have not learned of it");
   for (const _ of [1, 2, 3]) equal(await shownInASale(), 0);
+});
+
+test("an open wallet and till go by a majority of the archives that are listed now", {
+  timeout: 3 * PATIENCE_MS,
+}, async (t) => {
+  const devnet = await Devnet.start();
+  const network = Network.fromToml(readFileSync(join(devnet.dir, "network.toml"), "utf8"));
+  const phone = await devnet.wallet(await devnet.customer(), { network });
+  const shop = await devnet.wallet(await devnet.customer(1n, 1), { bank: 1 });
+  const till = await Till.open({
+    network: devnet.network,
+    account: shop.account,
+    wallet: shop,
+    journal: inMemory([]),
+  });
+  t.after(() => till.close().finally(() => devnet.stop()));
+  await remove(devnet, network.archives.slice(0, 2));
+  for (const index of [0, 1]) process.kill(devnet.node("archive", index).pid, "SIGKILL");
+
+  await till.request({ amount: 1n, reference: "tea", expiresInMs: 6000 });
+  equal((await till.outcome("tea", { signal: AbortSignal.timeout(PATIENCE_MS) })).state, "expired");
+  const { id } = await phone.payRequest((await till.request({ amount: 1n, reference: "cake" })).uri);
+  equal((await till.outcome("cake")).state, "paid");
+  await eventually("most archives answer the wallet", async () => (await phone.returned(id)) === 0n);
 });

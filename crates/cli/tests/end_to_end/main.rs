@@ -30,6 +30,7 @@ mod gateway;
 mod holes;
 mod learning_keys;
 mod liar;
+mod live_view;
 mod losses;
 mod lying;
 mod money;

@@ -217,7 +217,7 @@ fn a_new_key_starts_no_second_log_and_is_learned_without_the_archives() {
 #[test]
 fn a_validator_that_starts_before_all_others_waits_to_learn_of_its_new_key() {
     let mut rig = Rig::whole();
-    let others = [(Witness, 5..6), (Archive, 0..3), (Gateway, 0..2)];
+    let others = [(Witness, 5..6), (Validator, 0..5), (Archive, 0..3), (Gateway, 0..2)];
     publish_new_key(&rig, 5);
     for has_old_key in [true, false] {
         rig.kill(Validator, 5..6);
@@ -334,7 +334,7 @@ fn status_fails_while_the_only_bank_has_a_replaced_key() {
 fn a_bank_with_a_new_key_and_an_empty_disk_waits_for_an_archive() {
     let mut rig = Rig::whole();
     enact(&rig, "--bank-key 0 --new-keys new.key --overlap-s 0").expect(0);
-    let nodes = [(Bank, 0..1), (Archive, 0..3), (Gateway, 0..2)];
+    let nodes = [(Bank, 0..1), (Validator, 0..6), (Archive, 0..3), (Gateway, 0..2)];
     nodes.iter().for_each(|(role, nodes)| rig.kill(*role, nodes.clone()));
     fs::rename(rig.devnet.dir().join("new.key"), &rig.node(Bank.node(0)).keys).unwrap();
     rig.wipe(Bank, 0..1);

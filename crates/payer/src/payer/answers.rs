@@ -18,9 +18,17 @@ impl Payer {
         if !self.line.is_behind {
             self.record(Entry::Behind(true), None);
         }
-        self.behind_until = self.list.next_serial();
+        (self.behind_until, self.doubted_term) = (self.list.next_serial(), None);
         self.list.hurry();
         self.signer.open_run = None;
+    }
+
+    /// If the bank has a later key, the payments died of the old one's end, which is no sign that the key has paid elsewhere.
+    pub(super) fn review_doubt(&mut self) {
+        let term = self.line.allowance.map(|allowance| allowance.term);
+        if self.doubted_term.take_if(|&mut old| Some(old) < term).is_some() && self.line.is_behind {
+            self.record(Entry::Behind(false), None);
+        }
     }
 
     /// A payment's end.
@@ -186,6 +194,8 @@ impl Payer {
         // so the payer must then catch up.
         let lapsed_at =
             shows_no_yes.then(|| times[times.len() / 2]).filter(|&median| median > terms.deadline);
+        let is_only_sign =
+            shows_no_yes && !is_surprised && (!self.line.is_behind || self.doubted_term.is_some());
         match lapsed_at {
             Some(time) => self.clock.handle_signed(now, time),
             None => is_surprised |= !is_adopted && !covers(&self.line.settled, terms.range()),
@@ -193,6 +203,8 @@ impl Payer {
         self.record(Entry::Dead(id), Some(ProofFile::Death(proof)));
         if is_surprised {
             self.handle_doubt();
+            self.doubted_term = is_only_sign.then_some(terms.allowance.term);
+            self.review_doubt();
             // Ask the bank too, since the allowance may have been revoked, and cancelling what is left needs the bank in any
             // case.
             self.bank.question.want();

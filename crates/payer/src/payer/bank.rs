@@ -120,6 +120,7 @@ impl Payer {
         let rank = |it: Allowance| (it.term, it.generation, it.limit, it.floor);
         if self.line.allowance.map(rank) < Some(rank(allowance)) && self.is_signer_of(&allowance) {
             self.record(Entry::Allowed(Box::new(allowance)), None);
+            self.review_doubt();
             if self.line.limit() < self.line.goal() {
                 self.bank.question.hurry();
                 self.list.hurry();

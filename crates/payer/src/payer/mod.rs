@@ -24,7 +24,7 @@ use signing::Signer;
 pub use standing::BillState;
 use tallyline_protocol::{
     Account, Allowance, Amount, Network, Offset, PROMISED, PaymentId, ProofFile, Range, Reference, SecretKey,
-    Terms, Timestamp,
+    Term, Terms, Timestamp,
 };
 
 use crate::clock::Clock;
@@ -58,6 +58,8 @@ pub struct Payer {
     list: Question,
     /// Only the answer to this question, or to a later one, ends being behind.
     behind_until: u64,
+    /// The term of the bank's key, if the end of that key would explain every sign of being behind.
+    doubted_term: Option<Term>,
     news: Question,
     /// How much of the account's spending it had proofs for at the last step, in this format and in format 1.
     proven: (Offset, u128),
@@ -92,6 +94,7 @@ impl Payer {
             bank: Bank::new(),
             list: Question::new(POLL),
             behind_until: 0,
+            doubted_term: None,
             news: Question::new(PROMISED),
             proven: Default::default(),
             progressed_at: Timestamp::ZERO,

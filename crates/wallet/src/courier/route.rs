@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures_util::FutureExt;
 use tallyline_link::{Backoff, Link, Receiver, Sender};
 use tallyline_protocol::wire::{self, FromGateway, LONGEST_BACKOFF, MAX_FRAME_BYTES, ToGateway};
-use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Network, ProofError, PublicKey, ReceiptBatch, ServiceInfo};
+use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Network, ProofError, ReceiptBatch, ServiceInfo, Topic};
 use tallyline_relay::{OUTAGE, Relay, Replies};
 use tokio::time::timeout;
 
@@ -44,40 +44,64 @@ impl Route {
         Self::Direct(Relay::start(network, None))
     }
 
-    pub(super) async fn run(self, index: usize, queue: Queue, shared: Arc<Shared>) {
-        match self {
-            Self::Gateway(gateway) if shared.network.is_closed() => tokio::select! {
+    pub(super) async fn run(self, index: usize, mut queue: Queue, shared: Arc<Shared>) {
+        let given = match self {
+            Self::Gateway(gateway) => gateway,
+            Self::Direct(relay) => return through_relay(relay, index, queue, &shared).await,
+        };
+        let mut listed = Some(given.clone());
+        loop {
+            let carry = async {
+                match &listed {
+                    Some(gateway) => through_gateway(gateway, index, &mut queue, &shared).await,
+                    None => std::future::pending().await,
+                }
+            };
+            listed = tokio::select! {
                 biased;
-                () = removal(gateway.link_key, &shared) => {}
-                () = through_gateway(gateway, index, queue, &shared) => {}
-            },
-            Self::Gateway(gateway) => through_gateway(gateway, index, queue, &shared).await,
-            Self::Direct(relay) => through_relay(relay, index, queue, &shared).await,
+                entry = relisting(&given, index, listed.as_ref(), &shared) => entry,
+                () = carry => return,
+            };
         }
     }
 }
 
-async fn removal(link_key: PublicKey, shared: &Shared) {
+/// Waits until the route of the `given` gateway no longer leads to `before`, and returns where it does. A removed gateway's route
+/// passes to one that has been added. If there is none, on a closed network it leads nowhere.
+async fn relisting(
+    given: &ServiceInfo,
+    index: usize,
+    before: Option<&ServiceInfo>,
+    shared: &Shared,
+) -> Option<ServiceInfo> {
+    let entry = |now: &Network| {
+        // A caller may name a gateway that was never listed, or another address of one.
+        if now.version_of(Topic::Node(given.link_key))
+            == shared.network.version_of(Topic::Node(given.link_key))
+        {
+            return Some(given.clone());
+        }
+        let listed = now.file().gateways.iter().find(|it| it.link_key == given.link_key);
+        let added = now.file().gateways.iter().filter(|it| shared.network.role_of(&it.link_key).is_none());
+        listed.or_else(|| added.cycle().nth(index)).or((!now.is_closed()).then_some(given)).cloned()
+    };
     let mut amended = shared.amendments.wait().await.watch();
-    // A caller may name a gateway that was never listed.
-    let is_removed =
-        |now: &Arc<Network>| shared.network.role_of(&link_key).is_some() && now.role_of(&link_key).is_none();
-    _ = amended.wait_for(is_removed).await;
+    entry(&amended.wait_for(|now| entry(now).as_ref() != before).await.expect("`shared` has the sender"))
 }
 
-async fn through_gateway(gateway: ServiceInfo, index: usize, mut queue: Queue, shared: &Shared) {
+async fn through_gateway(gateway: &ServiceInfo, index: usize, queue: &mut Queue, shared: &Shared) {
     let mut backoff = Backoff::new();
     loop {
         let link = tokio::select! {
-            link = dial(&gateway, &mut backoff) => link,
-            never = http::carry(&gateway, index, &mut queue, shared) => match never {},
+            link = dial(gateway, &mut backoff) => link,
+            never = http::carry(gateway, index, queue, shared) => match never {},
         };
         // A gateway that was paused has had its kernel drop our bytes, and TCP would back off for as long again. So it is dialled afresh.
         let (silent, (receiver, sender)) = (link.unanswered_for(OUTAGE), link.split());
-        let connected = Connected::new(index, &mut queue, shared);
+        let connected = Connected::new(index, queue, shared);
         let Err(error) = tokio::select! {
             biased;
-            ended = send(sender, &mut queue) => ended,
+            ended = send(sender, queue) => ended,
             ended = receive(receiver, index, shared, &mut backoff) => ended,
             error = silent => Err(error.into()),
         };

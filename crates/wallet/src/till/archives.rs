@@ -17,6 +17,7 @@ use tallyline_protocol::{
     Account, Expired, Fit, GiveUpStep, Kind, MAX_LIFETIME, Network, PROMISED, PayBack, Payment, PaymentId,
     PaymentRequest, Reference, RequestReference, SignedExpiry, Terms, Timestamp, wire,
 };
+use tallyline_service::amendments::Amendments;
 use tallyline_service::api::archive::{Awaited, History, RequestState, State};
 use tallyline_service::api::client::CallError;
 use tallyline_service::{Clock, Passes, SystemClock};
@@ -52,6 +53,8 @@ pub enum Holdup {
 
 pub(super) struct Archives {
     network: Arc<Network>,
+    /// Each question goes to the archives that these list when it is asked.
+    amendments: Amendments,
     account: Account,
     passes: Passes,
     http: LazyClient,
@@ -116,14 +119,21 @@ pub(super) struct Question<'a> {
 /// One archive's part in one question.
 struct Visit<'a> {
     archives: &'a Archives,
-    url: &'a str,
+    url: String,
     shown: &'a Shown,
     patience: Duration,
 }
 
 impl Archives {
-    pub fn new(network: Arc<Network>, account: Account, passes: Passes) -> Self {
-        Self { network, account, passes, http: LazyClient::default(), survey: Default::default() }
+    pub fn new(amendments: Amendments, account: Account, passes: Passes) -> Self {
+        Self {
+            network: amendments.network(),
+            amendments,
+            account,
+            passes,
+            http: LazyClient::default(),
+            survey: Default::default(),
+        }
     }
 
     /// Asks for what the order lacks. If too few answer, it also says why.
@@ -146,7 +156,7 @@ impl Archives {
         let statements = Vec::from_iter(statements.into_iter().flatten().flatten());
         let has_expired = is_over
             && reach.is_some_and(|it| it.is_whole && (!is_old || it.payments > request.expires_at))
-            && (is_old || Expired::verify(&self.network, request, &statements).is_ok());
+            && (is_old || Expired::verify(&self.amendments.network(), request, &statements).is_ok());
         let findings = self.findings(shown, is_heard, reach);
         let holdup = reach.is_none().then(|| self.holdup(reasons.into_inner()));
         (Findings { searched: question.in_doubt.to_vec(), has_expired, ..findings }, holdup)
@@ -195,8 +205,9 @@ impl Archives {
     }
 
     fn visits<'a>(&'a self, shown: &'a Shown, patience: Duration) -> std::vec::IntoIter<Visit<'a>> {
-        let archives = self.network.file().archives.iter();
-        Vec::from_iter(archives.map(|it| Visit { archives: self, url: &it.http, shown, patience }))
+        let network = self.amendments.network();
+        let archives = network.file().archives.iter();
+        Vec::from_iter(archives.map(|it| Visit { archives: self, url: it.http.clone(), shown, patience }))
             .into_iter()
     }
 
@@ -227,7 +238,7 @@ impl Archives {
     fn holdup(&self, mut reasons: Vec<Holdup>) -> Holdup {
         reasons.sort_by(|a, b| b.cmp(a));
         reasons
-            .get(self.network.file().archives.len().saturating_sub(1) / 2)
+            .get(self.amendments.network().file().archives.len().saturating_sub(1) / 2)
             .copied()
             .unwrap_or(Holdup::Archives)
     }
@@ -240,7 +251,8 @@ impl Visit<'_> {
         &self,
         request: &PaymentRequest,
     ) -> Result<Result<Option<SignedExpiry>, Holdup>, CallError> {
-        let (network, PaymentRequest { payee, amount, reference, .. }) = (&self.archives.network, request);
+        let (network, PaymentRequest { payee, amount, reference, .. }) =
+            (&self.archives.amendments.network(), request);
         let (reference, wait_ms) = (hex::encode(reference.as_bytes()), self.patience.as_millis() / 3);
         let path = format!("expiry?payee={payee}&amount={amount}&reference={reference}&wait_ms={wait_ms}");
         Ok(match self.get(&path, None).await? {

@@ -49,7 +49,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{JoinSet, spawn_blocking};
 
 use crate::disk::{Stored, is_in_use};
-use crate::queue::{Owed, Source, WorkQueue};
+use crate::queue::{Forwarding, Owed, Source, WorkQueue};
 use crate::{Error, Inquirer, Listed, Mark, Paid, Wallet, Watcher};
 
 /// The note of how many takings owe their payers nothing.
@@ -68,7 +68,7 @@ pub struct Till {
     inquirer: Arc<Inquirer>,
     reachable: watch::Receiver<usize>,
     listed: Listed,
-    forwarding: Vec<WorkQueue>,
+    forwarding: Forwarding,
     paying_back: Option<WorkQueue>,
     _tasks: JoinSet<()>,
 }
@@ -84,7 +84,7 @@ impl Till {
     ) -> Result<Self, Error> {
         let amendments = Amendments::of_client(&network, folder.as_ref());
         let network = amendments.network();
-        let watcher = Watcher::new(network.clone())?;
+        let watcher = Watcher::new(network.clone())?.following(amendments.clone());
         let (home, store) = open_store(folder.as_ref(), &network, account)?;
         let (store, requests) = (Arc::new(store), Requests::knowing(&folder, amendments.clone(), account));
         let (counted, count) = watch::channel(store.count());
@@ -206,7 +206,7 @@ impl Till {
     /// Waits until the archives have the receipt of every taking so far. The till hands them over by itself while it is open.
     pub async fn forwarded(&self) {
         self.listed.hurry();
-        WorkQueue::finish_one(&self.forwarding).await;
+        WorkQueue::finish_one(&self.forwarding.queues()).await;
     }
 
     /// Waits until all that is to be paid back so far has been, if the till [pays back](Self::pay_back_with).

@@ -65,7 +65,7 @@ impl Requests {
             account,
             files: Arc::new(OrderFiles::new(home)),
             wallet,
-            archives: Arc::new(Archives::new(network.clone(), account, passes.clone())),
+            archives: Arc::new(Archives::new(amendments.clone(), account, passes.clone())),
             inquirer: Arc::new(Inquirer::knowing(amendments).showing(passes)),
             started_at: SystemClock.now(),
             run: u128::from_be_bytes(random::value()),

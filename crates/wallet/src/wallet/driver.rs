@@ -323,9 +323,9 @@ pub(super) async fn account(shared: &Shared) -> Result<BankAnswer, Error> {
     let counted = said.paid.saturating_add(said.withdrawn);
     if said.daily_limit.is_some()
         && shared.state.lock().payer.handle_counted(counted)
-        && let Some(queues) = shared.forwarding.get().and_then(|it| it.upgrade())
+        && let Some(forwarding) = shared.forwarding.get().and_then(|it| it.upgrade())
     {
-        queues.iter().for_each(|queue| queue.start_over());
+        forwarding.queues().iter().for_each(|queue| queue.start_over());
     }
     Ok(BankAnswer::Account { allowance, released: said.released, horizon: said.horizon })
 }

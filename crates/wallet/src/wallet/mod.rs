@@ -33,7 +33,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::inquiry::{Inquirer, patiently};
 use crate::old_line::OldLineReader;
-use crate::queue::{Owed, Source, WorkQueue};
+use crate::queue::{Forwarding, Owed, Source, WorkQueue};
 use crate::{
     Balance, Courier, CourierOptions, Declined, Error, Identity, OutgoingPayment, PASS_FILE, Paid, Route,
 };
@@ -48,7 +48,7 @@ pub struct Wallet {
     saved: watch::Receiver<u64>,
     patience: Duration,
     key: Arc<SecretKey>,
-    forwarding: Arc<Vec<WorkQueue>>,
+    forwarding: Arc<Forwarding>,
     _driver: Arc<AbortOnDropHandle<()>>,
     _refreshing: Arc<AbortOnDropHandle<()>>,
 }
@@ -254,7 +254,8 @@ impl Wallet {
     /// The same for a caller who would like to leave after `hurry`, and does if some archive has the receipts by then.
     pub async fn hand_over_receipts_in_a_hurry(&self, patience: Duration, hurry: Duration) -> bool {
         let leave_at = tokio::time::Instant::now() + hurry.min(Duration::from_secs(u32::MAX.into()));
-        let handed_over = timeout(patience, WorkQueue::try_each(&self.forwarding, leave_at));
+        let queues = self.forwarding.queues();
+        let handed_over = timeout(patience, WorkQueue::try_each(&queues, leave_at));
         let canvassed = timeout_at(leave_at, self.shared.inquirer.amendments.canvassed());
         tokio::join!(handed_over, canvassed).0.unwrap_or(false)
     }

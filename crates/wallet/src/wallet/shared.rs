@@ -18,7 +18,7 @@ use super::standing::Glance;
 use super::storage::{Storage, Wanted};
 use crate::history::LineReader;
 use crate::old_line::OldLineReader;
-use crate::queue::WorkQueue;
+use crate::queue::Forwarding;
 use crate::{Error, Inquirer, OutgoingPayment, PaymentState};
 
 pub(super) struct Shared {
@@ -33,7 +33,7 @@ pub(super) struct Shared {
     pub glance: tokio::sync::Mutex<Option<Glance>>,
     pub started: Instant,
     /// The queues that hand the archives its proofs.
-    pub forwarding: OnceLock<Weak<Vec<WorkQueue>>>,
+    pub forwarding: OnceLock<Weak<Forwarding>>,
     /// How many entries the last checkpoint had that was filed, or could not be. It is dropped after the storage.
     pub filed: watch::Sender<u64>,
 }

@@ -17,8 +17,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tallyline_protocol::{Account, Network, PaymentId, VerifiedParcel};
+use tallyline_protocol::{Account, Network, PaymentId, PublicKey, VerifiedParcel};
 use tallyline_service::Passes;
+use tallyline_service::amendments::Amendments;
 use tallyline_service::api::delivery::{Audience, Checker};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
@@ -59,6 +60,7 @@ pub struct Watcher {
     checker: Arc<Checker>,
     fetches: Arc<Semaphore>,
     passes: Passes,
+    amendments: Amendments,
 }
 
 /// Follows one account until it is dropped.
@@ -66,18 +68,24 @@ pub struct Watcher {
 /// It yields each payment once for as long as it remembers the id, which is until a while after every archive has listed it.
 /// A server can show an older one again, and a new watch repeats what came after its cursors. A till filters those out.
 pub struct Watch {
+    account: Account,
     heard: mpsc::Receiver<Heard>,
-    shared: Arc<Shared>,
-    _tasks: JoinSet<()>,
+    /// Those that have been yielded.
+    cursors: Cursors,
+    /// It and the tasks are replaced when the lists of nodes change.
+    shared: watch::Sender<Arc<Shared>>,
+    tasks: JoinSet<()>,
 }
 
 /// Tells which payments the archives have listed, and so have no need to be handed.
 #[derive(Clone)]
-pub(crate) struct Listed(Arc<Shared>);
+pub(crate) struct Listed(watch::Receiver<Arc<Shared>>);
 
 /// What the streams of one watch have in common.
 struct Shared {
     watcher: Watcher,
+    /// Whose nodes the streams follow.
+    network: Arc<Network>,
     audience: Audience,
     ids: Mutex<HeardIds>,
     roles: watch::Sender<Roles>,
@@ -95,6 +103,7 @@ impl Watcher {
         }
         Ok(Self {
             http: Arc::default(),
+            amendments: Amendments::new(network.clone()),
             checker: Arc::new(Checker::new(network)),
             fetches: Arc::new(Semaphore::new(MAX_FETCHES)),
             passes: Passes::default(),
@@ -117,38 +126,77 @@ impl Watcher {
         Self { passes, ..self }
     }
 
+    /// The same watcher, whose watches follow the nodes that these amendments list, as those change.
+    #[must_use]
+    pub fn following(self, amendments: Amendments) -> Self {
+        Self { amendments, ..self }
+    }
+
     /// Follows `account` from `cursors`. With none it starts at the account's first payment. Needs a Tokio runtime.
-    pub fn watch(&self, account: Account, mut cursors: Cursors) -> Watch {
-        let (file, (sender, heard)) = (self.checker.network.file(), mpsc::channel(MAX_UNTAKEN));
+    pub fn watch(&self, account: Account, cursors: Cursors) -> Watch {
+        let (sender, heard) = mpsc::channel(MAX_UNTAKEN);
+        let (shared, tasks) = self.start(account, &cursors, sender, watch::Sender::default());
+        Watch { account, heard, cursors, shared: watch::Sender::new(shared), tasks }
+    }
+
+    /// Starts the streams of one watch, for the nodes that are listed now.
+    fn start(
+        &self,
+        account: Account,
+        cursors: &Cursors,
+        heard: mpsc::Sender<Heard>,
+        reachable: watch::Sender<usize>,
+    ) -> (Arc<Shared>, JoinSet<()>) {
+        let network = self.amendments.network();
+        let file = network.file();
         let roles = Roles::new(file.delivery.len(), file.archives.len(), account.key.0[0].into());
         let seats = Vec::from_iter(roles.seats());
+        reachable.send_replace(roles.reachable());
         let shared = Arc::new(Shared {
             watcher: self.clone(),
+            network: network.clone(),
             audience: Audience::Account(account),
             ids: Mutex::new(HeardIds::new(file.archives.len())),
-            reachable: watch::Sender::new(roles.reachable()),
+            reachable,
             roles: watch::Sender::new(roles),
             fetching: tokio::sync::Mutex::default(),
-            heard: sender,
+            heard,
         });
         let mut tasks = JoinSet::new();
         for seat in seats {
             match seat {
                 Seat::Node(lane) => tasks.spawn(sources::follow_nodes(shared.clone(), lane)),
                 Seat::Archive(index) => {
-                    let cursor = cursors.remove(&file.archives[index].http);
+                    let cursor = cursors.get(&file.archives[index].http).cloned();
                     tasks.spawn(sources::follow_archive(shared.clone(), index, cursor))
                 }
             };
         }
-        Watch { heard, shared, _tasks: tasks }
+        (shared, tasks)
     }
 }
 
 impl Watch {
     /// The next payments or cursor. Cancel-safe.
     pub async fn next(&mut self) -> Heard {
-        self.heard.recv().await.expect("the watch holds a sender")
+        loop {
+            let shared = self.shared.borrow().clone();
+            let Shared { watcher, network, heard: sender, reachable, .. } = &*shared;
+            tokio::select! {
+                Some(heard) = self.heard.recv() => {
+                    if let Heard::Cursor { archive, cursor } = &heard {
+                        self.cursors.insert(archive.clone(), cursor.clone());
+                    }
+                    return heard;
+                }
+                () = watcher.amendments.relisted(network) => {
+                    self.listed().hurry();
+                    let (shared, tasks) = watcher.start(self.account, &self.cursors, sender.clone(), reachable.clone());
+                    self.tasks = tasks;
+                    self.shared.send_replace(shared);
+                }
+            }
+        }
     }
 
     /// The next payments, for a caller that saves no cursors. Cancel-safe.
@@ -162,36 +210,38 @@ impl Watch {
 
     /// How many of its delivery nodes and archives have not failed since they last answered.
     pub fn reachable(&self) -> watch::Receiver<usize> {
-        self.shared.reachable.subscribe()
+        self.shared.borrow().reachable.subscribe()
     }
 
     /// Ends once each delivery node and archive has been read to its end or has failed, and not all have failed. Payments must be
     /// taken meanwhile if there are more than a few hundred.
     pub fn caught_up(&self) -> impl Future<Output = ()> + use<> {
-        let mut roles = self.shared.roles.subscribe();
+        let mut roles = self.shared.borrow().roles.subscribe();
         async move { drop(roles.wait_for(Roles::is_caught_up).await) }
     }
 
     /// What the archives have listed of its payments.
     pub(crate) fn listed(&self) -> Listed {
-        Listed(self.shared.clone())
+        Listed(self.shared.subscribe())
     }
 }
 
 impl Listed {
-    /// Whether the archive at this position of the network file has listed the payment. If it has just been heard, this
-    /// waits until that archive has next been read, or until [`Self::hurry`].
-    pub async fn by(&self, archive: usize, id: PaymentId) -> bool {
-        let Some((heard_at, false)) = self.0.ids.lock().standing(&id, archive) else {
-            return self.0.ids.lock().standing(&id, archive).is_some();
+    /// Whether the archive with this link key has listed the payment. If it has just been heard, this waits until that archive has
+    /// next been read, or until [`Self::hurry`].
+    pub async fn by(&self, archive: &PublicKey, id: PaymentId) -> bool {
+        let shared = self.0.borrow().clone();
+        let Some(archive) = shared.network.archive_index(archive) else { return false };
+        let Some((heard_at, false)) = shared.ids.lock().standing(&id, archive) else {
+            return shared.ids.lock().standing(&id, archive).is_some();
         };
-        drop(self.0.roles.subscribe().wait_for(|roles| roles.has_read_since(archive, heard_at)).await);
-        self.0.ids.lock().standing(&id, archive).is_some_and(|(_, is_listed)| is_listed)
+        drop(shared.roles.subscribe().wait_for(|roles| roles.has_read_since(archive, heard_at)).await);
+        shared.ids.lock().standing(&id, archive).is_some_and(|(_, is_listed)| is_listed)
     }
 
     /// Ends the waits for every payment so far.
     pub fn hurry(&self) {
-        self.0.change(|roles| roles.handle_hurry(Instant::now()));
+        self.0.borrow().change(|roles| roles.handle_hurry(Instant::now()));
     }
 }
 

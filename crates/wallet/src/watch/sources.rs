@@ -24,7 +24,7 @@ const SPARED_FOR: Duration = Duration::from_secs(3);
 
 /// Keeps one lane on a delivery node that answers.
 pub(super) async fn follow_nodes(shared: Arc<Shared>, lane: usize) {
-    let nodes = shared.audience.nodes(&shared.watcher.checker.network);
+    let nodes = shared.audience.nodes(&shared.network);
     let (mut backoff, mut cursor) = (Backoff::new(), None);
     loop {
         let (rank, began) = (shared.roles.borrow().rank(lane), Instant::now());
@@ -56,8 +56,7 @@ pub(super) async fn follow_nodes(shared: Arc<Shared>, lane: usize) {
 /// Reads one archive to its end now and then, and without a break while the delivery nodes are not enough.
 pub(super) async fn follow_archive(shared: Arc<Shared>, index: usize, mut cursor: Option<String>) {
     cursor.take_if(|saved| saved.len() > MAX_CURSOR_BYTES);
-    let (url, mut roles) =
-        (&shared.watcher.checker.network.file().archives[index].http, shared.roles.subscribe());
+    let (url, mut roles) = (&shared.network.file().archives[index].http, shared.roles.subscribe());
     // Tills that start together must not come back together.
     let (mut rest, mut retry_after, mut backoff) =
         (random::within(PROMISED..VISIT_EVERY), Duration::ZERO, Backoff::new());

@@ -103,7 +103,7 @@ impl<'a> Stream<'a> {
         let (seat, mut roles) = (self.seat, self.shared.roles.subscribe());
         let proves = roles.borrow().lead() == seat;
         let hedged = roles.borrow().hedged_by(seat);
-        let network = &self.shared.watcher.checker.network;
+        let network = &self.shared.network;
         let lead = hedged.map(|rank| self.shared.audience.nodes(network)[rank].link_key.to_string());
         let mut pages =
             self.source.open(&StreamQuery { cursor: self.cursor.clone(), ids: !proves, lead }).await?;

@@ -15,6 +15,7 @@ import type { Range } from "../protocol/range.js";
 import { quickly } from "../protocol/signature.js";
 import { learnKeysOnDemand } from "./amendments.js";
 import { call, fromBase64, post, touch } from "./http.js";
+import { Nodes } from "./nodes.js";
 import {
   type Attempt,
   attemptAt,
@@ -82,20 +83,35 @@ const MAX_HOLES = 16;
 const MAX_CONNECTED = 4;
 
 export class Courier {
-  readonly archives: readonly string[];
-  #gateways: readonly string[];
-  /** The servers that take payments while no gateway answers. */
-  readonly #lastResorts: readonly string[];
+  readonly nodes: Nodes;
+  /** The order in which gateways are tried, while they are listed. */
+  #preferred: readonly string[];
 
   constructor(
     private readonly network: Network,
     private readonly options: CourierOptions = {},
   ) {
-    this.#gateways = options.gateways ?? fromARandomOne(network.gateways.map(({ http }) => http));
-    this.archives = options.archives ?? network.archives.map(({ http }) => http);
-    this.#lastResorts = options.gateways ? [] : this.archives;
+    this.nodes = new Nodes(network, options);
+    this.#preferred = options.gateways ?? fromARandomOne(this.nodes.gateways);
     learnKeysOnDemand(network, options);
     ensure(this.#gateways.length > 0, "no_gateway", "there is no gateway to pay through");
+  }
+
+  get archives(): readonly string[] {
+    return this.nodes.archives;
+  }
+
+  get #gateways(): readonly string[] {
+    const listed = this.nodes.gateways;
+    const added = listed.filter((it) => !this.#preferred.includes(it));
+    return listed.length
+      ? [...this.#preferred.filter((it) => listed.includes(it)), ...added]
+      : this.#preferred;
+  }
+
+  /** The servers that take payments while no gateway answers. */
+  get #lastResorts(): readonly string[] {
+    return this.options.gateways ? [] : this.archives;
   }
 
   /**
@@ -121,10 +137,18 @@ export class Courier {
     const headStart = new Scope(scope.signal);
     if (options.isOld) headStart.end();
     const delivery = { ...options, id, body: encode(Payment, payment), headStart, signal: scope.signal };
-    const attempts = [
-      this.#send(delivery),
-      ...this.archives.map((archive) => this.#inquire(delivery, archive)),
-    ];
+    const asked = new Set<string>();
+    const inquire = (resolve: (fate: Fate) => void, reject: (error: unknown) => void) => {
+      const askTheRest = () => {
+        for (const archive of this.archives.filter((it) => !asked.has(it))) {
+          asked.add(archive);
+          this.#inquire(delivery, archive).then(resolve, reject);
+        }
+      };
+      askTheRest();
+      this.network.onRelisting(askTheRest, scope.signal);
+    };
+    const attempts = [this.#send(delivery), new Promise(inquire)];
     try {
       return await until(Promise.race(attempts), options.signal);
     } finally {
@@ -177,6 +201,9 @@ export class Courier {
     ask: (server: string, attempt: Attempt) => Promise<T>,
   ): Promise<T> {
     let gateways = this.#gateways;
+    this.network.onRelisting(() => {
+      gateways = this.#gateways;
+    }, delivery.signal);
     const started = performance.now() - (delivery.ageMs ?? 0);
     const age = () => performance.now() - started;
     let [copies, timer] = [0, undefined as ReturnType<typeof setTimeout> | undefined];
@@ -279,7 +306,7 @@ export class Courier {
   }
 
   #prefer(gateway: string): void {
-    this.#gateways = [gateway, ...this.#gateways.filter((other) => other !== gateway)];
+    this.#preferred = [gateway, ...this.#gateways.filter((other) => other !== gateway)];
   }
 
   #setback({ signal }: Pick<Delivery, "signal">, server: string, error: unknown): void {

@@ -97,6 +97,10 @@ async function reach(base: string, path: string, init: RequestInit): Promise<Res
     return answerTo(base, path, {
       ...init,
       headers: { ...init.headers, ...(pass && { authorization: `Bearer ${pass}` }) },
+    }).catch((error) => {
+      const isSilent = !(error instanceof TallylineError) || error.code === "unreachable";
+      if (isSilent && !init.signal?.aborted) passes.handleSilence(base);
+      throw error;
     });
   };
   if (isToGateway) return send();

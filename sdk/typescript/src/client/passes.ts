@@ -4,7 +4,7 @@
 // pass is also renewed a week into its four, so that there are weeks in hand when the bank is down.
 //
 // A node that an amendment has removed is not called. To learn of one, the archives and a gateway are canvassed in the background when
-// a node is first shown a pass or offered a receipt, and at most hourly after that.
+// a node is first shown a pass or offered a receipt, when one is out of reach, and every minute while nodes are called.
 
 import { ensure, TallylineError } from "../error.js";
 import { type Account, parseAccount } from "../protocol/account.js";
@@ -13,11 +13,13 @@ import { type Applicant, application, isPassOf, type Pass, parsePass } from "../
 import { learnAmendments } from "./amendments.js";
 import { PATIENCE_MS } from "./archives.js";
 import { call } from "./http.js";
+import type { Nodes } from "./nodes.js";
 import { type Credentials, Scope } from "./time.js";
 
 const RENEW_WITH_MS_LEFT = 21 * 86_400_000;
 const EARLY_PAUSE_MS = 600_000;
-const CANVASS_EVERY_MS = 3_600_000;
+const CANVASS_EVERY_MS = 60_000;
+const AFTER_A_SILENCE_MS = 10_000;
 /** Closing waits for a canvass until that is this old. It leaves a payment its second. */
 const CANVASS_GRACE_MS = 800;
 export const NO_WARRANT =
@@ -31,8 +33,8 @@ export interface PassOptions {
   account: Account;
   applicant: () => Applicant | undefined;
   save: (entry: PassEntry) => void;
-  /** The base URLs that are asked for amendments. */
-  archives: readonly string[];
+  /** They are asked for amendments. */
+  nodes: Nodes;
   /** Saves those that `network` has gained. */
   saveAmendments: () => void;
 }
@@ -44,6 +46,7 @@ export class Passes implements Credentials {
   #nextEarlyMs = 0;
   #canvass = { beganMs: 0, ended: Promise.resolve() };
   readonly #scope = new Scope();
+  readonly #openedMs = performance.now();
 
   constructor(options: PassOptions) {
     this.#options = options;
@@ -84,12 +87,18 @@ export class Passes implements Credentials {
 
   vet(base: string, canvass: boolean): void {
     if (this.#options.network.hasRemoved(base))
-      throw new TallylineError(
-        "unreachable",
-        `${base} has been removed from the network; get a newer network file`,
-        true,
-      );
-    if (canvass && !this.#isBank(base) && Math.abs(Date.now() - this.#canvass.beganMs) >= CANVASS_EVERY_MS)
+      throw new TallylineError("unreachable", `${base} has been removed from the network`, true);
+    const staysOpen =
+      this.#options.nodes.followsNetwork && performance.now() - this.#openedMs >= CANVASS_EVERY_MS;
+    if (canvass || staysOpen) this.#canvassFor(base, CANVASS_EVERY_MS);
+  }
+
+  handleSilence(base: string): void {
+    if (this.#options.nodes.followsNetwork) this.#canvassFor(base, AFTER_A_SILENCE_MS);
+  }
+
+  #canvassFor(base: string, unlessWithinMs: number): void {
+    if (!this.#isBank(base) && Math.abs(Date.now() - this.#canvass.beganMs) >= unlessWithinMs)
       this.#canvass = { beganMs: Date.now(), ended: this.#askForAmendments() };
   }
 
@@ -105,9 +114,9 @@ export class Passes implements Credentials {
   }
 
   async #askForAmendments(): Promise<void> {
-    const [{ network, archives, saveAmendments }, { signal }] = [this.#options, this.#scope];
+    const [{ network, nodes, saveAmendments }, { signal }] = [this.#options, this.#scope];
     if (signal.aborted) return;
-    const listed = archives.filter((base) => !network.hasRemoved(base));
+    const listed = nodes.archives.filter((base) => !network.hasRemoved(base));
     const gateway = network.gateways[Math.floor(Math.random() * network.gateways.length)];
     await learnAmendments(network, gateway ? [...listed, gateway.http] : listed, signal);
     saveAmendments();

@@ -45,6 +45,8 @@ export interface Credentials {
   current(): string | undefined;
   /** Called before each request. It throws if the server has been removed, and with `canvass` it sees that removals are asked for. */
   vet(base: string, canvass: boolean): void;
+  /** Called when a server is out of reach, which may be because it has been removed. */
+  handleSilence(base: string): void;
   /** Resolves once it is no longer being asked whether this server has been removed. */
   vetted(base: string): Promise<void>;
   /** A pass in place of one that a server has refused, or of none. */

@@ -2,6 +2,7 @@
 
 import { GLANCE_MS, PATIENCE_MS } from "../client/archives.js";
 import { call } from "../client/http.js";
+import type { Nodes } from "../client/nodes.js";
 import type { Extent } from "../client/search.js";
 import { backoffMs, pause, Scope } from "../client/time.js";
 
@@ -37,7 +38,7 @@ export class Archives {
   /** How far each archive's clock was ahead of this machine's, when that was, and what it made of the till's start. */
   readonly #readings = new Map<string, { aheadMs: number; atMs: number; startedAtMs: number }>();
 
-  constructor(private readonly urls: readonly string[]) {}
+  constructor(private readonly nodes: Nodes) {}
 
   /** Says whether any archive has answered, and how far they reach if enough have. */
   async ask(
@@ -46,9 +47,10 @@ export class Archives {
     signal: AbortSignal,
   ): Promise<{ isHeard: boolean; reach?: Reach }> {
     const [scope, answers] = [new Scope(signal).endAfter(patienceMs), new Map<string, Reach>()];
+    const urls = this.nodes.archives;
     const majority = (isGood: (it: Reach) => boolean) => {
       const good = [...answers.values()].filter(isGood);
-      return 2 * good.length > this.urls.length ? good : undefined;
+      return 2 * good.length > urls.length ? good : undefined;
     };
     const best = () => majority((it) => it.isWhole && it.isRecent);
     const visit = async (url: string) => {
@@ -62,8 +64,8 @@ export class Archives {
         if (answer.isRecent || !answer.isWhole) return;
       }
     };
-    await Promise.allSettled(this.urls.map(visit)).finally(scope.end);
-    const all = answers.size === this.urls.length ? [...answers.values()] : undefined;
+    await Promise.allSettled(urls.map(visit)).finally(scope.end);
+    const all = answers.size === urls.length ? [...answers.values()] : undefined;
     const counted = best() ?? majority((it) => it.isWhole) ?? all;
     return {
       isHeard: answers.size > 0,
@@ -78,17 +80,17 @@ export class Archives {
 
   /** Whether the clocks of a majority have shown that the till was running by this time. */
   sawTillBy(timeMs: number): boolean {
-    return (
-      2 * [...this.#readings.values()].filter((it) => it.startedAtMs <= timeMs).length > this.urls.length
-    );
+    return this.#mostShow((it) => it.startedAtMs <= timeMs);
   }
 
   /** Whether the clocks of a majority have shown this machine's to be out. */
   get doubtsTheClock(): boolean {
-    return (
-      2 * [...this.#readings.values()].filter((it) => Math.abs(it.aheadMs) >= FRESH_MS).length >
-      this.urls.length
-    );
+    return this.#mostShow((it) => Math.abs(it.aheadMs) >= FRESH_MS);
+  }
+
+  #mostShow(holds: (reading: { aheadMs: number; startedAtMs: number }) => boolean): boolean {
+    const readings = this.nodes.archives.map((url) => this.#readings.get(url));
+    return 2 * readings.filter((it) => it && holds(it)).length > readings.length;
   }
 
   async #visit(url: string, question: Question, signal: AbortSignal): Promise<Reach> {

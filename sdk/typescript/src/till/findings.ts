@@ -3,6 +3,7 @@
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import { call, fromBase64 } from "../client/http.js";
+import type { Nodes } from "../client/nodes.js";
 import { type Search, search } from "../client/search.js";
 import { backoffMs, pause, Scope } from "../client/time.js";
 import type { Account } from "../protocol/account.js";
@@ -61,7 +62,7 @@ export function markSearch(shop: Account, reference: Hex, onFound: Search["onFou
 
 export interface Inquirer {
   network: Network;
-  archives: readonly string[];
+  nodes: Pick<Nodes, "archives">;
   /** Whether it is a right payment that the till lacks. */
   isWanted: (id: Hex, terms: Terms) => boolean;
   onFound: (paid: Paid) => Promise<void>;
@@ -89,9 +90,14 @@ export class Inquiry {
     return awaited.length > 0 ? { for: reason, message: HOLDUPS[reason] } : undefined;
   }
 
+  /** How many of the archives that are listed now have signed. */
+  get #signed(): number {
+    return this.till.network.archives.filter(({ link_key }) => this.#signers.has(link_key)).length;
+  }
+
   /** Whether every archive has answered, and too few have signed because the rest have lost that part of history. */
   get isLost(): boolean {
-    const [all, signed] = [this.till.network.archives.length, this.#signers.size];
+    const [all, signed] = [this.till.network.archives.length, this.#signed];
     const holed = [...this.#awaited.values()].filter((it) => it === "history").length;
     return holed > 0 && 2 * signed <= all && signed + holed >= all;
   }
@@ -99,7 +105,7 @@ export class Inquiry {
   /** Asks until the request is proved to have expired, or the signal aborts. Says which. */
   async proveExpiry(signal: AbortSignal, onHoldup: () => void): Promise<boolean> {
     const scope = new Scope(signal);
-    const isProved = () => 2 * this.#signers.size > this.till.network.archives.length;
+    const isProved = () => 2 * this.#signed > this.till.network.archives.length;
     const persist = async (archive: string) => {
       for (let asked = 0; !scope.signal.aborted; await pause(backoffMs(asked++), scope.signal)) {
         const awaited = await this.#ask(archive, scope.signal).catch((error) => {
@@ -115,8 +121,12 @@ export class Inquiry {
         if (!awaited) return;
       }
     };
-    await Promise.all(this.till.archives.map(persist)).finally(scope.end);
-    return isProved();
+    const listed = this.till.network.archives;
+    this.till.network.onRelisting(() => scope.end(), scope.signal);
+    await Promise.all(this.till.nodes.archives.map(persist)).finally(scope.end);
+    if (isProved() || signal.aborted || listed === this.till.network.archives) return isProved();
+    this.#awaited.clear();
+    return this.proveExpiry(signal, onHoldup);
   }
 
   /** Returns what the archive waits for, unless it has signed. */

@@ -13,7 +13,7 @@ import type { Received } from "./order.js";
 
 /** The payments with this old reference that the shop did not turn down. It is undefined if too few archives answer. */
 export async function findFormerSales(
-  { network, archives }: Pick<Inquirer, "network" | "archives">,
+  { network, nodes: { archives } }: Pick<Inquirer, "network" | "nodes">,
   { payee, amount }: PaymentRequest,
   former: string,
   signal: AbortSignal,

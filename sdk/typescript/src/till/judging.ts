@@ -2,6 +2,7 @@
 
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { GLANCE_MS } from "../client/archives.js";
+import type { Nodes } from "../client/nodes.js";
 import { type Extent, returnedBy, type Search, search } from "../client/search.js";
 import { backoffMs, pause } from "../client/time.js";
 import type { Account } from "../protocol/account.js";
@@ -37,7 +38,7 @@ export type Outcome =
 interface Surroundings {
   network: Network;
   account: Account;
-  archives: readonly string[];
+  nodes: Nodes;
   requests: Requests;
   returns: Returns;
   /** A payment's receipt, if the till has taken it. */
@@ -74,7 +75,7 @@ export class Judge {
   #waiting: { id: Hex; sinceMs: number } | undefined;
 
   constructor(private readonly till: Surroundings) {
-    this.#archives = new Archives(till.archives);
+    this.#archives = new Archives(till.nodes);
   }
 
   /** What to tell the shop of a payment. It asks the archives as little as it must, and waits for them if it needs them. */

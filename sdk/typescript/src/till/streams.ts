@@ -8,6 +8,7 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import { refusesCursor } from "../client/http.js";
+import type { Nodes } from "../client/nodes.js";
 import { backoffMs, pause, Scope, until } from "../client/time.js";
 import { TallylineError } from "../error.js";
 import type { Hex } from "../protocol/codec.js";
@@ -26,8 +27,7 @@ const SPARED_MS = 3000;
 const STEADY_MS = 1000;
 
 export interface StreamOptions extends Listener {
-  archives: readonly string[];
-  delivery: readonly string[];
+  nodes: Nodes;
   onCutOff?: (isCutOff: boolean) => void;
   onSetback?: (server: string, error: unknown) => void;
 }
@@ -43,14 +43,18 @@ interface Listing {
 export class Streams implements Watch {
   /** Where each archive's list has got to. They are saved with the next payment that is news, so an archive that repeats itself costs no writes. */
   readonly cursors: Record<string, string> = {};
-  readonly roles: Roles;
+  roles = new Roles([], []);
   fetching: Promise<unknown> = Promise.resolve();
-  readonly #listings: Map<string, Listing>;
+  #listings = new Map<string, Listing>();
   readonly #waiters = new Set<() => void>();
   #wasCutOff = false;
 
   constructor(readonly listener: StreamOptions) {
-    const { account, archives, delivery } = listener;
+    this.#takeLists();
+  }
+
+  #takeLists(): void {
+    const [{ account }, { archives, delivery }] = [this.listener, this.listener.nodes];
     const rank = (url: string) =>
       hex.encode(sha256(utf8ToBytes(url.replace(/\/+$/, "") + receiptsPath(account))));
     this.roles = new Roles(
@@ -64,9 +68,17 @@ export class Streams implements Watch {
     return this.roles.isCutOff;
   }
 
+  /** Follows the nodes that are listed. When the lists change, it starts again from the cursors. */
   start(signal: AbortSignal): void {
-    for (const lane of this.roles.lanes) void this.#followNodes(lane, signal);
-    for (const archive of this.roles.archives) void this.#followArchive(archive, signal);
+    const scope = new Scope(signal);
+    this.#takeLists();
+    for (const lane of this.roles.lanes) void this.#followNodes(lane, scope.signal);
+    for (const archive of this.roles.archives) void this.#followArchive(archive, scope.signal);
+    this.listener.network.onRelisting(() => {
+      this.hurry();
+      scope.end();
+      this.start(signal);
+    }, scope.signal);
   }
 
   /**

@@ -8,6 +8,7 @@ import { base64, hex } from "@scure/base";
 import { type AmendmentEntry, learnKeysOnDemand, SavedAmendments } from "../client/amendments.js";
 import { forward, PATIENCE_MS, type SavedProof } from "../client/archives.js";
 import { fetchCredit, fetchTotals } from "../client/bank.js";
+import { ArchiveQueues, Nodes } from "../client/nodes.js";
 import { NO_WARRANT, type PassEntry, Passes } from "../client/passes.js";
 import { type Progress, WorkQueue } from "../client/queue.js";
 import { pause, Scope, until, type Waiting } from "../client/time.js";
@@ -106,8 +107,8 @@ export class Till {
   readonly #requests: Requests;
   readonly #returns: Returns;
   readonly #judge: Judge;
-  readonly #forwarding: WorkQueue<Saved>[];
-  readonly #queues: WorkQueue<Saved>[];
+  readonly #forwarding: ArchiveQueues<Saved>;
+  readonly #payingBack: WorkQueue<Saved>[];
   readonly #scope = new Scope();
   readonly #takings: RowList<Saved>;
   /** How many of them are durable. */
@@ -126,16 +127,10 @@ export class Till {
   #wake = () => {};
 
   private constructor(options: TillOptions) {
-    const {
-      network,
-      account,
-      wallet,
-      requestSecret,
-      archives = network.archives.map(({ http }) => http),
-      delivery = options.archives ? [] : network.delivery.map(({ http }) => http),
-    } = options;
+    const { network, account, wallet, requestSecret } = options;
+    const nodes = new Nodes(network, options);
     ensure(!wallet || wallet.account === account, "wrong_account", "the wallet is another account's");
-    ensure(archives.length > 0, "no_archive", "there is no archive to watch");
+    ensure(nodes.archives.length > 0, "no_archive", "there is no archive to watch");
     ensure(!network.isClosed || wallet || (requestSecret && options.warrant), "no_warrant", NO_WARRANT);
     const { signal } = this.#scope;
     this.#options = options;
@@ -144,7 +139,7 @@ export class Till {
     this.#passes = new Passes({
       network,
       account,
-      archives,
+      nodes,
       saveAmendments: () => this.#saveAmendments(),
       applicant: () => {
         const warrant = wallet?.warrant() ?? options.warrant?.trim();
@@ -168,8 +163,7 @@ export class Till {
     const take = (paid: Paid) => this.#take(paid, false);
     this.#streams = new Streams({
       ...options,
-      archives,
-      delivery,
+      nodes,
       has: (id) => this.#has(id),
       take,
       onSetback,
@@ -177,7 +171,7 @@ export class Till {
     this.#returns = new Returns(wallet);
     this.#requests = new Requests({
       ...options,
-      archives,
+      nodes,
       signal,
       onSetback,
       secret: this.#secret,
@@ -192,7 +186,7 @@ export class Till {
     this.#judge = new Judge({
       network,
       account,
-      archives,
+      nodes,
       requests: this.#requests,
       returns: this.#returns,
       receiptOf: (id) => this.#receiptOf(id),
@@ -208,18 +202,24 @@ export class Till {
         },
         onSetback,
       });
-    this.#forwarding = archives.map((archive) =>
-      queue(archive, async ({ id, line }, signal) => {
-        if (await this.#streams.isListed(archive, id, signal)) return;
-        this.#passes.vet(archive, network.isClosed);
-        await forward(archive, await this.#writer.recall(line), signal);
-      }),
+    this.#forwarding = new ArchiveQueues(
+      nodes,
+      (archive) =>
+        queue(archive, async ({ id, line }, signal) => {
+          if (await this.#streams.isListed(archive, id, signal)) return;
+          this.#passes.vet(archive, network.isClosed);
+          await forward(archive, await this.#writer.recall(line), signal);
+        }),
+      (archive) => this.#notes.get(archive),
     );
-    const payingBack = wallet
+    this.#payingBack = wallet
       ? [queue(PAY_BACKS, (saved, signal) => this.#payBack(wallet, saved, signal))]
       : [];
-    this.#queues = [...this.#forwarding, ...payingBack];
     this.#announce();
+  }
+
+  get #queues(): WorkQueue<Saved>[] {
+    return [...this.#forwarding.all, ...this.#payingBack];
   }
 
   /** Reads the journal, and starts listening for payments. */
@@ -319,7 +319,7 @@ export class Till {
   /** Resolves once an archive has the receipt of every taking. The till hands them over by itself while it is open. */
   async forwarded({ signal }: Waiting = {}): Promise<void> {
     this.#streams.hurry();
-    await until(Promise.race(this.#forwarding.map((queue) => queue.run(0))), signal);
+    await until(Promise.race(this.#forwarding.all.map((queue) => queue.run(0))), signal);
     await this.#writer.saved();
     this.#ensureOpen();
   }

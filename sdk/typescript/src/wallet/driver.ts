@@ -78,7 +78,6 @@ export class Driver {
   readonly ledger: Ledger;
   readonly payer: Payer;
   readonly store: Store;
-  readonly archives: readonly string[];
   readonly patienceMs: number;
   /** By the bank's last word, it may lack money that came by this time. */
   horizon: bigint | undefined;
@@ -119,10 +118,10 @@ export class Driver {
   ) {
     const { network, key } = options;
     this.#courier = new Courier(network, options);
-    [this.archives, this.patienceMs] = [this.#courier.archives, options.patienceMs ?? 30_000];
+    this.patienceMs = options.patienceMs ?? 30_000;
     const onFailure = (error: unknown) => this.stop(error);
     const onEnd = (id: Hex) => this.#letGo(id);
-    this.store = new Store({ ...options, account, archives: this.archives, onEnd, onFailure });
+    this.store = new Store({ ...options, account, nodes: this.#courier.nodes, onEnd, onFailure });
     this.ledger = this.store.ledger;
     this.#open.showing(this.store.passes);
     this.payer = new Payer(network, key, account, this.ledger, (entry) => {
@@ -132,6 +131,11 @@ export class Driver {
       this.#repeats.clear();
       this.wake();
     });
+  }
+
+  /** Those that are listed now. */
+  get archives(): readonly string[] {
+    return this.#courier.archives;
   }
 
   ensureOpen(): void {

@@ -3,6 +3,7 @@
 import { base64 } from "@scure/base";
 import { type AmendmentEntry, SavedAmendments } from "../client/amendments.js";
 import { forward, hasConfirmed, type SavedProof } from "../client/archives.js";
+import { ArchiveQueues, type Nodes } from "../client/nodes.js";
 import { type PassEntry, Passes } from "../client/passes.js";
 import { type Progress, WorkQueue } from "../client/queue.js";
 import { Scope } from "../client/time.js";
@@ -35,7 +36,7 @@ export interface StoreOptions {
   journal: Journal;
   /** Told of each payment that stops being pending. */
   onEnd: (id: Hex) => void;
-  archives: readonly string[];
+  nodes: Nodes;
   onSetback?: (server: string, error: unknown) => void;
   /** An entry could not be saved, and so no later one will be. */
   onFailure: (error: unknown) => void;
@@ -48,12 +49,12 @@ export class Store {
   readonly #writer: JournalWriter<Entry>;
   readonly #amendments: SavedAmendments;
   readonly #owed: RowList<Owed>;
-  readonly #forwarding: WorkQueue<Owed>[];
+  readonly #forwarding: ArchiveQueues<Owed>;
   /** The latest entry of each kind that is not the ledger's. */
   readonly #notes = new Map<string, Exclude<Entry, LedgerEntry>>();
 
   constructor(private readonly options: StoreOptions) {
-    const { network, account, journal, archives, onSetback } = options;
+    const { network, account, journal, nodes, onSetback } = options;
     this.#writer = new JournalWriter(journal, `the wallet of ${account} on network ${network.id}`);
     const { rows } = this.#writer;
     this.ledger = new Ledger(network, options.onEnd, rows);
@@ -62,7 +63,7 @@ export class Store {
     this.passes = new Passes({
       network,
       account,
-      archives,
+      nodes,
       saveAmendments: () => this.saveAmendments(),
       applicant: () => applicantOf(account, options.key),
       // A failure to save a pass is ignored, since the bank gives another.
@@ -70,7 +71,8 @@ export class Store {
     });
     this.#amendments = new SavedAmendments(network);
     const queue = { items: this.#owed, save: (note: Progress) => this.#write(note), onSetback };
-    this.#forwarding = archives.map(
+    this.#forwarding = new ArchiveQueues(
+      nodes,
       (name) =>
         new WorkQueue({
           ...queue,
@@ -80,6 +82,7 @@ export class Store {
             await this.#forward(name, owed, signal);
           },
         }),
+      (name) => this.#notes.get(`queue ${name}`) as Progress | undefined,
     );
   }
 
@@ -90,7 +93,7 @@ export class Store {
       if ("identity" in entry) before = entry.identity;
       else if ("pass" in entry) this.passes.apply(entry);
       else if ("amendment" in entry) this.#amendments.apply(entry);
-      else if ("queue" in entry) for (const queue of this.#forwarding) queue.apply(entry);
+      else if ("queue" in entry) for (const queue of this.#forwarding.all) queue.apply(entry);
       else this.ledger.apply(entry);
       this.#index(entry);
     };
@@ -106,7 +109,7 @@ export class Store {
       if (before !== undefined) onCopy();
       this.#write({ identity }).catch(this.options.onFailure);
     }
-    for (const queue of this.#forwarding) void queue.run(0);
+    for (const queue of this.#forwarding.all) void queue.run(0);
   }
 
   /** Writes an entry that the ledger has. */
@@ -114,7 +117,7 @@ export class Store {
     // A proof may rest on a key that has just been learned.
     this.saveAmendments();
     this.#write(entry).then(() => {
-      for (const queue of this.#forwarding) void queue.run();
+      for (const queue of this.#forwarding.all) void queue.run();
     }, this.options.onFailure);
   }
 
@@ -137,14 +140,16 @@ export class Store {
 
   /** Offers the archives every proof again, since they may have lost some. */
   offerAgain(): void {
-    for (const queue of this.#forwarding) queue.startOver();
+    for (const queue of this.#forwarding.all) queue.startOver();
   }
 
   /** Offers the archives what they lack, which a payee's bank may need. */
   async close(): Promise<void> {
-    await Promise.allSettled([this.saved(), ...this.#forwarding.map((queue) => queue.close())]);
+    await Promise.allSettled([this.saved(), ...this.#forwarding.all.map((queue) => queue.close())]);
     const scope = new Scope().endAfter(HAND_OVER_MS);
-    await Promise.all(this.#forwarding.map((queue) => queue.tryOnceMore(scope.signal))).finally(scope.end);
+    await Promise.all(this.#forwarding.all.map((queue) => queue.tryOnceMore(scope.signal))).finally(
+      scope.end,
+    );
     await this.passes.close();
     await this.#writer.close();
   }

@@ -196,12 +196,11 @@ export class Wallet {
       payment: { terms },
     } = this.#driver.ledger.get(parseId(payment));
     const found: PayBacks = new Map();
+    const { archives } = this.#driver;
     const heard = await this.#driver.store.passes.showFor(signal, (signal) =>
-      fetchPayBacks(this.#network, this.#driver.archives, { id, terms }, found, PATIENCE_MS, signal),
+      fetchPayBacks(this.#network, archives, { id, terms }, found, PATIENCE_MS, signal),
     );
-    return isMost(heard, this.#driver.archives) || returnedBy(found) >= terms.amount
-      ? returnedBy(found)
-      : null;
+    return isMost(heard, archives) || returnedBy(found) >= terms.amount ? returnedBy(found) : null;
   }
 
   /** The confirmed pay-backs of a payment to this account that the wallet knows of. */
