@@ -119,6 +119,9 @@ impl Payer {
         if matches!(obstacle, Wait::History | Wait::OldReceipts | Wait::Proofs(_) | Wait::Sweep) {
             self.list.want();
         }
+        if obstacle == Wait::History && self.doubted_term.is_some() {
+            self.bank.question.want();
+        }
         if obstacle == Wait::Sweep && !self.cancel(now, &[Range::below(self.line.goal())]) {
             for ticket in self.jobs.queued.clone() {
                 self.await_money(now, ticket, 0);

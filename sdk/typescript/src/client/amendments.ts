@@ -5,6 +5,7 @@ import { type SignedAmendment, topicOf } from "../protocol/amendment.js";
 import type { Network } from "../protocol/network.js";
 import { PATIENCE_MS } from "./archives.js";
 import { call } from "./http.js";
+import { fromARandomOne } from "./retry.js";
 import { Scope } from "./time.js";
 
 /** The first archive to answer may be stale, so the others get this long to show a later amendment. It leaves a payment its second. */
@@ -58,6 +59,24 @@ export async function learnAmendments(
   signal?: AbortSignal,
 ): Promise<void> {
   await Promise.allSettled(servers.map((server) => takeAll(network, server, signal)));
+}
+
+/** Asks the archives and a few gateways at once, until one has given what `isKnown` waits for. So one that hangs costs nothing. */
+export async function learnUntil(
+  network: Network,
+  isKnown: () => boolean,
+  signal?: AbortSignal,
+): Promise<void> {
+  if (isKnown()) return;
+  const scope = new Scope(signal);
+  const gateways = fromARandomOne(network.gateways.map(({ http }) => http)).slice(0, 3);
+  const ask = async (server: string) => {
+    await takeAll(network, server, scope.signal);
+    if (isKnown()) scope.end();
+  };
+  await Promise.allSettled([...network.archives.map(({ http }) => http), ...gateways].map(ask)).finally(
+    scope.end,
+  );
 }
 
 async function takeAll(network: Network, server: string, signal?: AbortSignal): Promise<void> {

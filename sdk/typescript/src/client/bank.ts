@@ -9,7 +9,7 @@ import type { Network } from "../protocol/network.js";
 import type { Paid } from "../protocol/proof.js";
 import { VoidVotes } from "../protocol/release.js";
 import type { Opening } from "../wallet/old-line.js";
-import { learnAmendments } from "./amendments.js";
+import { learnUntil } from "./amendments.js";
 import { call, type Request } from "./http.js";
 import { backoffMs } from "./time.js";
 
@@ -153,8 +153,8 @@ async function askTotals(
     term: answer.term,
     signature: answer.signature,
   };
-  if (allowance.term > 0 && !network.keys.ofBank(parseAccount(account).bank, allowance.term))
-    await learnAmendments(network, undefined, request.signal);
+  const hasKey = () => Boolean(network.keys.ofBank(parseAccount(account).bank, allowance.term));
+  if (allowance.term > 0) await learnUntil(network, hasKey, request.signal);
   verifyAllowance(network, { payer: account, allowance, format: 2 });
   const sum = (text = "") => (/^[0-9]{1,39}$/.test(text) ? BigInt(text) : 0n);
   const dailyLimit = /^[0-9]{1,20}$/.test(answer.daily_limit ?? "")

@@ -10,7 +10,7 @@ import { ensure, TallylineError } from "../error.js";
 import { type Account, parseAccount } from "../protocol/account.js";
 import type { Network } from "../protocol/network.js";
 import { type Applicant, application, isPassOf, type Pass, parsePass } from "../protocol/pass.js";
-import { learnAmendments } from "./amendments.js";
+import { learnAmendments, learnUntil } from "./amendments.js";
 import { PATIENCE_MS } from "./archives.js";
 import { call } from "./http.js";
 import type { Nodes } from "./nodes.js";
@@ -142,7 +142,7 @@ export class Passes implements Credentials {
       return typeof now === "number" && Number.isSafeInteger(now) ? apply(now) : Promise.reject(error);
     });
     const pass = parsePass(answer?.pass);
-    if (!isPassOf(network, account, pass)) await learnAmendments(network);
+    await learnUntil(network, () => isPassOf(network, account, pass));
     ensure(isPassOf(network, account, pass), "malformed", "the bank's pass does not hold");
     this.#held = pass;
     save({ pass: pass.text });

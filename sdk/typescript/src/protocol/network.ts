@@ -80,7 +80,7 @@ export class Network {
   readonly #amendments = new Map<string, SignedAmendment>();
   /** The URLs of the nodes that amendments have taken off the lists. */
   readonly #removed = new Set<string>();
-  readonly #listeners = new Set<() => void>();
+  private readonly listeners = new Set<() => void>();
 
   constructor(file: NetworkFile) {
     const {
@@ -212,13 +212,13 @@ export class Network {
     this.archives = relist("archive", this.archives);
     this.delivery = relist("delivery", this.delivery);
     for (const url of urls()) this.#removed.delete(url);
-    for (const listener of [...this.#listeners]) listener();
+    for (const listener of [...this.listeners]) listener();
   }
 
   /** Calls `listener` after each amendment that lists or removes a node, until the signal aborts. */
   onRelisting(listener: () => void, signal: AbortSignal): void {
-    if (!signal.aborted) this.#listeners.add(listener);
-    signal.addEventListener("abort", () => this.#listeners.delete(listener));
+    if (!signal.aborted) this.listeners.add(listener);
+    signal.addEventListener("abort", () => this.listeners.delete(listener));
   }
 
   /** Whether a node was listed here with this base URL, and is no longer. */

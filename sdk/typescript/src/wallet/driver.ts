@@ -471,7 +471,8 @@ export class Driver {
     const [{ ledger }, needs] = [this, new Set<Errand>()];
     for (const { wait } of this.#front()) {
       if (needsBank(wait) || wait?.for === "allowance" || wait?.for === "turn") needs.add("bank");
-      else if (wait?.for === "sweep") needs.add("history").add("bank");
+      else if (wait?.for === "sweep" || (wait?.for === "history" && this.payer.doubtedTerm !== undefined))
+        needs.add("history").add("bank");
       else if (wait?.for !== "payment" || ledger.held.has(wait.id) || ledger.isBehind) needs.add("history");
     }
     for (const [id, { sinceMs }] of this.#deliveries) {

@@ -107,7 +107,7 @@ export class Payer {
   /** Counts the signs of being behind. Only a list that was asked for after the last one clears them. */
   doubts = 0;
   /** The term of the bank's key, if the end of that key would explain every sign of being behind. */
-  #doubtedTerm: number | undefined;
+  doubtedTerm: number | undefined;
   /** Set by a death that a revoked allowance would explain. Whatever is signed under such an allowance dies too. */
   allowanceDoubt: { untilMs: number } | undefined;
   /** The bank's last word. It decides only whether to wait, and what balance to show. */
@@ -302,7 +302,7 @@ export class Payer {
   /** There is a sign that the account has payments which the wallet does not know. */
   handleDoubt(): void {
     this.doubts++;
-    this.#doubtedTerm = undefined;
+    this.doubtedTerm = undefined;
     this.#upsets++;
     this.#randomRun = undefined;
     if (!this.ledger.isBehind) this.record({ behind: true });
@@ -310,8 +310,8 @@ export class Payer {
 
   /** If the bank has a later key, the payments died of the old one's end, which is no sign that the key has paid elsewhere. */
   #reviewDoubt(): void {
-    if (this.#doubtedTerm === undefined || (this.ledger.allowance?.term ?? 0) <= this.#doubtedTerm) return;
-    this.#doubtedTerm = undefined;
+    if (this.doubtedTerm === undefined || (this.ledger.allowance?.term ?? 0) <= this.doubtedTerm) return;
+    this.doubtedTerm = undefined;
     if (this.ledger.isBehind) this.record({ behind: false });
   }
 
@@ -330,11 +330,11 @@ export class Payer {
     if (isLate && fate.timestamp > this.corrected(machine).time)
       this.#anchor = { machine, time: fate.timestamp };
     // Catch up unless the deadline explains the death. Every other reason for a no lasts, and would hit the same range again.
-    const isOnlySign = !ledger.isBehind || this.#doubtedTerm !== undefined;
+    const isOnlySign = !ledger.isBehind || this.doubtedTerm !== undefined;
     if (!isLate) this.handleDoubt();
     if (!isLate && fate.round === 0 && fate.rivals.length === 0 && !ledger.adopted.has(fate.id)) {
       this.allowanceDoubt = { untilMs: machine.steadyMs + DOUBTED_MS };
-      if (isOnlySign) this.#doubtedTerm = terms.allowance.term;
+      if (isOnlySign) this.doubtedTerm = terms.allowance.term;
       this.#reviewDoubt();
     }
     if (isCancel(terms)) this.#fruitlessRuns++;
