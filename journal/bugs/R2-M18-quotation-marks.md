@@ -8,13 +8,16 @@
 
 ## A cut inside an unquoted cell
 
-Such a cut leaves no sign, since CSV needs no final line end. Refusing every file that lacks one was rejected, because editors and some spreadsheets save
-them so. A note in the wallet's folder would be lost with a backup. So `repeated_rows.rs` refuses whichever of the two files comes second.
+Such a cut leaves no sign but a missing line end, which CSV allows, and which editors and some spreadsheets leave out. So the first fix took such files, and refused whichever
+of a file and its short copy came second, if one reference started like the other. That failed:
 
-- **The whole file comes second.** A new row that is first, or follows a known one, is refused if a start of its reference has an equal payment to that payee.
-  That alone would refuse `inv-10` after `inv-1`. So a start does not count if it is a row of the file, or if the next number has a payment too.
-- **The short copy comes second.** Such a row that is last, with no line end, is refused if an equal payment extends its reference.
-- **Tests:** `a_file_and_a_copy_that_was_cut_short_pay_a_row_once` and `references_that_only_start_alike_are_all_paid`.
-- **Cost:** up to 89 look-ups for each of at most 16 rows in 32,768. The second rule reads the wallet's whole history. A first row `rent May` is refused after an equal `rent`.
-- **Left open:** a shortened amount is paid, and nothing in the file could show it (`open-bugs/cut-off-amount-is-paid.py`). A cut reference is missed if the rows
-  were reordered meanwhile, or if the number after its stump has a payment.
+- A shortened amount was paid, as was a row cut before its currency or inside its day.
+- A tester of the clients (a model) paid a row twice whose stump kept its apostrophe. So did reordered rows.
+- It refused sound files: `rent May` after `rent`, and every later month after one stump, even once that had been refunded.
+
+No such rule can be right. A history with `inv-7` and a file with `inv-73` are the same bytes whether the first was cut or not.
+
+- **Fix:** a row is refused unless a delimiter or a line end follows its amount, reference, currency and day. The rules about starts are deleted.
+- **Tests:** `a_file_that_is_cut_anywhere_is_refused_or_has_only_whole_payments`, `a_file_and_a_copy_that_was_cut_short_pay_a_row_once` and `references_that_only_start_alike_are_all_paid`.
+  Other tests' files that are meant to be sound gained a last line end.
+- **Cost:** a program that writes no last line end must add one, or put the payee last. The message says so. A stump that an older release paid is not recognised.

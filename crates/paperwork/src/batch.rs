@@ -11,26 +11,12 @@ use crate::{Directory, Faults, amounts, cell_dates, dates, quoted, respelling};
 /// The longest file.
 pub const MAX_BYTES: u64 = 512 << 20;
 
-/// The columns that say in what a row is to be paid, and those that say from when.
-const CURRENCY_COLUMNS: [&str; 9] = [
-    "currency",
-    "currency_code",
-    "payment_currency",
-    "ccy",
-    "währung",
-    "waehrung",
-    "devise",
-    "divisa",
-    "moneda",
-];
-const DATE_COLUMNS: [&str; 6] = [
-    "execution_date",
-    "requested_execution_date",
-    "payment_date",
-    "pay_date",
-    "value_date",
-    "ausführungsdatum",
-];
+/// The columns that say in what a row is to be paid, and those that say from when. Encodings make anything of an `ä`, so a name
+/// is known by its other letters.
+const CURRENCY_COLUMNS: &str =
+    "currency currency_code payment_currency ccy whrung wahrung waehrung devise divisa moneda";
+const DATE_COLUMNS: &str = "execution_date requested_execution_date payment_date pay_date value_date \
+                            ausfhrungsdatum ausfuhrungsdatum ausfuehrungsdatum";
 
 /// A whole file, in which every payment is well formed and no two name the same bill.
 #[derive(Clone, Debug)]
@@ -38,18 +24,6 @@ pub struct Batch {
     /// In the file's order.
     pub transfers: Vec<Transfer>,
     pub(crate) origin: Option<Origin>,
-    ending: Ending,
-}
-
-/// What shows that a file's last reference is whole.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Ending {
-    /// Something must follow it: an amount, a payee or a closing tag.
-    Checked,
-    /// Only a line end, which a file may lack.
-    LineEnd,
-    /// Nothing.
-    Abrupt,
 }
 
 impl Batch {
@@ -65,7 +39,7 @@ impl Batch {
         let batch = match text.trim_ascii_start().starts_with(b"<") {
             true => {
                 let (transfers, origin) = pain001::read(file, currency, directory, payer, now)?;
-                Self { transfers, origin: Some(origin), ending: Ending::Checked }
+                Self { transfers, origin: Some(origin) }
             }
             false => read_sheet(&text, currency, directory, now)?,
         };
@@ -86,24 +60,16 @@ impl Batch {
     /// The references that a spreadsheet may have turned into a transfer's, such as `2027-01-05` for `46392`, or `'1001` for
     /// `1001` and the reverse. A transfer is not new if one of them has a payment.
     pub fn other_spellings(&self, transfer: &Transfer) -> Vec<Reference> {
-        let Some(text) = transfer.reference.as_text().filter(|_| self.origin.is_none()) else {
-            return Vec::new();
-        };
-        let mut spellings = Vec::from_iter(respelling::marked_otherwise(text));
-        spellings.extend(cell_dates::spellings(respelling::unmarked(text)));
-        spellings.extend(respelling::before_lost_digits(text));
-        spellings.extend(respelling::encoded_otherwise(text));
+        let Some(text) = transfer.reference.as_text() else { return Vec::new() };
+        let mut spellings = respelling::encoded_otherwise(text);
+        spellings.extend(respelling::with_letters_lost(text));
+        // No spreadsheet saves a pain.001.
+        if self.origin.is_none() {
+            spellings.extend(respelling::marked_otherwise(text));
+            spellings.extend(cell_dates::spellings(respelling::unmarked(text)));
+            spellings.extend(respelling::before_lost_digits(text));
+        }
         spellings.iter().filter(|&it| it != text).filter_map(|it| Reference::new(it.as_bytes())).collect()
-    }
-
-    /// Whether a copy of the file that was cut short inside a reference would be a sound batch too.
-    pub fn can_be_cut(&self) -> bool {
-        self.ending != Ending::Checked
-    }
-
-    /// The last transfer, if the file may itself have been cut short inside that one's reference.
-    pub fn perhaps_cut(&self) -> Option<&Transfer> {
-        self.transfers.last().filter(|_| self.ending == Ending::Abrupt)
     }
 
     /// Where a transfer is in the file, for a message.
@@ -134,10 +100,14 @@ fn read_sheet(
             return Err(format!("the header needs either `amount`, in minor units, or `{in_decimals}`, in decimals; it has {found}").into());
         }
     };
-    let all = |names: &[&str]| {
-        Vec::from_iter((0..sheet.columns().len()).filter(|&at| names.contains(&&*sheet.columns()[at])))
+    let all = |names: &str| {
+        let plain = |at: usize| sheet.columns()[at].replace(|it: char| !it.is_ascii() || it == '?', "");
+        Vec::from_iter((0..sheet.columns().len()).filter(|&at| respelling::is_among(names, &plain(at))))
     };
-    let (currencies, days) = (all(&CURRENCY_COLUMNS), all(&DATE_COLUMNS));
+    let (currencies, days) = (all(CURRENCY_COLUMNS), all(DATE_COLUMNS));
+    // An address that is cut fails its checksum, and an IBAN is not in the directory.
+    let last_unchecked =
+        currencies.iter().chain(&days).fold(column.max(references), |last, &at| last.max(at));
     // Only the other rows show whether `1.250` has three decimals.
     let mut has_full_stops_in_thousands = false;
     if currency.decimals >= 3 && !is_minor {
@@ -190,7 +160,11 @@ fn read_sheet(
         if !row.is_marked_as_text(references) {
             respelling::check(text)?;
         }
-        Ok(Transfer { row: row.number, payee, amount, reference: reference(text)? })
+        let reference = reference(text)?;
+        if !row.is_whole_through(last_unchecked) {
+            return Err("it has no line end, so the file may have been cut short; if the row is whole, add a line end, or make the payee the last column".to_owned());
+        }
+        Ok(Transfer { row: row.number, payee, amount, reference })
     };
     // Sorting a sheet can move its header down.
     let mut stray = None;
@@ -200,12 +174,7 @@ fn read_sheet(
     }
     let mut transfers = Vec::new();
     sheet.each(|row| read(row).map(|transfer| transfers.push(transfer)))?;
-    let ending = match references > column && addresses.into_iter().chain(ibans).any(|at| references > at) {
-        true if sheet.ends_abruptly() => Ending::Abrupt,
-        true => Ending::LineEnd,
-        false => Ending::Checked,
-    };
-    Ok(Batch { transfers, origin: None, ending })
+    Ok(Batch { transfers, origin: None })
 }
 
 /// Fails unless a row's day has begun, however it is read. An empty cell asks for no day.
@@ -215,7 +184,7 @@ fn check_due(cell: &str, now: Timestamp) -> Result<(), String> {
         _ if cell.is_empty() => return Ok(()),
         [.., latest] if is_due(latest)? => return Ok(()),
         [] => "is not a date such as 2027-01-31".to_owned(),
-        [one, other] if is_due(one)? => format!("could be {one} or {other}; write it as one of those"),
+        [one, .., other] if is_due(one)? => format!("could be {one} or {other}; write it as one of those"),
         _ => "is still to come, and payments are made at once; run it on that day".to_owned(),
     };
     Err(format!("its day of payment, {}, {fault}", quoted(cell)))

@@ -8,7 +8,7 @@ const SERIAL_ZERO: Date = date(1899, 12, 30);
 const SERIALS: std::ops::Range<i32> = 36_526..73_051;
 
 /// How people type a day that a spreadsheet then keeps as a date, and the same for a month.
-const TYPED_DAYS: [&str; 3] = ["%Y-%m-%d", "%-d %B %Y", "%-d %b %Y"];
+const TYPED_DAYS: [&str; 5] = ["%Y-%m-%d", "%-d %B %Y", "%-d %b %Y", "%d %B %Y", "%d %b %Y"];
 const TYPED_MONTHS: [&str; 3] = ["%Y-%m", "%B %Y", "%b %Y"];
 
 /// Every day that a cell may mean. `01/02/2027` is another in Britain than in America.
@@ -17,9 +17,10 @@ pub(crate) fn readings(cell: &str) -> Vec<Date> {
         return vec![day];
     }
     let text = cell.split([' ', 'T']).next().unwrap_or(cell);
-    let formats = ["%d.%m.%Y", "%d/%m/%Y", "%m/%d/%Y", "%d-%m-%Y", "%m-%d-%Y", "%d-%b-%Y"];
+    let formats =
+        ["%d.%m.%Y", "%d/%m/%Y", "%m/%d/%Y", "%d-%m-%Y", "%m-%d-%Y", "%d-%b-%Y", "%Y-%m-%d", "%Y/%m/%d"];
     let formats = formats.into_iter().flat_map(|it| [it.to_owned(), it.replace('Y', "y")]);
-    let formats = formats.chain(["%Y-%m-%d", "%Y/%m/%d", "%Y%m%d"].map(str::to_owned));
+    let formats = formats.chain(["%Y%m%d".to_owned()]);
     let mut days = Vec::from_iter(formats.filter_map(|format| parse(&format, text)));
     days.sort();
     days.dedup();

@@ -4,7 +4,7 @@
 
 use std::iter::successors;
 
-use encoding_rs::{MACINTOSH, WINDOWS_1250, WINDOWS_1251, WINDOWS_1252};
+use encoding_rs::{Encoding, MACINTOSH, WINDOWS_1250, WINDOWS_1251, WINDOWS_1252};
 
 use crate::amounts::is_digits;
 use crate::quoted;
@@ -17,6 +17,12 @@ const MONTHS: &str = "jan feb mar apr may jun jul aug sep sept oct nov dec jän 
 /// The longer names in English and German.
 const LONG_MONTHS: &str = "january february march april june july august september october november december \
                            januar februar märz juni juli oktober dezember";
+
+/// What programs save text in, or take it for, other than Unicode.
+const OLDER_ENCODINGS: [&Encoding; 4] = [WINDOWS_1252, WINDOWS_1250, WINDOWS_1251, MACINTOSH];
+
+/// What they put for a letter that they cannot write or read.
+const LOST_LETTER: [char; 2] = ['?', char::REPLACEMENT_CHARACTER];
 
 /// The most digits to which a reference is padded with zeros: those of a Swiss QR bill's.
 const WIDEST_NUMBER: usize = 27;
@@ -91,20 +97,44 @@ pub(crate) fn encoded_otherwise(text: &str) -> Vec<String> {
     if text.is_ascii() {
         return Vec::new();
     }
-    let mut others = vec![text.replace(|it: char| !it.is_ascii(), "\u{fffd}")];
-    for encoding in [WINDOWS_1252, WINDOWS_1250, WINDOWS_1251, MACINTOSH] {
+    let mut others = Vec::new();
+    for encoding in OLDER_ENCODINGS {
         let garbled =
             |text: &String| Some(encoding.decode_without_bom_handling(text.as_bytes()).0.into_owned());
-        // The second byte of `à` becomes a no-break space, which is lost at a cell's end.
         let mended = |text: &String| {
-            [text.clone(), format!("{text}\u{a0}")].iter().find_map(|text| {
-                let (bytes, _, is_lossy) = encoding.encode(text);
-                String::from_utf8(bytes.into_owned()).ok().filter(|_| !is_lossy)
-            })
+            let (bytes, _, is_lossy) = encoding.encode(text);
+            String::from_utf8(bytes.into_owned()).ok().filter(|_| !is_lossy)
         };
         others.extend(successors(Some(text.to_owned()), garbled).skip(1).take(2));
-        others.extend(successors(Some(text.to_owned()), mended).skip(1).take(2));
+        // The second byte of `à` becomes a no-break space, and that of `í` a soft hyphen. Both are lost at a cell's end.
+        for lost in ["", "\u{a0}", "\u{ad}"] {
+            others.extend(successors(Some(format!("{text}{lost}")), mended).skip(1).take(2));
+        }
     }
+    others
+}
+
+/// Whether this text may be one of another's [`with_letters_lost`].
+pub fn may_have_lost_letters(text: &str) -> bool {
+    text.contains(LOST_LETTER)
+}
+
+/// The same text with a mark for each letter that ASCII or an older encoding lacks, or for each of its bytes: `M?rz` and `M??rz`.
+pub fn with_letters_lost(text: &str) -> Vec<String> {
+    if text.is_ascii() {
+        return Vec::new();
+    }
+    let mut others = Vec::new();
+    for mark in LOST_LETTER {
+        let keeping =
+            |has: &dyn Fn(char) -> bool| text.chars().map(|it| if has(it) { it } else { mark }).collect();
+        others.push(text.bytes().map(|it| if it.is_ascii() { it.into() } else { mark }).collect());
+        others.push(keeping(&|it| it.is_ascii()));
+        others.extend(OLDER_ENCODINGS.map(|old| keeping(&|it| !old.encode(it.encode_utf8(&mut [0; 4])).2)));
+    }
+    others.retain(|it: &String| it != text);
+    others.sort();
+    others.dedup();
     others
 }
 
@@ -140,6 +170,6 @@ fn may_lose_a_part(text: &str) -> bool {
     })
 }
 
-fn is_among(names: &str, word: &str) -> bool {
+pub(crate) fn is_among(names: &str, word: &str) -> bool {
     names.split(' ').any(|name| name.chars().eq(word.chars().flat_map(char::to_lowercase)))
 }

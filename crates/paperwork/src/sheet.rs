@@ -143,11 +143,6 @@ impl<'a> Sheet<'a> {
         self.column(name)?.ok_or_else(|| format!("the header has no column `{name}`"))
     }
 
-    /// Whether its last row has no line end, as in a file that was cut short.
-    pub fn ends_abruptly(&self) -> bool {
-        !matches!(self.body.last(), Some(b'\r' | b'\n'))
-    }
-
     /// Whether it has more rows than this. It is far quicker than reading them.
     pub fn has_more_rows_than(&self, most: usize) -> bool {
         let rows = || {
@@ -203,6 +198,11 @@ impl Row<'_> {
             text.map_err(|_| format!("cell {} is not UTF-8; save the file as CSV UTF-8", column + 1))?.trim();
         let text = if is_quoted_after_a_space(cell) { pasted::trim(text) } else { text };
         Ok(text.strip_prefix('\'').filter(|rest| needs_apostrophe(rest)).unwrap_or(text))
+    }
+
+    /// Whether a delimiter or a line end follows this cell. Nothing else shows that the file was not cut short in it, or before it.
+    pub fn is_whole_through(&self, column: usize) -> bool {
+        column + 1 < self.cells.len() || matches!(self.line.last(), Some(b'\r' | b'\n'))
     }
 
     /// Whether a cell starts with an apostrophe, so that no spreadsheet has taken it for a number.

@@ -3,7 +3,7 @@
 use tallyline_paperwork::report::{self, Status};
 use tallyline_paperwork::{Batch, Directory, MAX_TRANSFERS, amounts, dates, sheet};
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{Account, Amount, Currency, PaymentId, Timestamp};
+use tallyline_protocol::{Account, Amount, Currency, PaymentId, Timestamp, pasted};
 
 /// A day in January 2027.
 const NOW: Timestamp = Timestamp(1_800_000_000_000_000);
@@ -135,7 +135,7 @@ fn a_fault_names_its_row_and_its_cause() {
         ("address,amount,reference\nANN,1,2027-01-31\nANN,1,1/31/2027", "row 3: the reference"),
         ("address,amount,reference\nANN,1,Jan-27", "what a spreadsheet makes"),
         (
-            "address,amount,reference\nANN,1,rent\nBEN,1,rent\nANN,2,RENT",
+            "address,amount,reference\nANN,1,rent\nBEN,1,rent\nANN,2,RENT\n",
             "row 4: it has the payee and reference of row 2",
         ),
         ("address,reference,amount_eur\nANN,a,12,50", "row 2: it has more cells"),
@@ -146,7 +146,7 @@ fn a_fault_names_its_row_and_its_cause() {
         ("Wages\nAnn,ANN,1,a\nname,address,amount,reference\nZoe,BEN,1,a", "row 2: it is a payment above"),
         ("address,iban,amount,reference\nBEN,DE02,1,a\nANN,DE02,1,a", "row 3: it names two payees"),
         (&xml.replace("DE02</IBAN></Id>", "DE02</IBAN></Id><Prxy><Id>ANN</Id></Prxy>"), "two payees"),
-        ("address,amount,reference\nANN,1,007\nANN,1,7", "row 3: it has the payee and reference of row 2"),
+        ("address,amount,reference\nANN,1,007\nANN,1,7\n", "row 3: it has the payee and reference of row 2"),
         ("iban,amount,reference\nDE03,1,a", "row 2: the IBAN \"DE03\" is not"),
         (&xml.replace("1234.57", "1234.58"), "CtrlSum"),
         (&xml.replace(">2<", ">3<"), "NbOfTxs"),
@@ -193,14 +193,14 @@ fn a_row_that_a_comma_in_a_number_gives_two_readings_is_refused() {
         ("amount_eur,reference,address,note", "12,50,ANN,wage", 1200, "50"),
         ("address,reference,amount,note", "ANN,12,50,wage", 50, "12"),
     ] {
-        let batch = read(&format!("{header}\n{row}")).unwrap_or_else(|fault| panic!("{row}: {fault}"));
+        let batch = read(&format!("{header}\n{row}\n")).unwrap_or_else(|fault| panic!("{row}: {fault}"));
         assert_eq!(bills(&batch), [(accounts()[1], amount, reference.to_owned())], "{row}");
     }
 }
 
 #[test]
 fn a_reference_that_a_spreadsheet_respells_is_refused_unless_it_is_marked_as_text() {
-    let with = |reference: &str| read(&format!("address;amount;reference\nANN;1;{reference}"));
+    let with = |reference: &str| read(&format!("address;amount;reference\nANN;1;{reference}\n"));
     for text in
         ["01/31/27", "31.01.27", "31/01/2027 09:00", "Okt 27", "févr.-27", "02-Jan", "2027.10", "1,234"]
     {
@@ -238,7 +238,9 @@ fn a_reference_stays_text_in_a_report_and_the_report_is_the_same_batch() {
     let references =
         ["=1+1", "+49", "-x", "@a", "007", "2027-01", "123456789012345", "''=a", "12", "<é>", "'quoted'"];
     let batch = read(
-        &references.iter().fold("address,amount,reference".to_owned(), |file, it| file + "\nANN,5," + it),
+        &references
+            .iter()
+            .fold("address,amount,reference\n".to_owned(), |file, it| file + "ANN,5," + it + "\n"),
     )
     .unwrap();
     let statuses = vec![Status::Paid(PaymentId([7; 32])); references.len()];
@@ -270,7 +272,7 @@ fn a_reference_stays_text_in_a_report_and_the_report_is_the_same_batch() {
 fn what_a_spreadsheet_takes_for_a_date_a_sum_or_a_truth_is_marked_as_text_and_read_back() {
     for text in ["Jan-27", "2-Jan", "May 2027", "1 März 2027", "9:30 PM", "$5", "(5)", "TRUE", "＝1+1"] {
         assert_eq!(sheet::cell(text), format!("'{text}"));
-        let batch = read(&format!("address;amount;reference\nANN;1;'{text}")).unwrap();
+        let batch = read(&format!("address;amount;reference\nANN;1;'{text}\n")).unwrap();
         assert_eq!(bills(&batch)[0].2, text);
     }
     for text in ["market 5", "wage May 2027", "May", "#17", "e-5", "true north"] {
@@ -360,6 +362,47 @@ fn quotation_marks_neither_shorten_a_cell_nor_hide_a_row() {
 }
 
 #[test]
+fn a_file_that_is_cut_anywhere_is_refused_or_has_only_whole_payments() {
+    for file in [
+        "address,reference,amount_eur\nANN,wage,1250.00\nBEN,wage,75\n",
+        "address;amount;reference\r\nANN;1250;wage 2027-01\r\nBEN;75;\"27\"\" screen\"\r\n",
+        "amount, reference, address, note\n1250, \"wage\", ANN, soon\n75, rent, BEN\n",
+        "address,amount,reference,note,currency\nANN,1,a,,EUR\nBEN,450000,b,soon,HUF\n",
+        "address,amount,reference,pay_date\nANN,1,a,2027-01-02\nBEN,1,\"b\",2027-01-29\n",
+    ] {
+        let file = spelled_out(file);
+        // The last two files end with a row that must not be paid.
+        let sound = read(&file).or_else(|_| read(&file[..=file.trim_end().rfind('\n').unwrap()])).unwrap();
+        for short in (0..file.len()).map(|end| &file[..end]) {
+            assert!(read(short).ok().is_none_or(|it| bills(&sound).starts_with(&bills(&it))), "{short}");
+        }
+    }
+    for whole in [
+        "amount,reference,address\n1,a,ANN",
+        "address,amount,reference,name\nANN,1,a,",
+        "address,amount,reference\nANN,1,a\n,,",
+    ] {
+        read(whole).expect(whole);
+    }
+}
+
+#[test]
+fn a_column_is_known_whatever_has_become_of_its_accents() {
+    let names: [&[u8]; 6] = [
+        b"W\xe4hrung",
+        b"W\x8ahrung",
+        b"W?hrung",
+        "WÃ¤hrung".as_bytes(),
+        "Wa\u{308}hrung".as_bytes(),
+        b"Ausf\xfchrungsdatum",
+    ];
+    for name in names {
+        let file = [b"address;amount;reference;", name, spelled_out("\nANN;1;a;HUF\n").as_bytes()].concat();
+        assert!(read_bytes(&file).map(drop).unwrap_err().contains("HUF"));
+    }
+}
+
+#[test]
 fn a_message_has_one_debtor_in_whichever_order() {
     let xml = pain001().replace(">2<", ">4<").replace("1234.57", "2469.14");
     let group = &xml[xml.find("<PmtInf>").unwrap()..xml.find("</CstmrCdtTrfInitn>").unwrap()];
@@ -401,7 +444,7 @@ fn a_day_that_ends_at_24_is_the_start_of_the_next() {
 
 #[test]
 fn a_rounded_reference_is_refused_and_a_mark_of_text_makes_no_new_bill() {
-    let with = |rows: &str| read(&format!("address;amount;reference\nANN;1;{rows}")).map(drop);
+    let with = |rows: &str| read(&format!("address;amount;reference\nANN;1;{rows}\n")).map(drop);
     assert!(with("2100000000031390000").unwrap_err().contains("a spreadsheet"));
     for text in ["2100000000031394714", "'2100000000031390000", "0000210000000003000"] {
         with(text).expect(text);
@@ -424,7 +467,7 @@ fn a_cell_that_is_quoted_after_a_space_must_be_closed() {
 
 #[test]
 fn a_row_is_paid_only_in_its_currency_and_from_its_day() {
-    let with = |column, cell| read(&format!("address;amount;{column};reference\nANN;5;{cell};a")).map(drop);
+    let with = |column, cell| read(&format!("address;amount;{column};reference\nANN;5;{cell};a\n")).map(drop);
     for cell in ["EUR", "eur", "€", "Euro", ""] {
         with("Currency", cell).expect(cell);
     }
@@ -443,6 +486,7 @@ fn a_row_is_paid_only_in_its_currency_and_from_its_day() {
         ("1/31/2027", "run it on that day"),
         ("47000", "run it on that day"),
         ("12/01/2027", "could be 2027-01-12 or 2027-12-01"),
+        ("28-02-25", "could be 2025-02-28 or 2028-02-25"),
         ("Friday", "is not a date"),
     ] {
         let found = with("execution_date", cell).expect_err(cell);
@@ -464,7 +508,7 @@ fn a_debtor_that_cannot_be_read_is_not_taken_for_an_unknown_one() {
 fn thousands_do_not_pass_for_three_decimals() {
     let dinar = Currency { code: "KWD".to_owned(), decimals: 3 };
     let with = |one: &str, other: &str| {
-        let file = spelled_out(&format!("address;amount_kwd;reference\nANN;{one};a\nANN;{other};b"));
+        let file = spelled_out(&format!("address;amount_kwd;reference\nANN;{one};a\nANN;{other};b\n"));
         let batch = Batch::read(file.as_bytes(), &dinar, &Directory::default(), accounts()[0], NOW);
         batch.map(|it| it.transfers[0].amount.0).map_err(|faults| faults.to_string())
     };
@@ -482,17 +526,22 @@ fn thousands_do_not_pass_for_three_decimals() {
 
 #[test]
 fn a_reference_is_looked_up_as_it_was_before_an_encoding_or_a_format_changed_it() {
-    let with = |reference: &str| read(&format!("address;amount;reference\nANN;1;{reference}"));
+    let with = |reference: &str| read(&format!("address;amount;reference\nANN;1;{reference}\n"));
     let leads_to = |text: &str, other: &str| {
         let batch = with(text).unwrap();
         let others = batch.other_spellings(&batch.transfers[0]);
-        assert!(others.iter().any(|it| it.to_string().trim() == other), "{text}: {others:?}");
+        assert!(
+            others.iter().any(|it| pasted::label(&String::from_utf8_lossy(it.as_bytes())) == other),
+            "{text}: {others:?}"
+        );
     };
     for (one, other) in [
         ("Lohn März", "Lohn MÃ¤rz"),
         ("Lohn März", "Lohn MÃƒÂ¤rz"),
         ("Lohn März", "Lohn M√§rz"),
         ("indennità", "indennitÃ"),
+        ("Martí", "MartÃ"),
+        ("05 January 2027", "46392"),
         ("płaca", "pĹ‚aca"),
         ("2027-01-05", "46392"),
         ("2027-01", "46388"),
@@ -504,6 +553,8 @@ fn a_reference_is_looked_up_as_it_was_before_an_encoding_or_a_format_changed_it(
         leads_to(other, one);
     }
     leads_to("Lohn März", "Lohn M\u{fffd}rz");
+    let message = read(&pain001()).unwrap();
+    assert!(message.other_spellings(&message.transfers[0]).iter().any(|it| it.as_text() == Some("MÃ¤rz")));
     assert!(with("Lohn M\u{fffd}rz").map(drop).unwrap_err().contains("lost a letter"));
     for text in ["maj-27", "des.27", "paź-27", "MÄR 27"] {
         assert!(with(text).map(drop).expect_err(text).contains("a spreadsheet"));

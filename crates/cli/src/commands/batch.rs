@@ -329,5 +329,8 @@ fn read(path: &Path) -> Result<Vec<u8>> {
 }
 
 fn refusal(path: &Path, faults: Faults) -> Usage {
-    Usage(format!("{} cannot be used, so nothing was paid:\n{faults}", path.display()))
+    Usage(format!(
+        "{} cannot be used, so nothing was paid this time:\n{faults}\nIf an earlier run has begun this batch, mend the file, and do not pay it another way.",
+        path.display()
+    ))
 }

@@ -22,16 +22,30 @@ impl Rig {
 #[test]
 fn a_file_and_a_copy_that_was_cut_short_pay_a_row_once() {
     let rig = Rig::whole();
-    for (first, second) in [
-        ("BOB,1,wage 20", "BOB,1,wage 2027-01\nBOB,1,more\n"),
-        ("BOB,1,a\nBOB,1,rent 20", "BOB,1,a\nBOB,1,rent 2027-01\nBOB,1,more\n"),
-        ("BOB,1,b\nBOB,1,fee 2027-01\n", "BOB,1,b\nBOB,1,fee 20"),
-    ] {
-        rig.pay_rows(first, 0);
-        let refusal = rig.pay_rows(second, 2);
-        assert!(refusal.contains("cut short"), "{refusal}");
+    let whole = "BOB,1,a\nBOB,1,'2027-01\nBOB,1,more\n";
+    for _ in ["before the whole file", "after it"] {
+        for short in ["BOB,1,a\nBOB,1,'2027", "BOB,1,mo"] {
+            let refusal = rig.pay_rows(short, 2);
+            assert!(refusal.contains("cut short") && refusal.contains("another way"), "{refusal}");
+        }
+        rig.pay_rows(whole, 0);
     }
-    rig.assert_spendable("alice", START - 5);
+    rig.assert_spendable("alice", START - 3);
+}
+
+#[test]
+fn a_row_is_not_paid_again_when_it_loses_or_regains_a_letter() {
+    let rig = Rig::whole();
+    let row = |reference: &str| format!("BOB,1,{reference}\n");
+    for (whole, lost) in [("März", "M?rz"), ("Café", "Caf??"), ("Łódź", "?ód?"), ("май 1", "??? 1")]
+    {
+        rig.pay_rows(&(row(&format!("wage {whole}")) + &row(&format!("rent {lost}"))), 0);
+        for again in [format!("wage {lost}"), format!("rent {whole}")] {
+            assert!(rig.pay_rows(&row(&again), 2).contains("which has a payment"), "{again}");
+        }
+    }
+    rig.pay_rows("BOB,1,wage Mörz\nBOB,1,why?\n", 0);
+    rig.assert_spendable("alice", START - 10);
 }
 
 #[test]
@@ -44,19 +58,20 @@ fn references_that_only_start_alike_are_all_paid() {
         "BOB,1,inv-10",
         "BOB,2,inv-10 rest",
         "BOB,2,inv-10 rest\nBOB,2,inv",
+        "BOB,2,inv May",
     ] {
-        rig.pay_rows(rows, 0);
+        rig.pay_rows(&format!("{rows}\n"), 0);
     }
-    rig.assert_spendable("alice", START - 8);
+    rig.assert_spendable("alice", START - 10);
 }
 
 #[test]
 fn a_backup_that_catches_up_while_it_pays_checks_its_rows_again() {
     let mut rig = Rig::whole();
-    rig.pay_rows("BOB,1,earlier", 0);
+    rig.pay_rows("BOB,1,earlier\n", 0);
     let (wallet, backup) = (rig.devnet.wallet("alice"), rig.devnet.wallet("backup"));
     assert!(Command::new("cp").arg("-a").args([&wallet, &backup]).status().unwrap().success());
-    rig.pay_rows("BOB,100,1001", 0);
+    rig.pay_rows("BOB,100,1001\n", 0);
 
     let archives = (0..rig.devnet.network().file().archives.len()).map(|it| Role::Archive.node(it));
     archives.clone().for_each(|archive| rig.processes.pause(archive).unwrap());

@@ -44,7 +44,7 @@ fn the_employers_guide_works() {
 fn a_batch_with_any_fault_pays_nobody() {
     let rig = Rig::whole();
     rig.run("pay --dir . --from alice --to bob --amount 5 --reference bonus").expect(0);
-    rig.write_wages(0, "BOB,9,007\nBOB,3,2027-01-05");
+    rig.write_wages(0, "BOB,9,007\nBOB,3,2027-01-05\n");
     rig.run(PAY).expect(0);
     for (last_row, code, complaint) in [
         ("BOB,1.50,late", 2, "row 5: the amount"),
@@ -55,7 +55,7 @@ fn a_batch_with_any_fault_pays_nobody() {
         ("BOB,9,7", 2, "only looks like"),
         (&format!("BOB,{START},all"), 1, "the batch needs 10000.06 EUR"),
     ] {
-        rig.write_wages(3, last_row);
+        rig.write_wages(3, &format!("{last_row}\n"));
         let refusal = rig.run(PAY).expect(code).stderr;
         assert!(refusal.contains(complaint), "{refusal}");
     }
@@ -71,11 +71,11 @@ fn a_batch_with_any_fault_pays_nobody() {
 #[test]
 fn a_row_is_not_paid_again_when_it_gains_or_loses_a_mark_of_text() {
     let rig = Rig::whole();
-    let paid = "BOB,1,1001\nBOB,1,'1002\nBOB,1,'rent\nBOB,1,=\"0042\"";
+    let paid = "BOB,1,1001\nBOB,1,'1002\nBOB,1,'rent\nBOB,1,=\"0042\"\n";
     rig.write_wages(0, paid);
     rig.run(PAY).expect(0);
     for respelled in ["'1001", "=\"1001\"", "1002", "Rent", "0042", "'0042", "42", "’1001", "‘1001"] {
-        rig.write_wages(1, &format!("BOB,1,{respelled}"));
+        rig.write_wages(1, &format!("BOB,1,{respelled}\n"));
         let refusal = rig.run(PAY).expect(2).stderr;
         assert!(refusal.contains("row 3: the reference"), "{refusal}");
     }
