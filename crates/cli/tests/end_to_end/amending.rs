@@ -281,14 +281,12 @@ fn with_no_archive_a_suspension_outlasts_a_restart_and_an_added_bank_s_allowance
     assert_eq!(reason(&rig, forged), "unknown_bank");
     rig.run("member init --dir west --name west --bank host --one-disk").expect(0);
     enact(&rig, "--add west/public.toml").expect(0);
-    // With no archive to ask, whoever proposes must be given the amendment by which the bank joined.
-    let (file, mut joined) = (rig.devnet.dir().join("network.toml"), Network::clone(&network));
-    let in_effect = fs::read(rig.node(Validator.node(0)).data.join("amendments/bank-2.json")).unwrap();
-    joined.amend(&serde_json::from_slice(&in_effect).unwrap()).unwrap();
-    fs::write(&file, joined.to_toml()).unwrap();
     enact(&rig, "--resume 2").expect(0);
-    fs::write(&file, network.to_toml()).unwrap();
-    assert_eq!(reason(&rig, forged), "forged_allowance");
+    // A gateway that has learned of the bank would refuse it first.
+    for validator in 0..6 {
+        let refusals = rig.offer(validator, &[forged]).unwrap().refusals;
+        assert_eq!(refusals, [(0, Refusal::Bank(BankRefusal::ForgedAllowance))]);
+    }
 
     let earlier = rig.payment(0, 1);
     rig.submit(0, &earlier).unwrap();
