@@ -22,6 +22,10 @@ groups:
         for: 15s
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} cannot vote without its witness" }
+      - alert: DraftsLost
+        expr: tallyline_witness_drafts_lost == 1
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} and its validator have lost the record of signed drafts" }
       - alert: ClockLeap
         expr: tallyline_validator_clock_alarm == 1
         labels: { severity: page }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tallyline_chain::ToWitness;
 use tallyline_link::{Listener, Receiver, Sender};
-use tallyline_protocol::{Network, ValidatorIndex};
+use tallyline_protocol::{Drafts, Network, ValidatorIndex};
 use tallyline_service::amendments::{Amendments, ExchangeError, NotTaken, drafts};
 use tokio::sync::{Mutex, mpsc};
 use tokio::task::{JoinSet, spawn_blocking};
@@ -119,6 +119,9 @@ impl Copies {
             let merged =
                 merged.inspect_err(|error| tracing::error!(%error, "cannot keep the signed amendments"));
             report(merged.as_ref().is_ok_and(|merged| *merged == theirs));
+            if let (Some(readiness), Ok(merged)) = (readiness, &merged) {
+                readiness.drafts_lost.set((*merged == Drafts::lost()).into());
+            }
             let answer = merged.map_err(|error| error.to_string());
             timeout(SIGNER_PATIENCE, sender.send(&answer)).await.ok()?.ok()?;
         }

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use prometheus_client::metrics::gauge::Gauge;
 use tallyline_service::Monitor;
 
 use crate::witness::Session;
@@ -13,6 +14,8 @@ use crate::witness::Session;
 #[derive(Clone)]
 pub(crate) struct Readiness {
     monitor: Monitor,
+    /// It does not bear on readiness, since neither disk is then worth more than the other.
+    pub drafts_lost: Gauge,
     state: Arc<Mutex<State>>,
 }
 
@@ -27,7 +30,9 @@ struct State {
 
 impl Readiness {
     pub fn new(monitor: Monitor) -> Self {
-        Self { monitor, state: Arc::default() }
+        let drafts_lost =
+            monitor.gauge("witness_drafts_lost", "1 while no copy of the signed drafts is whole");
+        Self { monitor, drafts_lost, state: Arc::default() }
     }
 
     pub fn session(&self) -> Option<Session> {

@@ -27,6 +27,10 @@ fn copy(rig: &Rig, role: Role) -> PathBuf {
     rig.node(role.node(0)).data.join("amendments/signed")
 }
 
+fn both_files(rig: &Rig, role: Role) -> [PathBuf; 2] {
+    [copy(rig, role), rig.node(role.node(0)).data.join("signed-drafts")]
+}
+
 fn replace_disk(rig: &mut Rig, role: Role) {
     rig.kill(role, 0..1);
     rig.wipe(role, 0..1);
@@ -65,10 +69,15 @@ fn with_one_copy_damaged_and_the_other_gone_nothing_is_signed_until_one_is_put_b
     sign(&rig, 0, "ours").expect(0);
     let backup = fs::read(copy(&rig, Witness)).unwrap();
     rig.kill(Validator, 0..1);
-    fs::write(copy(&rig, Witness), "rot").unwrap();
+    both_files(&rig, Witness).iter().for_each(|file| fs::write(file, "rot").unwrap());
     rig.wipe(Validator, 0..1);
     rig.restart(Validator, 0..1);
     wait_until_ready(&rig, Validator);
+    let url = format!("{}/metrics", rig.node(Witness.node(0)).http);
+    eventually("the alert has its metric", || {
+        let metrics = rig.runtime.block_on(async { rig.http().get(&url).send().await?.text().await });
+        metrics.ok().filter(|it| it.contains("tallyline_witness_drafts_lost 1\n"))
+    });
     assert_rival_is_refused(&rig, "neither its disk nor its witness's has a whole copy");
     replace_disk(&mut rig, Witness);
     assert_rival_is_refused(&rig, "neither its disk nor its witness's has a whole copy");
@@ -77,6 +86,21 @@ fn with_one_copy_damaged_and_the_other_gone_nothing_is_signed_until_one_is_put_b
     fs::write(copy(&rig, Validator), backup).unwrap();
     assert_rival_is_refused(&rig, "has signed another key");
     sign(&rig, 0, "ours").expect(0);
+}
+
+#[test]
+fn neither_an_old_backup_beside_a_damaged_copy_nor_two_missing_ones_let_a_rival_be_signed() {
+    let mut rig = with_rival_drafts();
+    propose(&rig, "--suspend 0", "first");
+    sign(&rig, 0, "first").expect(0);
+    let backup = fs::read(copy(&rig, Witness)).unwrap();
+    sign(&rig, 0, "ours").expect(0);
+    rig.kill(Validator, 0..1);
+    both_files(&rig, Witness).iter().for_each(|file| fs::write(file, &backup).unwrap());
+    fs::write(copy(&rig, Validator), "rot").unwrap();
+    assert_rival_is_refused(&rig, "has signed another key");
+    [Validator, Witness].into_iter().for_each(|role| fs::remove_file(copy(&rig, role)).unwrap());
+    assert_rival_is_refused(&rig, "has signed another key");
 }
 
 #[test]
@@ -169,7 +193,7 @@ fn a_signed_copy_goes_back_into_an_empty_record_even_if_its_draft_could_not_be_s
     rig.kill(Validator, 0..1);
     // A comparison that is under way could still mend the witness's copy.
     rig.kill(Witness, 0..1);
-    let copies = [Validator, Witness].map(|role| copy(&rig, role));
+    let copies = [Validator, Witness].map(|role| both_files(&rig, role)).concat();
     copies.iter().for_each(|file| fs::write(file, "rot").unwrap());
     rig.restart(Witness, 0..1);
     eventually("the witness listens", || TcpStream::connect(rig.node(Witness.node(0)).listen).ok());

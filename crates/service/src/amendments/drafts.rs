@@ -1,7 +1,8 @@
 //! The file in which a validator, and its witness too, keeps the amendments that the validator has signed.
 //!
 //! The two copies are merged every few seconds, and before each signature. So one that is missing, old or damaged is made
-//! whole from the other, as the log is.
+//! whole from the other, as the log is. Nothing shows whether the other disk is an old backup, so each disk also has a spare, and
+//! needs the other only once it has lost both files.
 
 use std::fs::{self, File};
 use std::io;
@@ -13,8 +14,11 @@ use sha2::{Digest, Sha256};
 use tallyline_protocol::{Drafts, wire};
 
 use super::{FOLDER, read_from_disk, save};
+use crate::write_atomic;
 
 const FILE: &str = "signed";
+/// It is outside the folder, so that it stays when that is removed or put back.
+const SPARE: &str = "signed-drafts";
 /// A file that fails with `EIO` is read again after each of these pauses. It may be the newer copy, and damage is written over.
 const PAUSES: [Duration; 3] = [Duration::from_millis(250); 3];
 
@@ -31,12 +35,12 @@ fn merge_reading(
     mut read: impl FnMut(&Path) -> io::Result<Vec<u8>>,
 ) -> io::Result<Drafts> {
     let folder = data.join(FOLDER);
-    let (path, mut lock) = (folder.join(FILE), None);
+    let (path, spare, mut lock) = (folder.join(FILE), data.join(SPARE), None);
     loop {
-        let saved = load(|| read(&path), &path)?;
-        let mut drafts = saved.clone();
-        drafts.merge(other);
-        if drafts == saved {
+        let saved = [load(|| read(&path), &path)?, load(|| read(&spare), &spare)?];
+        let mut drafts = other.clone();
+        saved.iter().for_each(|copy| drafts.merge(copy));
+        if saved.iter().all(|copy| *copy == drafts) {
             // The file was synced before it got its name, but the name may not be durable yet. Writing it again would need room.
             if drafts != Drafts::default() {
                 [&folder, data].iter().try_for_each(|path| File::open(path)?.sync_all())?;
@@ -44,7 +48,8 @@ fn merge_reading(
             return Ok(drafts);
         } else if lock.is_some() {
             let bytes = wire::encode(&drafts);
-            save(&folder, FILE, &[&Sha256::digest(&bytes)[..], &bytes].concat())?;
+            let file = [&Sha256::digest(&bytes)[..], &bytes].concat();
+            write_atomic(&spare, &file).and_then(|()| save(&folder, FILE, &file))?;
             return Ok(drafts);
         }
         // A running validator and the command that signs may both be here, so the file is read again under a lock.
