@@ -14,3 +14,4 @@
 Nothing was measured. No step was added to the path of a payment.
 
 **What it leaves.** A client learns within a minute, and nodes within seconds, so a removed archive counts for that long.
+A reader still keeps the archives that it started with, since its state goes by their positions. `follow` now starts from the newest list, and stops with the time to go on from once most of its archives are removed. An archive fills gaps in its logs only from those of its start, and delivery nodes hedge only for those of theirs.

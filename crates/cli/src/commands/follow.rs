@@ -10,6 +10,7 @@ use serde::Serialize;
 use tallyline_paperwork::dates;
 use tallyline_protocol::{Account, Currency, Network, Payment, Timestamp};
 use tallyline_reader::{Begin, Event, Line, Options, Reader, Seen, Timing};
+use tallyline_service::amendments::{Amendments, latest};
 use tallyline_service::api::delivery::Audience;
 use tallyline_service::{Clock, Shutdown, SystemClock, load_network};
 use tokio::sync::watch;
@@ -93,18 +94,15 @@ fn parse_begin(text: &str) -> Result<Begin, &'static str> {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let network = args.membership.listing_in(Arc::new(load_network(&args.network)?)).await;
+    let network = latest(Arc::new(load_network(&args.network)?)).await;
     if let Some(folder) = &args.evidence {
         // A folder that cannot be made is better found now than when there is evidence to lose.
         crate::evidence::save(&network, folder, &[])?;
     }
     // A validator with a new link key cannot be dialled until that is known.
-    let amendments = tallyline_service::amendments::Amendments::new(network.clone());
+    let amendments = Amendments::new(network.clone());
     let amended = amendments.watch();
-    tokio::spawn(async move {
-        amendments.catch_up().await;
-        amendments.follow().await
-    });
+    tokio::spawn(async move { amendments.follow().await });
     let shutdown = Shutdown::on_signals()?;
     match shutdown.until(follow(&args, network, amended)).await {
         // A broken pipe is no error: whoever read the output has seen enough.
@@ -150,11 +148,22 @@ async fn follow(args: &Args, network: Arc<Network>, amended: watch::Receiver<Arc
                      you are an auditor, and go on with --from {}",
                     summary.past_perfect
                 );
+                ensure!(
+                    keeps_most_archives(&network, &amended.borrow()),
+                    "most of the archives that this reader asks have been removed; go on with --from {}",
+                    summary.past_perfect
+                );
                 summary.print(args, &mut out)?;
             }
         }
         out.flush()?;
     }
+}
+
+/// A reader keeps the archives that it started with, and needs most of those to learn what it has missed.
+fn keeps_most_archives(at_start: &Network, now: &Network) -> bool {
+    let all = &at_start.file().archives;
+    all.is_empty() || 2 * all.iter().filter(|it| now.file().archives.contains(it)).count() > all.len()
 }
 
 fn print_json(value: &impl Serialize, out: &mut impl Write) -> io::Result<()> {

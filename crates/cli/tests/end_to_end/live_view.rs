@@ -5,11 +5,12 @@ use std::fs;
 use tallyline_devnet::Role::{Archive, Bank, Gateway, Validator, Witness};
 use tallyline_devnet::{Devnet, OPENING_DEPOSIT, Plan};
 use tallyline_protocol::{Amount, Reference};
-use tallyline_wallet::{Wallet, WalletOptions};
+use tallyline_service::amendments::Amendments;
+use tallyline_wallet::{Courier, CourierOptions, Delivery, Outcome, Route, Wallet, WalletOptions};
 
 use crate::amending::{enact, publish, sign};
 use crate::learning_keys::founding;
-use crate::program::{Background, eventually};
+use crate::program::{Background, PATIENCE, eventually};
 use crate::rekeying::{pay, publish_new_key};
 use crate::rig::Rig;
 use crate::steady::await_balance;
@@ -143,4 +144,40 @@ fn a_running_archive_stops_waiting_for_one_that_is_removed() {
     await_uncopied(1);
     enact(&rig, &format!("--remove {}", rig.devnet.network().file().archives[0].link_key)).expect(0);
     await_uncopied(0);
+}
+
+#[test]
+fn a_reader_that_has_lost_most_of_its_archives_stops_and_goes_on_with_the_new_list() {
+    let rig = Rig::without_delivery();
+    let line = "follow --network network.toml --summary --json";
+    let mut reader = Background::start(rig.devnet.dir(), line);
+    std::io::Read::read_exact(reader.0.stdout.as_mut().unwrap(), &mut [0]).unwrap();
+    for archive in &rig.devnet.network().file().archives[..2] {
+        enact(&rig, &format!("--remove {}", archive.link_key)).expect(0);
+    }
+    assert_eq!(reader.wait(), Some(1));
+    let mut again = Background::start(rig.devnet.dir(), line);
+    assert!(again.events().any(|it| it["event"] == "summary"));
+}
+
+#[test]
+fn a_courier_returns_to_a_gateway_that_is_listed_again() {
+    let rig = Rig::start(&Plan { closed: true, ..Plan::default() });
+    let (network, runtime) = (founding(&rig), tokio::runtime::Runtime::new().unwrap());
+    let (gateway, amendments) = (network.file().gateways[0].clone(), Amendments::new(network.clone()));
+    let part = format!("[[gateways]]\n{}", toml::to_string(&gateway).unwrap());
+    fs::write(rig.devnet.dir().join("part.toml"), part).unwrap();
+    let changes = [format!("--remove {}", gateway.link_key), "--add part.toml --role gateway".to_owned()];
+    let options = CourierOptions { last_resort: false, ..CourierOptions::default() };
+    let (courier, mut deliveries) =
+        runtime.block_on(async { Courier::start(network, vec![Route::Gateway(gateway)], options) });
+    courier.shun_removed(amendments.clone());
+    for change in changes {
+        enact(&rig, &change).expect(0);
+        eventually("it has learned", || runtime.block_on(amendments.catch_up()).then_some(()));
+    }
+    courier.submit([rig.payment(0, 1).into()]).unwrap();
+    let is_confirmed = |it: &Delivery| matches!(it.outcome, Outcome::Confirmed(_));
+    let confirmed = async { while !deliveries.next().await.unwrap().iter().any(is_confirmed) {} };
+    runtime.block_on(async { tokio::time::timeout(PATIENCE, confirmed).await }).expect("it is confirmed");
 }
