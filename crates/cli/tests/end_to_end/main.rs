@@ -29,6 +29,7 @@ mod founding_file;
 mod gateway;
 mod holes;
 mod learning_keys;
+mod leftovers;
 mod liar;
 mod live_view;
 mod losses;

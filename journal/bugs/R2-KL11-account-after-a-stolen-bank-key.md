@@ -1,0 +1,8 @@
+# An account on which a thief of the bank's key has signed may be unusable (open)
+
+- **Found by:** the author of changes of keys (a model).
+- **How it showed:** the thief takes the account's whole line, and no allowance of the new key gets a yes there.
+- **Cause:** until the key ends, the thief's acts are the bank's. A validator that forgot its yeses or floors could confirm two payments on one range.
+- **Fix:** none is possible on the same line. A new line for each term, with the balance carried over as at the upgrade from format 1, would do it. That is a new format, and was not built.
+- **Test:** `an_account_on_which_a_thief_of_the_bank_s_key_has_signed…`, which is expected to fail.
+- **Cost:** none.
