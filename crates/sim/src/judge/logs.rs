@@ -48,14 +48,15 @@ impl Judge {
     }
 
     /// An entry has been made. It declares a gap if its validator has been away, once time has moved on. One that learns late
-    /// that it `may_have_slept` may declare its last heartbeats too. Those before `first` are pruned.
+    /// of a jump of its witness's clock may begin the gap at the entry that was its newest `before_jumps`. Entries before `first` are
+    /// pruned.
     pub fn made(
         &mut self,
         header: &SealHeader,
         by: Process,
         now: Duration,
         first: Sequence,
-        may_have_slept: bool,
+        before_jumps: &[Timestamp],
     ) {
         let log = &mut self.logs[header.validator.as_usize()];
         let before = |it: &&SealHeader| log.entries.get(&it.previous);
@@ -64,18 +65,20 @@ impl Judge {
             it.gap.is_some() || it.stamps != SealHeader::stamps_root(&[]) || it.sequence <= first
         };
         let has_restarted = !log.makers.contains_key(&by);
-        let mut reach =
-            std::iter::successors(before(&header).filter(|_| has_restarted || may_have_slept), before);
+        let mut reach = std::iter::successors(
+            before(&header).filter(|_| has_restarted || !before_jumps.is_empty()),
+            before,
+        );
         let earliest = reach.find(stops_a_gap).map_or(Timestamp::ZERO, |it| it.timestamp);
         let from = if has_restarted { earliest.max(last - UNDECLARED_SILENCE) } else { last };
         let was_away = log.makers.get(&by).is_none_or(|&(at, undeclared)| undeclared || now - at > ABSENCE);
         log.entries.insert(header.hash(&self.scenario.network), *header);
         log.makers.insert(by, (now, was_away && header.gap.is_none()));
         let holds = match header.gap {
-            Some(gap) if may_have_slept => {
-                (earliest..=from).contains(&gap.from) && gap.to == header.timestamp
+            Some(gap) => {
+                let slept_from = before_jumps.iter().filter(|_| !has_restarted).map(|&it| it.max(earliest));
+                slept_from.chain([from]).any(|from| gap == Gap { from, to: header.timestamp })
             }
-            Some(gap) => gap == Gap { from, to: header.timestamp },
             None => !was_away || header.timestamp == from,
         };
         self.require(holds, Promise::P6, || format!("wrong gap after {from} in {header:?}"));

@@ -42,8 +42,11 @@ pub(super) struct Validator {
     sync_ends: Option<Duration>,
     /// When the run began, by the witness's clock as it was last heard.
     witness_epoch: Option<Timestamp>,
-    /// Whether that clock has jumped forward since the last gap, as it does when this whole machine is paused.
-    witness_has_jumped: bool,
+    /// The time of this process's newest entry, now and at that reading.
+    made: Timestamp,
+    made_when_witnessed: Timestamp,
+    /// The second of those, before each forward jump of that clock that no entry has answered. A pause of this machine looks so.
+    before_jumps: Vec<Timestamp>,
     /// How far each honest archive has read.
     archived: Vec<Sequence>,
     retention: Option<Retention>,
@@ -122,7 +125,9 @@ impl Validator {
             clients: BTreeMap::new(),
             sync_ends: None,
             witness_epoch: None,
-            witness_has_jumped: false,
+            made: Timestamp::ZERO,
+            made_when_witnessed: Timestamp::ZERO,
+            before_jumps: Vec::new(),
             archived: vec![Sequence(0); context.scenario.setting.honest_archives],
             retention: context.scenario.setting.retention.map(Retention::new),
             keeps_house_at: context.now,
@@ -200,8 +205,10 @@ impl Validator {
             self.stamper = Some(Stamper::new(self.identity.clone(), pace, memory, status, uptime(context)));
         }
         let epoch = status.clock - context.now;
-        self.witness_has_jumped |=
-            self.witness_epoch.replace(epoch).is_some_and(|last| epoch.since(last) > Duration::from_secs(1));
+        if self.witness_epoch.replace(epoch).is_some_and(|last| epoch.since(last) > Duration::from_secs(1)) {
+            self.before_jumps.push(self.made_when_witnessed);
+        }
+        self.made_when_witnessed = self.made;
         self.stamper().handle_witnessed(next, status, uptime(context));
         Ok(())
     }
@@ -449,10 +456,14 @@ impl Validator {
         if let Some(mut entry) = self.stamper().poll_entry(moment) {
             let (me, now, first) = (context.me, context.now, self.chain.history().first());
             match context.judge_of_logs() {
-                Some(judge) => judge.made(&entry.head.header, me, now, first, self.witness_has_jumped),
+                Some(judge) => judge.made(&entry.head.header, me, now, first, &self.before_jumps),
                 None => drop_payments(&mut entry),
             }
-            self.witness_has_jumped &= entry.head.header.gap.is_none();
+            let header = entry.head.header;
+            if std::mem::replace(&mut self.made, header.timestamp) < header.timestamp || header.gap.is_some()
+            {
+                self.before_jumps.clear();
+            }
             self.chain.append(&entry)?;
             self.sync_ends = self.sync_ends.or_else(|| Some(context.sync_ends()));
         }

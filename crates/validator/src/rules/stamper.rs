@@ -71,6 +71,8 @@ pub struct Stamper {
     may_seal_at: Duration,
     receiving: bool,
     absence: Absence,
+    /// The time of the newest entry when the witness last gave its own.
+    sealed_when_witnessed: Timestamp,
 }
 
 impl Stamper {
@@ -88,6 +90,7 @@ impl Stamper {
             pace: Pace { seals_in_flight: pace.seals_in_flight.clamp(1, MAX_UNSIGNED as usize), ..pace },
             budget: LogBudget::new(pace.archive_log_bytes),
             absence: Absence::since(memory.accounted_to, uptime),
+            sealed_when_witnessed: memory.tip.timestamp,
             identity,
             memory,
             waiting: VecDeque::new(),
@@ -138,9 +141,10 @@ impl Stamper {
     pub fn handle_witnessed(&mut self, next: Sequence, witness: WitnessStatus, uptime: Duration) {
         self.witnessed = self.witnessed.max(next);
         self.witness_in_step = true;
-        if let Some(time) = self.timekeeper.handle_witness_clock(witness.clock, uptime) {
-            self.absence.handle_away_since(time);
+        if self.timekeeper.handle_witness_clock(witness.clock, uptime) {
+            self.absence.handle_away_since(self.sealed_when_witnessed);
         }
+        self.sealed_when_witnessed = self.memory.tip.timestamp;
     }
 
     /// The log now starts at `first`.

@@ -65,17 +65,17 @@ impl Timekeeper {
         }
     }
 
-    /// Returns from when this machine may have been paused, if the reading suggests that.
-    pub(super) fn handle_witness_clock(&mut self, time: Timestamp, uptime: Duration) -> Option<Timestamp> {
+    /// Says whether this machine may have been paused since the last reading.
+    pub(super) fn handle_witness_clock(&mut self, time: Timestamp, uptime: Duration) -> bool {
         let foretold = self.witness.at(uptime);
         let is_step = apart(time, foretold) > STEP + uptime.saturating_sub(self.witness.uptime) / SLEW;
         if let Some(reference) = self.reference.as_mut().filter(|_| !is_step) {
             *reference =
                 Anchor { time: reference.at(uptime) + time.since(foretold) - foretold.since(time), uptime };
         }
-        let last = std::mem::replace(&mut self.witness, Anchor { time, uptime });
+        self.witness = Anchor { time, uptime };
         if !is_step {
-            return None;
+            return false;
         }
         let (now, step) = (self.believed.at(uptime), time.since(foretold));
         let held_up = std::mem::replace(&mut self.held_up, foretold.since(time));
@@ -84,13 +84,13 @@ impl Timekeeper {
             if now.since(foretold) > LEAP + held_up { Duration::ZERO } else { step.saturating_sub(held_up) };
         let slept = unexplained.max(step.min(time.since(now)));
         if slept <= STEP {
-            return None;
+            return false;
         }
         // Beyond a leap the clocks disagree, which lasts until one of them is corrected.
         if time.since(now) <= LEAP {
             self.maybe_slept_to = self.maybe_slept_to.max(now + slept);
         }
-        Some(now - uptime.saturating_sub(last.uptime))
+        true
     }
 
     /// The best guess at the time. It may be below an earlier guess; the caller keeps seals from going back.
