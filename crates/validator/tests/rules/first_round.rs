@@ -158,3 +158,12 @@ fn a_holders_holes_do_not_bind_its_bank_and_revoking_cancels_are_not_the_holders
     assert_eq!((named.len(), named.last().unwrap().end.0), (16, 800));
     assert_eq!([voter.offer(revoking(100)), voter.offer(Pay { by_bank: true, ..pay(900, 901) })], [YES, YES]);
 }
+
+/// An open bug: the answers differ, so a replaced key can search for the top of its line.
+#[test]
+#[should_panic(expected = "the old key can tell")]
+fn a_replaced_key_cannot_tell_spent_money_from_unspent() {
+    let mut voter = Voter::new();
+    assert_eq!(voter.offer(Pay { generation: 1, ..pay(0, 50) }), YES);
+    assert_eq!(voter.offer(pay(40, 41)), voter.offer(pay(60, 61)), "the old key can tell");
+}

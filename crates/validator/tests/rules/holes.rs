@@ -1,7 +1,7 @@
 //! The limit on holes, which in the rig is 80, and the quota of each bank.
 
 use tallyline_protocol::wire::Refusal;
-use tallyline_protocol::{BankRefusal, Offset, Range};
+use tallyline_protocol::{BankIndex, BankRefusal, Offset, Range};
 
 use crate::rig::{Running, Site};
 
@@ -91,4 +91,25 @@ fn a_customers_holes_leave_half_of_its_banks_quota_for_the_others() {
     assert_eq!(riddle(&mut site, &mut running, 0), 50);
     let neighbour = site.sample.banks.len() as u64;
     assert_eq!(offer(&mut site, &mut running, neighbour, 0, 0), None);
+}
+
+#[test]
+fn many_banks_together_get_eight_quotas_and_then_a_small_share_each() {
+    let mut site = Site::new();
+    for bank in (3..12).map(BankIndex) {
+        let joins = site.sample.signed(site.sample.amendment(bank, 1, false));
+        site.sample.network.amend(&joins).unwrap();
+        site.sample.banks.push(site.sample.bank_key(bank));
+    }
+    site.pace.ranges_a_bank = 64;
+    let mut running = site.start().unwrap();
+    let mut open_accounts = |bank: u64| {
+        (0..100)
+            .take_while(|&account: &u64| offer(&mut site, &mut running, 12 * account + bank, 0, 0).is_none())
+            .count()
+    };
+    assert_eq!(Vec::from_iter((0..12).map(&mut open_accounts)), [64, 64, 64, 64, 64, 64, 64, 64, 1, 1, 1, 1]);
+    running = site.start().unwrap();
+    assert_eq!(offer(&mut site, &mut running, 23, 0, 0), Some(Refusal::Bank(BankRefusal::OverQuota)));
+    assert_eq!(offer(&mut site, &mut running, 11, 1, 0), None, "an account that it has goes on paying");
 }
