@@ -12,6 +12,9 @@ use crate::{Entry, Error, History};
 /// At two steps a second, this is more than a validator writes.
 const STEP_ENTRIES: usize = 128;
 
+/// The first reading holds up readiness, so it goes much faster.
+const FIRST_READING_STEP_ENTRIES: u64 = 4096;
+
 /// A short log is read again at every step, but from the disk only every half a minute.
 const STEPS_BETWEEN_DISK_PASSES: u64 = 60;
 
@@ -39,13 +42,22 @@ struct State {
     damaged: Option<Range<Sequence>>,
     /// The start and the end of each stretch that the other copy could not repair.
     lost: BTreeMap<Sequence, Sequence>,
-    /// What was in no file at the start, and the other copy has yet to answer for. Oldest first.
+    /// What was in the log at the start, and has not been read since.
+    unchecked: Range<u64>,
+    /// What was in no file or was damaged at the start, and the other copy has yet to answer for. Oldest first.
     missing: VecDeque<Range<Sequence>>,
     /// Where the last ask for those began, and how many polls have come since.
     asked: Option<(Sequence, u32)>,
 }
 
 impl State {
+    fn await_copy(&mut self, sequence: Sequence) {
+        match self.missing.back_mut() {
+            Some(newest) if newest.end == sequence => newest.end = sequence.next(),
+            _ => self.missing.push_back(sequence..sequence.next()),
+        }
+    }
+
     /// These entries are no longer awaited. They are asked for in order, so only the oldest stretch is looked at.
     fn settle(&mut self, entries: Range<Sequence>) {
         while let Some(oldest) = self.missing.front_mut().filter(|oldest| entries.contains(&oldest.start)) {
@@ -61,22 +73,27 @@ impl Scrubber {
     }
 
     /// Finds the entries of lost files, which are then asked for before any others. A pass could take hours to come to them.
+    /// Once they are copied, a first reading of the whole log finds what else the other copy must give.
     pub fn find_missing(&self) -> Result<(), Error> {
-        let mut missing = VecDeque::<Range<Sequence>>::new();
         let in_no_file = self.history.reader.missing()?.into_iter().flatten().map(Sequence);
+        let mut state = State { unchecked: 0..self.history.next().0, ..State::default() };
         for sequence in in_no_file.filter(|&it| self.history.patches.place_of(it).is_none()) {
-            match missing.back_mut() {
-                Some(newest) if newest.end == sequence => newest.end = sequence.next(),
-                _ => missing.push_back(sequence..sequence.next()),
-            }
+            state.await_copy(sequence);
         }
-        self.state.lock().missing = missing;
+        *self.state.lock() = state;
         Ok(())
     }
 
     /// Whether any entry that [`Self::find_missing`] found is still retained, and neither copied nor known to be lost in both copies.
     pub fn awaits_missing(&self) -> bool {
         self.oldest_missing().is_some()
+    }
+
+    /// Whether the other copy may now be lost: all of this one has been read since the start, and nothing is awaited.
+    pub fn is_checked(&self) -> bool {
+        // In this order, since a reading adds to what is awaited.
+        let is_read = self.state.lock().unchecked.is_empty();
+        is_read && !self.awaits_missing()
     }
 
     /// Fails if a file of the copy was removed, replaced or cut short, which the next start repairs.
@@ -88,6 +105,9 @@ impl Scrubber {
     /// [Checks the files](Self::check_files), reads some more of the log, and stops at the first damage.
     pub fn step(&self) -> Result<(), Error> {
         self.check_files()?;
+        if !self.awaits_missing() {
+            self.continue_first_reading()?;
+        }
         let reads_disk = self.continue_pass()?;
         let unread = std::iter::from_fn(|| self.take_unread()).take(STEP_ENTRIES);
         for sequence in self.take_noted().into_iter().chain(unread) {
@@ -153,6 +173,20 @@ impl Scrubber {
     pub fn lost_until(&self, error: &Error) -> Option<Sequence> {
         let sequence = error.damaged()?;
         self.state.lock().lost.range(..=sequence).map(|(_, &end)| end).max().filter(|&end| sequence < end)
+    }
+
+    fn continue_first_reading(&self) -> Result<(), Error> {
+        let unchecked = self.state.lock().unchecked.clone();
+        let start = unchecked.start.max(self.history.first().0);
+        let end = unchecked.end.min(start + FIRST_READING_STEP_ENTRIES);
+        for sequence in (start..end).map(Sequence) {
+            self.history.reader.uncache_ahead(sequence.0)?;
+            if self.history.is_damaged(sequence)? {
+                self.state.lock().await_copy(sequence);
+            }
+        }
+        self.state.lock().unchecked.start = end;
+        Ok(())
     }
 
     /// Begins a pass if the last has ended. Says whether the pass goes past the cache.

@@ -24,7 +24,7 @@ struct State {
     /// The newest link about the log.
     session: Option<Session>,
     has_log: bool,
-    awaits_missing: bool,
+    is_checked: bool,
     has_amendments: bool,
 }
 
@@ -39,13 +39,13 @@ impl Readiness {
         self.state.lock().session
     }
 
-    /// The validator has answered on this link, and the two logs are equal or not. That compares only their ends, so a lost file
-    /// may still be awaited.
-    pub fn handle_log(&self, session: Session, is_in_step: bool, awaits_missing: bool) {
+    /// The validator has answered on this link, and the two logs are equal or not. That compares only their ends, so the rest
+    /// must have been checked too.
+    pub fn handle_log(&self, session: Session, is_in_step: bool, is_checked: bool) {
         self.change(|state| {
             // The validator may have come back on another disk.
             state.has_amendments &= state.session.replace(session) == Some(session);
-            (state.has_log, state.awaits_missing) = (is_in_step, awaits_missing);
+            (state.has_log, state.is_checked) = (is_in_step, is_checked);
         });
     }
 
@@ -65,7 +65,7 @@ impl Readiness {
         change(&mut state);
         self.monitor.set_not_ready(match *state {
             State { has_log: false, .. } => "comparing logs with the validator, and copying what either lacks",
-            State { awaits_missing: true, .. } => "a file of the log is missing; copying it from the validator",
+            State { is_checked: false, .. } => "checking its log, and copying what is damaged or missing from the validator",
             State { has_amendments: false, .. } => {
                 "comparing amendments with the validator, which needs a second connection, and that both can read and write their `amendments` folders; the validator's log says what fails"
             }

@@ -167,8 +167,8 @@ impl Server {
             };
             // This blocks on the disk. The next requests are read by a task of their own meanwhile.
             let reply = self.witness.handle(session, request, SystemClock.now())?;
-            let awaits_missing = self.witness.chain().scrubber().awaits_missing();
-            self.readiness.handle_log(session, self.witness.is_in_step(), awaits_missing);
+            let is_checked = self.witness.chain().scrubber().is_checked();
+            self.readiness.handle_log(session, self.witness.is_in_step(), is_checked);
             tokio::select! {
                 successor = self.acceptor.accept() => return Ok(Some(successor)),
                 sent = sender.send(&reply) => if sent.is_err() { return Ok(None) },

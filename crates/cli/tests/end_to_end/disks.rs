@@ -173,6 +173,24 @@ fn a_node_that_starts_without_some_files_is_ready_once_it_has_all_that_the_other
 }
 
 #[test]
+fn a_node_that_starts_with_rot_inside_its_files_is_ready_once_that_is_mended() {
+    let validator = toml::toml! { retention_s = 86400  tuning = { checkpoint_cycle_kib = 4 } };
+    let tuning = [(Validator, validator)].into();
+    let mut rig = Rig::start(&Plan { archives: 0, banks: 0, key_only_banks: 2, tuning, ..Plan::default() });
+    let payments: Vec<_> = (0..50).map(|offset| rig.payment(offset, 1)).collect();
+    payments.iter().for_each(|&payment| rig.stamp_at(0..1, payment));
+    let signatures: Vec<_> = payments[..16].iter().step_by(2).map(|it| wire::encode(&it.signature)).collect();
+    for role in [Witness, Validator] {
+        rig.kill(role, 0..1);
+        signatures.iter().for_each(|signature| rot(&rig, role.node(0), signature));
+        rig.restart(role, 0..1);
+        rig.wait_ready();
+        let rotten = signatures.iter().filter(|signature| find(&rig, role.node(0), signature).is_none());
+        assert_eq!(rotten.count(), 0, "the {role:?} is ready, though the other disk has the only copies");
+    }
+}
+
+#[test]
 fn a_node_whose_open_file_is_replaced_stops_and_loses_nothing() {
     let mut rig = Rig::bare();
     for (role, offset) in [(Witness, 0), (Validator, 1)] {
@@ -405,16 +423,35 @@ fn what_archives_said_before_they_lost_their_disks_prunes_nothing() {
     let validator = toml::toml! { retention_s = 5  tuning = { segment_kib = 1, checkpoint_cycle_kib = 4 } };
     let tuning = [(Validator, validator)].into();
     let mut rig = Rig::start(&Plan { archives: 2, banks: 0, key_only_banks: 2, tuning, ..Plan::default() });
-    let grow = |rig: &Rig, seals| {
-        let end = extent(rig).1.0 + seals;
-        eventually("the log has grown", || Some(extent(rig)).filter(|(_, next)| next.0 >= end)).0
-    };
     eventually("it prunes", || (extent(&rig).0 > Sequence(0)).then_some(()));
     rig.kill(Archive, 0..2);
     rig.wipe(Archive, 0..2);
     // A round of pruning may have been under way. The validator has the only copy of what is left after that.
     let first = grow(&rig, 15);
     assert_eq!(grow(&rig, 50), first);
+}
+
+#[test]
+fn archives_that_fall_silent_with_their_links_open_allow_no_more_pruning() {
+    let validator = toml::toml! { retention_s = 12  tuning = { segment_kib = 1, checkpoint_cycle_kib = 4 } };
+    let tuning = [(Validator, validator)].into();
+    let rig = &mut Rig::start(&Plan { archives: 2, banks: 0, key_only_banks: 2, tuning, ..Plan::default() });
+    // These move the checkpoint on.
+    (0..60).for_each(|offset| rig.stamp_at(0..1, rig.payment(offset, 1)));
+    grow(rig, 25);
+    (0..2).for_each(|archive| rig.processes.pause(Archive.node(archive)).unwrap());
+    // The first wait outlasts their word, and the second the retention time.
+    let [first, later] = [(); 2].map(|()| {
+        std::thread::sleep(std::time::Duration::from_secs(5));
+        grow(rig, 25)
+    });
+    assert_eq!(later, first);
+}
+
+/// Waits for so many more seals of validator 0, and returns where its log then starts.
+fn grow(rig: &Rig, seals: u64) -> Sequence {
+    let end = extent(rig).1.0 + seals;
+    eventually("the log has grown", || Some(extent(rig)).filter(|(_, next)| next.0 >= end)).0
 }
 
 #[test]

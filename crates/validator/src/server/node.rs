@@ -418,8 +418,8 @@ impl Node {
             }
             _ if !self.may_vote => monitor.set_not_ready("the amendments are not yet on both disks"),
             _ if stalled => monitor.set_not_ready("the disk or the witness has not saved the last seal"),
-            _ if self.parts.served_log.scrubber.awaits_missing() => monitor
-                .set_not_ready("a file of the log is missing; signing, and copying it from the witness"),
+            _ if !self.parts.served_log.scrubber.is_checked() => monitor
+                .set_not_ready("signing, while it checks its log and copies what is damaged or missing from the witness"),
             _ => monitor.set_ready(),
         }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tallyline_chain::{Chain, History, Pruner, Scrubber};
@@ -12,6 +12,9 @@ use tallyline_store::Disk;
 use super::Error;
 use crate::config::Config;
 use crate::rules::{Retention, archived};
+
+/// An archive repeats its word every second. A machine that dies closes no link, so silence must end a word too.
+const WORD_LASTS: Duration = Duration::from_secs(5);
 
 pub(super) struct Pruning {
     history: History,
@@ -26,12 +29,20 @@ pub(super) struct Pruning {
     archived: Mutex<BTreeMap<PublicKey, Word>>,
 }
 
-/// What an archive last said that it holds. It allows pruning only while the link that brought it is open, since an archive that is
+/// What an archive last said that it holds. It allows pruning only while it is fresh and the link that brought it is open, since an archive that is
 /// away may have lost its disk.
 #[derive(Default)]
 struct Word {
     next: Sequence,
     link: Weak<()>,
+    said_at: Option<Instant>,
+}
+
+impl Word {
+    fn standing(&self) -> Sequence {
+        let is_fresh = self.said_at.is_some_and(|at| at.elapsed() < WORD_LASTS);
+        if is_fresh && self.link.strong_count() > 0 { self.next } else { Sequence(0) }
+    }
 }
 
 /// The outcome of one round.
@@ -73,14 +84,13 @@ impl Pruning {
         }
     }
 
-    /// The latest word counts even if it is lower: an archive that has lost its disk needs the log again. It counts until
+    /// The latest word counts even if it is lower: an archive that has lost its disk needs the log again. It counts at most until
     /// `link` is dropped.
     pub(super) fn handle_archived(&self, peer: Option<PublicKey>, next: Sequence, link: &Arc<()>) {
         if let Some(key) = peer {
-            self.archived
-                .lock()
-                .entry(key)
-                .and_modify(|word| *word = Word { next, link: Arc::downgrade(link) });
+            self.archived.lock().entry(key).and_modify(|word| {
+                *word = Word { next, link: Arc::downgrade(link), said_at: Some(Instant::now()) }
+            });
         }
     }
 
@@ -97,8 +107,7 @@ impl Pruning {
     ) -> Result<Pruned, Error> {
         // The gauge uses what each archive last said, however long ago, so that an archive's restart raises no alarm.
         let last_said = archived(self.archived.lock().values().map(|word| word.next));
-        let standing = |word: &Word| word.link.upgrade().map_or(Sequence(0), |_| word.next);
-        let archived = archived(self.archived.lock().values().map(standing));
+        let archived = archived(self.archived.lock().values().map(Word::standing));
         let before =
             match self.retention.lock().prunable(&self.history, published, uptime, archived, short_of_room) {
                 Err(error) if self.scrubber.note(&error) => Sequence(0),
