@@ -79,7 +79,8 @@ impl Following {
             identity: Some(identity.clone()),
             ..Options::default()
         };
-        let links = Links::start(&network, &options);
+        let mut links = Links::start(&network, &options);
+        links.follow_listing(store.listing.subscribe());
         Self {
             follower: Follower::new(network.clone(), &options, links.now()),
             stalls: Stalls::new(stalls, links.now()),

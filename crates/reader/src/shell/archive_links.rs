@@ -6,8 +6,8 @@ use std::sync::atomic::Ordering;
 
 use tallyline_link::{Error, Outbox, connect, outbox};
 use tallyline_protocol::wire::{self, FromArchive, MAX_FRAME_BYTES};
-use tallyline_protocol::{Bundle, Network, SecretKey, Timestamp};
-use tokio::sync::oneshot;
+use tallyline_protocol::{Bundle, Network, SecretKey, ServiceInfo, Timestamp};
+use tokio::sync::{oneshot, watch};
 
 use super::dialer::{Arrivals, OUTBOX_BYTES, redial, spawn};
 use super::inbox::{self, Inbox, inbox};
@@ -23,6 +23,10 @@ const ANSWER_FRAMES: usize = 16;
 #[derive(Debug)]
 pub(super) struct ArchiveLinks {
     archives: Vec<(Inbox<News>, Option<Outbox>)>,
+    /// Whom each link leads to. A follower knows an archive only by its seat.
+    seats: watch::Sender<Vec<Option<ServiceInfo>>>,
+    /// The network as amended, if the caller follows that.
+    pub(super) listing: Option<watch::Receiver<Arc<Network>>>,
     _dialing: oneshot::Sender<()>,
 }
 
@@ -37,6 +41,7 @@ enum News {
 struct Dialer {
     network: Arc<Network>,
     archive: usize,
+    seats: watch::Receiver<Vec<Option<ServiceInfo>>>,
     identity: Option<SecretKey>,
     news: inbox::Sender<News>,
     arrivals: Arc<Arrivals>,
@@ -50,18 +55,24 @@ impl ArchiveLinks {
         arrivals: &Arc<Arrivals>,
     ) -> Self {
         let (mut archives, mut dialers) = (Vec::new(), Vec::new());
+        let seats = watch::Sender::new(network.file().archives.iter().cloned().map(Some).collect());
         for (archive, info) in network.file().archives.iter().enumerate() {
             let (news, inbox) = inbox(QUEUED_ANSWERS, ANSWER_FRAMES);
             archives.push((inbox, None));
             if Some(info.link_key) != identity.map(SecretKey::public) {
                 let (network, identity, arrivals) = (network.clone(), identity.cloned(), arrivals.clone());
-                dialers.push(Dialer { network, archive, identity, news, arrivals }.run());
+                dialers.push(
+                    Dialer { network, archive, seats: seats.subscribe(), identity, news, arrivals }.run(),
+                );
             }
         }
-        Self { archives, _dialing: spawn("reader-archives", || {}, dialers) }
+        Self { archives, seats, listing: None, _dialing: spawn("reader-archives", || {}, dialers) }
     }
 
     pub(super) fn deliver(&mut self, follower: &mut Follower, now: Timestamp) {
+        if let Some(listing) = self.listing.as_mut().filter(|it| it.has_changed().unwrap_or(false)) {
+            self.seats.send_modify(|seats| reseat(seats, &listing.borrow_and_update().file().archives));
+        }
         for (archive, (inbox, outbox)) in self.archives.iter_mut().enumerate() {
             for news in std::iter::from_fn(|| inbox.poll()).take(QUEUED_ANSWERS) {
                 match news {
@@ -84,18 +95,32 @@ impl ArchiveLinks {
     }
 }
 
+/// The seat of a removed archive passes to one that has none, so no archive ever counts twice.
+fn reseat(seats: &mut [Option<ServiceInfo>], listed: &[ServiceInfo]) {
+    let mut unseated =
+        Vec::from_iter(listed.iter().filter(|&it| seats.iter().flatten().all(|seated| seated != it)));
+    for seat in seats.iter_mut().filter(|seat| seat.as_ref().is_none_or(|it| !listed.contains(it))) {
+        *seat = unseated.pop().cloned();
+    }
+}
+
 impl Dialer {
     async fn run(self) {
         let session = || async {
-            let ended = self.session().await;
+            let mut seats = self.seats.clone();
+            let seated = seats.borrow()[self.archive].clone();
+            let call = async { Some(self.session(seated.as_ref()?).await) };
+            let ended = tokio::select! {
+                Some(ended) = call => ended,
+                _ = seats.wait_for(|seats| seats[self.archive] != seated) => Err(Error::Closed),
+            };
             self.tell_link(None).await;
             ended
         };
         redial(Peer::Archive(self.archive), session).await;
     }
 
-    async fn session(&self) -> tallyline_link::Result<()> {
-        let info = &self.network.file().archives[self.archive];
+    async fn session(&self, info: &ServiceInfo) -> tallyline_link::Result<()> {
         let link = connect(&info.address, &info.link_key, self.identity.as_ref(), MAX_FRAME_BYTES).await?;
         let ((mut answers, questions), (outbox, drain)) = (link.split(), outbox(OUTBOX_BYTES));
         self.tell_link(Some(outbox)).await;
@@ -124,5 +149,36 @@ impl Dialer {
         let sight = self.network.sight_of(self.identity.as_ref().map(SecretKey::public));
         let bundle = sight.decode_as(&self.network, root, body);
         bundle.map_or(News::Other(FromArchive::Body(root, None)), |bundle| News::Bundle(Arc::new(bundle)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyline_protocol::sample::Sample;
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::{Links, Options};
+
+    #[tokio::test]
+    async fn an_added_archive_is_called_in_place_of_a_removed_one() {
+        let (old, added) =
+            tokio::try_join!(TcpListener::bind("127.0.0.1:0"), TcpListener::bind("127.0.0.1:0")).unwrap();
+        let mut file = Sample::new(1, 6).with_archives(1).network.file().clone();
+        let addresses =
+            file.validators.iter_mut().map(|it| &mut it.address).chain([&mut file.archives[0].address]);
+        addresses.for_each(|address| *address = old.local_addr().unwrap().to_string());
+        let network = Arc::new(Network::new(file.clone()).unwrap());
+        let (mut links, listing) =
+            (Links::start(&network, &Options::default()), watch::Sender::new(network.clone()));
+        let mut follower = Follower::new(network, &Options::default(), links.now());
+        links.follow_listing(listing.subscribe());
+
+        file.archives[0].address = added.local_addr().unwrap().to_string();
+        file.archives[0].link_key = SecretKey::generate().public();
+        listing.send_replace(Network::new(file).unwrap().into());
+        links.turn(&mut follower).await;
+        let call = tokio::time::timeout(std::time::Duration::from_secs(60), added.accept()).await;
+        assert!(call.is_ok(), "the added archive is not called");
     }
 }

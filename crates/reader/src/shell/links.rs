@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 use tallyline_protocol::wire::{self, FromValidator, ToValidator};
 use tallyline_protocol::{Network, Timestamp, ValidatorIndex, ValidatorSet};
 use tallyline_service::{Clock, SystemClock};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::archive_links::ArchiveLinks;
@@ -63,6 +63,12 @@ impl Links {
             checkers,
             _dialing: dialers.into_iter().filter(|some| !some.is_empty()).map(spawn).collect(),
         }
+    }
+
+    /// From now on an archive that `listing` removes is not called, and one that it adds is called in its place.
+    pub fn follow_listing(&mut self, mut listing: watch::Receiver<Arc<Network>>) {
+        listing.mark_changed();
+        self.archives.listing = Some(listing);
     }
 
     /// The time to give the follower. It started as the wall clock's, and never steps.
