@@ -66,6 +66,11 @@ pub(crate) struct Finding<T> {
     completeness: Result<(), Problem>,
 }
 
+/// So many logs include an honest voter's of every confirmed payment.
+pub(crate) fn logs_that_see_all(quorum: Quorum) -> usize {
+    quorum.validators() - quorum.size() + quorum.byzantine() + 1
+}
+
 impl Completeness {
     pub fn new(quorum: Quorum, monitor: Monitor, now: Instant) -> Self {
         let logs = vec![HeldLog::default(); quorum.validators()];
@@ -103,9 +108,9 @@ impl Completeness {
         self.check_with(self.quorum.size(), now)
     }
 
-    /// Whether it has seen every confirmed payment, if not all its votes. So many logs include an honest voter's of each.
+    /// Whether it has seen every confirmed payment, if not all its votes.
     pub fn check_seen(&self, now: Instant) -> Result<(), Problem> {
-        self.check_with(self.quorum.validators() - self.quorum.size() + self.quorum.byzantine() + 1, now)
+        self.check_with(logs_that_see_all(self.quorum), now)
     }
 
     /// Runs a read. The check comes first, or an archive that caught up meanwhile would vouch for what it found before.

@@ -21,6 +21,7 @@ use crate::completeness::Finding;
 use crate::error::{Error, Result};
 use crate::metrics::Metrics;
 use crate::query::QueryContext;
+use crate::roll_call::RollCall;
 use crate::store::Store;
 use crate::writer::{Input, Stall};
 
@@ -68,6 +69,7 @@ pub(crate) struct Frontend {
     pub stalls: Arc<[Stall]>,
     /// Triggered when a read finds a block of the index that fails its checksum.
     pub index_damaged: Shutdown,
+    pub roll_call: Arc<RollCall>,
     pools: Arc<[Semaphore; 12]>,
 }
 
@@ -80,7 +82,17 @@ impl Frontend {
         stalls: Vec<Stall>,
     ) -> Self {
         let pools = Arc::new(std::array::from_fn(|_| Semaphore::new(THREADS_PER_POOL)));
-        Self { store, metrics, writer, others, stalls: stalls.into(), index_damaged: Shutdown::new(), pools }
+        let roll_call = Arc::new(RollCall::new(store.network.quorum()));
+        Self {
+            store,
+            metrics,
+            writer,
+            others,
+            stalls: stalls.into(),
+            index_damaged: Shutdown::new(),
+            roll_call,
+            pools,
+        }
     }
 
     pub async fn read<T>(

@@ -38,6 +38,7 @@ mod query;
 mod recall;
 mod recent;
 mod review_queue;
+mod roll_call;
 mod scrubber;
 mod splits;
 mod store;

@@ -1,4 +1,4 @@
-//! The process: one thread follows, one writes, one recalls, one scrubs, and the runtime serves. If any part fails, all stop.
+//! The process: one thread follows, one writes, one recalls, one scrubs, one calls the roll, and the runtime serves. If any part fails, all stop.
 //!
 //! If it was the index that failed, they start again with a new one. Nothing is answered until that is built. They also
 //! start again for each pass over a damaged journal, and once an entry that stopped them has been mended.
@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use parking_lot::Mutex;
 use tallyline_gateway::LastResort;
 use tallyline_link::{AccessList, Listener};
@@ -137,6 +138,11 @@ impl Node {
             let (identity, stop) = (self.identity.clone(), stop.clone());
             move || block_on(scrubber::run(&store, &metrics, &identity), &stop)
         });
+        let calling = on_thread("roll-call", {
+            let (roll_call, amendments) = (frontend.roll_call.clone(), self.amendments.clone());
+            let (identity, stop) = (self.identity.clone(), stop.clone());
+            move || block_on(roll_call.run(&amendments, &identity).map(Ok), &stop)
+        });
         let writing = on_thread("write", {
             let (metrics, stop) = (metrics.clone(), stop.clone());
             move || writer.run(&inbox, &transmits, &metrics, &stop)
@@ -155,10 +161,11 @@ impl Node {
         let watching = async {
             stop.until(frontend.index_damaged.wait()).await.map_or(Ok(()), |()| Err(Error::DamagedIndex))
         };
-        let (followed, recalled, scrubbed, written, served, watched, ..) = tokio::join!(
+        let (followed, recalled, scrubbed, called, written, served, watched, ..) = tokio::join!(
             then_stop(following, &stop),
             then_stop(recalling, &stop),
             then_stop(scrubbing, &stop),
+            then_stop(calling, &stop),
             then_stop(writing, &stop),
             then_stop(serving, &stop),
             then_stop(watching, &stop),
@@ -176,7 +183,7 @@ impl Node {
                 self.amendments.follow().await
             }),
         );
-        match written.and(followed).and(recalled).and(scrubbed).and(served).and(watched) {
+        match written.and(followed).and(recalled).and(scrubbed).and(called).and(served).and(watched) {
             Err(Error::DamagedJournal(at)) if self.mended.lock().insert(at) => self.mend(frontend, at).await,
             ended => ended,
         }

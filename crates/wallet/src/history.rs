@@ -47,6 +47,14 @@ pub(crate) struct Lists {
     pub failure: Option<Error>,
 }
 
+/// One archive's list.
+struct List {
+    payments: Vec<Listed>,
+    /// The time up to which the archive says that it may lack some.
+    horizon: Option<Timestamp>,
+    is_fresh: bool,
+}
+
 pub(crate) fn lie(how: &str) -> CallError {
     CallError::Malformed(how.to_owned())
 }
@@ -110,11 +118,14 @@ impl Inquirer {
 
     /// Reads an account's line from every archive, since one that is quick may be behind, or lie. A majority is enough, unless
     /// it `is_thorough`. Once one has finished, the others are waited for only briefly, or while they bring proofs.
+    ///
+    /// If it `wants_fresh` lists, only those count which have all that was paid before this call.
     pub(crate) async fn read_line(
         &self,
         account: Account,
         reader: &impl LineReader,
         is_thorough: bool,
+        wants_fresh: bool,
     ) -> Lists {
         let read = async |archive: &str| {
             // A failure here is only logged, since the payer asks again for as long as it lacks a receipt of format 1.
@@ -122,8 +133,10 @@ impl Inquirer {
                 tracing::debug!(archive, %error, "cannot read the line of format 1");
             }
             self.read_settled(archive, account, reader).await?;
-            let (payments, horizon) = self.read_list(archive, account, reader.known()).await?;
+            let List { payments, horizon, is_fresh } =
+                self.read_list(archive, account, reader.known(), wants_fresh).await?;
             let is_whole = match horizon {
+                _ if wants_fresh && !is_fresh => false,
                 Some(horizon) => self.is_spared(archive, horizon, account, reader).await,
                 None => true,
             };
@@ -175,7 +188,7 @@ impl Inquirer {
     pub(crate) async fn is_returned(&self, original: &Terms) -> Option<bool> {
         let id = original.id(self.network());
         let shows = async |archive: &str| {
-            let url = format!("{archive}/v1/payments?pays_back={id}&limit={PAGE}");
+            let url = format!("{archive}/v1/payments?pays_back={id}&limit={PAGE}&fresh=true");
             let http = self.http().await.ok()?;
             let found: History = page(&self.passes, || http.get(&url)).await.ok()?;
             let mut amounts = HashMap::new();
@@ -187,7 +200,7 @@ impl Inquirer {
                 amounts.insert(status.id, u128::from(terms.amount.0)).is_none().then_some(())?;
             }
             let is_returned = amounts.values().sum::<u128>() >= original.amount.0.into();
-            (is_returned || found.horizon < Some(original.issued_at)).then_some(is_returned)
+            (is_returned || (found.fresh && found.horizon < Some(original.issued_at))).then_some(is_returned)
         };
         let archives = self.archives();
         let mut answers: FuturesUnordered<_> = archives.iter().map(|it| shows(&it.http)).collect();
@@ -243,19 +256,25 @@ impl Inquirer {
         }
     }
 
-    /// The account's payments above a point, and the time up to which the archive says that it may lack some.
+    /// The account's payments above a point.
     async fn read_list(
         &self,
         archive: &str,
         account: Account,
         above: Offset,
-    ) -> Result<(Vec<Listed>, Option<Timestamp>), CallError> {
+        wants_fresh: bool,
+    ) -> Result<List, CallError> {
         let url =
             format!("{archive}/v1/accounts/{account}/payments?direction=outgoing&above={above}&limit={PAGE}");
         let (http, started) = (self.http().await?, Instant::now());
         let (mut found, mut cursor) = (HashMap::<PaymentId, Listed>::new(), None::<String>);
+        let (mut horizon, mut is_fresh) = (None, false);
         while started.elapsed() < PATIENCE * (1 + found.len().div_ceil(PAYMENTS_PER_PATIENCE)) as u32 {
-            let list: History = page(&self.passes, || http.get(&url).query(&[("cursor", &cursor)])).await?;
+            // The later pages are read later still.
+            let fresh = (wants_fresh && cursor.is_none()).then_some(true);
+            let request = || http.get(&url).query(&[("cursor", &cursor)]).query(&[("fresh", fresh)]);
+            let list: History = page(&self.passes, request).await?;
+            (horizon, is_fresh) = (horizon.max(list.horizon), is_fresh || list.fresh);
             let payments: Result<Vec<Payment>, _> =
                 list.payments.iter().map(|it| wire::decode(&it.payment.0)).collect();
             let payments = payments.map_err(|_| lie("it lists something that is not a payment"))?;
@@ -268,7 +287,7 @@ impl Inquirer {
             }
             cursor = list.next;
             if cursor.is_none() {
-                return Ok((found.into_values().collect(), list.horizon));
+                return Ok(List { payments: found.into_values().collect(), horizon, is_fresh });
             }
         }
         Err(lie("it is too slow, or its list does not end"))

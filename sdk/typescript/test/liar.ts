@@ -25,7 +25,7 @@ export const says = (status: number, body: unknown) => (response: ServerResponse
   response.writeHead(status).end(body instanceof Uint8Array ? body : JSON.stringify(body));
 
 /** What an archive says that has heard of nothing. */
-export const EMPTY = { payments: [], next: null, proofs: [], to: "0", more: false };
+export const EMPTY = { payments: [], next: null, proofs: [], to: "0", more: false, fresh: true };
 
 /** The parcel that says what a gateway's receipt does. */
 export function parcelOf({ id, proof }: { id: string; proof: Uint8Array }): Parcel {

@@ -48,6 +48,16 @@ describe("a call that gets no receipt", { timeout: 5 * PATIENCE_MS }, () => {
     deepEqual([await known("rent"), await known("gas")], [id, "account_frozen"]);
   });
 
+  test("takes no absence from an archive that lags, or has lost that time", async (t) => {
+    for (const lack of [{ fresh: false }, { horizon: 2 ** 52 }]) {
+      const archives = [await liar(t, says(200, { ...EMPTY, ...lack }))];
+      const wallet = await devnet.wallet(await devnet.customer(), { archives });
+      const { id } = await wallet.pay(bill(6n, "rent"));
+      equal(await wallet.returned(id), null);
+      await rejects(wallet.pay(bill(10n ** 12n, "yacht")), { code: "unknown" });
+    }
+  });
+
   test("does not say that a wrong amount was kept, unless the archives do", async (t) => {
     const wallet = await devnet.wallet(await devnet.customer(), { archives: [await liar(t, says(502, ""))] });
     const { id } = await wallet.pay(bill(6n, "rent"));

@@ -54,6 +54,9 @@ const MAX_PAGE: u32 = 500;
 /// The longest that a request is held. It is less than a proxy waits for an answer.
 const MAX_WAIT_MS: u32 = 25_000;
 
+/// How long a list is held back to make it `fresh`. It is less than a wallet waits for a page.
+const FRESH_WAIT_MS: u32 = 2000;
+
 type Answer<T> = Result<T, Problem>;
 
 #[derive(OpenApi)]

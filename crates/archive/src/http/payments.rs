@@ -19,7 +19,7 @@ use tallyline_service::api::text::Base64;
 use tallyline_service::doors::Visitor;
 use tallyline_service::{Clock, SystemClock};
 
-use super::{Answer, Wait, page_size, parse, parse_cursor, unprocessable};
+use super::{Answer, FRESH_WAIT_MS, Wait, page_size, parse, parse_cursor, unprocessable};
 use crate::disk::Search;
 use crate::error::Result;
 use crate::frontend::{Frontend, Pool};
@@ -107,8 +107,20 @@ pub(super) async fn search(
         }
         Search::All(_) | Search::Labelled(_) => false,
     })?;
-    let mut page =
-        frontend.query(Pool::Proofs, |context| context.with_reference(search, from, limit)).await?.whole()?;
+    let read = async || {
+        frontend.query(Pool::Proofs, |context| context.with_reference(search, from, limit)).await?.whole()
+    };
+    let wait = Wait::new(Some(FRESH_WAIT_MS));
+    let has_seen_all =
+        query.fresh == Some(true) && frontend.roll_call.catch_up(&frontend.store, wait.limit).await;
+    // Only what is undecided now can have had a receipt before the question came.
+    let (mut page, mut awaited) = read().await?;
+    while has_seen_all && !awaited.is_empty() && wait.pause().await {
+        let undecided;
+        (page, undecided) = read().await?;
+        awaited.retain(|id| undecided.contains(id));
+    }
+    page.fresh = has_seen_all && awaited.is_empty();
     page.payments.retain(|status| status.is_seen_by(viewer));
     Ok(Json(page))
 }

@@ -56,7 +56,7 @@ impl QueryContext<'_> {
             }
         }
         let next = unread.next().map(|&([_, end, id], _)| HistoryCursor(end, id).to_string());
-        Ok(History { payments, next, caught_up_to: self.caught_up_to, horizon })
+        Ok(History { payments, next, caught_up_to: self.caught_up_to, horizon, fresh: false })
     }
 
     /// The confirmed payments to an account, newest first.
@@ -65,20 +65,25 @@ impl QueryContext<'_> {
         self.confirmed(&self.store.index.incoming, account_tag(payee), is_match, from, limit)
     }
 
-    /// The confirmed payments of one list by reference, the last issued first.
+    /// The confirmed payments of one list by reference, the last issued first, and the ids of those that are undecided.
     ///
     /// The logs that the archive holds need not be those of a payment's
     /// voters, so they show only that every earlier payment has been *seen*. A page is therefore caught up no further than
     /// the time from which a pending payment on it can have had a receipt. A dead one holds up nothing.
     ///
     /// No long search is made here. Such a payment counts as pending until the writer's own search has ruled it out.
-    pub fn with_reference(&mut self, search: Search, from: HistoryCursor, limit: usize) -> Result<History> {
+    pub fn with_reference(
+        &mut self,
+        search: Search,
+        from: HistoryCursor,
+        limit: usize,
+    ) -> Result<(History, Vec<PaymentId>)> {
         self.max_rows = self.max_rows.min(MAX_RIVAL_ROWS);
         let tag = search_tag(&search);
         let horizon = self.horizon.max(self.store.recall.read().horizons.get(&tag).copied());
         let (range, mut caught_up_to) = ([tag, 0, 0]..=[tag, from.0, from.1], self.caught_up_to);
         let rows = self.store.index.references.scan(range, Direction::Descending, limit + 1)?;
-        let (mut payments, mut unread) = (Vec::new(), rows.iter());
+        let (mut payments, mut undecided, mut unread) = (Vec::new(), Vec::new(), rows.iter());
         for &(_, location) in unread.by_ref().take(limit) {
             let terms = self.payment(location)?.terms;
             if search.finds(&terms)
@@ -88,6 +93,7 @@ impl QueryContext<'_> {
                     Err(Error::LongSearch) => Fate::Pending,
                     judged => judged?.fate,
                 };
+                undecided.extend(matches!(fate, Fate::Pending | Fate::Contested).then_some(known.id));
                 match fate {
                     Fate::Confirmed => payments.push(self.own_status(&known)),
                     Fate::Pending => caught_up_to = caught_up_to.min(self.earliest_receipt(&known)),
@@ -99,7 +105,7 @@ impl QueryContext<'_> {
             }
         }
         let next = unread.next().map(|&([_, issued_at, id], _)| HistoryCursor(issued_at, id).to_string());
-        Ok(History { payments, next, caught_up_to, horizon })
+        Ok((History { payments, next, caught_up_to, horizon, fresh: false }, undecided))
     }
 
     /// A page of the payments that a table lists under `tag`. Those that do not match only share the tag.
@@ -126,7 +132,7 @@ impl QueryContext<'_> {
         }
         let run = self.store.summary.read().runs.current();
         let next = unread.next().map(|&([_, location], _)| HistoryCursor(run, location).to_string());
-        Ok(History { payments, next, caught_up_to: self.caught_up_to, horizon })
+        Ok(History { payments, next, caught_up_to: self.caught_up_to, horizon, fresh: false })
     }
 
     /// The next confirmed payments to an account, oldest first, and the cursor to go on from, if there may be more. Deposits are

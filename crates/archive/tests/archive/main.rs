@@ -4,6 +4,7 @@ mod behind;
 mod committee;
 mod fates;
 mod faults;
+mod fresh;
 mod process;
 mod recall;
 mod receipts;

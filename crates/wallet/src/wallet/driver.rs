@@ -295,12 +295,15 @@ async fn inquire(shared: Arc<Shared>, inquiry: Inquiry) {
 }
 
 async fn list(shared: Arc<Shared>, question: ListQuestion) {
-    let asked_at = Instant::now();
-    let lists = shared.inquirer.read_line(shared.account, &*shared, question.is_repeat).await;
+    let (asked_at, wants_fresh) = {
+        let state = shared.state.lock();
+        (Instant::now(), state.looked_at > state.checked_at)
+    };
+    let lists = shared.inquirer.read_line(shared.account, &*shared, question.is_repeat, wants_fresh).await;
     let listing = Listing { payments: lists.payments, is_whole: lists.failure.is_none() };
     shared.tell(|state, now| {
         state.list_failure = lists.failure;
-        state.checked_at = lists.is_checked.then_some(asked_at).or(state.checked_at);
+        state.checked_at = (wants_fresh && lists.is_checked).then_some(asked_at).or(state.checked_at);
         state.payer.handle_listing(now, question, listing);
     });
 }

@@ -195,9 +195,10 @@ impl Wallet {
         self.save().await.map(|()| Balance { unchecked: !is_checked || self.is_behind(), ..self.balance() })
     }
 
-    /// Learns what the archives know of the account's payments, and says whether a majority answered. It signs nothing.
+    /// Learns what the archives know of the account's payments, and says whether a majority showed all that was paid before the call.
+    /// It signs nothing.
     pub async fn look(&self) -> Result<bool, Error> {
-        let began = Instant::now();
+        let began = self.shared.state.lock().begin_look();
         // Set no time limit: the task ends by itself, and a long history may take any time to read.
         Pending::new(&Self { patience: Duration::MAX, ..self.clone() }, Task::Look).end().await?;
         Ok(self.shared.state.lock().checked_at >= Some(began))

@@ -48,7 +48,9 @@ pub(super) struct State {
     pub daily_limit: Option<Amount>,
     /// Why the archives' last lists were of no use.
     pub list_failure: Option<Error>,
-    /// When it last asked for lists that a majority of the archives then gave.
+    /// When a caller last began to look.
+    pub looked_at: Option<Instant>,
+    /// When it last asked for fresh lists that a majority of the archives then gave.
     pub checked_at: Option<Instant>,
 }
 
@@ -60,6 +62,11 @@ pub(super) struct Callers {
 }
 
 impl State {
+    /// Has the lists asked for fresh until they have been given, and returns the time that `checked_at` must reach.
+    pub fn begin_look(&mut self) -> Instant {
+        *self.looked_at.insert(Instant::now())
+    }
+
     pub fn new(payer: Payer) -> Self {
         Self {
             payer,
@@ -67,6 +74,7 @@ impl State {
             bank_failure: None,
             daily_limit: None,
             list_failure: None,
+            looked_at: None,
             checked_at: None,
         }
     }

@@ -74,7 +74,7 @@ impl Wallet {
         if let Some(glance) = last.filter(|it| it.began >= since && it.ended.elapsed() < PATIENCE) {
             return glance.is_checked;
         }
-        let began = Instant::now();
+        let began = self.shared.state.lock().begin_look();
         let look = super::Pending::new(self, Task::Look);
         let _ended = timeout(PATIENCE, look.closed()).await;
         let is_checked = self.shared.state.lock().checked_at >= Some(began);

@@ -190,6 +190,7 @@ async fn a_till_that_is_far_behind_asks_about_few_takings_and_still_shows_what_h
     let refund = refund.sign(&sample.network, &sample.wallet(0));
     let proof = Base64(ProofFile::Receipt(receipt(&sample, refund, QUORUM)).encode(&sample.network));
     let listed = History {
+        fresh: true,
         payments: vec![disks::status(&sample, &refund)],
         next: None,
         caught_up_to: Timestamp::ZERO,

@@ -5,9 +5,15 @@ use serde_json::json;
 use super::*;
 
 #[tokio::test]
-async fn an_archive_that_has_skipped_counts_unless_the_bank_knows_of_a_payment_that_it_lacks() {
+async fn an_archive_that_has_skipped_counts_unless_it_lags_or_the_bank_knows_of_a_payment_that_it_lacks() {
     let sample = Sample::new(1, 6);
-    for (whole_since, paid, counts) in [(Some(5), 0, true), (Some(5), 1, false), (None, 0, false)] {
+    let cases = [
+        (Some(5), 0, true, true),
+        (Some(5), 1, true, false),
+        (None, 0, true, false),
+        (Some(5), 0, false, false),
+    ];
+    for (whole_since, paid, fresh, counts) in cases {
         let log = json!({
             "index": 0, "name": "", "connected": true, "next": 0, "head": 9, "whole_since": whole_since,
             "gap_count": 0, "gaps": [], "evidence": [],
@@ -16,7 +22,7 @@ async fn an_archive_that_has_skipped_counts_unless_the_bank_knows_of_a_payment_t
         let answer = json!({
             "ready": true, "now": 9, "caught_up_to": 9, "horizon": 7, "past_perfect": 0, "confirmed": 0, "dead": 0,
             "payments_per_second": 0, "open_bundles": 0, "validators": [log],
-            "payments": [], "next": null, "proofs": [], "to": "0", "more": false,
+            "payments": [], "next": null, "proofs": [], "to": "0", "more": false, "fresh": fresh,
         });
         let (state, mut file) =
             (AccountState { paid, ..account_state(&sample, 0) }, sample.network.file().clone());

@@ -26,12 +26,15 @@ type Page = {
   next: string | null;
   caught_up_to: number;
   horizon?: number | null;
+  fresh?: boolean;
 };
 
 /** An archive's list is complete up to `caughtUpTo`, but may lack what was confirmed by its `horizon`. */
 export interface Extent {
   caughtUpTo: number;
   horizon: number;
+  /** Whether it has all else that was confirmed before it was asked. It is false unless the query has `fresh`. */
+  isFresh: boolean;
 }
 
 /** Reads one archive's answer to its end, and returns how complete that is. An archive that is slow is given ever longer. */
@@ -41,7 +44,7 @@ export async function search(
   { query, isWanted, onFound }: Search,
   signal: AbortSignal,
 ): Promise<Extent> {
-  const extent = { caughtUpTo: Infinity, horizon: -Infinity };
+  const extent = { caughtUpTo: Infinity, horizon: -Infinity, isFresh: true };
   let withinMs = ANSWER_WITHIN_MS;
   const get = <T>(path: string): Promise<T> =>
     callWhenFree<T>(archive, path, signal, withinMs).catch((error) => {
@@ -51,7 +54,7 @@ export async function search(
       return get(path);
     });
   for (let cursor = ""; ; await pause(BETWEEN_PAGES_MS, signal)) {
-    const { payments, next, caught_up_to, horizon } = await get<Page>(
+    const { payments, next, caught_up_to, horizon, fresh } = await get<Page>(
       `/v1/payments?${new URLSearchParams({ ...query, cursor, limit: String(PAGE) })}`,
     );
     ensure(payments.length <= PAGE, "malformed", `${archive} lists too much`);
@@ -68,6 +71,7 @@ export async function search(
     }
     extent.caughtUpTo = Math.min(extent.caughtUpTo, caught_up_to);
     extent.horizon = Math.max(extent.horizon, horizon ?? -Infinity);
+    extent.isFresh &&= fresh === true;
     if (next === null) return extent;
     cursor = cursorFrom(next);
   }
@@ -93,7 +97,7 @@ export function payBacksSearch(original: { id: Hex; terms: Terms }, found: PayBa
   };
 }
 
-/** Adds to `found` the pay-backs of a payment that the archives have. Returns how many of them answered in time. */
+/** Adds to `found` the pay-backs of a payment that the archives have. Returns how many of them showed in time that there are no more. */
 export async function fetchPayBacks(
   network: Network,
   archives: readonly string[],
@@ -104,9 +108,11 @@ export async function fetchPayBacks(
 ): Promise<number> {
   const wanted = payBacksSearch(original, found);
   const scope = new Scope(signal).endAfter(patienceMs);
-  const heard = await hearMost(archives, scope.signal, (archive, signal) =>
-    search(network, archive, wanted, signal),
-  );
+  const query = { ...wanted.query, fresh: "true" };
+  const heard = await hearMost(archives, scope.signal, async (archive, signal) => {
+    const { isFresh, horizon } = await search(network, archive, { ...wanted, query }, signal);
+    ensure(isFresh && horizon < original.terms.issuedAt, "catching_up", `${archive} may lack pay-backs`);
+  });
   scope.end();
   return heard;
 }

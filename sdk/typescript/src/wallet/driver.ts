@@ -102,7 +102,7 @@ export class Driver {
   #progressMs = 0;
   /** The doubt that there was when the bank was last asked. */
   #askedAbout: Payer["allowanceDoubt"];
-  /** When it last asked for a history that most archives then gave. */
+  /** When it last asked for a fresh history that most archives then gave. */
   #checkedMs = -Infinity;
   #glance = { askedMs: -Infinity, read: Promise.resolve(false) };
   #isSigning = false;
@@ -204,14 +204,23 @@ export class Driver {
     return wanted.callers;
   }
 
-  /** Takes in what the archives have of the account's line, and says whether most of them gave all of it. It signs nothing. */
-  async readHistory(patienceMs: number): Promise<boolean> {
+  /** Takes in what the archives have of the account's line. It signs nothing. */
+  async readHistory(patienceMs: number): Promise<void> {
+    await this.#read(patienceMs, false);
+  }
+
+  /** The same, and it says whether most of them showed all that was paid before the call. */
+  look(): Promise<boolean> {
+    return this.#read(PATIENCE_MS, true);
+  }
+
+  async #read(patienceMs: number, wantsFresh: boolean): Promise<boolean> {
     const askedMs = performance.now();
     const { doubts } = this.payer;
     const reader = this.#reader(patienceMs);
-    const { isHeard, isChecked } = await readHistory(this.archives, reader, this.#open.signal);
+    const { isHeard, isChecked } = await readHistory(this.archives, reader, wantsFresh, this.#open.signal);
     if (isHeard || this.archives.length === 0) this.payer.handleListEnd(doubts);
-    if (isChecked) this.#checkedMs = Math.max(this.#checkedMs, askedMs);
+    if (wantsFresh && isChecked) this.#checkedMs = Math.max(this.#checkedMs, askedMs);
     return isChecked;
   }
 
@@ -241,8 +250,7 @@ export class Driver {
   async glance(sinceMs: number, signal?: AbortSignal): Promise<boolean> {
     const freshMs = Math.max(sinceMs, performance.now() - PATIENCE_MS);
     if (!signal?.aborted) {
-      if (this.#glance.askedMs < freshMs)
-        this.#glance = { askedMs: performance.now(), read: this.readHistory(PATIENCE_MS) };
+      if (this.#glance.askedMs < freshMs) this.#glance = { askedMs: performance.now(), read: this.look() };
       const patience = new Scope(signal).endAfter(PATIENCE_MS);
       await until(this.#glance.read, patience.signal).then(patience.end, patience.end);
     }

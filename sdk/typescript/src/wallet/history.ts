@@ -34,11 +34,13 @@ export interface HistoryReader extends ProofReader {
 
 /**
  * Reads the receipts and releases from `known` on, and then the payments beyond them. Says whether any archive came to the end,
- * and whether most did with no sign that they lack something of this account.
+ * and whether most did with no sign that they lack something of this account. If it `wantsFresh` lists, only those count which have
+ * all that was paid before this call.
  */
 export async function readHistory(
   archives: readonly string[],
   reader: HistoryReader,
+  wantsFresh: boolean,
   signal: AbortSignal,
 ): Promise<{ isHeard: boolean; isChecked: boolean }> {
   // One timer serves all the archives, since checking the proofs of one keeps this thread from hearing the others.
@@ -66,8 +68,9 @@ export async function readHistory(
       if (reader.ledger.old.isShort) throw error;
     });
     await readSettled(archive, reader, signal, take);
-    const horizon = await readList(archive, reader, signal, onProgress);
+    const { horizon, isFresh } = await readList(archive, reader, wantsFresh, signal, onProgress);
     isHeard = true;
+    ensure(isFresh || !wantsFresh, "catching_up", `${archive} may lack the latest payments`);
     const isWhole = horizon === undefined || (await isSpared(archive, horizon, reader, signal));
     ensure(isWhole, "catching_up", `${archive} may lack payments`);
   }).finally(patience.end);
@@ -103,20 +106,30 @@ async function readSettled(
   }
 }
 
-type Page = { payments: { payment: string; votes: number }[]; next: string | null; horizon?: number | null };
+type Page = {
+  payments: { payment: string; votes: number }[];
+  next: string | null;
+  horizon?: number | null;
+  fresh?: boolean;
+};
 
-/** Returns the time up to which the archive says that it may lack payments, if any. */
+/** Returns the time up to which the archive says that it may lack payments, if any, and whether its list was fresh. */
 async function readList(
   archive: string,
   reader: HistoryReader,
+  wantsFresh: boolean,
   signal: AbortSignal,
   onProgress: () => void,
-): Promise<number | undefined> {
+): Promise<{ horizon: number | undefined; isFresh: boolean }> {
+  let isFresh = false;
   let horizon: number | undefined;
   const [{ network, account, ledger }, seen] = [reader, new Set<Hex>()];
   const path = `/v1/accounts/${account}/payments?direction=outgoing&above=${ledger.known}&limit=${PAGE}`;
   for (let cursor: string | null = ""; cursor !== null; ) {
-    const page: Page = await callWhenFree(archive, `${path}&${new URLSearchParams({ cursor })}`, signal);
+    // The later pages are read later still.
+    const query = new URLSearchParams({ cursor, fresh: String(wantsFresh && cursor === "") });
+    const page: Page = await callWhenFree(archive, `${path}&${query}`, signal);
+    isFresh ||= page.fresh === true;
     cursor = page.next === null ? null : cursorFrom(page.next);
     if ((page.horizon ?? null) !== null) horizon = Math.max(horizon ?? 0, Number(page.horizon));
     for (const listed of page.payments) {
@@ -140,5 +153,5 @@ async function readList(
       onProgress();
     }
   }
-  return horizon;
+  return { horizon, isFresh };
 }

@@ -128,7 +128,7 @@ export class Wallet {
     driver.ensureOpen();
     await this.#learnOfAmendments(this.account, signal);
     await driver.askBank(signal);
-    if (!(await until(driver.readHistory(PATIENCE_MS), signal))) throw noArchive();
+    if (!(await until(driver.look(), signal))) throw noArchive();
     // Wait for the payments that are past their deadlines. They are about to end, and may well leave their money in the account.
     const { time } = payer.corrected(now());
     const isEnding = ({ id, payment }: OutgoingPayment) =>
@@ -189,7 +189,7 @@ export class Wallet {
     return this.#complete(task, waiting);
   }
 
-  /** How much of one of this wallet's payments its payee has paid back. It is null if too few archives answer. */
+  /** How much of one of this wallet's payments its payee has paid back. It is null if too few archives can show that. */
   async returned(payment: Hex, { signal }: Waiting = {}): Promise<bigint | null> {
     const {
       id,

@@ -162,7 +162,7 @@ impl Stage {
         self.writer.take(&heartbeats, self.now).unwrap();
         let (mut context, reference) =
             (QueryContext::new(&self.writer.store), Reference::new(reference).unwrap());
-        let page = context.with_reference(Search::All(reference), Default::default(), 10).unwrap();
+        let (page, _) = context.with_reference(Search::All(reference), Default::default(), 10).unwrap();
         (page.payments.len(), page.caught_up_to == Sample::EPOCH + self.now)
     }
 

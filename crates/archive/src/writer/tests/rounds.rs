@@ -364,6 +364,7 @@ fn a_search_finds_all_of_an_orders_requests_and_all_of_a_payments_pay_backs() {
         QueryContext::new(&stage.writer.store)
             .with_reference(search, Default::default(), 10)
             .unwrap()
+            .0
             .payments
             .len()
     };

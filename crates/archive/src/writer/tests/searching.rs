@@ -19,7 +19,7 @@ fn pay(stage: &Stage, offset: u64, amount: u64) -> Payment {
 /// How many payments the search lists, whether any holds it back, and its work.
 fn search(stage: &Stage) -> (usize, bool, usize) {
     let mut context = QueryContext::new(&stage.writer.store);
-    let page = context.with_reference(Search::All(reference()), Default::default(), 10).unwrap();
+    let (page, _) = context.with_reference(Search::All(reference()), Default::default(), 10).unwrap();
     assert_eq!(page.next, None);
     (page.payments.len(), page.caught_up_to < context.caught_up_to, context.work)
 }

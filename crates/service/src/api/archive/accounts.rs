@@ -34,6 +34,8 @@ pub struct HistoryQuery {
     /// The most payments to give: 50 unless told, and never over 500.
     #[param(format = "uint32", maximum = 4294967295u32)]
     pub limit: Option<u32>,
+    /// Asks for a page that is `fresh`, which may take 2 s more.
+    pub fresh: Option<bool>,
 }
 
 /// Asks for a page of the confirmed payments with one `reference`, `label` or `pays_back`.
@@ -64,6 +66,8 @@ pub struct SearchQuery {
     /// The most payments to give: 50 unless told, and never over 500.
     #[param(format = "uint32", maximum = 4294967295u32)]
     pub limit: Option<u32>,
+    /// Asks for a page that is `fresh`, which may take 2 s more.
+    pub fresh: Option<bool>,
 }
 
 /// A page of an account's history, or of a search.
@@ -80,6 +84,10 @@ pub struct History {
     /// If not null, the archive has lost history, and this may be incomplete. See its status.
     #[schema(value_type = Option<u64>)]
     pub horizon: Option<Timestamp>,
+    /// Whether the validators have shown, since the question came, that this page lacks no payment above the horizon that had a receipt
+    /// by then. It is false unless that was asked for, and always for incoming payments.
+    #[serde(default)]
+    pub fresh: bool,
 }
 
 /// Where to resume a stream of incoming payments. The header `Last-Event-ID` overrides it.

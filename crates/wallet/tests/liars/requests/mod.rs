@@ -57,7 +57,8 @@ fn archive_routes(sample: &Sample, index: usize, shown: &Arc<Mutex<Shown>>) -> R
         let payments = Vec::from_iter(shown.receipts.get(at).map(|it| disks::status(&own, it.payment())));
         let next = (at + 1 < shown.receipts.len()).then(|| (at + 1).to_string());
         let caught_up_to = if shown.lags { Timestamp(0) } else { SystemClock.now() };
-        up(&shown).map(|()| Json(History { payments, next, caught_up_to, horizon: shown.horizon }))
+        up(&shown)
+            .map(|()| Json(History { payments, next, caught_up_to, horizon: shown.horizon, fresh: true }))
     };
     let (own, listed) = (sample.clone(), shown.clone());
     // Without `above`, the payments of format 1 would fill the page.
@@ -66,8 +67,15 @@ fn archive_routes(sample: &Sample, index: usize, shown: &Arc<Mutex<Shown>>) -> R
         let all = shown.receipts.iter().map(Receipt::payment);
         let own_line = all.filter(|it| it.terms.payer == own.account(0) && query.contains_key("above"));
         let payments = own_line.map(|it| disks::status(&own, it)).collect();
-        up(&shown)
-            .map(|()| Json(History { payments, next: None, caught_up_to: SystemClock.now(), horizon: None }))
+        up(&shown).map(|()| {
+            Json(History {
+                payments,
+                next: None,
+                caught_up_to: SystemClock.now(),
+                horizon: None,
+                fresh: true,
+            })
+        })
     };
     let (network, held) = (sample.network.clone(), shown.clone());
     let receipt = async move |axum::extract::Path(id): axum::extract::Path<String>| {
