@@ -224,12 +224,13 @@ class Devnets(Case):
         self.assertEqual([it["disposition"] for it in takings if it["id"] == sold["id"]], ["paid"])
         self.assertEqual(self.checked_request("open", other)["state"], "open")
 
-    def test_a_till_returns_no_late_payment_that_another_may_take_for_the_sale(self) -> None:
+    def test_a_late_payment_before_any_expiry_is_marked_is_the_sale_at_every_till(self) -> None:
         self.end_the_open_requests_time()
         self.upgrade_and_start()
         late = self.pay("unsent", 500, FACTS["requests"][2]["reference"])
-        self.assertEqual(self.net.wallet("bob", "wallet", "watch", "--count", 6)[-1]["disposition"], "unrequested")
-        self.assertEqual(self.request("open")["state"], "expired")
+        self.assertEqual(self.net.wallet("bob", "wallet", "watch", "--count", 6)[-1]["disposition"], "doubtful")
+        self.assertEqual(self.request("open").get("id"), late["id"])
+        self.assertEqual(self.net.wallet("bob", "wallet", "watch", "--count", 6)[-1]["disposition"], "paid")
         other = self.from_key("bob")
         until("the other till knows", lambda: self.request("open", name=other).get("id") == late["id"])
 

@@ -1,20 +1,26 @@
-# KL8. A shop that loses every copy of its request secret does not recognise its sales
+# KL8. A shop that lost every copy of its request secret sold its orders again
 
-Status: open
+Status: fixed
 
 **Found by.** A model that listed what the project's own documents admit.
 
-**How it showed.** A shop lost its key and its till's folder, and had no terminal. With its new key, a paid sale opened again.
+**How it showed.** A shop lost its key and its till's folder, and had no terminal. With its new key, a paid sale opened again, and a second payment stayed.
 
 **Cause.** The secret comes from the key, and is otherwise only in tills' folders and terminals' files.
 
-**What was done.** [No till drops a secret now](R2-T7-new-key-and-secrets.md), and each new terminal's file has all of them.
+**Fix.** When a till asks about a request that is still open, it also takes a payment of that label and amount whose nonce it cannot check. The payment's dates
+must fit its own reference, and it must have come by the request's expiry. The bank must say that the account has another key than its first, and that it does
+not pay that payment back. So whoever makes a nonce up has paid the full price in time. The order then knows that reference, and returns any later payment for
+it.
 
-**What was considered, and not built.**
+This was once rejected, because another till called such a payment `unrequested`, and the shop would have delivered twice. That till [now says
+`doubtful`](R2-new-lane-delivers-a-given-up-sale.md). The log cannot keep the secret, since every member could read it. The bank could, but that would not help
+a shop that has lost it already.
 
-- Putting the secret in the log. Every member could then read it, and make the shop's requests. It cannot be encrypted to a key that does not exist yet.
-- Having the bank keep it. That would work. It needs a new record in the bank's books, a route, and a way for terminals to learn of it.
-- Taking any payment with a sale's label and amount for the sale, whatever its nonce. A till that has the label open would then say `paid` of a payment
-  that another has called `unrequested`, and the shop would deliver twice.
+**Tests.** `a_shop_that_has_lost_the_secret_of_its_earlier_key_does_not_sell_an_order_twice`, and the same in `several-tills.test.ts`.
 
-**Test.** `open-bugs/shop-that-lost-its-secret-keeps-two-payments.py`, which is expected to fail.
+**Cost.** A request with such a payment stays open until the bank answers, which it does not for a frozen or closed account. The SDK makes one more search for
+each request.
+
+**What remains.** A payment for a lost secret's code is `doubtful` until its label is opened again. So is a second one that came before that, or one of the
+wrong amount. Those stay until the merchant refunds them.

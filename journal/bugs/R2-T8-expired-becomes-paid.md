@@ -12,3 +12,20 @@ Status: fixed
 design](../wallets/one-judgement-of-a-sale.md) for the case in which two tills can still differ.
 
 **Tests.** `an_expired_sale_stays_so_when_a_later_code_is_paid_and_a_paid_one_does_not_reopen`, and `vectors/sales.jsonl`.
+
+## Why the last case has no fix
+
+Request A expires at E. A payment P for request B of the same sale has a later deadline. A terminal signs nothing, so a till that has lost its
+disk cannot learn what it said. It must work A's ending out again from the log. We need three things:
+
+1. If P was final long before E, A is `paid`. Otherwise a paid order that is opened again, or at two tills, ends as `expired`, and is sold twice.
+2. If nobody has seen P, A is `expired` soon after E, and not an hour later, when every such payment's deadline has passed.
+3. A ends while one validator is silent.
+
+P's terms are the same whether it is sent before E or held back, so only its votes can decide. Move them from before E to long after, one at a
+time. The ending changes at some step, where two histories differ in one validator's log alone. Let that validator be silent. A till must end
+A all the same, and it contradicts a till that had heard the validator in one of the two histories. Agreeing would take a vote among the
+validators on each expiry, which a terminal cannot ask for.
+
+Judging by the votes' times would make the case rarer, but would judge saved orders anew, as [happened once](R2-paid-sale-expires-when-this-release-is-installed.md).
+No money depends on it. P is `paid` in every till's events, and the shop keeps one payment.

@@ -1,20 +1,24 @@
-# U4. A restored till misjudged requests of format 1
+# U4. Tills disagreed about requests of format 1
 
 Status: partly fixed
 
 **Found by.** A tester of the upgrade (a model).
 
-**How it showed.** A request that had expired after the upgrade was paid late, and was `paid` at a till that was made from the key. A real
-sale showed there as `unrequested`.
+**How it showed.** A request that had run out after the upgrade was paid late. It was `expired` at its own till, and `paid` at one that was made from the key. A
+real sale showed there as `unrequested`.
 
-**Cause.** An old reference has no expiry, and the upgraded till left no mark of one. The sale was saved under the new label's key, and
+**Cause.** An old reference has no expiry, so nothing in the log tells a late payment from a timely one. The sale was saved under the new label's key, and
 looked for under the old.
 
-**Fix.** The till signs format 1's mark before it calls such a request expired. The old key points to the order that has found its sale.
+**Fix.** Such a request can be paid until its expiry is in the log, at every till. A Rust till signs format 1's mark before it says `expired`, and tills of both
+languages look for it. A late payment with no mark is `doubtful` until the request is asked about, and is then the sale. The old key points to the order that
+has found its sale.
 
-**Tests.** `test_a_till_from_the_key_agrees_with_the_one_that_was_upgraded`, in `upgrade/test_upgrade.py`.
+**Tests.** `test_a_till_from_the_key_agrees_with_the_one_that_was_upgraded` and `test_a_late_payment_before_any_expiry_is_marked_is_the_sale_at_every_till`, in
+`upgrade/test_upgrade.py`. The SDK's are in `several-tills.test.ts`.
 
 **Cost.** One cancel for each old request that expires. It stays open while the wallet cannot sign.
 
-**What remains.** A late payment that comes before any till has marked the expiry is still the sale to a till that lacks the request.
-Nothing in the log tells it from a timely one. The money stays in either case. An old sale is `unrequested` until its label is opened again.
+**What remains.** An SDK wallet cannot sign the mark, and `5de9e3f4` signed none. If such a till has said `expired`, a payment that comes afterwards is the sale
+at any other. `several-tills.test.ts` has that as a test that is expected to fail. By reading, the same holds for a till that asks in the moment between a
+payment's receipt and the mark's. The money stays in each case.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use tallyline_protocol::{Account, Applicant, Network};
+use tallyline_protocol::{Account, Applicant, Network, PROMISED};
 use tallyline_service::Passes;
 use tallyline_service::amendments::Amendments;
 use tallyline_wallet::{
@@ -17,6 +17,9 @@ use crate::wallets::{LOCK_WAIT, WalletLocation};
 
 /// Long enough for a bank to credit a payment, and for its pay-back to be confirmed.
 const FORWARDING_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// How often a server renews its allowance, which its bank may have revoked.
+const ALLOWANCE_EVERY: Duration = Duration::from_secs(300);
 
 pub const CUT_OFF: &str = "The till can reach no archive and no delivery node. It hears of a payment only if the payer hands over the receipt (`tallyline wallet accept`).";
 
@@ -121,5 +124,19 @@ pub fn report_archives(till: &Till) -> impl Future<Output = Infallible> + use<> 
             }
         }
         std::future::pending().await
+    }
+}
+
+/// Gets an allowance, without which no sale can be given up while the bank is down. It asks once. The future that it
+/// returns tries again, and renews the allowance.
+pub async fn keep_an_allowance(wallet: Wallet) -> impl Future<Output = Infallible> {
+    let mut has_one = wallet.ask_bank().await.is_ok();
+    async move {
+        let mut pause = PROMISED;
+        loop {
+            pause = if has_one { ALLOWANCE_EVERY } else { ALLOWANCE_EVERY.min(2 * pause) };
+            tokio::time::sleep(pause).await;
+            has_one = wallet.ask_bank().await.is_ok();
+        }
     }
 }

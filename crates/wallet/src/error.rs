@@ -98,7 +98,7 @@ pub enum Error {
     #[error("the till cannot be read or written: {0}")]
     Till(#[source] tallyline_store::Error),
     #[error(
-        "the till is damaged: move {} aside, and leave the requests beside it ({}); the till then gets the same payments from the archives but may number them differently, so read it from 0 and match them by id",
+        "the till is damaged: {} ({}); start it again, from 0 or a mark, and it gets the same payments from the archives but may number them differently, so match them by id",
         .0.display(), .1
     )]
     DamagedTill(PathBuf, String),

@@ -52,7 +52,7 @@ pub fn till(
     account: Account,
     takings: impl Iterator<Item = Paid>,
 ) -> Result<(), Error> {
-    let (_, store) = crate::till::open_store(folder, network, account)?;
+    let (_, store) = crate::till::open_store(folder, network, account, false)?;
     let saved = takings.map(|paid| Saved { proven: paid.into(), source: Source::Network });
     in_chunks(saved, |saved| store.save(saved, &Default::default(), |_| Ok(())).map(drop))
 }

@@ -6,6 +6,7 @@ import { Till, type TillOptions, type Wallet } from "@tallyline/sdk";
 import { frames } from "../src/client/http.js";
 import { decode } from "../src/protocol/codec.js";
 import { Page } from "../src/protocol/parcel.js";
+import { Roles, type Source } from "../src/till/roles.js";
 import { Devnet, eventually, inMemory, PATIENCE_MS, promisedMs, stranger } from "./devnet.js";
 import { frame, liar, says } from "./liar.js";
 
@@ -145,4 +146,16 @@ describe("a till among delivery nodes", { timeout: 5 * PATIENCE_MS }, () => {
     // The archives sync their disks first. The minute's visit would take far longer than this.
     await usual.sell(PATIENT_MS);
   });
+});
+
+test("the archives check the last node until a second is back", () => {
+  const roles = new Roles(["a", "b", "c"], ["archive"]);
+  const [sound, lane] = roles.lanes as [Source, Source];
+  sound.state = "level";
+  const holds = [1, 2, 3].map(() => {
+    roles.handleEnd(lane, "down");
+    return roles.holdsArchives;
+  });
+  lane.state = "level";
+  deepEqual([...holds, roles.holdsArchives], [false, false, true, false]);
 });

@@ -8,6 +8,7 @@ import { join } from "node:path";
 import { type TestContext, test } from "node:test";
 import { FileJournal } from "@tallyline/sdk/node";
 import { JournalWriter } from "../src/journal/journal.js";
+import { lock } from "../src/journal/lock.js";
 import { ACCOUNT } from "./device.js";
 import { cases, network } from "./vectors.js";
 
@@ -254,5 +255,17 @@ test("the lines of format 1 stay as they are, and are read apart from those that
       expected.push(entry);
     }
     ok(readFileSync(path).subarray(0, before.length).equals(before));
+  }
+});
+
+test("a lock on a file that has been removed keeps nobody from a new one", async (t) => {
+  const folder = mkdtempSync(join(tmpdir(), "tallyline-journal-"));
+  t.after(() => rmSync(folder, { recursive: true }));
+  // Most file systems give a new file the number of one that has just gone.
+  for (let number = 0; number < 30; number++) {
+    const path = join(folder, String(number));
+    await writeFile(path, "");
+    t.after(await lock(path));
+    rmSync(path);
   }
 });

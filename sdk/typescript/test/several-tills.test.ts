@@ -1,12 +1,13 @@
 // What a till says agrees with the shop's money, whatever other tills, keys and clocks there are.
 
-import { deepEqual, equal, ok, rejects } from "node:assert/strict";
+import { deepEqual, equal, ok, rejects, throws } from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
 import { after, before, describe, type TestContext, test } from "node:test";
 import { BankOperator, call, Network, parseRequest, SecretKey, Till, type TillOptions } from "@tallyline/sdk";
 import { JournalWriter } from "../src/journal/journal.js";
+import { oldReferenceOf } from "../src/protocol/request.js";
 import { Devnet, eventually, inMemory, PATIENCE_MS, TALLYLINE } from "./devnet.js";
 import { liar, says } from "./liar.js";
 
@@ -140,6 +141,79 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
       await eventually("the second has gone back", () => rekeyed.payBacksOf(duplicate.id).length === 1);
     });
   }
+
+  test("a shop that has lost the secret of its earlier key does not sell an order twice", async (t) => {
+    const [{ terminal }, key] = [await shop(), SecretKey.generate()];
+    const [{ account }, lost] = [terminal, await open(t, terminal)];
+    const { uri } = await lost.request(TEA);
+    const { id } = await pay(lost, uri);
+    await devnet.archived(id);
+    const stranger = await open(t, { account, requestSecret: "07".repeat(32) });
+    await stranger.request({ ...TEA, expiresInMs: 1 });
+    equal((await stranger.outcome("tea", patiently())).state, "expired", "the account has had no other key");
+
+    await devnet.order("PUT", `${account}/frozen`);
+    await devnet.order("PUT", `${account}/signer`, { key: key.publicKey });
+    await devnet.order("DELETE", `${account}/frozen`);
+    const wallet = await devnet.wallet(key, { account });
+    const till = await open(t, { account, wallet });
+    await till.request({ ...TEA, expiresInMs: 1 });
+    equal(((await till.outcome("tea", patiently())) as { id?: string }).id, id);
+    const again = await pay(till, uri);
+    await eventually("the second has gone back", () => wallet.payBacksOf(again.id).length === 1);
+  });
+
+  /** A till whose request of format 1 has run out, one that lacks it, and a way to pay it late. */
+  async function lapsed(t: TestContext) {
+    const [{ terminal }, lines] = [await shop(), [] as string[]];
+    const reference = oldReferenceOf(terminal.requestSecret, TEA.amount, "tea");
+    await new JournalWriter<object>(inMemory(lines)).write({
+      request: { reference, amount: "100", expiresAt: 1 },
+    });
+    const own = await open(t, { ...terminal, journal: inMemory(lines) });
+    const payLate = async () => {
+      const { proof } = await (await customer()).pay({ payee: terminal.account, amount: 100n, reference });
+      await devnet.archived((await own.accept(proof)).id);
+    };
+    const elsewhere = async () => {
+      const other = await open(t, terminal);
+      await other.request({ ...TEA, expiresInMs: 1 });
+      return (await other.outcome("tea", patiently())).state;
+    };
+    return { payLate, elsewhere, here: async () => (await own.outcome("tea", patiently())).state };
+  }
+
+  test("a late payment for an open request of format 1 is the sale at every till", async (t) => {
+    const { payLate, here, elsewhere } = await lapsed(t);
+    await payLate();
+    deepEqual([await here(), await elsewhere()], ["paid", "paid"]);
+  });
+
+  test("EXPECTED TO FAIL: a request of format 1 that has expired is paid at no other till", async (t) => {
+    const { payLate, here, elsewhere } = await lapsed(t);
+    equal(await here(), "expired");
+    await payLate();
+    const state = await elsewhere();
+    // An open bug: this SDK's wallet cannot put the expiry in the log.
+    throws(() => equal(state, "expired"));
+  });
+
+  test("a closed shop opens no new sale, and still shows its old ones", async (t) => {
+    const [{ terminal }, lines] = [await shop(), [] as string[]];
+    const first = await open(t, { ...terminal, journal: inMemory(lines) });
+    const tea = await first.request(TEA);
+    await first.close();
+    await devnet.order("DELETE", terminal.account);
+    const till = await open(t, { ...terminal, journal: inMemory(lines) });
+    let label = 0;
+    await eventually("it refuses", () =>
+      till.request({ ...TEA, reference: String(label++) }).then(
+        () => false,
+        ({ code }) => code === "account_closed",
+      ),
+    );
+    deepEqual(await till.request(TEA), tea);
+  });
 
   test("a till that learns a secret late pays back what it had passed over", async (t) => {
     const [wallet, lines, requestSecret] = [await customer(), [] as string[], "07".repeat(32)];

@@ -775,9 +775,6 @@ fn a_till_whose_takings_are_damaged_and_made_anew_keeps_its_requests_and_skips_n
     files
         .filter(|it| it.extension().is_some_and(|it| it == "log"))
         .for_each(|it| fs::remove_file(it).unwrap());
-    let refusal = rig.run("wallet watch --dir . --name bob --count 1").expect(1).stderr;
-    assert!(refusal.contains("/takings aside"), "{refusal}");
-    fs::remove_dir_all(takings).unwrap();
 
     // A wrong payment becomes the first of three takings, before any command that pays back.
     rig.kill(Role::Archive, 0..3);

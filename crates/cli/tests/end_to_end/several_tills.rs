@@ -144,3 +144,28 @@ fn an_event_is_not_kept_while_a_second_payment_is_waited_for() {
     assert_eq!(eventually("so is the second", || events(after.clone())?.pop())["disposition"], "doubtful");
     assert_eq!(eventually("it answers", || events(String::new()).filter(|it| !it.is_empty())).len(), 1);
 }
+
+#[test]
+fn a_server_that_has_never_paid_gives_a_sale_up_while_its_bank_is_down() {
+    let mut rig = Rig::whole();
+    rig.add_device("shop");
+    let shop = Shop::start(&rig, "shop");
+    shop.sell(&rig, "tea");
+    rig.kill(Role::Bank, 0..2);
+    assert_eq!(shop.give_up(&rig, "tea").1["state"], "given_up");
+}
+
+#[test]
+fn a_closed_shop_opens_no_new_sale_and_still_shows_its_old_ones() {
+    let rig = Rig::whole();
+    let request =
+        |label| rig.run(&format!("request --dir . --name bob --amount 100 --json --reference {label}"));
+    let (first, mut labels) = (request(0).json(), 1..200);
+    rig.order(Method::DELETE, rig.devnet.customers().unwrap()[1].account, "", json!({})).unwrap();
+    // A till waits only a moment for its bank.
+    let refusal = eventually("it refuses", || {
+        Some(request(labels.next().expect("it goes on selling"))).filter(|it| it.code == Some(1))
+    });
+    assert!((refusal.stdout + &refusal.stderr).contains("closed"));
+    assert_eq!(request(0).json()["uri"], first["uri"]);
+}

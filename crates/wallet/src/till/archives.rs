@@ -49,6 +49,10 @@ pub enum Holdup {
     GivingUp,
     #[error("it is from before the upgrade, and the wallet has yet to put its expiry in the log")]
     Wallet,
+    #[error(
+        "a payment may have paid it under an earlier key, and the bank has yet to say whether there was one"
+    )]
+    Bank,
 }
 
 pub(super) struct Archives {
@@ -308,8 +312,10 @@ impl Visit<'_> {
         let (found, extent) = match RequestReference::parse(reference) {
             Some(RequestReference { stem, .. }) => {
                 let is_right = |it: &Terms| {
-                    secrets::fit(secrets, payee, it) == Fit::Right
-                        && it.amount == *amount
+                    // One whose nonce fits no secret may be from a key whose secret is lost.
+                    matches!(secrets::fit(secrets, payee, it), Fit::Right | Fit::Unrelated)
+                        && PaymentRequest::named(*payee, *amount, it.reference)
+                            .is_some_and(|named| named.is_paid_by(it))
                         && RequestReference::parse(&it.reference).is_some_and(|it| it.stem == stem)
                 };
                 let search = format!("label={}&payee={payee}&amount={amount}", hex::encode(stem));
@@ -320,9 +326,9 @@ impl Visit<'_> {
         Ok(extent.and(self.find_returns_of_all(found, order).await?))
     }
 
-    /// What shows whether the order was paid under a request of format 1 that this till lacks.
+    /// What shows whether the order was paid under a request of format 1, by a till that lacks it or after its expiry.
     async fn find_former(&self, Question { request, order, .. }: &Question<'_>) -> Result<Extent, CallError> {
-        let Some(reference) = order.former else { return Ok(Extent::ALL) };
+        let Some(reference) = order.sought() else { return Ok(Extent::ALL) };
         let (found, extent) = self.find_named(&PaymentRequest { reference, ..**request }, order).await?;
         if !found.is_empty() {
             self.find_mark(RequestReference::old_expiry_mark(&reference), order).await?;

@@ -145,8 +145,9 @@ impl Requests {
         }
         // A till with the secret of another of the account's keys may know the request, and pay this back.
         let may_be_requested = case.key.is_some() && RequestReference::parse(&case.terms.reference).is_some();
+        let may_be_the_sale = case.order.sought() == Some(case.terms.reference);
         if ruling.disposition == Ok(Disposition::Unrequested)
-            && (may_be_requested || !Box::pin(self.stays(paid)).await)
+            && (may_be_requested || may_be_the_sale || !Box::pin(self.stays(paid)).await)
         {
             ruling.disposition = Ok(Disposition::Doubtful);
         }
@@ -224,7 +225,7 @@ impl Requests {
                 (key, order) = (stem, new);
             }
         }
-        if order.old_fit(id, &terms).unwrap_or(fit) == Fit::Right && !order.holds(id) {
+        if order.fit(id, &terms, fit) == Fit::Right && !order.holds(id) {
             let (held_at, run) = (held_at()?, self.run);
             let add = move |order: &mut Order| {
                 order.handle_payment(id, &terms, fit, held_at, run);

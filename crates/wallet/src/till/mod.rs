@@ -8,10 +8,12 @@
 
 mod archives;
 mod checked_files;
+mod closure;
 mod findings;
 mod giving_up;
 mod inbox;
 mod judging;
+mod mending;
 mod order;
 mod order_files;
 pub(crate) mod order_table;
@@ -85,10 +87,13 @@ impl Till {
         let amendments = Amendments::of_client(&network, folder.as_ref());
         let network = amendments.network();
         let watcher = Watcher::new(network.clone())?.following(amendments.clone());
-        let (home, store) = open_store(folder.as_ref(), &network, account)?;
+        let from: Mark = from.into();
+        // Mended takings may have other numbers, which a bare number would not show.
+        let may_mend = from.next == 0 || from.digest.is_some();
+        let (home, store) = open_store(folder.as_ref(), &network, account, may_mend)?;
         let (store, requests) = (Arc::new(store), Requests::knowing(&folder, amendments.clone(), account));
         let (counted, count) = watch::channel(store.count());
-        let takings = Takings::new(Arc::downgrade(&store), requests.clone(), count.clone(), from.into())?;
+        let takings = Takings::new(Arc::downgrade(&store), requests.clone(), count.clone(), from)?;
         let (arrived, arrivals) = mpsc::channel(MAX_UNSAVED);
         let (mut tasks, cursors) = (JoinSet::new(), store.cursors()?);
         let watch = watcher.showing(requests.inquirer.passes.clone()).watch(account, cursors.clone());
@@ -239,10 +244,21 @@ pub(crate) fn open_store(
     folder: &Path,
     network: &Arc<Network>,
     account: Account,
+    may_mend: bool,
 ) -> Result<(PathBuf, TillStore), Error> {
     let home = home(folder, network, account);
     tallyline_store::DataFolder::Till.claim(&home).map_err(Error::Folder)?;
-    match TillStore::open(&home.join("takings"), network.clone()) {
+    // No other process may open the takings while they are being mended.
+    let lock = std::fs::File::open(&home).map_err(checked_files::at(&home))?;
+    lock.lock().map_err(checked_files::at(&home))?;
+    let takings = home.join("takings");
+    let opened = match TillStore::open(&takings, network.clone()) {
+        Err(Error::DamagedTill(..)) if may_mend => {
+            mending::mend(&takings, network).and_then(|()| TillStore::open(&takings, network.clone()))
+        }
+        opened => opened,
+    };
+    match opened {
         Err(Error::Till(error)) if is_in_use(&error) => Err(Error::InUse(folder.to_owned())),
         store => Ok((home, store?)),
     }

@@ -199,15 +199,18 @@ impl Order {
     }
 
     /// How a payment to the shop stands to its request, if both references are of format 1. Only a till that holds the request
-    /// knows its expiry. So if it was open at the upgrade, another may take a late payment for the sale, and that must not go back.
+    /// knows its expiry. So if it was open at the upgrade, a late payment is [the sale](Self::handle_history) here as at any other till,
+    /// unless the expiry is in the log.
     pub(super) fn old_fit(&self, id: PaymentId, terms: &Terms) -> Option<Fit> {
         let (old, request) = self.old.zip(self.requests.first())?;
         RequestReference::parse_old(&terms.reference)?;
         // A payment of format 1 has no deadline, so only its pay-back shows that it came too late.
         let is_in_time = !request.has_expired
             && match terms.kind() {
-                Kind::Old => terms.issued_at <= old.expires_at && !self.was_turned_down(id),
-                _ => terms.deadline <= old.expires_at,
+                Kind::Old => {
+                    (terms.issued_at <= old.expires_at || self.holds(id)) && !self.was_turned_down(id)
+                }
+                _ => terms.deadline <= old.expires_at || self.holds(id),
             };
         Some(match (terms.reference == request.reference, terms.amount == request.amount) {
             (true, true) if is_in_time || self.old_sale().is_some() => Fit::Right,
@@ -215,6 +218,28 @@ impl Order {
             (true, false) => Fit::WrongAmount,
             _ => Fit::Unrelated,
         })
+    }
+
+    /// The reference of format 1 under which it may yet turn out to have been paid.
+    pub(super) fn sought(&self) -> Option<Reference> {
+        let is_open = self.old.is_some_and(|old| old.end.is_none()) && self.payments.is_empty();
+        self.former.or(self.requests.first().filter(|it| is_open && !it.has_expired).map(|it| it.reference))
+    }
+
+    /// How a payment stands to its request, given what the till's secrets make of it. The order also knows each request for which
+    /// it has a right payment.
+    pub(super) fn fit(&self, id: PaymentId, terms: &Terms, by_secrets: Fit) -> Fit {
+        let by_payments = || {
+            let (_, right) = self.payments.iter().find(|(_, it)| it.reference == terms.reference)?;
+            Some(match PaymentRequest::named(right.payee, right.amount, right.reference)? {
+                request if request.is_paid_by(terms) => Fit::Right,
+                _ if terms.kind() != Kind::Transfer => Fit::Unrelated,
+                request if request.amount == terms.amount => Fit::WrongDates,
+                _ => Fit::WrongAmount,
+            })
+        };
+        let by_secrets = Some(by_secrets).filter(|&fit| fit != Fit::Unrelated);
+        self.old_fit(id, terms).or(by_secrets).or_else(by_payments).unwrap_or(Fit::Unrelated)
     }
 
     fn old_sale(&self) -> Option<PaymentId> {
@@ -299,7 +324,7 @@ impl Order {
 
     /// This `run` of the till has verified a payment's receipt, which had all its votes at `held_at`.
     pub fn handle_payment(&mut self, id: PaymentId, terms: &Terms, fit: Fit, held_at: Timestamp, run: u128) {
-        if self.old_fit(id, terms).unwrap_or(fit) == Fit::Right && !self.holds(id) {
+        if self.fit(id, terms, fit) == Fit::Right && !self.holds(id) {
             self.payments.push((id, *terms));
             self.annex.paid_at = self.annex.paid_at.max(held_at);
             self.note_revocable(terms.reference, None);
@@ -310,7 +335,7 @@ impl Order {
     /// A majority of the archives has shown these receipts, whose pay-backs have been handled. A payment among them with its
     /// reference of format 1 is the sale, unless that request has been marked as expired, or a till has turned the payment down.
     pub(super) fn handle_history(&mut self, shown: &[(PaymentId, Terms)]) {
-        let Some(former) = self.former else { return };
+        let Some(former) = self.sought() else { return };
         let mark = RequestReference::old_expiry_mark(&former);
         let has_expired = shown.iter().any(|(_, terms)| terms.is_self_payment() && terms.reference == mark);
         let sale = shown.iter().find(|(id, terms)| terms.reference == former && !self.was_turned_down(*id));
@@ -374,7 +399,7 @@ impl Order {
         Received {
             id,
             issued_at: terms.issued_at,
-            fit: self.old_fit(id, terms).unwrap_or(fit),
+            fit: self.fit(id, terms, fit),
             names_asked: asked == Some(&terms.reference),
             giving_up: self.giving_up(&terms.reference),
             returned: self.returned(id),

@@ -18,11 +18,12 @@ use tokio::task::spawn_blocking;
 
 use super::RequestState;
 use super::archives::{Archives, Holdup};
+use super::closure::Closure;
 use super::order::{Opener, Order};
 use super::order_files::OrderFiles;
 use super::secrets::Secrets;
 use super::shared_wallet::SharedWallet;
-use crate::{Error, Inquirer, PASS_FILE, Wallet};
+use crate::{Declined, Error, Inquirer, PASS_FILE, Wallet};
 
 /// A till's payment requests. Any number of processes may use them at once, and any number of tills may share an account.
 ///
@@ -40,6 +41,7 @@ pub struct Requests {
     pub(super) secrets: Arc<Secrets>,
     /// See [`Self::paid_back_until`]. Each taking that names no request needs it, so it is read from the disk only once.
     paid_back_until: Arc<OnceLock<Option<Timestamp>>>,
+    closure: Arc<Closure>,
     /// Wakes those who wait for outcomes when a till in this process has taken payments.
     pub(super) taken: Arc<Notify>,
     /// By the references of the requests that are held up.
@@ -71,6 +73,7 @@ impl Requests {
             run: u128::from_be_bytes(random::value()),
             secrets: Arc::default(),
             paid_back_until: Arc::default(),
+            closure: Arc::default(),
             taken: Arc::default(),
             holdups: Arc::default(),
         }
@@ -193,6 +196,11 @@ impl Requests {
             .map_err(|_| RequestError::Malformed("expires_at"))?;
         let new = PaymentRequest::new(&secret, self.account, amount, &label, expires_at, lifetime_s)?;
         let stem = RequestReference::stem_of(&label);
+        if self.files.orders.read(&stem).await?.latest().is_none()
+            && self.closure.is_known(&self.inquirer, self.account).await
+        {
+            return Err(Declined::Closed.into());
+        }
         let reference =
             self.files.open(&stem, new, is_exact, former, (!is_exact).then_some(self.run)).await?;
         Ok(PaymentRequest::named(self.account, amount, reference).expect("a till made the reference"))

@@ -7,7 +7,7 @@ use tallyline_protocol::{Account, Applicant, Fit, PaymentRequest, RequestReferen
 use tallyline_service::api::client::CallError;
 use tokio::sync::OnceCell;
 
-use super::{Requests, Terminal};
+use super::{Findings, Requests, Terminal};
 use crate::Error;
 
 #[derive(Default)]
@@ -105,6 +105,27 @@ impl Requests {
         let mut all = BTreeSet::from_iter(self.files.secrets());
         all.extend(self.secrets.present.get());
         hex::encode(&all.iter().fold(Sha256::new(), Sha256::chain_update).finalize()[..8])
+    }
+
+    /// The first payment for a request's sale that the archives have shown, if it fits none of these secrets and the account has had
+    /// another key. Its nonce cannot be checked, so it must have come by the request's expiry: whoever makes one up gains nothing.
+    pub(super) async fn sale_of_a_lost_secret(
+        &self,
+        request: &PaymentRequest,
+        findings: &Findings,
+        secrets: &[[u8; 32]],
+    ) -> Result<Option<Terms>, Error> {
+        let timely = findings.shown.iter().filter(|(.., held_at)| *held_at <= request.expires_at);
+        let strays = Vec::from_iter(timely.map(|&(_, terms, _)| terms).filter(|terms| {
+            RequestReference::parse(&terms.reference).is_some()
+                && fit(secrets, &self.account, terms) == Fit::Unrelated
+        }));
+        if strays.is_empty() {
+            return Ok(None);
+        }
+        let (allowance, state) = self.inquirer.ask_bank(&self.account, "").await?;
+        let stays = |terms: &Terms| Some(terms.issued_at) > state.paid_back_until;
+        Ok(strays.into_iter().find(stays).filter(|_| allowance.signer.is_some()))
     }
 
     async fn saved_secrets(&self) -> Result<&[[u8; 32]], Error> {

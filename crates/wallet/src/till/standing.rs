@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tallyline_link::Backoff;
-use tallyline_protocol::{Amount, MAX_LIFETIME, PaymentRequest, Reference, RequestReference, Timestamp};
+use tallyline_protocol::{Amount, Fit, MAX_LIFETIME, PaymentRequest, Reference, RequestReference, Timestamp};
 use tallyline_service::{Clock, SystemClock};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -161,9 +161,23 @@ impl Requests {
             if findings.has_expired && !Box::pin(self.mark_old_expiry(&order, &request, &findings)).await {
                 (findings.has_expired, holdup) = (false, Some(Holdup::Wallet));
             }
+            let adopted = if may_end && is_open {
+                Box::pin(self.sale_of_a_lost_secret(&request, &findings, &secrets)).await.unwrap_or_else(
+                    |_| {
+                        findings = Findings { has_expired: false, reach: None, ..findings.clone() };
+                        holdup = Some(Holdup::Bank);
+                        None
+                    },
+                )
+            } else {
+                None
+            };
             let (taught, secrets) = (findings.clone(), secrets.clone());
             let teach = move |order: &mut Order| {
-                taught.teach(order, &request, run, |terms| secrets::fit(&secrets, &request.payee, terms));
+                taught.teach(order, &request, run, |terms| match adopted {
+                    Some(sale) if sale == *terms => Fit::Right,
+                    _ => secrets::fit(&secrets, &request.payee, terms),
+                });
                 Ok(())
             };
             self.point_to(key, &order, &findings).await?;
@@ -184,10 +198,8 @@ impl Requests {
             return true;
         }
         let mut trial = order.clone();
-        findings.teach(&mut trial, request, self.run, |_| tallyline_protocol::Fit::Unrelated);
-        // Such a till may have taken a late payment for the sale already, and must go on saying so.
-        let is_named = findings.shown.iter().any(|(_, terms, _)| terms.reference == request.reference);
-        if is_named || trial.state(request) != RequestState::Expired {
+        findings.teach(&mut trial, request, self.run, |_| Fit::Unrelated);
+        if trial.state(request) != RequestState::Expired {
             return true;
         }
         let (mark, deadline) =

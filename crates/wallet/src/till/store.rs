@@ -23,6 +23,9 @@ const IDS: u8 = 0;
 /// Ids go to the index once there are so many. The first save after opening reads those that have not.
 const MAX_UNFILED: usize = 4096;
 
+/// This file tells the next start that a taking has failed to read back.
+const DAMAGED: &str = "damaged";
+
 /// A payment as a till keeps it.
 #[derive(Clone)]
 pub(crate) struct Saved {
@@ -70,6 +73,9 @@ impl TillStore {
         if log.first() > 0 || log.next() < log.owed() {
             return Err(Error::DamagedTill(folder.to_owned(), "its log has lost takings".to_owned()));
         }
+        if let Ok(how) = std::fs::read_to_string(folder.join(DAMAGED)) {
+            return Err(Error::DamagedTill(folder.to_owned(), how));
+        }
         let store = Self {
             folder: folder.to_owned(),
             index: Arc::new(LogIndex::open(folder.join("index"), 1, log.reader())?),
@@ -89,6 +95,24 @@ impl TillStore {
         }
         drop(writer);
         Ok(store)
+    }
+
+    /// Takes each payment of a damaged folder that still reads back.
+    pub(super) fn salvage(&self, damaged: &Path, network: Arc<Network>) -> Result<()> {
+        let log = match disk::open_log(&damaged.join("log")) {
+            Err(StoreError::Corrupt { .. }) => return Ok(()),
+            log => log.map_err(Error::Till)?,
+        };
+        let (reader, proofs) = (log.reader(), Proofs::new(network, log.reader()));
+        let read = |number| {
+            let Head { payment, source, .. } = wire::decode(&reader.head(number).ok()?).ok()?;
+            Some(Saved { proven: proofs.proven(number, payment).ok()?, source })
+        };
+        for first in (log.first()..log.next()).step_by(MAX_UNFILED) {
+            let payments = (first..log.next()).take(MAX_UNFILED).filter_map(read).collect();
+            self.save(payments, &Cursors::new(), |_| Ok(()))?;
+        }
+        Ok(())
     }
 
     /// Ends once the folder can be opened again.
@@ -224,7 +248,9 @@ impl Drop for Writer {
 fn explain(folder: &Path, error: StoreError) -> Error {
     match error {
         StoreError::Corrupt { number } => {
-            Error::DamagedTill(folder.to_owned(), format!("taking {number} does not read back"))
+            let how = format!("taking {number} does not read back");
+            let _or_the_next_start_finds_it_again = std::fs::write(folder.join(DAMAGED), &how);
+            Error::DamagedTill(folder.to_owned(), how)
         }
         error => Error::Till(error),
     }

@@ -186,13 +186,19 @@ impl Wallet {
     pub async fn refresh(&self) -> Result<Balance, Error> {
         let mut is_checked = self.look().await?;
         // Ask the bank last, so that the limit covers every release and payment that the archives have shown.
-        let answer = driver::account(&self.shared).await?;
-        self.shared.tell(|state, _| state.payer.handle_account(answer));
+        self.ask_bank().await?;
         self.refusal_by_bank().map_or(Ok(()), Err)?;
         if self.shared.wants_old().0 || !self.shared.unjudged().is_empty() {
             is_checked &= self.look().await?;
         }
         self.save().await.map(|()| Balance { unchecked: !is_checked || self.is_behind(), ..self.balance() })
+    }
+
+    /// Asks only the bank for the allowance.
+    pub async fn ask_bank(&self) -> Result<(), Error> {
+        let answer = driver::account(&self.shared).await?;
+        self.shared.tell(|state, _| state.payer.handle_account(answer));
+        Ok(())
     }
 
     /// Learns what the archives know of the account's payments, and says whether a majority showed all that was paid before the call.

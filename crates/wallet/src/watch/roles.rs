@@ -45,6 +45,8 @@ struct Source {
     state: State,
     /// When the last stream was opened that has reached its end or failed.
     read_at: Option<Instant>,
+    /// How many of its streams have failed since one was level. It is counted only as far as it matters.
+    failures: usize,
 }
 
 /// How a source's stream stands.
@@ -102,9 +104,11 @@ impl Roles {
         }
     }
 
-    /// Whether the archives' streams stay open. They do unless two delivery nodes can check each other.
+    /// Whether the archives' streams stay open. They do unless two delivery nodes can check each other. A lane first tries every
+    /// node that it can have, so that the death of one among many sends no tills to the archives.
     pub fn holds_archives(&self) -> bool {
-        self.listed_nodes < 2 || !self.has_a_node()
+        let is_stranded = |lane: &Source| lane.failures >= self.listed_nodes;
+        self.listed_nodes < 2 || !self.has_a_node() || self.nodes.sources.iter().any(is_stranded)
     }
 
     pub fn rank(&self, lane: usize) -> usize {
@@ -126,8 +130,14 @@ impl Roles {
 
     /// A stream that was opened at `opened_at` has come to `state`.
     pub fn handle_state(&mut self, seat: Seat, state: State, opened_at: Instant) {
+        let listed_nodes = self.listed_nodes;
         let (group, index) = self.group_of(seat);
         let source = &mut group.sources[index];
+        source.failures = match state {
+            State::Level => 0,
+            State::Down => listed_nodes.min(source.failures + 1),
+            State::Closed | State::Open => source.failures,
+        };
         source.state = state;
         if matches!(state, State::Level | State::Down) {
             source.read_at = Some(opened_at);
@@ -173,5 +183,21 @@ impl Roles {
             Seat::Node(lane) => (&mut self.nodes, lane),
             Seat::Archive(index) => (&mut self.archives, index),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_archives_check_the_last_node_until_a_second_is_back() {
+        let (mut roles, now) = (Roles::new(3, 3, 0), Instant::now());
+        roles.handle_state(Seat::Node(0), State::Level, now);
+        let holds = [State::Down, State::Down, State::Down, State::Open, State::Level].map(|state| {
+            roles.handle_state(Seat::Node(1), state, now);
+            roles.holds_archives()
+        });
+        assert_eq!(holds, [false, false, true, true, false]);
     }
 }

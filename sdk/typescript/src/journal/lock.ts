@@ -3,7 +3,8 @@
 
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
-import { chmod, mkdir, open, readdir, rename, rm, stat } from "node:fs/promises";
+import { closeSync, fstatSync, openSync } from "node:fs";
+import { chmod, mkdir, open, readdir, rename, rm } from "node:fs/promises";
 import { connect, createServer, type Server } from "node:net";
 import { join } from "node:path";
 import { ensure, TallylineError } from "../error.js";
@@ -23,11 +24,26 @@ export async function lock(path: string): Promise<Unlock> {
   const unlock = async () => void (await Promise.all(unlocks.splice(0).map((it) => it())));
   try {
     if (process.platform !== "win32") unlocks.push(await lockFolder(`${path}.lock`));
-    const { dev, ino } = await stat(path, { bigint: true });
-    unlocks.push(await lockName(`tallyline-${dev}-${ino}`, path));
+    unlocks.push(await lockInode(path));
     return unlock;
   } catch (error) {
     await unlock();
+    throw error;
+  }
+}
+
+/** It keeps the file open, or a new file could get the same number while the lock lasts. A `FileHandle` might be collected. */
+async function lockInode(path: string): Promise<Unlock> {
+  const file = openSync(path, "r");
+  try {
+    const { dev, ino } = fstatSync(file, { bigint: true });
+    const unlock = await lockName(`tallyline-${dev}-${ino}`, path);
+    if (process.platform !== "win32") return () => unlock().finally(() => closeSync(file));
+    // Windows lets nobody replace a file that is open.
+    closeSync(file);
+    return unlock;
+  } catch (error) {
+    closeSync(file);
     throw error;
   }
 }

@@ -11,11 +11,14 @@ import { decode, type Hex } from "../protocol/codec.js";
 import { SignedExpiry, verifyExpiry } from "../protocol/expiry.js";
 import type { Network } from "../protocol/network.js";
 import type { Terms } from "../protocol/payment.js";
-import type { Paid } from "../protocol/proof.js";
+import { type Paid, voidsIn } from "../protocol/proof.js";
+import { least } from "../protocol/range.js";
 import { type PaymentRequest, parseReference } from "../protocol/request.js";
 
 /** How long an archive is asked to wait for a request to end. */
 const LONG_POLL_MS = 1000;
+/** How many microseconds later than the others a vote may be, and still be believed. */
+const STRAGGLING = 2_000_000n;
 
 /** Why a request that may have ended is still open. The `message` says what its owner can do. */
 export interface Holdup {
@@ -163,4 +166,13 @@ export class Inquiry {
     this.#signers.add(archive);
     return undefined;
   }
+}
+
+/** When, by the validators' clocks, a receipt had all its votes. An archive that has caught up beyond that lists the payment. */
+export function heldAt(network: Network, { proof }: Paid): bigint {
+  const votes = voidsIn(network, proof).flatMap(({ endorsement }) =>
+    endorsement.parts.flatMap((it) => it.votes),
+  );
+  const times = votes.map(({ timestamp }) => timestamp).sort((a, b) => Number(b - a));
+  return least(times[0] as bigint, (times[network.quorum.byzantine] as bigint) + STRAGGLING);
 }

@@ -1,14 +1,16 @@
-// Whether an order was paid under its request of format 1, before the upgrade or since.
+// Whether an order was paid under a request that the till's secrets did not make: one of format 1, or of a key whose secret is lost.
 
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import { hearMost } from "../client/archives.js";
+import { fetchTotals } from "../client/bank.js";
 import { search } from "../client/search.js";
 import type { Hex } from "../protocol/codec.js";
 import { AUTOMATIC, payBackOf } from "../protocol/payback.js";
-import { isCancel, type Terms } from "../protocol/payment.js";
-import type { PaymentRequest } from "../protocol/request.js";
-import type { Inquirer } from "./findings.js";
+import { isCancel, isTransfer, type Terms } from "../protocol/payment.js";
+import type { Paid } from "../protocol/proof.js";
+import { fitOfDates, type PaymentRequest, parseReference } from "../protocol/request.js";
+import { heldAt, type Inquirer, orderQuery } from "./findings.js";
 import type { Received } from "./order.js";
 
 /** The payments with this old reference that the shop did not turn down. It is undefined if too few archives answer. */
@@ -19,7 +21,7 @@ export async function findFormerSales(
   signal: AbortSignal,
 ): Promise<Received[] | undefined> {
   const reference = hex.encode(utf8ToBytes(former));
-  // A till of format 1 ended a request with no sale by a cancel that had this reference.
+  // A till ends such a request with no sale by a cancel that has this reference.
   const expiry = `fd${reference.slice(-26)}${"00".repeat(22)}`;
   const [payments, turnedDown] = [new Map<Hex, Received>(), new Set<Hex>()];
   const heard = await hearMost(archives, signal, async (archive, signal) => {
@@ -43,10 +45,7 @@ export async function findFormerSales(
       const returnsIt = (it: Terms) =>
         it.payer === payee && payBackOf(it)?.original === payment.id && payBackOf(it)?.number === AUTOMATIC;
       const refusals = await Promise.all([
-        find(
-          { reference: expiry, cancels_of: payee },
-          (it) => it.format === 1 && has(it, expiry) && isCancel(it),
-        ),
+        find({ reference: expiry, cancels_of: payee }, (it) => has(it, expiry) && isCancel(it)),
         find({ pays_back: payment.id }, returnsIt),
       ]);
       payments.set(payment.id, payment);
@@ -56,4 +55,36 @@ export async function findFormerSales(
   if (2 * heard <= archives.length) return undefined;
   // A search lists the last issued first.
   return [...payments.values()].filter(({ id }) => !turnedDown.has(id)).reverse();
+}
+
+/**
+ * The payments for a request's sale whose nonces fit no secret, if the account has had another key. Such a nonce cannot be checked, so a
+ * payment must have come by the request's expiry: whoever makes one up gains nothing. It is undefined unless most archives answer, and the bank if it is needed.
+ */
+export async function findSalesOfLostSecrets(
+  { network, archives }: Pick<Inquirer, "network" | "archives">,
+  request: PaymentRequest,
+  isStray: (received: Received) => boolean,
+  signal: AbortSignal,
+): Promise<Paid[] | undefined> {
+  const [{ payee, amount, expiresAt }, found] = [request, new Map<Hex, Paid>()];
+  const stem = parseReference(utf8ToBytes(request.reference))?.stem;
+  if (!stem) return [];
+  const isWanted = (id: Hex, terms: Terms): boolean => {
+    const name = parseReference(terms.reference);
+    const isOfSale = isTransfer(terms) && terms.payee === payee && terms.amount === amount;
+    return isOfSale && name?.stem === stem && fitOfDates(name, terms) === "right" && isStray({ id, terms });
+  };
+  const onFound = (paid: Paid): unknown => heldAt(network, paid) <= expiresAt && found.set(paid.id, paid);
+  const heard = await hearMost(archives, signal, (archive, signal) =>
+    search(network, archive, { query: orderQuery(request), isWanted, onFound }, signal),
+  );
+  if (found.size === 0) return 2 * heard > archives.length ? [] : undefined;
+  const totals = await fetchTotals(network, payee, signal).catch(() => undefined);
+  if (!totals) return undefined;
+  return [...found.values()]
+    .filter(
+      ({ payment }) => totals.allowance.signer !== null && payment.terms.issuedAt > totals.paidBackUntil,
+    )
+    .sort((a, b) => Number(a.timestamp - b.timestamp));
 }

@@ -9,12 +9,12 @@ import type { Account } from "../protocol/account.js";
 import type { Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import { canBePaidBack } from "../protocol/payback.js";
-import { type Paid, voidsIn } from "../protocol/proof.js";
+import type { Paid } from "../protocol/proof.js";
 import { least } from "../protocol/range.js";
 import { referenceText } from "../protocol/reference.js";
 import { giveUpMark, opensAt, type PaymentRequest, parseReference } from "../protocol/request.js";
 import { Archives, FRESH_MS } from "./archives.js";
-import { markSearch, orderQuery } from "./findings.js";
+import { heldAt, markSearch, orderQuery } from "./findings.js";
 import type { OrderRecord, Received } from "./order.js";
 import type { Requests } from "./requests.js";
 import type { Returns } from "./returns.js";
@@ -24,8 +24,6 @@ import { type Debt, type Disposition, isRuledOut, type Sight, vouchedFor } from 
 const PAY_BACK_WAIT_MS = 10_000;
 /** How long the archives have, if a debt cannot be judged without them. */
 const SLOWEST_ARCHIVE_MS = 20_000;
-/** How many microseconds later than the others a vote may be, and still be believed. */
-const STRAGGLING = 2_000_000n;
 
 /**
  * How a request ended. `paid` says that the money came, and `returned` how much of it has gone back, as a taking's does. It is `unknown` if
@@ -232,13 +230,4 @@ export class Judge {
       listedTo: reach?.isWhole ? reach.payments : 0,
     };
   }
-}
-
-/** When, by the validators' clocks, a receipt had all its votes. An archive that has caught up beyond that lists the payment. */
-function heldAt(network: Network, { proof }: Paid): bigint {
-  const votes = voidsIn(network, proof).flatMap(({ endorsement }) =>
-    endorsement.parts.flatMap((it) => it.votes),
-  );
-  const times = votes.map(({ timestamp }) => timestamp).sort((a, b) => Number(b - a));
-  return least(times[0] as bigint, (times[network.quorum.byzantine] as bigint) + STRAGGLING);
 }

@@ -85,6 +85,18 @@ export class OrderRecord {
     });
   }
 
+  /** The reference of format 1 under which it may yet turn out to have been paid. */
+  get sought(): string | undefined {
+    const hasEnded = this.old?.sale || this.old?.hadExpired || this.expired.size + this.payments.length > 0;
+    return this.former ?? (this.old && !hasEnded ? this.requests[0]?.reference : undefined);
+  }
+
+  /** What a request asks for, if the till has opened it or has a right payment for it. */
+  amountOf(reference: string | undefined): bigint | undefined {
+    const paid = this.payments.find(({ terms }) => referenceText(terms.reference) === reference)?.terms;
+    return (this.requests.find((it) => it.reference === reference) ?? paid)?.amount;
+  }
+
   /** The right payments of this amount. */
   paymentsOf(amount: bigint): Received[] {
     return this.payments.filter(({ terms }) => terms.amount === amount);
@@ -147,7 +159,7 @@ export class OrderRecord {
 
   /**
    * A reference of format 1 has no expiry, which only a till that holds the request knows. So if that was open at the upgrade,
-   * another may take a late payment for the sale, and it must not go back.
+   * a late payment is found to be the sale here as at any other till, unless the expiry is in the log.
    */
   fitToOld({ id, terms }: Received): Fit {
     const [request] = this.requests;
@@ -156,7 +168,9 @@ export class OrderRecord {
     if (this.old?.sale) return "right";
     const isInTime = (terms.format === 1 ? terms.issuedAt : terms.deadline) <= request.expiresAt;
     if (this.old?.hadExpired || this.#wasTurnedDown(id)) return "wrong_dates";
-    return isInTime && this.expired.size === 0 ? "right" : "unrelated";
+    return (isInTime || this.payments.some((it) => it.id === id)) && this.expired.size === 0
+      ? "right"
+      : "unrelated";
   }
 
   #sale(amount: bigint, sight: Sight, asked?: string): Sale {

@@ -30,7 +30,7 @@ import {
   stemOf,
 } from "../protocol/request.js";
 import { type Holdup, type Inquirer, Inquiry, UNLISTED } from "./findings.js";
-import { findFormerSales } from "./former.js";
+import { findFormerSales, findSalesOfLostSecrets } from "./former.js";
 import { OrderRecord, type Received } from "./order.js";
 import type { GivingUp, Ruling, Sight } from "./sale.js";
 
@@ -290,9 +290,28 @@ export class Requests {
     this.#inquiries.delete(request.reference);
   }
 
-  /** Looks for a sale of the request's order under format 1, and says whether that question is settled. */
+  /** Looks for a sale of the request's order that the till's secrets do not show, and says whether that question is settled. */
   async #recall(request: PaymentRequest, signal: AbortSignal): Promise<boolean> {
-    const formerNow = () => this.orderOf(utf8ToBytes(request.reference)).former;
+    const questions = [this.#recallFormat1(request, signal), this.#recallLostSecrets(request, signal)];
+    return (await Promise.all(questions)).every(Boolean);
+  }
+
+  async #recallLostSecrets(request: PaymentRequest, signal: AbortSignal): Promise<boolean> {
+    const isStray = (it: Received): boolean => this.#fitOf(it) === "unrelated";
+    const sales = await findSalesOfLostSecrets(this.till, request, isStray, signal);
+    const [sale] = sales ?? [];
+    const { state, isClaimed } = this.orderOf(utf8ToBytes(request.reference)).verdict(request);
+    if (sale && !signal.aborted && state === "open" && !isClaimed) {
+      const terms = base64.encode(encode(Terms, sale.payment.terms));
+      this.#record({ soldBefore: request.reference, sale: sale.id, terms });
+      await this.till.onFound(sale);
+      this.endInquiry(request);
+    }
+    return sales !== undefined;
+  }
+
+  async #recallFormat1(request: PaymentRequest, signal: AbortSignal): Promise<boolean> {
+    const formerNow = () => this.orderOf(utf8ToBytes(request.reference)).sought;
     const former = formerNow();
     const sales = former ? await findFormerSales(this.till, request, former, signal) : [];
     const sale = sales?.[0];
@@ -335,10 +354,10 @@ export class Requests {
     if (terms.payee !== this.till.account) return "unrelated";
     const [order, name] = [this.orderOf(terms.reference), parseReference(terms.reference)];
     if (order.old) return order.fitToOld({ id, terms });
-    // A journal may hold a request and lack its secret, if the key was replaced before the SDK saved secrets.
-    const own = order.requests.find(({ reference }) => reference === referenceText(terms.reference));
-    if (own && name && isTransfer(terms))
-      return own.amount === terms.amount ? fitOfDates(name, terms) : "wrong_amount";
+    // A journal may know a request of an earlier key, and lack its secret.
+    const amount = order.amountOf(referenceText(terms.reference));
+    if (amount && name && isTransfer(terms))
+      return amount === terms.amount ? fitOfDates(name, terms) : "wrong_amount";
     const fits = [...this.secrets].map((secret) => fitOf(secret, this.till.account, terms));
     return fits.find((fit) => fit !== "unrelated") ?? "unrelated";
   }

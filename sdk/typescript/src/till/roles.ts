@@ -20,6 +20,8 @@ export interface Source {
   state: "closed" | "open" | "level" | "down";
   /** Whether some stream of its has been level. */
   wasRead?: boolean;
+  /** How many of its streams have failed since one was level. */
+  failures?: number;
 }
 
 export class Roles {
@@ -50,9 +52,14 @@ export class Roles {
     return this.#hasNode ? this.#leadNode : this.#leadArchive;
   }
 
-  /** Whether the archives' streams stay open. They do unless two delivery nodes can check each other. */
+  /**
+   * Whether the archives' streams stay open. They do unless two delivery nodes can check each other. A lane first tries every node that
+   * it can have, so that the death of one among many sends no tills to the archives.
+   */
   get holdsArchives(): boolean {
-    return this.lanes.length < 2 || !this.#hasNode;
+    const isStranded = ({ state, failures = 0 }: Source): boolean =>
+      state !== "level" && failures >= this.nodes.length;
+    return this.lanes.length < 2 || !this.#hasNode || this.lanes.some(isStranded);
   }
 
   get isCutOff(): boolean {
@@ -73,6 +80,12 @@ export class Roles {
   graceMs(source: Source): number {
     if (this.lead === source || (this.lead?.state !== "open" && this.lead?.state !== "level")) return 0;
     return source.isArchive && source.wasRead && !this.holdsArchives ? ARCHIVE_GRACE_MS : GRACE_MS;
+  }
+
+  /** A stream of this source's has ended. */
+  handleEnd(source: Source, state: "closed" | "down"): void {
+    source.failures = (source.state === "level" ? 0 : (source.failures ?? 0)) + Number(state === "down");
+    source.state = state;
   }
 
   /** This source has proved a payment that the lead had not brought in time. */

@@ -22,8 +22,10 @@ import type { Network } from "../protocol/network.js";
 import { parseId } from "../protocol/pasted.js";
 import { isCancel, Payment } from "../protocol/payment.js";
 import { checkProof, type Paid } from "../protocol/proof.js";
+import { referenceText } from "../protocol/reference.js";
 import { type PaymentRequest, parseReference, requestUri } from "../protocol/request.js";
 import { requestSecrets, type Wallet } from "../wallet/wallet.js";
+import { Closure } from "./closure.js";
 import type { Holdup } from "./findings.js";
 import { Judge, type Outcome, Patience } from "./judging.js";
 import { type Order, type RequestEntry, Requests } from "./requests.js";
@@ -107,6 +109,7 @@ export class Till {
   readonly #requests: Requests;
   readonly #returns: Returns;
   readonly #judge: Judge;
+  readonly #closure: Closure;
   readonly #forwarding: ArchiveQueues<Saved>;
   readonly #payingBack: WorkQueue<Saved>[];
   readonly #scope = new Scope();
@@ -168,6 +171,7 @@ export class Till {
       take,
       onSetback,
     });
+    this.#closure = new Closure(network, account, signal);
     this.#returns = new Returns(wallet);
     this.#requests = new Requests({
       ...options,
@@ -247,6 +251,9 @@ export class Till {
     this.#ensureOpen();
     // A bank pays back whatever comes to an account that it has not opened.
     if (this.#options.wallet) await this.#askBank();
+    const isClosed = !this.#requests.find(order.reference) && (await this.#closure.isKnown());
+    this.#ensureOpen();
+    ensure(!isClosed, "account_closed", "the bank has closed this account, so it could pay nothing back");
     const request = this.#requests.open(order);
     await this.#writer.saved();
     return { ...request, uri: requestUri(this.#options.network, request) };
@@ -460,6 +467,8 @@ export class Till {
   async #stays(paid: Paid): Promise<boolean> {
     // A till with the secret of another of the account's keys may know the request, and pay this back.
     if (this.#requests.secrets.size > 0 && parseReference(paid.payment.terms.reference)) return false;
+    const { sought } = this.#requests.orderPaidBy(paid.payment.terms);
+    if (sought && sought === referenceText(paid.payment.terms.reference)) return false;
     try {
       if (paid.payment.terms.issuedAt > (await this.#askBank())) return true;
       const scope = new Scope(this.#scope.signal).endAfter(PATIENCE_MS);

@@ -1,5 +1,6 @@
 //! Requests after a new key, and after orders or history are lost.
 
+use tallyline_protocol::Grant;
 use tallyline_wallet::Terminal;
 
 use super::*;
@@ -168,4 +169,53 @@ async fn a_payment_for_a_request_of_an_unknown_secret_is_doubtful() {
         (shop.pay(1, &request, right), shop.pay(2, &request, |terms| terms.reference = Reference::EMPTY));
     assert_eq!(shop.requests().disposition(&tip).await.unwrap(), Disposition::Unrequested);
     assert_eq!(shop.requests().disposition(&sale).await.unwrap(), Disposition::Doubtful);
+}
+
+#[tokio::test]
+async fn a_shop_that_has_lost_the_secret_of_its_earlier_key_does_not_sell_an_order_twice() {
+    let (mut shop, lane) = (Shop::new().await, tempfile::tempdir().unwrap());
+    let lost = shop.terminal(lane.path(), [7; 32]).open(PRICE, "tea", LONG).await.unwrap();
+    let [sale, again] = [1, 2].map(|payer| shop.just_confirmed(shop.pay(payer, &lost, right)));
+    shop.show(0..3, &[&sale]);
+    let request = shop.open(LONG).await;
+    assert_eq!(shop.state(&request).await, RequestState::Open, "the account has had no other key");
+
+    let (mut file, key) = (shop.network.file().clone(), shop.sample.wallet(9).public());
+    let state = account_state(&shop.sample, 0);
+    let grant = Grant { signer: Some(key), ..Grant::up_to(tallyline_protocol::Offset(state.limit)) };
+    let signature =
+        Some(grant.sign(&shop.network, &shop.sample.bank_key(state.account.bank), &state.account).signature);
+    let state = AccountState { signer: grant.signer, signature, ..state };
+    file.banks[0].http = Some(serve(serde_json::to_string(&state).unwrap()).await);
+    shop.network = Arc::new(Network::new(file).unwrap());
+    until(async || shop.state(&request).await == paid_by(&sale)).await;
+    let second = shop.pay(3, &request, right);
+    shop.take(&[&sale, &again, &second]).await;
+    shop.assert_paid_back(&[&again, &second]);
+}
+
+#[tokio::test]
+async fn damaged_takings_are_made_again_and_keep_the_receipts_that_no_archive_has() {
+    let shop = Shop::new().await;
+    let request = shop.open(LONG).await;
+    let [first, second, third] = [1, 2, 3].map(|payer| {
+        let reference = Reference::new(format!("tip number {payer}").as_bytes()).unwrap();
+        shop.pay(payer, &request, |terms| terms.reference = reference)
+    });
+    shop.take(&[&first, &second, &third]).await;
+    let log = files(shop.folder.path()).into_iter().find(|it| it.extension().is_some_and(|it| it == "log"));
+    let mut bytes = std::fs::read(log.as_ref().unwrap()).unwrap();
+    let at = bytes.windows(12).position(|it| it == b"tip number 2").unwrap();
+    bytes[at] ^= 1;
+    std::fs::write(log.unwrap(), bytes).unwrap();
+
+    // Damage may show only once the taking is read.
+    let mut till = shop.till();
+    while till.takings().waiting() > 0 && till.next().await.is_ok() {}
+    till.close().await;
+    let mut till = shop.till();
+    till.accept(&shop.file(&second)).await.unwrap();
+    for paid in [first, third, second] {
+        assert_eq!(till.next().await.unwrap().paid, paid);
+    }
 }

@@ -65,3 +65,26 @@ async fn a_merchants_refund_cannot_have_the_number_that_turns_a_sale_down() {
     assert!(matches!(refusal, Err(Error::Declined(Declined::ReservedNumber))), "{refusal:?}");
     shop.assert_paid_back(&[]);
 }
+
+/// An open bug, so this is expected to fail: pay-backs go in the order of their payments, and payers do not take turns.
+#[tokio::test]
+#[should_panic(expected = "it waited for the other customer's")]
+async fn one_customers_wrong_payments_do_not_delay_anothers_pay_back() {
+    let shop = Shop::new().await;
+    let request = shop.open(LONG).await;
+    let mut till = Till::open(&shop.folder, shop.network.clone(), shop.sample.account(0), 0).unwrap();
+    let other = shop.pay(2, &request, late);
+    for paid in
+        (1..=100).map(|by| shop.pay(1, &request, |terms| terms.deadline.0 += by)).chain([other.clone()])
+    {
+        till.accept(&shop.file(&paid)).await.unwrap();
+    }
+    till.close().await;
+    shop.take(&[]).await;
+    let all = Vec::from_iter(shop.wallet.payments().unwrap().into_iter().map(|it| it.payment.terms));
+    let own = all.iter().find(|it| it.payee == other.receipt.payment().terms.payer).unwrap();
+    assert!(
+        all.iter().filter(|it| it.offset < own.offset).count() < 50,
+        "it waited for the other customer's"
+    );
+}

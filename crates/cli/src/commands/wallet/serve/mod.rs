@@ -19,6 +19,7 @@ use axum::http::StatusCode;
 use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post, put};
+use futures_util::future::OptionFuture;
 use serde::Deserialize;
 use serde_json::json;
 use sha2::{Digest, Sha256};
@@ -113,6 +114,9 @@ pub async fn run(Args { send_args, listen, token_file, tls_certificate, tls_key 
     let shop =
         Shop { network, wallet: wallet.clone(), requests, takings, patience: send_args.sending.patience() };
 
+    let allowance =
+        OptionFuture::from(OptionFuture::from(wallet.clone().map(tills::keep_an_allowance)).await);
+
     let url = format!("{scheme}://{}", server.local_addr());
     send_args.common.print(
         json!({"url": url, "token_file": token_file}),
@@ -128,6 +132,7 @@ pub async fn run(Args { send_args, listen, token_file, tls_certificate, tls_key 
         // With a failed wallet, the server would go on selling and pay nothing back.
         Some(error) = async { Some(wallet?.failure().await) } => return Err(error.into()),
         never = report => match never {},
+        Some(never) = allowance => match never {},
     }
     tills::close(till).await;
     Ok(())
