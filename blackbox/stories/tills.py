@@ -263,9 +263,28 @@ async def a_refund_is_paid_from_the_key_alone(stage: Stage, variant: str) -> str
     return "it is paid at the first attempt"
 
 
-async def _suspend_a_half_stamped_payment(stage: Stage, shop: Shop) -> Payment:
-    """It is for the request `tea`, whose time is then up."""
-    rig, archives = stage.rig, stage.named("archive")
+@story("D33", **BOTH)
+async def a_request_ends_though_its_payers_bank_is_suspended(stage: Stage, variant: str) -> str:
+    """Its payment has four votes by then. The other two validators are back only after the expiry."""
+    rig, shop, absent = stage.rig, Shop(stage, variant), stage.named("validator")[4:]
+    amending.command(rig, "amendment", "propose", "--network", rig.network, "--suspend", 0, "--out", "draft.json")
+    amending.sign(rig, "draft.json")
+    _, timely = await shop.sign(request := await shop.open("tea", 12))
+    rig.kill(absent)
+    casts = await Direct(stage.session).offer((index, timely) for index in range(4))
+    await need(lambda: sum(cast.is_yes for cast in casts) == 4, "it has four votes", 0)
+    amending.command(rig, "amendment", "publish", "--network", rig.network, "draft.json", must_succeed=False)
+    await asyncio.sleep((request["expires_at"] - now()) / SECOND + 2)
+    rig.start(absent)
+    await shop.ends_as("tea", "expired")
+    return "it expires"
+
+
+@story("D33 D34", **BOTH)
+async def a_late_payment_is_refunded_by_hand(stage: Stage, variant: str) -> str:
+    """A timely one has four votes, and then its bank is suspended. The late one must go back once."""
+    rig, shop, archives = stage.rig, Shop(stage, variant), stage.named("archive")
+    latecomer = await Customer(stage.session, bank=1).open(PRICE)
     amending.command(rig, "amendment", "propose", "--network", rig.network, "--suspend", 0, "--out", "draft.json")
     amending.sign(rig, "draft.json")
     _, timely = await shop.sign(request := await shop.open("tea", 8))
@@ -276,23 +295,6 @@ async def _suspend_a_half_stamped_payment(stage: Stage, shop: Shop) -> Payment:
     amending.command(rig, "amendment", "publish", "--network", rig.network, "draft.json", must_succeed=False)
     rig.start(archives)
     await asyncio.sleep((request["expires_at"] - now()) / SECOND + 2)
-    return timely
-
-
-@story("D33", **BOTH)
-async def a_request_ends_though_its_payers_bank_is_suspended(stage: Stage, variant: str) -> str:
-    """Its payment has four votes by then."""
-    await _suspend_a_half_stamped_payment(stage, shop := Shop(stage, variant))
-    await shop.ends_as("tea", "expired")
-    return "it expires"
-
-
-@story("D33 D34", **BOTH)
-async def a_late_payment_is_refunded_by_hand(stage: Stage, variant: str) -> str:
-    """A timely one has four votes, and then its bank is suspended. The late one must go back once."""
-    shop = Shop(stage, variant)
-    latecomer = await Customer(stage.session, bank=1).open(PRICE)
-    timely = await _suspend_a_half_stamped_payment(stage, shop)
     await stage.session.deliver(late := latecomer.sign(timely.payee, 0, PRICE, reference=timely.reference))
     await need(lambda: stage.has_balance(latecomer, 0), "its bank has counted it")
     await shop.run("refund", "--payment", late.id, "--amount", PRICE, "--number", 1)

@@ -62,7 +62,7 @@ export async function findFormerSales(
  * payment must have come by the request's expiry: whoever makes one up gains nothing. It is undefined unless most archives answer, and the bank if it is needed.
  */
 export async function findSalesOfLostSecrets(
-  { network, archives }: Pick<Inquirer, "network" | "archives">,
+  { network, nodes: { archives } }: Pick<Inquirer, "network" | "nodes">,
   request: PaymentRequest,
   isStray: (received: Received) => boolean,
   signal: AbortSignal,
