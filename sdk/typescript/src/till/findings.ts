@@ -81,6 +81,8 @@ export class Inquiry {
   readonly #awaited = new Map<string, string>();
   /** The archives, by their places in the network file, that have signed the expiry and then shown the order's payments. */
   readonly #signers = new Set<string>();
+  /** For a request of format 1, which none signs for: the URLs of those that have listed all of its time. */
+  readonly #listers = new Set<string>();
 
   constructor(
     private readonly till: Inquirer,
@@ -95,7 +97,8 @@ export class Inquiry {
 
   /** How many of the archives that are listed now have signed. */
   get #signed(): number {
-    return this.till.network.archives.filter(({ link_key }) => this.#signers.has(link_key)).length;
+    const signers = this.till.network.archives.filter(({ link_key }) => this.#signers.has(link_key));
+    return signers.length + this.till.nodes.archives.filter((url) => this.#listers.has(url)).length;
   }
 
   /** Whether every archive has answered, and too few have signed because the rest have lost that part of history. */
@@ -163,7 +166,7 @@ export class Inquiry {
     const { caughtUpTo, horizon } = await search(this.till.network, archive, { ...this.till, query }, signal);
     if (!(caughtUpTo > this.request.expiresAt)) return "archives";
     if (horizon >= 0) return "history";
-    this.#signers.add(archive);
+    this.#listers.add(archive);
     return undefined;
   }
 }
