@@ -1,6 +1,6 @@
 # A half-stamped payment from a suspended bank keeps a request open
 
-Status: partly fixed
+Status: fixed by format 2
 
 **Found by.** A tester of the fixes to banks and pay-backs.
 
@@ -27,3 +27,6 @@ and `paid` in the second, where the money may never come. It ends when the payer
 
 Nor can a late payment for that request go back by itself meanwhile. Its lateness does not show that no lost run has kept it: another of its receipts may not be late, and a request that is opened again has another
 expiry. Only the keep's receipt does. The merchant, who knows what was delivered, can refund it by hand.
+
+**Since format 2 (KC25).** Validators end such a payment in a later round, suspension or not. In the story `a-request-ends-though-its-payers-bank-is-suspended`,
+the payment had four votes, and the request was `paid` about 3 s after its expiry, at tills of both languages.
