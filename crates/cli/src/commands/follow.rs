@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use serde::Serialize;
 use tallyline_paperwork::dates;
-use tallyline_protocol::{Account, Currency, Network, Payment, Timestamp};
+use tallyline_protocol::{Account, Currency, Network, Payment, SecretKey, Timestamp};
 use tallyline_reader::{Begin, Event, Line, Options, Reader, Seen, Timing};
 use tallyline_service::amendments::{Amendments, latest};
 use tallyline_service::api::delivery::Audience;
@@ -94,7 +94,8 @@ fn parse_begin(text: &str) -> Result<Begin, &'static str> {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let network = latest(Arc::new(load_network(&args.network)?)).await;
+    let network = args.membership.listing_in(Arc::new(load_network(&args.network)?)).await;
+    let (identity, network) = (args.membership.identity(&network)?, latest(network).await);
     if let Some(folder) = &args.evidence {
         // A folder that cannot be made is better found now than when there is evidence to lose.
         crate::evidence::save(&network, folder, &[])?;
@@ -104,7 +105,7 @@ pub async fn run(args: Args) -> Result<()> {
     let amended = amendments.watch();
     tokio::spawn(async move { amendments.follow().await });
     let shutdown = Shutdown::on_signals()?;
-    match shutdown.until(follow(&args, network, amended)).await {
+    match shutdown.until(follow(&args, identity, network, amended)).await {
         // A broken pipe is no error: whoever read the output has seen enough.
         Some(Err(error)) if error.downcast_ref().map(io::Error::kind) == Some(ErrorKind::BrokenPipe) => {
             Ok(())
@@ -113,12 +114,17 @@ pub async fn run(args: Args) -> Result<()> {
     }
 }
 
-async fn follow(args: &Args, network: Arc<Network>, amended: watch::Receiver<Arc<Network>>) -> Result<()> {
+async fn follow(
+    args: &Args,
+    identity: Option<SecretKey>,
+    network: Arc<Network>,
+    amended: watch::Receiver<Arc<Network>>,
+) -> Result<()> {
     let options = Options {
         begin: args.from.clone(),
         memory_bytes: (args.memory_mib as usize) << 20,
         scratch: args.scratch.clone().unwrap_or_else(std::env::temp_dir),
-        identity: args.membership.identity(&network)?,
+        identity,
         resend: !args.no_resend,
         ..Options::default()
     };
