@@ -20,7 +20,7 @@ use std::collections::HashSet;
 use std::time::Instant;
 
 use tallyline_protocol::wire::{Attempt, Failure};
-use tallyline_protocol::{BatchEntry, Payment, ReceiptBatch, Timestamp};
+use tallyline_protocol::{BankRefusal, BatchEntry, Payment, ReceiptBatch, Timestamp};
 use tallyline_relay::PROBE;
 
 /// More wasted payments than this in a second are a flood. One bad bundle does not pass for that.
@@ -97,9 +97,9 @@ impl Alarm {
 }
 
 /// Whether a payer can make a payment fail so, as often as it likes and at no cost. A payment from a bank that does not exist
-/// needs no account at all.
+/// needs no account at all. A suspended bank's customers do need one, and most of them have not heard of the suspension.
 pub(crate) fn is_waste(failure: &Failure) -> bool {
-    !matches!(failure, Failure::Busy { .. } | Failure::NoQuorum)
+    !matches!(failure, Failure::Busy { .. } | Failure::NoQuorum | Failure::Bank(BankRefusal::Suspended))
 }
 
 /// How many of these payments are copies of another. The relay answers all the copies that it has in hand as one, so

@@ -1,5 +1,5 @@
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{BankRefusal, BatchPlace, Bundle, Certificate, Stamp};
+use tallyline_protocol::{BatchPlace, Bundle, Certificate, Stamp};
 
 use super::*;
 
@@ -99,4 +99,9 @@ fn the_deaths_of_a_backlog_are_no_waste_and_those_of_first_attempts_are() {
     reputation.handle_submitted(Attempt::Backlog, 1000);
     reputation.handle_submitted(Attempt::First, 300);
     assert_eq!([900, 400].map(|deaths| reputation.handle_deaths(deaths)), [0, 300]);
+}
+
+#[test]
+fn the_barred_payments_of_a_suspended_bank_s_customers_are_no_flood() {
+    assert!(!is_waste(&Failure::Bank(BankRefusal::Suspended)));
 }
