@@ -122,6 +122,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [Readiness and repair](network/readiness-and-repair.md): the rules behind the operator's procedures.
 - [The slow first second](network/cold-start.md): it was the kernel's receive window.
 - [Floods](network/floods.md): each kind of attack on each port, before and after. *Partly superseded.*
+- [When a payer turns elsewhere](network/when-a-payer-turns-elsewhere.md): how long a gateway that brings no proof is believed.
 - [Closed networks](network/closed-networks.md): veils, passes, and a table of doors.
 - [Joining](network/joining.md): two commands and no edits, and what `status` asks.
 - [Rate limiters](network/rate-limiters.md): a library for HTTP requests, and why links keep their own.

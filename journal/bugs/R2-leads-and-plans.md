@@ -17,7 +17,6 @@ Each bug's own entry has more.
 - **Two tests of the till are weaker,** says their reviewer (a model): `a_request_is_paid_once…` reads events only after the pay-backs, and `give_up` in `serving.rs` retries any 503. The simulator's judge of gaps accepts an earlier start after a witness's clock has jumped.
 - **A falsely dated vote** between two runs of `settle --until` can make them differ.
 - **Two tills with the key** that open one label in one second make the same request once in a million times. Only one of them then knows of giving it up.
-- **A gateway's** places for parking, and its 32 inquiries of archives, go to whoever comes first. S11's test would not notice if the route stopped using its fix.
 
 ## Plans
 

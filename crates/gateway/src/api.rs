@@ -3,6 +3,7 @@
 use std::hash::BuildHasher;
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::time::Instant;
 
 use foldhash::quality::RandomState;
 use parking_lot::Mutex;
@@ -24,6 +25,18 @@ pub(crate) struct Api {
 }
 
 impl Api {
+    pub fn new(network: Arc<Network>, relay: Relay, archives: Archives, parking: Parking) -> Self {
+        Self {
+            network,
+            relay,
+            batches: tallyline_link::Slots::for_requests(crate::batch::MAX_OPEN),
+            archives,
+            parking,
+            origins: RandomState::default(),
+            refusals: RefusalPace::new(Instant::now()).into(),
+        }
+    }
+
     /// Requests come and go, so forgeries are blamed on the address.
     pub fn origin(&self, address: IpAddr) -> Origin {
         Origin(self.origins.hash_one(tallyline_link::source(address)) | 1 << 63)

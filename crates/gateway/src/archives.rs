@@ -3,24 +3,26 @@
 //! Validators forget old payments, and then refuse a retry just as they refuse a double spend. An archive can
 //! tell which it was, and has the proofs of later rounds. Archives may lie, so only a proof that holds, for this very payment, is passed on.
 
+use std::net::IpAddr;
+
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use tallyline_link::Slots;
 use tallyline_protocol::wire::{self, MAX_FRAME_BYTES};
 use tallyline_protocol::{PROMISED, Payment, ProofFile, Verdict};
 use tallyline_service::amendments::Amendments;
 use tallyline_service::api::archive::{Lookup, PaymentStatus};
 use tallyline_service::api::client::{self, CallError};
 use tallyline_service::api::text::Base64;
-use tokio::sync::Semaphore;
 
 /// Anyone can replay old payments, and each costs the archives a lookup and us a quorum of signatures.
-const MAX_INQUIRIES: usize = 32;
+pub(crate) const MAX_INQUIRIES: usize = 32;
 const MAX_ANSWER_BYTES: usize = 4 * MAX_FRAME_BYTES;
 
 pub(crate) struct Archives {
     amendments: Amendments,
     client: reqwest::Client,
-    inquiries: Semaphore,
+    inquiries: Slots,
 }
 
 /// Too many inquiries are under way.
@@ -28,21 +30,24 @@ pub(crate) struct Busy;
 
 impl Archives {
     pub fn new(amendments: Amendments) -> Result<Self, CallError> {
-        Ok(Self { amendments, client: client::new()?, inquiries: Semaphore::new(MAX_INQUIRIES) })
+        Ok(Self { amendments, client: client::new()?, inquiries: Slots::for_requests(MAX_INQUIRIES) })
     }
 
     /// The first receipt or proof of death that any archive gives for `payment`.
-    pub async fn proof(&self, payment: &Payment) -> Result<Option<ProofFile>, Busy> {
-        let _permit = self.inquiries.try_acquire().map_err(|_| Busy)?;
+    pub async fn proof(&self, client: IpAddr, payment: &Payment) -> Result<Option<ProofFile>, Busy> {
+        self.inquiries.within(client, self.ask_all(payment)).await.ok_or(Busy)
+    }
+
+    async fn ask_all(&self, payment: &Payment) -> Option<ProofFile> {
         let network = self.amendments.network();
         let mut answers: FuturesUnordered<_> =
             network.file().archives.iter().map(|archive| self.ask(&archive.http, payment)).collect();
         while let Some(answer) = answers.next().await {
             if answer.is_some() {
-                return Ok(answer);
+                return answer;
             }
         }
-        Ok(None)
+        None
     }
 
     async fn ask(&self, archive: &str, payment: &Payment) -> Option<ProofFile> {

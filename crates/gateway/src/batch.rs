@@ -49,13 +49,8 @@ pub(crate) async fn submit_batch(
                 format_args!("this is not a list of up to {MAX_PAYMENTS} payments"),
             )
         })?;
-    let busy = || problem(&Failure::Busy { retry_after_ms: 100 });
-    let place = api.batches.take(client.ip()).ok_or_else(busy)?;
-    tokio::select! {
-        biased;
-        receipts = receipts(&api, client, attempt, payments) => Ok(receipts),
-        () = place.lost() => Err(busy()),
-    }
+    let receipts = api.batches.within(client.ip(), receipts(&api, client, attempt, payments)).await;
+    receipts.ok_or_else(|| problem(&Failure::Busy { retry_after_ms: 100 }))
 }
 
 async fn receipts(api: &Api, client: SocketAddr, attempt: Attempt, payments: Vec<Payment>) -> Bytes {

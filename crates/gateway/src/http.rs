@@ -1,6 +1,6 @@
 //! The public API, as [`tallyline_service::api::gateway`] describes it.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -11,21 +11,19 @@ use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Json, Router};
-use foldhash::quality::RandomState;
 use tallyline_protocol::wire::{self, Attempt, Failure};
 use tallyline_protocol::{DeathProof, Network, PROMISED, Payment, ProofFile, Retry};
 use tallyline_relay::{Ending, Relay};
-use tallyline_service::Problem;
 use tallyline_service::api::BINARY;
 use tallyline_service::api::gateway::{Confirmed, Hole, Submission, SubmitQuery, problem};
 use tallyline_service::api::text::Base64;
+use tallyline_service::{Clock, Problem, SystemClock};
 use utoipa::OpenApi;
 
 use crate::amendments;
 use crate::api::Api;
 use crate::archives::{Archives, Busy};
-use crate::parking::Parking;
-use crate::refusals::RefusalPace;
+use crate::parking::{Kind, Parking};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -61,15 +59,7 @@ pub(crate) fn payment_routes(
     Router::new()
         .route("/v1/payments", post(submit))
         .route("/v1/payments/batch", post(crate::batch::submit_batch))
-        .with_state(Arc::new(Api {
-            network,
-            relay,
-            batches: tallyline_link::Slots::for_requests(crate::batch::MAX_OPEN),
-            archives,
-            parking,
-            origins: RandomState::default(),
-            refusals: RefusalPace::new(Instant::now()).into(),
-        }))
+        .with_state(Arc::new(Api::new(network, relay, archives, parking)))
 }
 
 /// Submits a payment and waits for its receipt, or for a proof that it will never have one.
@@ -102,14 +92,15 @@ async fn submit(
     Posted { payment, accepts_binary }: Posted,
 ) -> Result<Response, Problem> {
     let confirming = api.relay.confirm_from(api.origin(client.ip()), attempt, payment);
-    let ending = api.parking.admit(attempt, confirming).await;
+    let kind = Kind::of(attempt, payment.terms.deadline < SystemClock.now());
+    let ending = api.parking.admit(client.ip(), kind, confirming).await;
     let receipt = match ending {
         Ok(Ending::Confirmed(batch)) => batch.receipt_file(&api.network, &batch.entries[0], payment),
         Ok(Ending::Dead(batch)) => {
             return Err(api.dead(batch.proof(api.network.quorum(), &batch.0.entries[0], payment)));
         }
         Err(failure) if api.may_have_ended(&failure) => {
-            api.receipt_from_archives(&payment, &failure).await?.encode(&api.network)
+            api.receipt_from_archives(client.ip(), &payment, &failure).await?.encode(&api.network)
         }
         Err(Failure::Busy { retry_after_ms }) if attempt == Attempt::Backlog => {
             let retry_after_ms = retry_after_ms.max(api.refusals.lock().book(Instant::now()));
@@ -155,7 +146,7 @@ impl Api {
     fn may_have_ended(&self, failure: &Failure) -> bool {
         match failure {
             Failure::Overlaps | Failure::Split => true,
-            Failure::NoQuorum => *self.relay.watch_answering().borrow() >= self.network.quorum().size(),
+            Failure::NoQuorum => self.relay.has_quorum(),
             _ => false,
         }
     }
@@ -163,10 +154,11 @@ impl Api {
     /// If they have no proof, the answer is `failure`.
     async fn receipt_from_archives(
         &self,
+        client: IpAddr,
         payment: &Payment,
         failure: &Failure,
     ) -> Result<ProofFile, Problem> {
-        match self.archives.proof(payment).await {
+        match self.archives.proof(client, payment).await {
             Ok(Some(ProofFile::Death(proof))) => Err(self.dead(proof)),
             Ok(Some(receipt)) => Ok(receipt),
             Err(Busy) if *failure == Failure::NoQuorum => Err(problem(&Failure::BUSY)),

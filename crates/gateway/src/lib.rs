@@ -18,6 +18,8 @@ mod metrics;
 mod parking;
 mod refusals;
 mod reputation;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 use std::time::Instant;

@@ -69,7 +69,7 @@ pub(crate) async fn serve(listener: &Listener, amendments: &Amendments, relay: &
             } else {
                 let (reputation, submitted, judged) = Default::default();
                 let wallet = Wallet { alarm: alarm.clone(), reputation, submitted, judged, awaited: link.awaited() };
-                links.spawn(wallet.serve(link, relay.session(), rates.clone()));
+                links.spawn(wallet.serve(link, relay.clone(), rates.clone()));
             },
             Some(_ended) = listed.join_next() => {}
             Some(_ended) = links.join_next() => {}
@@ -79,12 +79,13 @@ pub(crate) async fn serve(listener: &Listener, amendments: &Amendments, relay: &
 }
 
 impl Wallet {
-    async fn serve(self, link: Link, (submitter, replies): (Submitter, Replies), rates: Rates) {
+    async fn serve(self, link: Link, relay: Relay, rates: Rates) {
+        let (submitter, replies) = relay.session();
         let (client, evicted) = (link.peer_address(), link.evicted());
         let (mut receiver, mut sender) = link.split();
         let error = tokio::select! {
             Err(error) = self.read(&mut receiver, submitter, rates) => error,
-            Err(error) = self.write(&mut sender, replies) => error,
+            Err(error) = self.write(&mut sender, replies, &relay) => error,
             error = evicted => error,
         };
         tracing::debug!(%client, %error, "a wallet's link ended");
@@ -128,7 +129,7 @@ impl Wallet {
         submitter.submit(attempt, if rest.len() == payments.len() { payments } else { rest.to_vec() }).await;
     }
 
-    async fn write(&self, sender: &mut Sender, mut replies: Replies) -> Result<(), Error> {
+    async fn write(&self, sender: &mut Sender, mut replies: Replies, relay: &Relay) -> Result<(), Error> {
         loop {
             let reply = match replies.try_next() {
                 Some(reply) => reply,
@@ -136,7 +137,11 @@ impl Wallet {
                     timeout(TIMEOUT, sender.flush()).await.map_err(|_| Error::TimedOut)??;
                     tokio::select! {
                         reply = replies.next() => reply.ok_or(Error::TimedOut)?,
-                        () = self.submitted.notified().then(|()| sleep(SLACK)) => FromGateway::Alive,
+                        // A sign of life keeps a wallet from other ways to the validators, which it needs while this one is cut.
+                        () = self.submitted.notified().then(|()| sleep(SLACK)) => match relay.has_quorum() {
+                            true => FromGateway::Alive,
+                            false => continue,
+                        },
                         // After so long a silence, count the link as awaiting nothing. The count can be too high, since copies of
                         // one payment may share an answer, and a wallet that still waits has sent another copy by now.
                         () = sleep(2 * LONGEST_BACKOFF) => {

@@ -146,6 +146,12 @@ impl Slots {
         (self.0.capacity, self.0.share.min(self.0.capacity))
     }
 
+    /// Does a request's `work` in a place of its own, unless there is none, or it must give way to another meanwhile.
+    pub async fn within<T>(&self, address: IpAddr, work: impl Future<Output = T>) -> Option<T> {
+        let place = self.take(address)?;
+        place.holder.evicted.run_until_cancelled(work).await
+    }
+
     /// A place for a connection from `address`, unless nobody has to give way to it.
     pub fn take(&self, address: IpAddr) -> Option<Slot> {
         let (table, address) = (&self.0, source(address));
@@ -176,6 +182,12 @@ impl Table {
     /// Frees an idle slot, or else one of a network that has more than that of `address`.
     fn make_room(&self, taken: &mut Taken, address: IpAddr) -> Option<()> {
         let (fullest, richer) = (taken.fullest_in(EVERYONE)?, taken.richer_than(address));
+        if self.idle == Duration::MAX {
+            // None is ever idle, and a search of thousands for each refused request would be dear.
+            let (_, oldest) = taken.change(richer?.first, BTreeMap::pop_first)?;
+            oldest.evicted.cancel();
+            return Some(());
+        }
         let others = ADDRESSES_SEARCHED.min(taken.turns.len() - 1);
         self.evict(taken, fullest, self.idle)
             .or_else(|| {

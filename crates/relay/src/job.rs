@@ -272,7 +272,7 @@ mod tests {
         ];
         let waiting = |(payer, (banks, attempt))| {
             let payment = sample.payment_between(banks, payer, 0, 1);
-            Waiting { id: payment.id(&network), payment, origin: Origin(0), attempt, since: Sample::EPOCH }
+            Waiting { since: Sample::EPOCH, ..Waiting::new(&network, Origin(0), attempt, payment) }
         };
         let batch: Vec<_> = (0..).zip(cases).map(waiting).collect();
         let packed = pack(&network, &batch, Sample::EPOCH, Sample::EPOCH);

@@ -230,3 +230,38 @@ fn a_payment_of_format_1_is_kept_out_of_the_bundle_that_validators_would_reject_
     scene.answer(|_, _| Yes);
     assert_eq!(scene.ends(), [End::Failed(Failure::Invalid(Invalid::OldFormat)), End::Receipt].map(Some));
 }
+
+#[test]
+fn a_relay_with_no_quorum_says_so_and_not_that_it_is_busy() {
+    for (connected, expected) in [(119, Failure::NoQuorum), (120, Failure::BUSY)] {
+        let mut scene = Scene::new(connected);
+        scene.payments.push(scene.sample.payment(1, 0, 0, 1));
+        let client = Client { session: 1, origin: Origin(1) };
+        scene.relay.handle_submit(NOW, client, Attempt::Retry, scene.payments.clone());
+        scene.relay.handle_timeout(NOW + Duration::from_secs(1));
+        scene.work();
+        assert_eq!(scene.ends(), [Some(End::Failed(expected))]);
+    }
+}
+
+#[test]
+fn a_backlog_that_can_still_be_confirmed_goes_before_the_expired_but_cannot_starve_another_s() {
+    for (origin_of_live, has_expired) in [(1, false), (2, true)] {
+        let mut scene = Scene::new(150);
+        for (origin, deadline) in
+            [(1, NOW - Duration::from_secs(1)), (origin_of_live, NOW + Duration::from_secs(3))]
+        {
+            let sample = &scene.sample;
+            let payment = |offset| {
+                let terms = sample.terms(1, 0, offset, 1).dated(NOW - Duration::from_secs(100));
+                Terms { deadline, ..terms }.sign(&sample.network, &sample.wallet(1))
+            };
+            let client = Client { session: origin, origin: Origin(origin) };
+            scene.relay.handle_submit(NOW, client, Attempt::Backlog, (0..1000).map(payment).collect());
+        }
+        scene.work();
+        let sent = Vec::from_iter(scene.bundles.iter().flat_map(Bundle::payments).take(128));
+        let expired = sent.iter().filter(|it| it.terms.deadline < NOW).count();
+        assert!((expired > 0) == has_expired && expired < sent.len() / 2, "{expired} of {}", sent.len());
+    }
+}

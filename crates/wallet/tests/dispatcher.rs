@@ -366,10 +366,64 @@ fn a_payment_goes_straight_to_the_validators_when_every_gateway_is_dead_or_froze
 }
 
 #[test]
-fn but_never_while_one_is_only_slow_or_busy() {
-    let busy = Failure::Busy { retry_after_ms: 0 };
-    assert_eq!(last_resort_ms(1, |bench, route, _| bench.dispatcher.handle_alive(route)), None);
-    assert_eq!(last_resort_ms(1, |bench, route, payment| bench.fail(route, &[payment], busy.clone())), None);
+fn so_it_does_within_its_second_when_the_gateways_have_no_quorum_or_call_it_invalid() {
+    for failure in [Failure::NoQuorum, Failure::Invalid(Invalid::ForgedPayment)] {
+        let refuse = |bench: &mut Bench, route, payment| bench.fail(route, &[payment], failure.clone());
+        assert_eq!([1, 2].map(|connected| last_resort_ms(connected, refuse)), [Some(500); 2]);
+    }
+}
+
+#[test]
+fn a_gateway_that_brings_no_proof_is_believed_for_no_longer_than_a_stall() {
+    for failure in [Failure::Busy { retry_after_ms: 0 }, Failure::Early, Failure::TooManyHoles(Vec::new())] {
+        let refuse = |bench: &mut Bench, route, payment| {
+            bench.fail(route, &[payment], failure.clone());
+            assert!(!bench.outcomes().iter().any(Outcome::is_final));
+        };
+        assert_eq!(last_resort_ms(1, refuse), Some(2800));
+    }
+    assert_eq!(last_resort_ms(1, |bench, route, _| bench.dispatcher.handle_alive(route)), Some(4700));
+}
+
+#[test]
+fn but_nothing_goes_past_a_slow_or_busy_gateway_that_is_working_through_the_backlog() {
+    for (is_busy, age_s, goes_past) in [(false, 9, false), (true, 9, false), (true, 0, true)] {
+        let mut bench = Bench::with(1, CourierOptions { last_resort: true, ..CourierOptions::default() });
+        let (kept, mut copies) = (bench.pay(0), Vec::new());
+        for offset in 0..20 {
+            copies.extend(bench.watch(1000, |bench, route| match is_busy {
+                true => bench.fail(route, &[kept], Failure::Busy { retry_after_ms: 0 }),
+                false => bench.dispatcher.handle_alive(route),
+            }));
+            let other = bench.sample.payment(7, 1, offset, 1);
+            let submission = Submission { age: Duration::from_secs(age_s), ..other.into() };
+            bench.dispatcher.handle_submission(bench.now, other.id(&bench.sample.network), submission);
+            bench.sent();
+            bench.confirm(0, other);
+        }
+        assert_eq!(copies.iter().any(|copy| copy.1 == 1), goes_past, "{is_busy} {age_s}");
+    }
+}
+
+#[test]
+fn whenever_an_outage_ends_a_copy_leaves_with_half_of_the_time_that_was_left() {
+    for (lifetime_ms, is_refused) in
+        [2000, 5000, 9000, 30_000].into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        let mut bench = Bench::new(2);
+        let mut payment = bench.sample.payment(0, 1, 0, 1);
+        payment.terms.deadline = bench.now + Duration::from_millis(lifetime_ms);
+        bench.submit(payment, 0, 0);
+        let copies = bench.watch(lifetime_ms, |bench, route| match is_refused {
+            true => bench.fail(route, &[payment], Failure::NoQuorum),
+            false => bench.dispatcher.handle_alive(route),
+        });
+        for back_ms in 0..lifetime_ms - 500 {
+            let in_time = back_ms..=back_ms.midpoint(lifetime_ms) + 1;
+            assert!(copies.iter().any(|copy| in_time.contains(&copy.0)), "{in_time:?}: {copies:?}");
+        }
+        assert!(copies.len() as u64 <= 11 + lifetime_ms / 4000, "{copies:?}");
+    }
 }
 
 #[test]
@@ -443,6 +497,29 @@ fn a_backlog_leaves_only_as_its_copies_are_answered_and_a_new_payment_does_not_w
     bench.fail(0, &first[..100], Failure::Busy { retry_after_ms: 0 });
     bench.pass(1);
     assert_eq!(bench.sent()[&0].len(), 100);
+}
+
+#[test]
+fn the_backlog_s_room_goes_to_payments_that_can_still_be_confirmed_before_those_that_have_expired() {
+    let mut bench = Bench::new(1);
+    let model = bench.sample.payment(0, 1, 0, 1);
+    // Some have expired, some will while they wait for room, and the last hundred will not.
+    for (offsets, left_ms) in [(0..1000, 0), (1000..2000, 20), (2000..2100, 5000)] {
+        for offset in offsets {
+            let mut payment = model;
+            (payment.terms.offset.0, payment.terms.deadline) =
+                (offset, bench.now + Duration::from_millis(left_ms));
+            let submission = Submission { age: Duration::from_secs(9), ..payment.into() };
+            bench.dispatcher.handle_submission(bench.now, payment.id(&bench.sample.network), submission);
+        }
+        bench.pass(10);
+    }
+    bench.pass(10);
+    let first = bench.sent().remove(&0).unwrap();
+    bench.fail(0, &first[..150], Failure::NoQuorum);
+    bench.pass(1);
+    let next = bench.sent().remove(&0).unwrap();
+    assert_eq!((next.len(), next.iter().filter(|it| it.terms.deadline > bench.now).count()), (150, 100));
 }
 
 #[test]

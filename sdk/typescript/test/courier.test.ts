@@ -50,14 +50,14 @@ test("a payment goes to the gateway that was found ready, with no header that ne
   ]);
 });
 
-test("copies go to the archives as well only while no gateway answers", async (t) => {
+test("copies go to the archives as well only while no gateway gives a reason to wait", async (t) => {
   const gateways = [0, 1, 2, 3, 4].map((at) => ({ http: `gateway-${at}` }));
   const listed = Object.create(network, { gateways: { value: gateways } });
   const { bytes } = cases("payments.jsonl")[0];
   let nowMs = 0;
   t.mock.timers.enable({ apis: ["setTimeout"] });
   t.mock.method(performance, "now", () => nowMs);
-  const timesAtArchives = async (gateway: (url: string) => Promise<Response>) => {
+  const timesAtArchives = async (gateway: (url: string) => Promise<Response>, forMs = 900) => {
     const [began, stop, times] = [nowMs, new AbortController(), new Map<number, string>()];
     t.mock.method(globalThis, "fetch", (url: string) => {
       if (/^archive.*attempt/.test(url)) times.set(nowMs - began, url.slice(0, 9));
@@ -65,7 +65,7 @@ test("copies go to the archives as well only while no gateway answers", async (t
     });
     const courier = new Courier(listed, { archives: ["archive-0", "archive-1"] });
     const delivery = courier.deliver(decode(Payment, hex.decode(bytes)), { id: "", signal: stop.signal });
-    while (nowMs < began + 900) {
+    while (nowMs < began + forMs) {
       for (let turn = 0; turn < 8; turn++) await nextTurn(t.mock.timers.tick(0));
       nowMs += 25;
       t.mock.timers.tick(25);
@@ -79,6 +79,35 @@ test("copies go to the archives as well only while no gateway answers", async (t
   deepEqual(await timesAtArchives(hang), [[600, 700], 2]);
   deepEqual(await timesAtArchives(() => Promise.reject(new Error("refused"))), [[0, 500, 600, 700], 2]);
   deepEqual(await timesAtArchives((url) => (url.endsWith("first") ? hang() : busy())), [[], 0]);
+  for (const code of ["no_quorum", "invalid_payment"]) {
+    const refuse = async () => new Response(JSON.stringify({ code }), { status: 503 });
+    deepEqual(await timesAtArchives(refuse), [[600, 700], 2]);
+  }
+  deepEqual(await timesAtArchives(busy, 3000), [[2800], 1]);
+});
+
+test("copies come closer together as the deadline nears, whatever a gateway asks", async (t) => {
+  const payment = decode(Payment, hex.decode(cases("payments.jsonl")[0].bytes));
+  const issuedMs = Number(payment.terms.issuedAt / 1000n);
+  const terms = { ...payment.terms, deadline: BigInt(issuedMs + 8800) * 1000n };
+  let nowMs = 0;
+  const [times, stop] = [[] as number[], new AbortController()];
+  t.mock.timers.enable({ apis: ["setTimeout", "Date"], now: issuedMs });
+  t.mock.method(performance, "now", () => nowMs);
+  t.mock.method(globalThis, "fetch", async () => {
+    times.push(nowMs);
+    return new Response('{"code":"no_quorum","retry_after_ms":30000}', { status: 503 });
+  });
+  const courier = new Courier(network, { gateways: ["a"], archives: [] });
+  const delivery = courier.deliver({ ...payment, terms }, { id: "", signal: stop.signal });
+  while (nowMs < 10_000) {
+    for (let turn = 0; turn < 8; turn++) await nextTurn(t.mock.timers.tick(0));
+    nowMs += 25;
+    t.mock.timers.tick(25);
+  }
+  stop.abort();
+  await rejects(delivery);
+  deepEqual(times, [0, 0, 500, 600, 700, 1400, 2800, 5600, 7200, 8000, 8400]);
 });
 
 test("the payers of a gateway that is out of reach scatter over all the others", async (t) => {

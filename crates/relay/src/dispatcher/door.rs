@@ -65,9 +65,9 @@ impl Dispatcher {
                 continue;
             }
             // A payment past its deadline can only die, which is not urgent, so it joins the backlog.
-            let attempt =
-                if copy.payment.terms.deadline < time_of_day { Attempt::Backlog } else { copy.attempt };
-            let copy = Waiting { attempt, since: now, ..copy };
+            let is_expired = copy.payment.terms.deadline < time_of_day;
+            let attempt = if is_expired { Attempt::Backlog } else { copy.attempt };
+            let copy = Waiting { attempt, since: now, is_expired, ..copy };
             let is_slow =
                 || self.window.is_slow(now) || self.edge.as_ref().is_some_and(|edge| edge.is_slow(now));
             let is_needless = attempt == Attempt::Retry && is_slow();

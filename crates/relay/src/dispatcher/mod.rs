@@ -12,7 +12,7 @@ mod forwarding;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tallyline_protocol::wire::{Answer, FromValidator};
+use tallyline_protocol::wire::{Answer, Failure, FromGateway, FromValidator};
 use tallyline_protocol::{Network, Timestamp, ValidatorIndex, ValidatorSet};
 
 use crate::cadence::Cadence;
@@ -234,10 +234,18 @@ impl Dispatcher {
     /// The next thing to do.
     pub fn poll_output(&mut self) -> Option<Output> {
         let of_edge = self.edge.as_mut().and_then(Edge::poll_output);
-        of_edge
+        let mut output = of_edge
             .or_else(|| self.clients.poll_output())
             .or_else(|| self.fanout.poll_output())
-            .or_else(|| self.outputs.pop_front())
+            .or_else(|| self.outputs.pop_front())?;
+        if let Output::Reply(_, FromGateway::Failed(failed)) = &mut output
+            && !self.has_quorum(self.polled_at)
+        {
+            // `Busy` would tell a payer to wait, where another way to the validators may be open.
+            let busy = failed.iter_mut().filter(|(_, failure)| matches!(failure, Failure::Busy { .. }));
+            busy.for_each(|(_, failure)| *failure = Failure::NoQuorum);
+        }
+        Some(output)
     }
 
     fn time_of_day(&self, now: Timestamp) -> Timestamp {

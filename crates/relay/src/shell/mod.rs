@@ -166,6 +166,11 @@ impl Relay {
         self.answering.clone()
     }
 
+    /// Whether a quorum is answering.
+    pub fn has_quorum(&self) -> bool {
+        *self.answering.borrow() >= self.doors.network.quorum().size()
+    }
+
     /// A [`Self::session`] whose payments count as those of `origin`, if it is given.
     pub fn session_from(&self, origin: Option<Origin>) -> (Submitter, Replies) {
         let (session, replies) = self.sessions.open();

@@ -20,8 +20,8 @@ pub struct CourierOptions {
     /// Whether to end a payment with [`Outcome::Overlaps`]. That suits a load generator, which signs double spends. A wallet
     /// goes on, and withdraws the payment once an archive has proved its fate.
     pub stop_on_overlaps: bool,
-    /// Whether to go straight to the validators while no route is connected and speaking. That is one more route, numbered after
-    /// the others. A gateway that is only busy still speaks, so an overload does not bring it into use.
+    /// Whether to go straight to the validators when a payment cannot [rely on the gateways](crate::retry::relies_on_gateways). That is
+    /// one more route, numbered after the others. An overload does not bring it into use while the backlog gets proofs.
     pub last_resort: bool,
     /// Whether what befalls one payment may choose another's route. The simulator turns it off where one courier stands for many wallets.
     pub compares_routes: bool,

@@ -5,8 +5,8 @@
 //! verifies its receipts on a task of its own.
 //!
 //! It adds to the retry rule, though safety needs none of this. If a link is not up within 200 ms, it uses that gateway's HTTP API
-//! until it is. From an age of 400 ms, while no link is up and speaking, each copy also goes straight to the validators. It has 512
-//! backlog copies under way, and more while their proofs come within 500 ms. They keep to one gateway for 4 s, so that they share
+//! until it is. From an age of 400 ms, each copy that does not rely on the gateways also goes straight to the validators. It has 512
+//! backlog copies under way, the expired last, and more while their proofs come within 500 ms. They keep to one gateway for 4 s, so that they share
 //! votes. It sends no hedge to a gateway that has been slow or busy since the payment left.
 
 mod backlog;
@@ -29,6 +29,7 @@ pub use route::Route;
 use tallyline_protocol::wire::{Attempt, Failure};
 use tallyline_protocol::{Network, Payment, PaymentId, Timestamp};
 use tallyline_service::amendments::Amendments;
+use tallyline_service::{Clock, SystemClock};
 use tokio::sync::{Notify, OnceCell, SetOnce, mpsc, watch};
 use tokio::task::JoinSet;
 
@@ -122,6 +123,7 @@ impl Courier {
         let admit = |unread| Some(unread + submissions.len()).filter(|&unread| unread <= self.max_in_flight);
         self.shared.unread.try_update(Ordering::Relaxed, Ordering::Relaxed, admit).map_err(|_| Full)?;
         self.shared.decide(|dispatcher, now| {
+            dispatcher.handle_clock(now, SystemClock.now());
             submissions.for_each(|(id, submission)| dispatcher.handle_submission(now, id, submission));
         });
         Ok(())

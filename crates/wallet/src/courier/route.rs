@@ -5,7 +5,9 @@ use std::sync::Arc;
 use futures_util::FutureExt;
 use tallyline_link::{Backoff, Link, Receiver, Sender};
 use tallyline_protocol::wire::{self, FromGateway, LONGEST_BACKOFF, MAX_FRAME_BYTES, ToGateway};
-use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Network, ProofError, ReceiptBatch, ServiceInfo, Topic};
+use tallyline_protocol::{
+    MAX_BUNDLE_PAYMENTS, Network, PROMISED, ProofError, ReceiptBatch, ServiceInfo, Topic,
+};
 use tallyline_relay::{OUTAGE, Relay, Replies};
 use tokio::time::timeout;
 
@@ -140,9 +142,13 @@ async fn through_relay(relay: Relay, index: usize, mut queue: Queue, shared: &Sh
 /// Links to the validators take their seats for strangers, so these last only while copies keep coming.
 pub(super) async fn as_last_resort(index: usize, mut queue: Queue, shared: Arc<Shared>) {
     while let mut next @ Some(_) = queue.recv().await {
-        tracing::info!("no gateway answers, so payments go straight to the validators");
-        let (submitter, replies) = Relay::start(shared.network.clone(), None).session();
+        tracing::info!("no gateway helps, so payments go straight to the validators");
+        let relay = Relay::start(shared.network.clone(), None);
+        let (submitter, replies) = relay.session();
         let send = async {
+            // Until it has a quorum of links, a relay refuses payments whose deadlines are near.
+            let quorum = shared.network.quorum().size();
+            _ = timeout(PROMISED, relay.watch_connected().wait_for(|&links| links >= quorum)).await;
             while let Some((attempt, payments)) = next {
                 submitter.submit(attempt, payments).await;
                 next = timeout(2 * LONGEST_BACKOFF, queue.recv()).await.unwrap_or(None);

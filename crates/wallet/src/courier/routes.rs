@@ -24,13 +24,21 @@ pub(super) struct Routes {
     /// Whose turn it is. It moves with time and not with each payment, to keep payments together.
     turn: usize,
     turned_at: Timestamp,
+    /// Whether the last word by any route was a refusal that is no [reason to wait](retry::is_reason_to_wait).
+    is_turned_away: bool,
 }
 
 impl Routes {
     pub fn new(routes: usize, prefer: &[usize], seed: u64) -> Self {
         let prefer = prefer.iter().copied().filter(|&route| route < routes).collect();
         let turn = (seed % routes.max(1) as u64) as usize;
-        Self { links: vec![Link::default(); routes], prefer, turn, turned_at: Timestamp::ZERO }
+        Self {
+            links: vec![Link::default(); routes],
+            prefer,
+            turn,
+            turned_at: Timestamp::ZERO,
+            is_turned_away: false,
+        }
     }
 
     pub fn connected(&self) -> usize {
@@ -49,10 +57,14 @@ impl Routes {
         self.links[route].heard_by.get_or_insert(now + retry::SILENCE);
     }
 
-    pub fn handle_heard(&mut self, route: usize) {
+    pub fn handle_heard(&mut self, route: usize, is_reason_to_wait: bool) {
         if let Some(link) = self.links.get_mut(route) {
-            (link.heard_by, link.silent) = (None, false);
+            (link.heard_by, link.silent, self.is_turned_away) = (None, false, !is_reason_to_wait);
         }
+    }
+
+    pub fn gives_reason_to_wait(&self, route: usize) -> bool {
+        self.is_usable(route) && !self.is_turned_away
     }
 
     pub fn poll_timeout(&self) -> Option<Timestamp> {

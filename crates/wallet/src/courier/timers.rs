@@ -28,3 +28,26 @@ impl Timers {
         Some(popped)
     }
 }
+
+/// The timers of one part of the backlog.
+#[derive(Debug, Default)]
+pub(super) struct BacklogTimers {
+    waiting: Timers,
+    /// A rest may end early, while `wakes` is true.
+    resting: Timers,
+}
+
+impl BacklogTimers {
+    pub fn insert(&mut self, due: Timestamp, id: PaymentId, rests: bool) -> Timestamp {
+        if rests { &mut self.resting } else { &mut self.waiting }.insert(due, id)
+    }
+
+    pub fn next(&self, wakes: bool) -> Option<Timestamp> {
+        let resting = self.resting.next().map(|due| if wakes { Timestamp::ZERO } else { due });
+        self.waiting.next().into_iter().chain(resting).min()
+    }
+
+    pub fn pop(&mut self, now: Timestamp, wakes: bool) -> Option<(Timestamp, PaymentId)> {
+        self.waiting.pop(now).or_else(|| self.resting.pop(if wakes { Timestamp(u64::MAX) } else { now }))
+    }
+}

@@ -19,18 +19,21 @@ import { Nodes } from "./nodes.js";
 import {
   type Attempt,
   attemptAt,
+  beforeDeadlineMs,
   FIRST_DEADLINE_MS,
   fromARandomOne,
+  isReasonToWait,
   patienceAfterBusyHedgeMs,
   patienceMs,
   pauseMs,
+  reliesOnGateways,
   turnsToAnArchive,
 } from "./retry.js";
 import { inSlices, nextTurn } from "./slices.js";
 import { backoffMs, pause, Scope, until } from "./time.js";
 
 export interface CourierOptions {
-  /** Base URLs, in order of preference. By default, the network file's gateways from a random one on, and the archives while none of those answers. */
+  /** Base URLs, in order of preference. By default, the network file's gateways from a random one on, and the archives while none of those helps. */
   gateways?: readonly string[];
   /** Base URLs. By default, the network file's archives. */
   archives?: readonly string[];
@@ -109,7 +112,7 @@ export class Courier {
       : this.#preferred;
   }
 
-  /** The servers that take payments while no gateway answers. */
+  /** The servers that take payments while no gateway helps. */
   get #lastResorts(): readonly string[] {
     return this.options.gateways ? [] : this.archives;
   }
@@ -148,7 +151,7 @@ export class Courier {
       askTheRest();
       this.network.onRelisting(askTheRest, scope.signal);
     };
-    const attempts = [this.#send(delivery), new Promise(inquire)];
+    const attempts = [this.#send(delivery, payment), new Promise(inquire)];
     try {
       return await until(Promise.race(attempts), options.signal);
     } finally {
@@ -180,7 +183,7 @@ export class Courier {
         if (!signal.aborted) onOverdue();
       }
     };
-    await until(this.#retry({ signal }, ask), signal).catch(() => {});
+    await until(this.#retry({ signal }, [...unpaid().values()], ask), signal).catch(() => {});
   }
 
   /** Sends a payment once, for the sake of validators that missed it. */
@@ -189,8 +192,8 @@ export class Courier {
     await sent.catch((error) => this.options.onSetback?.(gateway, error));
   }
 
-  #send(delivery: Delivery): Promise<Fate> {
-    return this.#retry(delivery, async (server, attempt) =>
+  #send(delivery: Delivery, payment: Payment): Promise<Fate> {
+    return this.#retry(delivery, [payment], async (server, attempt) =>
       checkFate(this.network, delivery.id, await this.#submit(delivery, server, attempt)),
     );
   }
@@ -198,6 +201,7 @@ export class Courier {
   /** Follows the retry rule until `ask` succeeds. Earlier copies may still bring the proof. */
   #retry<T>(
     delivery: DeliveryOptions & { signal: AbortSignal },
+    payments: readonly Payment[],
     ask: (server: string, attempt: Attempt) => Promise<T>,
   ): Promise<T> {
     let gateways = this.#gateways;
@@ -206,16 +210,21 @@ export class Courier {
     }, delivery.signal);
     const started = performance.now() - (delivery.ageMs ?? 0);
     const age = () => performance.now() - started;
+    const deadlineAges = payments.map(
+      ({ terms }) =>
+        age() + Number(terms.deadline / 1000n) - Math.max(Date.now(), Number(terms.issuedAt / 1000n)),
+    );
     let [copies, timer] = [0, undefined as ReturnType<typeof setTimeout> | undefined];
     // The unanswered copy that is no hedge.
     let [awaited, isAsNew] = [undefined as number | undefined, true];
-    // Whether a gateway has answered, in the first second or else since the last copy.
+    // Whether a gateway has given a reason to wait, in the first second or else since the last copy.
     let [isHeard, archiveTurn] = [false, Math.floor(Math.random() * this.#lastResorts.length)];
     delivery.signal.addEventListener("abort", () => clearTimeout(timer));
     return new Promise((resolve) => {
       const schedule = (ms: number) => {
         clearTimeout(timer);
-        if (!delivery.signal.aborted) timer = setTimeout(send, ms);
+        const waitMs = deadlineAges.reduce((least, at) => beforeDeadlineMs(least, at - age()), ms);
+        if (!delivery.signal.aborted) timer = setTimeout(send, waitMs);
       };
       const send = async () => {
         schedule(patienceMs(age()));
@@ -225,7 +234,11 @@ export class Courier {
         if (awaited === undefined || attempt === "backlog") awaited = copy;
         isAsNew = false;
         const gateway = gateways[copy % gateways.length] ?? "";
-        if (!isHeard && this.#lastResorts.length > 0 && turnsToAnArchive(age(), copy, gateways.length)) {
+        if (
+          !reliesOnGateways(age(), isHeard) &&
+          this.#lastResorts.length > 0 &&
+          turnsToAnArchive(age(), copy, gateways.length)
+        ) {
           const archive = this.#lastResorts[archiveTurn++ % this.#lastResorts.length] ?? "";
           ask(archive, attemptAt(age(), true)).then(resolve, (error) =>
             this.#setback(delivery, archive, error),
@@ -238,7 +251,7 @@ export class Courier {
         } catch (error) {
           this.#setback(delivery, gateway, error);
           const failure = error instanceof TallylineError ? error : undefined;
-          isHeard ||= failure?.code !== "unreachable";
+          isHeard ||= isReasonToWait(failure?.code);
           if (copy !== awaited) {
             const isNewestHedge = awaited !== undefined && copy === copies - 1;
             const ms = patienceAfterBusyHedgeMs(age(), failure?.members.retry_after_ms);

@@ -6,6 +6,7 @@ export const FIRST_DEADLINE_MS = 500;
 const LAST_RESORT_MS = 600;
 const HEDGES_MS = [FIRST_DEADLINE_MS, LAST_RESORT_MS, 700];
 const PROMISED_MS = 1000;
+const OUTAGE_MS = 2200;
 const LONGEST_BACKOFF_MS = 4000;
 const LONGEST_RETRY_AFTER_MS = 30_000;
 
@@ -34,7 +35,28 @@ export function pauseMs(refused: Attempt, ageMs: number, askedMs: unknown): numb
 }
 
 /**
- * Whether the next copy also goes to an archive, if no gateway has answered the `copies` so far. A second gateway that was merely
+ * Shortens any wait to half of the time that is left until the deadline, so that a payment does not sleep through the end of an outage
+ * and die. In its last moments it is not hurried, since a copy could hardly be in time.
+ */
+export function beforeDeadlineMs(waitMs: number, leftMs: number): number {
+  return leftMs < FIRST_DEADLINE_MS ? waitMs : Math.min(waitMs, leftMs / 2);
+}
+
+/**
+ * Whether a failure suggests that another way to the validators would do no better. A gateway with no quorum may merely be cut off, and
+ * one that calls a valid payment invalid is lying.
+ */
+export function isReasonToWait(code: string | undefined): boolean {
+  return code !== "unreachable" && code !== "no_quorum" && code !== "invalid_payment";
+}
+
+/** Whether a payment is left to the gateways alone. A gateway's reason to wait may be a lie, so it holds only for as long as a stall lasts. */
+export function reliesOnGateways(ageMs: number, hasReasonToWait: boolean): boolean {
+  return hasReasonToWait && ageMs < OUTAGE_MS;
+}
+
+/**
+ * Whether the next copy also goes to an archive, if the payment does not rely on the gateways. A second gateway that was merely
  * short of room would have refused by then.
  */
 export function turnsToAnArchive(ageMs: number, copies: number, gateways: number): boolean {
