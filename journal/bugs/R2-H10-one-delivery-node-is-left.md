@@ -15,6 +15,7 @@ node to the archives.
 
 **Cost.** While only one delivery node is up, every till follows every archive.
 
-**What remains (KT17).** If both of a till's nodes answer and hide a payment, it hears at its next visit to the archives, within a minute. It has nothing to
+**What remains (KT17),** as `open-bugs/till-waits-a-minute-while-both-delivery-nodes-hide.py` shows.
+If both of a till's nodes answer and hide a payment, it hears at its next visit to the archives, within a minute. It has nothing to
 notice, since a quiet shop gets the same bytes. Any fix has every idle till ask some further server more often, which is the load that delivery nodes exist to
 remove. Asking about a sale does not wait, since that searches the archives.

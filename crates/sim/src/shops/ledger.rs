@@ -142,7 +142,7 @@ impl Ledger {
         Findings {
             shown,
             is_heard: !answers.is_empty(),
-            reach: least.map(|time| Reach { payments: time, marks: time, is_whole: true }),
+            reach: least.map(|time| Reach { payments: time, marks: time, is_whole: true, is_fresh: true }),
             searched,
             has_expired: over.is_some_and(|it| least > Some(it.expires_at) && is_unpaid(it)),
         }

@@ -21,7 +21,7 @@ use tallyline_service::amendments::Amendments;
 use tallyline_service::api::archive::{Awaited, History, RequestState, State};
 use tallyline_service::api::client::CallError;
 use tallyline_service::{Clock, Passes, SystemClock};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::findings::{FRESH, Findings, Reach};
 use super::order::{Order, held_at};
@@ -83,26 +83,39 @@ type Shown = Mutex<BTreeMap<PaymentId, Paid>>;
 struct Extent {
     caught_up_to: Timestamp,
     horizon: Option<Timestamp>,
+    /// See [`Reach::is_fresh`].
+    is_fresh: bool,
 }
 
 impl Extent {
     /// Of no list at all.
-    const ALL: Self = Self { caught_up_to: Timestamp(u64::MAX), horizon: None };
+    const ALL: Self = Self { caught_up_to: Timestamp(u64::MAX), horizon: None, is_fresh: true };
 
     fn of(page: &History) -> Self {
-        Self { caught_up_to: page.caught_up_to, horizon: page.horizon }
+        Self { caught_up_to: page.caught_up_to, horizon: page.horizon, is_fresh: page.fresh }
     }
 
     fn and(self, other: Self) -> Self {
         Self {
             caught_up_to: self.caught_up_to.min(other.caught_up_to),
             horizon: self.horizon.max(other.horizon),
+            is_fresh: self.is_fresh && other.is_fresh,
         }
+    }
+
+    /// Of a list that has no pay-backs, and so need not be fresh.
+    fn at_any_age(self) -> Self {
+        Self { is_fresh: true, ..self }
     }
 
     /// As the answer to a question about what was issued from this time on.
     fn since(self, time: Timestamp) -> Reach {
-        Reach { payments: self.caught_up_to, marks: self.caught_up_to, is_whole: self.horizon < Some(time) }
+        Reach {
+            payments: self.caught_up_to,
+            marks: self.caught_up_to,
+            is_whole: self.horizon < Some(time),
+            is_fresh: self.is_fresh,
+        }
     }
 }
 
@@ -170,7 +183,8 @@ impl Archives {
     pub async fn returns(&self, original: PaymentId, terms: &Terms, patience: Duration) -> Findings {
         let (shown, none, is_heard) = (Shown::default(), Order::default(), AtomicBool::new(false));
         let answer = async |visit: Visit<'_>| {
-            let extent = visit.find_returns(original, &none).await?;
+            let extent =
+                visit.find_returns(original, &none, || is_heard.store(true, Ordering::Relaxed)).await?;
             is_heard.store(true, Ordering::Relaxed);
             Ok(Some(((), extent.since(terms.issued_at))))
         };
@@ -232,7 +246,13 @@ impl Archives {
             let is_whole = whole.len() > all / 2;
             whole.extend(holed.into_iter().filter(|_| !is_whole));
             let least = |part: fn(&Reach) -> Timestamp| whole.iter().map(|(_, reach)| part(reach)).min();
-            let reach = Reach { payments: least(|it| it.payments)?, marks: least(|it| it.marks)?, is_whole };
+            let is_fresh = whole.iter().all(|(_, reach)| reach.is_fresh);
+            let reach = Reach {
+                payments: least(|it| it.payments)?,
+                marks: least(|it| it.marks)?,
+                is_whole,
+                is_fresh,
+            };
             Some((whole.into_iter().map(|(answer, _)| answer).collect(), reach))
         };
         async move { timeout(patience, gather).await.ok().flatten() }
@@ -297,7 +317,12 @@ impl Visit<'_> {
             if has_passed(own, beyond) && has_passed(marks, order.paid_at()) {
                 let (payments, is_whole) =
                     (own.and(former).caught_up_to, own.and(marks).since(since).is_whole);
-                return Ok(Reach { payments, marks: marks.caught_up_to, is_whole });
+                return Ok(Reach {
+                    payments,
+                    marks: marks.caught_up_to,
+                    is_whole,
+                    is_fresh: own.and(former).is_fresh,
+                });
             }
             backoff.wait().await;
         }
@@ -323,7 +348,7 @@ impl Visit<'_> {
             }
             None => self.find_named(request, order).await?,
         };
-        Ok(extent.and(self.find_returns_of_all(found, order).await?))
+        Ok(extent.at_any_age().and(self.find_returns_of_all(found, order).await?))
     }
 
     /// What shows whether the order was paid under a request of format 1, by a till that lacks it or after its expiry.
@@ -333,7 +358,7 @@ impl Visit<'_> {
         if !found.is_empty() {
             self.find_mark(RequestReference::old_expiry_mark(&reference), order).await?;
         }
-        Ok(extent.and(self.find_returns_of_all(found, order).await?))
+        Ok(extent.at_any_age().and(self.find_returns_of_all(found, order).await?))
     }
 
     async fn find_marks(&self, Question { order, in_doubt, .. }: &Question<'_>) -> Result<Extent, CallError> {
@@ -365,24 +390,44 @@ impl Visit<'_> {
     }
 
     async fn find_returns_of_all(&self, found: Vec<PaymentId>, order: &Order) -> Result<Extent, CallError> {
-        let searches = Vec::from_iter(order.payments().chain(found).map(|id| self.find_returns(id, order)));
+        let searches =
+            Vec::from_iter(order.payments().chain(found).map(|id| self.find_returns(id, order, || ())));
         Ok(try_join_all(searches).await?.into_iter().fold(Extent::ALL, Extent::and))
     }
 
-    async fn find_returns(&self, original: PaymentId, order: &Order) -> Result<Extent, CallError> {
+    async fn find_returns(
+        &self,
+        original: PaymentId,
+        order: &Order,
+        on_listed: impl FnOnce(),
+    ) -> Result<Extent, CallError> {
         let is_ours = |it: &Terms| {
             it.payer == self.archives.account
                 && PayBack::from_reference(&it.reference).is_some_and(|it| it.original == original)
         };
-        Ok(self.find(&format!("pays_back={original}"), order, is_ours).await?.1)
+        let [plain, fresh] = ["", "&fresh=true"].map(|more| format!("pays_back={original}{more}"));
+        // An archive holds back a list that it cannot make fresh. What it has counts meanwhile.
+        let meanwhile = async {
+            sleep(PROMISED / 4).await;
+            if self.find(&plain, order, is_ours).await.is_ok() {
+                on_listed();
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            found = self.find(&fresh, order, is_ours) => Ok(found?.1),
+            never = Box::pin(meanwhile) => never,
+        }
     }
 
     /// The payments that the account has paid back since this time, unless too many pages would have to be read. The list starts
     /// at the highest range. Whatever lies below a confirmed payment was signed before that was confirmed. That
     /// holds within one line only, so `above` leaves out format 1's.
     async fn paid_back_since(&self, since: Timestamp) -> Result<Option<(Vec<PaymentId>, Reach)>, CallError> {
-        let path =
-            format!("accounts/{}/payments?direction=outgoing&above=0&limit={PAGE}", self.archives.account);
+        let path = format!(
+            "accounts/{}/payments?direction=outgoing&above=0&fresh=true&limit={PAGE}",
+            self.archives.account
+        );
         let (mut cursor, mut originals, mut extent) = (None, Vec::new(), Extent::ALL);
         for _ in 0..MAX_SURVEYED_PAGES {
             let (page, mut is_past): (History, _) = (self.get(&path, cursor).await?, false);

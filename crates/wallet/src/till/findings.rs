@@ -35,6 +35,8 @@ pub struct Reach {
     pub marks: Timestamp,
     /// If false, most archives have lost history that matters, and these are the answers of all.
     pub is_whole: bool,
+    /// Whether each has learned from the validators that it lacks no pay-back from before the question. That rests on no clock.
+    pub is_fresh: bool,
 }
 
 /// What an order comes to, once it has taken in some [`Findings`].
@@ -62,7 +64,7 @@ impl Findings {
 
     /// How well they show the pay-backs to a till that asked at this time.
     pub fn sight(&self, asked_at: Timestamp) -> Sight {
-        match self.listed_to() {
+        match self.listed_to().filter(|_| self.reach.is_some_and(|it| it.is_fresh)) {
             Some(time) if asked_at.since(time) < FRESH => Sight::Whole,
             _ if self.is_heard => Sight::Partial,
             _ => Sight::Disk,

@@ -54,6 +54,8 @@ impl Case {
 pub(super) struct Company {
     /// When their reader began. It may know of a refund of anything earlier.
     pub began_at: Timestamp,
+    /// Whether they were saved before their reader began, or have waited for it. A slow clock could take those for new.
+    pub has_waited: bool,
     /// Whether they are part of a backlog.
     pub is_large: bool,
     /// Bounds the questions to the archives.
@@ -124,7 +126,8 @@ impl Requests {
         let (confirmed_at, now) = (paid.confirmation.timestamp(), SystemClock.now());
         let is_since_start = (self.started_at..now + FRESH).contains(&confirmed_at);
         let began_at = company.map_or(self.started_at, |it| it.began_at);
-        let has_none = (is_since_start && began_at <= confirmed_at && now.since(confirmed_at) < FRESH)
+        let is_new = is_since_start && began_at <= confirmed_at && now.since(confirmed_at) < FRESH;
+        let has_none = (is_new && !company.is_some_and(|it| it.has_waited))
             || !case.terms.can_be_paid_back()
             || (company.is_some_and(|it| it.is_large)
                 && Box::pin(self.archives.has_no_returns(paid, began_at)).await);

@@ -60,6 +60,8 @@ pub struct Takings {
     pub(super) count: watch::Receiver<u64>,
     mark: Mark,
     began_at: Timestamp,
+    /// The takings below this number were saved by then, or have been judged once already.
+    first_new: u64,
     /// The takings from the mark on.
     ahead: VecDeque<Judging>,
     questions: Arc<Semaphore>,
@@ -74,12 +76,14 @@ impl Takings {
     ) -> Result<Self, Error> {
         let fits = |own: &Mark| from.digest.is_none() || *own == from;
         let mark = held(&store)?.mark(from.next)?.filter(fits).ok_or(Error::OtherTill(from))?;
+        let first_new = *count.borrow();
         Ok(Self {
             store,
             requests,
             count,
             mark,
             began_at: SystemClock.now(),
+            first_new,
             ahead: VecDeque::new(),
             questions: Arc::new(Semaphore::new(QUESTIONS)),
         })
@@ -113,6 +117,7 @@ impl Takings {
             if judged_at.elapsed() < SHELF_LIFE {
                 break (paid, judgement);
             }
+            self.first_new = self.first_new.max(self.ahead[0].end);
             self.ahead[0] = self.start_judging(number..self.ahead[0].end);
         };
         self.ahead.pop_front_if(|first| first.end == number + 1);
@@ -124,6 +129,7 @@ impl Takings {
         let (end, (sender, judged)) = (numbers.end, mpsc::unbounded_channel());
         let company = Company {
             began_at: self.began_at,
+            has_waited: numbers.start < self.first_new,
             is_large: self.waiting() > TOGETHER,
             questions: self.questions.clone(),
         };

@@ -33,6 +33,8 @@ struct Shown {
     fetched: usize,
     /// Whether its lists end before any till started.
     lags: bool,
+    /// Whether it cannot reach the validators, though its lists look recent by a till's clock.
+    is_cut_off: bool,
     /// Up to when it has lost history.
     horizon: Option<Timestamp>,
 }
@@ -57,8 +59,15 @@ fn archive_routes(sample: &Sample, index: usize, shown: &Arc<Mutex<Shown>>) -> R
         let payments = Vec::from_iter(shown.receipts.get(at).map(|it| disks::status(&own, it.payment())));
         let next = (at + 1 < shown.receipts.len()).then(|| (at + 1).to_string());
         let caught_up_to = if shown.lags { Timestamp(0) } else { SystemClock.now() };
-        up(&shown)
-            .map(|()| Json(History { payments, next, caught_up_to, horizon: shown.horizon, fresh: true }))
+        up(&shown).map(|()| {
+            Json(History {
+                payments,
+                next,
+                caught_up_to,
+                horizon: shown.horizon,
+                fresh: !shown.is_cut_off && query.contains_key("fresh"),
+            })
+        })
     };
     let (own, listed) = (sample.clone(), shown.clone());
     // Without `above`, the payments of format 1 would fill the page.
@@ -73,7 +82,7 @@ fn archive_routes(sample: &Sample, index: usize, shown: &Arc<Mutex<Shown>>) -> R
                 next: None,
                 caught_up_to: SystemClock.now(),
                 horizon: None,
-                fresh: true,
+                fresh: !shown.is_cut_off && query.contains_key("fresh"),
             })
         })
     };

@@ -58,6 +58,22 @@ async fn a_taking_that_was_judged_ahead_of_its_reader_shows_a_later_refund() {
 }
 
 #[tokio::test]
+async fn archives_that_are_cut_off_do_not_show_that_nothing_went_back_whatever_the_clock_says() {
+    let shop = Shop::new().await;
+    let (mut till, request) = (shop.till(), shop.open(LONG).await);
+    till.accept(&shop.file(&shop.pay(1, &request, right))).await.unwrap();
+    let returned = async || {
+        let taking = till.takings().after(0).unwrap().next().await.unwrap();
+        [taking.returned, till.requests().standing(request.reference).await.unwrap().returned]
+    };
+    shop.show(0..2, &[]);
+    shop.archives[0].lock().is_cut_off = true;
+    assert_eq!(returned().await, [None; 2]);
+    shop.show(0..2, &[]);
+    until(async || returned().await == [Some(Amount(0)); 2]).await;
+}
+
+#[tokio::test]
 async fn a_merchants_refund_cannot_have_the_number_that_turns_a_sale_down() {
     let shop = Shop::new().await;
     let sale = shop.pay(1, &shop.open(LONG).await, right);
