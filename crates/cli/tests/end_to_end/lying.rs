@@ -35,9 +35,15 @@ fn a_fork_whose_sides_went_to_different_readers_is_saved_as_evidence() {
     let mut rig = Rig::without_banks();
     let sides = [0, 10].map(|offset| [alone(&rig, rig.payment(offset, 10))]);
     let _liar = Liar::start(&mut rig, &sides[0], &sides[1]);
+    // An archive that answered first would give the reader its own side, and the liar's short log would add nothing.
+    (0..3).for_each(|archive| rig.processes.pause(Role::Archive.node(archive)).unwrap());
     let mut reader =
         Background::start(rig.devnet.dir(), "follow --network network.toml --json --evidence found");
-    reader.events().find(|event| event["event"] == "evidence").unwrap();
+    let (mut events, shown) = (reader.events(), sides[1][0].ids()[0].to_string());
+    events.find(|event| event["id"] == shown).unwrap();
+    (0..3).for_each(|archive| rig.processes.resume(Role::Archive.node(archive)).unwrap());
+    events.find(|event| event["event"] == "evidence").unwrap();
+    drop(events);
     drop(reader);
     assert_eq!(offences(rig, "found"), ["fork"]);
 }
