@@ -131,8 +131,9 @@ impl<'a> Books<'a> {
             None => BTreeSet::new(),
         };
         let is_in_time = |receipt: &Receipt, confirmation: &Confirmation| {
-            cut_off.is_none_or(|cut_off| cut_off.admits(receipt, confirmation))
-                || by_leapt_logs.contains(&confirmation.id())
+            cut_off.is_none_or(|cut_off| {
+                cut_off.admits(receipt, confirmation, by_leapt_logs.contains(&confirmation.id()))
+            })
         };
         let left_over = match inquiry {
             Some(inquiry) => {

@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use tallyline_audit::{Books, CutOff, Error, Export, Goal, LeftOver, Progress};
 use tallyline_protocol::{
-    Bundle, Endorsement, Part, PaymentId, ProofFile, Receipt, Timestamp, ValidatorIndex, Vote,
+    Bundle, Choice, Endorsement, Part, PaymentId, ProofFile, Receipt, Record, Round, Timestamp,
+    ValidatorIndex, Vote,
 };
 use tempfile::tempdir;
 
 use crate::exports::extend;
+use crate::rounds::vote;
 use crate::transcript::{Transcript, stamp};
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -23,7 +25,11 @@ fn pass_time(transcript: &mut Transcript, logs: impl IntoIterator<Item = u16>) -
 
 /// Of the bundle's first payment, from all the votes that the logs have.
 fn receipt(transcript: &Transcript, bundle: &Bundle) -> ProofFile {
-    let records = transcript.logs.iter().flatten().filter(|record| record.stamps == [stamp(bundle, [])]);
+    receipt_from(transcript, bundle, |record| record.stamps == [stamp(bundle, [])])
+}
+
+fn receipt_from(transcript: &Transcript, bundle: &Bundle, is_a_vote: impl Fn(&&Record) -> bool) -> ProofFile {
+    let records = transcript.logs.iter().flatten().filter(is_a_vote);
     let votes = records.map(|record| {
         let (it, sample) = (record.seal.header, &transcript.sample);
         let key = &sample.validators[it.validator.as_usize()];
@@ -89,6 +95,26 @@ fn a_late_vote_in_a_receipt_does_not_hide_the_vote_of_a_log_that_has_leapt() {
         let mut books = Books::temporary(transcript.network());
         let (payments, left_over) = settle(&mut books, &transcript, time, &archived).unwrap();
         assert_eq!((payments, left_over.late.is_empty()), (has_voted.into(), has_voted));
+    }
+}
+
+#[test]
+fn a_later_round_is_after_the_cut_off_however_long_the_outage_unless_its_date_has_yet_to_come() {
+    for (early, have_passed, has_come) in
+        [(0, true, true), (0, false, true), (4, true, true), (4, false, true), (4, false, false)]
+    {
+        let mut transcript = Transcript::new(6);
+        let bundle = transcript.submit(&[transcript.sample.payment(0, 1, 0, 777)], 0..4);
+        vote(&mut transcript, &bundle, 1, Choice::Yes, 0..early);
+        let time = pass_time(&mut transcript, (0..6).filter(|it| have_passed || !(early..5).contains(it)));
+        transcript.clock = time + 62 * MINUTE;
+        vote(&mut transcript, &bundle, 1, Choice::Yes, early..5);
+        pass_time(&mut transcript, (0..6).filter(|_| has_come));
+        let is_later = |record: &&Record| record.stamps.iter().any(|it| it.ballot.round() == Round(1));
+        let archived = [receipt_from(&transcript, &bundle, is_later)];
+        let (payments, _) =
+            settle(&mut Books::temporary(transcript.network()), &transcript, time, &archived).unwrap();
+        assert_eq!(payments, u64::from(!has_come), "{early} early votes, {have_passed}");
     }
 }
 

@@ -6,7 +6,7 @@ use tallyline_protocol::{Ballot, Bundle, Choice, Fate, PaymentId, Round, Stamp, 
 use crate::transcript::Transcript;
 
 /// Honest votes on a bundle of one payment: a yes is dated by the validator's first stamp of the bundle.
-fn vote(
+pub fn vote(
     transcript: &mut Transcript,
     bundle: &Bundle,
     round: u32,

@@ -165,7 +165,7 @@ pub fn add(
 
     let shortened = cut_off.map(|time| export.cut_before(time, &last)).transpose()?;
     let cut = given.as_ref().or(shortened.as_ref()).unwrap_or(export.cut());
-    let cut_off = cut_off.map(|time| CutOff::new(network, time, export.cut()));
+    let cut_off = cut_off.map(|time| CutOff::new(network, time, export.cut()).seen_at(SystemClock.now()));
     // Banks that agree on a cut expect the same statement, which an archive's choice of votes would change.
     let archives = if given.is_some() { Vec::new() } else { sources.archives(network) };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
