@@ -14,7 +14,7 @@ use tallyline_service::{Monitor, NodeKeys, Passes, Shutdown, load_network};
 use tallyline_store::DataFolder;
 use tokio::sync::{oneshot, watch};
 
-use crate::books::{Books, Entry, Fact, Key, LostBefore, Rows, Standing};
+use crate::books::{Books, Entry, Fact, Key, LostBefore, Rows, Sides, Standing};
 use crate::directory::Directory;
 use crate::disk::{Database, Journal, JournalReader};
 use crate::feed::Knowledge;
@@ -42,6 +42,8 @@ pub struct Bank {
     pub amendments: Amendments,
     /// It is set before the bank answers anyone.
     pub lost_before: OnceLock<LostBefore>,
+    /// The same.
+    pub left_out: OnceLock<Sides>,
     pub began: Instant,
     writer: Sender<Option<Work>>,
 }
@@ -92,6 +94,7 @@ impl Bank {
             status,
             repaired_at_start,
             lost_before: OnceLock::new(),
+            left_out: OnceLock::new(),
             began,
             writer: sender,
         };

@@ -5,14 +5,15 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use tallyline_protocol::{Account, PublicKey};
+use serde::Deserialize;
+use tallyline_protocol::{Account, PaymentId, PublicKey, pasted};
 use tallyline_service::ConfigError;
 use tokio::io::AsyncBufReadExt;
 use tokio::task::spawn_blocking;
 
 use crate::api::lines::{self, Line};
 use crate::bank::Bank;
-use crate::books::{Fact, Movement};
+use crate::books::{Fact, Movement, Sides};
 use crate::bulk::{self, AT_ONCE};
 use crate::owed::{Owed, hash_of};
 use crate::teller::{Refused, Request};
@@ -46,14 +47,24 @@ pub async fn run(bank: Arc<Bank>, config: Config) -> Result<Infallible> {
             read(&bank, &file).await?;
             bank.with(move |writer| writer.take([Fact::Opened(hash)])).await?;
         }
+        if bank.with(|writer| Ok(writer.teller.books.left_out().is_none())).await? {
+            let undecided = undecided_beside(&file).await;
+            bank.tell(|writer| {
+                writer.teller.handle_undecided(undecided);
+                Ok(())
+            })?;
+        }
     }
     let look_back = move |writer: &mut Writer| {
         if owed.is_upgraded || writer.teller.books.date_from_format_1()? {
             writer.teller.handle_upgraded()?;
         }
-        Ok(writer.teller.books.lost_before().clone())
+        let books = &writer.teller.books;
+        Ok((books.lost_before().clone(), books.left_out().cloned().unwrap_or_default()))
     };
-    bank.lost_before.set(bank.with(look_back).await?).expect("a process opens once");
+    let (lost_before, left_out) = bank.with(look_back).await?;
+    bank.lost_before.set(lost_before).expect("a process opens once");
+    bank.left_out.set(left_out).expect("a process opens once");
     // The file goes first, since it may say that these were made in format 1.
     carry_out(&bank, requests).await?;
     bank.tell(|writer| {
@@ -61,6 +72,20 @@ pub async fn run(bank: Arc<Bank>, config: Config) -> Result<Infallible> {
         Ok(())
     })?;
     std::future::pending().await
+}
+
+/// The payments that the upgrade which wrote `orders` left to the operator. What cannot be read here is only refused as a deposit.
+async fn undecided_beside(orders: &Path) -> Sides {
+    #[derive(Deserialize)]
+    struct Item {
+        account: Account,
+        name: PaymentId,
+    }
+    let file = tokio::fs::read(orders.with_extension("").with_extension("undecided.jsonl")).await;
+    let read = |line| serde_json::from_slice(line).ok().map(|it: Item| (it.account.key, it.name));
+    let file = file.unwrap_or_default();
+    let text = pasted::file(&file);
+    text.split(|&byte| byte == b'\n').filter_map(read).collect()
 }
 
 async fn read(bank: &Bank, file: &Path) -> Result<()> {

@@ -15,6 +15,7 @@ use tallyline_payer::Now;
 use tallyline_protocol::{PayBack, Timestamp, random};
 use tallyline_service::api::bank::{PARTLY_RESTORED, Recovery};
 use tallyline_service::{Clock, Monitor, Shutdown, SystemClock};
+use tallyline_store::MirrorError;
 use tokio::sync::{oneshot, watch};
 
 use crate::books::{Books, Fact, Key, Rows};
@@ -80,7 +81,7 @@ pub fn replay(
     if !journal.has(books.rows().place)? {
         return Err(Error::BooksAhead);
     }
-    if !add_appearances(books, journal, shutdown)? {
+    if !add_newer_rows(books, journal, shutdown)? {
         return Ok(false);
     }
     while !journal.ends_at(books.rows().place) && !shutdown.is_triggered() {
@@ -94,9 +95,9 @@ pub fn replay(
     Ok(journal.ends_at(books.rows().place))
 }
 
-/// Books of an older release have names, but not how they look. This adds that once, and says whether it came to the end.
-fn add_appearances(books: &mut Books<Database>, journal: &Journal, shutdown: &Shutdown) -> Result<bool> {
-    let (done, mut place) = (Key::note("appearances"), Place::default());
+/// Adds, once, what books of an older release lack. Says whether it came to the end.
+fn add_newer_rows(books: &mut Books<Database>, journal: &Journal, shutdown: &Shutdown) -> Result<bool> {
+    let (done, mut place) = (Key::note("appearances and old dates"), Place::default());
     if books.rows().get(&done)?.is_some() {
         return Ok(true);
     }
@@ -104,9 +105,12 @@ fn add_appearances(books: &mut Books<Database>, journal: &Journal, shutdown: &Sh
         if shutdown.is_triggered() {
             return Ok(false);
         }
-        let facts;
-        (facts, place) = journal.read(place)?;
-        facts.iter().for_each(|fact| books.note_appearance(fact));
+        match journal.read(place) {
+            // A bank goes on from its books without such a record, and the scrubber raises the alarm.
+            Err(Error::Journal(MirrorError::Lost(_))) => {}
+            read => read?.0.iter().for_each(|fact| books.add_newer_rows(fact)),
+        }
+        place.entries += 1;
         books.rows().checkpoint_if_due()?;
     }
     books.rows().set(done, Some(&[1]));

@@ -10,16 +10,28 @@ use tallyline_service::api::archive::{PaymentStatus, State};
 use tallyline_service::api::client::CallError;
 
 use super::{Api, StatusCode, catching_up};
-use crate::books::Movement;
+use crate::books::{Movement, stands_for};
+use crate::feed::Knowledge;
 use crate::teller::Request;
 
 const PATIENCE: std::time::Duration = std::time::Duration::from_secs(3);
 
 impl Api {
     /// Refuses such a deposit unless most archives answer for each payment, and none of them calls it confirmed.
-    pub(super) async fn check_held_back(&self, key: &PublicKey, request: &Request) -> Result<(), Problem> {
+    ///
+    /// One under a payment's id waits for most archives too, since the books may lack a payment that the opening has counted.
+    pub(super) async fn check_old_money(
+        &self,
+        knowledge: Knowledge,
+        key: &PublicKey,
+        request: &Request,
+    ) -> Result<(), Problem> {
         let Request::Move(Movement::Deposit, name, _) = request else { return Ok(()) };
-        for (id, awaited) in self.bank.directory.standing(key).map(|it| it.unsettled).unwrap_or_default() {
+        let standing = self.bank.directory.standing(key).unwrap_or_default();
+        if standing.paid_before.is_some() && stands_for(name.as_bytes()).is_some() {
+            knowledge.check_current()?;
+        }
+        for (id, awaited) in standing.unsettled {
             if awaited.as_ref() == Some(name) {
                 self.check_unconfirmed(id).await?;
             }

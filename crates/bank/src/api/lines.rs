@@ -97,6 +97,8 @@ fn interpret(bank: BankIndex, mut line: OrderLine) -> Result<Line, Problem> {
         Ok(Line::Carried(Fact::HeldBack(key_of(bank, &address)?, payment, name).into()))
     } else if let Some(payment) = line.went_back.take() {
         Ok(Line::Carried(Fact::WentBackBefore(payment).into()))
+    } else if let Some(left_out) = line.left_out.take() {
+        Ok(Line::Carried(Fact::LeftOut(left_out.into_iter().map(|(it, id)| (it.key, id)).collect()).into()))
     } else if let Some(history) = line.lost_history.take() {
         let overdrawn =
             line.overdrawn.take().into_iter().flatten().map(|(it, amount)| (it.key, amount)).collect();

@@ -206,7 +206,7 @@ impl Api {
     }
 
     async fn carry_out(&self, knowledge: Knowledge, key: PublicKey, request: Request) -> Result<(), Problem> {
-        self.check_held_back(&key, &request).await?;
+        self.check_old_money(knowledge, &key, &request).await?;
         self.bank.order(vec![(key, request)]).await?.remove(0).map_err(|it| refusal(knowledge, it))
     }
 

@@ -70,6 +70,7 @@ impl From<Refused> for Problem {
             Refused::Conflict(Movement::Deposit, _)
             | Refused::LookAlike(Movement::Deposit)
             | Refused::OtherAmount(_)
+            | Refused::BeforeUpgrade
             | Refused::PaidBack => conflict("deposit_conflict", Retry::No),
             Refused::Conflict(Movement::Withdrawal, _) | Refused::LookAlike(Movement::Withdrawal) => {
                 conflict("withdrawal_conflict", Retry::No)
@@ -232,7 +233,7 @@ pub async fn many(api: Shared, _: Query<NoFields>, body: Bytes) -> Result<impl I
     let (mut requests, mut places) = (Vec::new(), Vec::new());
     for order in parsed.into_iter().map(sort) {
         let checked = match &order {
-            Ok((key, request)) => api.check_held_back(key, request).await.and(order),
+            Ok((key, request)) => api.check_old_money(knowledge, key, request).await.and(order),
             Err(_) => order,
         };
         places.push(checked.map(|order| {

@@ -244,8 +244,11 @@ impl Shelf {
                 // Take the daybook off the shelf, so that after an error the next request opens it afresh.
                 let mut daybook =
                     shelved.take().map_or_else(|| Daybook::open(&folder, bank.index, &journal), Ok)?;
-                let is_old =
-                    |key: &_| bank.directory.standing(key).is_some_and(|it| it.paid_before.is_some());
+                let left_out = bank.left_out.get().expect("the bank has opened");
+                let is_old = |key: &_, id| {
+                    bank.directory.standing(key).is_some_and(|it| it.paid_before.is_some())
+                        && !left_out.contains(&(*key, id))
+                };
                 daybook.catch_up(&journal, is_old, &shutdown)?;
                 let daybook = shelved.insert(daybook);
                 Ok((daybook.needs(period.end)?, shelved))

@@ -41,7 +41,12 @@ pub enum Fact {
     LostBefore(LostBefore),
     /// A statement that was given from another journal has a line in another period. No balance depends on this.
     Rebooked(Rebooking),
+    /// Of the payments of format 1 to and from the accounts that date from then, just these are not counted in their openings.
+    LeftOut(Sides),
 }
+
+/// Payments, each with its payer's or its payee's account.
+pub type Sides = BTreeSet<(PublicKey, PaymentId)>;
 
 /// What the upgrade from format 1 had to do without.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -17,7 +17,7 @@ mod unclaimed;
 use std::collections::hash_map;
 use std::ops::RangeInclusive;
 
-pub use fact::{Entry, Fact, LostBefore};
+pub use fact::{Entry, Fact, LostBefore, Sides};
 use foldhash::HashMap;
 pub use order::{Control, Order};
 pub(crate) use payments::stands_for;
@@ -33,6 +33,7 @@ pub use unclaimed::Unclaimed;
 use crate::{Error, Result};
 
 const OVERVIEW: &str = "head";
+const LEFT_OUT: &str = "left out";
 const LOST_BEFORE: &str = "lost before";
 
 /// One bank's books.
@@ -43,6 +44,7 @@ pub struct Books<R> {
     treasury: Account,
     overview: Overview,
     lost_before: LostBefore,
+    left_out: Option<Sides>,
     /// The accounts that have changed since [`Self::handle_saved`].
     changed: HashMap<PublicKey, Standing>,
     unsaved: Vec<Fact>,
@@ -81,6 +83,7 @@ impl<R: Rows> Books<R> {
             .unwrap_or_default();
         let lost_before =
             rows.get(&Key::note(LOST_BEFORE))?.map_or(Ok(LostBefore::default()), |it| decode(&it))?;
+        let left_out = rows.get(&Key::note(LEFT_OUT))?.map(|it| decode(&it)).transpose()?;
         let treasury = Account::treasury(bank);
         Ok(Self {
             rows,
@@ -88,6 +91,7 @@ impl<R: Rows> Books<R> {
             treasury,
             overview,
             lost_before,
+            left_out,
             changed: HashMap::default(),
             unsaved: Vec::new(),
             has_met_a_repeat: false,
@@ -117,6 +121,10 @@ impl<R: Rows> Books<R> {
             Fact::LostBefore(lost) => {
                 self.lost_before = lost.clone();
                 self.note_once(Key::note(LOST_BEFORE), lost)?
+            }
+            Fact::LeftOut(sides) => {
+                self.left_out = Some(sides.clone());
+                self.note_once(Key::note(LEFT_OUT), sides)?
             }
             Fact::Opened(hash) => self.overview.openings.replace(*hash) != Some(*hash),
             &Fact::Skipped(point) => {
@@ -182,6 +190,11 @@ impl<R: Rows> Books<R> {
     /// See [`Fact::LostBefore`].
     pub fn lost_before(&self) -> &LostBefore {
         &self.lost_before
+    }
+
+    /// See [`Fact::LeftOut`]. The opening orders that an earlier release wrote do not say.
+    pub fn left_out(&self) -> Option<&Sides> {
+        self.left_out.as_ref()
     }
 
     /// Whether their earliest payment is of format 1.

@@ -66,11 +66,11 @@ impl<R: Rows> Books<R> {
         Ok(self.rows.get(&key)?.is_some())
     }
 
-    /// Notes how the name in a fact looks, for books that took the fact under an older release.
-    pub(crate) fn note_appearance(&mut self, fact: &Fact) {
+    /// Adds the rows that an older release did not write when it took this fact: how its name looks, or the date of a payment of format 1.
+    pub(crate) fn add_newer_rows(&mut self, fact: &Fact) {
         let (account, movement, name) = match fact {
             Fact::DepositedBefore(account, name, _) => (*account, Movement::Deposit, name.as_bytes()),
-            Fact::Confirmed(it) if it.format == Format::One => return,
+            Fact::Confirmed(it) if it.format == Format::One => return self.note_date(it),
             Fact::Confirmed(it) if it.payer == self.treasury && !it.payee.is_the_banks() => {
                 (it.payee.key, Movement::Deposit, it.reference.as_bytes())
             }
@@ -105,7 +105,9 @@ impl<R: Rows> Books<R> {
             // Only an opening from format 1 brings that format's payments along, and not those that may have gone back.
             Some(it) if it.format == Format::One => {
                 let standing = self.standing(account)?;
-                standing.paid_before.is_some() && Some(issued_at) > standing.paid_back_until
+                standing.paid_before.is_some()
+                    && Some(issued_at) > standing.paid_back_until
+                    && self.left_out().is_none_or(|it| !it.contains(&(*account, *id)))
             }
             Some(it) => !self.is_held(issued_at, id, &it)?,
         };
@@ -117,10 +119,10 @@ impl<R: Rows> Books<R> {
         stands_for(name.as_bytes()).map_or(Ok(false), |id| self.may_go_back(account, &id))
     }
 
-    /// The amount of the payment that a deposit of this name would stand for, if the books have it.
-    pub fn amount_named(&self, account: &PublicKey, name: &str) -> Result<Option<Amount>> {
+    /// The payment that a deposit of this name would stand for, if the books have it.
+    pub fn payment_named(&self, account: &PublicKey, name: &str) -> Result<Option<(PaymentId, Posting)>> {
         let Some(id) = stands_for(name.as_bytes()) else { return Ok(None) };
-        Ok(self.posting_to(account, &id)?.map(|(_, posting)| posting.amount))
+        Ok(self.posting_to(account, &id)?.map(|(_, posting)| (id, posting)))
     }
 
     /// A payment that this account has received from a customer of any bank, with its date.
@@ -144,6 +146,7 @@ impl<R: Rows> Books<R> {
         self.write(key, &posting);
         // An account's opening covers all that it did in format 1.
         if format == Format::One {
+            self.note_date(entry);
             return Ok(true);
         }
         if payer == payee {
@@ -176,6 +179,12 @@ impl<R: Rows> Books<R> {
             Reference::new(name).inspect(|name| self.write(Key::appearance(account, movement, name), &()));
         }
         Ok(is_free)
+    }
+
+    fn note_date(&mut self, entry: &Entry) {
+        if entry.payee.bank == self.treasury.bank && entry.payer != entry.payee {
+            self.write(Key::date(&entry.id), &entry.issued_at);
+        }
     }
 
     fn cancel(&mut self, &Entry { payer, range, generation, .. }: &Entry) -> Result<()> {
@@ -221,7 +230,7 @@ impl<R: Rows> Books<R> {
 
     fn credit(&mut self, entry: &Entry, posting: &Posting) -> Result<()> {
         let account = &entry.payee.key;
-        self.write(Key::date(&entry.id), &entry.issued_at);
+        self.note_date(entry);
         if self.standing_mut(account)?.has_stand_ins
             && self.made(account, Movement::Deposit, &entry.id.to_string())?.is_some()
         {
@@ -251,7 +260,8 @@ impl<R: Rows> Books<R> {
         }
         if let Some(id) = stands_for(name) {
             self.standing_mut(account)?.has_stand_ins = true;
-            if self.posting_to(account, &id)?.is_some() {
+            // One for a payment of format 1 is made only if the opening lacks that.
+            if self.posting_to(account, &id)?.is_some_and(|(_, it)| it.format == Format::Two) {
                 self.has_met_a_repeat = true;
                 return Ok(());
             }

@@ -32,14 +32,16 @@ impl Knowledge {
         self.restored.map_err(|reason| Problem::unavailable("catching_up", reason))
     }
 
+    /// Fails unless most archives have been read up to the present.
+    pub fn check_current(&self) -> Result<(), Problem> {
+        let reason = "the bank cannot tell yet, since it has not read most of the archives up to the present";
+        self.is_current.then_some(()).ok_or_else(|| Problem::unavailable("catching_up", reason))
+    }
+
     /// The answer in place of a `refusal` that rests on what the books do not show.
     pub fn deny(&self, refusal: Problem) -> Problem {
-        match (self.check_restored(), self.horizon) {
+        match (self.check_restored().and(self.check_current()), self.horizon) {
             (Err(problem), _) => problem,
-            _ if !self.is_current => Problem::unavailable(
-                "catching_up",
-                "the bank cannot tell yet, since it has not read most of the archives up to the present",
-            ),
             (_, Some(horizon)) => refusal.with("horizon", horizon),
             (_, None) => refusal,
         }

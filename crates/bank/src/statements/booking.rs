@@ -2,11 +2,12 @@
 //!
 //! Format 1 did not date its deposits, so its balances are worked back from the deposit with which each account began format 2.
 //! That deposit, less all that the account gained by its payments of format 1, is *carried in* before any period.
+//! A payment that the opening left out has no line, whenever it turns up. A deposit that is made for it has one.
 
 use serde::{Deserialize, Serialize};
 use tallyline_paperwork::Category;
 use tallyline_paperwork::statement::{Line, Particulars};
-use tallyline_protocol::{Account, BankIndex, PublicKey, Timestamp};
+use tallyline_protocol::{Account, BankIndex, PaymentId, PublicKey, Timestamp};
 use tallyline_service::api::bank::UPGRADE_DEPOSIT;
 
 use super::Checksum;
@@ -42,6 +43,8 @@ impl Rebooking {
 pub struct Bookings {
     /// Nothing is booked before this.
     pub booked_until: Timestamp,
+    /// The latest timestamp of any line of format 1. Those of format 2 are all later.
+    pub old_until: Option<Timestamp>,
     pub lines: Vec<Line>,
     /// The lines that were booked earlier, and have been moved.
     pub removed: Vec<Line>,
@@ -51,8 +54,13 @@ pub struct Bookings {
 }
 
 impl Bookings {
-    /// Takes the journal's next fact. `is_old` says whether an account dates from format 1.
-    pub fn handle_fact(&mut self, bank: BankIndex, fact: &Fact, is_old: impl Fn(&PublicKey) -> bool) {
+    /// Takes the journal's next fact. `is_old` says whether an account dates from format 1, and its opening does not leave a payment out.
+    pub fn handle_fact(
+        &mut self,
+        bank: BankIndex,
+        fact: &Fact,
+        is_old: impl Fn(&PublicKey, PaymentId) -> bool,
+    ) {
         match fact {
             &Fact::BookedUntil(time) => self.booked_until = self.booked_until.max(time),
             Fact::Rebooked(rebooking) => {
@@ -72,21 +80,26 @@ impl Bookings {
         }
     }
 
-    fn book(&mut self, event: &Event, is_old: impl Fn(&PublicKey) -> bool) {
+    fn book(&mut self, event: &Event, is_old: impl Fn(&PublicKey, PaymentId) -> bool) {
         let (payment, booked_at) = (event.payment, event.payment.timestamp.max(self.booked_until));
         let line = |is_debit| Line { booked_at, is_debit, payment };
         // Once a statement has been given, the balances carried in from format 1 must not change.
         let can_carry_in = self.booked_until == Timestamp::ZERO;
         if event.uncounted == Some(Uncounted::BeforeUpgrade) {
             let sides = [event.from_customer.then(|| line(true)), event.to_customer.then(|| line(false))];
-            for line in sides.into_iter().flatten().filter(|it| can_carry_in && is_old(&it.parties().0.key)) {
+            for line in sides
+                .into_iter()
+                .flatten()
+                .filter(|it| can_carry_in && is_old(&it.parties().0.key, payment.id))
+            {
                 self.carried_in.push((line.parties().0.key, -line.change()));
                 self.lines.push(line);
+                self.old_until = self.old_until.max(Some(payment.timestamp));
             }
         } else if can_carry_in
             && event.credits()
             && is_named_as_an_opening(&payment)
-            && is_old(&payment.payee.key)
+            && is_old(&payment.payee.key, payment.id)
         {
             self.carried_in.push((payment.payee.key, payment.amount.0.into()));
         } else {

@@ -6,8 +6,9 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
+use tallyline_paperwork::Category;
 use tallyline_paperwork::statement::{Line, Particulars};
-use tallyline_protocol::{BankIndex, PublicKey, Timestamp, wire};
+use tallyline_protocol::{BankIndex, PaymentId, PublicKey, Timestamp, wire};
 use tallyline_service::Shutdown;
 use tallyline_store::{Direction, Index, Load, RealDisk, TablesError, View};
 
@@ -51,6 +52,7 @@ pub struct Daybook {
 struct Note {
     place: Place,
     booked_until: Timestamp,
+    old_until: Option<Timestamp>,
 }
 
 /// The lines of one statement.
@@ -82,16 +84,16 @@ impl Daybook {
         self.note.booked_until
     }
 
-    /// Takes the rest of the journal, unless `shutdown` comes first. `is_old` says whether an account dates from format 1.
+    /// Takes the rest of the journal, unless `shutdown` comes first. See [`Bookings::handle_fact`] for `is_old`.
     pub fn catch_up(
         &mut self,
         journal: &JournalReader,
-        is_old: impl Fn(&PublicKey) -> bool,
+        is_old: impl Fn(&PublicKey, PaymentId) -> bool,
         shutdown: &Shutdown,
     ) -> Result<()> {
         while !journal.ends_at(self.note.place) {
-            let mut bookings = Bookings { booked_until: self.note.booked_until, ..Bookings::default() };
-            let mut place = self.note.place;
+            let Note { mut place, booked_until, old_until } = self.note;
+            let mut bookings = Bookings { booked_until, old_until, ..Bookings::default() };
             while !journal.ends_at(place) && bookings.lines.len() + bookings.carried_in.len() < LINES_PER_LOAD
             {
                 if shutdown.is_triggered() {
@@ -105,7 +107,8 @@ impl Daybook {
                     }
                 }
             }
-            self.load(&bookings, Note { place, booked_until: bookings.booked_until })?;
+            let Bookings { booked_until, old_until, .. } = bookings;
+            self.load(&bookings, Note { place, booked_until, old_until })?;
         }
         Ok(())
     }
@@ -158,6 +161,7 @@ impl Daybook {
             difference ^= self.checksum(time)?;
             if difference != Checksum::default()
                 && let Some(lines) = difference.lines_among(&self.lines_near(time)?)
+                && !self.may_be_unlisted(&lines, time)?
             {
                 moves.extend(lines.into_iter().map(|line| Fact::Rebooked(Rebooking::across(time, line))));
                 break;
@@ -170,6 +174,23 @@ impl Daybook {
             load.commit(&wire::encode(&self.note))?;
         }
         Ok(moves)
+    }
+
+    /// Whether a statement that ended at `time` may have lacked a payment of format 1, which would look like a move of one of these.
+    ///
+    /// Opening orders of an earlier release do not say what they leave out, so such a payment has a line only in a journal that
+    /// took it before its first statement. The deposit that stands for it has the same checksum.
+    fn may_be_unlisted(&self, lines: &[Line], time: Timestamp) -> Result<bool> {
+        let Some(until) = self.note.old_until.filter(|&until| until < time) else { return Ok(false) };
+        let (view, mut has_twin) = (self.index.view(), false);
+        for line in lines.iter().filter(|it| it.booked_at <= until || it.payment.kind == Category::Deposit) {
+            let keys = first_key_at(Timestamp::ZERO)..first_key_at(Timestamp(until.0 + 1));
+            each_line(&view, Some(line.parties().0.key), keys, |old| {
+                has_twin |= Checksum::of(&old) == Checksum::of(line);
+                !has_twin
+            })?;
+        }
+        Ok(has_twin)
     }
 
     fn lines_near(&self, time: Timestamp) -> Result<Vec<Line>> {

@@ -83,7 +83,10 @@ impl Rig {
         let mut needs = vec![Fact::BookedUntil(period.end)];
         while !needs.is_empty() {
             self.journal.append(&needs).unwrap();
-            daybook.catch_up(&self.journal.reader(), |key| *key == ANN.key, &Shutdown::new()).unwrap();
+            let is_old = |key: &_, id| {
+                *key == ANN.key && self.books.left_out().is_none_or(|it| !it.contains(&(*key, id)))
+            };
+            daybook.catch_up(&self.journal.reader(), is_old, &Shutdown::new()).unwrap();
             needs = daybook.needs(period.end).unwrap();
         }
         self.boundaries
@@ -262,6 +265,44 @@ fn balances_from_before_the_upgrade_are_worked_back_from_its_deposit() {
     assert_eq!(rig.changes(ANN, 0..200), (1000, vec![-100, 30, 4], 934));
     assert_eq!(rig.changes(ANN, 15..105), (900, vec![30], 930));
     assert_eq!(rig.changes(BEN, 0..200), (0, vec![8], 8), "it was opened afterwards");
+}
+
+/// A payment of format 1 is confirmed after the first statement. Returns that bank, and one that has lost its disks since.
+fn confirmed_late(payer: Account, payee: Account, is_named: bool) -> [Rig; 2] {
+    let old = |entry| Entry { format: Format::One, ..entry };
+    let (treasury, late) = (Account::treasury(BANK), old(payment(1, payer, payee, 400, 20, "")));
+    let first = [old(payment(2, ELSEWHERE, ANN, 1, 10, "")), payment(3, treasury, ANN, 1, 30, "format-1")];
+    let deposit = (payee == ANN).then(|| payment(4, treasury, ANN, 400, 70, &late.id.to_string()));
+    let [mut bank, mut restored] = [(); 2].map(|()| {
+        let mut rig = Rig::new();
+        if is_named {
+            rig.books.handle_fact(Fact::LeftOut([(ANN.key, late.id)].into())).unwrap();
+        }
+        rig.take(first);
+        rig
+    });
+    assert_eq!(bank.changes(ANN, 0..60), (0, vec![1], 1));
+    [&mut bank, &mut restored].into_iter().for_each(|rig| rig.take([late].into_iter().chain(deposit)));
+    restored.take_boundaries_of(&bank);
+    [bank, restored]
+}
+
+#[test]
+fn a_payment_that_the_opening_left_out_has_no_line_whenever_it_turns_up() {
+    for (payer, payee, next) in [(ELSEWHERE, ANN, (1, vec![400], 401)), (ANN, ELSEWHERE, (1, vec![], 1))] {
+        for mut rig in confirmed_late(payer, payee, true) {
+            assert_eq!([0..60, 60..120].map(|it| rig.changes(ANN, it)), [(0, vec![1], 1), next.clone()]);
+        }
+    }
+}
+
+#[test]
+fn a_restored_bank_that_cannot_tell_what_its_opening_left_out_refuses_the_boundary() {
+    for (payer, payee) in [(ELSEWHERE, ANN), (ANN, ELSEWHERE)] {
+        let [bank, mut restored] = confirmed_late(payer, payee, false);
+        restored.statement(None, 0..60);
+        assert_ne!(restored.boundaries, bank.boundaries);
+    }
 }
 
 #[test]

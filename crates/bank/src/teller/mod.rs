@@ -36,7 +36,7 @@ use self::desk::{Desk, Errand};
 use self::outbox::Outbox;
 use self::pay_backs::PayBacks;
 use self::treasury::Treasury;
-use crate::books::{Books, Entry, Fact, Movement, Rows};
+use crate::books::{Books, Entry, Fact, Movement, Rows, Sides};
 use crate::{Error, Result};
 
 /// A request that has waited this long is answered with [`Refused::Undecided`], and nothing more is signed for it. That is enough
@@ -62,6 +62,8 @@ pub struct Teller<R> {
     has_opened: bool,
     /// Whether the bank is known to date from format 1.
     is_upgraded: bool,
+    /// See [`Self::handle_undecided`].
+    undecided: Sides,
     tickets: u64,
     review_at: Timestamp,
 }
@@ -110,6 +112,7 @@ impl<R: Rows> Teller<R> {
             pay_backs: PayBacks::new(pays_back),
             has_opened: false,
             is_upgraded: false,
+            undecided: Sides::new(),
             tickets: 0,
             review_at: Timestamp::ZERO,
         }
@@ -124,6 +127,11 @@ impl<R: Rows> Teller<R> {
     pub fn handle_upgraded(&mut self) -> Result<()> {
         self.is_upgraded = true;
         self.books.overview().openings.map(drop).ok_or(Error::OpeningOwed)
+    }
+
+    /// The upgrade left these payments to the operator. If the books have no [`Fact::LeftOut`], no other of format 1 may be deposited.
+    pub fn handle_undecided(&mut self, payments: Sides) {
+        self.undecided = payments;
     }
 
     /// Whether [`Self::handle_opened`] has been called.

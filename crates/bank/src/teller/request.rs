@@ -55,7 +55,7 @@ pub enum Refused {
     #[error("a {0} of that name was made with another amount, {1}")]
     Conflict(Movement, Amount),
     #[error(
-        "an earlier {0} has a name that differs only in spaces, case, leading zeros or characters that look alike; spell it exactly as that one, or choose another name"
+        "an earlier {0} has a name that differs only in spaces, case, leading zeros or characters that look alike; if this is the same {0}, it is in effect, and if it is another, give it a name that differs more"
     )]
     LookAlike(Movement),
     #[error("a deposit to this account can be at most {0}")]
@@ -64,6 +64,10 @@ pub enum Refused {
     PaidBack,
     #[error("the name is the id of a payment with another amount, {0}")]
     OtherAmount(Amount),
+    #[error(
+        "the name is the id of a payment of format 1 that is not in `bank.undecided.jsonl`, so it is part of the account's opening, or went back to its payer"
+    )]
+    BeforeUpgrade,
     #[error("the account has only {0}")]
     Insufficient(Amount),
     #[error("another order has changed the account since, and its generation is now {0}")]

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tallyline_payer::Now;
 use tallyline_protocol::{
-    Account, Amount, Generation, MAX_ISSUED_AHEAD, MAX_RUN_BILLS, Offset, PaymentId, PublicKey,
+    Account, Amount, Format, Generation, MAX_ISSUED_AHEAD, MAX_RUN_BILLS, Offset, PaymentId, PublicKey,
     REVOKING_FROM, Reference, Timestamp,
 };
 use tallyline_service::api::bank::State;
@@ -328,14 +328,31 @@ impl<R: Rows> Teller<R> {
                 Verdict::Refuse(Refused::PaidBack)
             }
             Request::Move(_, ref name, amount) => {
-                if let Some(paid) = self.books.amount_named(&account, name)?.filter(|&paid| paid != amount) {
-                    return Ok(Verdict::Refuse(Refused::OtherAmount(paid)));
+                if let Some(verdict) = self.judge_stand_in(account, name, amount)? {
+                    return Ok(verdict);
                 }
                 match MAX_DEPOSIT.min(standing.room()).min(Amount(DEPOSITS_END.saturating_sub(start.0))) {
                     most if amount > most => Verdict::Refuse(Refused::TooLarge(most)),
                     _ => Verdict::Deposit(Reference::new(name.as_bytes()).expect("a name is short"), amount),
                 }
             }
+        })
+    }
+
+    /// Why no deposit is made under the id of a payment that the books have, if none is.
+    fn judge_stand_in(&self, account: PublicKey, name: &str, amount: Amount) -> Result<Option<Verdict>> {
+        let Some((id, paid)) = self.books.payment_named(&account, name)? else { return Ok(None) };
+        if paid.amount != amount {
+            return Ok(Some(Verdict::Refuse(Refused::OtherAmount(paid.amount))));
+        }
+        let is_old = self.books.standing(&account)?.paid_before.is_some();
+        Ok(match self.books.left_out() {
+            _ if paid.format == Format::Two => None,
+            Some(left_out) => {
+                (is_old && !left_out.contains(&(account, id))).then_some(Verdict::Final(Ok(())))
+            }
+            None if self.undecided.contains(&(account, id)) => None,
+            None => Some(Verdict::Refuse(Refused::BeforeUpgrade)),
         })
     }
 

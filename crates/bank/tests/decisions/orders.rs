@@ -359,3 +359,27 @@ fn the_boundaries_of_many_statements_go_in_one_run_and_each_once() {
     world.think(&mut bank);
     assert_eq!(bank.sending.len(), 20);
 }
+
+#[test]
+fn a_deposit_under_the_id_of_a_payment_of_format_1_counts_only_if_the_upgrade_left_that_out() {
+    for (orders_say, answer) in [(true, Ok(())), (false, Err(Refused::BeforeUpgrade))] {
+        let mut world = World::new();
+        let mut bank = world.start(None);
+        let paid =
+            [(0, 400), (400, 7)].map(|(offset, amount)| world.sample.old_payment(1, CAROL, offset, amount));
+        let [counted, left_out] = paid.map(|it| it.terms.id(&world.sample.network));
+        let sides = [(world.sample.account(CAROL).key, left_out)].into();
+        match orders_say {
+            true => _ = bank.teller.handle_fact(world.now, Fact::LeftOut(sides)).unwrap(),
+            false => bank.teller.handle_undecided(sides),
+        }
+        bank.teller.handle_fact(world.now, Fact::Opened([0; 32])).unwrap();
+        world.log.extend(paid.map(|it| it.terms));
+        let opening = Request::Open { paid_before: Some(Amount(0)), paid_back_until: None };
+        for request in [opening, deposit("format-1", 400), deposit(&left_out.to_string(), 7)] {
+            world.order(&mut bank, CAROL, request).unwrap();
+        }
+        assert_eq!(world.order(&mut bank, CAROL, deposit(&counted.to_string(), 400)), answer);
+        assert_eq!(world.standing(&bank, CAROL).balance(), 407);
+    }
+}

@@ -85,6 +85,8 @@ pub(super) struct OldAccount {
     pub paid_back_until: Option<Timestamp>,
     /// Payments in `paid_in` that may have been issued by then.
     pub early: Vec<Credit>,
+    /// Payments in `paid_in` that the closing does not confirm, so the new bank may never hear of them.
+    pub unlogged: Vec<Credit>,
     /// Payments to it that are not in `paid_in`, and have not gone back.
     pub undecided: Vec<(Why, PaymentId, Amount)>,
     /// Payments to it that have gone back.
@@ -263,6 +265,12 @@ impl OldAccount {
     /// Notes a deposit that is in its sums.
     pub fn name_deposit(&mut self, name: String, amount: Amount, made_at: u64) {
         self.deposits.insert(name, Deposit { amount, made_at });
+    }
+
+    /// The payments to or from it that its sums do not count, though they have a receipt or may have.
+    pub fn left_out(&self) -> impl Iterator<Item = PaymentId> {
+        let incoming = self.undecided.iter().map(|&(_, id, _)| id).chain(self.returned.iter().copied());
+        incoming.chain(self.unsettled.iter().map(|&(_, id)| id))
     }
 
     fn takes(&self, name: &str, amount: Amount) -> bool {

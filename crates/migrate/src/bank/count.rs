@@ -42,6 +42,11 @@ impl Count<'_> {
             while let Some(credit) = next.filter(|credit| entry.is_none_or(|entry| credit.id <= entry.id)) {
                 let logged = entry.filter(|entry| entry.id == credit.id);
                 self.check_credit(&credit, logged)?;
+                if matches!(credit.treatment, Treatment::Credited | Treatment::Summed)
+                    && logged.is_none_or(|entry| entry.state != Fate::Confirmed)
+                {
+                    accounts.account(credit.to).unlogged.push(credit);
+                }
                 accounts.handle_credit(credit);
                 (is_heard, next) = (logged.is_some(), heard.next().transpose()?);
             }

@@ -183,10 +183,11 @@ impl Bank {
                 "the journal is an old copy, and may lack accounts and deposits; repeat your orders once the bank has started"
             );
         }
-        let mut lost_accounts = accounts.logged_names().clone();
+        let (mut lost_accounts, mut left_out) = (accounts.logged_names().clone(), Vec::new());
         for (key, account) in accounts.finish(&self.key, heard.iter())? {
             if account.is_open {
                 lost_accounts.remove(&LostBefore::name_of(&key));
+                left_out.extend(account.left_out().map(|id| (Account { bank: self.index, key }, id)));
             }
             let lines = opened.add(Account { bank: self.index, key }, account);
             orders.write(&lines.0)?;
@@ -199,6 +200,7 @@ impl Bank {
             let lost = json!({ "lost_history": lost_history, "overdrawn": overdrawn, "lost_accounts": lost_accounts });
             orders.write(&[lost])?;
         }
+        orders.write(&[json!({ "left_out": left_out })])?;
         orders.finish()?;
         ensure!(
             !path.try_exists()? || hash_of(&path)? == hash_of(&draft)?,

@@ -69,6 +69,8 @@ impl Opened {
             old.paid_back_until.inspect(|until| orders[0]["paid_back_until"] = json!(until));
             // The bank doubts every payment up to that date, unless a deposit is named by its id.
             let early = old.early.iter().filter(|_| old.paid_back_until.is_some());
+            let early =
+                early.chain(old.unlogged.iter().filter(|it| Some(it.issued_by) > old.paid_back_until));
             // Such a line moves no money, so any amount will do where the old books kept none.
             let early = early.map(|it| (it.id.to_string(), it.amount.max(Amount(1))));
             let deposits = old.deposits.iter().map(|(name, deposit)| (name.clone(), deposit.amount));

@@ -252,3 +252,10 @@ fn odd_books_lose_no_money_and_make_none() {
         [None, Some("format-1"), Some("format-1+")]
     );
 }
+
+#[test]
+fn a_credit_that_the_log_has_lost_is_named_so_that_a_deposit_for_it_adds_nothing() {
+    let Outcome { orders, money } = upgrade(&[open(), paid(1, 20)], &[], 6).unwrap();
+    let named = orders.iter().filter(|it| it["deposited_before"].is_string()).map(|it| it["name"].clone());
+    assert_eq!((money.0, Vec::from_iter(named)), (20, vec![id(1).to_string().into()]));
+}

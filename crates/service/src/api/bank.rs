@@ -304,6 +304,9 @@ pub struct OrderLine {
     /// And the names that format 1's log has for the accounts which the file lacks.
     #[schema(ignore)]
     pub lost_accounts: Option<Vec<u64>>,
+    /// Only in such a file, once: every payment of format 1 to or from an account that it opens, which is not counted in that opening.
+    #[schema(ignore, value_type = Option<Object>)]
+    pub left_out: Option<Vec<(Account, PaymentId)>>,
     /// A payment's id.
     #[schema(ignore, value_type = Option<String>)]
     pub payment: Option<PaymentId>,
