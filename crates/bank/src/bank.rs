@@ -43,7 +43,7 @@ pub struct Bank {
     /// It is set before the bank answers anyone.
     pub lost_before: OnceLock<LostBefore>,
     /// The same.
-    pub left_out: OnceLock<Sides>,
+    pub left_out: OnceLock<Option<Sides>>,
     pub began: Instant,
     writer: Sender<Option<Work>>,
 }
@@ -218,7 +218,7 @@ impl Bank {
         signs: bool,
     ) -> AccountState {
         let account = Account { bank: self.index, key };
-        let (calendar, now) = (self.status.borrow().calendar, writer::now(self.began));
+        let (Status { calendar, old_until, .. }, now) = (*self.status.borrow(), writer::now(self.began));
         let grant = standing.grant(calendar.today(now, &self.network, read_until));
         if signs && standing.is_out_of_reach(calendar.date(now)) {
             let _the_bank_is_stopping = self.tell(move |writer| {
@@ -231,6 +231,11 @@ impl Bank {
         let grant = grant.map(|it| Grant { limit: it.limit.min(highest.max(it.floor)), ..it });
         let &Standing { control, deposited, received, paid, withdrawn, released, paid_back_until, .. } =
             standing;
+        // The opening orders of an earlier release may not say that history was lost.
+        let may_lack_history =
+            lost.is_some_and(|it| it.history) || self.left_out.get().is_none_or(Option::is_none);
+        // That release opened new accounts without telling their tills to ask about payments of format 1.
+        let paid_back_until = paid_back_until.max(old_until.filter(|_| standing.paid_before.is_none()));
         AccountState {
             account,
             state: control.state,
@@ -238,7 +243,7 @@ impl Bank {
             paid,
             withdrawn,
             paid_before: standing.paid_before.map(|total| total.0.into()),
-            lost_history_before: standing.paid_before.is_some() && lost.is_some_and(|it| it.history),
+            lost_history_before: standing.paid_before.is_some() && may_lack_history,
             daily_limit: control.daily_limit.map(|most| most.0),
             deposited,
             received: received - standing.held,

@@ -123,7 +123,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
     let server = server
         .allowing_bodies_of(Release::max_bytes(bank.network.quorum().validators()))
         .allowing_some_bodies_of(api::MAX_BULK_BYTES, move |headers| token.is_in(headers));
-    let routes = api::router(bank.clone(), follower, http, token, shelf).merge(monitor.router());
+    let routes = api::router(bank.clone(), follower, http, token, shelf, &mut tasks).merge(monitor.router());
     // If the writer stops, so does the sender.
     let outcome = tokio::select! {
         served = server.serve(routes, shutdown) => served.map_err(Error::from),

@@ -60,7 +60,7 @@ pub async fn run(bank: Arc<Bank>, config: Config) -> Result<Infallible> {
             writer.teller.handle_upgraded()?;
         }
         let books = &writer.teller.books;
-        Ok((books.lost_before().clone(), books.left_out().cloned().unwrap_or_default()))
+        Ok((books.lost_before().clone(), books.left_out().cloned()))
     };
     let (lost_before, left_out) = bank.with(look_back).await?;
     bank.lost_before.set(lost_before).expect("a process opens once");

@@ -53,6 +53,8 @@ pub struct Status {
     pub journal_entries: u64,
     /// The date on which its phase became [`Phase::Started`].
     pub started_at: Option<Timestamp>,
+    /// See [`Books::old_until`].
+    pub old_until: Option<Timestamp>,
 }
 
 struct Metrics {
@@ -222,6 +224,7 @@ impl Writer {
             recovery: Recovery { restore, missing_accounts: 0, waiting_orders: self.callers.len() },
             journal_entries: self.journal.count(),
             started_at,
+            old_until: self.teller.books.old_until(),
         });
         Ok(())
     }

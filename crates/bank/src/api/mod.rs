@@ -5,12 +5,14 @@ mod events;
 mod held_back;
 pub mod lines;
 mod no_fields;
+mod old_boundaries;
 mod orders;
 mod passes;
 mod recovery;
 mod statements;
 mod turns;
 
+use std::convert::Infallible;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -27,7 +29,7 @@ use tallyline_protocol::{PublicKey, Retry};
 use tallyline_service::api::bank::{AccountState, State};
 use tallyline_service::{ConfigError, Problem, doors, http, read_private};
 use tokio::sync::Semaphore;
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinSet, spawn_blocking};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{IntoParams, Modify, OpenApi};
 
@@ -100,6 +102,7 @@ pub fn router(
     http: reqwest::Client,
     token: Token,
     shelf: Shelf,
+    tasks: &mut JoinSet<crate::Result<Infallible>>,
 ) -> Router {
     let api = Api {
         bank,
@@ -115,6 +118,7 @@ pub fn router(
     let guarded = |methods: MethodRouter<Arc<Api>>| methods.route_layer(authorize.clone());
     let account = |rest: &str| format!("/v1/accounts/{{account}}{rest}");
     let api = Arc::new(api);
+    tasks.spawn(old_boundaries::run(api.clone()));
     let routes = Router::new()
         .route("/v1/banks/{bank}", get(accounts::serving))
         .route(&account("/pass"), post(passes::issue))
@@ -235,6 +239,10 @@ impl Api {
             }
             State::Closed if !to_operator => {
                 barred("account_closed", "the bank has closed this account, so it cannot pay; ask the bank")
+            }
+            _ if standing.may_have_changed_since_a_skip() && !to_operator => {
+                // Its orders may be only half repeated, and a new generation would let a replaced key pay again.
+                knowledge.check_restored().map(|()| Json(self.bank.describe(key, &standing, knowledge, true)))
             }
             _ => Ok(Json(self.bank.describe(key, &standing, knowledge, true))),
         }

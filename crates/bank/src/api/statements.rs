@@ -17,7 +17,7 @@ use tallyline_paperwork::statement::{Camt053, Heading, Layout, Line, Spreadsheet
 use tallyline_protocol::{Account, PublicKey, Retry, Timestamp, wire};
 use tallyline_service::api::text;
 use tallyline_service::{Clock, Problem, Shutdown, SystemClock};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::timeout_at;
 use utoipa::{IntoParams, ToSchema};
 
@@ -149,7 +149,9 @@ async fn answer(api: Arc<Api>, account: Option<PublicKey>, which: Which) -> Resu
     let period = which.period().map_err(lines::malformed)?;
     api.knowledge()?.check_restored()?;
     wait_until_complete(&api, &period, which.wait_s.unwrap_or(USUAL_WAIT_S)).await?;
-    let extract = api.shelf.extract(&api, account, period.clone()).await?;
+    let Range { start, end } = period;
+    let extract =
+        api.shelf.read_within(&api, vec![start, end], move |it| it.extract(account, &(start..end))).await?;
 
     let (bank, network) = (api.bank.index, &api.bank.network);
     let name = Sha256::digest(wire::encode(&(network.id(), bank, account, &period)));
@@ -222,15 +224,10 @@ impl Shelf {
         Self { folder, daybook: Arc::default(), shutdown }
     }
 
-    /// Books a complete period, unless that has been done. The work goes on if its caller leaves, for the next to find.
-    async fn extract(
-        &self,
-        api: &Arc<Api>,
-        account: Option<PublicKey>,
-        period: Range<Timestamp>,
-    ) -> Result<Extract, Problem> {
+    /// Books all before `end`, unless that has been done. The work goes on if its caller leaves, for the next to find.
+    async fn book(&self, api: &Api, end: Timestamp) -> Result<OwnedMutexGuard<Option<Daybook>>, Problem> {
         let mut shelved = self.daybook.clone().lock_owned().await;
-        let mut needs = if shelved.is_some() { Vec::new() } else { vec![Fact::BookedUntil(period.end)] };
+        let mut needs = if shelved.is_some() { Vec::new() } else { vec![Fact::BookedUntil(end)] };
         loop {
             let complete_until = api.follower.coverage().borrow().complete_until();
             if matches!(needs[..], [Fact::BookedUntil(time)] if time > complete_until) {
@@ -247,23 +244,33 @@ impl Shelf {
                 let left_out = bank.left_out.get().expect("the bank has opened");
                 let is_old = |key: &_, id| {
                     bank.directory.standing(key).is_some_and(|it| it.paid_before.is_some())
-                        && !left_out.contains(&(*key, id))
+                        && left_out.as_ref().is_none_or(|it| !it.contains(&(*key, id)))
                 };
                 daybook.catch_up(&journal, is_old, &shutdown)?;
                 let daybook = shelved.insert(daybook);
-                Ok((daybook.needs(period.end)?, shelved))
+                Ok((daybook.needs(end)?, shelved))
             };
             (needs, shelved) = api.read_daybook(work).await?;
             if needs.is_empty() {
-                break;
+                return Ok(shelved);
             }
         }
+    }
+
+    /// Reads the daybook, and returns that once each of these times, which ascend, has its order as a boundary.
+    pub(super) async fn read_within<T: Send + 'static>(
+        &self,
+        api: &Api,
+        times: Vec<Timestamp>,
+        read: impl FnOnce(&Daybook) -> crate::Result<T> + Send + 'static,
+    ) -> Result<T, Problem> {
+        let shelved = self.book(api, *times.last().expect("there is a boundary")).await?;
         let treasury = Account::treasury(api.bank.index).key;
         let work = move || {
             let daybook = shelved.as_ref().expect("it has been opened");
             let order = |time| Ok((treasury, Request::Boundary(time, daybook.checksum(time)?)));
-            let times = [period.start, period.end].into_iter().filter(|&time| time > Timestamp::ZERO);
-            Ok((daybook.extract(account, &period)?, times.map(order).collect::<crate::Result<_>>()?))
+            let times = times.into_iter().filter(|&time| time > Timestamp::ZERO);
+            Ok((read(daybook)?, times.map(order).collect::<crate::Result<_>>()?))
         };
         let (extract, boundaries) = api.read_daybook(work).await?;
         api.bank.order(boundaries).await?.into_iter().try_for_each(|answer| answer)?;

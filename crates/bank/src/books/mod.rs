@@ -26,6 +26,7 @@ pub(crate) use rows::Table;
 pub use rows::{Key, Memory, Movement, Rows};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+pub(crate) use standing::SKIP;
 pub use standing::{OPENING, Standing};
 use tallyline_protocol::{Account, BankIndex, Format, Offset, PublicKey, Quorum, Range, Timestamp, wire};
 pub use unclaimed::Unclaimed;
@@ -33,6 +34,7 @@ pub use unclaimed::Unclaimed;
 use crate::{Error, Result};
 
 const OVERVIEW: &str = "head";
+const OLD_UNTIL: &str = "old until";
 const LEFT_OUT: &str = "left out";
 const LOST_BEFORE: &str = "lost before";
 
@@ -45,6 +47,7 @@ pub struct Books<R> {
     overview: Overview,
     lost_before: LostBefore,
     left_out: Option<Sides>,
+    old_until: Option<Timestamp>,
     /// The accounts that have changed since [`Self::handle_saved`].
     changed: HashMap<PublicKey, Standing>,
     unsaved: Vec<Fact>,
@@ -84,6 +87,7 @@ impl<R: Rows> Books<R> {
         let lost_before =
             rows.get(&Key::note(LOST_BEFORE))?.map_or(Ok(LostBefore::default()), |it| decode(&it))?;
         let left_out = rows.get(&Key::note(LEFT_OUT))?.map(|it| decode(&it)).transpose()?;
+        let old_until = rows.get(&Key::note(OLD_UNTIL))?.map(|it| decode(&it)).transpose()?;
         let treasury = Account::treasury(bank);
         Ok(Self {
             rows,
@@ -92,6 +96,7 @@ impl<R: Rows> Books<R> {
             overview,
             lost_before,
             left_out,
+            old_until,
             changed: HashMap::default(),
             unsaved: Vec::new(),
             has_met_a_repeat: false,
@@ -195,6 +200,11 @@ impl<R: Rows> Books<R> {
     /// See [`Fact::LeftOut`]. The opening orders that an earlier release wrote do not say.
     pub fn left_out(&self) -> Option<&Sides> {
         self.left_out.as_ref()
+    }
+
+    /// The latest date of any payment of format 1 to the bank.
+    pub fn old_until(&self) -> Option<Timestamp> {
+        self.old_until
     }
 
     /// Whether their earliest payment is of format 1.

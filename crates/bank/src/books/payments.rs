@@ -6,7 +6,9 @@ use tallyline_protocol::{
     Timestamp, ValidatorSet,
 };
 
-use super::{Books, Entry, Fact, Key, LostBefore, Movement, OPENING, Order, Rows, Standing, Table};
+use super::{
+    Books, Entry, Fact, Key, LostBefore, Movement, OLD_UNTIL, OPENING, Order, Rows, Standing, Table,
+};
 use crate::Result;
 use crate::statements::Checksum;
 
@@ -184,6 +186,10 @@ impl<R: Rows> Books<R> {
     fn note_date(&mut self, entry: &Entry) {
         if entry.payee.bank == self.treasury.bank && entry.payer != entry.payee {
             self.write(Key::date(&entry.id), &entry.issued_at);
+            if entry.format == Format::One && self.old_until < Some(entry.issued_at) {
+                self.old_until = Some(entry.issued_at);
+                self.write(Key::note(OLD_UNTIL), &entry.issued_at);
+            }
         }
     }
 

@@ -13,6 +13,8 @@ use crate::Result;
 /// bytes to every payment. Only pay-backs are signed under a lower one, and every later order has a higher offset than this.
 pub const OPENING: Generation = Generation(1);
 
+/// A skip goes to the next multiple of this on the treasury's line.
+pub(crate) const SKIP: u64 = 1 << 56;
 /// Even a cancel of the point above this limit stays below the bank's part of the line.
 const HIGHEST_LIMIT: u64 = REVOKING_FROM.0 - 2;
 const DAY_MICROS: u64 = 86_400_000_000;
@@ -141,6 +143,11 @@ impl Standing {
     /// Whether its latest order has yet to take effect at the validators.
     pub fn awaits_revocation(&self) -> bool {
         self.generation > self.revoked_below.max(OPENING)
+    }
+
+    /// Whether its latest order lies beyond the first point to which a bank can skip.
+    pub(crate) fn may_have_changed_since_a_skip(&self) -> bool {
+        self.generation.0 >= SKIP
     }
 
     /// Whether the books have every pay-back that the bank has made from it, or can still make.

@@ -13,7 +13,7 @@ use super::desk::Errand;
 use super::spender::{Draft, Spender};
 use super::{Arrival, MAX_DEPOSIT, Phase, Refused, Request, Teller, Ticket};
 use crate::Result;
-use crate::books::{Entry, Fact, Movement, OPENING, Order, Rows, Standing, Unclaimed};
+use crate::books::{Entry, Fact, Movement, OPENING, Order, Rows, SKIP, Standing, Unclaimed};
 
 /// Deposits stop here, so that the rest of the treasury's line is left for orders.
 const DEPOSITS_END: u64 = REVOKING_FROM.0 - (1 << 60);
@@ -21,8 +21,6 @@ const DEPOSITS_END: u64 = REVOKING_FROM.0 - (1 << 60);
 const RUN_AMOUNT: u64 = 1 << 54;
 /// So many places in a run are kept for orders to pay back, so neither they nor the operator's orders crowd out the others.
 const PAY_BACKS_PER_RUN: usize = MAX_RUN_BILLS / 4;
-/// A skip goes to the next multiple of this.
-const SKIP: u64 = 1 << 56;
 
 #[derive(Clone, Debug)]
 pub(super) struct Treasury {

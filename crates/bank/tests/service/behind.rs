@@ -112,3 +112,46 @@ async fn a_payment_by_a_key_that_may_be_a_banks_is_journaled_only_once_that_is_k
     rig.until(0, |state| state.received == 7).await;
     assert_eq!(rig.json(Method::GET, "/v1/events", String::new()).await["events"][1]["kind"], "pay_back");
 }
+
+#[tokio::test]
+async fn a_replaced_key_gets_no_new_generation_while_orders_are_repeated_after_a_skip() {
+    let mut rig = Rig::start().await;
+    let (account, key) = (rig.sample.account(0), rig.sample.wallet(9).public());
+    let orders = [("daily-limit", json!({"amount": "900"})), ("signer", json!({"key": key}))]
+        .map(|(route, body)| (format!("/v1/accounts/{account}/{route}"), body.to_string()));
+    rig.stop().await;
+    [&rig.config.data, &rig.config.mirror].iter().for_each(|it| std::fs::remove_dir_all(it).unwrap());
+    let shutdown = Shutdown::new();
+    rig.running = Some((shutdown.clone(), tokio::spawn(tallyline_bank::run(rig.config.clone(), shutdown))));
+    while matches!(rig.state(0).await, Err(CallError::Unreachable(_))) {
+        assert!(!rig.running.as_ref().unwrap().1.is_finished());
+    }
+    let restore = rig.json(Method::POST, "/v1/recovery/skip", String::new()).await;
+    let restore = serde_json::from_value::<Recovery>(restore).unwrap().restore.unwrap();
+    rig.until(0, |_| true).await;
+    for (path, body) in orders {
+        assert_eq!(rig.json(Method::PUT, &path, body).await["state"], "open");
+        assert_eq!(code(rig.state(0).await), "catching_up");
+    }
+    rig.json(Method::POST, &format!("/v1/recovery/complete?restore={restore}"), String::new()).await;
+    assert_eq!(rig.until(0, |_| true).await.signer, Some(key));
+}
+
+#[tokio::test]
+async fn a_bank_that_an_earlier_release_upgraded_vouches_for_nothing_that_its_orders_do_not_say() {
+    let mut rig = Rig::start().await;
+    let (path, paid) = (rig.config.keys.with_extension("jsonl"), rig.sample.old_payment(1, 0, 0, 7));
+    let opening = json!({"open": rig.sample.account(3), "paid_before": "0"});
+    std::fs::write(&path, opening.to_string()).unwrap();
+    rig.config.opening_orders = Some(path.clone());
+    rig.restart_without(&[]).await;
+    assert!(rig.state(3).await.unwrap().lost_history_before);
+    // Wallet 0 was opened with no date.
+    rig.publish_payment(0, paid, 5);
+    rig.publish(0, (2, 0, 0, 1), 5);
+    rig.until(0, |state| state.received == 1).await;
+    std::fs::write(&path, format!("{opening}\n{}", json!({"left_out": []}))).unwrap();
+    rig.restart_without(&[]).await;
+    assert_eq!(rig.state(0).await.unwrap().paid_back_until, Some(paid.terms.issued_at));
+    assert!(!rig.state(3).await.unwrap().lost_history_before);
+}

@@ -212,3 +212,26 @@ async fn a_file_of_openings_is_carried_out_once_before_anyone_is_answered_even_i
     let refusal = tallyline_bank::run(rig.config.clone(), Shutdown::new()).await.unwrap_err().to_string();
     assert!(refusal.contains("line 2"), "{refusal}");
 }
+
+#[tokio::test]
+async fn the_ends_of_statements_that_only_the_journal_knows_get_their_orders_unasked() {
+    use tallyline_bank::books::Order;
+    let mut rig = Rig::start().await;
+    rig.stop().await;
+    let ends = [Timestamp(5), Timestamp(Sample::EPOCH.0 + 500_000)];
+    let copies = [rig.config.mirror.clone(), rig.config.data.join("orders")];
+    let journal = tallyline_bank::Journal::open(copies, (rig.sample.network.id(), BankIndex(0)));
+    journal.unwrap().append(&ends.map(Fact::BookedUntil)).unwrap();
+    // Books of this release note that the journal has been searched.
+    rig.restart_without(&[&rig.config.data.join("books")]).await;
+    let boundary = |it: &Payment| match Order::from_reference(&it.terms.reference) {
+        Some(Order::Boundary { time, checksum }) => Some((time, checksum == Default::default())),
+        _ => None,
+    };
+    let (ordered, started) =
+        (|| Vec::from_iter(rig.lines.lock().values().filter_map(boundary)), Instant::now());
+    while ordered() != [(ends[0], true), (ends[1], false)] {
+        assert!(started.elapsed() < PATIENCE, "{:?}", ordered());
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}

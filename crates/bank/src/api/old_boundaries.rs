@@ -1,0 +1,84 @@
+//! The ends of the statements that an earlier release gave. Only the journal has them, so each gets its order now, once.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallyline_protocol::Timestamp;
+use tallyline_service::Problem;
+use tokio::time::sleep;
+
+use super::Api;
+use crate::Result;
+use crate::books::{Fact, Key, Rows};
+use crate::bulk::AT_ONCE;
+use crate::disk::Place;
+use crate::writer::Writer;
+
+const DONE: &str = "boundaries ordered";
+const ENTRIES_PER_TURN: u64 = 1024;
+const PAUSE: Duration = Duration::from_millis(100);
+/// Only its operator can mend a journal that cannot be read.
+const PAUSE_IF_UNREADABLE: Duration = Duration::from_secs(600);
+
+/// Runs until the bank stops.
+pub(super) async fn run(api: Arc<Api>) -> Result<Infallible> {
+    if api.bank.with(|writer| writer.teller.books.rows().get(&Key::note(DONE))).await?.is_none() {
+        let mut times = None;
+        while let Err(problem) = order(&api, &mut times).await {
+            sleep(if problem.code == "unreadable" { PAUSE_IF_UNREADABLE } else { PAUSE }).await;
+        }
+        api.bank.tell(|writer| {
+            writer.teller.books.rows().set(Key::note(DONE), Some(&[1]));
+            Ok(())
+        })?;
+    }
+    std::future::pending().await
+}
+
+/// `times` keeps those that are left, once the journal has been read.
+async fn order(api: &Api, times: &mut Option<Vec<Timestamp>>) -> Result<(), Problem> {
+    let times = match times {
+        Some(times) => times,
+        None => times.insert(in_the_journal(api).await?),
+    };
+    while !times.is_empty() {
+        api.knowledge()?.check_restored()?;
+        let rest = times.len().saturating_sub(AT_ONCE);
+        let part = times[rest..].to_vec();
+        let without_an_order = |writer: &mut Writer| {
+            let lacks = |time| writer.teller.books.boundary(time).map(|it| it.is_none().then_some(time));
+            part.into_iter().filter_map(|time| lacks(time).transpose()).collect::<Result<Vec<_>>>()
+        };
+        let part = api.bank.with(without_an_order).await?;
+        if !part.is_empty() {
+            api.shelf.read_within(api, part, |_| Ok(())).await?;
+            tracing::info!(left = rest, "recorded the ends of earlier statements");
+        }
+        times.truncate(rest);
+    }
+    Ok(())
+}
+
+async fn in_the_journal(api: &Api) -> Result<Vec<Timestamp>, Problem> {
+    let (journal, mut place, mut times) =
+        (Arc::new(api.bank.journal().await?), Place::default(), BTreeSet::new());
+    while !journal.ends_at(place) {
+        let (journal, last) = (journal.clone(), place.entries + ENTRIES_PER_TURN);
+        let read = move || {
+            while !journal.ends_at(place) && place.entries < last {
+                let facts;
+                (facts, place) = journal.read(place)?;
+                for fact in facts {
+                    if let Fact::BookedUntil(time) = fact {
+                        times.insert(time);
+                    }
+                }
+            }
+            Ok((place, times))
+        };
+        (place, times) = api.aside(read).await?;
+    }
+    Ok(Vec::from_iter(times))
+}
