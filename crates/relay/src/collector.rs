@@ -307,7 +307,7 @@ impl Collector {
             .iter_mut()
             .filter_map(|(&id, flight)| flight.take_body(&bundle, &self.budgets).then_some(id));
         citing.collect::<Vec<_>>().into_iter().for_each(|id| self.advance(now, id, links));
-        self.shelf.put(bundle);
+        self.shelf.put(now, bundle);
     }
 
     /// Votes on a bundle that few validators cite are wanted only once a quorum's answers have not been enough without them.

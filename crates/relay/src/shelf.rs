@@ -7,7 +7,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use tallyline_protocol::{Bundle, BundleRoot, Vote};
+use tallyline_protocol::wire::LONGEST_RETRY_AFTER;
+use tallyline_protocol::{Bundle, BundleRoot, Timestamp, Vote};
 
 /// In payments: about 80 MB.
 const CAPACITY: usize = 1 << 17;
@@ -23,7 +24,7 @@ struct Shelved {
 pub(crate) struct Shelf {
     validators: usize,
     bundles: HashMap<BundleRoot, Shelved>,
-    oldest_first: VecDeque<(BundleRoot, usize)>,
+    oldest_first: VecDeque<(Timestamp, BundleRoot, usize)>,
     weight: usize,
 }
 
@@ -36,16 +37,20 @@ impl Shelf {
         self.bundles.get(root).map(|shelved| &shelved.bundle)
     }
 
-    pub fn put(&mut self, bundle: Arc<Bundle>) {
+    /// Also drops the oldest, if there is no room for them or every copy of their payments has had time to come.
+    pub fn put(&mut self, now: Timestamp, bundle: Arc<Bundle>) {
         if self.bundles.contains_key(&bundle.root()) {
             return;
         }
         // A vote takes about a quarter of the room of a payment with its encoding and its hashes.
         let weight = bundle.ids().len() + self.validators / 4;
         self.weight += weight;
-        self.oldest_first.push_back((bundle.root(), weight));
+        self.oldest_first.push_back((now, bundle.root(), weight));
         self.bundles.insert(bundle.root(), Shelved { bundle, checked: vec![None; self.validators] });
-        while let Some((root, weight)) = self.oldest_first.pop_front_if(|_| self.weight > CAPACITY) {
+        while let Some((_, root, weight)) = self
+            .oldest_first
+            .pop_front_if(|(since, ..)| self.weight > CAPACITY || now.since(*since) > LONGEST_RETRY_AFTER)
+        {
             self.bundles.remove(&root);
             self.weight -= weight;
         }
@@ -60,5 +65,24 @@ impl Shelf {
         if let Some(shelved) = self.bundles.get_mut(root) {
             votes.for_each(|vote| shelved.checked[vote.validator.as_usize()] = Some(vote.clone()));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tallyline_protocol::sample::Sample;
+
+    use super::*;
+
+    #[test]
+    fn a_steady_trickle_does_not_fill_the_shelf() {
+        let (sample, mut shelf) = (Sample::new(1, 6), Shelf::new(6));
+        for second in 0..200 {
+            let bundle = Bundle::new(&sample.network, vec![sample.payment(0, 1, second, 1)]);
+            shelf.put(Sample::EPOCH + Duration::from_secs(second), Arc::new(bundle));
+        }
+        assert_eq!(shelf.bundles.len(), 31);
     }
 }
