@@ -183,6 +183,14 @@ fn no_budget_holds_up_more_logs_than_there_can_be_liars() {
     }
 }
 
+/// An open bug. A lying gateway gives two honest validators bundles of their own, and their logs then look like liars'.
+#[test]
+#[should_panic(expected = "honest logs are behind")]
+fn a_lying_gateway_keeps_no_honest_log_behind() {
+    let fetched = lone_bundles_fetched(2, 0);
+    assert!(fetched >= 2 * 95, "honest logs are behind: {fetched} of 200 bundles were read");
+}
+
 #[test]
 fn a_log_that_no_quorum_needs_is_read_at_a_bounded_rate_in_bytes() {
     let taken = |logs| {
