@@ -2,8 +2,10 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
+import sys
 import time
 import tomllib
 import urllib.error
@@ -72,7 +74,20 @@ class Devnet:
             process.terminate()
         for process in self.started:
             process.wait()
+        self._quote_the_dead()
         self.nodes, self.started = [], []
+
+    def _quote_the_dead(self) -> None:
+        """Prints the status and last words of each process that failed, since the folder will be removed."""
+        log, meant = self.folder / "nodes.log", (0, -signal.SIGKILL, -signal.SIGTERM)
+        dead: list[tuple[object, object, Path]] = [
+            (it.args, it.returncode, log) for it in self.started if it.returncode not in meant
+        ]
+        said = log.read_text() if self.started else ""
+        for name, status in re.findall(r"(\S+) ended with (?!signal: 9 |exit status: 0)([^.;]+)\. Its", said):
+            dead.append((name, status, self.folder / "logs" / f"{name}.log"))
+        for name, status, file in dead:
+            print(f"{name} ended with {status}:", *file.read_text().splitlines()[-20:], sep="\n", file=sys.stderr)
 
     @contextmanager
     def without(self, nodes: list[Json]) -> Iterator[None]:

@@ -4,10 +4,12 @@ import contextlib
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import socket
 import subprocess
+import sys
 import time
 import tomllib
 import urllib.request
@@ -21,6 +23,7 @@ from ..record.auditor import become_auditor
 
 PATIENCE_S = 60
 BACK_WITHIN_S = 30
+QUOTED_LINES = 20
 PROGRAMS = Path(os.environ.get("PROGRAMS", "target/release")).resolve()
 
 
@@ -130,6 +133,7 @@ class Rig:
 
     def __exit__(self, *_) -> None:
         self._note_exits(list(self._kept))
+        self._quote_the_devnets_dead()
         self.has_ended = True
         for child in self._children:
             child.terminate()
@@ -166,6 +170,18 @@ class Rig:
         for name, child in filter(None, (self._kept.pop(pid, None) for pid in pids)):
             if child.poll() is not None:
                 self.journal.write("exit", name=name, code=child.returncode, said=self.last_words(name))
+                self._quote(name, child.returncode)
+
+    def _quote_the_devnets_dead(self) -> None:
+        """Only the devnet learns how its own children ended. SIGKILL is how the rig ends them."""
+        if (log := self.folder.parent / "devnet.log").exists():
+            for name, status in re.findall(r"(\S+) ended with (?!signal: 9 |exit status: 0)([^.;]+)", log.read_text()):
+                self._quote(name, status)
+
+    def _quote(self, name: str, status: object) -> None:
+        """Prints the end of a log, since the folder may be a temporary one."""
+        lines = (self.folder / "logs" / f"{name}.log").read_text(errors="replace").splitlines()[-QUOTED_LINES:]
+        print(f"{name} ended with {status}; its last words were:", *lines, sep="\n", file=sys.stderr)
 
     def last_words(self, name: str) -> str:
         return ((self.folder / "logs" / f"{name}.log").read_text(errors="replace").splitlines() or [""])[-1][-300:]

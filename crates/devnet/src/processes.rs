@@ -3,10 +3,13 @@
 //! They never outlive their parent. All are in one process group, led by a watchdog that reads a pipe from the
 //! parent and kills the group when the pipe closes. The kernel closes it however the parent ends, SIGKILL
 //! included. A group of their own also keeps the terminal's Ctrl-C from the nodes, so they stop in order.
+//!
+//! A node's death is never passed over. If the caller has not asked about it, its status and last words are printed, since the log
+//! may be in a folder that is about to be removed.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::os::unix::process::CommandExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
@@ -80,6 +83,7 @@ impl Processes {
         if self.child(node.id).is_ok_and(|child| matches!(child.try_wait(), Ok(None))) {
             return Err(Error::Running(node.id));
         }
+        self.started.get_mut(&node.id).into_iter().for_each(Process::report_death);
         let child = Some(self.spawn(node, &argv)?);
         self.started.insert(node.id, Process { node: node.clone(), argv, child });
         Ok(())
@@ -132,7 +136,10 @@ impl Processes {
     /// Sends SIGKILL and waits for the process to go.
     pub fn kill(&mut self, id: NodeId) -> Result<()> {
         self.signal(id, Signal::KILL)?;
-        self.started.get_mut(&id).and_then(|process| process.child.take()?.wait().ok());
+        let status = self.started.get_mut(&id).and_then(|process| process.child.take()?.wait().ok());
+        if let Some(status) = status.filter(|it| it.signal() != Some(Signal::KILL.as_raw())) {
+            self.print_last_words(id, status);
+        }
         Ok(())
     }
 
@@ -151,6 +158,11 @@ impl Processes {
         self.started.values_mut().filter_map(Process::reap).map(|(node, status)| (node.id, status)).collect()
     }
 
+    /// Prints how a node ended, with the end of its log.
+    pub fn print_last_words(&self, id: NodeId, status: ExitStatus) {
+        self.started.get(&id).inspect(|process| eprintln!("{}", exited(&process.node, status)));
+    }
+
     /// Stops every node with SIGTERM, clients before their servers. Returns the nodes that did not end cleanly:
     /// they failed, or took too long and were killed.
     pub async fn stop(&mut self) -> Vec<NodeId> {
@@ -164,9 +176,10 @@ impl Processes {
             let deadline = Instant::now() + STOP_GRACE;
             while !running(self).is_empty() && Instant::now() < deadline {
                 sleep(POLL).await;
-                unclean.extend(
-                    self.reap().into_iter().filter(|(_, status)| !status.success()).map(|(id, _)| id),
-                );
+                for (id, status) in self.reap().into_iter().filter(|(_, status)| !status.success()) {
+                    self.print_last_words(id, status);
+                    unclean.push(id);
+                }
             }
             unclean.extend(running(self).into_iter().filter(|id| self.kill(*id).is_ok()));
         }
@@ -206,10 +219,15 @@ impl Process {
         self.child = None;
         Some((&self.node, status))
     }
+
+    fn report_death(&mut self) {
+        self.reap().inspect(|&(node, status)| eprintln!("{}", exited(node, status)));
+    }
 }
 
 impl Drop for Processes {
     fn drop(&mut self) {
+        self.started.values_mut().for_each(Process::report_death);
         let children = self.started.values_mut().filter_map(|process| process.child.as_mut());
         let mut children: Vec<_> = children.collect();
         children.iter_mut().for_each(|child| drop(child.kill()));
@@ -220,7 +238,11 @@ impl Drop for Processes {
 
 fn exited(node: &Node, status: ExitStatus) -> Error {
     const LINES: usize = 5;
+    const LINES_OF_A_PANIC: usize = 100;
     let log = fs::read_to_string(&node.log).unwrap_or_default();
     let lines: Vec<_> = log.lines().collect();
-    Error::Exited { node: node.id, status, log: lines[lines.len().saturating_sub(LINES)..].join("\n") }
+    // A panic's message comes before its backtrace.
+    let panic = lines.iter().rev().take(LINES_OF_A_PANIC).rposition(|line| line.contains("panicked"));
+    let quoted = LINES.max(panic.map_or(0, |from_end| from_end + 1));
+    Error::Exited { node: node.id, status, log: lines[lines.len().saturating_sub(quoted)..].join("\n") }
 }

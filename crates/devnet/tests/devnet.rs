@@ -94,3 +94,34 @@ async fn nodes_can_be_killed_and_restarted_and_go_with_their_parent() {
     drop(processes);
     assert!(!alive(second));
 }
+
+/// The test runs itself as a child, to read what is printed.
+#[test]
+fn a_death_that_nobody_asked_about_is_printed_with_its_status_and_last_words() {
+    const AS_CHILD: &str = "TALLYLINE_TEST_DEATHS";
+    if std::env::var_os(AS_CHILD).is_some() {
+        return let_three_nodes_die();
+    }
+    let mut child = std::process::Command::new(std::env::current_exe().unwrap());
+    let said = child.args(["a_death_that_nobody", "--nocapture"]).env(AS_CHILD, "1").output().unwrap().stderr;
+    let said = String::from_utf8(said).unwrap();
+    for index in 0..3 {
+        let death = format!("witness-{index} ended with exit status: 7; its last words were:\non fire");
+        assert_eq!(said.matches(&death).count(), 1, "{said}");
+    }
+}
+
+/// One is then killed, one started again, and one dropped.
+fn let_three_nodes_die() {
+    use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
+    let (_folder, devnet) = create(&Plan::default());
+    let mut processes = Processes::new("unused").unwrap();
+    let nodes = [0, 1, 2].map(|index| devnet.node(Role::Witness.node(index)).unwrap());
+    for node in nodes {
+        processes.start_with(node, shell("echo on fire >&2; exit 7")).unwrap();
+        let pid = Pid::from_raw(processes.pid(node.id).unwrap() as i32).unwrap();
+        waitid(WaitId::Pid(pid), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT).unwrap();
+    }
+    processes.kill(nodes[0].id).unwrap();
+    processes.start_with(nodes[1], shell("exec sleep 600")).unwrap();
+}

@@ -149,7 +149,7 @@ impl Site {
 impl State {
     fn sample(&mut self) {
         for (id, status) in self.processes.reap() {
-            eprintln!("{id} ended with {status}");
+            self.processes.print_last_words(id, status);
             if !self.may_end.contains(&id) {
                 self.crashed.push(format!("{id} ended with {status}"));
             }

@@ -40,9 +40,9 @@ impl Readers {
             let lines = BufReader::new(child.stdout.take().expect("it is piped")).lines();
             readers.push((child, lines));
         }
-        for (_, lines) in &mut readers {
-            let line = tokio::time::timeout(READY_PATIENCE, lines.next_line()).await;
-            line.context("a reader did not catch up")??.context("a reader ended at its start")?;
+        for (child, lines) in &mut readers {
+            let line = tokio::time::timeout(READY_PATIENCE, next_line(child, lines)).await;
+            line.context("a reader did not catch up")??;
         }
         Ok(Self(readers))
     }
@@ -52,13 +52,20 @@ impl Readers {
         let line = hex::encode(wire::encode(goal)) + "\n";
         for (child, _) in &mut self.0 {
             let input = child.stdin.as_mut().expect("it is piped");
-            input.write_all(line.as_bytes()).await.context("a reader has crashed")?;
+            let _reported_below = input.write_all(line.as_bytes()).await;
         }
         let mut parts = Vec::new();
         for (mut child, mut lines) in self.0 {
-            parts.push(serde_json::from_str(&lines.next_line().await?.context("a reader has crashed")?)?);
+            parts.push(serde_json::from_str(&next_line(&mut child, &mut lines).await?)?);
             child.wait().await?;
         }
         Ok(parts)
+    }
+}
+
+async fn next_line(child: &mut Child, lines: &mut Lines<BufReader<ChildStdout>>) -> Result<String> {
+    match lines.next_line().await? {
+        Some(line) => Ok(line),
+        None => anyhow::bail!("a reader ended with {}", child.wait().await?),
     }
 }
