@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tallyline_protocol::{Network, Sequence, ValidatorIndex};
-use tallyline_store::{DataFolder, FolderLock, RealDisk};
+use tallyline_store::{DataFolder, FolderLock, RealDisk, origin};
 
 use crate::Config;
 use crate::disk::{Index, Journal};
@@ -24,6 +24,22 @@ pub(crate) struct SalvagePlan {
     pub skip_until: Mutex<BTreeMap<ValidatorIndex, Sequence>>,
     /// If the last opening lacked a key, how many amendments about keys were known before it.
     pub keys_known: Mutex<Option<usize>>,
+}
+
+/// A journal that has not been complete since it was opened.
+pub(crate) struct Opened {
+    journal: PathBuf,
+    /// Whether it is a copy or began empty, and so may lack seals that the archive once had.
+    pub is_refilling: bool,
+}
+
+impl Opened {
+    /// Lets later starts vouch for a validator's disks at once. They cannot catch up first, since that takes running validators.
+    pub fn note_complete(self) {
+        if let Err(error) = origin::confirm(&self.journal) {
+            tracing::warn!(%error, "cannot note that the journal has caught up");
+        }
+    }
 }
 
 /// Returns the writer, and the logs that must get something from elsewhere before a damaged journal gives the rest.
@@ -49,6 +65,11 @@ pub(crate) fn open(
         }
         opened => opened,
     }?;
+    if writer.store.summary.read().heads().iter().all(Option::is_none) {
+        origin::doubt(&journal)?;
+    }
+    *writer.store.opened.lock() =
+        Some(Opened { is_refilling: origin::is_in_doubt(&journal)?, journal: journal.clone() });
     *plan.keys_known.lock() = None;
     let mut stalls = Vec::new();
     for number in numbered(data, "damaged")? {

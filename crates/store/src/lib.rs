@@ -39,6 +39,7 @@ mod index;
 mod log;
 mod mirrored;
 mod name;
+pub mod origin;
 mod os_errors;
 mod pruner;
 mod reader;

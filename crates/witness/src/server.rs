@@ -1,15 +1,16 @@
 //! The witness's process: one link, one disk.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use prometheus_client::metrics::gauge::Gauge;
-use tallyline_chain::{Chain, FromWitness, MAX_FRAME_BYTES, Scrubber};
+use tallyline_chain::{Chain, FromWitness, MAX_FRAME_BYTES, Scrubber, WitnessDisk};
 use tallyline_link::{AccessList, Listener, Sender};
 use tallyline_protocol::{Network, ValidatorIndex};
 use tallyline_service::amendments::Amendments;
 use tallyline_service::{Clock, ConfigError, Monitor, NodeKeys, Shutdown, SystemClock, http, load_network};
-use tallyline_store::{Disk, Options, RealDisk};
+use tallyline_store::{Disk, Options, RealDisk, origin};
 use tokio::task::JoinSet;
 
 use crate::acceptor::Acceptor;
@@ -59,7 +60,12 @@ pub async fn run_on(config: Config, disk: Arc<dyn Disk>, shutdown: Shutdown) -> 
     let (index, validator_key) = config.validator_in(&network)?;
     let access_list = AccessList { listed: vec![validator_key], strangers: 0 };
     let keys = NodeKeys::load(&config.keys)?;
-    let witness = Witness::new(open(&config, disk, network, index)?, config.reserve_mib << 20);
+    let chain = open(&config, disk, network, index)?;
+    if chain.extent().is_empty() {
+        origin::doubt(&config.data)?;
+    }
+    let start = if origin::is_in_doubt(&config.data)? { Witness::on_replaced_disk } else { Witness::new };
+    let witness = start(chain, config.reserve_mib << 20);
     witness.chain().scrubber().find_missing()?;
 
     let monitor = Monitor::new();
@@ -72,6 +78,7 @@ pub async fn run_on(config: Config, disk: Arc<dyn Disk>, shutdown: Shutdown) -> 
             readiness.clone(),
         ),
         witness,
+        data: config.data.clone(),
         pruning: JoinSet::new(),
         next_sequence: monitor
             .gauge("witness_next_sequence", "The sequence number after the newest seal held"),
@@ -129,6 +136,7 @@ fn open(
 struct Server {
     acceptor: Acceptor,
     witness: Witness,
+    data: PathBuf,
     pruning: JoinSet<Result<(), tallyline_chain::Error>>,
     next_sequence: Gauge,
     connected: Gauge,
@@ -166,7 +174,11 @@ impl Server {
                 return Ok(None);
             };
             // This blocks on the disk. The next requests are read by a task of their own meanwhile.
+            let was_current = self.witness.disk() == WitnessDisk::Current;
             let reply = self.witness.handle(session, request, SystemClock.now())?;
+            if !was_current && self.witness.disk() == WitnessDisk::Current {
+                origin::confirm(&self.data)?;
+            }
             let is_checked = self.witness.chain().scrubber().is_checked();
             self.readiness.handle_log(session, self.witness.is_in_step(), is_checked);
             tokio::select! {

@@ -5,10 +5,14 @@ use std::path::{Path, PathBuf};
 
 use tallyline_devnet::Role::{Archive, Gateway, Validator, Witness};
 use tallyline_devnet::{Node, Role};
-use tallyline_protocol::ValidatorIndex;
+use tallyline_link::Listener;
 use tallyline_protocol::wire::{self, FromArchive, ToArchive};
+use tallyline_protocol::{Seal, SealHash, SealHeader, Sequence, Term, Timestamp, ValidatorIndex};
+use tallyline_store::origin;
+use tokio::runtime::Runtime;
 
 use crate::program::{TALLYLINE, eventually};
+use crate::rekeying::publish_new_key;
 use crate::rig::Rig;
 
 fn copy_folder(from: &Path, to: &Path) {
@@ -178,6 +182,71 @@ fn old_disks_wait_for_a_majority_of_the_archives_though_those_are_switched_off()
 }
 
 #[test]
+fn copied_disks_wait_for_the_one_archive_that_has_a_newer_seal() {
+    let mut rig = without_gateways();
+    roll_back(&mut rig, |rig| {
+        vote_into_the_archives(rig, 3);
+        rig.kill(Archive, 0..3);
+    });
+    let _stale = [0, 1].map(|archive| answering(&rig, archive, None));
+    assert_waits(&rig);
+    rig.restart(Archive, 2..3);
+    assert_stops_for_good(&mut rig);
+}
+
+/// Takes the place of an archive that is not running, and gives every validator this for its newest seal.
+fn answering(rig: &Rig, archive: usize, seal: Option<Seal>) -> Runtime {
+    let (id, runtime) = (Archive.node(archive), Runtime::new().unwrap());
+    let key = rig.devnet.keys(id).unwrap().link;
+    let listener =
+        runtime.block_on(Listener::bind(rig.node(id).listen, &key, wire::MAX_FRAME_BYTES)).unwrap();
+    runtime.spawn(async move {
+        loop {
+            let (mut receiver, mut sender) = listener.accept().await.split();
+            tokio::spawn(async move {
+                while let Ok(ToArchive::NewestSeal(_)) = receiver.next().await {
+                    let _left = sender.send(&FromArchive::NewestSeal(seal.map(Box::new))).await;
+                }
+            });
+        }
+    });
+    runtime
+}
+
+#[test]
+fn after_a_power_cut_an_archive_that_lost_its_disk_makes_no_majority_until_it_has_caught_up() {
+    let mut rig = without_gateways();
+    let cut_power = |rig: &mut Rig| {
+        [(Validator, 6), (Witness, 6), (Archive, 3)]
+            .into_iter()
+            .for_each(|(role, all)| rig.kill(role, 0..all));
+    };
+    let start_all_but_an_archive = |rig: &mut Rig| {
+        [(Archive, 2), (Witness, 6), (Validator, 6)]
+            .into_iter()
+            .for_each(|(role, up)| rig.restart(role, 0..up));
+    };
+    cut_power(&mut rig);
+    rig.wipe(Archive, 0..1);
+    start_all_but_an_archive(&mut rig);
+    assert_waits(&rig);
+    rig.restart(Archive, 2..3);
+    rig.wait_ready();
+
+    for journal in [0, 1].map(|archive| rig.node(Archive.node(archive)).data.join("journal")) {
+        eventually("that is saved", || (!origin::is_in_doubt(&journal).ok()?).then_some(()));
+    }
+    cut_power(&mut rig);
+    // One replaced disk is no sign that both are old.
+    rig.wipe(Validator, 0..1);
+    rig.wipe(Witness, 1..2);
+    start_all_but_an_archive(&mut rig);
+    for validator in 0..6 {
+        eventually("it is ready", || rig.readiness(rig.node(Validator.node(validator))).ok());
+    }
+}
+
+#[test]
 fn the_operators_word_stands_in_for_the_archives_once() {
     let mut rig = without_gateways();
     rig.kill(Archive, 0..2);
@@ -230,4 +299,31 @@ fn a_gateways_greeting_stops_a_validator_whose_disks_both_went_back() {
         rig.submit(0, &rig.payment(0, 10)).unwrap();
     });
     assert_stops_for_good(&mut rig);
+}
+
+#[test]
+fn a_retired_key_stops_no_validator_from_one_archive_and_keeps_it_waiting_from_most() {
+    let mut rig = Rig::without_banks();
+    let forged = SealHeader {
+        validator: ValidatorIndex(0),
+        term: Term(0),
+        sequence: Sequence(1 << 30),
+        timestamp: Timestamp::ZERO,
+        previous: SealHash([0; 32]),
+        stamps: SealHeader::stamps_root(&[]),
+        gap: None,
+    };
+    let forged = forged.sign(rig.devnet.network(), &rig.devnet.keys(Validator.node(0)).unwrap().signing);
+    publish_new_key(&rig, 0);
+    [Validator, Witness].into_iter().for_each(|role| rig.kill(role, 0..1));
+    rig.kill(Archive, 0..2);
+    let [_liar, second_liar] = [0, 1].map(|archive| answering(&rig, archive, Some(forged)));
+    [Witness, Validator].into_iter().for_each(|role| rig.restart(role, 0..1));
+    eventually("it waits, and says why", || {
+        let reason = rig.readiness(rig.node(Validator.node(0))).expect_err("both disks may be old");
+        reason.contains("a seal of its retired key").then_some(())
+    });
+    drop(second_liar);
+    rig.restart(Archive, 1..2);
+    eventually("it is ready", || rig.readiness(rig.node(Validator.node(0))).ok());
 }

@@ -29,7 +29,8 @@ const MAX_BODIES: usize = 8192;
 /// From a starting validator, a reader, an auditor, a delivery node or another archive.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToArchive {
-    /// Asks for the newest seal that the archive holds of this validator.
+    /// Asks for the newest seal that the archive holds of this validator. One that may have lost newer seals with its disk
+    /// answers with [`FromArchive::Heads`].
     NewestSeal(ValidatorIndex),
     /// Asks for the newest seal of every validator.
     Heads,

@@ -12,8 +12,8 @@ use tallyline_protocol::{
     ValidatorIndex,
 };
 use tallyline_validator::rules::{
-    Checked, Client, Identity, Intake, Memory, Moment, Phase, Quotas, Reconciler, Retention, Sender, ShownBy,
-    Stamper, Step, Submission, check_batch, check_shown, loss_notice,
+    Checked, Client, Identity, Intake, Memory, Moment, Phase, Quotas, Reconciler, Retention, Sender, Stamper,
+    Step, Submission, check_batch, check_shown, loss_notice,
 };
 
 use super::dialer::{Dialer, News};
@@ -225,9 +225,7 @@ impl Validator {
         for (link, greeting) in std::mem::take(&mut self.at_the_door) {
             let vote = greeting.newest_vote.map(|(bundle, vote)| SealOrVote::Vote(bundle, vote));
             for shown in greeting.newest_seal.map(SealOrVote::Seal).into_iter().chain(vote) {
-                if check_shown(&self.identity, self.chain.history(), published, &shown, ShownBy::Client)?
-                    .is_some()
-                {
+                if check_shown(&self.identity, self.chain.history(), published, &shown)?.is_some() {
                     return Err(Exit::Fenced);
                 }
             }

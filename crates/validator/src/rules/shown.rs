@@ -1,7 +1,7 @@
 //! The backstop for losing both disks: clients and archives show the validator what it once signed.
 
 use tallyline_chain::{Error, History};
-use tallyline_protocol::{SealOrVote, Sequence};
+use tallyline_protocol::{Seal, SealOrVote, Sequence};
 
 use super::Identity;
 
@@ -13,20 +13,15 @@ use super::Identity;
 )]
 pub struct Amnesia(pub Sequence);
 
-/// Where a signature comes from that is shown to the validator as its own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ShownBy {
-    /// The greeting of whoever has dialled.
-    Client,
-    /// The copy of its log at an archive that it has asked.
-    Archive,
-}
-
 /// What a starting validator has had from an archive that it asks for its newest seal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Heard {
     /// An answer, which showed nothing forgotten.
     Answer,
+    /// The same from an archive whose own disk was replaced, and which has not caught up since.
+    Refilling,
+    /// See [`lacks_retired_seal`].
+    RetiredSeal,
     /// Nothing yet, though the archive may be in reach.
     Silence,
     /// It takes no connection.
@@ -35,11 +30,27 @@ pub enum Heard {
 
 /// Whether a validator whose two disks may both have gone back has heard enough to sign.
 ///
-/// That takes answers from a majority of the archives, as pruning does. Neither time nor a refused connection decides it, since
-/// an archive that is slow or switched off may hold the proof.
-pub fn has_heard_enough(archives: &[Heard]) -> bool {
-    archives.is_empty()
-        || 2 * archives.iter().filter(|&&heard| heard == Heard::Answer).count() > archives.len()
+/// That takes answers from a majority of the archives, as pruning does, or else all that every archive has. If both disks
+/// `are_replaced`, they are likely to be old, and only the second will do. Neither time nor a refused connection decides it,
+/// since an archive that is slow or switched off may hold the proof.
+pub fn has_heard_enough(archives: &[Heard], are_replaced: bool) -> bool {
+    let answers = archives.iter().filter(|&&heard| heard == Heard::Answer).count();
+    archives.iter().all(|heard| matches!(heard, Heard::Answer | Heard::Refilling))
+        || (!are_replaced && 2 * answers > archives.len())
+}
+
+/// Whether an archive's newest seal is one of a retired key that the log lacks. Either both disks are from before the change of
+/// key, or the archive lies and has that key. So it stops nothing, but it does not vouch for the disks either.
+pub fn lacks_retired_seal(
+    identity: &Identity,
+    history: &History,
+    published: Sequence,
+    seal: Seal,
+) -> Result<bool, Error> {
+    let newest = history.head_if_whole(Sequence(published.0 - 1))?;
+    Ok(seal.header.term < identity.term()
+        && newest.is_none_or(|head| head.header.term <= seal.header.term)
+        && compare(identity, history, published, &SealOrVote::Seal(seal))?.is_some())
 }
 
 /// Compares something said to be signed by this validator with its log, whose seals below `published` are all
@@ -49,7 +60,16 @@ pub fn check_shown(
     history: &History,
     published: Sequence,
     shown: &SealOrVote,
-    by: ShownBy,
+) -> Result<Option<Amnesia>, Error> {
+    // A leaked old key must not stop the validator.
+    if shown.term() < identity.term() { Ok(None) } else { compare(identity, history, published, shown) }
+}
+
+fn compare(
+    identity: &Identity,
+    history: &History,
+    published: Sequence,
+    shown: &SealOrVote,
 ) -> Result<Option<Amnesia>, Error> {
     let (validator, sequence, genuine) = match shown {
         SealOrVote::Seal(seal) => {
@@ -63,14 +83,6 @@ pub fn check_shown(
     };
     if validator != identity.index || !genuine {
         return Ok(None);
-    }
-    // A leaked old key must not stop the validator. Only an archive's copy of the log counts, and only while the log here has not
-    // gone on under a newer key, since both disks may be from before the change.
-    if shown.term() < identity.term() {
-        let newest = history.head_if_whole(Sequence(published.0 - 1))?;
-        if by == ShownBy::Client || newest.is_some_and(|head| shown.term() < head.header.term) {
-            return Ok(None);
-        }
     }
     if sequence >= published {
         return Ok(Some(Amnesia(sequence)));

@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use super::event::Event;
 use super::served_log::{ClientKind, ServedLog};
 use super::{Error, PEER_TIMEOUT};
-use crate::rules::{Heard, ShownBy, has_heard_enough};
+use crate::rules::{Heard, has_heard_enough};
 
 /// Asks each archive until it answers, or until this is dropped. It begins again whenever an amendment changes their list.
 pub(super) struct Asking {
@@ -34,7 +34,7 @@ struct Poll {
 }
 
 impl Asking {
-    /// A forgotten seal is in `events` before its archive counts as having answered.
+    /// A forgotten seal is reported to `events`.
     pub(super) fn start(
         served_log: &Arc<ServedLog>,
         link_key: &SecretKey,
@@ -48,13 +48,16 @@ impl Asking {
             let (served_log, link_key, events, poll) = (&served_log, &link_key, &events, &poll);
             let ask = |(number, archive): (usize, ServiceInfo)| async move {
                 let note = |news| poll.send_modify(|poll| poll.heard[number] = news);
-                if let Some(seal) = insist(&archive, served_log.identity.index, link_key, note).await {
-                    let shown = served_log.check_shown(SealOrVote::Seal(seal), ShownBy::Archive, ClientKind::Listed);
-                    if let Some(failure) = shown.await.transpose() {
-                        let _ = events.send(Event::Failed(failure.map_or_else(Error::from, Error::from))).await;
+                let mut backoff = Backoff::new();
+                loop {
+                    let (seal, heard) = insist(&archive, served_log.identity.index, link_key, note).await;
+                    match weigh(served_log, seal, heard).await {
+                        Ok(Heard::Answer) => break note(Heard::Answer),
+                        Ok(heard) => note(heard),
+                        Err(failure) => break drop(events.send(Event::Failed(failure)).await),
                     }
+                    backoff.wait().await;
                 }
-                note(Heard::Answer);
             };
             loop {
                 let archives = networks.borrow_and_update().file().archives.clone();
@@ -74,14 +77,17 @@ impl Asking {
         let _some_are_slow = timeout(time, self.wait_until(|heard| !heard.contains(&Heard::Silence))).await;
     }
 
-    pub(super) async fn wait_for_enough(&self, monitor: &Monitor) {
-        if !has_heard_enough(&self.heard.borrow().heard) {
-            let reason = "it started together with its witness, and waits for archives: a majority must say what it last signed. \
-                If they cannot, and you are sure that not both disks are old copies, run it once with --vouch-for-disks";
-            tracing::warn!("{reason}");
-            monitor.set_not_ready(reason);
-        }
-        self.wait_until(has_heard_enough).await;
+    pub(super) async fn wait_for_enough(&self, are_replaced: bool, monitor: &Monitor) {
+        let is_enough = |heard: &[Heard]| {
+            let (is_enough, reason) =
+                (has_heard_enough(heard, are_replaced), why_it_waits(heard, are_replaced));
+            if !is_enough && monitor.readiness().as_ref().err() != Some(&reason) {
+                tracing::warn!("{reason}");
+                monitor.set_not_ready(reason);
+            }
+            is_enough
+        };
+        self.wait_until(is_enough).await;
     }
 
     async fn wait_until(&self, holds: impl Fn(&[Heard]) -> bool) {
@@ -91,12 +97,35 @@ impl Asking {
     }
 }
 
+fn why_it_waits(heard: &[Heard], are_replaced: bool) -> String {
+    let wanted = if heard.contains(&Heard::RetiredSeal) {
+        "one holds a seal of its retired key that its log lacks, so either that archive lies or both disks are old"
+    } else if are_replaced {
+        "both folders are copies or began empty, so every one must say what it last signed"
+    } else {
+        "a majority, not counting those that are refilling, must say what it last signed"
+    };
+    format!(
+        "it started together with its witness, and waits for archives: {wanted}. \
+         If they cannot, and you are sure that not both disks are old copies, run it once with --vouch-for-disks"
+    )
+}
+
+/// What an archive's answer counts as, once its seal has been compared with the log.
+async fn weigh(served_log: &ServedLog, seal: Option<Seal>, heard: Heard) -> Result<Heard, Error> {
+    let Some(seal) = seal else { return Ok(heard) };
+    if let Some(amnesia) = served_log.check_shown(SealOrVote::Seal(seal), ClientKind::Listed).await? {
+        return Err(amnesia.into());
+    }
+    Ok(if served_log.lacks_retired_seal(seal).await? { Heard::RetiredSeal } else { heard })
+}
+
 async fn insist(
     archive: &ServiceInfo,
     validator: ValidatorIndex,
     link_key: &SecretKey,
     note: impl Fn(Heard),
-) -> Option<Seal> {
+) -> (Option<Seal>, Heard) {
     let ask = async || {
         let link = connect(&archive.address, &archive.link_key, Some(link_key), MAX_FRAME_BYTES).await?;
         let (mut receiver, mut sender) = link.split();
@@ -106,7 +135,10 @@ async fn insist(
     let mut backoff = Backoff::new();
     loop {
         match timeout(PEER_TIMEOUT, ask()).await {
-            Ok(Ok(FromArchive::NewestSeal(seal))) => return seal.map(|seal| *seal),
+            Ok(Ok(FromArchive::NewestSeal(seal))) => return (seal.map(|seal| *seal), Heard::Answer),
+            Ok(Ok(FromArchive::Heads(seals))) => {
+                return (seals.get(validator.as_usize()).copied().flatten(), Heard::Refilling);
+            }
             Ok(Err(tallyline_link::Error::WrongKey)) => note(Heard::OutOfReach),
             _ => {}
         }

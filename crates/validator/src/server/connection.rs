@@ -20,7 +20,7 @@ use super::health::Health;
 use super::pruning::Pruning;
 use super::served_log::{Bodies, ClientKind, ServedLog};
 use super::{Error, PEER_TIMEOUT};
-use crate::rules::{Client, SEAL_INTERVAL, Sender, ShownBy, Submission};
+use crate::rules::{Client, SEAL_INTERVAL, Sender, Submission};
 
 const OUTBOX_BYTES: usize = 1 << 20;
 /// All of it is read, copied and held for nothing if the stranger never reads.
@@ -213,7 +213,7 @@ impl Connection {
         }
         let vote = greeting.newest_vote.map(|(bundle, vote)| SealOrVote::Vote(bundle, vote));
         for shown in greeting.newest_seal.map(SealOrVote::Seal).into_iter().chain(vote) {
-            if let Some(amnesia) = served_log.check_shown(shown, ShownBy::Client, self.kind()).await? {
+            if let Some(amnesia) = served_log.check_shown(shown, self.kind()).await? {
                 return Err(Hangup::Fatal(amnesia.into()));
             }
         }

@@ -12,10 +12,12 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use tallyline_chain::{Entry, Head, History, Scrubber};
 use tallyline_protocol::wire::{self, FromValidator, Start};
-use tallyline_protocol::{Body, Bundle, BundleRoot, LossNotice, Record, SealOrVote, Sequence, Timestamp};
+use tallyline_protocol::{
+    Body, Bundle, BundleRoot, LossNotice, Record, Seal, SealOrVote, Sequence, Timestamp,
+};
 use tokio::sync::{Semaphore, oneshot, watch};
 
-use crate::rules::{Amnesia, Identity, ShownBy, check_shown, loss_notice};
+use crate::rules::{Amnesia, Identity, check_shown, lacks_retired_seal, loss_notice};
 
 type Result<T> = std::result::Result<T, tallyline_chain::Error>;
 
@@ -134,14 +136,16 @@ impl ServedLog {
     }
 
     /// Finds out whether the validator's key has signed `shown` though its log does not have it.
-    pub(super) async fn check_shown(
-        &self,
-        shown: SealOrVote,
-        by: ShownBy,
-        kind: ClientKind,
-    ) -> Result<Option<Amnesia>> {
+    pub(super) async fn check_shown(&self, shown: SealOrVote, kind: ClientKind) -> Result<Option<Amnesia>> {
         let (identity, published) = (self.identity.clone(), self.published());
-        self.read(kind, move |history| check_shown(&identity, history, published, &shown, by)).await
+        self.read(kind, move |history| check_shown(&identity, history, published, &shown)).await
+    }
+
+    /// See [`lacks_retired_seal`].
+    pub(super) async fn lacks_retired_seal(&self, seal: Seal) -> Result<bool> {
+        let (identity, published) = (self.identity.clone(), self.published());
+        self.read(ClientKind::Listed, move |history| lacks_retired_seal(&identity, history, published, seal))
+            .await
     }
 
     pub(super) async fn find(&self, start: Start, kind: ClientKind) -> Result<Sequence> {

@@ -4,13 +4,13 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tallyline_chain::Chain;
+use tallyline_chain::{Chain, WitnessDisk};
 use tallyline_link::{Backoff, Listener};
 use tallyline_protocol::wire::MAX_FRAME_BYTES;
 use tallyline_protocol::{Network, PublicKey, SecretKey};
 use tallyline_service::amendments::Amendments;
 use tallyline_service::{ConfigError, Monitor, Shutdown, SystemClock, http, load_network};
-use tallyline_store::{Disk, Options, RealDisk};
+use tallyline_store::{Disk, Options, RealDisk, origin};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
@@ -118,6 +118,9 @@ async fn validate_as(
     monitor.set_not_ready("opening the log");
     let (disk, layout, opener) = (environment.disk.clone(), config.tuning.layout(), identity.clone());
     let chain = blocking(move || open(disk, layout, &opener)).await?;
+    if chain.extent().is_empty() {
+        origin::doubt(&config.data)?;
+    }
     let pruning = Arc::new(Pruning::new(config, &archives, &chain, environment.disk));
     let (history, scrubber) = (chain.history().clone(), chain.scrubber().clone());
     let finder = scrubber.clone();
@@ -166,17 +169,19 @@ async fn validate_as(
         tokio::time::sleep(listening_time()),
     );
     let memory = memory?;
-    if !witness.status.is_current {
+    if witness.status.disk != WitnessDisk::Current {
+        let are_replaced = witness.status.disk == WitnessDisk::Replaced && origin::is_in_doubt(&config.data)?;
         tokio::select! {
             biased;
             () = vouching::given(&config.data) => tracing::info!("the operator has vouched for the disks"),
-            () = asking.wait_for_enough(monitor) => {}
+            () = asking.wait_for_enough(are_replaced, monitor) => {}
             // Nothing else is queued before the welcome.
             Some(Event::Failed(failure)) = inbox.recv() => return Err(failure),
         }
     }
     drop(asking);
     vouching::use_up(&config.data)?;
+    origin::confirm(&config.data)?;
     let newest = history.newest()?.map(|head| head.header.timestamp).unwrap_or_default();
     keys::retire_earlier_keys(&identity, &amendments, newest).await;
     let stamper = Stamper::new(identity.clone(), pace, memory, witness.status, reconciled_at);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tallyline_protocol::wire::Refusal;
 use tallyline_protocol::{Bundle, BundleError, Invalid, ProposalError, REVOKING_FROM, SealOrVote};
-use tallyline_validator::rules::{Sender, ShownBy, check_shown};
+use tallyline_validator::rules::{Sender, check_shown};
 
 use crate::rig::Site;
 use crate::voter::{GATEWAY, NO, Pay, Voter, YES, expired, pay, said};
@@ -103,13 +103,8 @@ fn noes_alone_are_logged_once_and_only_for_an_archive() {
     let unlogged = voter.send(GATEWAY, &dead, None).vote.unwrap();
     assert_eq!((unlogged.is_logged(), voter.logged), (false, 0));
     let (history, published) = (voter.running.chain.history(), voter.running.stamper.published());
-    let shown = check_shown(
-        &voter.site.identity,
-        history,
-        published,
-        &SealOrVote::Vote(dead.root(), unlogged),
-        ShownBy::Client,
-    );
+    let shown =
+        check_shown(&voter.site.identity, history, published, &SealOrVote::Vote(dead.root(), unlogged));
     assert_eq!(shown.unwrap(), None, "that no log has it must stop nobody");
 
     let mixed = voter.bundle(&[expired(pay(0, 10)), pay(10, 20)]);

@@ -4,8 +4,8 @@ use tallyline_chain::{FromWitness, MAX_UNSIGNED, ToWitness};
 use tallyline_protocol::{PaymentId, SealOrVote, Sequence};
 use tallyline_store::FaultyDisk;
 use tallyline_validator::rules::{
-    Amnesia, Identity, Memory, Phase, ReconcileError, Reconciler, RivalWatch, ShownBy, check_shown,
-    loss_notice,
+    Amnesia, Identity, Memory, Phase, ReconcileError, Reconciler, RivalWatch, check_shown,
+    lacks_retired_seal, loss_notice,
 };
 
 use crate::rig::{PACE, Running, Site, open};
@@ -170,9 +170,7 @@ fn only_a_genuine_forgotten_seal_stops_a_validator() {
     ];
     let verdicts = |site: &Site, running: &Running, shown: &[SealOrVote; 2]| {
         let (history, published) = (running.chain.history(), running.stamper.published());
-        shown
-            .clone()
-            .map(|shown| check_shown(&site.identity, history, published, &shown, ShownBy::Client).unwrap())
+        shown.clone().map(|shown| check_shown(&site.identity, history, published, &shown).unwrap())
     };
     assert_eq!(verdicts(&site, &running, &signed), [None, None]);
 
@@ -376,7 +374,7 @@ fn a_log_of_format_1_goes_on_with_empty_lines_through_restarts_and_checkpoints()
 }
 
 #[test]
-fn a_retired_key_stops_a_validator_only_from_an_archive_and_before_the_new_keys_first_seal() {
+fn a_retired_key_stops_no_validator_and_casts_doubt_only_before_the_new_keys_first_seal() {
     let mut site = Site::new();
     let mut running = site.start().unwrap();
     let last = site.heartbeat(&mut running);
@@ -386,11 +384,11 @@ fn a_retired_key_stops_a_validator_only_from_an_archive_and_before_the_new_keys_
     let (network, key) = (site.sample.network.clone().into(), site.sample.validators[2].clone());
     site.identity = Identity { salt, ..Identity::new(network, index, key) };
     let mut running = site.start().unwrap();
-    for from_archive in [Some(Amnesia(seal.header.sequence)), None] {
+    for is_doubted in [true, false] {
         let (history, published) = (running.chain.history(), running.stamper.published());
-        let check =
-            |by| check_shown(&site.identity, history, published, &SealOrVote::Seal(seal), by).unwrap();
-        assert_eq!([ShownBy::Client, ShownBy::Archive].map(check), [None, from_archive]);
+        assert_eq!(check_shown(&site.identity, history, published, &SealOrVote::Seal(seal)).unwrap(), None);
+        let lacks = |seal| lacks_retired_seal(&site.identity, history, published, seal).unwrap();
+        assert_eq!([last.seal, seal].map(lacks), [false, is_doubted]);
         site.heartbeat(&mut running);
     }
 }
