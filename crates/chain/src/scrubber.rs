@@ -109,7 +109,9 @@ impl Scrubber {
             self.continue_first_reading()?;
         }
         let reads_disk = self.continue_pass()?;
-        let unread = std::iter::from_fn(|| self.take_unread()).take(STEP_ENTRIES);
+        // Until the first reading is over, a pass would only ask for the same entries again.
+        let most = if self.is_checked() { STEP_ENTRIES } else { 0 };
+        let unread = std::iter::from_fn(|| self.take_unread()).take(most);
         for sequence in self.take_noted().into_iter().chain(unread) {
             if reads_disk {
                 self.history.reader.uncache_ahead(sequence.0)?;
