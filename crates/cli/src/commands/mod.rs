@@ -18,6 +18,7 @@ mod repeated_rows;
 mod request;
 mod settle;
 mod status;
+mod untold;
 mod verify;
 mod wallet;
 mod webhook;

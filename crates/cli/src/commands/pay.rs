@@ -3,12 +3,14 @@
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
+use serde_json::json;
 use tallyline_protocol::{Amount, MAX_LIFETIME, PaymentRequest, Reference};
-use tallyline_wallet::{Bill, LEAST_LIFETIME};
+use tallyline_wallet::{Bill, LEAST_LIFETIME, PaymentState};
 
 use super::batch::{self, Files};
 use super::paying::Paying;
+use super::untold::Untold;
 use crate::exit::Usage;
 
 #[derive(clap::Args)]
@@ -21,6 +23,7 @@ use crate::exit::Usage;
 
 With --reference, --request or --batch, running the same command again shows the same payment and never makes a second.
 Without either, it pays anew, unless an equal payment is still on its way: then it finishes that one.
+If an equal one is final, and its command was cut short, it prints `\"error\": \"repeated\"` until `tallyline wallet resume` has shown that payment.
 A time-out is not a failure to pay: the payment is saved, and may go through until its deadline. With --json it prints `\"error\": \"timed_out\"`.
 A bill is signed only once the wallet's earlier payments have ended. If that takes too long, it prints `\"error\": \"not_signed\"`.
 A bill is called unpaid only once most archives show that no other device has paid it. Otherwise it prints `\"error\": \"unknown\"`: run it again.
@@ -78,8 +81,29 @@ pub async fn run(args: Args) -> Result<()> {
     });
     let (wallet, within) = (paying.open(&network).await?, within_s.map(Duration::from_secs));
     let began = Instant::now();
+    let untold = Untold::of(&paying.location.folder(), &bill);
+    if let Some(untold) = &untold {
+        match untold.payment(&wallet)? {
+            None => untold.write(&wallet)?,
+            Some(earlier) if earlier.state == PaymentState::Confirmed => {
+                if paying.json {
+                    println!("{}", json!({"error": "repeated", "id": earlier.id}));
+                }
+                bail!(
+                    "equal payment {} is final, and its command was cut short, so no second was made. For a new bill, give a --reference, or run `tallyline wallet resume` first",
+                    earlier.id
+                );
+            }
+            Some(_) => {}
+        }
+    }
     let pending = wallet.start(Bill { within, finishes_equal: true, ..bill }).await;
-    paying.finish(&wallet, pending, within, began, to).await
+    let outcome =
+        paying.finish(&wallet, pending, within, began, to).await.and_then(|()| crate::output::check());
+    if let Some(untold) = untold.filter(|it| outcome.is_ok() || matches!(it.payment(&wallet), Ok(None))) {
+        untold.remove();
+    }
+    outcome
 }
 
 /// A wallet takes an empty reference for none, and would pay again on every run.

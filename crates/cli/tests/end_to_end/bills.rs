@@ -126,3 +126,21 @@ fn a_cancelled_refund_counts_for_nothing_and_a_bill_that_is_refunded_in_full_can
     assert_eq!(right[0], right[1]);
     rig.assert_spendable("bob", START + 600);
 }
+
+#[test]
+fn a_command_with_no_reference_that_was_cut_short_after_its_receipt_does_not_pay_again() {
+    let rig = Rig::whole();
+    let pay = "pay --dir . --from alice --to bob --amount 5 --json";
+    // It fails at the very point where a kill does most harm: the receipt is saved, and nobody has been told.
+    let mut cut_short = command(rig.devnet.dir(), pay);
+    assert!(!cut_short.stdout(std::fs::File::create("/dev/full").unwrap()).status().unwrap().success());
+    let refusal: Value = serde_json::from_str(&rig.run(pay).expect(1).stdout).unwrap();
+    assert_eq!(refusal["error"], "repeated");
+    rig.run(pay).expect(1);
+    let shown = rig.run("wallet resume --dir . --name alice").expect(0).stdout;
+    assert!(shown.contains(refusal["id"].as_str().unwrap()), "{shown}");
+    for _ in 0..2 {
+        assert_ne!(rig.run(pay).json()["id"], refusal["id"]);
+    }
+    rig.assert_spendable("alice", START - 15);
+}

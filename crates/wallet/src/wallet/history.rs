@@ -15,12 +15,17 @@ const LONGEST_PART: u64 = 1 << 17;
 impl Wallet {
     /// Every payment that it has saved, in the order in which it did, read from the disk a part at a time. See [`Self::is_behind`].
     pub fn history(&self) -> impl DoubleEndedIterator<Item = Result<OutgoingPayment, Error>> {
-        let saved = *self.saved.borrow();
+        let saved = self.saved_entries();
         let ending_at = |end: u64| {
             (end > 0).then(|| end.saturating_sub((saved - end).clamp(SHORTEST_PART, LONGEST_PART))..end)
         };
         let parts = Vec::from_iter(std::iter::successors(ending_at(saved), |later| ending_at(later.start)));
         parts.into_iter().rev().flat_map(|entries| self.added_by(entries))
+    }
+
+    /// How many entries it has saved. No later payment has a lower [`OutgoingPayment::entry`].
+    pub fn saved_entries(&self) -> u64 {
+        *self.saved.borrow()
     }
 
     fn added_by(&self, entries: Range<u64>) -> Vec<Result<OutgoingPayment, Error>> {

@@ -16,6 +16,7 @@ use tallyline_service::write_atomic;
 use tallyline_wallet::{Error, Fate, Mark, Wallet, WalletOptions};
 
 use super::paying::explain;
+use super::untold::Untold;
 use crate::exit::Usage;
 use crate::wallets::RouteArgs;
 
@@ -140,7 +141,12 @@ pub async fn run(args: Args) -> Result<()> {
         Args::Proof { common, id, file, release } => proof(&common, id, &file, release).await,
         Args::Resume(send_args) => {
             let wallet = send_args.open(true).await?;
-            let outcome = send_args.see_out(&wallet, unsettled(&wallet)).await;
+            let (mut ids, notes) = (unsettled(&wallet), Untold::all(&send_args.common.location.folder())?);
+            for note in &notes {
+                ids.extend(note.payment(&wallet)?.map(|it| it.id).filter(|id| !ids.contains(id)));
+            }
+            let outcome =
+                send_args.see_out(&wallet, ids).await.map(|()| notes.into_iter().for_each(Untold::remove));
             if wallet.is_behind() {
                 eprintln!(
                     "This wallet is catching up, and its key may have made payments that it lacks. Run `tallyline wallet restore` before taking a bill for unpaid."

@@ -1,0 +1,17 @@
+# `pay` with no reference paid again after it was killed as it ended
+
+Status: fixed
+
+**Found by.** A fixer of the wallet (a model).
+
+**How it showed.** A command that had saved its receipt, and died before it said so, paid anew when it was run again. So did one that timed out, if another command finished its payment first.
+
+**Cause.** Only an open payment counted as one that a command might repeat. Nothing recorded whether anyone had been told.
+
+**Fix.** Before it signs, the command leaves a note in the wallet's folder, and it removes that as its last act. An equal command that finds the note and a final payment refuses, as `repeated`, until `wallet resume` has shown that payment. Refusing only once would let a script that retries pay twice, and a time limit would trust a clock. An entry in the log would have needed a new format.
+
+**Tests.** `a_command_with_no_reference_that_was_cut_short…` in `crates/cli/tests`.
+
+**What it costs.** One small synced file for each `pay` with no reference.
+
+**What remains.** A kill between the removal and the exit leaves no sign. The result has been printed by then, and no write can be atomic with an exit.
