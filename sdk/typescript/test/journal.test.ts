@@ -2,7 +2,7 @@ import { deepEqual, equal, ok, rejects } from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readdirSync, readFileSync, renameSync, rmSync, statSync, writeFileSync } from "node:fs";
-import { appendFile, link, open, symlink, writeFile } from "node:fs/promises";
+import { appendFile, type FileHandle, link, open, symlink, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { type TestContext, test } from "node:test";
@@ -268,4 +268,47 @@ test("a lock on a file that has been removed keeps nobody from a new one", async
     t.after(await lock(path));
     rmSync(path);
   }
+});
+
+/** What every open file shares, so that a test can act between a journal's system calls. */
+async function fileMethods(): Promise<FileHandle> {
+  const file = await open(tmpdir(), "r");
+  await file.close();
+  return Object.getPrototypeOf(file);
+}
+
+test("damage to a saved line does not pass for a torn write after a power cut", async (t) => {
+  const [path, methods] = [newPath(t), await fileMethods()];
+  await visit(path);
+  const [notes, { sync }] = [`${path}.length`, methods];
+  let durable = readdirSync(notes);
+  t.mock.method(methods, "sync", async function (this: FileHandle) {
+    if ((await this.stat()).ino === statSync(notes).ino) durable = readdirSync(notes);
+    return sync.call(this);
+  });
+  await visit(path, ENTRIES);
+  renameSync(join(notes, readdirSync(notes).join()), join(notes, durable.join()));
+  writeFileSync(path, readFileSync(path).fill(0, statSync(path).size - 5));
+  await rejects(visit(path), { code: "damaged_journal" });
+});
+
+test("a line that loses a race with a writer that no lock reaches is refused, and taken back", async (t) => {
+  const [path, methods] = [newPath(t), await fileMethods()];
+  await visit(`${path}.other`, ENTRIES);
+  const writer = new JournalWriter<object>(await FileJournal.open(path));
+  await writer.read();
+  t.mock.method(methods, "appendFile", (line: string) =>
+    appendFile(path, readFileSync(`${path}.other`) + line),
+  );
+  await rejects(writer.write({ sale: 3 }), { code: "in_use" }).finally(() => writer.close());
+  deepEqual(await visit(path), ENTRIES);
+});
+
+// A known issue: no lock reaches another machine, and a network file system lets its append land on this one's.
+test("expected to fail: a line that another machine overwrites is not acknowledged", async (t) => {
+  const [path, methods] = [newPath(t), await fileMethods()];
+  const journal = await FileJournal.open(path);
+  await journal.read();
+  t.mock.method(methods, "appendFile", () => writeFile(path, "hers\n"));
+  await rejects(rejects(journal.append("ours")), /Missing expected rejection/).finally(() => journal.close());
 });

@@ -121,18 +121,20 @@ export class FileJournal implements Journal {
 
   async append(line: string): Promise<void> {
     // No lock reaches a process that is in another container and has another name for the file.
-    const isAsLeft = (await this.file.stat()).size === this.#length;
-    ensure(isAsLeft, "in_use", `something else has written to ${this.path}: close it, and open it again`);
+    const inUse = `something else has written to ${this.path}: close it, and open it again`;
+    ensure((await this.file.stat()).size === this.#length, "in_use", inUse);
     await this.file.appendFile(`${line}\n`);
+    ensure(await this.#keepIfFirst(`${line}\n`), "in_use", inUse);
     await this.file.datasync();
     await this.#ensureInPlace();
     const before = note(this.path, this.#length);
     this.#length += Buffer.byteLength(line) + 1;
     this.#edges.push(this.#length);
     const after = note(this.path, this.#length);
-    // A failure to move the note is ignored, since the line itself is saved.
+    // Only a durable note tells damage to this line from a torn write. A failure to move it is ignored, since the line itself is saved.
     await rename(before, after)
       .catch(() => writeFile(after, ""))
+      .then(() => syncFolder(notes(this.path)))
       .catch(() => {});
   }
 
@@ -151,6 +153,17 @@ export class FileJournal implements Journal {
     this.#rows.close();
     await this.file.close();
     await this.unlock();
+  }
+
+  /** Whether the line just appended came before any other writer's. If not, it is cut off again, since its checksum would fail. */
+  async #keepIfFirst(line: string): Promise<boolean> {
+    const added = (await this.file.stat()).size - this.#length;
+    if (added <= Buffer.byteLength(line)) return added === Buffer.byteLength(line);
+    const { buffer } = await this.file.read(Buffer.alloc(added), 0, added, this.#length);
+    const at = buffer.lastIndexOf(line);
+    // Whoever wrote behind it was not first either, and so has acknowledged nothing.
+    if (at > 0) await this.file.truncate(this.#length + at).then(() => this.file.datasync());
+    return at === 0;
   }
 
   /** A line is saved only if the next `open` will find it. */
