@@ -46,6 +46,7 @@ struct Shared {
     /// Where the pass outlasts the process.
     file: Option<PathBuf>,
     held: Mutex<Option<Pass>>,
+    is_shut_out: Mutex<bool>,
     /// When and why the last renewal failed. It is locked for the whole of one, so that many requests share it.
     failure: tokio::sync::Mutex<Option<(Instant, String)>>,
 }
@@ -104,6 +105,7 @@ impl Passes {
             amendments: Default::default(),
             file,
             held: held.into(),
+            is_shut_out: false.into(),
             failure: None.into(),
         })))
     }
@@ -145,7 +147,14 @@ impl Passes {
                     amendments.canvassed().await;
                 }
                 require_listed()?;
-                send(Some(renewed)).await
+                // An order about the account may have voided the new pass too.
+                send(Some(renewed)).await.map_err(|error| match error {
+                    CallError::Refused(mut problem) if problem.code == PASS_NEEDED => {
+                        problem.retry |= matches!(shared.issuer, Issuer::Bank(..));
+                        CallError::Refused(problem)
+                    }
+                    error => error,
+                })
             }
             answer => answer.inspect_err(|error| shared.handle_failure(request.url(), error)),
         }
@@ -165,6 +174,11 @@ impl Passes {
         let url = Url::parse(&format!("{node}/")).ok().filter(|url| !shared.is_removed(url));
         shared.to_canvass(&url.ok_or(CallError::Silent)?).inspect(|amendments| amendments.canvass(HOURLY));
         Ok(())
+    }
+
+    /// Whether the bank, when it was last asked for a pass, said that this key is not the account's.
+    pub fn is_shut_out(&self) -> bool {
+        self.0.as_ref().is_some_and(|shared| *shared.is_shut_out.lock())
     }
 
     /// Starts from a pass that was handed over, unless it has a newer one.
@@ -273,6 +287,8 @@ impl Shared {
             }
             answer => answer,
         };
+        *self.is_shut_out.lock() =
+            matches!(&issued, Err(CallError::Refused(it)) if it.code == "not_the_signer" && !it.retry);
         // This machine's clock has no say in when a pass expires.
         let holds = |pass: &Pass| pass.verify(network, Timestamp::ZERO) == Ok(Viewer::Account(account));
         let pass = issued?.pass.parse().ok();

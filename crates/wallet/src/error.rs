@@ -27,6 +27,11 @@ pub enum Error {
     /// This wallet has not paid the bill, because of `cause`, and cannot say that no other device has. See [`crate::BillState::Unknown`].
     #[error("{}. On this device: {cause}", Self::doubt(*.rival))]
     Unknown { rival: Option<PaymentId>, cause: Box<Error> },
+    /// This wallet has not paid the bill, and can never learn whether another device has.
+    #[error(
+        "the bank has replaced this wallet's key, or has yet to install it, so the key can neither pay nor see what was paid; do not pay the bill another way, but ask with the account's current key"
+    )]
+    ShutOut,
     #[error("cancel {0} has no proof and needs none: all of its range is spent or released")]
     Released(PaymentId),
     #[error("the bank has not credited payment {0}, so it cannot be paid back yet")]

@@ -49,14 +49,16 @@ export class Unknown extends TallylineError {
     override readonly cause: TallylineError,
     /** A payment that may be for the bill, if that is the reason. */
     readonly id?: string,
+    /** Whether this key may read the archives no more. */
+    isShutOut = false,
   ) {
     const why = id
       ? `payment ${id} may be for it`
       : "too few archives have shown all that the account has paid";
     super(
       "unknown",
-      `do not pay the bill another way, but ask again: ${why}. On this device: ${cause.message}`,
-      true,
+      `do not pay the bill another way, but ask ${isShutOut ? "with the account's current key" : "again"}: ${why}. On this device: ${cause.message}`,
+      !isShutOut,
     );
   }
 }

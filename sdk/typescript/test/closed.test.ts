@@ -33,6 +33,14 @@ describe("on a closed network", { timeout: 3 * PATIENCE_MS }, () => {
   });
   after(() => devnet?.stop());
 
+  test("a key that has been replaced is told that no retry can help", async () => {
+    const wallet = await devnet.wallet(await devnet.customer());
+    const bill = { payee: accountOf(0, (await devnet.customer()).publicKey), amount: 1n, reference: "first" };
+    await wallet.pay(bill);
+    await devnet.order("PUT", `${wallet.account}/signer`, { key: SecretKey.generate().publicKey });
+    await rejects(wallet.pay({ ...bill, reference: "second" }), { retry: false, message: /replaced/ });
+  });
+
   test("a second device finds the bill paid, a terminal needs its bank only once, and a refund is seen", async () => {
     const [key, shop] = [
       await devnet.customer(),

@@ -5,6 +5,7 @@ import { test } from "node:test";
 import { call, refusesCursor } from "@tallyline/sdk";
 import { fetchTime } from "../src/client/archives.js";
 import { frames, post } from "../src/client/http.js";
+import { Scope } from "../src/client/time.js";
 import { liar, says } from "./liar.js";
 
 /** Each way in which the SDK asks a server. */
@@ -52,4 +53,17 @@ test("no single archive can say that the clock is fast", async (t) => {
   const [down, { signal }] = [await liar(t, says(503, {})), new AbortController()];
   equal(await fetchTime([slow, down, down] as string[], signal), undefined);
   equal(await fetchTime([slow, right, down] as string[], signal), 7n);
+});
+
+test("a new pass that is voided at once is a reason to try again", async (t) => {
+  const server = await liar(t, says(401, { code: "pass_needed", retry: false }));
+  const passes = {
+    current: () => "old",
+    replace: async () => "new",
+    vet: () => {},
+    handleSilence: () => {},
+    vetted: async () => {},
+  };
+  const { signal } = new Scope().showing(passes);
+  await rejects(call(server, "/v1/accounts/a", { signal }), { code: "pass_needed", retry: true });
 });

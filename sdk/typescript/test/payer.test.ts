@@ -404,3 +404,13 @@ test("a restart with a fast clock forgets no payment whose call was cut short", 
   throws(() => phone.sign(phone.bill()), { code: "repeated" });
   notEqual(phone.sign(phone.bill({}, at(2 * HOUR_MS)), at(2 * HOUR_MS)), id);
 });
+
+test("the hour in which a bill is a repeat runs from its receipt, however slow the clock was", () => {
+  const slow = new Subject();
+  const id = slow.sign(slow.bill());
+  slow.payer.setAbandoned(id, true);
+  const timestamp = at(HOUR_MS - 60_000).time;
+  slow.payer.handleFate(at(0), { ...receipt(network, slow.ledger.get(id).payment), timestamp });
+  const [phone, later] = [new Subject(slow.journal), at(HOUR_MS + 1000)];
+  deepEqual(phone.bill({}, later).judge(later), { follow: id });
+});

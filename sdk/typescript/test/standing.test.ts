@@ -123,6 +123,37 @@ describe("a call that gets no receipt", { timeout: 5 * PATIENCE_MS }, () => {
     notEqual(first?.id, second?.id);
   });
 
+  test("leaves a prepared payment to the `fate` that still waits for it", async () => {
+    const wallet = await devnet.wallet(await devnet.customer());
+    const id = await wallet.prepare(bill(5n));
+    const calls = await devnet.pausing("validator", [0, 1], async () => {
+      const first = wallet.fate(id);
+      await rejects(wallet.resume({ signal: AbortSignal.timeout(1) }), { code: "timed_out" });
+      return [first, wallet.pay(bill(5n))];
+    });
+    notEqual((await Promise.all(calls))[1]?.id, id);
+  });
+
+  test("says where its bill stands if it times out before its turn", async (t) => {
+    const wallet = await devnet.wallet(await devnet.customer(), { archives: [await liar(t, () => {})] });
+    const [late, signal] = [{ ...bill(5n, "rent"), expiresAt: 1n }, AbortSignal.timeout(1)];
+    await rejects(wallet.pay(late, { signal }), { code: "unknown" });
+    await rejects(wallet.prepare(late, { signal }), { code: "unknown" });
+    await rejects(wallet.pay({ ...late, reference: "" }, { signal }), { code: "not_signed" });
+    await rejects(wallet.refund("ab".repeat(32), {}, { signal }), { code: "unknown" });
+  });
+
+  test("gives no bare balance because one archive says that the bank's horizon is a skip's", async (t) => {
+    const skipped = { ...EMPTY, horizon: 7, validators: [{ whole_since: 5 }] };
+    const archives = await Promise.all([skipped, EMPTY, EMPTY].map((it) => liar(t, says(200, it))));
+    const [wallet, real] = [await devnet.wallet(await devnet.customer(), { archives }), fetch];
+    t.mock.method(globalThis, "fetch", async (url: string, init: RequestInit) => {
+      const answer = await real(url, init);
+      return url.endsWith(wallet.account) ? Response.json({ ...(await answer.json()), horizon: 7 }) : answer;
+    });
+    await rejects(wallet.balance(), { code: "catching_up" });
+  });
+
   test("does not call a bill unpaid on what the archives said long ago", async (t) => {
     let isUp = true;
     const archive = await liar(t, (response) => {

@@ -80,6 +80,13 @@ impl Payer {
         self.handle_account(answer);
     }
 
+    /// The bank gives this key no pass to a closed network, so no task that waits for its turn will get one.
+    pub fn handle_shut_out(&mut self) {
+        for ticket in self.jobs.queued.clone() {
+            self.answer(ticket, Err(Declined::OtherKey));
+        }
+    }
+
     /// An answer from the bank that the payer did not ask for.
     pub fn handle_account(&mut self, answer: BankAnswer) {
         self.bank.last = answer;

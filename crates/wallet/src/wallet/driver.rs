@@ -302,6 +302,9 @@ async fn list(shared: Arc<Shared>, question: ListQuestion) {
     let lists = shared.inquirer.read_line(shared.account, &*shared, question.is_repeat, wants_fresh).await;
     let listing = Listing { payments: lists.payments, is_whole: lists.failure.is_none() };
     shared.tell(|state, now| {
+        if lists.failure.is_some() && shared.inquirer.passes.is_shut_out() {
+            state.payer.handle_shut_out();
+        }
         state.list_failure = lists.failure;
         state.checked_at = (wants_fresh && lists.is_checked).then_some(asked_at).or(state.checked_at);
         state.payer.handle_listing(now, question, listing);

@@ -185,6 +185,9 @@ impl Pending {
                 Ok(id)
             }
             BillState::Pending(id) => Err(Error::TimedOut { id, state: PaymentState::Pending }),
+            BillState::Unknown(None) if self.wallet.shared.inquirer.passes.is_shut_out() => {
+                Err(Error::ShutOut)
+            }
             BillState::Unknown(rival) => {
                 Err(Error::Unknown { rival, cause: self.explain(declined).await.into() })
             }

@@ -4,6 +4,7 @@ mod ageing;
 mod amendments;
 mod disks;
 mod forwarding;
+mod passes;
 mod pay_backs;
 mod releases;
 mod requests;

@@ -112,7 +112,12 @@ async function reach(base: string, path: string, init: RequestInit): Promise<Res
       Promise.all([passes.replace(held), held && passes.vetted(base)]),
       init.signal ?? undefined,
     );
-    return send(pass);
+    // An order about the account may have voided the new pass too.
+    return send(pass).catch((error) => {
+      throw error?.code === "pass_needed"
+        ? new TallylineError(error.code, error.message, true, error.members)
+        : error;
+    });
   });
 }
 

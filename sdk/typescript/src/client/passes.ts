@@ -40,6 +40,8 @@ export interface PassOptions {
 }
 
 export class Passes implements Credentials {
+  /** Whether the bank, when it was last asked for a pass, said that this key is not the account's. */
+  isShutOut = false;
   readonly #options: PassOptions;
   #held: Pass | undefined;
   #renewal: Promise<string> | undefined;
@@ -137,10 +139,16 @@ export class Passes implements Credentials {
         body: application(network, account, applicant, time),
         withinMs: PATIENCE_MS,
       });
-    const answer = await apply(Date.now() * 1000).catch((error) => {
-      const now = error instanceof TallylineError && error.members.now;
-      return typeof now === "number" && Number.isSafeInteger(now) ? apply(now) : Promise.reject(error);
-    });
+    const answer = await apply(Date.now() * 1000)
+      .catch((error) => {
+        const now = error instanceof TallylineError && error.members.now;
+        return typeof now === "number" && Number.isSafeInteger(now) ? apply(now) : Promise.reject(error);
+      })
+      .catch((error) => {
+        this.isShutOut = error?.code === "not_the_signer" && !error.retry;
+        throw error;
+      });
+    this.isShutOut = false;
     const pass = parsePass(answer?.pass);
     await learnUntil(network, () => isPassOf(network, account, pass));
     ensure(isPassOf(network, account, pass), "malformed", "the bank's pass does not hold");

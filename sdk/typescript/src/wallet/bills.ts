@@ -183,7 +183,7 @@ export class BillTask implements Task {
     let taken: Set<Hex> | undefined;
     const isEqual = (id: Hex) => {
       const { state, payment } = this.ledger.get(id);
-      const isRecent = id === own || now.time < payment.terms.issuedAt + MAX_LIFETIME;
+      const isRecent = id === own || now.time < this.ledger.timeOf(id) + MAX_LIFETIME;
       const isCurrent = state === "pending" || (state === "confirmed" && isRecent);
       return isCurrent && payment.terms.payee === this.payee && payment.terms.amount === this.#amount;
     };

@@ -37,6 +37,8 @@ const FEW = 8;
 const FRONT = 2 * MAX_RUN_BILLS;
 /** How a bank says that this key may spend nothing. */
 const REFUSALS = ["account_frozen", "account_closed", "other_key", "not_the_signer"];
+const OTHER_KEY =
+  "the bank lets another key spend from this account: it has replaced this wallet's key, or has yet to install it";
 /** A payment that is open for this long may be one that validators will not vote on. */
 const OVERDUE_MS = 1000;
 /** The least time between two fillings of holes, since a liar may name holes as often as it likes. */
@@ -220,6 +222,8 @@ export class Driver {
     const reader = this.#reader(patienceMs);
     const { isHeard, isChecked } = await readHistory(this.archives, reader, wantsFresh, this.#open.signal);
     if (isHeard || this.archives.length === 0) this.payer.handleListEnd(doubts);
+    else if (this.store.passes.isShutOut)
+      for (const { reject } of this.#waiters) reject(new TallylineError("other_key", OTHER_KEY));
     if (wantsFresh && isChecked) this.#checkedMs = Math.max(this.#checkedMs, askedMs);
     return isChecked;
   }
@@ -269,8 +273,7 @@ export class Driver {
       await this.#fetchTotals(signal);
     const isOurs =
       this.payer.isSignerOf(allowance) || allowance.generation <= (this.ledger.allowance?.generation ?? -1n);
-    const why = "it has replaced this wallet's key, or has yet to install it";
-    ensure(isOurs, "other_key", `the bank lets another key spend from this account: ${why}`);
+    ensure(isOurs, "other_key", OTHER_KEY);
     if (opening && this.ledger.old.doubts(opening, lostHistoryBefore))
       await readMostOldReceipts(this.archives, this.#reader(PATIENCE_MS), signal ?? this.#open.signal);
     if (opening) this.payer.handleOpening(opening);

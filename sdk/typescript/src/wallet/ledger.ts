@@ -33,9 +33,9 @@ export type LedgerEntry =
   | { abandoned: Hex; is: boolean }
   /** Whether these payments with no reference have yet to reach their callers. It is cleared only after they have. */
   | { unheard: Hex[]; is: boolean }
-  | { id: Hex; state: "confirmed" | "dead"; atMs: number; proof: string }
+  | { id: Hex; state: "confirmed" | "dead"; atMs: number; proof: string; timestamp?: string }
   /** Transfers whose receipts share their votes, as a `ReceiptBatch`. */
-  | { confirmed: Hex[]; atMs: number; receipts: string }
+  | { confirmed: Hex[]; atMs: number; receipts: string; timestamp?: string }
   | { released: [start: string, end: string][]; atMs: number; proof: string }
   | { allowance: string }
   | { top: string }
@@ -130,6 +130,11 @@ export class Ledger {
     return outgoing;
   }
 
+  /** When a payment whose call may be repeated was made. That is by its receipt, since the clock that dated it may have been slow. */
+  timeOf(id: Hex): bigint {
+    return greatest(BigInt(this.rows.get(`time ${id}`) ?? 0), this.get(id).payment.terms.issuedAt);
+  }
+
   /** The payments with a subject that are not dead. See `subjectOf`. */
   about(subject: string): OutgoingPayment[] {
     if (this.#unused.has(subject)) return [];
@@ -203,9 +208,11 @@ export class Ledger {
     else if ("state" in entry) {
       const outgoing = this.get(entry.id);
       this.#end(outgoing, entry.state, entry.atMs);
+      this.#noteTime([entry.id], entry.timestamp);
       if (entry.state === "confirmed" && outgoing.payment.terms.format === 2)
         this.#settle(claimOf(outgoing), isCancel(outgoing.payment.terms), entry.atMs);
     } else if ("confirmed" in entry) {
+      this.#noteTime(entry.confirmed, entry.timestamp);
       const confirmed = entry.confirmed.map((id) => this.get(id));
       for (const outgoing of confirmed) this.#end(outgoing, "confirmed", entry.atMs);
       for (const range of confirmed.map(claimOf).reduce<Range[]>(joined, []))
@@ -229,6 +236,12 @@ export class Ledger {
     if (!encoded) return undefined;
     const outgoing = { id, payment: decode(Payment, base64.decode(encoded)), state } as OutgoingPayment;
     return state === "pending" ? outgoing : { ...outgoing, settledAtMs: atMs ? Number(atMs) : undefined };
+  }
+
+  #noteTime(ids: Hex[], timestamp?: string): void {
+    for (const id of ids)
+      if (timestamp && (this.unheard.has(id) || this.abandoned.has(id)))
+        this.rows.set(`time ${id}`, timestamp);
   }
 
   #letGoIfDone(outgoing: OutgoingPayment): void {

@@ -103,6 +103,9 @@ interface Plan extends Range {
   obstacle: Wait | undefined;
 }
 
+const latestOf = (receipts: Paid[]): string =>
+  String(receipts.reduce((time, it) => greatest(time, it.timestamp), 0n));
+
 export class Payer {
   /** Counts the signs of being behind. Only a list that was asked for after the last one clears them. */
   doubts = 0;
@@ -292,9 +295,8 @@ export class Payer {
     const time = final.reduce((time, { payment }) => greatest(time, payment.terms.issuedAt), 0n);
     for (const id of unheard) {
       if (held.has(id) || abandoned.has(id)) continue;
-      const { state, payment } = this.ledger.get(id);
-      if (state === "pending") orphaned.add(id);
-      else if (time < payment.terms.issuedAt + MAX_LIFETIME) cutShort.add(id);
+      if (this.ledger.get(id).state === "pending") orphaned.add(id);
+      else if (time < this.ledger.timeOf(id) + MAX_LIFETIME) cutShort.add(id);
       else unheard.delete(id);
     }
   }
@@ -354,7 +356,12 @@ export class Payer {
       );
       if (confirmed.length === 0) return;
       this.#fruitlessRuns = 0;
-      this.record({ confirmed, atMs: Number(now.time / 1000n), receipts: batch });
+      this.record({
+        confirmed,
+        atMs: Number(now.time / 1000n),
+        receipts: batch,
+        timestamp: latestOf(receipts),
+      });
     } else for (const paid of receipts) this.handleFate(now, paid);
   }
 
@@ -372,7 +379,12 @@ export class Payer {
     const [payments, last] = [rest.map(({ id, payment }) => added(id, payment)), rest.at(-1)];
     if (!last) return;
     this.record({ adopted: payments.map((it) => it.encoded) }, payments);
-    this.record({ confirmed: rest.map(({ id }) => id), atMs: Number(now.time / 1000n), receipts: batch });
+    this.record({
+      confirmed: rest.map(({ id }) => id),
+      atMs: Number(now.time / 1000n),
+      receipts: batch,
+      timestamp: latestOf(receipts),
+    });
     this.#handleAdopted(last.payment);
   }
 
@@ -625,14 +637,16 @@ export class Payer {
     if (this.ledger.allowance) this.allow(payment.terms.allowance);
   }
 
-  #recordFate({ time, steadyMs }: Now, { id, verdict, proof }: Fate): void {
+  #recordFate({ time, steadyMs }: Now, fate: Fate): void {
+    const { id, verdict, proof } = fate;
     if (verdict === "dead") {
       this.#randomRun = undefined;
       // The pause is random, so that two devices which have collided do not do so again.
       const pauseMs = Math.min(FIRST_PAUSE_MS * 2 ** (this.#fruitlessRuns - QUICK_RUNS), LONGEST_PAUSE_MS);
       if (this.#fruitlessRuns >= QUICK_RUNS) this.#pausedUntilMs = steadyMs + pauseMs * 2 * Math.random();
     }
-    this.record({ id, state: verdict, atMs: Number(time / 1000n), proof: base64.encode(proof) });
+    const dated = fate.verdict === "confirmed" && { timestamp: latestOf([fate]) };
+    this.record({ id, state: verdict, atMs: Number(time / 1000n), proof: base64.encode(proof), ...dated });
   }
 
   #refusal(payee: Account): TallylineError | undefined {

@@ -18,6 +18,14 @@ const NO_CLAIM = [
   "malformed",
 ];
 
+/** A signal that times out while the archives or the bank are asked has signed nothing. */
+export function notSignedIfLate(error: unknown, signal?: AbortSignal): unknown {
+  const isLate = error === signal?.reason && signal?.reason?.name === "TimeoutError";
+  return isLate
+    ? new TallylineError("not_signed", "the call timed out before anything was signed", true)
+    : error;
+}
+
 /**
  * Every failure of a task that began at `sinceMs` leaves by this way. A refusal is thrown only if neither the wallet nor most
  * archives have a payment for the bill that is not dead. If the bill turns out to be paid, this returns that payment.
@@ -25,10 +33,11 @@ const NO_CLAIM = [
 export async function conclude(
   driver: Driver,
   task: Task,
-  error: unknown,
+  failure: unknown,
   sinceMs: number,
   signal?: AbortSignal,
 ): Promise<Hex> {
+  const error = notSignedIfLate(failure, signal);
   if (!(error instanceof TallylineError) || NO_CLAIM.includes(error.code)) throw error;
   if (!task.isNamed) {
     // No other device can have paid it, but it may repeat a payment that could not be followed to its end.
@@ -41,7 +50,7 @@ export async function conclude(
   const isInformed = !task.earlier() && (await driver.glance(sinceMs, signal));
   await driver.store.saved();
   const earlier = task.earlier();
-  if (!earlier) throw isInformed ? error : new Unknown(error);
+  if (!earlier) throw isInformed ? error : new Unknown(error, undefined, driver.store.passes.isShutOut);
   const { id, state } = earlier.outgoing;
   if (!earlier.isSame) throw new Unknown(error, id);
   if (state === "pending") throw new TimedOut(id);

@@ -5,7 +5,7 @@ import { fetchReceipt, GLANCE_MS, hasSkipped, isMost, noArchive, PATIENCE_MS } f
 import { fetchCredit } from "../client/bank.js";
 import { fetchPayBacks, type PayBacks, returnedBy } from "../client/search.js";
 import { backoffMs, Scope, until, type Waiting } from "../client/time.js";
-import { Closed, Died, ensure, TallylineError, TimedOut } from "../error.js";
+import { Closed, Died, ensure, TallylineError, TimedOut, Unknown } from "../error.js";
 import { type Account, accountOf, parseAccount, parseAddress } from "../protocol/account.js";
 import type { Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
@@ -20,7 +20,7 @@ import { Driver, type DriverOptions, now } from "./driver.js";
 import type { OutgoingPayment } from "./outgoing.js";
 import type { Task } from "./payer.js";
 import { type Refund, RefundTask } from "./refunds.js";
-import { conclude } from "./standing.js";
+import { conclude, notSignedIfLate } from "./standing.js";
 import type { Wait } from "./wait.js";
 
 export interface WalletOptions extends DriverOptions {
@@ -114,7 +114,7 @@ export class Wallet {
         if (horizon === undefined) return atLeast;
         // What a skip gave up is credited only if someone posts its receipt, so there is nothing to wait for.
         const skips = await Promise.all(archives.map((it) => hasSkipped(it, horizon, waiting.signal)));
-        if (skips.includes(true)) return atLeast;
+        if (skips.includes(true) && isMost(skips.filter(Boolean).length, archives)) return atLeast;
         const message = `the bank may lack some of the account's money; at least ${this.#network.format(atLeast)} can be spent`;
         throw new TallylineError("catching_up", message, true, { atLeast });
       },
@@ -151,7 +151,8 @@ export class Wallet {
    * is signed again, unless it was cancelled or its time is up: then this throws `dead`, with the proof.
    */
   async pay(bill: Bill, waiting: Waiting = {}): Promise<Paid> {
-    return this.#complete(await this.#taskFor(bill, false, waiting), waiting);
+    const task = this.#taskFor(bill, false);
+    return this.#complete(task, () => this.#checkBill(task, waiting), waiting);
   }
 
   /** Pays a till's request. It throws `expired` if that has under 5 s left, unless the wallet had begun paying it. */
@@ -167,7 +168,11 @@ export class Wallet {
   async refund(payment: Hex | Paid, refund: Refund = {}, waiting: Waiting = {}): Promise<Paid> {
     const [network, driver, { signal }] = [this.#network, this.#driver, waiting];
     const original =
-      typeof payment === "string" ? await soon(() => this.#fetch(parseId(payment), signal), signal) : payment;
+      typeof payment === "string"
+        ? await soon(() => this.#fetch(parseId(payment), signal), signal).catch((error) => {
+            throw notSignedIfLate(error, signal) === error ? error : new Unknown(noArchive());
+          })
+        : payment;
     const {
       id,
       payment: { terms },
@@ -183,10 +188,12 @@ export class Wallet {
     } catch (error) {
       return (await driver.fate(await conclude(driver, task, error, performance.now(), signal))) as Paid;
     }
-    await this.#learnOfAmendments(terms.payer, signal);
-    // An old journal would take a refund that has long ended for an unfinished one.
-    if (refund.number === undefined) await until(driver.readHistory(GLANCE_MS), signal);
-    return this.#complete(task, waiting);
+    const check = async () => {
+      await this.#learnOfAmendments(terms.payer, signal);
+      // An old journal would take a refund that has long ended for an unfinished one.
+      if (refund.number === undefined) await until(driver.readHistory(GLANCE_MS), signal);
+    };
+    return this.#complete(task, check, waiting);
   }
 
   /** How much of one of this wallet's payments its payee has paid back. It is null if too few archives can show that. */
@@ -225,12 +232,12 @@ export class Wallet {
 
   /** Signs and saves a payment without sending it, and returns its id. Later bills wait for its end, so follow it with `fate` or `cancel`. */
   async prepare(bill: Bill, waiting: Waiting = {}): Promise<Hex> {
-    const task = await this.#taskFor(bill, true, waiting);
+    const task = this.#taskFor(bill, true);
     return this.#running(task, async () => {
       const [driver, sinceMs] = [this.#driver, performance.now()];
-      const id = await this.#sign(task, waiting).catch((error) =>
-        conclude(driver, task, error, sinceMs, waiting.signal),
-      );
+      const id = await this.#checkBill(task, waiting)
+        .then(() => this.#sign(task, waiting))
+        .catch((error) => conclude(driver, task, error, sinceMs, waiting.signal));
       await this.#handOver(id);
       return id;
     });
@@ -241,9 +248,8 @@ export class Wallet {
    * times out throws `TimedOut`. For a cancel it may throw `released`.
    */
   async fate(payment: Hex, waiting: Waiting = {}): Promise<Fate> {
-    const fate = await this.#send(parseId(payment), waiting);
-    await this.#handOver(fate.id);
-    return fate;
+    const id = parseId(payment);
+    return this.#answerWith(id, () => this.#send(id, waiting));
   }
 
   /** Finishes every pending payment. The call that began one can still be repeated, and pays nothing more. */
@@ -260,9 +266,7 @@ export class Wallet {
     driver.ensureOpen();
     driver.payer.callOff(id, "owner");
     driver.payer.sweep(now(), false);
-    const fate = await this.#follow(id, waiting);
-    await this.#handOver(id);
-    return fate;
+    return this.#answerWith(id, () => this.#follow(id, waiting));
   }
 
   /** For a journal that was lost, or may be an old copy. It takes on all that the archives have of the account, and then reclaims. */
@@ -310,9 +314,13 @@ export class Wallet {
     driver.payer.allow(allowance);
   }
 
-  async #taskFor(bill: Bill, isHeld: boolean, { signal }: Waiting): Promise<BillTask> {
+  #taskFor(bill: Bill, isHeld: boolean): BillTask {
+    const { payer, ledger } = this.#driver;
+    return new BillTask(ledger, this.account, bill, payer.corrected(now()), isHeld);
+  }
+
+  async #checkBill(task: BillTask, { signal }: Waiting): Promise<void> {
     const [driver, { payer, ledger }] = [this.#driver, this.#driver];
-    const task = new BillTask(ledger, this.account, bill, payer.corrected(now()), isHeld);
     await this.#learnOfAmendments(task.payee, signal);
     // Check the history and the clock before calling the bill expired. An old journal would say that nothing was paid, and a fast
     // clock that the time is up.
@@ -320,14 +328,17 @@ export class Wallet {
       const opening = ledger.allowance ?? driver.askBank(signal).catch(() => {});
       await until(Promise.all([driver.readHistory(GLANCE_MS), driver.checkClock(), opening]), signal);
     }
-    return task;
   }
 
-  #complete(task: Task, waiting: Waiting): Promise<Paid> {
+  #complete(task: Task, check: () => Promise<void>, waiting: Waiting): Promise<Paid> {
     const [driver, sinceMs] = [this.#driver, performance.now()];
     const orElse = async (error: unknown) =>
       (await driver.fate(await conclude(driver, task, error, sinceMs, waiting.signal))) as Paid;
-    return this.#running(task, () => this.#insist(task, waiting).catch(orElse));
+    return this.#running(task, () =>
+      check()
+        .then(() => this.#insist(task, waiting))
+        .catch(orElse),
+    );
   }
 
   /** Signs a task, and again after each death, until it has a receipt. */
@@ -420,8 +431,18 @@ export class Wallet {
     store.saved().then(forget, () => {});
   }
 
+  /** Gives a caller the end of the payment that it named. No equal bill takes that over meanwhile. */
+  #answerWith(id: Hex, end: () => Promise<Fate>): Promise<Fate> {
+    this.#driver.ledger.takenOver.set(end, id);
+    return this.#running(end, async () => {
+      const fate = await end();
+      await this.#handOver(id);
+      return fate;
+    });
+  }
+
   /** However a call ends, a payment that it took over and was not handed is left for the next repeat. */
-  #running<T>(task: Task, work: () => Promise<T>): Promise<T> {
+  #running<T>(task: object, work: () => Promise<T>): Promise<T> {
     return this.#signing(work).finally(() => this.#driver.ledger.takenOver.delete(task));
   }
 

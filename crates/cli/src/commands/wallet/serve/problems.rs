@@ -58,6 +58,7 @@ impl Shop {
                 (StatusCode::FORBIDDEN, "account_closed")
             }
             Error::Unknown { .. } => (StatusCode::SERVICE_UNAVAILABLE, "unknown"),
+            Error::ShutOut => (StatusCode::FORBIDDEN, "unknown"),
             Error::Dead(_) => (StatusCode::CONFLICT, "dead"),
             Error::DailyLimit { .. } => (StatusCode::CONFLICT, "daily_limit"),
             Error::RequestTaken(_) => (StatusCode::CONFLICT, "reference_taken"),
