@@ -232,6 +232,10 @@ impl Pending {
     fn give_up(&self, state: &mut State) -> Result<(), Error> {
         let Some(wait) = state.payer.wait(self.ticket) else { return Ok(()) };
         let payment = state.payer.following(self.ticket);
+        // Whoever waits next gets the same answer, since this caller may be dropped before it has concluded.
+        if payment.is_none() {
+            self.progress.latest.lock().end = Some((Err(Declined::Waiting(wait)), None));
+        }
         self.withdraw(state);
         Err(payment.map_or(Declined::Waiting(wait).into(), |id| Error::TimedOut {
             id,

@@ -491,3 +491,21 @@ async fn a_till_on_a_full_disk_shows_only_what_it_has_saved_and_then_misses_noth
     }
     assert_eq!(shown, offsets);
 }
+
+#[tokio::test]
+async fn a_bill_that_was_given_up_is_not_then_told_of_a_failed_disk() {
+    let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
+    let mut file = sample.network.file().clone();
+    file.banks[0].http = Some(serve_routes(Router::new().fallback(std::future::pending::<()>)).await);
+    file.archives.clear();
+    Wallet::create(&folder, sample.account(0).bank, &sample.wallet(0)).unwrap();
+    let wallet =
+        Wallet::open(&folder, Arc::new(Network::new(file).unwrap()), WalletOptions::default()).await.unwrap();
+    let bill =
+        tallyline_wallet::Bill::new(sample.account(1), Amount(1), tallyline_protocol::Reference::EMPTY);
+    let pending = wallet.start(bill).await;
+    for _ in 0..2 {
+        let error = pending.confirmed_within(Duration::ZERO).await.unwrap_err();
+        assert_eq!(error.retry(), tallyline_protocol::Retry::Later, "{error}");
+    }
+}
