@@ -154,6 +154,13 @@ describe("a call that gets no receipt", { timeout: 5 * PATIENCE_MS }, () => {
     await rejects(wallet.balance(), { code: "catching_up" });
   });
 
+  // A known issue: the journal's own error is passed on, and says nothing of the bill.
+  test("expected to fail: says where its bill stands when the disk is full", async () => {
+    const append = () => Promise.reject(Object.assign(new Error("no space"), { code: "ENOSPC" }));
+    const wallet = await devnet.wallet(await devnet.customer(), { journal: { ...inMemory(), append } });
+    await rejects(rejects(wallet.pay(bill(5n, "rent")), { code: "unknown" }), /ENOSPC/);
+  });
+
   test("does not call a bill unpaid on what the archives said long ago", async (t) => {
     let isUp = true;
     const archive = await liar(t, (response) => {
