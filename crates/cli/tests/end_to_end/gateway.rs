@@ -191,7 +191,6 @@ fn a_gateway_is_not_ready_while_too_many_of_its_validators_are_silent() {
     set_paused(&mut rig, Role::Validator, false);
     rig.wait_ready();
 
-    // These validators still talk, and only a payment shows that they cannot vote.
     set_paused(&mut rig, Role::Witness, true);
     let payment = rig.payment(0, 1);
     rig.runtime.block_on(rig.post(0, &payment)).unwrap_err();
@@ -199,6 +198,37 @@ fn a_gateway_is_not_ready_while_too_many_of_its_validators_are_silent() {
     set_paused(&mut rig, Role::Witness, false);
     rig.wait_ready();
     rig.submit(0, &payment).unwrap();
+}
+
+#[test]
+fn nor_is_an_idle_one_while_too_many_of_them_cannot_sign() {
+    let mut rig = Rig::bare();
+    let becomes_unready = |rig: &Rig| {
+        eventually("the gateway says that validators are silent", || {
+            rig.readiness(rig.node(Role::Gateway.node(0)))
+                .err()
+                .filter(|why| why.contains("validators answer"))
+        })
+    };
+    let witnesses = [0, 1].map(|index| Role::Witness.node(index));
+    witnesses.iter().for_each(|&it| rig.processes.pause(it).unwrap());
+    becomes_unready(&rig);
+    witnesses.iter().for_each(|&it| rig.processes.resume(it).unwrap());
+    rig.wait_ready();
+
+    rig.kill(Role::Witness, 0..2);
+    becomes_unready(&rig);
+    rig.restart(Role::Witness, 0..2);
+    rig.wait_ready();
+    rig.submit(0, &rig.payment(0, 1)).unwrap();
+
+    rig.kill(Role::Validator, 0..2);
+    for file in (0..2).map(|index| &rig.node(Role::Validator.node(index)).config) {
+        let config = std::fs::read_to_string(file).unwrap();
+        std::fs::write(file, format!("{config}\n[tuning]\nreserve_mib = 1_000_000_000\n")).unwrap();
+    }
+    rig.restart(Role::Validator, 0..2);
+    becomes_unready(&rig);
 }
 
 #[test]

@@ -197,7 +197,7 @@ impl Driver {
         self.count_answering();
     }
 
-    /// The keepalive asks for no places, which a validator answers without its disk.
+    /// The keepalive asks for no places, which a validator answers without its disk, and only while it can sign.
     fn send_keepalives(&mut self) {
         let nothing = PlacesWanted { bundle: BundleRoot([0; 32]), ids: Vec::new(), stamps: Vec::new() };
         let keepalive = wire::encode(&ToValidator::GetPlaces(Box::new(nothing)));

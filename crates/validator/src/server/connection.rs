@@ -117,6 +117,7 @@ impl Connection {
         });
         let (follow, starts) = watch::channel(None);
         let (ask, requests) = mpsc::channel(BODY_REQUESTS);
+        let (probe, keepalives) = mpsc::channel(1);
         let listen = async {
             let open = Arc::new(());
             loop {
@@ -147,6 +148,9 @@ impl Connection {
                     ToValidator::GetBodies(wanted) if wanted.len() <= MAX_BODY_REQUESTS => {
                         drop(ask.send(Request::Bodies(wanted)).await)
                     }
+                    ToValidator::GetPlaces(wanted) if wanted.ids.is_empty() && wanted.stamps.is_empty() => {
+                        drop(probe.try_send(wanted))
+                    }
                     ToValidator::GetPlaces(wanted) => drop(ask.send(Request::Places(wanted)).await),
                     ToValidator::Archived(next) => {
                         self.shared.pruning.handle_archived(self.peer, next, &open)
@@ -169,6 +173,7 @@ impl Connection {
             outcome = self.send_answers(answers, &allotment) => outcome,
             outcome = self.follow(starts) => outcome,
             outcome = self.serve_requests(requests) => outcome,
+            outcome = self.answer_keepalives(keepalives) => outcome,
         }
     }
 
@@ -295,6 +300,18 @@ impl Connection {
                 Request::Bodies(wanted) => self.send_bodies(wanted).await?,
                 Request::Places(wanted) => self.send_places(&wanted).await?,
             }
+        }
+        Ok(())
+    }
+
+    /// A gateway counts whoever answers towards its quorum, so the answer waits while this validator cannot sign.
+    async fn answer_keepalives(
+        &self,
+        mut keepalives: mpsc::Receiver<Box<PlacesWanted>>,
+    ) -> Result<(), Hangup> {
+        while let Some(nothing) = keepalives.recv().await {
+            self.shared.health.wait_until_it_can_sign().await;
+            self.send_places(&nothing).await?;
         }
         Ok(())
     }

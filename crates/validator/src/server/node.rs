@@ -393,7 +393,12 @@ impl Node {
     /// While the witness is away, its dialer gives the reason.
     fn report_readiness(&self) {
         let monitor = &self.parts.metrics.monitor;
-        let stalled = self.made_at.front().is_some_and(|(_, made_at)| made_at.elapsed() > 2 * HOUSEKEEPING);
+        let unsaved_for = self.made_at.front().map_or(Duration::ZERO, |(_, made_at)| made_at.elapsed());
+        let stalled = unsaved_for > 2 * HOUSEKEEPING;
+        // Gateways stop counting on a validator that cannot sign, so one that is merely slow gets twice as long.
+        let can_sign =
+            self.witness.is_some() && self.has_room() && self.may_vote && unsaved_for <= 4 * HOUSEKEEPING;
+        self.parts.dialer.health.set_can_sign(can_sign);
         match &self.witness {
             None => {}
             _ if !self.has_room() => {
