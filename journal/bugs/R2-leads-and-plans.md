@@ -21,7 +21,6 @@ Each bug's own entry has more.
 ## Plans
 
 - **U3.** An archive answers `NewestSeal` before it has caught up. Waiting for its `/ready` would deadlock after a power cut, since that needs a quorum of validators. It could remember on disk that it began empty, and not count until it has once been level.
-- **A8.** [This patch](R2-one-archive-answers-a-sweep.patch) ends a sweep only when most archives have denied it. It lets the simulator's readers reach every honest archive, which eases a check, so it awaits a review.
 - **S5.** No message asks a validator for its amendments. `Amendments::exchange`, which a validator and its witness use, could serve.
 
 ## Leads

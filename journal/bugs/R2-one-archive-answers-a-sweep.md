@@ -6,7 +6,12 @@
 
 **Cause.** The reader counted denials, not who gave them. The near archive denied the payment three times before the others were connected.
 
-**Still open.** A fix was built in which a sweep's question stands until most of the archives have each denied it, and the tester's script passed. It was taken back:
-the simulator connects a reader to only one of three archives, and requires its past-perfect time to go on (seed 85, with wallets). That test has to be reviewed first.
+**Fix.** A sweep's question stands until half of the archives have denied it, each after showing that it holds a quorum of the logs up to the sweep's time.
 
-**Test.** `open-bugs/one-stale-archive-answers-a-readers-sweep.py`, which is expected to fail.
+**The first fix** asked for a majority of any archives, and linked the simulator's readers to every honest one. Its reviewer (another model) changed both. Two archives that are cut off together were still believed, and one of two
+that is down stopped the time. The simulator's check was wrong only in asking that one archive of three suffice for a denial. So its readers now reach the other honest archives only after a first denial,
+and those give nothing but heads and receipts. Logs, bodies and deaths must still come from one. No limit, seed or workload changed.
+
+**Tests.** `one_archive_that_denies_a_payment_again_and_again_does_not_speak_for_the_others` and `no_number_of_archives_that_are_behind_can_deny_a_payment`.
+
+**Cost.** While such a payment waits and over half of the archives are down or behind, the past-perfect time stops. Payments are still listed and confirmed.

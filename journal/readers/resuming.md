@@ -14,5 +14,5 @@ they are in a log that it has yet to fetch, lie before its start, or were forgot
 A payment counts only if logs that are behind, or votes that were missed, could complete its quorum. So a split vote among validators that are all in reach holds nothing, even with every archive down.
 A payment that the archives deny can become final only by a later vote, which a resumed reader meets.
 
-As for every question about receipts, this rests on an honest archive that is up to date. A network whose file lists no archive has nobody to ask, and its readers hold nothing back.
+A denial needs [half of the archives, up to date](../bugs/R2-one-archive-answers-a-sweep.md). A network whose file lists no archive has nobody to ask, and its readers hold nothing back.
 Nor does one that a program starts from seals, or tells to skip holes. The first version held those too, and the simulator, whose archive is such a reader and has nobody to ask, found its past-perfect time stopped.

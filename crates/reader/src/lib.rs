@@ -35,7 +35,7 @@ mod token_bucket;
 mod view;
 
 pub use event::{Death, Event, Seen, Timing};
-pub use follow::{Followed, Follower, Progress};
+pub use follow::{Followed, Follower, Progress, Respondent};
 pub use line::Line;
 pub use options::{Begin, Options};
 pub use resend::{Backoff, Resend};

@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tallyline_protocol::wire::{Start, ToArchive};
-use tallyline_protocol::{Network, PaymentId, Record, Seal, Sequence, Term, Timestamp, ValidatorIndex};
+use tallyline_protocol::{
+    Network, PaymentId, Quorum, Record, Seal, Sequence, Term, Timestamp, ValidatorIndex,
+};
 
 use super::checks::Rejection;
 use crate::timing::{CONFIRMATION_DEADLINE, REQUEST_TIMEOUT};
@@ -38,6 +40,8 @@ struct Archive {
     unknown_terms: BTreeMap<ValidatorIndex, Term>,
     /// For each log, the first record that it says it lacks.
     ends: Vec<Sequence>,
+    /// How far it says that it holds a quorum of them.
+    caught_up_to: Timestamp,
     owes_heads: bool,
     owes_receipts: bool,
     owes_deaths: bool,
@@ -97,10 +101,19 @@ impl Backfill {
     }
 
     /// Says whether they were asked for.
-    pub(super) fn handle_heads(&mut self, archive: usize, heads: &[Option<Seal>]) -> bool {
+    pub(super) fn handle_heads(&mut self, archive: usize, heads: &[Option<Seal>], quorum: Quorum) -> bool {
+        let mut times =
+            Vec::from_iter(heads.iter().take(self.logs.len()).flatten().map(|it| it.header.timestamp));
+        times.sort_unstable();
+        self.archives[archive].caught_up_to =
+            times.into_iter().nth_back(quorum.size() - 1).unwrap_or_default();
         let ends = heads.iter().map(|head| head.map_or(Sequence(0), |seal| seal.header.sequence.next()));
         self.archives[archive].ends = ends.take(self.logs.len()).collect();
         std::mem::take(&mut self.archives[archive].owes_heads)
+    }
+
+    pub(super) fn caught_up_to(&self, archive: usize) -> Timestamp {
+        self.archives[archive].caught_up_to
     }
 
     pub(super) fn handle_page(&mut self, archive: usize, records: Vec<Record>, now: Timestamp) {

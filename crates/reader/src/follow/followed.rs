@@ -32,9 +32,9 @@ pub enum Followed {
     /// contradicts itself to none of them. Seals are chained, so comparing any one after the fork finds it.
     Heads(Vec<Seal>),
     /// An archive's answer to [`crate::Follower::ask_for_receipts`], unchecked.
-    Receipts(Vec<Receipt>, Vec<Body>),
+    Receipts(Respondent, Vec<Receipt>, Vec<Body>),
     /// The same, to a stranger on a closed network.
-    VeiledReceipts(Vec<VeiledReceipt>, Vec<Body>),
+    VeiledReceipts(Respondent, Vec<VeiledReceipt>, Vec<Body>),
     /// An archive's answer to [`crate::Follower::ask_for_deaths`], unchecked.
     Deaths(Vec<DeathProof>),
 }
@@ -52,4 +52,13 @@ pub struct Progress {
     pub taken: Option<Seal>,
     /// The first record that the validator did not have when it welcomed the reader, if that link is still up.
     pub welcomed_at: Option<Sequence>,
+}
+
+/// The archive that gave an answer.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Respondent {
+    /// Its place in the network's list.
+    pub archive: usize,
+    /// How far it had said that it holds a quorum of the logs. Its silence about anything later means nothing.
+    pub caught_up_to: Timestamp,
 }

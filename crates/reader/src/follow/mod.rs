@@ -38,7 +38,7 @@ use self::bodies::Bodies;
 use self::chain::{Chain, Link};
 use self::checks::{CheckQueue, Origin, Ticket};
 pub(crate) use self::checks::{Checks, Verdicts};
-pub use self::followed::{Followed, Progress};
+pub use self::followed::{Followed, Progress, Respondent};
 use self::pace::Pace;
 pub(crate) use self::source::Peer;
 use crate::options::{Begin, Options};
@@ -166,10 +166,16 @@ impl Follower {
         self.bodies.sources.get(Peer::Archive(archive)).set_link(is_up.then_some(Duration::ZERO));
     }
 
+    fn respondent(&self, archive: usize) -> Respondent {
+        Respondent { archive, caught_up_to: self.backfill.caught_up_to(archive) }
+    }
+
     /// Takes whatever an archive sent.
     pub fn handle_archive_message(&mut self, archive: usize, message: FromArchive, now: Timestamp) {
         match message {
-            FromArchive::Heads(heads) if self.backfill.handle_heads(archive, &heads) => {
+            FromArchive::Heads(heads)
+                if self.backfill.handle_heads(archive, &heads, self.network.quorum()) =>
+            {
                 self.followed.push_back(Followed::Heads(
                     heads.into_iter().flatten().take(self.chains.len()).collect(),
                 ));
@@ -180,15 +186,15 @@ impl Follower {
                 self.bodies.handle_loss(&self.network, Peer::Archive(archive), *notice, now)
             }
             FromArchive::Receipts(receipts, bodies) if self.backfill.handle_receipts(archive) => {
-                self.followed.push_back(Followed::Receipts(receipts, bodies));
+                self.followed.push_back(Followed::Receipts(self.respondent(archive), receipts, bodies));
             }
             FromArchive::Deaths(_, proofs) if self.backfill.handle_deaths(archive) => {
                 self.followed.push_back(Followed::Deaths(proofs));
             }
             FromArchive::VeiledReceipts(receipts, bodies) if self.backfill.handle_receipts(archive) => {
                 self.followed.push_back(match self.sight {
-                    Sight::Veiled => Followed::VeiledReceipts(receipts, bodies),
-                    Sight::Whole => Followed::Receipts(Vec::new(), Vec::new()),
+                    Sight::Veiled => Followed::VeiledReceipts(self.respondent(archive), receipts, bodies),
+                    Sight::Whole => Followed::Receipts(self.respondent(archive), Vec::new(), Vec::new()),
                 });
             }
             _ => {}

@@ -14,6 +14,7 @@ use tallyline_protocol::{Body, Bundle, Network, PaymentId, Sight, Timestamp};
 
 use super::offered::Offered;
 use super::past::{Past, Priority, Question, Queue};
+use crate::follow::Respondent;
 use crate::timing::{CONFIRMATION_DEADLINE, REQUEST_TIMEOUT, TICK};
 
 /// The wait before a question doubles with each answer that brings nothing, up to about a minute.
@@ -34,8 +35,11 @@ pub(super) struct Inquiries {
     levels: [[VecDeque<(Timestamp, PaymentId)>; LEVELS]; 2],
     /// What the unanswered question asks for, by level.
     asked: Vec<(Priority, usize, PaymentId)>,
-    /// What it also asks for, and forgets once that is denied.
+    /// What it also asks for, and forgets once half of the archives have denied it. No minority can do that.
     once: BTreeSet<PaymentId>,
+    /// The archives that have, and how far each must have caught up.
+    deniers: BTreeSet<usize>,
+    denied_up_to: Timestamp,
     ask_at: Timestamp,
     denials: usize,
 }
@@ -77,12 +81,19 @@ impl Inquiries {
     }
 
     /// If a question is due and the last of these have been answered, adds to it what `next` gives, which is told how many fit.
-    pub(super) fn add_once(&mut self, next: impl FnOnce(usize) -> Vec<PaymentId>, now: Timestamp) {
+    /// Only an archive that has caught up to `time` can deny those.
+    pub(super) fn add_once(
+        &mut self,
+        time: Timestamp,
+        next: impl FnOnce(usize) -> Vec<PaymentId>,
+        now: Timestamp,
+    ) {
         if now >= self.ask_at && self.once.is_empty() {
             self.drop_decided();
             self.once.extend(next((MAX_RECEIPT_REQUESTS - self.asked.len()).min(MAX_RECEIPT_REQUESTS / 2)));
             if !self.once.is_empty() {
-                self.denials = 0;
+                (self.denials, self.denied_up_to) = (0, time);
+                self.deniers.clear();
             }
         }
     }
@@ -153,11 +164,24 @@ impl Inquiries {
 
     /// An answer that proved something may have been cut short, and another archive may have what one denies. So the
     /// question is put again at once, until each archive has had its turn to deny it.
-    pub(super) fn handle_answer(&mut self, proved_something: bool, past: &mut Past, now: Timestamp) {
+    pub(super) fn handle_answer(
+        &mut self,
+        Respondent { archive, caught_up_to }: Respondent,
+        proved_something: bool,
+        past: &mut Past,
+        now: Timestamp,
+    ) {
         (self.ask_at, self.denials) = (now, if proved_something { 0 } else { self.denials + 1 });
+        self.deniers.extend((!proved_something && caught_up_to >= self.denied_up_to).then_some(archive));
         if self.denials >= self.archives {
+            // One archive may have had every turn.
+            let is_denied = 2 * self.deniers.len() >= self.archives;
             // The past-perfect time may be waiting for more of those that are asked about once.
-            let pause = if std::mem::take(&mut self.once).is_empty() { CONFIRMATION_DEADLINE } else { TICK };
+            let pause = if is_denied && !std::mem::take(&mut self.once).is_empty() {
+                TICK
+            } else {
+                CONFIRMATION_DEADLINE
+            };
             (self.ask_at, self.denials) = (now + pause, 0);
             for (priority, level, id) in self.asked.drain(..) {
                 if level >= YIELDING_LEVEL
@@ -210,7 +234,7 @@ mod tests {
             let mut asked = BTreeSet::new();
             for now in (300 * round..300 * (round + 1)).map(at) {
                 asked.extend(inquiries.poll(&mut past, now).into_iter().flatten());
-                inquiries.handle_answer(false, &mut past, now);
+                inquiries.handle_answer(Respondent::default(), false, &mut past, now);
                 assert!(inquiries.open.len() <= 5 * MAX_RECEIPT_REQUESTS);
             }
             assert_eq!(asked.len(), 20_000);
@@ -227,7 +251,7 @@ mod tests {
             let Some(asked) = inquiries.poll(&mut past, now) else { continue };
             let proved: Vec<_> = asked.iter().filter(|id| lacking.remove(id)).take(500).collect();
             proved.iter().for_each(|id| inquiries.handle_decided(id));
-            inquiries.handle_answer(!proved.is_empty(), &mut past, now);
+            inquiries.handle_answer(Respondent::default(), !proved.is_empty(), &mut past, now);
         }
         assert_eq!(lacking.len(), 0, "it is still behind after ten seconds");
     }

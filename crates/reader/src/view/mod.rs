@@ -63,7 +63,7 @@ use self::retention::Retention;
 use self::reviews::{Review, Reviews};
 pub(crate) use self::store::bundle_bytes;
 use crate::event::Event;
-use crate::follow::Followed;
+use crate::follow::{Followed, Respondent};
 use crate::options::Options;
 use crate::resend::Resend;
 
@@ -137,8 +137,12 @@ impl View {
             Followed::Record(record) => self.take_record(&record, now),
             Followed::Evidence(evidence) => self.counter.report.accuse(*evidence),
             Followed::Heads(seals) => seals.into_iter().for_each(|seal| self.handle_seal(seal)),
-            Followed::Receipts(receipts, bodies) => self.take_inquiry_answer(&receipts, bodies, now),
-            Followed::VeiledReceipts(receipts, bodies) => self.take_inquiry_answer(&receipts, bodies, now),
+            Followed::Receipts(archive, receipts, bodies) => {
+                self.take_inquiry_answer(archive, &receipts, bodies, now)
+            }
+            Followed::VeiledReceipts(archive, receipts, bodies) => {
+                self.take_inquiry_answer(archive, &receipts, bodies, now)
+            }
             Followed::Deaths(proofs) => self.take_deaths(proofs),
             Followed::Pruned(..) | Followed::Answer(..) => {}
         }
@@ -357,7 +361,13 @@ impl View {
 
     /// Takes an archive's answer to [`Self::poll_inquiry`], which may be forged. With its bundles, one receipt's votes
     /// count for every payment in them.
-    fn take_inquiry_answer(&mut self, receipts: &[impl Offered], bodies: Vec<Body>, now: Timestamp) {
+    fn take_inquiry_answer(
+        &mut self,
+        archive: Respondent,
+        receipts: &[impl Offered],
+        bodies: Vec<Body>,
+        now: Timestamp,
+    ) {
         let (receipts, bundles) =
             self.recovery.inquiries.check_answer((&self.network, self.sight), receipts, bodies);
         bundles.into_iter().for_each(|bundle| self.take_bundle(&Arc::new(bundle), now));
@@ -365,7 +375,12 @@ impl View {
             self.take_receipt(receipt, id, now);
             self.recovery.inquiries.handle_decided(&id);
         }
-        self.recovery.inquiries.handle_answer(!receipts.is_empty(), &mut self.counter.store.past, now);
+        self.recovery.inquiries.handle_answer(
+            archive,
+            !receipts.is_empty(),
+            &mut self.counter.store.past,
+            now,
+        );
     }
 
     /// Takes an archive's answer to [`Self::poll_inquest`], up to the first proof that is false.

@@ -109,7 +109,11 @@ impl Recovery {
         now: Timestamp,
     ) -> Option<Vec<PaymentId>> {
         let resumption = self.resumption.as_mut().filter(|it| !catching_up || it.is_sweeping())?;
-        self.inquiries.add_once(|most| resumption.poll(&mut counter.store, most), now);
+        self.inquiries.add_once(
+            resumption.time_in_question(),
+            |most| resumption.poll(&mut counter.store, most),
+            now,
+        );
         self.inquiries.poll(&mut counter.store.past, now)
     }
 

@@ -29,12 +29,14 @@ pub(super) struct Resumption {
     /// What that time becomes once so many questions of [`Queue::Once`] have been answered.
     sweep: Option<(Timestamp, u64)>,
     answered: u64,
+    /// The past-perfect time, whether or not it may be reported.
+    point: Timestamp,
 }
 
 impl Resumption {
     pub(super) fn new(options: &Options) -> Self {
         let is_wanted = !options.skip_holes && !matches!(options.begin, Begin::After(_));
-        Self { is_wanted, swept: Timestamp::ZERO, sweep: None, answered: 0 }
+        Self { is_wanted, swept: Timestamp::ZERO, sweep: None, answered: 0, point: Timestamp::ZERO }
     }
 
     /// How much of the past-perfect time `point` may be reported.
@@ -42,6 +44,7 @@ impl Resumption {
         if !self.is_wanted {
             return point;
         }
+        self.point = self.point.max(point);
         self.swept = self.swept.max(counter.coverage.heads.start().unwrap_or_default());
         loop {
             if let Some((time, _)) = self.sweep.take_if(|(_, questions)| *questions <= self.answered) {
@@ -60,6 +63,11 @@ impl Resumption {
             waiting.into_iter().for_each(|key| Self::ask_if_missed(counter, key, time));
             self.sweep = Some((time, counter.store.past.queued(Queue::Once).end));
         }
+    }
+
+    /// No sweep so far speaks of a later time. An archive must have got this far to answer one.
+    pub(super) fn time_in_question(&self) -> Timestamp {
+        self.point - GATHERING
     }
 
     pub(super) fn is_sweeping(&self) -> bool {

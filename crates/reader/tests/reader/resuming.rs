@@ -61,3 +61,41 @@ fn a_payment_that_has_no_receipt_holds_the_past_perfect_time_only_until_the_arch
     rig.run(ms(2000));
     assert_eq!(rig.core.view.past_perfect(), at(100));
 }
+
+#[test]
+fn one_archive_that_denies_a_payment_again_and_again_does_not_speak_for_the_others() {
+    let (mut rig, id) = history(&[Serves::Honestly; 3], Begin::Horizon(at(32)));
+    let receipts = std::mem::take(&mut rig.receipts);
+    rig.connect();
+    (1..3).for_each(|archive| rig.core.follower.set_archive_link(archive, false));
+    rig.run(ms(5000));
+    rig.receipts = receipts;
+    (1..3).for_each(|archive| rig.core.follower.set_archive_link(archive, true));
+    rig.run(ms(15_000));
+    assert!(resumes_from(&rig, id) < at(33));
+    assert_eq!(rig.core.view.past_perfect(), at(100));
+}
+
+#[test]
+fn no_number_of_archives_that_are_behind_can_deny_a_payment() {
+    let (mut rig, id) = history(&[Serves::Stale, Serves::Stale, Serves::Honestly], Begin::Horizon(at(32)));
+    rig.connect();
+    rig.core.follower.set_archive_link(2, false);
+    rig.run(ms(5000));
+    rig.core.follower.set_archive_link(2, true);
+    rig.run(ms(15_000));
+    assert!(resumes_from(&rig, id) < at(33));
+    assert_eq!(rig.core.view.past_perfect(), at(100));
+}
+
+#[test]
+fn one_archive_that_is_down_does_not_hold_the_past_perfect_time() {
+    for archives in [&[Serves::Honestly; 2][..], &[Serves::Honestly; 3]] {
+        let (mut rig, _) = history(archives, Begin::Horizon(at(32)));
+        rig.receipts.clear();
+        rig.connect();
+        rig.core.follower.set_archive_link(0, false);
+        rig.run(ms(3000));
+        assert_eq!(rig.core.view.past_perfect(), at(100));
+    }
+}

@@ -59,6 +59,8 @@ pub enum Serves {
     Rubbish,
     /// Asked for a log from some time on, it gives the first record.
     FromTheBeginning,
+    /// It was cut off after each log's first record, and denies every receipt.
+    Stale,
 }
 
 impl Rig {
@@ -110,6 +112,12 @@ impl Rig {
             vec![FromArchive::Records(page)]
         };
         match (question, serves) {
+            (ToArchive::Heads, Serves::Stale) => {
+                vec![FromArchive::Heads(
+                    self.validators.iter().map(|it| Some(it.log.first()?.seal)).collect(),
+                )]
+            }
+            (ToArchive::Receipts(_), Serves::Stale) => vec![FromArchive::Receipts(Vec::new(), Vec::new())],
             (ToArchive::Heads, _) => {
                 vec![FromArchive::Heads(self.validators.iter().map(|it| Some(it.log.last()?.seal)).collect())]
             }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tallyline_protocol::Receipt;
+use tallyline_protocol::wire::{FromArchive, ToArchive};
 use tallyline_reader::{Begin, Core, Event, Follower, Options};
 
 use super::archive::Archivist;
@@ -17,6 +18,7 @@ pub(super) struct Reader {
     core: Core,
     validators: Dialer,
     turns_at: Duration,
+    was_denied: bool,
     /// Only in the reader that is the first archive.
     archivist: Option<Archivist>,
 }
@@ -58,6 +60,7 @@ impl Reader {
             core,
             validators: Dialer::to_validators(context),
             turns_at: context.now,
+            was_denied: false,
             archivist: is_archive.then(|| Archivist::new(context, 0)),
         }
     }
@@ -111,7 +114,17 @@ impl Node for Reader {
         }
         // The archive's answers take one turn, and no fault touches them.
         while let Some((archive, question)) = self.core.follower.poll_archive_transmit() {
+            // One archive must do for logs, bodies and deaths. Only a denial needs more, so the others come in reach with the first.
+            if archive > 0 && !matches!(question, ToArchive::Heads | ToArchive::Receipts(_)) {
+                continue;
+            }
+            let is_denial =
+                |answer: &FromArchive| matches!(answer, FromArchive::Receipts(it, _) if it.is_empty());
             for mut answer in context.judge().ask_archive(question) {
+                if is_denial(&answer) && !std::mem::replace(&mut self.was_denied, true) {
+                    (1..context.scenario.setting.honest_archives)
+                        .for_each(|other| self.core.follower.set_archive_link(other, true));
+                }
                 if context.scenario.is_stranger(context.me.address) {
                     answer =
                         answer.veiled(&context.scenario.network).expect("a reader asks only what anyone may");
