@@ -1,4 +1,4 @@
-//! Whether the archive holds all that has happened, up to a moment ago. `/ready` and every [`Finding`] go by this alone.
+//! Whether the archive holds all that has happened, up to a moment ago. `/ready` and every [`Finding`] go by this.
 //!
 //! It is worked out when it is asked, so an archive that is cut off, paused or overloaded need not notice in order to be right.
 //! No two clocks are compared, since any of them may be wrong. Each log's signed time is measured against the time that has
@@ -29,6 +29,7 @@ struct State {
     /// What it still waits for, to be sure that it holds all that it did before the start.
     start: Result<(), String>,
     is_removed: bool,
+    was_complete: bool,
     synced_at: Instant,
     logs: Vec<HeldLog>,
 }
@@ -74,7 +75,13 @@ pub(crate) fn logs_that_see_all(quorum: Quorum) -> usize {
 impl Completeness {
     pub fn new(quorum: Quorum, monitor: Monitor, now: Instant) -> Self {
         let logs = vec![HeldLog::default(); quorum.validators()];
-        let state = State { start: Err("starting".to_owned()), is_removed: false, synced_at: now, logs };
+        let state = State {
+            start: Err("starting".to_owned()),
+            is_removed: false,
+            was_complete: false,
+            synced_at: now,
+            logs,
+        };
         Self { quorum, monitor, state: Mutex::new(state) }
     }
 
@@ -94,13 +101,24 @@ impl Completeness {
         self.state.lock().logs.iter_mut().zip(reports).for_each(|(log, &report)| log.handle(report, now));
     }
 
-    /// Brings `/ready` up to date.
-    pub fn publish(&self, now: Instant) {
-        let state = self.state.lock();
-        match state.check(self.quorum.size(), now) {
+    /// Brings `/ready` up to date. An archive that is refilling answers questions, but its operator must not take it for a whole copy.
+    pub fn publish(&self, is_refilling: bool, now: Instant) {
+        let mut state = self.state.lock();
+        let checked = state.check(self.quorum.size(), now);
+        state.was_complete = checked.is_ok();
+        match checked {
+            Ok(()) if is_refilling => self.monitor.set_not_ready(
+                "refilling: it answers questions, but has yet to copy another archive; replace no other disk (if that \
+                 archive is gone for good, take it out of the network file, or remove it by amendment)",
+            ),
             Ok(()) => self.monitor.set_ready(),
             Err(reason) => self.monitor.set_not_ready(reason),
         }
+    }
+
+    /// What [`Self::check`] said when `/ready` was last brought up to date.
+    pub fn was_complete(&self) -> bool {
+        self.state.lock().was_complete
     }
 
     /// Whether it may say that something is missing, what a total is, or that a list has ended.

@@ -23,10 +23,13 @@ pub enum Error {
     #[error("the index is damaged; remove the `index` folder, and the archive rebuilds it")]
     DamagedIndex,
     #[error(
-        "the journal is damaged at byte {0}; keep it, since the rest may exist nowhere else: \
-         stop the archive, remove only the `index` folder and start it, and it salvages the journal"
+        "the journal is damaged at byte {0}; keep it, since the rest may exist nowhere else: make as much room \
+         again, stop the archive, remove only the `index` folder and start it, and it salvages the journal"
     )]
     DamagedJournal(u64),
+    #[error("the journal cannot be mended in place, and must be salvaged")]
+    #[doc(hidden)]
+    NeedsSalvage,
     #[error("a search needs more time than it was given")]
     #[doc(hidden)]
     LongSearch,
@@ -35,8 +38,8 @@ pub enum Error {
 }
 
 impl Error {
-    /// Whether building the index again from the journal should cure it.
+    /// Whether building the index again from the journal should cure it. A journal that does not replay is then salvaged.
     pub(crate) fn is_damage_to_index(&self) -> bool {
-        matches!(self, Self::DamagedIndex | Self::Index(TablesError::Damaged(_)))
+        matches!(self, Self::DamagedIndex | Self::NeedsSalvage | Self::Index(TablesError::Damaged(_)))
     }
 }

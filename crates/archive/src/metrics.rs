@@ -99,7 +99,7 @@ impl Metrics {
     }
 
     pub fn is_ready(&self) -> bool {
-        self.monitor.readiness().is_ok()
+        self.completeness.was_complete()
     }
 
     /// It never returns. It must run where nothing waits for the disk, or the metrics would stand still just when the disk does.
@@ -108,7 +108,7 @@ impl Metrics {
         loop {
             let now = Instant::now();
             self.sample(store, SystemClock.now(), sampled.replace(now).map(|before| now - before));
-            self.completeness.publish(Instant::now());
+            self.completeness.publish(store.journal.is_refilling(), Instant::now());
             let completed = store.opened.lock().take_if(|_| self.completeness.check(now).is_ok());
             if let Some(opened) = completed {
                 _ = tokio::task::spawn_blocking(|| opened.note_complete()).await;

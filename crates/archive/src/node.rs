@@ -36,6 +36,8 @@ const QUEUED_BATCHES: usize = 4;
 const QUEUED_TRANSMITS: usize = 1024;
 /// A proof that is handed in must fit in a frame to another archive.
 const MAX_PROOF_BYTES: usize = wire::MAX_FRAME_BYTES / 2;
+/// A disk that spoils every index must not make the archive spin.
+const BEFORE_A_REBUILD: Duration = Duration::from_millis(500);
 const LAST_READ_POLL: Duration = Duration::from_millis(2);
 
 /// Runs an archive until `shutdown`, after which the process must exit. The runtime must be of the multi-threaded kind.
@@ -57,12 +59,12 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
     let last_resort = LastResort::start(&amendments, config.http.max_connections)?;
     let (plan, mended) = Default::default();
     let node = Node { config, network, amendments, identity, listener, last_resort, plan, mended, shutdown };
-    let (mut ended, mut has_rebuilt) = (node.run_once(server).await, false);
+    let mut ended = node.run_once(server).await;
     while !node.shutdown.is_triggered() {
         match ended {
-            // Rebuild a damaged index only once, since a disk that spoils a second one needs replacing.
-            Err(error) if error.is_damage_to_index() && !std::mem::replace(&mut has_rebuilt, true) => {
-                tracing::warn!(%error, "starting again with a new index");
+            Err(error) if error.is_damage_to_index() => {
+                tracing::error!(%error, "starting again with a new index; the disk wants replacing");
+                tokio::time::sleep(BEFORE_A_REBUILD).await;
             }
             Err(error) => return Err(error),
             // The archive stops unasked and without an error only in order to start again.

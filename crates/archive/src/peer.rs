@@ -40,9 +40,23 @@ impl Peer {
     }
 
     pub async fn ask(&mut self, question: &ToArchive) -> Result<FromArchive> {
+        self.ask_until(question, |_| true).await
+    }
+
+    /// The first frame of the answer that is wanted. Any after it are left on the link.
+    pub async fn ask_until(
+        &mut self,
+        question: &ToArchive,
+        is_wanted: impl Fn(&FromArchive) -> bool,
+    ) -> Result<FromArchive> {
         let exchange = async {
             self.1.send(question).await?;
-            self.0.next().await
+            loop {
+                let frame = self.0.next().await?;
+                if is_wanted(&frame) {
+                    return Ok(frame);
+                }
+            }
         };
         timeout(ANSWER_TIMEOUT, exchange).await.map_err(|_| Error::TimedOut)?
     }

@@ -113,10 +113,12 @@ pub(crate) trait Payments: Send + Sync + 'static {
 }
 
 /// What another archive can be asked for.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Name {
     Bundle(BundleRoot),
     Record(ValidatorIndex, Sequence),
+    /// The notice that stands in for a bundle of that record.
+    Lost(ValidatorIndex, Sequence, BundleRoot),
 }
 
 pub(crate) fn account_tag(account: &Account) -> u64 {

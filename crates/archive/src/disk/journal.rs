@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use tallyline_protocol::wire;
@@ -26,6 +26,8 @@ const HEADER_BYTES: usize = 8;
 const MAX_ENTRY_BYTES: usize = 2 * wire::MAX_FRAME_BYTES;
 const MAX_OPEN_FILES: usize = 64;
 const SUFFIX: &str = ".journal";
+/// An empty file beside a journal that was begun afresh, until it has all that the other archives had.
+const REFILLING: &str = "refilling";
 
 /// Reads and syncs the journal from any thread.
 pub(crate) struct Journal {
@@ -37,6 +39,7 @@ pub(crate) struct Journal {
     durable: AtomicU64,
     synced: Mutex<Synced>,
     pub damage: Mutex<Damage>,
+    is_refilling: AtomicBool,
 }
 
 struct Synced {
@@ -66,20 +69,46 @@ impl Journal {
         let names = disk.list()?;
         let starts: BTreeSet<_> = names.iter().filter_map(start).collect();
         let length = Watermark::recover(&*disk, &names, "synced").map_err(std::io::Error::other)?;
-        let is_new = starts.is_empty();
+        let (is_new, is_marked) = (starts.is_empty(), names.iter().any(|name| name == REFILLING));
         let files = Mutex::new(Files { starts, open: BTreeMap::new() });
         let journal = Self {
             damage: Mutex::new(Damage::recover(disk.clone(), &names)?),
+            is_refilling: AtomicBool::new(is_new || is_marked),
             disk,
             files,
             written: AtomicU64::new(0),
             durable: AtomicU64::new(0),
             synced: Mutex::new(Synced { length, failed: false }),
         };
+        if is_new && !is_marked {
+            journal.disk.create(REFILLING)?;
+            journal.disk.sync()?;
+        }
         if is_new {
             journal.begin_file(0)?;
         }
         Ok(journal)
+    }
+
+    /// Whether it was begun afresh, and may still lack what only other archives have.
+    pub fn is_refilling(&self) -> bool {
+        self.is_refilling.load(Ordering::Acquire)
+    }
+
+    /// What has been copied is made durable first, since the next disk may be replaced at once.
+    pub fn end_refill(&self) -> Result<()> {
+        if self.is_refilling() {
+            self.sync()?;
+            self.disk.remove(REFILLING)?;
+            self.disk.sync()?;
+            self.is_refilling.store(false, Ordering::Release);
+        }
+        Ok(())
+    }
+
+    /// Whether its disk could hold it twice, with some to spare for what comes meanwhile.
+    pub fn has_room_for_a_copy(&self) -> Result<bool> {
+        Ok(self.disk.free_bytes()? / 5 > self.length()? / 4)
     }
 
     /// The entry at an address that the index gave.

@@ -51,6 +51,16 @@ impl Losses {
         self.notices.get([validator.0.into(), sequence.0, tag(&root.0)])
     }
 
+    /// Every notice's address, with the record that it is about.
+    pub fn all(&self) -> impl Iterator<Item = Result<(ValidatorIndex, Sequence, Address)>> {
+        let rows = self.notices.walk([0; 3]..=[u64::MAX; 3]);
+        rows.map(|row| {
+            row.map(|([validator, sequence, _], at)| {
+                (ValidatorIndex(validator as u16), Sequence(sequence), at)
+            })
+        })
+    }
+
     pub fn is_empty(&self) -> Result<bool> {
         Ok(self.notices.scan([0; 3]..=[u64::MAX; 3], Direction::Ascending, 1)?.is_empty())
     }

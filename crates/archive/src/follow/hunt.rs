@@ -17,6 +17,8 @@ use crate::store::Store;
 
 /// A longer log takes several turns. The time only decides when the operator is told whom the archive waits for.
 const TURN: Duration = Duration::from_secs(10);
+/// A validator that is named as gone may be a liar whose log has no end.
+const TURNS_FOR_THE_GONE: u32 = 60;
 
 #[derive(Default)]
 pub(super) struct Hunt {
@@ -24,6 +26,9 @@ pub(super) struct Hunt {
     roots: BTreeSet<BundleRoot>,
     /// Where to go on, in each log that has not been read to its end.
     unread: BTreeMap<ValidatorIndex, Sequence>,
+    /// These are asked like the rest, but are waited for only while they keep giving records.
+    gone: ValidatorSet,
+    turns: u32,
 }
 
 impl Hunt {
@@ -32,7 +37,7 @@ impl Hunt {
         let summary = store.summary.read();
         let logs = store.network.validators().zip(&summary.validators);
         let unread = logs.map(|((validator, _), log)| (validator, log.next()));
-        Self { roots, unread: unread.filter(|&(validator, _)| !gone.contains(validator)).collect() }
+        Self { roots, unread: unread.collect(), gone, turns: 0 }
     }
 
     /// Whether it has looked for each of these from the beginning, and found none.
@@ -47,13 +52,16 @@ impl Hunt {
 
     /// Takes a turn at every log that is not read yet, and returns what that has brought.
     pub async fn read_on(&mut self, network: &Network, identity: &SecretKey) -> Vec<Bundle> {
-        let roots = &self.roots;
+        self.turns = self.turns.saturating_add(1);
+        let (roots, gone, is_patient) = (&self.roots, self.gone, self.turns < TURNS_FOR_THE_GONE);
         let turns = self.unread.iter_mut().map(async |(&validator, from)| {
+            let began = *from;
             let mut log = Log { validator, from, roots: roots.clone(), found: Vec::new() };
             let outcome = timeout(TURN, log.read(network, identity)).await.unwrap_or(Err(Error::TimedOut));
             let outcome =
                 outcome.inspect_err(|error| tracing::debug!(%validator, %error, "a log is not read"));
-            (validator, outcome.is_ok(), log.found)
+            let is_given_up = gone.contains(validator) && !(is_patient && *log.from > began);
+            (validator, outcome.is_ok() || is_given_up, log.found)
         });
         let mut bundles = Vec::new();
         for (validator, is_read, found) in join_all(Vec::from_iter(turns)).await {

@@ -265,7 +265,7 @@ impl Following {
         let completeness = &self.metrics.completeness;
         completeness.handle_logs(&Vec::from_iter(logs), now);
         completeness.handle_start(self.check_start());
-        completeness.publish(now);
+        completeness.publish(self.store.journal.is_refilling(), now);
     }
 
     /// Whether it holds all that it may have held before the start, or else what it waits for.

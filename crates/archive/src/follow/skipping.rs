@@ -7,8 +7,8 @@
 //! operator's that the validator is gone for good. One that is only out of reach may have all that a lying archive calls lost,
 //! and all that this archive's own journal has lost.
 //!
-//! A bundle is shared by many logs. So a record is passed over for lack of one only once a [`Hunt`] has asked every validator that
-//! is not gone for it. Where the follower stands in their logs plays no part. The archives are asked after that, since a validator
+//! A bundle is shared by many logs. So a record is passed over for lack of one only once a [`Hunt`] has asked every validator for it,
+//! and all but the gone have answered. Where the follower stands in their logs plays no part. The archives are asked after that, since a validator
 //! prunes only what they have taken.
 //!
 //! The option is set for one start, and some validator is nearly always away then. So it also holds, from then on, for a log

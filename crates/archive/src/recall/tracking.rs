@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use futures_util::future::{join, join_all};
-use tallyline_protocol::{PaymentId, SecretKey, ServiceInfo, ValidatorSet};
+use tallyline_protocol::{MAX_ISSUED_AHEAD, PaymentId, SecretKey, ServiceInfo, ValidatorSet};
 use tokio::time::sleep;
 
 use super::POLL;
@@ -63,6 +63,9 @@ pub(crate) async fn run(frontend: Frontend, identity: SecretKey) -> Result<()> {
         (recall.unheard.boundary, recall.unheard.archives) = (boundary, !others.is_empty());
         recall.deaths_horizon = Some(recall.unheard.issued_by);
     }
+    if !has_a_past(store, boundary)? {
+        store.journal.end_refill()?;
+    }
     let awaited = |info| Source { info, is_awaited: true, report: Cell::default(), forks: Cell::default() };
     let (frontend, identity, mut sources) =
         (&frontend, &identity, Vec::from_iter(others.into_iter().map(awaited)));
@@ -91,6 +94,14 @@ pub(crate) async fn run(frontend: Frontend, identity: SecretKey) -> Result<()> {
         ended = copy_listed => ended,
         Err(error) = report_the_rest(frontend) => Err(error),
     }
+}
+
+/// Whether anything may have been stamped before the start. If not, the network is new, and no archive has anything to give.
+fn has_a_past(store: &Store, boundary: Address) -> Result<bool> {
+    let started = store.recall.read().unheard.issued_by - MAX_ISSUED_AHEAD;
+    let first = store.index.tallies_in(Address(0)..boundary).next().transpose()?;
+    Ok(first.is_some_and(|(_, tally)| tally.ballots().first().is_none_or(|it| it.timestamp <= started))
+        || store.summary.read().horizon(store.network.quorum()).is_some())
 }
 
 /// Where the journal ends, and the payments before that which votes from elsewhere could confirm. `None` if the writer
@@ -123,6 +134,9 @@ async fn watch(
         store.recall.write().unheard.archives = reports.iter().any(|report| !report.has_given_receipts);
         update_horizons(store, &mut open)?;
         let not_copied = reports.iter().filter(|report| !report.is_copied);
+        if not_copied.clone().next().is_none() {
+            store.journal.end_refill()?;
+        }
         frontend.metrics.peers_not_copied.set(not_copied.clone().count() as i64);
         frontend.metrics.unrecalled_payments.set(open.len() as i64);
         let wait_ends = {

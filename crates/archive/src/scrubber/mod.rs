@@ -1,10 +1,11 @@
 //! Rereading the journal, so that rot is found while another archive still has a whole copy.
 //!
-//! Bundles and records are nearly all of it, and the index says which belongs where. Each is fetched from another archive,
-//! checked, and written back in its place. Whatever cannot be had that way keeps the alarm raised, and all else is served.
-//! No salvage is begun from here: one could wait for ever for what no archive gives, and answer nothing meanwhile.
+//! Bundles, records and loss notices are nearly all of it, and the index says which belongs where. Each is fetched from another archive,
+//! checked, and written back in its place. One that nobody gives keeps the alarm raised, and all else is served.
+//! Other entries have no exact copy anywhere, and need a salvage: `salvaging` decides when.
 
 mod needed;
+mod salvaging;
 #[cfg(test)]
 mod tests;
 
@@ -17,7 +18,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use parking_lot::MutexGuard;
 use tallyline_protocol::wire::{FromArchive, ToArchive};
-use tallyline_protocol::{Bundle, Record, SealHeader, SecretKey, ServiceInfo};
+use tallyline_protocol::{Bundle, LossNotice, Record, SealHeader, SecretKey, ServiceInfo};
 use tokio::time::sleep;
 
 use crate::address::Address;
@@ -32,6 +33,8 @@ use crate::store::Store;
 const SLICE: Duration = Duration::from_millis(5);
 const BETWEEN_SCANS: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_secs(1);
+/// An archive that damage has stopped waits so long for the others. A salvage takes hours, but can ask the validators too.
+const PATIENCE: Duration = Duration::from_secs(600);
 /// A read that fails may take seconds, so the search for the next whole entry then moves on by this much.
 const SECTOR_BYTES: u64 = 4096;
 
@@ -49,7 +52,7 @@ struct Wanted {
     limit: Address,
 }
 
-/// It never returns. It reads the disk, so it needs a thread of its own.
+/// It returns only to have the journal salvaged. It reads the disk, so it needs a thread of its own.
 pub(crate) async fn run(store: &Store, metrics: &Metrics, identity: &SecretKey) -> Result<()> {
     background::lower_priority();
     let scrubber = Scrubber { store, metrics, identity, rested: Cell::new(Instant::now()) };
@@ -57,10 +60,11 @@ pub(crate) async fn run(store: &Store, metrics: &Metrics, identity: &SecretKey) 
         never = scrubber.keep_reading() => never,
         never = scrubber.keep_mending() => never,
         never = scrubber.keep_finding_needed() => never,
+        () = scrubber.until_a_salvage_is_safe() => Err(Error::NeedsSalvage),
     }
 }
 
-/// Makes one attempt at damage that some other reader has met, and fails if it is still there.
+/// Mends damage that has stopped the archive, or else asks for a salvage.
 pub(crate) async fn mend_at(
     store: &Store,
     metrics: &Metrics,
@@ -68,14 +72,24 @@ pub(crate) async fn mend_at(
     at: Address,
 ) -> Result<()> {
     let scrubber = Scrubber { store, metrics, identity, rested: Cell::new(Instant::now()) };
-    if scrubber.after(at).is_none() {
+    let began = Instant::now();
+    while scrubber.after(at).is_none() {
         scrubber.finish_searches().await;
         if scrubber.end_of_damage(at).is_none() {
             scrubber.note_damage(at, Address(at.0 + 1)).await;
         }
+        let is_last_try = scrubber.others_hold(&[], false).await || began.elapsed() >= PATIENCE;
         scrubber.mend().await?;
+        if scrubber.after(at).is_some() {
+            break;
+        } else if is_last_try {
+            let has_room = store.journal.has_room_for_a_copy()?;
+            return Err(if has_room { Error::NeedsSalvage } else { Error::DamagedJournal(at.0) });
+        }
+        tracing::warn!(at = at.0, "cannot go on without a damaged entry; waiting for the other archives");
+        scrubber.rest(POLL).await;
     }
-    scrubber.after(at).map(drop).ok_or(Error::DamagedJournal(at.0))
+    Ok(())
 }
 
 pub(crate) fn show_alarm(store: &Store, metrics: &Metrics) {
@@ -172,8 +186,26 @@ impl Scrubber<'_> {
         to
     }
 
-    async fn mend(&self) -> Result<()> {
-        let mut wanted = Vec::new();
+    /// The entries in the damaged stretches that have a name. A notice gets its own once its record is whole.
+    async fn wanted(&self) -> Result<Vec<Wanted>> {
+        let (losses, mut wanted) = (&self.store.index.losses, Vec::new());
+        for row in losses.all() {
+            let (validator, sequence, address) = row?;
+            if let Some(limit) = self.end_of_damage(address) {
+                for stamp in
+                    self.store.records(validator, sequence, 1).iter().flatten().flat_map(|it| &it.stamps)
+                {
+                    if losses.notice(validator, sequence, &stamp.bundle)? == Some(address) {
+                        wanted.push(Wanted {
+                            name: Name::Lost(validator, sequence, stamp.bundle),
+                            address,
+                            limit,
+                        });
+                    }
+                }
+            }
+            self.pace().await;
+        }
         for row in self.store.index.names() {
             let (name, address) = row?;
             wanted.extend(self.end_of_damage(address).map(|limit| Wanted { name, address, limit }));
@@ -181,15 +213,16 @@ impl Scrubber<'_> {
         }
         // Mend from the end, since a damaged record is identified by the hash in the record after it.
         wanted.reverse();
+        Ok(wanted)
+    }
+
+    async fn mend(&self) -> Result<()> {
+        let wanted = self.wanted().await?;
         let others = peer::others(self.store, self.identity);
         join_all(others.iter().map(|info| self.mend_from(info, &wanted))).await;
         let stretches = self.damage().stretches();
         for (from, to) in stretches {
-            let mut at = from;
-            while let Some(next) = self.after(at).filter(|_| at < to) {
-                at = next;
-            }
-            if at >= to {
+            if self.is_whole(from..to) {
                 tracing::warn!(from = from.0, to = to.0, "mended the journal; its disk wants replacing");
                 self.change_damage(|damage| damage.remove(from));
             }
@@ -205,10 +238,12 @@ impl Scrubber<'_> {
             // An archive hangs up when it is asked for a record that is damaged there too, so each question has a link of its own.
             let Ok(mut peer) = Peer::connect(info, self.identity).await else { break };
             let question = match name {
-                Name::Bundle(root) => ToArchive::Bodies(vec![root]),
+                Name::Bundle(root) | Name::Lost(.., root) => ToArchive::Bodies(vec![root]),
                 Name::Record(validator, sequence) => ToArchive::Records(validator, sequence),
             };
-            match peer.ask(&question).await {
+            let is_it =
+                |frame: &FromArchive| !matches!(frame, FromArchive::Lost(notice) if name_of(notice) != name);
+            match peer.ask_until(&question, is_it).await {
                 // One entry that the disk does not take back must not keep the others from being mended.
                 Ok(answer) if let Err(error) = self.write_back(name, address..limit, &answer) => {
                     tracing::error!(%error, at = address.0, "cannot mend the journal");
@@ -222,6 +257,13 @@ impl Scrubber<'_> {
     fn write_back(&self, name: Name, damaged: Range<Address>, answer: &FromArchive) -> Result<()> {
         let entry = self.store.lost_entry(name, answer)?;
         entry.map_or(Ok(()), |entry| self.store.journal.write_back(damaged, &entry))
+    }
+
+    fn is_whole(&self, Range { mut start, end }: Range<Address>) -> bool {
+        while let Some(next) = self.after(start).filter(|_| start < end) {
+            start = next;
+        }
+        start >= end
     }
 
     /// The address after the entry at `address`, if that is whole. One that the disk fails to read is not.
@@ -259,6 +301,10 @@ impl Scrubber<'_> {
     }
 }
 
+fn name_of(LossNotice { lost, .. }: &LossNotice) -> Name {
+    Name::Lost(lost.validator, lost.sequence, lost.bundle)
+}
+
 impl Store {
     /// The entry in another archive's answer, if it is surely the one that this journal had under that name.
     pub fn lost_entry(&self, name: Name, answer: &FromArchive) -> Result<Option<Entry<'static>>> {
@@ -275,23 +321,36 @@ impl Store {
             {
                 self.was_held(record)?.then(|| Entry::Record(Cow::Owned(record.clone())))
             }
+            (_, FromArchive::Lost(notice))
+                if name_of(notice) == name && notice.verify(&self.network).is_ok() =>
+            {
+                Some(Entry::Lost(Cow::Owned(LossNotice::clone(notice))))
+            }
             _ => None,
         })
     }
 
-    /// A liar may have signed two records with one number, and the index has counted the stamps of only one.
+    /// A liar may have signed two records with one number, and the index has counted the stamps of only one. No hash names
+    /// the record before a hole, so there the signature has to do, as it does for a salvage, unless its validator is known to fork.
     fn was_held(&self, record: &Record) -> Result<bool> {
         let header @ SealHeader { validator, sequence, .. } = record.seal.header;
-        let (head, has_broken_link) = {
+        let (head, has_broken_link, has_forked) = {
             let summary = self.summary.read();
-            (summary.head(validator), summary.has_evidence(validator, "broken_link"))
+            (
+                summary.head(validator),
+                summary.has_evidence(validator, "broken_link"),
+                summary.forkers().contains(validator),
+            )
         };
         let next = match self.records(validator, sequence.next(), 1) {
             Err(Error::DamagedJournal(_)) => None,
             read => read?.pop(),
         };
         let is_linked = next.is_some_and(|next| next.seal.header.previous == header.hash(&self.network));
-        Ok((head.is_some_and(|head| head.header.is_same_seal(&header)) || (is_linked && !has_broken_link))
+        let is_before_a_hole = self.index.first_held(validator, sequence.next())? > Some(sequence.next());
+        Ok((head.is_some_and(|head| head.header.is_same_seal(&header))
+            || (is_linked && !has_broken_link)
+            || (is_before_a_hole && !has_forked && self.missing_bodies(record)?.is_empty()))
             && record.clone().verify(&self.network).is_ok())
     }
 }

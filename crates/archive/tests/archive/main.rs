@@ -10,5 +10,6 @@ mod recall;
 mod receipts;
 mod refill;
 mod rig;
+mod rot;
 mod salvage;
 mod serving;

@@ -201,3 +201,25 @@ async fn an_archive_whose_clock_is_ahead_of_the_logs_gives_that_as_its_reason() 
     let _archive = rig.spawn(0);
     rig.waits_because("check this archive's clock").await;
 }
+
+#[tokio::test]
+async fn a_refilled_archive_is_not_ready_until_it_has_the_receipts_that_were_posted_to_the_other() {
+    let (rig, is_ready) = (Rig::new().await, |response: reqwest::Response| response.status().is_success());
+    let [archive, other] = [rig.start(0).await, rig.start(1).await];
+    let (payment, url) = (rig.payment(77, 1, 0, 1), format!("{}/ready", rig.committee.url(1)));
+    pay(&rig, 0);
+    rig.post_unlogged_receipt(payment).await;
+    archive.stop();
+    let other = rig.replace_disk(1, other).await;
+    assert!(!is_ready(rig.http.get(&url).send().await.unwrap()), "it is ready without the receipt");
+    other.stop();
+    let _other = rig.start(1).await;
+    assert!(!is_ready(rig.http.get(&url).send().await.unwrap()), "a restart has made it ready");
+
+    let archive = rig.spawn(0);
+    eventually("it is ready", async || is_ready(rig.http.get(&url).send().await.ok()?).then_some(())).await;
+    let _archive = rig.replace_disk(0, archive).await;
+    eventually("it is ready", async || is_ready(rig.request("/ready").send().await.ok()?).then_some(()))
+        .await;
+    assert_eq!(rig.state(&payment).await, State::Confirmed);
+}

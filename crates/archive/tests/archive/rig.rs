@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tallyline_protocol::{
-    Account, Bundle, Network, NetworkFile, Payment, PaymentId, ProofFile, Stamp, Verdict,
+    Account, Bundle, Network, NetworkFile, Payment, PaymentId, ProofFile, Receipt, Stamp, Verdict,
 };
 use tallyline_service::Problem;
 use tallyline_service::api::archive::{FeedPage, Incoming, PaymentStatus, Proof, State, Status};
@@ -170,14 +170,30 @@ impl Rig {
         disk.open("0000000000000000.journal").unwrap().truncate(synced).unwrap();
     }
 
-    /// Kills an archive, and starts it on an empty disk. Returns as soon as it calls itself ready.
+    /// Kills an archive, and starts it on an empty disk. Returns as soon as it says that it has caught up.
     pub async fn replace_disk(&self, archive: usize, process: Process) -> Process {
         drop(process);
         std::fs::remove_dir_all(self.data(archive)).unwrap();
-        let (process, url) = (self.spawn(archive), format!("{}/ready", self.committee.url(archive)));
-        eventually("it is ready", async || self.http.get(&url).send().await.ok()?.error_for_status().ok())
-            .await;
+        let process = self.spawn(archive);
+        self.answers(archive).await;
         process
+    }
+
+    /// Returns as soon as it says that it has caught up, and so answers every kind of question.
+    pub async fn answers(&self, archive: usize) -> Status {
+        let url = format!("{}/v1/status", self.committee.url(archive));
+        eventually("it has caught up", async || {
+            self.http.get(&url).send().await.ok()?.json::<Status>().await.ok().filter(|it| it.ready)
+        })
+        .await
+    }
+
+    /// Posts to the first archive a receipt for a payment of which no log shows anything.
+    pub async fn post_unlogged_receipt(&self, payment: Payment) -> Receipt {
+        let receipt = self.committee.sample.receipt(&Bundle::new(self.network(), vec![payment]), 0);
+        let proof = Base64(ProofFile::Receipt(receipt.clone()).encode(self.network()));
+        self.post::<PaymentStatus>("/v1/receipts", &Proof { proof }).await.unwrap();
+        receipt
     }
 
     pub fn spawn(&self, archive: usize) -> Process {

@@ -17,7 +17,7 @@ use crate::rig::{Bank, Rig, eventually};
 const FILE: &str = "0000000000000000.journal";
 
 /// Both archives hold 201 payments, and are dead. The one in the middle is alone in the bundle that is returned.
-async fn only_copies() -> (Rig, Vec<Payment>, Bundle) {
+pub async fn only_copies() -> (Rig, Vec<Payment>, Bundle) {
     let rig = Rig::new().await;
     let archives = [rig.start(0).await, rig.start(1).await];
     let mut payments: Vec<_> = (0..5).flat_map(|round| pay(&rig, round)).collect();
@@ -37,25 +37,25 @@ async fn only_copies() -> (Rig, Vec<Payment>, Bundle) {
     (rig, payments, bundle)
 }
 
-fn journal(rig: &Rig, archive: usize) -> PathBuf {
+pub fn journal(rig: &Rig, archive: usize) -> PathBuf {
     rig.data(archive).join("journal").join(FILE)
 }
 
 /// Where each copy of `bytes` begins.
-fn find(rig: &Rig, archive: usize, bytes: &[u8]) -> Vec<usize> {
+pub fn find(rig: &Rig, archive: usize, bytes: &[u8]) -> Vec<usize> {
     let journal = fs::read(journal(rig, archive)).unwrap();
     (0..journal.len()).filter(|&at| journal[at..].starts_with(bytes)).collect()
 }
 
 /// Flips a bit at each position, and returns the damaged file.
-fn damage(rig: &Rig, archive: usize, positions: impl IntoIterator<Item = usize>) -> Vec<u8> {
+pub fn damage(rig: &Rig, archive: usize, positions: impl IntoIterator<Item = usize>) -> Vec<u8> {
     let mut bytes = fs::read(journal(rig, archive)).unwrap();
     positions.into_iter().for_each(|at| bytes[at] ^= 1);
     fs::write(journal(rig, archive), &bytes).unwrap();
     bytes
 }
 
-fn damage_body(rig: &Rig, archive: usize, bundle: &Bundle) -> Vec<u8> {
+pub fn damage_body(rig: &Rig, archive: usize, bundle: &Bundle) -> Vec<u8> {
     damage(rig, archive, find(rig, archive, &bundle.body().0))
 }
 
@@ -205,6 +205,43 @@ async fn a_salvage_skips_the_damaged_record_of_a_validator_that_is_named_as_gone
     assert!(status.await.validators[5].whole_since.is_some());
 }
 
+/// The damaged journal has no sign that validator 5 stamped the bundle.
+#[tokio::test]
+async fn a_salvage_waits_for_a_validator_whose_stamp_it_has_never_read() {
+    let rig = Rig::new().await;
+    rig.write_off(1);
+    rig.committee.logs[5].go_away();
+    let (archive, payment) = (rig.spawn(0), rig.payment(0, 1, 0, 1));
+    let bundle = rig.stamp(&[payment], 0..6, &[]);
+    for log in &rig.committee.logs[..5] {
+        let sealed = log.lock().next();
+        eventually("it is acknowledged", async || (log.lock().archived >= sealed).then_some(())).await;
+        log.lock().prune();
+    }
+    archive.stop();
+    damage_body(&rig, 0, &bundle);
+    remove_index(&rig, 0);
+    rig.allow_skipping(0);
+    let _archive = rig.spawn(0);
+    rig.waits_because("until validator 5 says").await;
+    rig.committee.logs[5].come_back();
+    assert!(rig.catch_up(0).await.validators.iter().all(|log| log.whole_since.is_none()));
+    assert_eq!(rig.state(&payment).await, State::Confirmed);
+}
+
+#[tokio::test]
+async fn a_validator_that_is_named_as_gone_is_still_asked_for_a_bundle_if_it_is_up() {
+    let mut lost = None;
+    let (rig, payment) = bundle_only_at_the_last_validator(|rig| {
+        lost = Some(rig.stamp(&[rig.payment(2, 3, 0, 1)], 1..6, &[]));
+    })
+    .await;
+    damage_body(&rig, 1, &lost.unwrap());
+    rig.skip_lost_history(0, "[5]");
+    let _archives = [rig.spawn(1), rig.spawn(0)];
+    assert_eq!(rig.state(&payment).await, State::Confirmed);
+}
+
 /// Only validator 5 has a bundle, and is away. The second archive has the records that stamp it, and the first is to refill.
 /// If `has_hole`, neither has the beginning of that validator's log.
 async fn refill_waits_for_a_bundle_that_is_away(has_hole: bool) {
@@ -311,7 +348,7 @@ async fn a_refill_skips_no_record_whose_bundle_lies_beyond_a_record_that_is_slow
     assert_eq!(rig.state(&payment).await, State::Confirmed);
 }
 
-async fn alarm_becomes(rig: &Rig, archive: usize, value: u8) {
+pub async fn alarm_becomes(rig: &Rig, archive: usize, value: u8) {
     let url = format!("{}/metrics", rig.committee.url(archive));
     eventually("the alarm changes", async || {
         let metrics = rig.http.get(&url).send().await.ok()?.text().await.ok()?;
