@@ -11,7 +11,7 @@ they are in a log that it has yet to fetch, lie before its start, or were forgot
 | Hold the time until the archives have been asked | It needs an archive. |
 
 **The choice** is the last. A resumed reader goes back 30 s, so the time need only stay within 30 s of the last sweep, and a reader that keeps up is never held.
-A payment counts only if logs that are behind, or votes that were missed, could complete its quorum. So a split vote among validators that are all in reach holds nothing, even with every archive down.
+A payment counts only if logs that are behind, votes that were missed, or votes that liars hide could complete its quorum. So an even split among validators that are all in reach holds nothing, even with every archive down.
 A payment that the archives deny can become final only by a later vote, which a resumed reader meets.
 
 A denial needs [half of the archives, up to date](../bugs/R2-one-archive-answers-a-sweep.md). A network whose file lists no archive has nobody to ask, and its readers hold nothing back.

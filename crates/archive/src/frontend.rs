@@ -1,16 +1,19 @@
 //! What every request handler shares, and where clients' queries wait for the disk.
 //!
 //! Reads block, so each takes a thread. There are few, in separate pools, so that no flood of one kind of
-//! question starves another kind, or the writer.
+//! question starves another kind, or the writer. In each pool's queue an address has only as many places as there are
+//! threads, so that no flood from one client starves another.
 //!
 //! A read stays on the thread that took the request, and the runtime moves its other work away. Sending it to
 //! another thread and back would wait for a core twice more, and on busy cores those waits outweigh the read.
 
 use std::convert::Infallible;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
+use futures_util::future::OptionFuture;
 use tallyline_protocol::ServiceInfo;
 use tallyline_service::{Problem, Shutdown};
 use tokio::sync::{Semaphore, oneshot};
@@ -22,6 +25,7 @@ use crate::error::{Error, Result};
 use crate::metrics::Metrics;
 use crate::query::QueryContext;
 use crate::roll_call::RollCall;
+use crate::shares::Shares;
 use crate::store::Store;
 use crate::writer::{Input, Stall};
 
@@ -30,7 +34,12 @@ const THREADS_PER_POOL: usize = 2;
 const SHORT_SEARCH_ROWS: usize = 1024;
 pub(crate) const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 
-#[derive(Clone, Copy)]
+tokio::task_local! {
+    /// Whose request is being answered. A link or a stream has none, and makes only one read at a time.
+    pub(crate) static CLIENT: IpAddr;
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Pool {
     /// Where one payment stands.
     Status,
@@ -71,6 +80,7 @@ pub(crate) struct Frontend {
     pub index_damaged: Shutdown,
     pub roll_call: Arc<RollCall>,
     pools: Arc<[Semaphore; 12]>,
+    places: Shares<(IpAddr, Pool)>,
 }
 
 impl Frontend {
@@ -92,6 +102,7 @@ impl Frontend {
             index_damaged: Shutdown::new(),
             roll_call,
             pools,
+            places: Shares::default(),
         }
     }
 
@@ -100,8 +111,12 @@ impl Frontend {
         pool: Pool,
         read: impl FnOnce(&Store) -> Result<T>,
     ) -> std::result::Result<Finding<T>, Problem> {
-        let turn = timeout(QUEUE_TIMEOUT, self.pools[pool as usize].acquire()).await;
-        let _turn = turn.map_err(|_| Self::busy())?;
+        let turn = async {
+            let place =
+                CLIENT.try_get().ok().map(|client| self.places.enter((client, pool), THREADS_PER_POOL));
+            (OptionFuture::from(place).await, self.pools[pool as usize].acquire().await)
+        };
+        let _turn = timeout(QUEUE_TIMEOUT, turn).await.map_err(|_| Self::busy())?;
         tokio::task::block_in_place(|| self.metrics.completeness.find(|| read(&self.store))).map_err(
             |error| {
                 tracing::error!(%error, "cannot read the archive's own disk");
@@ -174,5 +189,38 @@ impl Frontend {
 
     pub fn busy() -> Problem {
         Problem::unavailable("busy", "the archive is at capacity; retry later")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::join_all;
+    use parking_lot::Mutex;
+    use tallyline_protocol::sample::Sample;
+    use tallyline_store::FaultyDisk;
+
+    use super::*;
+    use crate::writer::Writer;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_client_does_not_wait_for_all_that_another_has_queued() {
+        let (network, folder) = (Arc::new(Sample::new(1, 6).network), tempfile::tempdir().unwrap());
+        let writer = Writer::open(network.clone(), Arc::new(FaultyDisk::new()), folder.path(), 64).unwrap();
+        let (metrics, (inputs, _)) = (Arc::new(Metrics::new(&network)), std::sync::mpsc::sync_channel(1));
+        let frontend = Frontend::new(writer.store.clone(), metrics, inputs, Arc::new([]), Vec::new());
+        let served = &Mutex::new(Vec::new());
+        let ask = |host| {
+            let note = move |_: &Store| {
+                served.lock().push(host);
+                Ok(())
+            };
+            CLIENT.scope([10, 0, 0, host].into(), frontend.read(Pool::Proofs, note))
+        };
+        // Once all are queued, one thread comes free.
+        let mut busy =
+            frontend.pools[Pool::Proofs as usize].acquire_many(THREADS_PER_POOL as u32).await.unwrap();
+        let all = tokio::task::unconstrained(join_all([1; 20].into_iter().chain([2]).map(ask)));
+        tokio::join!(biased; all, async { drop(busy.split(1)) });
+        assert_eq!(served.lock().iter().position(|&host| host == 2), Some(THREADS_PER_POOL));
     }
 }

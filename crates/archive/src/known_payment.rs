@@ -97,9 +97,16 @@ impl KnownPayment {
         self.first_votes(quorum, round, choice).by_validator().iter().flatten().copied().collect()
     }
 
-    /// The yeses of the round that confirms it.
+    /// The yeses of the round that confirms it. If no log shows one of them, only the earliest quorum: a statement up to a cut-off
+    /// then goes by the receipt, which a late vote must not make later.
     pub fn confirming(&self, quorum: Quorum) -> Vec<StoredVote<'_>> {
-        self.counted(quorum, self.standing(quorum).round, Choice::Yes)
+        let mut yeses = self.counted(quorum, self.standing(quorum).round, Choice::Yes);
+        if yeses.iter().any(StoredVote::is_imported) {
+            yeses.sort_by_key(|yes| yes.ballot.timestamp);
+            yeses.truncate(quorum.size());
+            yeses.sort_by_key(|yes| yes.ballot.validator);
+        }
+        yeses
     }
 
     /// The votes that logs show, but for those of some validators.

@@ -40,6 +40,7 @@ mod recent;
 mod review_queue;
 mod roll_call;
 mod scrubber;
+mod shares;
 mod splits;
 mod store;
 mod tally;

@@ -8,6 +8,9 @@ use tallyline_protocol::{
 use crate::address::Address;
 use crate::known_payment::{Judgement, KnownPayment};
 
+/// The latest time that every JSON parser reads exactly.
+const END_OF_TIME: Timestamp = Timestamp((1 << 53) - 1);
+
 /// How far the archive has got in finding out what it may have forgotten.
 #[derive(Default)]
 pub(crate) struct Recall {
@@ -47,6 +50,11 @@ impl Recall {
     /// When the latest payment was issued that is open here, and may have been confirmed.
     pub fn latest_unlisted(&self) -> Option<Timestamp> {
         self.horizons.values().max().copied().max(self.in_doubt)
+    }
+
+    /// A payment with few votes is listed under its payer only once it has been reviewed, as its death is reported.
+    pub fn unconfirmed_horizon(&self) -> Option<Timestamp> {
+        self.unheard.unconfirmed_horizon().max(self.deaths_horizon)
     }
 
     pub fn exceptions_horizon(&self, bank: BankIndex) -> Option<Timestamp> {
@@ -92,6 +100,11 @@ impl Unheard {
     /// A payment that was issued no later than this may be only in a log that is not level, or on another archive's side of a fork.
     pub fn horizon(&self) -> Option<Timestamp> {
         (!self.logs.is_empty() || self.copies).then_some(self.issued_by)
+    }
+
+    /// The same for a payment that may have only one vote. No date bounds that while a log is not level, since its clock may have leapt.
+    pub fn unconfirmed_horizon(&self) -> Option<Timestamp> {
+        if self.logs.is_empty() { self.horizon() } else { Some(END_OF_TIME) }
     }
 
     fn is_old(&self, known: &KnownPayment) -> bool {

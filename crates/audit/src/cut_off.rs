@@ -2,7 +2,7 @@
 
 use tallyline_protocol::{
     Choice, Confirmation, MAX_ISSUED_AHEAD, MAX_LIFETIME, Network, Quorum, Receipt, Round, Tally, Timestamp,
-    ValidatorSet,
+    ValidatorIndex, ValidatorSet,
 };
 
 use crate::cut::Cut;
@@ -40,10 +40,15 @@ impl<'a> CutOff<'a> {
     }
 
     /// Whether a payment with these votes may have had its quorum in time, by votes in the parts of logs that are not known.
-    pub(crate) fn leaves_open(&self, quorum: Quorum, tally: &Tally) -> bool {
+    /// A log that is known beyond `last_vote` has no more of them.
+    pub(crate) fn leaves_open(&self, quorum: Quorum, tally: &Tally, last_vote: Timestamp) -> bool {
+        let may_vote = |it: &ValidatorIndex| {
+            self.newest.heads[it.as_usize()].is_none_or(|head| head.header.timestamp <= last_vote)
+        };
+        let unknown: ValidatorSet = self.short.iter().filter(may_vote).collect();
         tally.counts().any(|count| {
             let [yes, no] = [Choice::Yes, Choice::No].map(|choice| tally.voters(count.round, choice));
-            (yes | (self.short - no)).len() >= quorum.size()
+            (yes | (unknown - no)).len() >= quorum.size()
         })
     }
 

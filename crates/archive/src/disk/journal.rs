@@ -25,6 +25,9 @@ use crate::error::{Error, Result};
 const HEADER_BYTES: usize = 8;
 const MAX_ENTRY_BYTES: usize = 2 * wire::MAX_FRAME_BYTES;
 const MAX_OPEN_FILES: usize = 64;
+const SECTOR_BYTES: u64 = 512;
+/// The kernel writes no less than this, and reads the rest first.
+const PAGE_BYTES: u64 = 4096;
 const SUFFIX: &str = ".journal";
 /// An empty file beside a journal that was begun afresh, until it has all that the other archives had.
 const REFILLING: &str = "refilling";
@@ -124,7 +127,7 @@ impl Journal {
         let (start, file) = self.file_of(address.0)?;
         let read = |offset, buffer: &mut [u8]| match file.read_at(offset, buffer) {
             Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(false),
-            other => other.map(|()| true),
+            other => other.map(|()| true).map_err(damage_at(address.0)),
         };
         let mut header = [0; HEADER_BYTES];
         let present = read(address.0 - start, &mut header)?;
@@ -156,15 +159,23 @@ impl Journal {
         }
     }
 
-    /// The next address that is in a file. Files may have been lost, or cut short.
+    /// The next address that is worth trying. Files may have been lost or cut short, and each read of a lost sector may take seconds.
     pub fn next_byte(&self, after: Address) -> Result<Option<Address>> {
         let next = after.0 + 1;
-        let is_held = match self.file_of(next) {
-            Err(Error::DamagedJournal(_)) => false,
-            found => found.and_then(|(start, file)| Ok(next < start + file.len()?))?,
+        let file = match self.file_of(next) {
+            Err(Error::DamagedJournal(_)) => None,
+            found => Some(found?),
         };
-        Ok(if is_held { Some(next) } else { self.files.lock().starts.range(next..).next().copied() }
-            .map(Address))
+        if let Some((start, file)) = file
+            && next < start + file.len()?
+        {
+            let offset = next - start;
+            let is_lost = offset > 0 && file.read_past_damage(offset, &mut [0])? > 0;
+            let offset =
+                if is_lost { (offset + 1).next_multiple_of(SECTOR_BYTES).min(file.len()?) } else { offset };
+            return Ok(Some(Address(start + offset)));
+        }
+        Ok(self.files.lock().starts.range(next..).next().copied().map(Address))
     }
 
     /// The address after the last byte on disk, torn or not.
@@ -186,7 +197,15 @@ impl Journal {
             return Ok(());
         }
         let (start, file) = self.file_of(address.0)?;
-        file.write_at(address.0 - start, &[&header_of(address, &bytes)[..], &bytes].concat())?;
+        let (offset, whole) = (address.0 - start, [&header_of(address, &bytes)[..], &bytes].concat());
+        // A lost sector takes only a write of all of it.
+        let first = offset - offset % PAGE_BYTES;
+        let end = (offset + whole.len() as u64).next_multiple_of(PAGE_BYTES).min(file.len()?);
+        let mut pages = vec![0; end.saturating_sub(first) as usize];
+        if !pages.is_empty() && file.read_past_damage(first, &mut pages)? > 0 {
+            file.write_at(first, &pages)?;
+        }
+        file.write_at(offset, &whole)?;
         // Remember a failed sync for the writer. The kernel reports it only once, and it may concern what the writer has
         // appended.
         let mut synced = self.synced.lock();
@@ -210,7 +229,7 @@ impl Journal {
         let (from, length) = (self.synced.lock().length.value.saturating_sub(start), file.len()?);
         for offset in (from..length).step_by(MAX_ENTRY_BYTES) {
             let mut bytes = vec![0; (length - offset).min(MAX_ENTRY_BYTES as u64) as usize];
-            file.read_at(offset, &mut bytes)?;
+            file.read_at(offset, &mut bytes).map_err(damage_at(start + offset))?;
             file.write_at(offset, &bytes)?;
         }
         Ok(())
@@ -335,6 +354,13 @@ impl Appender {
             self.journal.begin_file(self.written)?;
         }
         Ok(())
+    }
+}
+
+/// A sector that the disk has lost is damage like any other.
+fn damage_at(address: u64) -> impl FnOnce(std::io::Error) -> Error {
+    move |error| {
+        if error.kind() == ErrorKind::InvalidData { Error::DamagedJournal(address) } else { error.into() }
     }
 }
 

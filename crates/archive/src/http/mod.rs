@@ -24,13 +24,15 @@ mod requests;
 mod turns;
 
 use std::fmt::Display;
+use std::net::SocketAddr;
 use std::str::FromStr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use axum::extract::State;
+use axum::extract::{ConnectInfo, Request, State};
 use axum::http::StatusCode;
-use axum::response::Html;
+use axum::middleware::{self, Next};
+use axum::response::{Html, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use serde::Serialize;
@@ -43,7 +45,7 @@ use tallyline_service::{Clock, Problem, SystemClock, doors};
 use utoipa::OpenApi;
 
 use crate::completeness::Finding;
-use crate::frontend::Frontend;
+use crate::frontend::{CLIENT, Frontend};
 use crate::query::HistoryCursor;
 
 /// One file with no outside assets, built from `explorer/src` and committed.
@@ -145,12 +147,21 @@ pub(crate) fn routes(
         .route("/v1/validators/{index}/log", get(logs::log))
         .route("/v1/evidence", get(logs::evidence))
         .with_state(frontend)
+        .layer(middleware::from_fn(name_the_client))
         .layer(Extension(amendments))
         .layer(Extension(turns::Turns::default()))
         .merge(last_resort.routes.clone())
         .merge(monitor)
         .merge(tallyline_service::http::openapi(Api::openapi().merge_from(LastResort::openapi())));
     doors::guard(routes, doors::ARCHIVE, keeper)
+}
+
+async fn name_the_client(
+    ConnectInfo(client): ConnectInfo<SocketAddr>,
+    request: Request,
+    next: Next,
+) -> Response {
+    CLIENT.scope(tallyline_link::source(client.ip()), next.run(request)).await
 }
 
 /// How far the archive has caught up, and how each validator is doing.

@@ -391,6 +391,6 @@ fn unseen(context: &QueryContext) -> Problem {
     };
     problem
         .with("caught_up_to", context.caught_up_to)
-        .with("horizon", context.horizon.max(unheard.horizon()))
+        .with("horizon", context.horizon.max(unheard.unconfirmed_horizon()))
         .with("unheard", Vec::from_iter(unheard.logs.iter()))
 }

@@ -3,21 +3,19 @@
 //! An address has only a few such answers in the making or unread at once, and fewer of any one kind. So it can neither
 //! fill the queue for the disk nor make the archive hold more than a few pages, and its other requests wait for its own.
 
-use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
 
 use axum::body::Bytes;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use parking_lot::Mutex;
 use serde::Serialize;
 use tallyline_protocol::BankIndex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
 use super::Answer;
 use crate::frontend::{Frontend, QUEUE_TIMEOUT};
+use crate::shares::Shares;
 
 const FOR_AN_ADDRESS: usize = 8;
 const FOR_A_KIND: usize = 2;
@@ -35,7 +33,7 @@ pub(super) enum Kind {
 type Lane = (IpAddr, Option<Kind>);
 
 #[derive(Clone, Default)]
-pub(super) struct Turns(Arc<Mutex<HashMap<Lane, Arc<Semaphore>>>>);
+pub(super) struct Turns(Shares<Lane>);
 
 /// The right to make one large answer, and to hold it until it has been read.
 pub(super) struct Turn {
@@ -51,24 +49,10 @@ impl Turns {
     pub async fn take(&self, client: SocketAddr, kind: Kind) -> Answer<Turn> {
         let source = tallyline_link::source(client.ip());
         let both = async {
-            let of_kind = self.enter((source, Some(kind)), FOR_A_KIND).await;
-            Turn { _permits: [of_kind, self.enter((source, None), FOR_AN_ADDRESS).await] }
+            let of_kind = self.0.enter((source, Some(kind)), FOR_A_KIND).await;
+            Turn { _permits: [of_kind, self.0.enter((source, None), FOR_AN_ADDRESS).await] }
         };
         timeout(QUEUE_TIMEOUT, both).await.map_err(|_| Frontend::busy())
-    }
-
-    async fn enter(&self, lane: Lane, width: usize) -> OwnedSemaphorePermit {
-        let semaphore = {
-            let mut lanes = self.0.lock();
-            // Idle lanes go before the map would grow.
-            if lanes.len() == lanes.capacity() {
-                lanes.retain(|_, semaphore| Arc::strong_count(semaphore) > 1);
-                let busy = lanes.len();
-                lanes.reserve(busy);
-            }
-            lanes.entry(lane).or_insert_with(|| Arc::new(Semaphore::new(width))).clone()
-        };
-        semaphore.acquire_owned().await.expect("a lane is never closed")
     }
 }
 

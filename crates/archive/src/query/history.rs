@@ -35,6 +35,7 @@ impl QueryContext<'_> {
         from: HistoryCursor,
         limit: usize,
     ) -> Result<History> {
+        let unconfirmed_horizon = self.store.recall.read().unconfirmed_horizon();
         let (lowest, mut horizon, mut rows) =
             (above.unwrap_or_default().0.saturating_add(1), self.horizon, Vec::new());
         for format in [Format::Two].into_iter().chain(above.is_none().then_some(Format::One)) {
@@ -56,7 +57,14 @@ impl QueryContext<'_> {
             }
         }
         let next = unread.next().map(|&([_, end, id], _)| HistoryCursor(end, id).to_string());
-        Ok(History { payments, next, caught_up_to: self.caught_up_to, horizon, fresh: false })
+        Ok(History {
+            payments,
+            next,
+            caught_up_to: self.caught_up_to,
+            horizon,
+            unconfirmed_horizon,
+            fresh: false,
+        })
     }
 
     /// The confirmed payments to an account, newest first.
@@ -105,7 +113,10 @@ impl QueryContext<'_> {
             }
         }
         let next = unread.next().map(|&([_, issued_at, id], _)| HistoryCursor(issued_at, id).to_string());
-        Ok((History { payments, next, caught_up_to, horizon, fresh: false }, undecided))
+        Ok((
+            History { payments, next, caught_up_to, horizon, unconfirmed_horizon: None, fresh: false },
+            undecided,
+        ))
     }
 
     /// A page of the payments that a table lists under `tag`. Those that do not match only share the tag.
@@ -132,7 +143,14 @@ impl QueryContext<'_> {
         }
         let run = self.store.summary.read().runs.current();
         let next = unread.next().map(|&([_, location], _)| HistoryCursor(run, location).to_string());
-        Ok(History { payments, next, caught_up_to: self.caught_up_to, horizon, fresh: false })
+        Ok(History {
+            payments,
+            next,
+            caught_up_to: self.caught_up_to,
+            horizon,
+            unconfirmed_horizon: None,
+            fresh: false,
+        })
     }
 
     /// The next confirmed payments to an account, oldest first, and the cursor to go on from, if there may be more. Deposits are

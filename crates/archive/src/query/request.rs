@@ -11,6 +11,8 @@ use crate::error::{Error, Result};
 
 /// A liar can sign any number of loss notices. A log is taken to lack all that lies before its last so many.
 const MAX_LOSSES_READ: usize = 64;
+/// Finding and judging a payment takes as long as reading so many rows.
+const ROWS_PER_PAYMENT: usize = 16;
 
 impl QueryContext<'_> {
     /// The statement that it has expired, signed with the archive's `identity`, or why there is none.
@@ -21,12 +23,16 @@ impl QueryContext<'_> {
         for (read, row) in
             self.store.index.references.walk([tag, 0, 0]..=[tag, u64::MAX, u64::MAX]).enumerate()
         {
-            if read >= self.max_rows {
+            if read * ROWS_PER_PAYMENT + self.work >= self.max_rows {
                 return Err(Error::LongSearch);
             }
             if let Some(known) = self.find_at(row?.1)?.filter(|it| request.is_paid_by(&it.payment.terms)) {
                 judged.push((known.payment.terms, self.judge(&known)?.tally));
+                let is_paid = known.is_confirmed(self.quorum);
                 right.push(known);
+                if is_paid {
+                    break;
+                }
             }
         }
         let open = |waits_for| RequestState::Open { waits_for };

@@ -156,6 +156,38 @@ async fn a_bad_sector_hides_no_damage_beyond_it() {
     );
 }
 
+#[tokio::test]
+async fn a_lost_sector_is_mended_in_place() {
+    let archive = Archive::new();
+    let journal = &archive.store.journal;
+    let entries = Vec::from_iter(archive.bundles.iter().map(|&at| (at, journal.read(at).unwrap())));
+    archive.disk.0.lose_sector(FILE, archive.bundles[50].0);
+    archive.scrubber().read_from(Address(0)).await;
+    for (at, entry) in entries.iter().rev() {
+        archive
+            .scrubber()
+            .end_of_damage(*at)
+            .into_iter()
+            .for_each(|end| journal.write_back(*at..end, entry).unwrap());
+    }
+    assert_eq!(archive.metrics.damaged.get(), 1);
+    archive.scrubber().mend().await.unwrap();
+    assert_eq!(archive.metrics.damaged.get(), 0);
+}
+
+#[test]
+fn a_lost_sector_is_damage_and_a_salvage_copies_all_that_lies_outside_it() {
+    let (archive, folder) = (Archive::new(), tempfile::tempdir().unwrap());
+    archive.disk.0.lose_sector(FILE, archive.bundles[50].0);
+    let journal = &archive.store.journal;
+    assert!(matches!(journal.read(archive.bundles[50]), Err(Error::DamagedJournal(_))));
+    let mut writer = open(&archive.sample, &Failing(FaultyDisk::new(), Arc::default()), folder.path());
+    writer.salvage(journal, &Default::default()).unwrap();
+    let whole = archive.bundles.iter().filter(|&&at| journal.read(at).is_ok()).count();
+    assert!(whole > 90);
+    assert_eq!(writer.store.index.names().count(), whole);
+}
+
 impl Disk for Failing<FaultyDisk> {
     fn list(&self) -> io::Result<Vec<String>> {
         self.0.list()

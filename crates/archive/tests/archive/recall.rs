@@ -436,18 +436,38 @@ async fn lacking_a_dead_payment(ahead: Duration) -> (Rig, Process, Payment) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the list seems whole")]
 async fn a_payers_list_that_lacks_a_dead_payment_has_a_horizon() {
-    let (rig, _archive, _) = lacking_a_dead_payment(Duration::ZERO).await;
-    let list: Value = rig.get(&format!("/v1/accounts/{}/payments", rig.account(0))).await.unwrap();
-    assert!(list["horizon"].is_u64(), "the list seems whole");
+    let (rig, _archive, payment) = lacking_a_dead_payment(Duration::ZERO).await;
+    let list = async || rig.get::<Value>(&format!("/v1/accounts/{}/payments", rig.account(0))).await.unwrap();
+    let short = list().await;
+    assert!(short["unconfirmed_horizon"].as_u64() >= Some(payment.terms.issued_at.0), "the list seems whole");
+    assert!(short["horizon"].is_null(), "it lacks nothing that was paid");
+
+    rig.committee.logs[0].come_back();
+    let whole = async || Some(list().await).filter(|it| it["unconfirmed_horizon"].is_null());
+    assert_eq!(eventually("the horizon ends", whole).await["payments"].as_array().unwrap().len(), 2);
 }
 
 #[tokio::test]
-#[should_panic(expected = "the horizon is too early")]
 async fn a_horizon_covers_a_dead_payment_that_only_a_leapt_log_has() {
     let (rig, _archive, payment) = lacking_a_dead_payment(Duration::from_secs(3600)).await;
     let horizon =
         rig.problem(&format!("/v1/payments/{}", rig.id(&payment))).await.extensions["horizon"].as_u64();
     assert!(horizon >= Some(payment.terms.issued_at.0), "the horizon is too early");
+}
+
+#[tokio::test]
+async fn a_late_vote_does_not_make_a_receipt_later_than_the_one_that_was_handed_in() {
+    let rig = Rig::new().await;
+    let (_archive, payment) = (rig.start(0).await, rig.payment(0, 1, 0, 70));
+    let last_vote = |receipt: &Receipt| receipt.0.votes().map(|vote| vote.timestamp).max();
+    let posted = rig.post_unlogged_receipt(payment).await;
+    rig.stamp(&[payment], 1..6, &[]);
+    rig.catch_up(0).await;
+    for form in ["", "?packed=true", "?packed=false"] {
+        let Proof { proof } =
+            rig.get(&format!("/v1/payments/{}/receipt{form}", rig.id(&payment))).await.unwrap();
+        let given = ProofFile::decode(rig.network(), &proof.0).unwrap().into_receipt(rig.network()).unwrap();
+        assert_eq!(last_vote(&given), last_vote(&posted), "{form}");
+    }
 }

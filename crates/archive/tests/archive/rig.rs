@@ -11,7 +11,8 @@ use std::time::{Duration, Instant};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tallyline_protocol::{
-    Account, Bundle, Network, NetworkFile, Payment, PaymentId, ProofFile, Receipt, Stamp, Verdict,
+    Account, Bundle, Endorsement, Network, NetworkFile, Part, Payment, PaymentId, ProofFile, Receipt, Stamp,
+    Verdict,
 };
 use tallyline_service::Problem;
 use tallyline_service::api::archive::{FeedPage, Incoming, PaymentStatus, Proof, State, Status};
@@ -190,7 +191,11 @@ impl Rig {
 
     /// Posts to the first archive a receipt for a payment of which no log shows anything.
     pub async fn post_unlogged_receipt(&self, payment: Payment) -> Receipt {
-        let receipt = self.committee.sample.receipt(&Bundle::new(self.network(), vec![payment]), 0);
+        let bundle = Bundle::new(self.network(), vec![payment]);
+        let stamp = Stamp { bundle: bundle.root(), ballot: Default::default() };
+        let votes =
+            (0..5).map(|voter| self.committee.sample.vote(voter, 0, SystemClock.now(), &stamp)).collect();
+        let receipt = Receipt(Endorsement { payment, parts: vec![Part { place: bundle.place(0), votes }] });
         let proof = Base64(ProofFile::Receipt(receipt.clone()).encode(self.network()));
         self.post::<PaymentStatus>("/v1/receipts", &Proof { proof }).await.unwrap();
         receipt

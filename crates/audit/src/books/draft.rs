@@ -29,6 +29,8 @@ const OVERDUE_AFTER: Duration = Duration::from_secs(1);
 pub(super) enum Claim {
     /// Its new votes in one bundle.
     Voted(Transfer, Votes),
+    /// It is a cancel, which gets no vote after this.
+    Deadline(PaymentId, Timestamp),
     /// A new loss notice names it.
     Lost(PaymentId, ValidatorIndex),
     /// It is watched, and may be due to be asked about.
@@ -42,6 +44,7 @@ struct News {
     votes: Votes,
     lost_by: ValidatorSet,
     watch: Option<Watch>,
+    deadline: Option<Timestamp>,
 }
 
 pub(super) struct Draft {
@@ -88,6 +91,9 @@ pub(super) fn claims(
                     Some(shared) => shared.clone(),
                     None => counted(quorum, terms.kind(), votes(index)),
                 };
+                if terms.kind() == Kind::Cancel && votes != Votes::Quorum {
+                    claims.push(Claim::Deadline(id, terms.deadline))?;
+                }
                 claims.push(Claim::Voted(Transfer::new(id, terms), votes))
             },
         )
@@ -162,14 +168,17 @@ impl Count<'_> {
                 was_lost_by.is_some_and(|before| (before | news.lost_by).len() > quorum.byzantine());
             let is_now_lost = is_lost && was_lost_by.is_some_and(|before| before.len() <= quorum.byzantine());
             let is_new = is_now_lost || (was_unproven && matches!(votes, Votes::Short(_)));
+            if let Some(deadline) = news.deadline.filter(|_| was_lost_by.is_some()) {
+                self.changes.push(Change::Deadline(id, deadline))?;
+            }
             match news.watch {
                 Some(watch) if was_lost_by.is_none() => self.changes.push(Change::Unwatched(watch))?,
-                Some(watch) => self.ask_if_overdue(watch, &votes, is_lost)?,
+                Some(watch) => self.ask_if_overdue(watch, &votes, news.deadline, is_lost)?,
                 None if is_new && was_lost_by.is_some() => {
                     let now = self.register.next_number();
                     let watch = Watch { id, transfer, since: now, due: now };
                     self.changes.push(Change::Watched(watch))?;
-                    self.ask_if_overdue(watch, &votes, is_lost)?;
+                    self.ask_if_overdue(watch, &votes, news.deadline, is_lost)?;
                 }
                 None => {}
             }
@@ -194,13 +203,26 @@ impl Count<'_> {
     }
 
     /// A payment whose votes were lost is not on its way into any cut, and those that are left may be too few to give its age.
-    fn ask_if_overdue(&self, watch: Watch, votes: &Votes, is_lost: bool) -> Result<(), Error> {
+    fn ask_if_overdue(
+        &self,
+        watch: Watch,
+        votes: &Votes,
+        deadline: Option<Timestamp>,
+        is_lost: bool,
+    ) -> Result<(), Error> {
         let quorum = self.network.quorum();
         // Under a cut-off, a log whose time has leapt ends before the leap, and says nothing of how long anyone has waited.
         let now = self.cut_off.map_or_else(|| quorum.past_perfect(&self.heads), |cut_off| cut_off.time);
         let waited = |votes| now.since(quorum.sway(votes, &self.heads).min);
+        let last_vote = match (deadline, watch.transfer.filter(|it| it.kind == Kind::Cancel)) {
+            (Some(deadline), _) => deadline,
+            (None, Some(cancel)) => self.register.deadline(&cancel)?,
+            (None, None) => Timestamp(u64::MAX),
+        };
         match votes {
-            Votes::Short(votes) if self.cut_off.is_some_and(|it| it.leaves_open(quorum, &votes.tally)) => {
+            Votes::Short(votes)
+                if self.cut_off.is_some_and(|it| it.leaves_open(quorum, &votes.tally, last_vote)) =>
+            {
                 self.open.push(watch.id).and_then(|()| self.overdue.push(watch))
             }
             _ if watch.due > self.register.next_number() => Ok(()),
@@ -215,13 +237,15 @@ impl News {
         let Some(first) = shard.next().transpose()? else { return Ok(None) };
         let (id, votes, lost_by) =
             (*first.id(), Votes::Unproven(Gathered::default()), ValidatorSet::default());
-        let (mut news, mut next) = (Self { id, transfer: None, votes, lost_by, watch: None }, Some(first));
+        let (mut news, mut next) =
+            (Self { id, transfer: None, votes, lost_by, watch: None, deadline: None }, Some(first));
         while let Some(claim) = next {
             match claim {
                 Claim::Voted(transfer, more) => {
                     (news.transfer, news.votes) =
                         (Some(transfer), merged(quorum, transfer.kind, news.votes, &more));
                 }
+                Claim::Deadline(_, deadline) => news.deadline = Some(deadline),
                 Claim::Lost(_, validator) => _ = news.lost_by.insert(validator),
                 Claim::Due(watch) => {
                     (news.transfer, news.watch) = (news.transfer.or(watch.transfer), Some(*watch));
@@ -289,7 +313,7 @@ fn merged(quorum: Quorum, kind: Kind, votes: Votes, more: &Votes) -> Votes {
 impl Claim {
     fn id(&self) -> &PaymentId {
         match self {
-            Self::Voted(Transfer { id, .. }, _) | Self::Lost(id, _) => id,
+            Self::Voted(Transfer { id, .. }, _) | Self::Deadline(id, _) | Self::Lost(id, _) => id,
             Self::Due(watch) => &watch.id,
         }
     }

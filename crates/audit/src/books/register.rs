@@ -5,6 +5,7 @@
 //! | 0 | `issued_at`, id | that the payment is settled, or its votes so far |
 //! | 1 | statement, id | a payment that was neither settled nor known to be dead, to be asked about at that statement |
 //! | 2 | 0, id | the validators whose loss notices name a payment, or that a receipt has settled it |
+//! | 2 | 1, id | the deadline of a cancel that lacked a quorum |
 //!
 //! The index's note is the statement that all this is true of, and the fingerprint of the folder in which it was worked out.
 //! Nothing signs the rows, so a copy, which may be anyone's work, is not believed.
@@ -18,7 +19,8 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
-    Amount, BankIndex, Digest, Kind, Network, PaymentId, Tally, Terms, Timestamp, ValidatorSet, wire,
+    Amount, BankIndex, Digest, Kind, MAX_LIFETIME, Network, PaymentId, Tally, Terms, Timestamp, ValidatorSet,
+    wire,
 };
 use tallyline_store::copy_check::fingerprint;
 
@@ -30,7 +32,7 @@ use crate::votes::tally_bytes;
 
 const PAYMENT: u8 = 0;
 const WATCHED: u8 = 1;
-const LOST: u8 = 2;
+const BY_ID: u8 = 2;
 const TABLES: u8 = 3;
 
 pub(super) struct Register {
@@ -98,6 +100,7 @@ pub(super) enum Change {
     Watched(Watch),
     Unwatched(Watch),
     Lost(PaymentId, Notices),
+    Deadline(PaymentId, Timestamp),
 }
 
 /// What is known of a payment by its id alone.
@@ -143,7 +146,12 @@ impl Register {
     }
 
     pub fn notices(&self, id: &PaymentId) -> Result<Notices, Error> {
-        Ok(self.index.get(LOST, &key((0, id)))?.unwrap_or(Notices::From(ValidatorSet::default())))
+        Ok(self.index.get(BY_ID, &key((0, id)))?.unwrap_or(Notices::From(ValidatorSet::default())))
+    }
+
+    /// An earlier release noted none, and then it is the latest that the cancel can have had.
+    pub fn deadline(&self, cancel: &Transfer) -> Result<Timestamp, Error> {
+        Ok(self.index.get(BY_ID, &key((1, &cancel.id)))?.unwrap_or(cancel.issued_at + MAX_LIFETIME))
     }
 
     /// The number of the statement after the last.
@@ -230,6 +238,7 @@ impl Change {
             Self::Voted(issued_at, id, _) => (issued_at.0, id),
             Self::Watched(watch) | Self::Unwatched(watch) => (watch.due, &watch.id),
             Self::Lost(id, _) => (0, id),
+            Self::Deadline(id, _) => (1, id),
         }
     }
 
@@ -240,6 +249,7 @@ impl Change {
             Self::Watched(watch) => (key, Some(wire::encode(watch))),
             Self::Unwatched(_) => (key, None),
             Self::Lost(_, notices) => (key, Some(wire::encode(notices))),
+            Self::Deadline(_, deadline) => (key, Some(wire::encode(deadline))),
         }
     }
 }
@@ -250,7 +260,7 @@ impl Item for Change {
         match self {
             Self::Voted(..) => PAYMENT,
             Self::Watched(_) | Self::Unwatched(_) => WATCHED,
-            Self::Lost(..) => LOST,
+            Self::Lost(..) | Self::Deadline(..) => BY_ID,
         }
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tallyline_audit::{Books, CutOff, Error, Export, Goal, LeftOver, Progress};
 use tallyline_protocol::{
-    Bundle, Choice, Endorsement, Part, PaymentId, ProofFile, Receipt, Record, Round, Timestamp,
+    Bundle, Choice, Endorsement, Kind, Part, PaymentId, ProofFile, Receipt, Record, Round, Terms, Timestamp,
     ValidatorIndex, Vote,
 };
 use tempfile::tempdir;
@@ -159,5 +159,21 @@ fn a_cut_off_is_refused_just_while_a_log_that_ends_before_it_could_change_the_st
             "{refused:?}"
         );
         assert_eq!(settle(&mut books, &partial, time, &[receipt(&transcript, &bundle)]).unwrap().0, 1);
+    }
+}
+
+#[test]
+fn a_cancel_that_lacks_a_vote_holds_up_no_cut_off_once_every_log_has_passed_its_deadline() {
+    let mut transcript = Transcript::new(6);
+    let (network, sample) = (transcript.network().clone(), &transcript.sample);
+    let terms = sample.terms(0, 0, 0, 777).dated(transcript.clock);
+    let cancel =
+        Terms { deadline: transcript.clock + MINUTE * 3 / 2, ..terms }.sign(&network, &sample.wallet(0));
+    assert_eq!(cancel.terms.kind(), Kind::Cancel);
+    transcript.submit(&[cancel], 0..4);
+    let mut books = Books::temporary(&network);
+    for (logs, is_settled) in [(0..6, true), (0..5, false), (0..6, true), (0..5, true)] {
+        let time = pass_time(&mut transcript, logs);
+        assert_eq!(settle(&mut books, &transcript, time, &[]).is_ok(), is_settled);
     }
 }

@@ -43,12 +43,12 @@ impl Coverage {
         self.is_historical(store, key) || is_quorum_with_liars(store.quorum, voters())
     }
 
-    /// Whether the logs up to `time` may hold a quorum for it, with votes that the reader has not read, or no longer has.
+    /// Whether it may have had a quorum by `time`, with votes that liars hide, or that the reader has not read or no longer has.
     pub(super) fn may_have_missed_quorum(&self, store: &Store, key: Key, time: Timestamp) -> bool {
         let is_unread = |validator: &ValidatorIndex| self.heads.usable()[validator.as_usize()] <= time;
         let unread: ValidatorSet = ValidatorSet::all(store.quorum).iter().filter(is_unread).collect();
         let possible = store.voters(key) | self.lost_votes.possible_voters(&store.id(key)) | unread;
-        self.is_historical(store, key) || possible.len() >= store.quorum.size()
+        self.is_historical(store, key) || is_quorum_with_liars(store.quorum, possible)
     }
 
     /// The bounds that the votes and heads now give for some entries of one bundle.

@@ -1,7 +1,7 @@
 //! Keeping every past-perfect time one that a reader can be started again from.
 //!
 //! Such a reader goes back only 30 s, and never meets a payment whose votes are all older. That is a loss if the payment is final, and this
-//! reader has it as pending because it has not read, or has forgotten, some of those votes. So from time to time the reader
+//! reader has it as pending because it has not been shown, or has forgotten, some of those votes. So from time to time the reader
 //! **sweeps**: it asks the archives about every such payment. Until they have answered, the past-perfect time stays within 30 s of
 //! the sweep before.
 

@@ -99,3 +99,18 @@ fn one_archive_that_is_down_does_not_hold_the_past_perfect_time() {
         assert_eq!(rig.core.view.past_perfect(), at(100));
     }
 }
+
+#[test]
+fn nor_does_it_leave_behind_a_payment_whose_last_vote_a_liar_keeps_out_of_its_log() {
+    let options = Options { begin: Begin::Oldest, resend: false, ..Options::default() };
+    let mut rig = Rig::with_archives(&options, Some(&[Serves::Honestly]));
+    let stamp = rig.stamp(1);
+    let bundle = Bundle::decode(&rig.sample.network, rig.bodies[&stamp.bundle].clone()).unwrap();
+    rig.seal(0..8, at(1), &[stamp]);
+    (2..=100).for_each(|second| rig.seal(0..VALIDATORS, at(second), &[]));
+    rig.receipts.push(Receipt(rig.sample.endorsement(&bundle, 0, 0..9)));
+    rig.connect();
+    rig.run(ms(10_000));
+    assert!(resumes_from(&rig, bundle.ids()[0]) < at(31));
+    assert_eq!(rig.core.view.past_perfect(), at(100));
+}

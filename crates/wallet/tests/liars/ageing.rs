@@ -191,6 +191,7 @@ async fn a_till_that_is_far_behind_asks_about_few_takings_and_still_shows_what_h
     let proof = Base64(ProofFile::Receipt(receipt(&sample, refund, QUORUM)).encode(&sample.network));
     let listed = History {
         fresh: true,
+        unconfirmed_horizon: None,
         payments: vec![disks::status(&sample, &refund)],
         next: None,
         caught_up_to: Timestamp::ZERO,

@@ -62,8 +62,14 @@ impl World {
             let to = listed.len().min(from + query.limit.unwrap_or(50) as usize);
             let payments = listed[from..to].iter().map(|payment| status(&own, payment)).collect();
             let next = (to < listed.len()).then(|| to.to_string());
-            let history =
-                History { payments, next, caught_up_to: Timestamp::ZERO, horizon: None, fresh: true };
+            let history = History {
+                payments,
+                next,
+                caught_up_to: Timestamp::ZERO,
+                horizon: None,
+                fresh: true,
+                unconfirmed_horizon: None,
+            };
             (*is_up.lock()).then_some(axum::Json(history)).ok_or(Problem::unavailable("catching_up", "later"))
         };
         let (own, listed, is_up) = (sample.clone(), paid.clone(), archive_is_up.clone());

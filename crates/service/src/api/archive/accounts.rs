@@ -88,6 +88,11 @@ pub struct History {
     /// by then. It is false unless that was asked for, and always for incoming payments.
     #[serde(default)]
     pub fresh: bool,
+    /// If present, a payer's list may lack payments that are not confirmed and were issued up to then. Only a validator or an
+    /// archive that this one has not heard since its start can have them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub unconfirmed_horizon: Option<Timestamp>,
 }
 
 /// Where to resume a stream of incoming payments. The header `Last-Event-ID` overrides it.

@@ -61,6 +61,7 @@ fn archive_routes(sample: &Sample, index: usize, shown: &Arc<Mutex<Shown>>) -> R
         let caught_up_to = if shown.lags { Timestamp(0) } else { SystemClock.now() };
         up(&shown).map(|()| {
             Json(History {
+                unconfirmed_horizon: None,
                 payments,
                 next,
                 caught_up_to,
@@ -78,6 +79,7 @@ fn archive_routes(sample: &Sample, index: usize, shown: &Arc<Mutex<Shown>>) -> R
         let payments = own_line.map(|it| disks::status(&own, it)).collect();
         up(&shown).map(|()| {
             Json(History {
+                unconfirmed_horizon: None,
                 payments,
                 next: None,
                 caught_up_to: SystemClock.now(),
