@@ -276,6 +276,10 @@ async def an_archive_keeps_coming_back(stage: Stage) -> str:
         asked += [("status", lambda id=id: state(id), fates[id]) for id in chance.sample(sorted(fates), 4)]
         return [*asked, ("position", position, len(sales))]
 
+    async def has_caught_up() -> bool:
+        page = await stage.get(own, "status")
+        return page.status == 200 and page.body["ready"]
+
     async def has_everything() -> bool:
         return all([await ask() == right for _, ask, right in questions()])
 
@@ -308,11 +312,11 @@ async def an_archive_keeps_coming_back(stage: Stage) -> str:
         if fault == "late":
             await asyncio.sleep(chance.uniform(0, 3))
             rig.start([down.pop()])
-        await stage.ready(own)
+        await expect(has_caught_up, f"{own} answers every kind of question")
         await asyncio.sleep(0.5)
         rig.signal(paused, signal.SIGCONT)
         rig.start(down)
-        await stage.ready(validator, *others)
+        await stage.ready(own, validator, *others)
         for watcher in watchers:
             watcher.cancel()
         verdict(not wrong, f"disk {disk}, validator {fault}, others {theirs}: {Counter(wrong).most_common(5)}")
