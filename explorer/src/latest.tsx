@@ -40,6 +40,11 @@ async function newest(network: Network, status: Status, last: Seen = new Map()):
       else seen.set(paymentId(network, it.terms), { issuedAt: it.terms.issuedAt, terms: it.terms });
     }
   }
+  // One log may be a liar's. Of more voters than there can be liars, one is honest.
+  for (const id of [...seen.keys()].filter((id) => !last.has(id))) {
+    const { votes } = await archive.votes(id).catch(() => ({ votes: [] }));
+    if (votes.length <= network.quorum.byzantine) seen.delete(id);
+  }
   return new Map([...new Map([...seen, ...last])].slice(0, SHOWN));
 }
 

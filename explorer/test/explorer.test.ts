@@ -123,6 +123,15 @@ describe("the page that a real archive serves", { timeout: 5 * PATIENCE_MS }, ()
     await shows("Lately stamped", "nothing yet");
   });
 
+  test("shows as stamped no payment that only liars may have voted for", async () => {
+    await rewrite<{ votes: object[] }>("payments/*/votes", (it) => ({ ...it, votes: it.votes.slice(0, 1) }));
+    await wallet.pay({ payee: await shop(), amount: 9n });
+    await page.goto(home);
+    await page.waitForResponse("**/v1/bundles/*");
+    await page.waitForRequest("**/v1/validators/*/log?*");
+    equal(await page.getByRole("region", { name: "Lately stamped" }).getByRole("listitem").count(), 0);
+  });
+
   test("says that an answer with a horizon is incomplete", async () => {
     const horizon = Date.UTC(2030, 0, 2) * 1000;
     await rewrite<object>("positions", (positions) => ({ ...positions, horizon }));

@@ -156,6 +156,18 @@ fn votes_on_the_proposed_bundle_serve_all_of_its_payments_with_no_places() {
 }
 
 #[test]
+fn any_number_of_archives_come_one_by_one_within_two_seconds() {
+    for archives in [4, 8, 15] {
+        let sample = Sample::new(1, 6).with_archives(archives);
+        let wait = |archive| sample.network.wait_for_turn(archive, &sample.account(0), Round(1)).as_millis();
+        let mut waits = Vec::from_iter((0..archives as usize).map(wait));
+        waits.sort_unstable();
+        assert!(waits.is_sorted_by(|one, next| one < next));
+        assert_eq!([waits[0], waits[1], waits[waits.len() - 1]], [0, 1000, 2000]);
+    }
+}
+
+#[test]
 fn archives_take_turns_and_the_others_wait_twice_as_long_in_each_round() {
     let (network, payer) = (&SAMPLE.network, SAMPLE.account(0));
     let first = network.turn(&payer, Round(1));

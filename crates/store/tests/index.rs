@@ -214,6 +214,31 @@ fn a_merge_that_found_the_disk_full_fails_no_load_once_there_is_room() {
     assert_eq!(index.view().scan(0, &[][..]..=&[0xff][..], Direction::Ascending).flatten().count(), 12_000);
 }
 
+/// An open bug.
+#[test]
+#[should_panic(expected = "it still fails")]
+fn a_merge_whose_manifest_found_the_disk_full_is_tried_again() {
+    let merge_within = |capacity| {
+        let disk = FaultyDisk::new();
+        let load = before_a_merge(&disk);
+        disk.set_capacity(Some(capacity));
+        let index = open(&disk).unwrap();
+        load(&index, 2).unwrap();
+        index.finish_merges().is_err().then_some((disk, index))
+    };
+    let (mut short, mut enough, mut failed) = (4 << 20, 8 << 20, None);
+    while enough - short > 8 {
+        let middle = (short + enough) / 2;
+        match merge_within(middle) {
+            None => enough = middle,
+            some => (short, failed) = (middle, some),
+        }
+    }
+    let (disk, index) = failed.unwrap();
+    disk.set_capacity(Some(64 << 20));
+    assert!(index.finish_merges().is_ok(), "it still fails");
+}
+
 #[test]
 fn a_merge_that_exceeded_a_quota_is_tried_again() {
     let disk = FaultyDisk::new();

@@ -318,3 +318,16 @@ async fn asking_about_a_payment_that_is_in_no_log_sends_it_to_the_validators_onl
     });
     assert_eq!(submitted.await, rig.committee.bundle(vec![expired]).root());
 }
+
+/// An open bug. A stranger's reader therefore leaves pending a payment that only a rival's votes have killed.
+#[test]
+#[should_panic(expected = "a stranger is told nothing")]
+fn a_stranger_is_shown_something_of_a_proof_of_death() {
+    let sample = tallyline_protocol::sample::Sample::new(1, 6).closed();
+    let rival = tallyline_protocol::Bundle::new(&sample.network, vec![sample.payment(0, 1, 0, 71)]);
+    let (payment, rivals) = (sample.payment(0, 1, 0, 70), vec![sample.endorsement(&rival, 0, 0..5)]);
+    let proof = tallyline_protocol::DeathProof { payment, rivals, noes: Vec::new() };
+    proof.verify(&sample.network).unwrap();
+    let answer = tallyline_protocol::wire::FromArchive::Deaths(Default::default(), vec![proof]);
+    assert!(answer.veiled(&sample.network).is_some(), "a stranger is told nothing");
+}

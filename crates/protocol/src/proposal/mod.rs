@@ -116,10 +116,15 @@ impl Network {
     }
 
     /// How long after [`Motion::supported_at`] a validator takes this archive's proposal. It is zero for the archive whose turn
-    /// it is, which never waits. The others come one by one, so that two of them do not split the round again.
+    /// it is, which never waits. The others come one by one, so that two of them do not split the round again. They
+    /// share one more turn, so that absent archives hold up a round for two at most, however many they are.
     pub fn wait_for_turn(&self, archive: usize, payer: &Account, round: Round) -> Duration {
         let archives = self.file().archives.len().max(1);
         let behind = (archive + archives - self.turn(payer, round)) % archives;
-        TURN * behind as u32 * (1 << round.0.saturating_sub(1).min(MAX_DOUBLINGS))
+        let wait = match behind.checked_sub(1) {
+            None => Duration::ZERO,
+            Some(between) => TURN + TURN * between as u32 / archives.saturating_sub(2).max(1) as u32,
+        };
+        wait * (1 << round.0.saturating_sub(1).min(MAX_DOUBLINGS))
     }
 }
