@@ -224,7 +224,7 @@ fn a_merge_whose_manifest_found_the_disk_full_is_tried_again() {
         disk.set_capacity(Some(capacity));
         let index = open(&disk).unwrap();
         load(&index, 2).unwrap();
-        index.finish_merges().is_err().then_some((disk, index))
+        index.finish_merges().is_err().then_some((disk.clone(), index))
     };
     let (mut short, mut enough, mut failed) = (4 << 20, 8 << 20, None);
     while enough - short > 8 {

@@ -166,7 +166,9 @@ fn update_horizons(store: &Store, open: &mut Vec<PaymentId>) -> Result<()> {
         let Some(known) = context.find(id)?.filter(|known| context.may_be_unlisted(known)) else { continue };
         let terms = known.payment.terms;
         let searches = Search::of(&terms).map(|search| search_tag(&search));
-        for tag in searches.chain([account_tag(&terms.payee), terms.payee.bank.0.into()]) {
+        // A cancel credits nobody, and may never end. Its bank's exceptions have a horizon for as long as any vote is unheard.
+        let credited = (!terms.is_self_payment()).then_some(terms.payee.bank.0.into());
+        for tag in searches.chain([account_tag(&terms.payee)]).chain(credited) {
             let horizon = horizons.entry(tag).or_insert(terms.issued_at);
             *horizon = terms.issued_at.max(*horizon);
         }

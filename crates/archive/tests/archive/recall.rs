@@ -471,3 +471,17 @@ async fn a_late_vote_does_not_make_a_receipt_later_than_the_one_that_was_handed_
         assert_eq!(last_vote(&given), last_vote(&posted), "{form}");
     }
 }
+
+#[tokio::test]
+async fn a_cancel_that_a_missing_log_could_confirm_gives_no_horizon_to_its_banks_credits() {
+    let rig = Rig::new().await;
+    rig.write_off(1);
+    rig.stamp(&[rig.payment(0, 0, 0, 70)], 0..4, &[]);
+    rig.committee.logs[5].go_away();
+    let _archive = rig.spawn(0);
+    rig.answers(0).await;
+    for (feed, has_horizon) in [("feed", false), ("exceptions", true)] {
+        let page: FeedPage = rig.get(&format!("/v1/banks/0/{feed}?wait_ms=0")).await.unwrap();
+        assert_eq!(page.horizon.is_some(), has_horizon, "{feed}");
+    }
+}
