@@ -1,8 +1,9 @@
-# An abandoned draft never lapses (open)
+# An abandoned draft never lapsed
 
 - **Found by:** a reviewer of amendments (a model).
 - **How it showed:** a signer that kept its copy back completed a resumption that the others had given up.
-- **Cause:** a quorum's signatures are good for ever.
-- **Fix:** none yet. The opposite with a higher version voids a draft about a bank or a node, and a later term ends a bank's key. A date in the draft is not enough: a node that hears late cannot tell one that was completed in time from one that was not, and must take the first. The plan is a second round, in which running validators countersign a complete draft only before its date, and pass it on as they do. That changes what every verifier checks, in three languages, and was not built.
-- **Test:** `an_abandoned_draft_lapses_by_itself`, which is expected to fail, and `an_abandoned_draft_is_void_once_its_opposite_has_a_higher_version`.
-- **Cost:** none.
+- **Cause:** operators made the very signatures that verifiers count, and those are good for ever.
+- **Fix:** `amendment sign` now gives a consent, which lapses after a week. Running validators make the signatures, and finish what they have signed. See [the design](../protocol/consents.md).
+- **Tests:** `an_abandoned_draft_lapses_by_itself`, `signatures_that_are_collected_in_time_cannot_be_kept_for_later`, and `consents_lapse_but_leave_the_last_signer_time_to_show_the_others`.
+- **Cost:** nothing takes effect until a quorum of upgraded validators is running. Before, `publish` failed without a quorum too, but those that were up took the amendment.
+- **What no fix can reach:** signatures that an earlier release has made. They look exactly like those of a stored amendment, which must go on verifying. The opposite with a higher version voids them.

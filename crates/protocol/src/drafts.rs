@@ -4,7 +4,7 @@
 //! has chosen another. Any two quorums share an honest validator, so no two amendments that take effect have the same
 //! version, or differ in a bank's key.
 //!
-//! A draft that seems to have failed may still take effect, years later, with a signature that a liar kept back. So a
+//! A draft that seems to have failed may still take effect until it lapses, with a consent that a liar kept back. So a
 //! bank joins suspended, and pays other banks only after a second amendment, which is signed once the first is in effect.
 
 use std::collections::BTreeSet;

@@ -59,6 +59,7 @@ pub enum Domain {
     Pass,
     Warrant,
     Application,
+    Consent,
 }
 
 impl Domain {
@@ -88,6 +89,7 @@ impl Domain {
             Self::Pass => b"tl/pass",
             Self::Warrant => b"tl/warrant",
             Self::Application => b"tl/apply",
+            Self::Consent => b"tl/consent",
         }
     }
 

@@ -24,6 +24,7 @@ mod bounds;
 mod bundle;
 mod by_round;
 mod compact;
+mod consent;
 mod currency;
 mod death;
 mod drafts;
@@ -82,6 +83,7 @@ pub use bundle::{
     Body, Bundle, BundleError, LEAST_COST, LONE_BYTES_PER_S, MAX_BODY_BYTES, MAX_BUNDLE_PAYMENTS, Place,
     ValidBundle,
 };
+pub use consent::{Consent, NotAgreed, SignedDraft};
 pub use currency::Currency;
 pub use death::{Death, DeathProof};
 pub use drafts::{DraftError, Drafts};

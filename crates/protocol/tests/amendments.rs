@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use proptest::prelude::*;
 use tallyline_protocol::sample::{Sample, key};
 use tallyline_protocol::{
-    Amendment, BankIndex, BankRefusal, Bundle, DraftError, Drafts, Network, Offset, SignedAmendment, Subject,
-    ValidatorIndex,
+    Amendment, AmendmentError, BankIndex, BankRefusal, Bundle, DraftError, Drafts, Network, NotAgreed,
+    Offset, SignedAmendment, SignedDraft, Subject, Timestamp, ValidatorIndex,
 };
 
 const FOUNDER: BankIndex = BankIndex(0);
@@ -168,4 +169,28 @@ proptest! {
             }
         }
     }
+}
+
+#[test]
+fn consents_lapse_but_leave_the_last_signer_time_to_show_the_others() {
+    let (sample, until, second) = (Sample::new(1, 6), Timestamp(1 << 50), Duration::from_secs(1));
+    let (network, amendment) = (&sample.network, sample.amendment(FOUNDER, 1, true));
+    let signers = || (0..5).map(ValidatorIndex).zip(&sample.validators);
+    let consents = signers().map(|(index, key)| amendment.consent(network, index, key, until)).collect();
+    let mut draft = SignedDraft { amendment, signatures: Vec::new(), consents };
+    assert_eq!((draft.check(network), draft.check_agreed(network, until)), (Ok(()), Ok(())));
+    assert_eq!(draft.check_agreed(network, until + second), Err(NotAgreed::Lapsed { has: 0, needs: 5 }));
+
+    let signature = draft.amendment.sign(network, ValidatorIndex(0), &sample.validators[0]);
+    (0..2).for_each(|_| draft.add_signature(network, signature).unwrap());
+    assert_eq!(draft.check_agreed(network, until + 600 * second), Ok(()));
+    assert_eq!(
+        draft.check_agreed(network, until + 601 * second),
+        Err(NotAgreed::Lapsed { has: 1, needs: 5 })
+    );
+
+    let forged = Err(AmendmentError::BadSignature(ValidatorIndex(1)));
+    assert_eq!(draft.add_signature(network, draft.consents[1].by), forged);
+    draft.consents[1].until = until + second;
+    assert_eq!(draft.check(network), forged);
 }

@@ -130,6 +130,7 @@ impl Validator {
             | ToValidator::Describe
             | ToValidator::Amend(_)
             | ToValidator::GetAmendments(_)
+            | ToValidator::Ratify(..)
             | ToValidator::GetPlaces(_) => {}
         }
         answers

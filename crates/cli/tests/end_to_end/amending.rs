@@ -9,7 +9,10 @@ use std::time::Duration;
 use tallyline_devnet::Role::{self, Archive, Validator, Witness};
 use tallyline_devnet::{Devnet, OPENING_DEPOSIT, Plan};
 use tallyline_protocol::wire::Refusal;
-use tallyline_protocol::{Allowance, BankIndex, BankRefusal, Network, Offset, SecretKey, Terms};
+use tallyline_protocol::{
+    Allowance, BankIndex, BankRefusal, Network, Offset, SecretKey, SignedAmendment, SignedDraft, Terms,
+    ValidatorIndex,
+};
 use tallyline_wallet::{Courier, CourierOptions, Delivery, Outcome, Route};
 use tokio::time::timeout;
 
@@ -180,6 +183,12 @@ fn a_false_or_under_signed_amendment_is_refused_with_its_reason() {
     );
 
     let honest = fs::read_to_string(dir.join("draft-4")).unwrap();
+    let key = rig.devnet.keys(Validator.node(4)).unwrap().signing;
+    let signature = serde_json::from_str::<SignedDraft>(&honest).unwrap().amendment.sign(
+        rig.devnet.network(),
+        ValidatorIndex(4),
+        &key,
+    );
     let (client, url) =
         (reqwest::Client::builder().no_proxy().build().unwrap(), &rig.node(Archive.node(0)).http);
     for (text, words) in
@@ -187,8 +196,10 @@ fn a_false_or_under_signed_amendment_is_refused_with_its_reason() {
     {
         fs::write(dir.join("draft-4"), &text).unwrap();
         assert!(publish(&rig, "draft", 4..5).expect(1).stderr.contains(words));
-        let post =
-            client.post(format!("{url}/v1/amendments")).header("content-type", "application/json").body(text);
+        let amendment = serde_json::from_str::<SignedDraft>(&text).unwrap().amendment;
+        let post = client
+            .post(format!("{url}/v1/amendments"))
+            .json(&SignedAmendment { amendment, signatures: vec![signature] });
         let answer = rig.runtime.block_on(async { post.send().await?.text().await }).unwrap();
         assert!(answer.contains("invalid_amendment") && answer.contains(words), "{answer}");
     }

@@ -1,12 +1,17 @@
 //! What a removed node, an abandoned draft or a stolen key leaves behind. The tests that should panic show open bugs.
 
+use std::time::Duration;
+
 use tallyline_devnet::Plan;
-use tallyline_devnet::Role::{Archive, Bank};
-use tallyline_protocol::{Grant, Offset, SecretKey, Term, Terms};
-use tallyline_service::NodeKeys;
+use tallyline_devnet::Role::{Archive, Bank, Validator};
+use tallyline_protocol::{
+    AmendmentError, Grant, Offset, SecretKey, SignedAmendment, SignedDraft, Term, Terms,
+};
+use tallyline_service::{Clock, NodeKeys, SystemClock};
 
 use crate::amending::{enact, propose, publish, sign};
 use crate::client::payer;
+use crate::program::eventually;
 use crate::rig::Rig;
 
 #[test]
@@ -23,25 +28,54 @@ fn removing_an_archive_voids_the_passes_that_it_has_seen() {
     assert!(!opens(1), "a pass that the removed node has seen still works");
 }
 
-/// One of five signers keeps its copy back, so a resumption is given up. Returns whether it can be completed after what happens `meanwhile`.
-fn is_completed_late(meanwhile: &str) -> bool {
-    let rig = Rig::bare();
-    enact(&rig, "--suspend 0").expect(0);
-    propose(&rig, "--resume 0", "abandoned");
-    (0..5).for_each(|validator| drop(sign(&rig, validator, "abandoned").expect(0)));
-    enact(&rig, meanwhile).expect(0);
-    !publish(&rig, "abandoned", 0..5).stderr.contains("has replaced it")
+/// Five operators sign a resumption of bank 0, with these options. It is not published.
+fn abandon_a_resumption(rig: &Rig, options: &str) -> SignedDraft {
+    enact(rig, "--suspend 0").expect(0);
+    propose(rig, "--resume 0", "abandoned");
+    for validator in 0..5 {
+        rig.run(&format!("amendment sign --config config/validator-{validator}.toml abandoned {options}"))
+            .expect(0);
+    }
+    serde_json::from_slice(&std::fs::read(rig.devnet.dir().join("abandoned")).unwrap()).unwrap()
 }
+
+const PUBLISH: &str = "amendment publish --network network.toml abandoned";
 
 #[test]
 fn an_abandoned_draft_is_void_once_its_opposite_has_a_higher_version() {
-    assert!(!is_completed_late("--suspend 0 --version 3"));
+    let rig = Rig::bare();
+    abandon_a_resumption(&rig, "");
+    enact(&rig, "--suspend 0 --version 3").expect(0);
+    assert!(rig.run(PUBLISH).expect(1).stderr.contains("has replaced it"));
 }
 
 #[test]
-#[should_panic(expected = "the abandoned draft has taken effect")]
 fn an_abandoned_draft_lapses_by_itself() {
-    assert!(!is_completed_late("--suspend 1"), "the abandoned draft has taken effect");
+    let rig = Rig::bare();
+    let draft = abandon_a_resumption(&rig, "--valid-s 0");
+    // That is how a lost record of drafts is made again, and it must revive none.
+    (0..5).for_each(|validator| drop(sign(&rig, validator, "abandoned").expect(0)));
+    sign(&rig, 5, "abandoned").expect(0);
+    assert!(publish(&rig, "abandoned", 0..6).expect(1).stderr.contains("the draft has lapsed"));
+    let signatures = draft.consents.iter().map(|it| it.by).chain(draft.signatures).collect();
+    let forged = SignedAmendment { amendment: draft.amendment, signatures };
+    assert!(matches!(rig.devnet.network().is_superseded_by(&forged), Err(AmendmentError::BadSignature(_))));
+}
+
+#[test]
+fn signatures_that_are_collected_in_time_cannot_be_kept_for_later() {
+    let mut rig = Rig::bare();
+    let mut draft = abandon_a_resumption(&rig, "");
+    assert_eq!(draft.supporters_at(SystemClock.now() + Duration::from_secs(7 * 86_400)), 0);
+    rig.kill(Validator, 4..6);
+    let collecting = tallyline_validator::collect_signatures(rig.devnet.network(), &mut draft);
+    assert!(rig.runtime.block_on(collecting).is_err());
+    rig.restart(Validator, 5..6);
+    let file = rig.node(Validator.node(5)).data.join("amendments/bank-0.json");
+    eventually("the validators finish it by themselves", || {
+        let saved: SignedAmendment = serde_json::from_slice(&std::fs::read(&file).ok()?).ok()?;
+        (saved.amendment == draft.amendment).then_some(())
+    });
 }
 
 #[test]

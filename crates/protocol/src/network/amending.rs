@@ -6,7 +6,7 @@ use super::{BankInfo, MAX_BANKS, Network, trim_url};
 use crate::amendment::{
     Amendment, AmendmentError, BankRefusal, NodeRole, SignedAmendment, Subject, ValidatorSignature,
 };
-use crate::hash::Domain;
+use crate::hash::{Digest, Domain};
 use crate::signature::{PublicKey, SecretKey, SignatureCheck};
 use crate::topic::Topic;
 use crate::units::{BankIndex, Term, Timestamp, ValidatorIndex};
@@ -15,6 +15,11 @@ impl Network {
     /// The newest amendment that is known of a topic.
     pub fn amendment(&self, topic: impl Into<Topic>) -> Option<&SignedAmendment> {
         self.positions.get(&topic.into()).map(|&position| &self.file.amendments[position])
+    }
+
+    /// This very amendment with its signatures, if it is its topic's newest.
+    pub fn in_effect(&self, amendment: &Amendment) -> Option<&SignedAmendment> {
+        self.amendment(amendment.topic()).filter(|it| it.amendment == *amendment)
     }
 
     /// The newest amendment of each topic, in an order in which they can be checked.
@@ -45,7 +50,7 @@ impl Network {
         self.amendment(bank).is_some_and(|signed| signed.amendment.suspended)
     }
 
-    /// The banks that have this key, in any term. There can be several, since an abandoned draft can be completed at any time.
+    /// The banks that have this key, in any term. There can be several, since an abandoned draft can be completed until it lapses.
     pub fn indexes_of(&self, key: &PublicKey) -> Vec<BankIndex> {
         self.banks().map(|(bank, _)| bank).filter(|&bank| self.term_of_bank(bank, key).is_some()).collect()
     }
@@ -112,14 +117,10 @@ impl Network {
         self.check_amendment(&signed.amendment)?;
         let (digest, mut seen, mut checks) = (signed.amendment.digest(), BTreeSet::new(), Vec::new());
         for signed_by in &signed.signatures {
-            let (validator, signature) = (signed_by.validator, signed_by.signature);
-            self.validator(validator).ok_or(AmendmentError::UnknownValidator(validator))?;
-            let key =
-                self.terms_of(validator).nth(signed_by.term.0.into()).ok_or(AmendmentError::UnknownTerm)?.key;
-            if !seen.insert(validator) {
-                return Err(AmendmentError::RepeatedValidator(validator));
+            checks.push(self.signature_check(signed_by, Domain::Amendment, digest)?);
+            if !seen.insert(signed_by.validator) {
+                return Err(AmendmentError::RepeatedValidator(signed_by.validator));
             }
-            checks.push(SignatureCheck { key, domain: Domain::Amendment, digest, signature });
         }
         if let Some(&position) = SignatureCheck::failures(&checks).first() {
             return Err(AmendmentError::BadSignature(signed.signatures[position].validator));
@@ -132,6 +133,17 @@ impl Network {
         };
         let has_signed = signed.signatures.iter().any(|it| (it.validator, it.term) == holder);
         has_signed.then_some(()).ok_or(AmendmentError::NotByHolder(holder.0))
+    }
+
+    pub(crate) fn signature_check(
+        &self,
+        &ValidatorSignature { validator, term, signature }: &ValidatorSignature,
+        domain: Domain,
+        digest: Digest,
+    ) -> Result<SignatureCheck, AmendmentError> {
+        self.validator(validator).ok_or(AmendmentError::UnknownValidator(validator))?;
+        let key = self.terms_of(validator).nth(term.0.into()).ok_or(AmendmentError::UnknownTerm)?.key;
+        Ok(SignatureCheck { key, domain, digest, signature })
     }
 
     pub(crate) fn check_amendment(&self, amendment: &Amendment) -> Result<(), AmendmentError> {

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::amendment::{BankRefusal, SignedAmendment};
 use crate::bundle::MAX_BUNDLE_PAYMENTS;
 use crate::bundle::{Body, Bundle, BundleError, Place};
+use crate::consent::Consent;
 use crate::encoding::at_most;
 use crate::hash::{BundleRoot, NetworkId, PaymentId};
 use crate::lost::LossNotice;
@@ -86,6 +87,9 @@ pub enum ToValidator {
     /// Asks for amendments that are newer than these versions, in place of `Describe`. The answer is a bare list of the first
     /// [`MAX_GIVEN_AMENDMENTS`], in an order in which they can be checked.
     GetAmendments(Vec<(Topic, u32)>),
+    /// Shows operators' consents to a draft, in place of `Describe`. The answer is a bare `Result<Vec<ValidatorSignature>, String>`: the
+    /// validator's signature, or a quorum's if the amendment is in effect, or else why not.
+    Ratify(Box<SignedAmendment>, Vec<Consent>),
 }
 
 impl ToValidator {

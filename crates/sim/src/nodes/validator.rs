@@ -295,7 +295,10 @@ impl Validator {
             ToValidator::Archived(next) => {
                 self.archived[context.peer(link).as_archive().expect("only archives say so")] = next
             }
-            ToValidator::Describe | ToValidator::Amend(_) | ToValidator::GetAmendments(_) => {}
+            ToValidator::Describe
+            | ToValidator::Amend(_)
+            | ToValidator::GetAmendments(_)
+            | ToValidator::Ratify(..) => {}
         }
         Ok(())
     }

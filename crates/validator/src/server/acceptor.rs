@@ -14,6 +14,7 @@ use super::connection::{Shared, serve};
 use super::event::Event;
 use super::health::Health;
 use super::pruning::Pruning;
+use super::ratifying::Ratifier;
 use super::served_log::ServedLog;
 use super::threads::Threads;
 use crate::rules::{Client, Sender};
@@ -47,6 +48,7 @@ impl Acceptor {
         events: mpsc::Sender<Event>,
         health: Health,
         amendments: Witnessed,
+        ratifier: Ratifier,
     ) -> std::io::Result<Self> {
         let strangers = Threads::start("strangers", 1)?;
         let welcoming = watch::Sender::new(false);
@@ -54,7 +56,15 @@ impl Acceptor {
         accepting.spawn(accept(
             listener,
             strangers.handle().clone(),
-            Shared { served_log, pruning, events, health, amendments, welcoming: welcoming.subscribe() },
+            Shared {
+                ratifier,
+                served_log,
+                pruning,
+                events,
+                health,
+                amendments,
+                welcoming: welcoming.subscribe(),
+            },
         ));
         Ok(Self { welcoming, _accepting: accepting, _strangers: strangers })
     }

@@ -12,7 +12,9 @@ use std::time::Duration;
 
 use tallyline_chain::{MAX_FRAME_BYTES, ToWitness};
 use tallyline_link::{Backoff, Receiver, Sender, connect};
-use tallyline_protocol::{DraftError, Drafts, Network, SecretKey, SignedAmendment, ValidatorSignature};
+use tallyline_protocol::{
+    DraftError, Drafts, Network, SecretKey, SignedAmendment, SignedDraft, Timestamp, ValidatorIndex,
+};
 use tallyline_service::ConfigError;
 use tallyline_service::amendments::{Amendments, ExchangeError, NotTaken, drafts};
 use tallyline_store::RealDisk;
@@ -47,32 +49,42 @@ pub enum SigningError {
     NoLog,
 }
 
-/// Signs `draft`, if that contradicts no amendment that this validator has signed or seen, nor any of `network`'s. The
+/// Adds this validator's consent to `draft`, if that contradicts no amendment that it has signed or seen, nor any of `network`'s. The
 /// validator need not be running, but its witness must. One that is slow is tried for as long as the caller waits.
 ///
-/// A draft that has this validator's signature already is recorded whatever it contradicts. That is how a lost record is made again.
+/// A draft that has this validator's consent or signature already is recorded whatever it contradicts, and is left as it is. That is how
+/// a lost record is made again, without reviving what has lapsed.
 pub async fn sign_amendment(
     config: &Config,
     network: &Network,
-    draft: &SignedAmendment,
-) -> Result<ValidatorSignature, SigningError> {
-    network.check_signatures(draft).map_err(DraftError::Unfit)?;
-    record_and_sign(config, network, draft).await
+    draft: &mut SignedDraft,
+    until: Timestamp,
+) -> Result<(), SigningError> {
+    draft.check(network).map_err(DraftError::Unfit)?;
+    let Identity { index, key, .. } = record(config, network, draft).await?;
+    if !has_signed(index, draft) {
+        draft.consents.push(draft.amendment.consent(network, index, &key, until));
+    }
+    Ok(())
 }
 
-pub(super) async fn record_and_sign(
+fn has_signed(validator: ValidatorIndex, draft: &SignedDraft) -> bool {
+    draft.consents.iter().map(|it| &it.by).chain(&draft.signatures).any(|it| it.validator == validator)
+}
+
+/// Records `draft` on both disks, and returns who may then sign it.
+pub(super) async fn record(
     config: &Config,
     network: &Network,
-    draft: &SignedAmendment,
-) -> Result<ValidatorSignature, SigningError> {
+    draft: &SignedDraft,
+) -> Result<Identity, SigningError> {
     // Work on a copy of the amendments in effect, and write none of their files, since the validator may be writing them.
     let in_effect = Amendments::new(Amendments::open(network, &config.data).network());
-    let (Identity { index, key, .. }, link_key) = config.identify(in_effect.network())?;
-    let earlier = draft.signatures.iter().find(|signature| signature.validator == index).copied();
-    let draft = &draft.amendment;
-    let note = |drafts: &mut Drafts, network: &Network| match earlier {
-        Some(_) => drafts.recall(draft),
-        None => drafts.record(network, draft),
+    let (identity, link_key) = config.identify(in_effect.network())?;
+    let is_signed = has_signed(identity.index, draft);
+    let note = |drafts: &mut Drafts, network: &Network| match is_signed {
+        true => drafts.recall(&draft.amendment),
+        false => drafts.record(network, &draft.amendment),
     };
 
     tallyline_store::DataFolder::Log.check(&config.data)?;
@@ -81,9 +93,7 @@ pub(super) async fn record_and_sign(
     loop {
         match copies.record(note).await {
             Err(error) if error.is_transient() => backoff.wait().await,
-            recorded => {
-                return recorded.map(|()| earlier.unwrap_or_else(|| draft.sign(network, index, &key)));
-            }
+            recorded => return recorded.map(|()| identity),
         }
     }
 }

@@ -10,6 +10,7 @@ use tallyline_protocol::wire::{
 };
 use tallyline_protocol::{
     Body, BundleRoot, Proposal, ProposalError, PublicKey, SealOrVote, Sequence, Sight, SignedAmendment,
+    SignedDraft,
 };
 use tokio::sync::{mpsc, watch};
 
@@ -18,6 +19,7 @@ use super::amendments::Witnessed;
 use super::event::Event;
 use super::health::Health;
 use super::pruning::Pruning;
+use super::ratifying::Ratifier;
 use super::served_log::{Bodies, ClientKind, ServedLog};
 use super::{Error, PEER_TIMEOUT};
 use crate::rules::{Client, SEAL_INTERVAL, Sender, Submission};
@@ -49,6 +51,7 @@ pub(super) struct Shared {
     pub(super) events: mpsc::Sender<Event>,
     pub(super) health: Health,
     pub(super) amendments: Witnessed,
+    pub(super) ratifier: Ratifier,
     pub(super) welcoming: watch::Receiver<bool>,
 }
 
@@ -159,6 +162,7 @@ impl Connection {
                     | ToValidator::Describe
                     | ToValidator::Amend(_)
                     | ToValidator::GetAmendments(_)
+                    | ToValidator::Ratify(..)
                     | ToValidator::GetBodies(_) => {
                         return Err(Hangup::malformed(
                             "it belongs at the start of a link, or names too many bodies",
@@ -196,6 +200,11 @@ impl Connection {
             let answer = match receiver.next().await? {
                 ToValidator::Describe => wire::encode(&self.shared.health.describe()),
                 ToValidator::Amend(signed) => wire::encode(&self.amend(*signed, rate).await),
+                ToValidator::Ratify(signed, consents) => {
+                    self.charge_for_signatures(rate).await;
+                    let answer = self.shared.ratifier.sign(SignedDraft { consents, ..(*signed).into() });
+                    wire::encode(&answer.map_err(|error| error.to_string()))
+                }
                 ToValidator::GetAmendments(known) => {
                     let network = self.shared.amendments.in_effect.network();
                     let lacking = network.amendments_beyond(known).take(wire::MAX_GIVEN_AMENDMENTS);
@@ -249,9 +258,13 @@ impl Connection {
     }
 
     async fn amend(&self, signed: SignedAmendment, rate: &SharedRate) -> Result<u32, String> {
-        // Anyone may bring an amendment, so charge the client for a check of every validator's signature.
-        rate.spend(LEAST_FRAME_BYTES * self.shared.served_log.identity.network.quorum().validators()).await;
+        self.charge_for_signatures(rate).await;
         self.shared.amendments.take(signed).await.map_err(|error| error.to_string())
+    }
+
+    /// Anyone may bring an amendment or a draft, so the client pays for a check of every validator's signature.
+    async fn charge_for_signatures(&self, rate: &SharedRate) {
+        rate.spend(LEAST_FRAME_BYTES * self.shared.served_log.identity.network.quorum().validators()).await;
     }
 
     async fn follow(&self, mut starts: watch::Receiver<Option<Start>>) -> Result<(), Hangup> {

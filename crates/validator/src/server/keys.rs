@@ -16,7 +16,7 @@ use tallyline_protocol::{
 use tallyline_service::amendments::Amendments;
 use tallyline_service::{ConfigError, Monitor, NodeKeys};
 
-use super::amendments::{SigningError, Witnessed, record_and_sign};
+use super::amendments::{SigningError, Witnessed, record};
 use crate::config::Config;
 use crate::rules::Identity;
 
@@ -75,7 +75,8 @@ pub async fn propose_key(config: &Config, network: &Network) -> Result<SignedAme
     let subject = Subject::ValidatorKey { validator, term, link_key: next.link.public() };
     let amendment = Amendment::of_key(&network, subject, next.signing.public());
     let draft = SignedAmendment { amendment, signatures: Vec::new() };
-    Ok(SignedAmendment { signatures: vec![record_and_sign(config, &network, &draft).await?], ..draft })
+    record(config, &network, &draft.clone().into()).await?;
+    Ok(SignedAmendment { signatures: vec![draft.amendment.sign(&network, validator, &key)], ..draft })
 }
 
 /// [`Config::identify`] at a start. The disk may be too old to know of a later key that the validator has. It then asks its

@@ -16,6 +16,7 @@ mod keys;
 mod metrics;
 mod node;
 mod pruning;
+mod ratifying;
 mod repairing;
 mod served_log;
 mod start;
@@ -28,6 +29,7 @@ use std::time::{Duration, Instant};
 
 pub use amendments::{SigningError, sign_amendment};
 pub use keys::propose_key;
+pub use ratifying::collect_signatures;
 pub use start::{create_log, run, run_in, vouch_for_disks};
 use tallyline_service::{Clock, ConfigError};
 use tallyline_store::Disk;

@@ -23,6 +23,7 @@ use super::health::Health;
 use super::metrics::Metrics;
 use super::node::{Node, Parts};
 use super::pruning::Pruning;
+use super::ratifying::Ratifier;
 use super::served_log::ServedLog;
 use super::threads::{Threads, run_on};
 use super::witness::WitnessDialer;
@@ -147,6 +148,9 @@ async fn validate_as(
     let (address, key) = (config.listen, link_key.clone());
     let bind = async move { Listener::bind_for(access_list, address, &key, MAX_FRAME_BYTES).await };
     let listener = run_on(links.handle(), bind).await?;
+    let (ratifier, mut finishing) =
+        (Ratifier::new(identity.clone(), amendments.clone(), clocks.wall.clone()), JoinSet::new());
+    finishing.spawn_on(ratifier.clone().finish(), links.handle());
     let acceptor = {
         let _there = links.handle().enter();
         Acceptor::open(
@@ -156,6 +160,7 @@ async fn validate_as(
             events.clone(),
             health,
             witnessed.clone(),
+            ratifier,
         )?
     };
     let pace = config.tuning.pace();

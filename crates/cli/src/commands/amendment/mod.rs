@@ -4,7 +4,6 @@
 
 mod draft;
 
-use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -15,11 +14,11 @@ use futures_util::future::join_all;
 use serde_json::json;
 use tallyline_link::connect;
 use tallyline_protocol::wire::{MAX_FRAME_BYTES, ToValidator};
-use tallyline_protocol::{Network, SignedAmendment, ValidatorInfo, pasted};
+use tallyline_protocol::{Network, NotAgreed, SignedAmendment, SignedDraft, ValidatorInfo, pasted};
 use tallyline_service::amendments::Amendments;
 use tallyline_service::api::archive::Amended;
 use tallyline_service::api::client;
-use tallyline_service::{NodeConfig, load_network, write_atomic};
+use tallyline_service::{Clock, NodeConfig, SystemClock, load_network, write_atomic};
 use tokio::time::timeout;
 
 use self::draft::{DraftArgs, describe};
@@ -74,6 +73,9 @@ enum Step {
         /// Where to write the signed copy [default: over the draft]
         #[arg(long)]
         out: Option<PathBuf>,
+        /// For how long the signature counts. A draft that is not published by then lapses
+        #[arg(long, value_name = "S", default_value_t = 7 * 86_400)]
+        valid_s: u32,
     },
     /// Join the signed copies, and give the amendment to every validator and archive. It is safe to repeat
     Publish {
@@ -98,14 +100,14 @@ pub async fn run(Args { step, json }: Args) -> Result<()> {
             let network = latest(&options.network).await?;
             let draft = SignedAmendment { amendment: options.draft(&network)?, signatures: Vec::new() };
             network.check_signatures(&draft)?;
-            write(&network, &draft, &options.out, json)
+            write(&network, &draft.into(), &options.out, json)
         }
         Step::NewKey { config, out } => {
             let config = tallyline_validator::Config::load(&config)?;
             check_user(&config)?;
             let network = latest(&config.network).await?;
             let draft = timeout(SIGNING_TIMEOUT, tallyline_validator::propose_key(&config, &network));
-            write(&network, &draft.await.context(NOT_SIGNED)??, &out, json)?;
+            write(&network, &draft.await.context(NOT_SIGNED)??.into(), &out, json)?;
             eprintln!(
                 "Once it is published, move {} over {}, and restart the validator.",
                 config.next_keys().display(),
@@ -113,21 +115,19 @@ pub async fn run(Args { step, json }: Args) -> Result<()> {
             );
             Ok(())
         }
-        Step::Sign { config, draft, out } => {
+        Step::Sign { config, draft, out, valid_s } => {
             let config = tallyline_validator::Config::load(&config)?;
             check_user(&config)?;
             let network = latest(&config.network).await?;
             let mut signed = read(&network, &draft)?;
-            let signing =
-                timeout(SIGNING_TIMEOUT, tallyline_validator::sign_amendment(&config, &network, &signed));
-            let signature = signing.await.context(NOT_SIGNED)??;
-            signed.signatures.retain(|earlier| earlier.validator != signature.validator);
-            signed.signatures.push(signature);
+            let until = SystemClock.now() + Duration::from_secs(valid_s.into());
+            let signing = tallyline_validator::sign_amendment(&config, &network, &mut signed, until);
+            timeout(SIGNING_TIMEOUT, signing).await.context(NOT_SIGNED)??;
             write(&network, &signed, &out.unwrap_or(draft), json)
         }
         Step::Publish { network, copies } => {
             let network = tallyline_service::amendments::latest(Arc::new(load_network(&network)?)).await;
-            let signed = join(&network, &copies)?;
+            let signed = complete(&network, join(&network, &copies)?).await?;
             network.is_superseded_by(&signed)?;
             publish(&network, &signed, json).await
         }
@@ -166,18 +166,19 @@ async fn latest(network: &Path) -> Result<Arc<Network>> {
     Ok(amendments.network())
 }
 
-fn read(network: &Network, path: &Path) -> Result<SignedAmendment> {
+fn read(network: &Network, path: &Path) -> Result<SignedDraft> {
     let bytes = std::fs::read(path).map_err(|error| Usage(format!("{}: {error}", path.display())))?;
-    let signed = serde_json::from_slice(&pasted::file(&bytes))
+    let signed: SignedDraft = serde_json::from_slice(&pasted::file(&bytes))
         .with_context(|| format!("{} is not an amendment", path.display()))?;
-    network.check_signatures(&signed).with_context(|| path.display().to_string())?;
+    signed.check(network).with_context(|| path.display().to_string())?;
     Ok(signed)
 }
 
-fn write(network: &Network, signed: &SignedAmendment, path: &Path, json: bool) -> Result<()> {
+fn write(network: &Network, signed: &SignedDraft, path: &Path, json: bool) -> Result<()> {
     write_atomic(path, serde_json::to_string_pretty(signed)? + "\n")
         .with_context(|| path.display().to_string())?;
-    let (amendment, has, needs) = (&signed.amendment, signed.signatures.len(), network.quorum().size());
+    let (amendment, has, needs) =
+        (&signed.amendment, signed.supporters_at(SystemClock.now()), network.quorum().size());
     if json {
         println!(
             "{}",
@@ -193,19 +194,39 @@ fn write(network: &Network, signed: &SignedAmendment, path: &Path, json: bool) -
     Ok(())
 }
 
-fn join(network: &Network, copies: &[PathBuf]) -> Result<SignedAmendment> {
-    let (amendment, mut signatures) = (read(network, &copies[0])?.amendment, BTreeMap::new());
+fn join(network: &Network, copies: &[PathBuf]) -> Result<SignedDraft> {
+    let mut joined = read(network, &copies[0])?;
     for path in copies {
         let copy = read(network, path)?;
         ensure!(
-            copy.amendment == amendment,
+            copy.amendment == joined.amendment,
             "{} is not the amendment in {}",
             path.display(),
             copies[0].display()
         );
-        signatures.extend(copy.signatures.into_iter().map(|signature| (signature.validator, signature)));
+        joined.merge(copy);
     }
-    Ok(SignedAmendment { amendment, signatures: signatures.into_values().collect() })
+    Ok(joined)
+}
+
+/// Has the running validators sign what their operators have agreed to.
+async fn complete(network: &Network, mut draft: SignedDraft) -> Result<SignedAmendment> {
+    if draft.signatures.len() >= network.signatures_needed(&draft.amendment) {
+        return Ok(draft.signed());
+    }
+    // Whether it has lapsed is for the validators' clocks to say, and one of them may have it in effect.
+    if let Err(NotAgreed::Unfit(error)) = draft.check_agreed(network, SystemClock.now()) {
+        bail!(error);
+    }
+    if let Some(signed) = network.in_effect(&draft.amendment) {
+        return Ok(signed.clone());
+    }
+    tallyline_validator::collect_signatures(network, &mut draft).await.map_err(|refusals| {
+        for (index, reason) in refusals {
+            eprintln!("validator {index} did not take it: {}", reason.escape_debug());
+        }
+        anyhow!("too few validators have taken it. Any that have will put it into effect if a quorum is up before it lapses")
+    })
 }
 
 async fn publish(network: &Network, signed: &SignedAmendment, json: bool) -> Result<()> {
