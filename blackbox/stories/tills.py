@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import shutil
 import signal
 from collections.abc import AsyncIterator
@@ -11,12 +12,15 @@ from ..journal import SECOND, now
 from ..processes import Pid
 from ..protocol.account import Account
 from ..protocol.payment import Payment
+from ..protocol.signatures import digest, holds
+from ..protocol.wire import integer, optional, sized
 from ..record.customer import Customer
 from ..record.direct import Direct
 from ..rig import Node, amending
 from ..rig.disks import SmallDisk
 from ..rig.lines import BACK, OUT, Line
 from .clocks import restart_with_a_clock
+from .keys import keys_of
 from .registry import story
 from .stage import Stage, comes_true, expect, need, verdict
 
@@ -263,12 +267,28 @@ async def a_refund_is_paid_from_the_key_alone(stage: Stage, variant: str) -> str
     return "it is paid at the first attempt"
 
 
+def ratify_suspension(stage: Stage, name: str) -> None:
+    """Turns the consents to bank 0's suspension into signatures, so that it can be published to fewer than a quorum."""
+    draft = json.loads((file := stage.rig.folder / name).read_text())
+    bank = draft["amendment"]
+    encoded = stage.session.network.id + b"\0\1\1" + bytes.fromhex(bank["key"]) + sized(bank["name"].encode())
+    encoded += optional(bank["http"] and sized(bank["http"].encode()))
+    for keys, consent in zip(keys_of(stage, 0), draft.pop("consents"), strict=True):
+        hashed = digest(b"tl/consent", encoded + integer(consent["until"]))
+        is_good = holds(keys.signing.public, b"tl/consent", hashed, bytes.fromhex(consent["by"]["signature"]))
+        verdict(is_good, "a consent is signed as the protocol says")
+        signature = keys.signing.sign(b"tl/amendment", digest(b"tl/amendment", encoded))
+        draft["signatures"].append({"validator": keys.validator, "signature": signature.hex()})
+    file.write_text(json.dumps(draft))
+
+
 @story("D33", **BOTH)
 async def a_request_ends_though_its_payers_bank_is_suspended(stage: Stage, variant: str) -> str:
     """Its payment has four votes by then. The other two validators are back only after the expiry."""
     rig, shop, absent = stage.rig, Shop(stage, variant), stage.named("validator")[4:]
     amending.command(rig, "amendment", "propose", "--network", rig.network, "--suspend", 0, "--out", "draft.json")
     amending.sign(rig, "draft.json")
+    ratify_suspension(stage, "draft.json")
     _, timely = await shop.sign(request := await shop.open("tea", 12))
     rig.kill(absent)
     casts = await Direct(stage.session).offer((index, timely) for index in range(4))

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tallyline_link::connect_to_anyone;
+use tallyline_link::{Backoff, connect_to_anyone};
 use tallyline_protocol::wire::{MAX_FRAME_BYTES, ToValidator};
 use tallyline_protocol::{
     Amendment, Network, NotAgreed, SignedAmendment, SignedDraft, ValidatorIndex, ValidatorSignature,
@@ -22,8 +22,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::rules::Identity;
 
-/// How long a validator leaves the asker to finish, and how long it rests between its own attempts.
-const REST: Duration = Duration::from_secs(2);
+/// How long a validator leaves the asker to finish.
+const HEAD_START: Duration = Duration::from_secs(2);
 /// A connection and a check, at a node on the other side of the world.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -61,20 +61,29 @@ impl Ratifier {
         let mut changes = self.unfinished.subscribe();
         loop {
             changes.wait_for(|all| !all.is_empty()).await.expect("`self` has the sender");
-            sleep(REST).await;
-            let (network, now) = (self.in_effect.network(), self.clock.now());
-            self.unfinished.send_modify(|all| all.retain(|_, it| it.check_agreed(&network, now).is_ok()));
-            let drafts = self.unfinished.borrow().clone();
-            for mut draft in drafts.into_values() {
-                let Ok(signed) = collect_signatures(&network, &mut draft).await else {
-                    self.remember(draft);
-                    continue;
-                };
-                if let Err(error) = self.in_effect.take(signed).await {
-                    tracing::warn!(%error, "an amendment that a quorum has signed was not taken");
-                }
-                self.in_effect.visit_all().await;
+            sleep(HEAD_START).await;
+            // A validator that comes back listens for longer than this waits, before it votes. So a suspension normally precedes its votes.
+            let mut backoff = Backoff::new();
+            while !self.unfinished.borrow().is_empty() {
+                self.try_to_finish().await;
+                backoff.wait().await;
             }
+        }
+    }
+
+    async fn try_to_finish(&self) {
+        let (network, now) = (self.in_effect.network(), self.clock.now());
+        self.unfinished.send_modify(|all| all.retain(|_, it| it.check_agreed(&network, now).is_ok()));
+        let drafts = self.unfinished.borrow().clone();
+        for mut draft in drafts.into_values() {
+            let Ok(signed) = collect_signatures(&network, &mut draft).await else {
+                self.remember(draft);
+                continue;
+            };
+            if let Err(error) = self.in_effect.take(signed).await {
+                tracing::warn!(%error, "an amendment that a quorum has signed was not taken");
+            }
+            self.in_effect.visit_all().await;
         }
     }
 
@@ -85,14 +94,16 @@ impl Ratifier {
     }
 }
 
-/// Asks every validator to sign a checked `draft`, until it has the signatures that it needs. Otherwise returns why each has not.
+/// Asks the validators that have not signed a checked `draft` to do so, until it has the signatures that it needs. Otherwise returns why each has not.
 pub async fn collect_signatures(
     network: &Network,
     draft: &mut SignedDraft,
 ) -> Result<SignedAmendment, BTreeMap<ValidatorIndex, String>> {
     let request = &ToValidator::Ratify(Box::new(draft.signed()), draft.consents.clone());
     let (mut answers, mut refusals) = (FuturesUnordered::new(), BTreeMap::new());
-    for (index, validator) in network.validators() {
+    for (index, validator) in
+        network.validators().filter(|(index, _)| draft.signatures.iter().all(|it| it.validator != *index))
+    {
         answers.push(async move { (index, ask(&validator.address, request).await) });
     }
     while draft.signatures.len() < network.signatures_needed(&draft.amendment) {
