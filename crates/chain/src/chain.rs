@@ -38,7 +38,7 @@ impl Chain {
         let history = History { reader: log.reader(), patches, network, validator };
         let mut chain = Self { log, scrubber: Arc::new(Scrubber::new(history.clone())), history, tip: None };
         match chain.find_tip() {
-            Err(error) if error.damaged().is_some() => chain.drop_damaged_end()?,
+            Err(error) if error.damaged().is_some() => chain.set_damaged_end_aside()?,
             found => found?,
         }
         Ok(chain)
@@ -118,6 +118,7 @@ impl Chain {
         if header.sequence.0 != self.log.next() || !self.tip.is_none_or(follows) {
             return Err(Error::Unlinked(header.sequence));
         }
+        self.discard_patches_aside()?;
         entry.append_to(&mut self.log)?;
         self.tip = Some(self.tip_at(&entry.head));
         Ok(())
@@ -128,6 +129,7 @@ impl Chain {
     pub fn append_copy(&mut self, entry: &Entry) -> Result<(), Error> {
         let (Extent { next, owed, .. }, sequence) = (self.extent(), entry.sequence());
         if next < sequence && sequence < owed && entry.head.header.validator == self.history.validator {
+            self.discard_patches_aside()?;
             self.log.skip_to(sequence.0)?;
             self.tip = None;
         }
@@ -168,16 +170,25 @@ impl Chain {
     }
 
     /// Goes back to the newest entry that the next can build on. The rest is owed, so this copy alone no longer passes for whole.
-    fn drop_damaged_end(&mut self) -> Result<(), Error> {
-        let Extent { first, next, .. } = self.extent();
-        self.log.owe(next.0)?;
-        for number in (first.0..next.0).rev() {
-            match self.history.reader.head(number) {
-                Err(tallyline_store::Error::Corrupt { .. }) => {}
-                head => return head.map_err(Error::from).and_then(|_| self.truncate(Sequence(number + 1))),
+    fn set_damaged_end_aside(&mut self) -> Result<(), Error> {
+        let (first, mut next) = (self.log.first(), self.log.next());
+        while next > first {
+            match self.history.reader.head(next - 1) {
+                Err(tallyline_store::Error::Corrupt { .. }) => next -= 1,
+                Err(error) => return Err(error.into()),
+                Ok(_) => break,
             }
         }
-        self.reset(first)
+        self.log.set_aside_from(next)?;
+        self.find_tip()
+    }
+
+    /// The patches of an end that was set aside are kept for as long as it is.
+    fn discard_patches_aside(&self) -> Result<(), Error> {
+        if self.log.has_end_aside() {
+            self.history.patches.discard_from(Sequence(self.log.next()))?;
+        }
+        Ok(())
     }
 
     fn reset(&mut self, first: Sequence) -> Result<(), Error> {

@@ -140,6 +140,11 @@ impl FaultyDisk {
         self.folder.lock().names[name].bad_sectors.lock().push(start..start + disk::SECTOR_BYTES);
     }
 
+    /// Makes every lost sector readable again, as after a passing fault.
+    pub fn regain_sectors(&self) {
+        self.folder.lock().names.values().for_each(|contents| contents.bad_sectors.lock().clear());
+    }
+
     /// Limits the total size of the files, or lifts the limit.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         self.folder.lock().capacity_bytes = bytes;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use crate::catalog::{Catalog, Shared};
 use crate::name::SegmentId;
 use crate::record::Header;
-use crate::recovery::{Copies, Recovered, recover};
+use crate::recovery::{Copies, Recovered, SetAside, recover};
 use crate::segment::{MAX_RECORDS, Segment};
 use crate::watermark::Watermark;
 use crate::{Disk, Error, LogReader, Pruner, Result, start};
@@ -39,6 +39,7 @@ pub struct Log {
     synced: u64,
     /// The end of the last segment, not yet written.
     buffer: Vec<u8>,
+    aside: Option<SetAside>,
     owed: Watermark,
     term: Watermark,
 }
@@ -51,7 +52,7 @@ impl Log {
     }
 
     /// [`open`](Self::open), for a log that can be repaired from elsewhere. A damaged header then costs
-    /// only its own record, and not those after it. Damaged records at the end are dropped, and [owed](Self::owed) if a torn
+    /// only its own record, and not those after it. Damaged records at the end are [set aside](Self::set_aside_from) if a torn
     /// write cannot explain them. The records of a lost oldest file read as damaged, not as pruned.
     pub fn open_past_damage(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
         let mut recovered = recover(&*disk, Copies::Two)?;
@@ -73,6 +74,7 @@ impl Log {
             synced: last.next(),
             last,
             buffer: Vec::new(),
+            aside: recovered.aside,
             owed: recovered.owed,
             term: recovered.term,
         })
@@ -98,9 +100,9 @@ impl Log {
         self.last.next()
     }
 
-    /// The highest value ever given to [`owe`](Self::owe), or 0.
+    /// The highest value ever given to [`owe`](Self::owe), or the end of what is set aside, or 0.
     pub fn owed(&self) -> u64 {
-        self.owed.value
+        self.owed.value.max(self.aside.as_ref().map_or(0, |aside| aside.owed))
     }
 
     /// The highest value ever given to [`enter_term`](Self::enter_term), or 0.
@@ -133,6 +135,7 @@ impl Log {
     ) -> Result<u64> {
         let mut header = Header::new(self.next(), self.synced, self.link, [&[head], payload, attachment])?;
         self.change(|log| {
+            log.drop_what_is_aside()?;
             if log.last_is_full() {
                 log.roll(log.next())?;
                 header.link = log.link;
@@ -172,20 +175,22 @@ impl Log {
         if next < self.first() {
             return Err(Error::Pruned { number: next, first: self.first() });
         }
-        self.change(|log| {
-            let mut closed = log.shared.catalog.lock().closed.clone();
-            let mut last = log.last.clone();
-            while let Some(previous) = closed.pop_back_if(|_| next < last.id.first) {
-                log.shared.disk.remove(&last.id.name())?;
-                log.shared.disk.sync()?;
-                last = Arc::new(Segment::open_past_damage(&*log.shared.disk, previous.id)?);
-            }
-            if last.next() < next.min(log.next()) {
-                return Err(Error::Corrupt { number: last.next() });
-            }
-            last.cut(next.min(last.next()))?;
-            log.adopt(Catalog::new(closed, last))
-        })
+        self.change(|log| log.step_back(next).and_then(|()| log.drop_what_is_aside()))
+    }
+
+    /// Does without record `next` and all after it, and [owes](Self::owed) them. They stay on the disk until the records next change, so
+    /// a later start may yet read them. `next` must not be below [`first`](Self::first).
+    pub fn set_aside_from(&mut self, next: u64) -> Result<()> {
+        self.sync()?;
+        let (shared, owed) = (self.shared.clone(), self.owed().max(self.next()));
+        let _numbering = shared.numbering.write();
+        self.aside.get_or_insert_default().owed = owed;
+        self.change(|log| log.step_back(next))
+    }
+
+    /// Whether an end that was set aside is still on the disk.
+    pub fn has_end_aside(&self) -> bool {
+        self.aside.is_some()
     }
 
     /// Durably drops every record, all at once. The next record will be number `first`.
@@ -194,6 +199,7 @@ impl Log {
         let _numbering = shared.numbering.write();
         let mut start = shared.start.lock();
         self.change(|log| {
+            log.drop_what_is_aside()?;
             let closed = log.shared.catalog.lock().closed.clone();
             let old = log.last.id;
             if let Some(start) = &mut *start {
@@ -240,12 +246,39 @@ impl Log {
         self.shared.clone().change(|| change(self))
     }
 
+    /// Ends the log before record `next` in memory, and changes no file.
+    fn step_back(&mut self, next: u64) -> Result<()> {
+        let (mut closed, mut last) = (self.shared.catalog.lock().closed.clone(), self.last.clone());
+        let aside = self.aside.get_or_insert_default();
+        while let Some(previous) = closed.pop_back_if(|_| next < last.id.first) {
+            aside.files.push(last.id);
+            last = Arc::new(Segment::open_past_damage(&*self.shared.disk, previous.id)?);
+        }
+        if last.next() < next.min(self.next()) {
+            return Err(Error::Corrupt { number: last.next() });
+        }
+        last.forget_from(next.min(last.next()));
+        self.adopt(Catalog::new(closed, last))
+    }
+
+    fn drop_what_is_aside(&mut self) -> Result<()> {
+        let Some(SetAside { owed, files }) = self.aside.take() else { return Ok(()) };
+        // Noted first, since the cut drops the only sign that the end was not a torn one.
+        self.owed.raise(&*self.shared.disk, owed)?;
+        for id in files {
+            self.shared.disk.remove(&id.name())?;
+            self.shared.disk.sync()?;
+        }
+        self.last.cut(self.next())
+    }
+
     fn last_is_full(&self) -> bool {
         let records = self.next() - self.last.id.first;
         records == MAX_RECORDS || (records > 0 && self.last.end() >= self.options.segment_bytes)
     }
 
     fn roll(&mut self, first: u64) -> Result<()> {
+        self.drop_what_is_aside()?;
         self.sync()?;
         // Gives back any room that the disk had set aside past the end.
         self.last.file.truncate(self.last.end())?;

@@ -8,7 +8,8 @@
 //! A damaged header hides the records after it. A log with a second copy searches past it, and a later header then says
 //! whether it was durable. One without a second copy must note its length, and is told that it is short.
 //!
-//! A sector that cannot be read is damage, and never a torn write. Only a log with a second copy drops it.
+//! A sector that cannot be read is damage, and never a torn write. Only a log with a second copy opens without it. The error may
+//! pass and that copy may be gone, so such an end is only [set aside](SetAside).
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -20,7 +21,7 @@ use crate::segment::Segment;
 use crate::watermark::Watermark;
 use crate::{Disk, Error, Result};
 
-/// If more of a log's end than this cannot be read, the disk has failed, perhaps only for now. So nothing is dropped.
+/// If more of a log's end than this cannot be read, the disk has failed, perhaps only for now. So the log does not open.
 const MAX_UNREADABLE_BYTES: u64 = 16 << 10;
 
 /// Whether a log can be repaired from elsewhere.
@@ -30,7 +31,17 @@ pub(crate) enum Copies {
     Two,
 }
 
+/// A damaged end that the log does without, but that stays on the disk until something is written in its place.
+#[derive(Default)]
+pub(crate) struct SetAside {
+    /// How far the log is known to have reached.
+    pub owed: u64,
+    /// The files that lie wholly in it, newest first.
+    pub files: Vec<SegmentId>,
+}
+
 pub(crate) struct Recovered {
+    pub aside: Option<SetAside>,
     pub catalog: Catalog,
     pub owed: Watermark,
     pub term: Watermark,
@@ -51,17 +62,18 @@ pub(crate) fn recover(disk: &dyn Disk, copies: Copies) -> Result<Recovered> {
             Segment::create(disk, SegmentId { salt: disk.salt().get(), ..SegmentId::default() })?
         }
     };
-    let (mut owed, term) =
-        (Watermark::recover(disk, &names, "owed")?, Watermark::recover(disk, &names, "term")?);
+    let (owed, term) = (Watermark::recover(disk, &names, "owed")?, Watermark::recover(disk, &names, "term")?);
     let lost = find_end(&last)?;
-    if !lost.is_empty() {
-        if copies == Copies::One || last.unreadable_bytes_from(lost.start)? > MAX_UNREADABLE_BYTES {
-            return Err(Error::Corrupt { number: lost.start });
-        }
-        // Noted first, since the cut drops the only sign that the end was not a torn one.
-        owed.raise(disk, lost.end)?;
-    }
-    last.cut(lost.start)?;
+    let aside = if lost.is_empty() {
+        last.cut(lost.start)?;
+        None
+    } else if copies == Copies::One || last.unreadable_bytes_from(lost.start)? > MAX_UNREADABLE_BYTES {
+        return Err(Error::Corrupt { number: lost.start });
+    } else {
+        last.forget_from(lost.start);
+        last.file.sync()?;
+        Some(SetAside { owed: lost.end, files: Vec::new() })
+    };
 
     let mut closed = VecDeque::new();
     for id in ids {
@@ -71,7 +83,7 @@ pub(crate) fn recover(disk: &dyn Disk, copies: Copies) -> Result<Recovered> {
             disk.remove(&id.name())?;
         }
     }
-    Ok(Recovered { catalog: Catalog::new(closed, Arc::new(last)), owed, term })
+    Ok(Recovered { catalog: Catalog::new(closed, Arc::new(last)), aside, owed, term })
 }
 
 /// Whether a log of one segment has a note of its length, and is that long. Unlike [`recover`], which would take damage
@@ -99,6 +111,7 @@ fn find_end(last: &Segment) -> Result<Range<u64>> {
     loop {
         match last.link_before(next) {
             Err(Error::Corrupt { .. }) => next -= 1,
+            Ok(_) if last.starts_in_a_lost_sector(next)? => next -= 1,
             link => return link.map(|_| next..reached),
         }
     }

@@ -152,9 +152,14 @@ impl Segment {
         self.edges.write().push(end);
     }
 
+    /// Takes record `next` and all after it out of the index, and leaves the file as it is.
+    pub fn forget_from(&self, next: u64) {
+        self.edges.write().truncate((next - self.id.first) as usize + 1);
+    }
+
     /// Durably drops record `next` and all after it, along with any bytes that are not indexed.
     pub fn cut(&self, next: u64) -> Result<()> {
-        self.edges.write().truncate((next - self.id.first) as usize + 1);
+        self.forget_from(next);
         self.file.truncate(self.end())?;
         Ok(self.file.sync()?)
     }
@@ -269,6 +274,13 @@ impl Segment {
     /// Whether a sector that could not be read may be why record `next` is not whole. If so, no torn write explains it.
     pub fn is_unreadable_from(&self, next: u64) -> bool {
         self.start_of(next) < self.unreadable_to.load(Ordering::Relaxed)
+    }
+
+    /// Whether record `next` starts inside a sector that cannot be read. A disk takes no write to a part of one.
+    pub fn starts_in_a_lost_sector(&self, next: u64) -> Result<bool> {
+        let (start, mut before) =
+            (self.start_of(next), vec![0; (self.start_of(next) % SECTOR_BYTES) as usize]);
+        Ok(self.read_past_damage(start - before.len() as u64, &mut before)? > 0)
     }
 
     /// How many bytes cannot be read, from where record `next` starts.

@@ -373,3 +373,24 @@ fn a_copy_whose_last_entries_are_damaged_takes_them_from_the_other_and_does_not_
         }
     }
 }
+
+#[test]
+fn a_passing_read_error_costs_the_only_copy_nothing() {
+    let (mut site, records) = unpruned_site();
+    let sound = site.disk.snapshot();
+    let sectors =
+        sound.iter().flat_map(|(name, bytes)| (0..bytes.len()).step_by(512).map(move |at| (name, at)));
+    let sectors = Vec::from_iter(sectors);
+    for lost in sectors.chunks(1).chain([&sectors[..]]) {
+        lost.iter().for_each(|&(name, at)| site.disk.lose_sector(name, at as u64));
+        site.restart_witness_on(FaultyDisk::new());
+        let mut chain = open(&site.identity, &site.disk);
+        let _may_fail = site.reconcile(Phase::Starting, &mut chain, usize::MAX);
+        site.disk.regain_sectors();
+
+        site.restart_witness_on(FaultyDisk::new());
+        let mut chain = open(&site.identity, &site.disk);
+        site.reconcile(Phase::Starting, &mut chain, usize::MAX).unwrap();
+        assert_eq!((chain.extent().next.0, damaged(&chain)), (records.len() as u64 + 1, vec![]));
+    }
+}
