@@ -331,3 +331,20 @@ fn a_stranger_is_shown_something_of_a_proof_of_death() {
     let answer = tallyline_protocol::wire::FromArchive::Deaths(Default::default(), vec![proof]);
     assert!(answer.veiled(&sample.network).is_some(), "a stranger is told nothing");
 }
+
+#[tokio::test]
+async fn a_late_vote_does_not_take_the_place_of_an_earlier_one_that_no_log_has() {
+    let rig = Rig::new().await;
+    let (payment, _archive) = (rig.fresh_payment(0, 1, 0, 70), rig.start(0).await);
+    let votes = rig.committee.sample.endorsement(&rig.stamp(&[payment], 0..4, &[]), 0, [0, 1, 2, 3, 5]);
+    let proof = Base64(ProofFile::Receipt(Receipt(votes)).encode(rig.network()));
+    rig.post::<PaymentStatus>("/v1/receipts", &Proof { proof }).await.unwrap();
+    rig.stamp(&[payment], [4], &[]);
+    assert_eq!(rig.state(&payment).await, State::Confirmed);
+    let Proof { proof } =
+        rig.get(&format!("/v1/payments/{}/receipt?packed=true", rig.id(&payment))).await.unwrap();
+    let Ok(ProofFile::Receipt(receipt)) = ProofFile::decode(rig.network(), &proof.0) else {
+        panic!("it has only logged votes")
+    };
+    assert!(receipt.0.votes().any(|vote| vote.validator.0 == 5));
+}
