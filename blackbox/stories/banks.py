@@ -45,9 +45,8 @@ async def banks_are_mended_as_documented(stage: Stage) -> str:
         await stage.stop(bank)
         for file in (file for file in (data / "books").rglob("*") if file.is_file() and file.stat().st_size):
             flip(file, file.stat().st_size // 2)
-        await refuses(stage, bank, "the books are damaged")
-        (data / "books").rename(rig.folder / "data" / "books-aside")
         rig.start([bank])
+        await expect((data / "books-damaged").exists, f"{bank} sets its books aside")
         await stage.ready(bank)
 
         # The same record rots in both copies of the newest file. The backup is older than the file, as backups are.

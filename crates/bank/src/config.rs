@@ -93,7 +93,7 @@ impl Config {
         let ((data, data_disk), (mirror, mirror_disk)) = (place(&self.data)?, place(&self.mirror)?);
         let reason = if mirror.starts_with(&data) {
             "`mirror` must be outside `data`, or it would be lost with it"
-        } else if data_disk == mirror_disk && !self.one_disk {
+        } else if !self.one_disk && crate::disk::share_a_disk(data_disk, mirror_disk) {
             "`mirror` is on the same disk as `data`; mount another disk there, or for a trial set `one_disk = true`"
         } else {
             return Ok(());

@@ -28,10 +28,13 @@ pub enum Error {
     Stopping,
     #[error("the books cannot be read or written: {0}")]
     Books(TablesError),
-    #[error(
-        "the books are damaged: {0}; move the `books` folder aside and start again, and the bank rebuilds them from its journal and the archives"
-    )]
+    /// The bank sets them aside, and begins again.
+    #[error("the books are damaged: {0}")]
     DamagedBooks(String),
+    #[error(
+        "the books are another bank's, or another network's; mount the right disk, or move the `books` folder aside, and the bank rebuilds them"
+    )]
+    ForeignBooks,
     #[error(
         "the books show entries that the journal lacks; if a newer copy of the journal exists, put it in `mirror`; otherwise move the `books` folder aside, start again, and follow \"Restoring a bank\""
     )]

@@ -19,6 +19,7 @@ mod events;
 mod feed;
 mod floor_schedule;
 mod floors;
+mod last_run;
 mod openings;
 pub mod owed;
 mod scrub;
@@ -39,13 +40,14 @@ pub use floor_schedule::{Floors, Raise};
 use tallyline_service::api::bank::Release;
 use tallyline_service::api::client;
 use tallyline_service::http::Server;
-use tallyline_service::{Monitor, Shutdown};
+use tallyline_service::{ConfigError, Monitor, Shutdown};
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::{JoinSet, spawn_blocking};
 
 use crate::api::Token;
 use crate::bank::Bank;
 use crate::feed::Follower;
+use crate::last_run::LastRun;
 use crate::teller::Phase;
 
 /// How many threads its runtime needs. They sign allowances; proofs and the disks have threads of their own.
@@ -56,6 +58,11 @@ const LONGEST_STOP: Duration = Duration::from_secs(2);
 
 /// The file in `data` that keeps a superseded process from being started again, which would stop its successor in turn.
 const SUPERSEDED: &str = "superseded";
+
+/// Where in `data` the last damaged books are kept, since they may show a record that the journal has lost.
+const DAMAGED_BOOKS: &str = "books-damaged";
+/// Keeps a disk that damages every write from making the bank spin.
+const BEFORE_REBUILDING: Duration = Duration::from_secs(1);
 
 /// The runtime of the feeds and of the bank's own payments. It is not the API's, so that no crowd that asks for allowances holds up
 /// a credit or a freeze.
@@ -88,6 +95,26 @@ impl Drop for Chores {
 
 /// Runs the bank until `shutdown`, until its disk fails, or until a later process starts with its key.
 pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
+    loop {
+        let how = match serve(config.clone(), shutdown.clone()).await {
+            Err(Error::DamagedBooks(how)) => how,
+            outcome => return outcome,
+        };
+        tracing::error!(how, "the books are damaged, and will be rebuilt from the journal; replace the disk");
+        let aside = config.data.join(DAMAGED_BOOKS);
+        if aside.try_exists()? {
+            tokio::fs::remove_dir_all(&aside).await?;
+        }
+        tokio::fs::rename(config.data.join("books"), &aside)
+            .await
+            .map_err(|error| ConfigError::new(&aside, error))?;
+        if shutdown.until(tokio::time::sleep(BEFORE_REBUILDING)).await.is_none() {
+            return Ok(());
+        }
+    }
+}
+
+async fn serve(config: Config, shutdown: Shutdown) -> Result<()> {
     let (token, superseded) = (Token::load(&config.operator_token)?, config.data.join(SUPERSEDED));
     if superseded.try_exists()? {
         return Err(Error::Superseded(superseded));
@@ -109,12 +136,13 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
     {
         let _on_their_threads = chores.0.as_ref().map(Runtime::enter);
         follower.start(&mut tasks);
-        tasks.spawn(sender::run(bank.clone(), actions));
+        tasks.spawn(sender::run(bank.clone(), actions, LastRun::in_folder(&config.data)));
         let amendments = bank.amendments.clone();
         tasks.spawn(async move {
             amendments.scrub().await;
             match amendments.follow().await {}
         });
+        tasks.spawn(disk::watch_room([config.data.clone(), config.mirror.clone()], monitor.clone()));
         tasks.spawn(openings::run(bank.clone(), config));
         tasks.spawn(floors::run(bank.clone(), http.clone(), monitor.clone()));
         tasks.spawn(scrub::run(bank.clone(), monitor.clone()));

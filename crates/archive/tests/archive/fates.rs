@@ -336,7 +336,10 @@ fn a_stranger_is_shown_something_of_a_proof_of_death() {
 async fn a_late_vote_does_not_take_the_place_of_an_earlier_one_that_no_log_has() {
     let rig = Rig::new().await;
     let (payment, _archive) = (rig.fresh_payment(0, 1, 0, 70), rig.start(0).await);
-    let votes = rig.committee.sample.endorsement(&rig.stamp(&[payment], 0..4, &[]), 0, [0, 1, 2, 3, 5]);
+    let (sample, bundle) = (&rig.committee.sample, rig.stamp(&[payment], 0..4, &[]));
+    let stamp = tallyline_protocol::Stamp { bundle: bundle.root(), ballot: Default::default() };
+    let mut votes = sample.endorsement(&bundle, 0, 0..4);
+    votes.parts[0].votes.push(sample.vote(5, 0, payment.terms.issued_at, &stamp));
     let proof = Base64(ProofFile::Receipt(Receipt(votes)).encode(rig.network()));
     rig.post::<PaymentStatus>("/v1/receipts", &Proof { proof }).await.unwrap();
     rig.stamp(&[payment], [4], &[]);

@@ -158,7 +158,7 @@ pub async fn release(
         return Err(Problem::bad_request("malformed", "the votes are for another account's payment"));
     }
     api.standing(api.knowledge()?, key)?;
-    let (turn, network) = (api.checking.take(client.ip()).await, api.bank.network.clone());
+    let (turn, network) = (api.checking.take(client.ip(), key).await, api.bank.network.clone());
     let (void, _turn) =
         spawn_blocking(move || (votes.verify(&network), turn)).await.or(Err(Error::Stopping))?;
     let invalid = |error| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "invalid_proof", Retry::No, error);

@@ -2,13 +2,15 @@
 //!
 //! In a single queue, whoever opens thousands of connections puts thousands of requests before everybody else's. So a request
 //! queues first with those from its own address, then with one from each address of its network, and so on to the widest.
-//! A flood then counts as one request against everybody outside the block that it comes from.
+//! A flood then counts as one request against everybody outside the block that it comes from. Behind a proxy all have one
+//! address, so its requests for each account count as one too.
 
 use std::collections::HashMap;
 use std::net::IpAddr;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
+use tallyline_protocol::PublicKey;
 use tokio::sync::OwnedMutexGuard;
 
 /// The lengths of the prefixes, from one holder's to everyone's.
@@ -16,8 +18,8 @@ const IPV4_BITS: [u32; 5] = [32, 24, 16, 8, 0];
 const IPV6_BITS: [u32; 5] = [64, 56, 48, 32, 0];
 
 type Queue = tokio::sync::Mutex<()>;
-/// Its place in those lists, and its bits.
-type Prefix = (u32, u128);
+/// Its place in those lists, and its bits. The narrowest queue is also of one account.
+type Prefix = (u32, u128, Option<PublicKey>);
 
 #[derive(Default)]
 pub struct Turns(Mutex<HashMap<Prefix, Weak<Queue>>>);
@@ -28,14 +30,14 @@ pub struct Turn {
 }
 
 impl Turns {
-    pub async fn take(&self, client: IpAddr) -> Turn {
+    pub async fn take(&self, client: IpAddr, account: PublicKey) -> Turn {
         let (bits, lengths) = match client.to_canonical() {
             IpAddr::V4(address) => (u128::from(address.to_bits()) << 96, IPV4_BITS),
             IpAddr::V6(address) => (address.to_bits(), IPV6_BITS),
         };
-        let mut heads = Vec::new();
+        let mut heads = vec![self.queue((0, bits, Some(account))).lock_owned().await];
         for (level, length) in (0..).zip(lengths) {
-            heads.push(self.queue((level, bits & !(u128::MAX >> length))).lock_owned().await);
+            heads.push(self.queue((level, bits & !(u128::MAX >> length), None)).lock_owned().await);
         }
         Turn { _heads: heads }
     }
@@ -63,7 +65,10 @@ mod tests {
     fn turns_before(client: &str, flood: impl Fn(u8) -> String) -> usize {
         let turns = Turns::default();
         let clients = (0..200).map(flood).chain([client.to_owned()]);
-        let mut waiting: Vec<_> = clients.map(|it| Some(turns.take(it.parse().unwrap()).boxed())).collect();
+        let ask = |(number, it): (_, String)| {
+            turns.take(it.parse().unwrap(), PublicKey([u8::from(number == 200); 32]))
+        };
+        let mut waiting: Vec<_> = clients.enumerate().map(|it| Some(ask(it).boxed())).collect();
         let mut gone_by = 0;
         loop {
             let poll = |it: &mut Option<_>| {
@@ -82,6 +87,7 @@ mod tests {
 
     #[test]
     fn a_flood_from_one_address_or_one_block_takes_one_turn_before_anybody_elses() {
+        assert_eq!(turns_before("10.0.0.1", |_| "10.0.0.1".to_owned()), 1, "they share a proxy");
         assert_eq!(turns_before("10.0.0.2", |_| "10.0.0.1".to_owned()), 1);
         assert_eq!(turns_before("10.1.0.1", |it| format!("10.0.{it}.1")), 1);
         assert_eq!(turns_before("2001:db8:1::1", |it| format!("2001:db8:0:{it}::1")), 1);
@@ -92,7 +98,7 @@ mod tests {
     fn addresses_that_have_had_their_turns_are_forgotten() {
         let turns = Turns::default();
         for number in 0..10_000_u32 {
-            turns.take(number.to_be_bytes().into()).now_or_never().unwrap();
+            turns.take(number.to_be_bytes().into(), PublicKey([0; 32])).now_or_never().unwrap();
         }
         assert!(turns.0.lock().len() < 100);
     }

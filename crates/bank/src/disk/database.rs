@@ -76,7 +76,7 @@ impl Database {
         let (found, place) =
             if view.note().is_empty() { (owner, Place::default()) } else { decode(view.note())? };
         if found != owner {
-            return Err(Error::DamagedBooks("they are another bank's, or another network's".into()));
+            return Err(Error::ForeignBooks);
         }
         let unopened = load_accounts(&view, &directory)?;
         let (recent, older, saving) = Default::default();

@@ -383,3 +383,29 @@ fn a_deposit_under_the_id_of_a_payment_of_format_1_counts_only_if_the_upgrade_le
         assert_eq!(world.standing(&bank, CAROL).balance(), 407);
     }
 }
+
+/// Expected to fail: its first payment must follow the last of the other's, which has always signed one more by then.
+#[test]
+#[should_panic = "it has not taken over"]
+fn a_second_process_takes_over_from_one_that_is_never_idle() {
+    let (mut world, mut first) = start();
+    let mut second = world.boot(None);
+    for name in 0..200 {
+        world.ask(&mut first, CAROL, deposit(&format!("wire {name}"), 1));
+        [&mut first, &mut second].into_iter().for_each(|it| world.think(it));
+        [&mut first, &mut second].into_iter().for_each(|it| world.deliver(it));
+    }
+    let phase = second.teller.phase();
+    world.until(&mut second, |it| it.teller.phase() == Phase::Started);
+    assert_eq!(phase, Phase::Started, "it has not taken over");
+}
+
+/// Expected to fail: only a customer's line can make a pay-back.
+#[test]
+#[should_panic = "it stays with the bank"]
+fn a_strangers_payment_to_the_treasury_goes_back() {
+    let (mut world, mut bank) = start();
+    world.log.push(Terms { payee: Account::treasury(BankIndex(0)), ..world.sample.terms(1, CAROL, 0, 40) });
+    world.run(&mut bank, 10);
+    assert_eq!(world.paid_to(1), [40], "it stays with the bank");
+}

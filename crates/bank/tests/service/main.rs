@@ -396,7 +396,7 @@ async fn the_books_come_back_the_same_after_a_restart_or_the_loss_of_either_disk
 }
 
 #[tokio::test]
-async fn a_bank_that_has_lost_part_of_its_books_refuses_to_start_until_they_are_rebuilt() {
+async fn a_bank_that_has_lost_part_of_its_books_rebuilds_them() {
     let mut rig = Rig::start().await;
     (0..2).for_each(|archive| rig.publish(archive, (1, 0, 0, 30), 5));
     let before = rig.until(0, |state| state.received == 30).await;
@@ -414,13 +414,8 @@ async fn a_bank_that_has_lost_part_of_its_books_refuses_to_start_until_they_are_
             2 => std::fs::remove_file(file(false)).unwrap(),
             _ => std::fs::write(file(false), [0; 8]).unwrap(),
         }
-        for _ in 0..2 {
-            let started =
-                tokio::time::timeout(PATIENCE, tallyline_bank::run(rig.config.clone(), Shutdown::new()));
-            let outcome = started.await;
-            assert!(matches!(outcome, Ok(Err(Error::DamagedBooks(_)))), "part {part}: {outcome:?}");
-        }
-        rig.restart_without(&[&books]).await;
+        rig.restart_without(&[]).await;
+        std::fs::remove_dir_all(rig.config.data.join("books-damaged")).expect("the damage is noticed");
         assert_eq!(rig.state(0).await.unwrap(), before);
     }
 }
@@ -531,7 +526,7 @@ async fn a_bank_that_is_told_to_stop_does_not_finish_rebuilding_its_books() {
 }
 
 #[tokio::test]
-async fn a_bank_refuses_books_with_a_damaged_write_or_manifest_and_says_how_to_rebuild_them() {
+async fn a_bank_rebuilds_books_with_a_damaged_write_or_manifest() {
     let mut rig = Rig::start().await;
     (0..2).for_each(|archive| rig.publish(archive, (1, 0, 0, 30), 5));
     let before = rig.until(0, |state| state.received == 30).await;
@@ -550,12 +545,68 @@ async fn a_bank_refuses_books_with_a_damaged_write_or_manifest_and_says_how_to_r
             harm(&mut bytes);
             std::fs::write(path, bytes).unwrap();
         }
-        let outcome =
-            tokio::time::timeout(PATIENCE, tallyline_bank::run(rig.config.clone(), Shutdown::new())).await;
-        let Ok(Err(refusal @ Error::DamagedBooks(_))) = outcome else { panic!("{ending}: {outcome:?}") };
-        assert!(refusal.to_string().contains("move the `books` folder aside"));
-        rig.restart_without(&[&books]).await;
+        rig.restart_without(&[]).await;
+        std::fs::remove_dir_all(rig.config.data.join("books-damaged")).expect("the damage is noticed");
         assert_eq!(rig.state(0).await.unwrap(), before);
+    }
+}
+
+#[tokio::test]
+async fn a_running_bank_rebuilds_its_books_as_often_as_they_are_damaged() {
+    let mut rig = Rig::start().await;
+    let (books, aside) = (rig.config.data.join("books"), rig.config.data.join("books-damaged"));
+    // A small table would be read only once.
+    let named =
+        |number: u32| Fact::DepositedBefore(rig.sample.account(0).key, format!("cash-{number}"), Amount(5));
+    let (facts, mut names) =
+        (Vec::from_iter((0..2000).map(named)), (0..2000).cycle().map(|it| format!("cash-{it}")));
+    rig.stop().await;
+    let copies = [rig.config.mirror.clone(), rig.config.data.join("orders")];
+    tallyline_bank::Journal::open(copies, (rig.sample.network.id(), BankIndex(0)))
+        .unwrap()
+        .append(&facts)
+        .unwrap();
+    rig.restart_without(&[]).await;
+    for round in 1..=2 {
+        rig.restart_without(&[]).await;
+        std::fs::write(books.join(round.to_string()), "").unwrap();
+        let paths = std::fs::read_dir(&books).unwrap().map(|entry| entry.unwrap().path());
+        for path in paths.filter(|path| path.extension().is_some_and(|it| it == "run")) {
+            let _may_be_aside_already =
+                std::fs::read(&path).and_then(|it| std::fs::write(path, vec![7; it.len()]));
+        }
+        let started = Instant::now();
+        while rig.deposit(0, &names.next().unwrap(), 5, TOKEN).await.is_err()
+            || !aside.join(round.to_string()).exists()
+        {
+            assert!(started.elapsed() < PATIENCE && !rig.running.as_ref().unwrap().1.is_finished());
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        assert_eq!(rig.until(0, |_| true).await.limit, 1000);
+    }
+}
+
+#[tokio::test]
+async fn a_bank_that_crashed_before_it_journaled_a_receipt_of_its_own_starts_with_no_archive() {
+    let mut rig = Rig::start().await;
+    rig.stop().await;
+    let backups = [&rig.config.mirror, &rig.config.data.join("orders")].map(|folder| Snapshot::take(folder));
+    // The journal will lack the payment with which this process starts.
+    rig.restart_without(&[]).await;
+    rig.stop().await;
+    backups.iter().for_each(|backup| backup.restore(&[]));
+    rig.archives.iter().for_each(|archive| archive.lock().is_broken = true);
+    rig.restart_without(&[&rig.config.data.join("books")]).await;
+    assert_eq!(rig.deposit(0, "cash", 5, TOKEN).await.unwrap().limit, 1005);
+}
+
+#[tokio::test]
+async fn a_bank_shows_the_room_on_its_fuller_disk() {
+    let (rig, started) = (Rig::start().await, Instant::now());
+    let shows = |line: &str| line.strip_prefix("tallyline_bank_disk_free_bytes ").is_some_and(|it| it != "0");
+    while !rig.page("metrics").await.lines().any(shows) {
+        assert!(started.elapsed() < PATIENCE);
+        tokio::time::sleep(Duration::from_millis(50)).await;
     }
 }
 
@@ -757,7 +808,7 @@ async fn a_bank_refuses_another_banks_books_beside_its_own_journal() {
     tallyline_bank::run(other.clone(), stopped.clone()).await.unwrap();
     std::fs::remove_dir_all(rig.config.data.join("books")).unwrap();
     std::fs::rename(other.data.join("books"), rig.config.data.join("books")).unwrap();
-    assert!(matches!(tallyline_bank::run(rig.config.clone(), stopped).await, Err(Error::DamagedBooks(_))));
+    assert!(matches!(tallyline_bank::run(rig.config.clone(), stopped).await, Err(Error::ForeignBooks)));
 }
 
 #[tokio::test]
