@@ -36,7 +36,7 @@ async def false_history(session: Session, owner: Customer, payments: list[Paymen
     async def serve(reader, writer) -> None:
         _, asked = await request(session.network, reader)
         session.journal.write("lied to", account=str(owner.account), by="archive")
-        page = {"payments": list(map(row, payments)), "next": None, "caught_up_to": 2**52}
+        page = {"payments": list(map(row, payments)), "next": None, "caught_up_to": 2**52, "fresh": True}
         page |= {"proofs": [], "to": "0", "more": False}
         respond(writer, 200, row(asked) if asked else page)
 

@@ -50,7 +50,7 @@ class Archive:
             proofs = [self.other.receipt()]
             respond(writer, 200, {"proofs": proofs, "to": str(2**40), "more": False, "caught_up_to": 2**52})
         else:
-            respond(writer, 200, {"payments": [], "next": None, "caught_up_to": 2**52})
+            respond(writer, 200, {"payments": [], "next": None, "caught_up_to": 2**52, "fresh": True})
 
     def _status(self, payment: Payment) -> dict:
         state, proof = [
