@@ -4,9 +4,11 @@ import asyncio
 import csv
 import itertools
 import json
+import resource
 import shutil
 from collections import Counter
 from datetime import UTC, datetime
+from subprocess import DEVNULL, Popen
 from typing import Any
 
 from ..check.ledger import Ledger
@@ -175,6 +177,36 @@ async def a_shops_server_is_safe_to_ask_again(stage: Stage) -> str:
 
     tasks = map(asyncio.create_task, (trade(), server.run(), server.read_events()))
     return str((await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED))[0].pop().result())
+
+
+@story("D54")
+async def a_shops_failed_disk_refuses_nothing_for_good(stage: Stage) -> str:
+    rig, server, alice, bob = stage.rig, Server(stage), await stage.account("alice"), await stage.account("bob")
+    argv = [rig.tallyline, "wallet", "serve", *stage.wallet("bob"), "--network", rig.network]
+
+    async def start() -> Popen[bytes]:
+        # It inherits Python's deafness to SIGXFSZ, and so sees the error. Its own messages go to no disk.
+        process = rig.spawn("serve", [*argv, "--listen", server.address], restore_signals=False, stderr=DEVNULL)
+        token = stage.wallet("bob")[1] / "api-token"
+        await need(lambda: token.exists() and token.read_text(), "the server has made its token")
+        server.token = token.read_text().strip()
+        await server.get("PUT", "sales/first", {"amount": "1"})
+        return process
+
+    bill, seen = {"to": alice, "amount": "7", "reference": "rent"}, list[int]()
+    process = await start()
+    for method, path, body in ("PUT", "sales/tea", {"amount": "100"}), ("POST", "payments", bill):
+        resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (1, 1))
+        answer = await call(method, f"http://{server.address}/v1/{path}", body, server.token)
+        # It may exit before it answers.
+        verdict(answer.status == 0 or (answer.status == 503 and answer.body["retry"]), f"{path} gets {answer}")
+        seen.append(answer.status)
+        process.kill()
+        await asyncio.to_thread(process.wait)
+        process = await start()
+        repeat = await server.get(method, path, body)
+    paid = await stage.paid_by(bob, {repeat["id"]})
+    return verdict(len(paid) == 1, f"a sale and a bill got {seen}, and their repeats made {len(paid)} payment")
 
 
 @story("D54 D32 D33", is_in_ci=False)

@@ -153,6 +153,11 @@ impl Error {
             Self::TimedOut { .. } | Self::Unknown { .. } | Self::NotCredited(_) | Self::NoReceipt(_) => {
                 Retry::Later
             }
+            // A disk that is full may get room, and whatever it has stopped may be opened again. Only an index mends its own damage.
+            Self::File(_, error) if error.kind() == std::io::ErrorKind::InvalidData => Retry::No,
+            Self::File(..) | Self::Storage(_) | Self::Till(_) | Self::Index(_) => Retry::Later,
+            Self::Stopped | Self::TillStopped | Self::DamagedIndex(_) => Retry::Later,
+            Self::History(cause) => cause.retry(),
             _ => Retry::No,
         }
     }

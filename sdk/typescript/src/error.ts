@@ -43,7 +43,7 @@ export class Died extends TallylineError {
   }
 }
 
-/** This wallet has not paid the bill, because of `cause`, and cannot say that no other device has. */
+/** This wallet has no saved receipt for the bill, because of `cause`, and cannot say that the bill is unpaid. */
 export class Unknown extends TallylineError {
   constructor(
     override readonly cause: TallylineError,
@@ -51,14 +51,25 @@ export class Unknown extends TallylineError {
     readonly id?: string,
     /** Whether this key may read the archives no more. */
     isShutOut = false,
+    /** The reason, if it is not a payment. */
+    doubt = "too few archives have shown all that the account has paid",
   ) {
-    const why = id
-      ? `payment ${id} may be for it`
-      : "too few archives have shown all that the account has paid";
+    const why = id ? `payment ${id} may be for it` : doubt;
     super(
       "unknown",
       `do not pay the bill another way, but ask ${isShutOut ? "with the account's current key" : "again"}: ${why}. On this device: ${cause.message}`,
       !isShutOut,
+    );
+  }
+}
+
+/** The journal's own error, such as a full disk's, has stopped the wallet. */
+export class NotSaved extends TallylineError {
+  constructor(override readonly cause: unknown) {
+    super(
+      "not_saved",
+      `the journal cannot be written (${cause}); mend that, and open the wallet again`,
+      true,
     );
   }
 }

@@ -7,7 +7,15 @@ import { after, before, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { base64 } from "@scure/base";
-import { type Account, accountOf, type Closed, SecretKey, type Unknown, type Wallet } from "@tallyline/sdk";
+import {
+  type Account,
+  accountOf,
+  type Closed,
+  SecretKey,
+  TallylineError,
+  type Unknown,
+  type Wallet,
+} from "@tallyline/sdk";
 import { fetchTotals } from "../src/client/bank.js";
 import { encode } from "../src/protocol/codec.js";
 import { Payment, paymentId, signPayment, type Terms } from "../src/protocol/payment.js";
@@ -154,11 +162,40 @@ describe("a call that gets no receipt", { timeout: 5 * PATIENCE_MS }, () => {
     await rejects(wallet.balance(), { code: "catching_up" });
   });
 
-  // A known issue: the journal's own error is passed on, and says nothing of the bill.
-  test("expected to fail: says where its bill stands when the disk is full", async () => {
-    const append = () => Promise.reject(Object.assign(new Error("no space"), { code: "ENOSPC" }));
+  for (const [failure, reference] of [
+    [Object.assign(new Error("no space"), { code: "ENOSPC" }), "rent"],
+    [Object.assign(new Error("no space"), { code: "ENOSPC" }), ""],
+    [new TallylineError("in_use", "the journal was moved"), "rent"],
+  ] as const)
+    test(`is unknown after ${failure.code} at any line, and its repeat pays "${reference}" once`, async () => {
+      for (const word of ['"allowance"', '"signed"', '"confirmed"']) {
+        const [key, lines] = [await devnet.customer(), [] as string[]];
+        const append = async (line: string) => {
+          if (line.includes(word)) throw failure;
+          lines.push(line);
+        };
+        const full = await devnet.wallet(key, { journal: { ...inMemory(), append } });
+        for (const _ of ["call", "repeat"])
+          await rejects(full.pay(bill(5n, reference)), ({ code, retry, cause }: Unknown) => {
+            deepEqual([code, retry], ["unknown", true]);
+            return (cause.cause ?? cause) === failure;
+          });
+        await full.close();
+        const wallet = await devnet.wallet(key, { journal: inMemory(lines) });
+        equal((await wallet.pay(bill(5n, reference))).payment.terms.offset, 0n);
+      }
+    });
+
+  test("names the payment whose receipt it could not save", async () => {
+    const append = async (line: string) => {
+      if (line.includes('"confirmed"')) throw new Error("no space");
+    };
     const wallet = await devnet.wallet(await devnet.customer(), { journal: { ...inMemory(), append } });
-    await rejects(rejects(wallet.pay(bill(5n, "rent")), { code: "unknown" }), /ENOSPC/);
+    const id = await wallet.prepare(bill(5n, "rent"));
+    await rejects(wallet.fate(id), { code: "unknown", id });
+    await rejects(wallet.cancel(id), { code: "unknown", id });
+    await rejects(wallet.pay(bill(5n, "rent")), { code: "unknown", id });
+    await rejects(wallet.balance(), { code: "not_saved", retry: true });
   });
 
   test("does not call a bill unpaid on what the archives said long ago", async (t) => {

@@ -424,6 +424,7 @@ async fn a_wallet_on_a_full_disk_sends_nothing_that_it_has_not_saved() {
             }
         };
         assert!(matches!(error, Error::Stopped), "{error}");
+        assert_eq!(error.retry(), tallyline_protocol::Retry::Later);
         drop(wallet);
         _ = world.open_and_pay(&folder, &bill).await;
         disk.make_room();

@@ -26,6 +26,17 @@ export function notSignedIfLate(error: unknown, signal?: AbortSignal): unknown {
     : error;
 }
 
+/** A journal may fail after a payment has left, or as its receipt comes, so its error must not pass for a refusal. */
+export function unknownIfUnsaved(
+  { store: { failure } }: Driver,
+  error: unknown,
+  payment: () => Hex | undefined,
+): unknown {
+  return failure && error === failure
+    ? new Unknown(failure, payment(), false, "the wallet has stopped")
+    : error;
+}
+
 /**
  * Every failure of a task that began at `sinceMs` leaves by this way. A refusal is thrown only if neither the wallet nor most
  * archives have a payment for the bill that is not dead. If the bill turns out to be paid, this returns that payment.

@@ -7,6 +7,7 @@ import { ArchiveQueues, type Nodes } from "../client/nodes.js";
 import { type PassEntry, Passes } from "../client/passes.js";
 import { type Progress, WorkQueue } from "../client/queue.js";
 import { Scope } from "../client/time.js";
+import { NotSaved, TallylineError } from "../error.js";
 import { fromOldWallet } from "../journal/format1.js";
 import { type Journal, JournalWriter } from "../journal/journal.js";
 import { RowList } from "../journal/rows.js";
@@ -46,6 +47,8 @@ export class Store {
   readonly ledger: Ledger;
   readonly releases: Releases;
   readonly passes: Passes;
+  /** Why the journal takes no more entries, once a write has failed. */
+  failure: TallylineError | undefined;
   readonly #writer: JournalWriter<Entry>;
   readonly #amendments: SavedAmendments;
   readonly #owed: RowList<Owed>;
@@ -128,7 +131,7 @@ export class Store {
 
   /** Resolves once all that has been written so far is durable. */
   saved(): Promise<void> {
-    return this.#writer.saved();
+    return this.#writer.saved().catch(this.#fail);
   }
 
   /** A payment's receipt or proof of death, if the journal has one. */
@@ -157,8 +160,13 @@ export class Store {
   #write(entry: Entry): Promise<void> {
     const written = this.#writer.write(entry);
     this.#index(entry);
-    return written;
+    return written.catch(this.#fail);
   }
+
+  readonly #fail = (error: unknown): never => {
+    this.failure ??= error instanceof TallylineError ? error : new NotSaved(error);
+    throw this.failure;
+  };
 
   /** Notes what is needed later of the journal's last entry. */
   #index(entry: Entry): void {

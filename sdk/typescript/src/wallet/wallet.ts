@@ -20,7 +20,7 @@ import { Driver, type DriverOptions, now } from "./driver.js";
 import type { OutgoingPayment } from "./outgoing.js";
 import type { Task } from "./payer.js";
 import { type Refund, RefundTask } from "./refunds.js";
-import { conclude, notSignedIfLate } from "./standing.js";
+import { conclude, notSignedIfLate, unknownIfUnsaved } from "./standing.js";
 import type { Wait } from "./wait.js";
 
 export interface WalletOptions extends DriverOptions {
@@ -186,7 +186,7 @@ export class Wallet {
       // Whoever signed the same refund before had seen the credit.
       if (!task.earlier()?.isSame) await this.#awaitCredit(original, signal);
     } catch (error) {
-      return (await driver.fate(await conclude(driver, task, error, performance.now(), signal))) as Paid;
+      return this.#complete(task, () => Promise.reject(error), waiting);
     }
     const check = async () => {
       await this.#learnOfAmendments(terms.payer, signal);
@@ -263,10 +263,12 @@ export class Wallet {
   /** Races a payment with a cancel, and returns the payment's fate: `dead` if the cancel won, or `confirmed` if it came too late. */
   async cancel(payment: Hex, waiting: Waiting = {}): Promise<Fate> {
     const [id, driver] = [parseId(payment), this.#driver];
-    driver.ensureOpen();
-    driver.payer.callOff(id, "owner");
-    driver.payer.sweep(now(), false);
-    return this.#answerWith(id, () => this.#follow(id, waiting));
+    return this.#answerWith(id, () => {
+      driver.ensureOpen();
+      driver.payer.callOff(id, "owner");
+      driver.payer.sweep(now(), false);
+      return this.#follow(id, waiting);
+    });
   }
 
   /** For a journal that was lost, or may be an old copy. It takes on all that the archives have of the account, and then reclaims. */
@@ -442,8 +444,17 @@ export class Wallet {
   }
 
   /** However a call ends, a payment that it took over and was not handed is left for the next repeat. */
-  #running<T>(task: object, work: () => Promise<T>): Promise<T> {
-    return this.#signing(work).finally(() => this.#driver.ledger.takenOver.delete(task));
+  async #running<T>(call: Task | (() => unknown), work: () => Promise<T>): Promise<T> {
+    const { takenOver } = this.#driver.ledger;
+    try {
+      return await this.#signing(work);
+    } catch (error) {
+      const payment = () =>
+        takenOver.get(call) ?? ("earlier" in call ? call.earlier()?.outgoing.id : undefined);
+      throw unknownIfUnsaved(this.#driver, error, payment);
+    } finally {
+      takenOver.delete(call);
+    }
   }
 
   /** Lets the wallet sign cancels for as long as `work` takes. */

@@ -57,7 +57,7 @@ impl Shop {
             Error::Bank(CallError::Refused(it)) if it.code == "account_closed" => {
                 (StatusCode::FORBIDDEN, "account_closed")
             }
-            Error::Unknown { .. } => (StatusCode::SERVICE_UNAVAILABLE, "unknown"),
+            Error::Unknown { .. } | Error::Stopped => (StatusCode::SERVICE_UNAVAILABLE, "unknown"),
             Error::ShutOut => (StatusCode::FORBIDDEN, "unknown"),
             Error::Dead(_) => (StatusCode::CONFLICT, "dead"),
             Error::DailyLimit { .. } => (StatusCode::CONFLICT, "daily_limit"),
