@@ -139,6 +139,11 @@ groups:
         expr: increase(tallyline_bank_bad_pages_total[10m]) > 0
         labels: { severity: ticket }
         annotations: { summary: "An archive serves {{ $labels.instance }} items that do not verify" }
+      - alert: BankDiskFilling
+        expr: predict_linear(tallyline_bank_disk_free_bytes[1h], 86400) < 1e9
+        for: 15m
+        labels: { severity: page }
+        annotations: { summary: "A disk of {{ $labels.instance }} will be full within a day, and the bank will stop" }
       - alert: BankJournalMended
         # A repair at the start is in the first sample, which `increase` does not count.
         expr: increase(tallyline_bank_repaired_files_total[1h]) > 0 or (tallyline_bank_repaired_files_total > 0 unless tallyline_bank_repaired_files_total offset 1h)

@@ -45,7 +45,7 @@ impl QueryContext<'_> {
 
     /// The receipt as it is before any packing.
     pub fn plain_receipt(&mut self, known: &KnownPayment) -> Result<Receipt> {
-        Ok(Receipt(self.endorsement(known.payment, self.votes_for_a_receipt(known), self.quorum.size())?))
+        Ok(Receipt(self.endorsement(known.payment, known.confirming(self.quorum), self.quorum.size())?))
     }
 
     /// The receipt, with the shortest votes that make a quorum. `packed` overrides the choice of form.
@@ -58,19 +58,9 @@ impl QueryContext<'_> {
         Ok(Base64(file.encode(&self.store.network)))
     }
 
-    /// If a vote is in no log, only a receipt can show a settlement by when the payment was final. So it then has the earliest quorum.
-    fn votes_for_a_receipt<'k>(&self, known: &'k KnownPayment) -> Vec<StoredVote<'k>> {
-        let mut votes = known.confirming(self.quorum);
-        if votes.iter().any(StoredVote::is_imported) {
-            votes.sort_by_key(|stored| stored.ballot.timestamp);
-            votes.truncate(self.quorum.size());
-        }
-        votes
-    }
-
     /// There is none if it needs a vote that came in a receipt, and has no record here.
     fn packed_receipt(&mut self, known: &KnownPayment) -> Result<Option<PackedReceipt>> {
-        let stored_votes = self.votes_for_a_receipt(known).into_iter().filter(|stored| !stored.is_imported());
+        let stored_votes = known.confirming(self.quorum).into_iter().filter(|stored| !stored.is_imported());
         let owned = |(place, record, stamp)| (place, Arc::<Record>::unwrap_or_clone(record), stamp);
         let mut votes: Vec<_> =
             stored_votes.map(|stored| self.stamp(stored).map(owned)).collect::<Result<_>>()?;
