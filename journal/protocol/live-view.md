@@ -14,4 +14,4 @@
 Nothing was measured. No step was added to the path of a payment.
 
 **What it leaves.** A client learns within a minute, and nodes within seconds, so a removed archive counts for that long.
-A reader still keeps the archives that it started with, since its state goes by their positions. `follow` now starts from the newest list, and stops with the time to go on from once most of its archives are removed. In an archive's reader, an added archive takes the position of a removed one, and with it any distrust that a forgery has earned, until a restart. Delivery nodes hedge only for those of their start, so a till fetches by itself what an added one is late with.
+A reader still keeps the archives that it started with, since its state goes by their positions. `follow` now starts from the newest list, and stops with the time to go on from once most of its archives are removed. In an archive's reader, an added archive gets a new position, or takes that of a removed one, and with it any distrust that a forgery has earned, until a restart. Delivery nodes hedge only for those of their start, so a till fetches by itself what an added one is late with.

@@ -94,6 +94,10 @@ impl Backfill {
         }
     }
 
+    pub(super) fn seat_archives(&mut self, count: usize) {
+        self.archives.resize_with(count.max(self.archives.len()), Archive::default);
+    }
+
     pub(super) fn set_link(&mut self, archive: usize, is_up: bool) {
         let Archive { has_forged, unknown_terms, .. } = std::mem::take(&mut self.archives[archive]);
         self.archives[archive] = Archive { is_up, has_forged, unknown_terms, ..Archive::default() };

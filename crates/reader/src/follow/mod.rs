@@ -160,6 +160,12 @@ impl Follower {
             .extend(self.bodies.handle_body(peer, answer, || Some(bundle), now).map(Followed::Bundle));
     }
 
+    /// Makes room for links to `count` archives, if that is more than it has had.
+    pub(crate) fn seat_archives(&mut self, count: usize) {
+        self.backfill.seat_archives(count);
+        self.bodies.sources.seat_archives(count);
+    }
+
     /// A link to an archive, numbered as in the network file, is up or gone. Any earlier one is taken to be gone.
     pub fn set_archive_link(&mut self, archive: usize, is_up: bool) {
         self.backfill.set_link(archive, is_up);

@@ -43,6 +43,7 @@ pub(super) struct Sources {
     byzantine: usize,
     validators: Vec<Source>,
     archives: Vec<Source>,
+    lone_bytes_per_s: u64,
     outage_budget: TokenBucket,
     /// How far the logs that a quorum needs had been read, when they last had a backlog.
     backlog_at: Timestamp,
@@ -73,6 +74,7 @@ impl Sources {
             byzantine: quorum.byzantine(),
             validators: validators.map(|at| Source::new(Peer::Validator(at), lone_bytes_per_s)).collect(),
             archives: (0..archives).map(|at| Source::new(Peer::Archive(at), lone_bytes_per_s)).collect(),
+            lone_bytes_per_s,
             outage_budget: TokenBucket::new(lone_bytes_per_s, outage_bytes),
             backlog_at: Timestamp::ZERO,
             near: Duration::ZERO,
@@ -80,6 +82,11 @@ impl Sources {
             catching_up: true,
             upkeep_at: Timestamp::ZERO,
         }
+    }
+
+    pub(super) fn seat_archives(&mut self, count: usize) {
+        let new = self.archives.len()..count;
+        self.archives.extend(new.map(|at| Source::new(Peer::Archive(at), self.lone_bytes_per_s)));
     }
 
     pub(super) fn get(&mut self, peer: Peer) -> &mut Source {

@@ -27,7 +27,9 @@ pub(super) struct ArchiveLinks {
     seats: watch::Sender<Vec<Option<ServiceInfo>>>,
     /// The network as amended, if the caller follows that.
     pub(super) listing: Option<watch::Receiver<Arc<Network>>>,
-    _dialing: oneshot::Sender<()>,
+    identity: Option<SecretKey>,
+    arrivals: Arc<Arrivals>,
+    dialing: Vec<oneshot::Sender<()>>,
 }
 
 #[derive(Debug)]
@@ -54,24 +56,40 @@ impl ArchiveLinks {
         identity: Option<&SecretKey>,
         arrivals: &Arc<Arrivals>,
     ) -> Self {
-        let (mut archives, mut dialers) = (Vec::new(), Vec::new());
-        let seats = watch::Sender::new(network.file().archives.iter().cloned().map(Some).collect());
-        for (archive, info) in network.file().archives.iter().enumerate() {
+        let mut links = Self {
+            archives: Vec::new(),
+            seats: watch::Sender::new(network.file().archives.iter().cloned().map(Some).collect()),
+            listing: None,
+            identity: identity.cloned(),
+            arrivals: arrivals.clone(),
+            dialing: Vec::new(),
+        };
+        links.dial_new_seats(network);
+        links
+    }
+
+    fn dial_new_seats(&mut self, network: &Arc<Network>) {
+        let (new, mut dialers) = (self.archives.len()..self.seats.borrow().len(), Vec::new());
+        for archive in new {
             let (news, inbox) = inbox(QUEUED_ANSWERS, ANSWER_FRAMES);
-            archives.push((inbox, None));
-            if Some(info.link_key) != identity.map(SecretKey::public) {
-                let (network, identity, arrivals) = (network.clone(), identity.cloned(), arrivals.clone());
-                dialers.push(
-                    Dialer { network, archive, seats: seats.subscribe(), identity, news, arrivals }.run(),
-                );
-            }
+            let (network, identity, arrivals) =
+                (network.clone(), self.identity.clone(), self.arrivals.clone());
+            self.archives.push((inbox, None));
+            dialers.push(
+                Dialer { network, archive, seats: self.seats.subscribe(), identity, news, arrivals }.run(),
+            );
         }
-        Self { archives, seats, listing: None, _dialing: spawn("reader-archives", || {}, dialers) }
+        if !dialers.is_empty() {
+            self.dialing.push(spawn("reader-archives", || {}, dialers));
+        }
     }
 
     pub(super) fn deliver(&mut self, follower: &mut Follower, now: Timestamp) {
         if let Some(listing) = self.listing.as_mut().filter(|it| it.has_changed().unwrap_or(false)) {
-            self.seats.send_modify(|seats| reseat(seats, &listing.borrow_and_update().file().archives));
+            let network = listing.borrow_and_update().clone();
+            self.seats.send_modify(|seats| reseat(seats, &network.file().archives));
+            self.dial_new_seats(&network);
+            follower.seat_archives(self.archives.len());
         }
         for (archive, (inbox, outbox)) in self.archives.iter_mut().enumerate() {
             for news in std::iter::from_fn(|| inbox.poll()).take(QUEUED_ANSWERS) {
@@ -95,13 +113,14 @@ impl ArchiveLinks {
     }
 }
 
-/// The seat of a removed archive passes to one that has none, so no archive ever counts twice.
-fn reseat(seats: &mut [Option<ServiceInfo>], listed: &[ServiceInfo]) {
+/// The seat of a removed archive passes to one that has none, so no archive ever counts twice. The rest get new seats.
+fn reseat(seats: &mut Vec<Option<ServiceInfo>>, listed: &[ServiceInfo]) {
     let mut unseated =
         Vec::from_iter(listed.iter().filter(|&it| seats.iter().flatten().all(|seated| seated != it)));
     for seat in seats.iter_mut().filter(|seat| seat.as_ref().is_none_or(|it| !listed.contains(it))) {
         *seat = unseated.pop().cloned();
     }
+    seats.extend(unseated.into_iter().cloned().map(Some));
 }
 
 impl Dialer {
@@ -109,7 +128,10 @@ impl Dialer {
         let session = || async {
             let mut seats = self.seats.clone();
             let seated = seats.borrow()[self.archive].clone();
-            let call = async { Some(self.session(seated.as_ref()?).await) };
+            let other = seated
+                .as_ref()
+                .filter(|it| Some(it.link_key) != self.identity.as_ref().map(SecretKey::public));
+            let call = async { Some(self.session(other?).await) };
             let ended = tokio::select! {
                 Some(ended) = call => ended,
                 _ = seats.wait_for(|seats| seats[self.archive] != seated) => Err(Error::Closed),
@@ -162,6 +184,15 @@ mod tests {
 
     #[tokio::test]
     async fn an_added_archive_is_called_in_place_of_a_removed_one() {
+        add_an_archive(0).await;
+    }
+
+    #[tokio::test]
+    async fn an_added_archive_is_called_beside_the_first() {
+        add_an_archive(1).await;
+    }
+
+    async fn add_an_archive(kept: usize) {
         let (old, added) =
             tokio::try_join!(TcpListener::bind("127.0.0.1:0"), TcpListener::bind("127.0.0.1:0")).unwrap();
         let mut file = Sample::new(1, 6).with_archives(1).network.file().clone();
@@ -174,11 +205,13 @@ mod tests {
         let mut follower = Follower::new(network, &Options::default(), links.now());
         links.follow_listing(listing.subscribe());
 
-        file.archives[0].address = added.local_addr().unwrap().to_string();
-        file.archives[0].link_key = SecretKey::generate().public();
+        file.archives.resize(kept + 1, file.archives[0].clone());
+        file.archives[kept].address = added.local_addr().unwrap().to_string();
+        file.archives[kept].link_key = SecretKey::generate().public();
         listing.send_replace(Network::new(file).unwrap().into());
         links.turn(&mut follower).await;
         let call = tokio::time::timeout(std::time::Duration::from_secs(60), added.accept()).await;
         assert!(call.is_ok(), "the added archive is not called");
+        follower.set_archive_link(kept, true);
     }
 }

@@ -65,7 +65,7 @@ impl Links {
         }
     }
 
-    /// From now on an archive that `listing` removes is not called, and one that it adds is called in its place.
+    /// From now on an archive that `listing` removes is not called, and one that it adds is.
     pub fn follow_listing(&mut self, mut listing: watch::Receiver<Arc<Network>>) {
         listing.mark_changed();
         self.archives.listing = Some(listing);
