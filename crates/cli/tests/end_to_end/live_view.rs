@@ -4,11 +4,13 @@ use std::fs;
 
 use tallyline_devnet::Role::{Archive, Bank, Gateway, Validator, Witness};
 use tallyline_devnet::{Devnet, OPENING_DEPOSIT, Plan};
-use tallyline_protocol::{Amount, Reference};
+use tallyline_protocol::{Amount, Grant, Reference, Term, Terms};
+use tallyline_service::NodeKeys;
 use tallyline_service::amendments::Amendments;
 use tallyline_wallet::{Courier, CourierOptions, Delivery, Outcome, Route, Wallet, WalletOptions};
 
 use crate::amending::{enact, publish, sign};
+use crate::client::payer;
 use crate::learning_keys::founding;
 use crate::program::{Background, PATIENCE, eventually};
 use crate::rekeying::{pay, publish_new_key};
@@ -60,6 +62,30 @@ fn a_bank_that_is_put_back_with_its_old_key_does_not_start() {
     enact(&rig, "--bank-key 0 --new-keys new.key --overlap-s 604800").expect(0);
     rig.kill(Archive, 0..3);
     assert!(rig.run("bank --config config/bank-0.toml").expect(2).stderr.contains("has been replaced"));
+}
+
+#[test]
+fn a_bank_that_runs_with_its_old_key_stops_once_the_new_one_has_funded_a_payment() {
+    let mut rig = Rig::without_delivery();
+    enact(&rig, "--bank-key 0 --new-keys new.key --overlap-s 604800").expect(0);
+    let (network, terms) = (rig.devnet.network(), rig.terms(0, 1));
+    let next = NodeKeys::load(rig.devnet.dir().join("new.key")).unwrap().signing;
+    let allowance = Grant { term: Term(1), ..Grant::default() }.sign(network, &next, &terms.payer);
+    rig.stamp_at(0..6, Terms { payee: terms.payer, allowance, ..terms }.sign(network, &payer()));
+    let words = rig.last_words(Bank.node(0));
+    assert!(words.contains("has been replaced"), "{words}");
+}
+
+#[test]
+fn an_empty_witness_that_nobody_else_can_tell_learns_the_new_key_from_its_validator() {
+    let mut rig =
+        Rig::start(&Plan { archives: 0, gateways: 0, banks: 0, key_only_banks: 2, ..Plan::default() });
+    publish_new_key(&rig, 5);
+    rig.kill(Validator, 0..6);
+    rig.kill(Witness, 5..6);
+    rig.wipe(Witness, 5..6);
+    [Witness, Validator].into_iter().for_each(|role| rig.restart(role, 5..6));
+    eventually("the witness is ready", || rig.readiness(rig.node(Witness.node(5))).ok());
 }
 
 #[test]

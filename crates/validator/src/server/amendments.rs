@@ -13,7 +13,8 @@ use std::time::Duration;
 use tallyline_chain::{MAX_FRAME_BYTES, ToWitness};
 use tallyline_link::{Backoff, Receiver, Sender, connect};
 use tallyline_protocol::{
-    DraftError, Drafts, Network, SecretKey, SignedAmendment, SignedDraft, Timestamp, ValidatorIndex,
+    DraftError, Drafts, Network, SecretKey, SignedAmendment, SignedDraft, Timestamp, Topic, ValidatorIndex,
+    wire,
 };
 use tallyline_service::ConfigError;
 use tallyline_service::amendments::{Amendments, ExchangeError, NotTaken, drafts};
@@ -261,6 +262,11 @@ impl Witnessed {
         let data = self.data.clone();
         spawn_blocking(move || drafts::merge(&data, &other)).await?
     }
+}
+
+/// The answer to `GetAmendments`.
+pub(super) fn lacking(network: &Network, known: Vec<(Topic, u32)>) -> Vec<&SignedAmendment> {
+    network.amendments_beyond(known).take(wire::MAX_GIVEN_AMENDMENTS).collect()
 }
 
 /// Whether an exchange has put all of the witness's amendments into effect here, saved or not.

@@ -15,7 +15,7 @@ use tallyline_protocol::{
 use tokio::sync::{mpsc, watch};
 
 use super::allotment::Allotment;
-use super::amendments::Witnessed;
+use super::amendments::{Witnessed, lacking};
 use super::event::Event;
 use super::health::Health;
 use super::pruning::Pruning;
@@ -206,9 +206,7 @@ impl Connection {
                     wire::encode(&answer.map_err(|error| error.to_string()))
                 }
                 ToValidator::GetAmendments(known) => {
-                    let network = self.shared.amendments.in_effect.network();
-                    let lacking = network.amendments_beyond(known).take(wire::MAX_GIVEN_AMENDMENTS);
-                    let answer = wire::encode(&Vec::from_iter(lacking));
+                    let answer = wire::encode(&lacking(&self.shared.amendments.in_effect.network(), known));
                     rate.spend(answer.len().max(LEAST_FRAME_BYTES)).await;
                     answer
                 }

@@ -3,20 +3,23 @@
 //! A new key waits beside the key file, with `.next` added to the name. Whichever of the two the network has as the newest is used. So a
 //! restart is right at any moment of a change, and the operator ends the change by moving the one file over the other.
 
+use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_chain::Salt;
-use tallyline_link::Backoff;
+use tallyline_link::{Backoff, Listener};
+use tallyline_protocol::wire::ToValidator;
 use tallyline_protocol::{
     Amendment, MAX_ISSUED_AHEAD, Network, PROMISED, SecretKey, SignedAmendment, Subject, Term, Timestamp,
     Topic,
 };
 use tallyline_service::amendments::Amendments;
 use tallyline_service::{ConfigError, Monitor, NodeKeys};
+use tokio::task::JoinSet;
 
-use super::amendments::{SigningError, Witnessed, record};
+use super::amendments::{SigningError, Witnessed, lacking, record};
 use crate::config::Config;
 use crate::rules::Identity;
 
@@ -129,6 +132,20 @@ pub(super) fn other_key_in_effect(
         let is_in_effect = |network: &Arc<Network>| network.validator(index).map(|it| it.key) == other;
         changes.wait_for(is_in_effect).await.expect("the validator has the amendments");
     })
+}
+
+/// Answers only `GetAmendments`, while the validator waits for its witness. A witness on an empty disk admits no later link key until
+/// someone has told it of that, and there may be nobody else.
+pub(super) async fn tell_of_later_keys(listener: &Listener, amendments: &Amendments) -> Infallible {
+    let mut askers = JoinSet::new();
+    loop {
+        let ((mut receiver, mut sender), network) = (listener.accept().await.split(), amendments.network());
+        while askers.try_join_next().is_some() {}
+        askers.spawn(tokio::time::timeout(PROMISED, async move {
+            let ToValidator::GetAmendments(known) = receiver.next().await? else { return Ok(()) };
+            sender.send(&lacking(&network, known)).await
+        }));
+    }
 }
 
 /// Tells the archives from when the earlier keys have been out of use, unless that is known. They signed no seal after `newest`.

@@ -137,17 +137,28 @@ async fn validate_as(
         writer: writer.handle(),
         health: health.clone(),
     };
-    let mut witness = dialer.reconcile(Phase::Starting).await?;
+    let bind = || {
+        let (access_list, address, key) =
+            (Acceptor::access_list(&identity.network), config.listen, link_key.clone());
+        run_on(links.handle(), async move {
+            Listener::bind_for(access_list, address, &key, MAX_FRAME_BYTES).await
+        })
+    };
+    let early_listener = if identity.term().is_first() { None } else { Some(bind().await?) };
+    let mut witness = tokio::select! {
+        reconciled = dialer.reconcile(Phase::Starting) => reconciled?,
+        Some(never) = async { Some(keys::tell_of_later_keys(early_listener.as_ref()?, &amendments).await) } => match never {},
+    };
     let reconciled_at = clocks.now().uptime;
 
     // From here the log is whole, so it can be compared with what others hold while it is replayed.
     monitor.set_not_ready("replaying the log");
     let (events, mut inbox) = mpsc::channel(Node::INBOX);
     let served_log = Arc::new(ServedLog::new(identity.clone(), history.clone(), scrubber.clone()));
-    let access_list = Acceptor::access_list(&identity.network);
-    let (address, key) = (config.listen, link_key.clone());
-    let bind = async move { Listener::bind_for(access_list, address, &key, MAX_FRAME_BYTES).await };
-    let listener = run_on(links.handle(), bind).await?;
+    let listener = match early_listener {
+        Some(listener) => listener,
+        None => bind().await?,
+    };
     let (ratifier, mut finishing) =
         (Ratifier::new(identity.clone(), amendments.clone(), clocks.wall.clone()), JoinSet::new());
     finishing.spawn_on(ratifier.clone().finish(), links.handle());
