@@ -4,5 +4,6 @@
 - **How it showed:** the thief takes the account's whole line, and no allowance of the new key gets a yes there.
 - **Cause:** until the key ends, the thief's acts are the bank's. A validator that forgot its yeses or floors could confirm two payments on one range.
 - **Fix:** none is possible on the same line. A new line for each term, with the balance carried over as at the upgrade from format 1, would do it. That is a new format, and was not built.
+  Two smaller ways fail on paper. An allowance above the thief's range is no help if the thief has signed up to 2⁶⁴. And validators cannot drop only the old term's unconfirmed yeses, since none knows whether the thief holds a receipt.
 - **Test:** `an_account_on_which_a_thief_of_the_bank_s_key_has_signed…`, which is expected to fail.
 - **Cost:** none.

@@ -20,5 +20,8 @@ Liars alone gain at most ten minutes each.
 **What it rests on.** A validator keeps unfinished drafts only in memory. To keep signatures for later, a liar needs them from α − β honest validators, for a draft that had a quorum's consents in time.
 Then all of those must restart before any has finished, or fewer than α honest validators must be in reach until the draft lapses. Whoever publishes again also finishes it.
 
+**What it costs.** With no quorum up, a suspension used to take effect at those that were. Now it waits until enough are back. The signers ask again at least twice a second, and a restarted validator listens for longer than that
+before it votes. But one that was only paused or cut off votes at once, so the bank's waiting payments may confirm first. `publish` has failed by then, as it did before, so nobody was told otherwise.
+
 **Smaller choices.** The time is in each consent and not in the draft, so the record of drafts is unchanged, and a lapsed draft can be signed afresh. That matters for a validator's key, whose draft cannot be replaced.
 `sign` leaves a copy that it has signed before as it is, since operators run it on every old copy to remake a lost record. `new-key` still makes a real signature, so that validator may be down for the publication.

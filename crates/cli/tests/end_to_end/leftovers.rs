@@ -4,13 +4,16 @@ use std::time::Duration;
 
 use tallyline_devnet::Plan;
 use tallyline_devnet::Role::{Archive, Bank, Validator};
+use tallyline_link::Listener;
 use tallyline_protocol::{
     AmendmentError, Grant, Offset, SecretKey, SignedAmendment, SignedDraft, Term, Terms,
 };
+use tallyline_reader::{Options, Reader};
 use tallyline_service::{Clock, NodeKeys, SystemClock};
 
 use crate::amending::{enact, propose, publish, sign};
 use crate::client::payer;
+use crate::learning_keys::founding;
 use crate::program::eventually;
 use crate::rig::Rig;
 
@@ -99,4 +102,23 @@ fn an_account_on_which_a_thief_of_the_bank_s_key_has_signed_can_pay_under_the_ne
     let next = NodeKeys::load(rig.devnet.dir().join("new.key")).unwrap().signing;
     let honest = Grant { limit: Offset(100), term: Term(1), ..Grant::default() };
     assert!(gets_a_yes(rig.terms(0, 1), honest, &next, &payer()), "the account is unusable");
+}
+
+#[test]
+#[should_panic(expected = "the added archive is not called")]
+fn a_running_reader_calls_an_added_archive() {
+    let (rig, runtime) = (Rig::bare(), tokio::runtime::Runtime::new().unwrap());
+    let (key, reader_key, _there) = (SecretKey::generate(), SecretKey::generate(), runtime.enter());
+    let options = Options { identity: Some(reader_key.clone()), ..Options::default() };
+    let _reader = Reader::start(founding(&rig), options);
+    let added = runtime.block_on(Listener::bind(([127, 0, 0, 1], 0).into(), &key, 1 << 20)).unwrap();
+    let (address, link_key) = (added.local_addr(), key.public());
+    let part = format!(
+        "[[archives]]\nname = 'west'\nlink_key = '{link_key}'\naddress = '{address}'\nhttp = 'http://{address}'"
+    );
+    std::fs::write(rig.devnet.dir().join("part.toml"), part).unwrap();
+    enact(&rig, "--add part.toml --role archive");
+    let called = async { while added.accept().await.peer() != Some(reader_key.public()) {} };
+    let called = runtime.block_on(tokio::time::timeout(Duration::from_secs(10), called));
+    assert!(called.is_ok(), "the added archive is not called");
 }
