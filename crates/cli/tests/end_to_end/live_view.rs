@@ -72,14 +72,13 @@ fn a_bank_that_runs_with_its_old_key_stops_once_the_new_one_has_funded_a_payment
     let next = NodeKeys::load(rig.devnet.dir().join("new.key")).unwrap().signing;
     let allowance = Grant { term: Term(1), ..Grant::default() }.sign(network, &next, &terms.payer);
     rig.stamp_at(0..6, Terms { payee: terms.payer, allowance, ..terms }.sign(network, &payer()));
-    let words = rig.last_words(Bank.node(0));
+    let words = rig.last_words_with(Bank.node(0), 2);
     assert!(words.contains("has been replaced"), "{words}");
 }
 
 #[test]
 fn an_empty_witness_that_nobody_else_can_tell_learns_the_new_key_from_its_validator() {
-    let mut rig =
-        Rig::start(&Plan { archives: 0, gateways: 0, banks: 0, key_only_banks: 2, ..Plan::default() });
+    let mut rig = Rig::bare();
     publish_new_key(&rig, 5);
     rig.kill(Validator, 0..6);
     rig.kill(Witness, 5..6);

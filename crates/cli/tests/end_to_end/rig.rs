@@ -120,8 +120,13 @@ impl Rig {
     /// Waits for a node to stop by itself with an error, and returns that.
     #[track_caller]
     pub fn last_words(&mut self, id: NodeId) -> String {
+        self.last_words_with(id, 1)
+    }
+
+    /// The same, for a node that must exit with this `code`.
+    pub fn last_words_with(&mut self, id: NodeId, code: i32) -> String {
         let (ended, status) = eventually("the node stops", || self.processes.reap().pop());
-        assert_eq!((ended, status.code()), (id, Some(1)));
+        assert_eq!((ended, status.code()), (id, Some(code)));
         let log = fs::read_to_string(&self.node(id).log).unwrap();
         log.lines().rfind(|line| line.starts_with("error")).unwrap_or_default().to_owned()
     }
