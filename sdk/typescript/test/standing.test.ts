@@ -142,6 +142,21 @@ describe("a call that gets no receipt", { timeout: 5 * PATIENCE_MS }, () => {
     notEqual((await Promise.all(calls))[1]?.id, id);
   });
 
+  test("is taken over by its repeat, though `fate` watches the payment", async () => {
+    const wallet = await devnet.wallet(await devnet.customer());
+    await wallet.pay(bill(1n, "first"));
+    const calls = await devnet.pausing("validator", [0, 1], async () => {
+      const leaving = new AbortController();
+      const first = wallet.pay(bill(5n), leaving);
+      await eventually("it is signed", () => wallet.payments.length === 2);
+      leaving.abort();
+      await rejects(first, { name: "AbortError" });
+      return [wallet.fate(wallet.payments[1]?.id ?? ""), wallet.pay(bill(5n))];
+    });
+    const [watched, repeated] = await Promise.all(calls);
+    equal(repeated?.id, watched?.id);
+  });
+
   test("says where its bill stands if it times out before its turn", async (t) => {
     const wallet = await devnet.wallet(await devnet.customer(), { archives: [await liar(t, () => {})] });
     const [late, signal] = [{ ...bill(5n, "rent"), expiresAt: 1n }, AbortSignal.timeout(1)];

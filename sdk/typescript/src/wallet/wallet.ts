@@ -433,10 +433,14 @@ export class Wallet {
     store.saved().then(forget, () => {});
   }
 
-  /** Gives a caller the end of the payment that it named. No equal bill takes that over meanwhile. */
+  /**
+   * Gives a caller the end of the payment that it named. A prepared payment is this call's own, so no equal bill takes it over
+   * meanwhile. Any other it only watches, and leaves to the repeat of the call that began it.
+   */
   #answerWith(id: Hex, end: () => Promise<Fate>): Promise<Fate> {
-    this.#driver.ledger.takenOver.set(end, id);
-    return this.#running(end, async () => {
+    const [{ held, takenOver }, call] = [this.#driver.ledger, { id }];
+    if (held.has(id)) takenOver.set(call, id);
+    return this.#running(call, async () => {
       const fate = await end();
       await this.#handOver(id);
       return fate;
@@ -444,13 +448,13 @@ export class Wallet {
   }
 
   /** However a call ends, a payment that it took over and was not handed is left for the next repeat. */
-  async #running<T>(call: Task | (() => unknown), work: () => Promise<T>): Promise<T> {
+  async #running<T>(call: Task | { id: Hex }, work: () => Promise<T>): Promise<T> {
     const { takenOver } = this.#driver.ledger;
     try {
       return await this.#signing(work);
     } catch (error) {
       const payment = () =>
-        takenOver.get(call) ?? ("earlier" in call ? call.earlier()?.outgoing.id : undefined);
+        "earlier" in call ? (takenOver.get(call) ?? call.earlier()?.outgoing.id) : call.id;
       throw unknownIfUnsaved(this.#driver, error, payment);
     } finally {
       takenOver.delete(call);
