@@ -136,6 +136,8 @@ fn a_command_with_no_reference_that_was_cut_short_after_its_receipt_does_not_pay
     assert!(!cut_short.stdout(std::fs::File::create("/dev/full").unwrap()).status().unwrap().success());
     let refusal: Value = serde_json::from_str(&rig.run(pay).expect(1).stdout).unwrap();
     assert_eq!(refusal["error"], "repeated");
+    let mut unshown = command(rig.devnet.dir(), "wallet resume --dir . --name alice");
+    assert!(!unshown.stdout(std::fs::File::create("/dev/full").unwrap()).status().unwrap().success());
     rig.run(pay).expect(1);
     let shown = rig.run("wallet resume --dir . --name alice").expect(0).stdout;
     assert!(shown.contains(refusal["id"].as_str().unwrap()), "{shown}");

@@ -145,8 +145,8 @@ pub async fn run(args: Args) -> Result<()> {
             for note in &notes {
                 ids.extend(note.payment(&wallet)?.map(|it| it.id).filter(|id| !ids.contains(id)));
             }
-            let outcome =
-                send_args.see_out(&wallet, ids).await.map(|()| notes.into_iter().for_each(Untold::remove));
+            let shown = send_args.see_out(&wallet, ids).await.and_then(|()| crate::output::check());
+            let outcome = shown.map(|()| notes.into_iter().for_each(Untold::remove));
             if wallet.is_behind() {
                 eprintln!(
                     "This wallet is catching up, and its key may have made payments that it lacks. Run `tallyline wallet restore` before taking a bill for unpaid."
