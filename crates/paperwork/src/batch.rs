@@ -62,7 +62,6 @@ impl Batch {
     pub fn other_spellings(&self, transfer: &Transfer) -> Vec<Reference> {
         let Some(text) = transfer.reference.as_text() else { return Vec::new() };
         let mut spellings = respelling::encoded_otherwise(text);
-        spellings.extend(respelling::with_letters_lost(text));
         // No spreadsheet saves a pain.001.
         if self.origin.is_none() {
             spellings.extend(respelling::marked_otherwise(text));

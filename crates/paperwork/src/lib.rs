@@ -20,7 +20,7 @@ pub mod xml;
 pub use batch::{Batch, MAX_BYTES};
 pub use category::Category;
 pub use directory::Directory;
-pub use respelling::{may_have_lost_letters, with_letters_lost};
+pub use respelling::{may_have_lost_letters, outline, outlines};
 pub use transfer::{MAX_TRANSFERS, Transfer};
 
 /// What is wrong with a file, as sentences that each name their row.

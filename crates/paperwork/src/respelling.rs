@@ -92,35 +92,73 @@ pub(crate) fn before_lost_digits(text: &str) -> impl Iterator<Item = String> {
         .map(move |it| format!("{it:0width$}"))
 }
 
-/// The same text after a program has read its UTF-8 in an older encoding, once or twice, and before that was done.
+/// What encodings may have made of the text that this one comes from, which may be itself.
 pub(crate) fn encoded_otherwise(text: &str) -> Vec<String> {
     if text.is_ascii() {
         return Vec::new();
     }
     let mut others = Vec::new();
+    for sound in mended(text).into_iter().chain([text.to_owned()]) {
+        others.extend(garbled(&sound));
+        others.extend(with_letters_lost(&sound));
+        others.push(sound);
+    }
+    others.sort();
+    others.dedup();
+    others
+}
+
+/// The same text after a program has read its UTF-8 in an older encoding, once or twice, or one older encoding as another.
+fn garbled(text: &str) -> Vec<String> {
+    let saved = OLDER_ENCODINGS.map(|it| it.encode(text));
+    let mut others = Vec::new();
     for encoding in OLDER_ENCODINGS {
-        let garbled =
-            |text: &String| Some(encoding.decode_without_bom_handling(text.as_bytes()).0.into_owned());
-        let mended = |text: &String| {
+        let read = |bytes: &[u8]| encoding.decode_without_bom_handling(bytes).0.into_owned();
+        others.extend(successors(Some(text.to_owned()), |it| Some(read(it.as_bytes()))).skip(1).take(2));
+        others.extend(saved.iter().filter(|(.., is_lossy)| !is_lossy).map(|(bytes, ..)| read(bytes)));
+    }
+    others
+}
+
+/// The same text before its UTF-8 was read in an older encoding, once or twice.
+fn mended(text: &str) -> Vec<String> {
+    let mut others = Vec::new();
+    for encoding in OLDER_ENCODINGS {
+        let mend = |text: &String| {
             let (bytes, _, is_lossy) = encoding.encode(text);
             String::from_utf8(bytes.into_owned()).ok().filter(|_| !is_lossy)
         };
-        others.extend(successors(Some(text.to_owned()), garbled).skip(1).take(2));
         // The second byte of `à` becomes a no-break space, and that of `í` a soft hyphen. Both are lost at a cell's end.
         for lost in ["", "\u{a0}", "\u{ad}"] {
-            others.extend(successors(Some(format!("{text}{lost}")), mended).skip(1).take(2));
+            others.extend(successors(Some(format!("{text}{lost}")), mend).skip(1).take(2));
         }
     }
     others
 }
 
-/// Whether this text may be one of another's [`with_letters_lost`].
+/// The same text with one `?` for each run of marks, since programs differ on how many a lost letter gets.
+pub fn outline(text: &str) -> String {
+    let mut letters = Vec::from_iter(text.replace(LOST_LETTER, "?").chars());
+    letters.dedup_by(|one, other| (*one, *other) == ('?', '?'));
+    String::from_iter(letters)
+}
+
+/// The [`outline`] of this text, and of whatever it becomes as it loses letters.
+pub fn outlines(text: &str) -> Vec<String> {
+    let mut all =
+        Vec::from_iter(with_letters_lost(text).iter().map(String::as_str).chain([text]).map(outline));
+    all.sort();
+    all.dedup();
+    all
+}
+
+/// Whether this text has a mark that may stand for a lost letter.
 pub fn may_have_lost_letters(text: &str) -> bool {
     text.contains(LOST_LETTER)
 }
 
 /// The same text with a mark for each letter that ASCII or an older encoding lacks, or for each of its bytes: `M?rz` and `M??rz`.
-pub fn with_letters_lost(text: &str) -> Vec<String> {
+fn with_letters_lost(text: &str) -> Vec<String> {
     if text.is_ascii() {
         return Vec::new();
     }
@@ -129,6 +167,8 @@ pub fn with_letters_lost(text: &str) -> Vec<String> {
         let keeping =
             |has: &dyn Fn(char) -> bool| text.chars().map(|it| if has(it) { it } else { mark }).collect();
         others.push(text.bytes().map(|it| if it.is_ascii() { it.into() } else { mark }).collect());
+        let unit = |it: u16| char::from_u32(it.into()).filter(char::is_ascii).unwrap_or(mark);
+        others.push(text.encode_utf16().map(unit).collect());
         others.push(keeping(&|it| it.is_ascii()));
         others.extend(OLDER_ENCODINGS.map(|old| keeping(&|it| !old.encode(it.encode_utf8(&mut [0; 4])).2)));
     }

@@ -543,6 +543,8 @@ fn a_reference_is_looked_up_as_it_was_before_an_encoding_or_a_format_changed_it(
         ("Martí", "MartÃ"),
         ("05 January 2027", "46392"),
         ("płaca", "pĹ‚aca"),
+        ("Dvořák", "Dvoøák"),
+        ("Lohn MÃ¤rz", "Lohn M√§rz"),
         ("2027-01-05", "46392"),
         ("2027-01", "46388"),
         ("January 2027", "46388"),
@@ -553,12 +555,32 @@ fn a_reference_is_looked_up_as_it_was_before_an_encoding_or_a_format_changed_it(
         leads_to(other, one);
     }
     leads_to("Lohn März", "Lohn M\u{fffd}rz");
+    leads_to("Lohn MÃ¤rz", "Lohn M?rz");
+    leads_to("Bonus 🎉", "Bonus ??");
+    for earlier in ["März", "MÃ¤rz", "M??rz", "M\u{fffd}rz"] {
+        let outline = tallyline_paperwork::outline;
+        assert!(tallyline_paperwork::outlines(earlier).contains(&outline("M?rz")), "{earlier}");
+    }
     let message = read(&pain001()).unwrap();
     assert!(message.other_spellings(&message.transfers[0]).iter().any(|it| it.as_text() == Some("MÃ¤rz")));
     assert!(with("Lohn M\u{fffd}rz").map(drop).unwrap_err().contains("lost a letter"));
     for text in ["maj-27", "des.27", "paź-27", "MÄR 27"] {
         assert!(with(text).map(drop).expect_err(text).contains("a spreadsheet"));
     }
+}
+
+/// A known issue: a program that drops accents leaves no mark, and the code pages of DOS are not tried.
+#[test]
+#[should_panic(expected = "each would be paid again")]
+fn a_reference_is_looked_up_without_its_accents_or_in_a_code_page_of_dos() {
+    let is_found = |(text, other): &(&str, &str)| {
+        let batch = read(&format!("address;amount;reference\nANN;1;{text}\n")).unwrap();
+        batch.other_spellings(&batch.transfers[0]).iter().any(|it| it.as_text() == Some(other))
+    };
+    assert!(
+        [("Łukasz Wąs", "Lukasz Was"), ("März", "M├ñrz")].iter().any(is_found),
+        "each would be paid again"
+    );
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::LazyLock;
 
-use tallyline_paperwork::{Batch, Transfer, may_have_lost_letters, with_letters_lost};
+use tallyline_paperwork::{Batch, Transfer, may_have_lost_letters, outline, outlines};
 use tallyline_protocol::{PaymentId, Reference};
 use tallyline_wallet::{Bill, Declined, Error, PaymentState, Wallet};
 
@@ -65,18 +65,19 @@ fn with_all_letters(
     transfers: &[Transfer],
     new: &[usize],
 ) -> Result<Vec<(usize, Reference)>, Error> {
-    let marked = |&at: &usize| {
-        let text = transfers[at].reference.as_text().filter(|it| may_have_lost_letters(it))?;
-        Some(((transfers[at].payee, text.to_owned()), at))
-    };
-    let (marked, mut paid): (HashMap<_, _>, _) = (new.iter().filter_map(marked).collect(), Vec::new());
+    let (mut marked, mut paid) = (HashMap::<_, Vec<usize>>::default(), Vec::new());
+    for &at in new {
+        if let Some(text) = transfers[at].reference.as_text().filter(|it| may_have_lost_letters(it)) {
+            marked.entry((transfers[at].payee, outline(text))).or_default().push(at);
+        }
+    }
     if !marked.is_empty() {
         for earlier in wallet.history() {
             let (state, terms) = earlier.map(|it| (it.state, it.payment.terms))?;
             let text = terms.reference.as_text().filter(|_| state != PaymentState::Dead);
-            let rows =
-                text.into_iter().flat_map(with_letters_lost).filter_map(|it| marked.get(&(terms.payee, it)));
-            paid.extend(rows.map(|&at| (at, terms.reference)));
+            let rows = text.into_iter().flat_map(outlines).filter_map(|it| marked.get(&(terms.payee, it)));
+            let others = rows.flatten().filter(|&&at| transfers[at].reference != terms.reference);
+            paid.extend(others.map(|&at| (at, terms.reference)));
         }
     }
     Ok(paid)
