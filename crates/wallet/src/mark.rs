@@ -27,6 +27,11 @@ impl Mark {
     /// Before the first taking.
     pub const START: Self = Self { next: 0, digest: Some(0) };
 
+    /// Whether it passes over some takings without saying which.
+    pub(crate) fn is_bare(self) -> bool {
+        self.next > 0 && self.digest.is_none()
+    }
+
     pub(crate) fn after(self, id: PaymentId) -> Self {
         let earlier = self.digest.expect("a till's own marks have digests").to_be_bytes();
         let hash: [u8; 32] = Sha256::new().chain_update(earlier).chain_update(id.0).finalize().into();

@@ -163,6 +163,32 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
     await eventually("the second has gone back", () => wallet.payBacksOf(again.id).length === 1);
   });
 
+  for (const trouble of ["its bank is down", "an earlier payment went back"])
+    test(`a shop that has lost its secret finds the sale, though ${trouble}`, async (t) => {
+      const [first, key, real] = [await devnet.wallet(await devnet.customer()), SecretKey.generate(), fetch];
+      const { account } = first;
+      const lost = await open(t, { account, requestSecret: await first.requestSecret() });
+      if (trouble === "an earlier payment went back") {
+        const unwanted = await pay(lost, (await lost.request(TEA)).uri);
+        await devnet.archived((await first.refund(unwanted, { number: 0, isTurnedDown: true })).id);
+      }
+      const { uri } = await lost.request({ ...TEA, expiresAt: BigInt(Date.now() + 200_000) * 1000n });
+      const { id } = await pay(lost, uri);
+      await devnet.archived(id);
+      await devnet.order("PUT", `${account}/frozen`);
+      await devnet.order("PUT", `${account}/signer`, { key: key.publicKey });
+      await devnet.order("DELETE", `${account}/frozen`);
+
+      const till = await open(t, { account, wallet: await devnet.wallet(key, { account }) });
+      await till.request({ ...TEA, reference: "cake" });
+      if (trouble === "its bank is down")
+        t.mock.method(globalThis, "fetch", (url: string, init: RequestInit) =>
+          url.endsWith(account) ? Promise.reject(new Error("down")) : real(url, init),
+        );
+      await till.request(TEA);
+      equal(((await till.outcome("tea", patiently())) as { id?: string }).id, id);
+    });
+
   /** A till whose request of format 1 has run out, one that lacks it, and a way to pay it late. */
   async function lapsed(t: TestContext) {
     const [{ terminal }, lines] = [await shop(), [] as string[]];

@@ -89,7 +89,7 @@ impl Till {
         let watcher = Watcher::new(network.clone())?.following(amendments.clone());
         let from: Mark = from.into();
         // Mended takings may have other numbers, which a bare number would not show.
-        let may_mend = from.next == 0 || from.digest.is_some();
+        let may_mend = !from.is_bare();
         let (home, store) = open_store(folder.as_ref(), &network, account, may_mend)?;
         let (store, requests) = (Arc::new(store), Requests::knowing(&folder, amendments.clone(), account));
         let (counted, count) = watch::channel(store.count());

@@ -15,6 +15,8 @@ use crate::Error;
 
 /// It is there once the bank has said that the account is open, and holds each secret that nonces have been made from.
 const ACCOUNT_OPEN: &str = "account-open";
+/// It is there once the bank has named another signer than the account's first key.
+const LATER_KEY: &str = "later-key";
 const PAID_BACK_UNTIL: &str = "paid-back-until";
 
 pub(super) struct OrderFiles {
@@ -62,6 +64,16 @@ impl OrderFiles {
     /// Saves it.
     pub fn set_paid_back_until(&self, time: Option<Timestamp>) -> Result<(), Error> {
         self.set_note(PAID_BACK_UNTIL, serde_json::json!(time).to_string().as_bytes())
+    }
+
+    /// Whether the bank has said that the account has had another key than its first.
+    pub fn has_later_key(&self) -> bool {
+        self.note(LATER_KEY).is_some()
+    }
+
+    /// Saves that.
+    pub fn set_later_key(&self) -> Result<(), Error> {
+        self.set_note(LATER_KEY, b"true")
     }
 
     /// What nonces have been made from, the oldest first. There is none until the bank has said that the account is open.

@@ -107,25 +107,24 @@ impl Requests {
         hex::encode(&all.iter().fold(Sha256::new(), Sha256::chain_update).finalize()[..8])
     }
 
-    /// The first payment for a request's sale that the archives have shown, if it fits none of these secrets and the account has had
-    /// another key. Its nonce cannot be checked, so it must have come by the request's expiry: whoever makes one up gains nothing.
-    pub(super) async fn sale_of_a_lost_secret(
+    /// The payments for a request's sale that the archives have shown and that fit none of these secrets, if the account has had
+    /// another key. Their nonces cannot be checked, so each must have come by the request's expiry: whoever makes one up gains nothing.
+    pub(super) async fn sales_of_lost_secrets(
         &self,
         request: &PaymentRequest,
         findings: &Findings,
         secrets: &[[u8; 32]],
-    ) -> Result<Option<Terms>, Error> {
+    ) -> Result<Vec<Terms>, Error> {
         let timely = findings.shown.iter().filter(|(.., held_at)| *held_at <= request.expires_at);
         let strays = Vec::from_iter(timely.map(|&(_, terms, _)| terms).filter(|terms| {
             RequestReference::parse(&terms.reference).is_some()
                 && fit(secrets, &self.account, terms) == Fit::Unrelated
         }));
-        if strays.is_empty() {
-            return Ok(None);
+        if strays.is_empty() || !self.has_later_key().await? {
+            return Ok(Vec::new());
         }
-        let (allowance, state) = self.inquirer.ask_bank(&self.account, "").await?;
-        let stays = |terms: &Terms| Some(terms.issued_at) > state.paid_back_until;
-        Ok(strays.into_iter().find(stays).filter(|_| allowance.signer.is_some()))
+        let paid_back_until = self.paid_back_until().await?;
+        Ok(strays.into_iter().filter(|terms| Some(terms.issued_at) > paid_back_until).collect())
     }
 
     async fn saved_secrets(&self) -> Result<&[[u8; 32]], Error> {

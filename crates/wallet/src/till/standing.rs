@@ -162,21 +162,21 @@ impl Requests {
                 (findings.has_expired, holdup) = (false, Some(Holdup::Wallet));
             }
             let adopted = if may_end && is_open {
-                Box::pin(self.sale_of_a_lost_secret(&request, &findings, &secrets)).await.unwrap_or_else(
+                Box::pin(self.sales_of_lost_secrets(&request, &findings, &secrets)).await.unwrap_or_else(
                     |_| {
                         findings = Findings { has_expired: false, reach: None, ..findings.clone() };
                         holdup = Some(Holdup::Bank);
-                        None
+                        Vec::new()
                     },
                 )
             } else {
-                None
+                Vec::new()
             };
             let (taught, secrets) = (findings.clone(), secrets.clone());
             let teach = move |order: &mut Order| {
-                taught.teach(order, &request, run, |terms| match adopted {
-                    Some(sale) if sale == *terms => Fit::Right,
-                    _ => secrets::fit(&secrets, &request.payee, terms),
+                taught.teach(order, &request, run, |terms| match adopted.contains(terms) {
+                    true => Fit::Right,
+                    false => secrets::fit(&secrets, &request.payee, terms),
                 });
                 Ok(())
             };

@@ -74,6 +74,9 @@ impl Takings {
         count: watch::Receiver<u64>,
         from: Mark,
     ) -> Result<Self, Error> {
+        if from.is_bare() && held(&store)?.is_renumbered()? {
+            return Err(Error::OtherTill(from));
+        }
         let fits = |own: &Mark| from.digest.is_none() || *own == from;
         let mark = held(&store)?.mark(from.next)?.filter(fits).ok_or(Error::OtherTill(from))?;
         let first_new = *count.borrow();

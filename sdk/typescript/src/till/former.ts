@@ -5,13 +5,31 @@ import { hex } from "@scure/base";
 import { hearMost } from "../client/archives.js";
 import { fetchTotals } from "../client/bank.js";
 import { search } from "../client/search.js";
+import type { Account } from "../protocol/account.js";
 import type { Hex } from "../protocol/codec.js";
+import type { Network } from "../protocol/network.js";
 import { AUTOMATIC, payBackOf } from "../protocol/payback.js";
 import { isCancel, isTransfer, type Terms } from "../protocol/payment.js";
 import type { Paid } from "../protocol/proof.js";
 import { fitOfDates, type PaymentRequest, parseReference } from "../protocol/request.js";
 import { heldAt, type Inquirer, orderQuery } from "./findings.js";
 import type { Received } from "./order.js";
+
+export interface BankWord {
+  /** The latest `issuedAt` of a payment that the bank can have paid back. */
+  paidBackUntil: number;
+  /** Whether the account has had another key than its first. That stays true. */
+  hasLaterKey?: boolean;
+}
+
+export async function fetchBankWord(
+  network: Network,
+  account: Account,
+  signal: AbortSignal,
+): Promise<BankWord> {
+  const { paidBackUntil, allowance } = await fetchTotals(network, account, signal);
+  return { paidBackUntil, ...(allowance.signer !== null && { hasLaterKey: true }) };
+}
 
 /** The payments with this old reference that the shop did not turn down. It is undefined if too few archives answer. */
 export async function findFormerSales(
@@ -63,6 +81,7 @@ export async function findFormerSales(
  */
 export async function findSalesOfLostSecrets(
   { network, nodes: { archives } }: Pick<Inquirer, "network" | "nodes">,
+  saved: BankWord | undefined,
   request: PaymentRequest,
   isStray: (received: Received) => boolean,
   signal: AbortSignal,
@@ -80,11 +99,11 @@ export async function findSalesOfLostSecrets(
     search(network, archive, { query: orderQuery(request), isWanted, onFound }, signal),
   );
   if (found.size === 0) return 2 * heard > archives.length ? [] : undefined;
-  const totals = await fetchTotals(network, payee, signal).catch(() => undefined);
-  if (!totals) return undefined;
+  const word = saved?.hasLaterKey
+    ? saved
+    : await fetchBankWord(network, payee, signal).catch(() => undefined);
+  if (!word) return undefined;
   return [...found.values()]
-    .filter(
-      ({ payment }) => totals.allowance.signer !== null && payment.terms.issuedAt > totals.paidBackUntil,
-    )
+    .filter(({ payment }) => word.hasLaterKey && payment.terms.issuedAt > word.paidBackUntil)
     .sort((a, b) => Number(a.timestamp - b.timestamp));
 }

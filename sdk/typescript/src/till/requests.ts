@@ -30,7 +30,7 @@ import {
   stemOf,
 } from "../protocol/request.js";
 import { type Holdup, type Inquirer, Inquiry, UNLISTED } from "./findings.js";
-import { findFormerSales, findSalesOfLostSecrets } from "./former.js";
+import { type BankWord, findFormerSales, findSalesOfLostSecrets } from "./former.js";
 import { OrderRecord, type Received } from "./order.js";
 import type { GivingUp, Ruling, Sight } from "./sale.js";
 
@@ -77,6 +77,8 @@ export interface Surroundings extends Omit<Inquirer, "isWanted"> {
   /** A failure shows when the journal is next waited for. */
   save: (entry: RequestEntry) => void;
   payBacksOf: (id: Hex) => PayBacks;
+  /** What the bank said of the account when it first answered. */
+  bankSaid: () => BankWord | undefined;
 }
 
 export class Requests {
@@ -298,13 +300,15 @@ export class Requests {
 
   async #recallLostSecrets(request: PaymentRequest, signal: AbortSignal): Promise<boolean> {
     const isStray = (it: Received): boolean => this.#fitOf(it) === "unrelated";
-    const sales = await findSalesOfLostSecrets(this.till, request, isStray, signal);
-    const [sale] = sales ?? [];
+    const sales = await findSalesOfLostSecrets(this.till, this.till.bankSaid(), request, isStray, signal);
     const { state, isClaimed } = this.orderOf(utf8ToBytes(request.reference)).verdict(request);
-    if (sale && !signal.aborted && state === "open" && !isClaimed) {
-      const terms = base64.encode(encode(Terms, sale.payment.terms));
-      this.#record({ soldBefore: request.reference, sale: sale.id, terms });
-      await this.till.onFound(sale);
+    if (sales?.length && !signal.aborted && state === "open" && !isClaimed) {
+      // Any of them may have gone back, or been given up. The order's own rules choose the sale.
+      for (const { id, payment } of sales) {
+        const terms = base64.encode(encode(Terms, payment.terms));
+        this.#record({ soldBefore: request.reference, sale: id, terms });
+      }
+      await Promise.all(sales.map((sale) => this.till.onFound(sale)));
       this.endInquiry(request);
     }
     return sales !== undefined;

@@ -7,7 +7,7 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { base64, hex } from "@scure/base";
 import { type AmendmentEntry, learnKeysOnDemand, SavedAmendments } from "../client/amendments.js";
 import { forward, PATIENCE_MS, type SavedProof } from "../client/archives.js";
-import { fetchCredit, fetchTotals } from "../client/bank.js";
+import { fetchCredit } from "../client/bank.js";
 import { ArchiveQueues, Nodes } from "../client/nodes.js";
 import { NO_WARRANT, type PassEntry, Passes } from "../client/passes.js";
 import { type Progress, WorkQueue } from "../client/queue.js";
@@ -27,6 +27,7 @@ import { type PaymentRequest, parseReference, requestUri } from "../protocol/req
 import { requestSecrets, type Wallet } from "../wallet/wallet.js";
 import { Closure } from "./closure.js";
 import type { Holdup } from "./findings.js";
+import { type BankWord, fetchBankWord } from "./former.js";
 import { Judge, type Outcome, Patience } from "./judging.js";
 import { type Order, type RequestEntry, Requests } from "./requests.js";
 import { Returns } from "./returns.js";
@@ -79,14 +80,7 @@ export interface Taking extends Paid {
 /** A receipt, its payment apart, and where each archive's stream had got to by then. */
 type ReceiptEntry = SavedProof & { id: Hex; payment: string; cursors: Record<string, string> };
 
-type Entry =
-  | ReceiptEntry
-  | PassEntry
-  | AmendmentEntry
-  | Progress
-  | RequestEntry
-  | { paidBackUntil: number }
-  | { secret: Hex };
+type Entry = ReceiptEntry | PassEntry | AmendmentEntry | Progress | RequestEntry | BankWord | { secret: Hex };
 
 /** A receipt. It stays in this line of the journal, and is verified again when it is needed. */
 type Saved = { id: Hex; mark: string; line: number };
@@ -123,8 +117,8 @@ export class Till {
   #cursors: Record<string, string> = {};
   readonly #secret: Hex | undefined;
   readonly #verified = new Map<Hex, Paid>();
-  /** The latest `issuedAt` of a payment that the bank can have paid back, once it has said that the account is open. */
-  #paidBackUntil: number | undefined;
+  /** Set once the bank has said that the account is open. */
+  #bankSaid: BankWord | undefined;
   #next = 0;
   #changed = Promise.resolve();
   #wake = () => {};
@@ -184,6 +178,7 @@ export class Till {
         this.#writer.write(entry).catch(() => {});
         this.#announce();
       },
+      bankSaid: () => this.#bankSaid,
       payBacksOf: (id) => this.#returns.payBacksOf(id),
       onFound: async (paid) => void (await this.#take(paid, false)),
     });
@@ -344,7 +339,7 @@ export class Till {
     const { from = 0 } = this.#options;
     const visit = (entry: Entry) => {
       if ("queue" in entry) this.#applyNote(entry);
-      else if ("paidBackUntil" in entry) this.#paidBackUntil = entry.paidBackUntil;
+      else if ("paidBackUntil" in entry) this.#bankSaid = entry;
       else if ("pass" in entry) this.#passes.apply(entry);
       else if ("amendment" in entry) this.#amendments.apply(entry);
       else if ("proof" in entry) this.#apply(entry, decode(Payment, base64.decode(entry.payment)));
@@ -355,10 +350,12 @@ export class Till {
       notes: [...this.#notes.values(), ...this.#passes.entries, ...this.#amendments.entries],
       cursors: this.#cursors,
       secrets: [...this.#requests.secrets],
-      paidBackUntil: this.#paidBackUntil,
+      ...this.#bankSaid,
     });
     const saved = await this.#writer.resume(snapshot, ROWS);
-    if (saved) [this.#cursors, this.#paidBackUntil] = [saved.cursors, saved.paidBackUntil];
+    if (saved) this.#cursors = saved.cursors;
+    if (saved?.paidBackUntil !== undefined)
+      this.#bankSaid = { paidBackUntil: saved.paidBackUntil, hasLaterKey: saved.hasLaterKey };
     for (const secret of saved?.secrets ?? []) this.#requests.secrets.add(secret);
     saved?.notes.forEach(visit);
     await this.#writer.scan(visit, (old) => fromOldTill(this.#options.network, old));
@@ -481,14 +478,14 @@ export class Till {
 
   /** It throws unless the bank has said, now or before, that the account is open. */
   async #askBank(): Promise<number> {
-    if (this.#paidBackUntil !== undefined) return this.#paidBackUntil;
+    if (this.#bankSaid) return this.#bankSaid.paidBackUntil;
     const { network, account } = this.#options;
     const scope = new Scope(this.#scope.signal).endAfter(PATIENCE_MS);
-    const { paidBackUntil } = await fetchTotals(network, account, scope.signal).finally(scope.end);
+    const word = await fetchBankWord(network, account, scope.signal).finally(scope.end);
     this.#ensureOpen();
-    if (this.#paidBackUntil === undefined) this.#writer.write({ paidBackUntil }).catch(() => {});
-    this.#paidBackUntil ??= paidBackUntil;
-    return this.#paidBackUntil;
+    if (!this.#bankSaid) this.#writer.write(word).catch(() => {});
+    this.#bankSaid ??= word;
+    return this.#bankSaid.paidBackUntil;
   }
 
   /** Takes in the journal's last entry. */

@@ -180,14 +180,7 @@ async fn a_shop_that_has_lost_the_secret_of_its_earlier_key_does_not_sell_an_ord
     let request = shop.open(LONG).await;
     assert_eq!(shop.state(&request).await, RequestState::Open, "the account has had no other key");
 
-    let (mut file, key) = (shop.network.file().clone(), shop.sample.wallet(9).public());
-    let state = account_state(&shop.sample, 0);
-    let grant = Grant { signer: Some(key), ..Grant::up_to(tallyline_protocol::Offset(state.limit)) };
-    let signature =
-        Some(grant.sign(&shop.network, &shop.sample.bank_key(state.account.bank), &state.account).signature);
-    let state = AccountState { signer: grant.signer, signature, ..state };
-    file.banks[0].http = Some(serve(serde_json::to_string(&state).unwrap()).await);
-    shop.network = Arc::new(Network::new(file).unwrap());
+    replace_the_key(&mut shop).await;
     until(async || shop.state(&request).await == paid_by(&sale)).await;
     let second = shop.pay(3, &request, right);
     shop.take(&[&sale, &again, &second]).await;
@@ -216,6 +209,68 @@ async fn damaged_takings_are_made_again_and_keep_the_receipts_that_no_archive_ha
     let mut till = shop.till();
     till.accept(&shop.file(&second)).await.unwrap();
     for paid in [first, third, second] {
-        assert_eq!(till.next().await.unwrap().paid, paid);
+        let taking = till.next().await.unwrap();
+        assert_eq!(taking.paid, paid);
+        assert!(till.takings().after(taking.mark).is_ok());
     }
+    till.close().await;
+    let till = shop.till();
+    assert!(matches!(till.takings().after(2), Err(Error::OtherTill(_))), "the third would be missed");
+    assert!(till.takings().after(0).is_ok());
+}
+
+/// Gives the shop a bank that says so.
+async fn replace_the_key(shop: &mut Shop) {
+    let (mut file, key) = (shop.network.file().clone(), shop.sample.wallet(9).public());
+    let state = account_state(&shop.sample, 0);
+    let grant = Grant { signer: Some(key), ..Grant::up_to(tallyline_protocol::Offset(state.limit)) };
+    let signature =
+        Some(grant.sign(&shop.network, &shop.sample.bank_key(state.account.bank), &state.account).signature);
+    let state = AccountState { signer: grant.signer, signature, ..state };
+    file.banks[0].http = Some(serve(serde_json::to_string(&state).unwrap()).await);
+    shop.network = Arc::new(Network::new(file).unwrap());
+}
+
+#[tokio::test]
+async fn a_shop_that_has_lost_its_secret_finds_the_sale_while_its_bank_is_down() {
+    let (mut shop, lane) = (Shop::new().await, tempfile::tempdir().unwrap());
+    let lost = shop.terminal(lane.path(), [7; 32]).open(PRICE, "tea", LONG).await.unwrap();
+    let sale = shop.just_confirmed(shop.pay(1, &lost, right));
+    shop.show(0..3, &[&sale]);
+    replace_the_key(&mut shop).await;
+    let (request, mut file) = (shop.open(LONG).await, shop.network.file().clone());
+    file.banks[0].http = Some(serve("down".to_owned()).await);
+    shop.network = Arc::new(Network::new(file).unwrap());
+    until(async || shop.state(&request).await == paid_by(&sale)).await;
+}
+
+#[tokio::test]
+async fn a_shop_that_has_lost_its_secret_judges_every_code_of_an_order() {
+    let (mut shop, mut sales) = (Shop::new().await, Vec::new());
+    for payer in [1, 2] {
+        let lane = tempfile::tempdir().unwrap();
+        let lost = shop.terminal(lane.path(), [payer as u8; 32]).open(PRICE, "tea", LONG).await.unwrap();
+        sales.push(shop.just_confirmed(shop.pay(payer, &lost, right)));
+    }
+    shop.show(0..3, &[&sales[0], &sales[1]]);
+    replace_the_key(&mut shop).await;
+    let request = shop.open(LONG).await;
+    until(async || shop.state(&request).await != RequestState::Open).await;
+    let other = usize::from(shop.state(&request).await == paid_by(&sales[0]));
+    shop.take(&[&sales[0], &sales[1]]).await;
+    shop.assert_paid_back(&[&sales[other]]);
+}
+
+/// A known issue: the earlier sale is sought only while the request is open, and a new payment ends that with no archive's word.
+#[tokio::test]
+#[should_panic(expected = "the order is sold twice")]
+async fn a_shop_that_has_lost_its_secret_finds_a_sale_that_the_archives_show_late() {
+    let (mut shop, lane) = (Shop::new().await, tempfile::tempdir().unwrap());
+    let lost = shop.terminal(lane.path(), [7; 32]).open(PRICE, "tea", LONG).await.unwrap();
+    let sale = shop.just_confirmed(shop.pay(1, &lost, right));
+    replace_the_key(&mut shop).await;
+    let request = shop.open(LONG).await;
+    shop.take(&[&shop.pay(2, &request, right)]).await;
+    shop.show(0..3, &[&sale]);
+    assert_eq!(shop.state(&request).await, paid_by(&sale), "the order is sold twice");
 }
