@@ -100,10 +100,9 @@ async def _pin_other_keys(session: Session) -> None:
 
     network = session.network
     roles = {"validators": others(network.validators), "archives": others(network.archives)}
-    if network.later_keys:  # It must not fetch those, which would take the place of the false ones.
-        roles |= {"gateways": None, "archives": [it | {"http": f"http://{nowhere(9)}"} for it in roles["archives"]]}
     file = session.network_with("other-keys", **roles)
-    for source in ("validators", "archive-0"):
+    # A validator's later key, which it shows in an amendment, rightly takes the place of the false one.
+    for source in ("archive-0",) if network.later_keys else ("validators", "archive-0"):
         await session.command("audit", "--from", source, network=file, step="other keys")
 
 

@@ -184,9 +184,7 @@ impl Table {
         let (fullest, richer) = (taken.fullest_in(EVERYONE)?, taken.richer_than(address));
         if self.idle == Duration::MAX {
             // None is ever idle, and a search of thousands for each refused request would be dear.
-            let (_, oldest) = taken.change(richer?.first, BTreeMap::pop_first)?;
-            oldest.evicted.cancel();
-            return Some(());
+            return self.evict(taken, richer?, Duration::ZERO);
         }
         let others = ADDRESSES_SEARCHED.min(taken.turns.len() - 1);
         self.evict(taken, fullest, self.idle)
