@@ -214,9 +214,7 @@ fn a_merge_that_found_the_disk_full_fails_no_load_once_there_is_room() {
     assert_eq!(index.view().scan(0, &[][..]..=&[0xff][..], Direction::Ascending).flatten().count(), 12_000);
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "it still fails")]
 fn a_merge_whose_manifest_found_the_disk_full_is_tried_again() {
     let merge_within = |capacity| {
         let disk = FaultyDisk::new();
@@ -237,6 +235,10 @@ fn a_merge_whose_manifest_found_the_disk_full_is_tried_again() {
     let (disk, index) = failed.unwrap();
     disk.set_capacity(Some(64 << 20));
     assert!(index.finish_merges().is_ok(), "it still fails");
+    assert_eq!(disk.list().unwrap().len(), 2);
+    drop(index);
+    let view = open(&disk).unwrap().view();
+    assert_eq!(view.scan(0, &[][..]..=&[0xff][..], Direction::Ascending).flatten().count(), 12_000);
 }
 
 #[test]

@@ -40,15 +40,31 @@ impl Manifest {
         Err(TablesError::Damaged("its manifest is gone, or fails its checksum".into()))
     }
 
-    /// Puts this in the place of the version before it. The contents of its layers must be durable.
-    pub fn write(&self, disk: &dyn Disk) -> io::Result<()> {
+    /// Puts this in the place of the version before it. The contents of its layers must be durable. The inner error is a full
+    /// disk, after which nothing has changed.
+    pub fn write(&self, disk: &dyn Disk) -> Result<Result<()>> {
         // First the layers' names, so that no manifest can survive a crash without them.
         disk.sync()?;
+        match self.draft(disk).map_err(TablesError::from) {
+            Ok(()) => Ok(self.make_only(disk).map(Ok)?),
+            Err(full) if full.is_full_disk() => Ok(self.withdraw(disk).map(|()| Err(full))?),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn draft(&self, disk: &dyn Disk) -> io::Result<()> {
         let (file, body) = (disk.create(&self.name())?, postcard::to_stdvec(self).expect("it is plain data"));
         let bytes = [&crc32fast::hash(&body).to_le_bytes(), &body[..]].concat();
         file.write_at(0, &bytes)?;
-        file.truncate(bytes.len() as u64)?;
-        self.make_only(disk)
+        file.truncate(bytes.len() as u64)
+    }
+
+    /// Durably removes whatever a failed [`Self::draft`] has left, so that no crash can bring it back without its layers.
+    fn withdraw(&self, disk: &dyn Disk) -> io::Result<()> {
+        if disk.list()?.contains(&self.name()) {
+            disk.remove(&self.name())?;
+        }
+        disk.sync()
     }
 
     /// Removes every other version, once this one is durable. A killed process may have left it unsynced.

@@ -69,7 +69,8 @@ impl Index {
     /// Makes an empty index with so many tables, in place of whatever `disk` holds.
     pub fn create(disk: Arc<dyn Disk>, tables: u8) -> Result<Self> {
         disk.list()?.iter().try_for_each(|name| disk.remove(name))?;
-        Manifest { version: 0, note: Vec::new(), tables: vec![Vec::new(); tables.into()] }.write(&*disk)?;
+        Manifest { version: 0, note: Vec::new(), tables: vec![Vec::new(); tables.into()] }
+            .write(&*disk)??;
         Ok(Self::new(disk, 0, View { note: Arc::default(), tables: vec![Vec::new(); tables.into()] }))
     }
 
@@ -179,7 +180,10 @@ impl Shared {
             view.tables.iter().map(|layers| layers.iter().map(|layer| layer.listing.clone()).collect());
         turn.version += 1;
         let manifest = Manifest { version: turn.version, note: view.note.to_vec(), tables: tables.collect() };
-        turn.failure = manifest.write(&*self.disk).err().map(TablesError::from);
+        match manifest.write(&*self.disk) {
+            Ok(found_room) => found_room?,
+            Err(failure) => turn.failure = Some(failure),
+        }
         turn.check()?;
         let _freed_after_unlocking = std::mem::replace(&mut *self.view.write(), Arc::new(view));
         Ok(())
@@ -212,23 +216,27 @@ impl Shared {
     fn merge(self: Arc<Self>, table: usize, layers: &[Arc<Layer>], are_oldest: bool) {
         let merged = self.write_merged(layers, are_oldest);
         let mut turn = self.turn.lock();
-        let replace = |merged| {
-            self.change(&mut turn, |view| {
+        let replace = |merged: Option<Arc<Layer>>| {
+            let changed = self.change(&mut turn, |view| {
                 let all = &mut view.tables[table];
                 let first = all
                     .iter()
                     .position(|layer| Arc::ptr_eq(layer, &layers[0]))
                     .expect("nobody else merges it");
-                all.splice(first..first + layers.len(), merged);
-            })?;
+                all.splice(first..first + layers.len(), merged.clone());
+            });
+            if changed.is_err() && turn.failure.is_none() {
+                merged.iter().try_for_each(|unlisted| self.disk.remove(&unlisted.name()))?;
+            }
+            changed?;
             // A view that still reads these has them open.
             Ok(layers.iter().try_for_each(|layer| self.disk.remove(&layer.name()))?)
         };
-        if merged.as_ref().is_err_and(TablesError::is_full_disk) {
+        let outcome = merged.and_then(replace);
+        if outcome.as_ref().is_err_and(TablesError::is_full_disk) {
             let bytes = layers.iter().map(|layer| layer.listing.extent.bytes()).sum();
             turn.wanted_bytes = turn.wanted_bytes.max(Some(bytes));
         } else {
-            let outcome = merged.and_then(replace);
             turn.failure = turn.failure.take().or(outcome.err());
         }
         layers.iter().for_each(|layer| _ = turn.merging.remove(&layer.name()));
