@@ -214,7 +214,7 @@ impl Bank {
         &self,
         key: PublicKey,
         standing: &Standing,
-        Knowledge { horizon, read_until, .. }: Knowledge,
+        Knowledge { horizon, horizon_spares_credits, read_until, .. }: Knowledge,
         signs: bool,
     ) -> AccountState {
         let account = Account { bank: self.index, key };
@@ -258,6 +258,7 @@ impl Bank {
                 .filter(|_| signs)
                 .map(|it| Grant { term: self.term, ..it }.sign(&self.network, &self.key, &account).signature),
             horizon,
+            horizon_spares_credits,
             paid_back_until,
             unsettled: standing
                 .unsettled

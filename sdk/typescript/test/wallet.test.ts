@@ -192,6 +192,16 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     deepEqual([await reopened.balance(), reopened.horizon], [1500n, undefined]);
   });
 
+  test("gives a balance under a horizon that spares credits, as while a validator is down", async (t) => {
+    const [key, bank] = [await devnet.customer(), devnet.node("bank", 0).http];
+    const state = await call<object>(bank, `/v1/accounts/${accountOf(0, key.publicKey)}`);
+    const restarted = await liar(t, says(200, { ...state, horizon: 7, horizon_spares_credits: true }));
+    const file = readFileSync(`${devnet.dir}/network.toml`, "utf8");
+    const network = Network.fromToml(file.replace(`"${bank}"`, `"${restarted}"`));
+    const wallet = await devnet.wallet(key, { network });
+    deepEqual([await wallet.balance(), wallet.horizon], [1000n, undefined]);
+  });
+
   test("pays one bill once, however often it is asked and across a restart", async () => {
     const [key, lunch] = [await devnet.customer(), bill(100n, "lunch")];
     const wallet = await devnet.wallet(key);

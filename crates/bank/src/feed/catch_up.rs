@@ -109,6 +109,12 @@ impl CatchUp {
                 .is_some_and(|since| now >= since + PATIENCE)
     }
 
+    /// Whether some feed has a horizon, and no feed of credits has. A credit that an archive may lack gives one to both its feeds.
+    pub fn lacks_only_exceptions(&self) -> bool {
+        self.horizon().is_some()
+            && self.ended.iter().all(|(feed, reach)| feed.1 == Kind::Exceptions || reach.horizon.is_none())
+    }
+
     /// The latest horizon with which any feed has last ended.
     pub fn horizon(&self) -> Option<Timestamp> {
         self.ended.values().filter_map(|reach| reach.horizon).max()

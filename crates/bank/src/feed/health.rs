@@ -105,6 +105,7 @@ impl Health {
         let may_lack_any = !is_current || restored.is_err() || self.catch_up.awaits_any(self.started());
         Ok(Knowledge {
             horizon: self.horizon().max(self.present().filter(|_| may_lack_any)),
+            horizon_spares_credits: !may_lack_any && self.catch_up.lacks_only_exceptions(),
             read_until,
             restored,
             is_current,

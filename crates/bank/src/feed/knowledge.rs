@@ -18,6 +18,8 @@ const STALE_AFTER: Duration = Duration::from_secs(10);
 pub struct Knowledge {
     /// They may lack payments that were issued by this time.
     pub horizon: Option<Timestamp>,
+    /// Whether there is a horizon, and only the feeds of exceptions gave it.
+    pub horizon_spares_credits: bool,
     /// See [`Coverage::read_until`](crate::statements::Coverage::read_until).
     pub read_until: Timestamp,
     /// Fails while they lack orders that the operator is to repeat.

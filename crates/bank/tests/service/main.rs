@@ -911,6 +911,19 @@ async fn a_bank_says_that_credits_may_be_missing_while_a_feed_of_exceptions_is_u
 }
 
 #[tokio::test]
+async fn a_horizon_spares_credits_only_while_every_feed_is_read_and_those_of_credits_are_whole() {
+    let (mut rig, horizon) = (Rig::start().await, Some(Timestamp(7)));
+    rig.archives[0].lock().exceptions = Some(Holdings { horizon, ..Holdings::default() }.into());
+    rig.archives[1].lock().exceptions = Some(Holdings { is_broken: true, ..Holdings::default() }.into());
+    rig.restart_without(&[]).await;
+    assert!(!rig.state(0).await.unwrap().horizon_spares_credits);
+    rig.archives[1].lock().exceptions = Some(Holdings::default().into());
+    assert_eq!(rig.until(0, |state| state.horizon_spares_credits).await.horizon, horizon);
+    rig.archives[1].lock().horizon = Some(Timestamp(8));
+    assert!(!rig.until(0, |state| state.horizon == Some(Timestamp(8))).await.horizon_spares_credits);
+}
+
+#[tokio::test]
 async fn a_bank_that_has_read_a_whole_feed_of_exceptions_passes_on_no_later_horizon_of_that_feed() {
     let rig = Rig::start().await;
     rig.until(0, |state| state.horizon.is_none()).await;

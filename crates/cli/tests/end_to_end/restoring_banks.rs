@@ -76,7 +76,13 @@ fn a_bank_that_has_lost_both_disks_comes_back_unaided_returns_no_sale_and_repeat
     orders.extend((0..300).map(|name| json!({"deposit": erin, "name": name.to_string(), "amount": "1"})));
     orders.push(json!({"close": erin}));
     rig.carry_out(1, &orders);
-    let show = |rig: &Rig| [dave, erin].map(|it| AccountState { horizon: None, ..rig.account(it) });
+    let show = |rig: &Rig| {
+        [dave, erin].map(|it| AccountState {
+            horizon: None,
+            horizon_spares_credits: false,
+            ..rig.account(it)
+        })
+    };
     let before = show(&rig);
     while_stopped(&mut rig, "rm -r $0");
     pay(&rig, carol, 30);

@@ -115,6 +115,10 @@ pub struct AccountState {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub horizon: Option<Timestamp>,
+    /// Whether the `horizon` comes only from the archives' exceptions, as it may for as long as one validator is away. The
+    /// bank then has every incoming payment, and may lack only the release of a dead one, which its wallet can post.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub horizon_spares_credits: bool,
     /// Only a payment whose `issued_at` is at most this can have been paid back for coming before the account was opened. If
     /// it is absent, none can. One answer holds for good.
     #[serde(default, skip_serializing_if = "Option::is_none")]

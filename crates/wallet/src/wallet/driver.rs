@@ -333,7 +333,9 @@ pub(super) async fn account(shared: &Shared) -> Result<BankAnswer, Error> {
     {
         forwarding.queues().iter().for_each(|queue| queue.start_over());
     }
-    Ok(BankAnswer::Account { allowance, released: said.released, horizon: said.horizon })
+    // A wallet gets its own dead payments released, so only a lack of credits can make its balance too low.
+    let horizon = said.horizon.filter(|_| !said.horizon_spares_credits);
+    Ok(BankAnswer::Account { allowance, released: said.released, horizon })
 }
 
 async fn ask_bank(shared: Arc<Shared>) {

@@ -116,6 +116,7 @@ fn account_state(sample: &Sample, funded: u64) -> AccountState {
         withdrawn: 0,
         daily_limit: None,
         horizon: None,
+        horizon_spares_credits: false,
         paid_back_until: None,
         paid_before: None,
         lost_history_before: false,

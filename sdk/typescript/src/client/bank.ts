@@ -134,6 +134,7 @@ async function askTotals(
     paid?: string;
     withdrawn?: string;
     horizon?: number;
+    horizon_spares_credits?: boolean;
     daily_limit?: string;
     paid_back_until?: number;
     paid_before?: string;
@@ -160,7 +161,8 @@ async function askTotals(
   const dailyLimit = /^[0-9]{1,20}$/.test(answer.daily_limit ?? "")
     ? BigInt(answer.daily_limit ?? 0)
     : undefined;
-  const horizon = answer.horizon ?? undefined;
+  // A wallet gets its own dead payments released, so only a lack of credits can make its balance too low.
+  const horizon = answer.horizon_spares_credits === true ? undefined : (answer.horizon ?? undefined);
   ensure(horizon === undefined || Number.isInteger(horizon), "malformed", "the bank's horizon is not a time");
   const paidBackUntil = answer.paid_back_until ?? -1;
   ensure(Number.isInteger(paidBackUntil), "malformed", "the bank's paid_back_until is not a time");
