@@ -426,5 +426,91 @@ These were found at `5de9e3f4` or since. Each entry says what was fixed, what th
 |  | [The SDK called a bill unpaid on an old answer](R2-unpaid-on-an-old-answer.md) |
 |  | [After a skip of lost history, no wallet got a checked answer again](R2-wallets-in-doubt-after-a-skip.md) |
 |  | [An ordinary withdrawal freed what was overdrawn](R2-withdrawal-frees-what-was-overdrawn.md) |
+| H1 | [A gateway that could not help stopped all payments (H1 and KC21)](R2-H1-cut-off-gateway-stops-payments.md) |
+| H10 | [H10 and KT17. A till heard a minute late](R2-H10-one-delivery-node-is-left.md) |
+| H12 | [After an outage, live payments died behind expired ones (H12 and KC2)](R2-H12-live-payments-die-behind-expired-ones.md) |
+| H2 | [A payment died though the quorum was back before its deadline](R2-H2-payment-sleeps-past-its-deadline.md) |
+| H8 | [One zeroed sector kept a witness down](R2-H8-damaged-end-of-a-log.md) |
+| H9 | [A split vote waited a second for each absent archive](R2-H9-split-vote-waits-for-absent-archives.md) |
+| KC10 | [A wallet that cannot learn its past signs nothing, or says `unknown`](R2-KC10-what-a-wallet-cannot-know.md) |
+| KC12 | [A bank that had crashed could not start without an archive](R2-KC12-crashed-bank-needs-an-archive.md) |
+| KC13, KS6 | [Two limits that no rule can remove](R2-KC13-KS6-no-fix-is-possible.md) |
+| KC16 | [An archive exited for damage that it could have got over](R2-KC16-archive-exits-for-a-damaged-entry.md) |
+| KC17 | [A sector that could not be read stopped an archive's salvage](R2-KC17-unreadable-sector-stops-a-salvage.md) |
+| KC18 | [Damaged books kept a bank down](R2-KC18-damaged-books-stop-a-bank.md) |
+| KC18 | [KC18. Damaged takings stopped a till until someone moved them](R2-KC18-damaged-takings-stop-a-till.md) |
+| KC19 | [A node that gets no descriptor for 10 s stops](R2-KC19-no-descriptor.md) |
+| KC22 | [A gateway's memory grew for many minutes under a steady load](R2-KC22-gateway-memory-grows.md) |
+| KC23 | [Banks and archives were still growing when a run ended](R2-KC23-banks-and-archives-memory.md) |
+| KC3 | [Nodes died, and nothing was kept to say why (KC3 and KC15, open)](R2-KC3-deaths-that-nobody-explained.md) |
+| KC7 | [Just after its bank's old key had ended, a wallet needed an archive to pay](R2-KC7-ended-key-needs-an-archive.md) |
+| KC8 | [A bill failed for good with `pass_needed` while its account was being changed](R2-KC8-second-pass-is-refused.md) |
+| KL10 | [A replaced key could pay while a bank was being restored](R2-KL10-replaced-key-pays-after-a-skip.md) |
+| KL11 | [An account on which a thief of the bank's key has signed may be unusable (open)](R2-KL11-account-after-a-stolen-bank-key.md) |
+| KL12 | [Damage to an SDK journal's last lines passed for a torn write after a power cut](R2-KL12-damage-after-a-power-cut.md) |
+| KL13 | [Two writers that no lock reaches spoiled an SDK journal](R2-KL13-two-writers-with-no-lock.md) |
+| KL14 | [A bank took two file systems on one disk for two disks](R2-KL14-two-file-systems-on-one-disk.md) |
+| KL15 | [Three kinds of payment never go back](R2-KL15-payments-that-never-go-back.md) |
+| KL2 | [Rot in a posted receipt, an outcome or a loss notice was never mended](R2-KL2-rot-in-other-entries.md) |
+| KL3 | [A refilled archive said ready before it had the others' posted receipts](R2-KL3-ready-before-receipts.md) |
+| KL4 | [Validators pruned on the word of archives that had died](R2-KL4-pruning-on-a-stale-word.md) |
+| KL5 | [A skip did not ask a validator that was named as gone, though it was up](R2-KL5-skip-does-not-ask-the-gone.md) |
+| KL6 | [A validator or witness said ready with rot inside a file](R2-KL6-ready-with-rot.md) |
+| KL7 | [An old or missing record of drafts let a validator sign a rival](R2-KL7-old-or-missing-record-of-drafts.md) |
+| KS1 | [A removed node can use the passes that it has seen (open)](R2-KS1-removed-node-uses-passes.md) |
+| KS11 | [One address could take a gateway's places for copies, and all its inquiries](R2-KS11-one-address-takes-a-gateways-places.md) |
+| KS12 | [A suspended bank's payments passed for a flood](R2-KS12-barred-payments-pass-for-a-flood.md) |
+| KS13 | [KS13. One customer's wrong payments delay another's pay-back](R2-KS13-one-customer-delays-pay-backs.md) |
+| KS2 | [A retired key that leaks counts among the f for good (no fix is possible)](R2-KS2-retired-keys-count-for-good.md) |
+| KS3 | [An abandoned draft never lapsed](R2-KS3-abandoned-draft-never-lapses.md) |
+| KS4 | [A replaced key can learn how much of its line is spent](R2-KS4-replaced-key-probes-its-line.md) |
+| KS7 | [Thirty banks at their quotas could exhaust every validator](R2-KS7-sum-of-quotas.md) |
+| KS8, KS11 | [A bank gave no sign of a filling disk, and a proxy's clients shared one turn](R2-KS8-KS11-a-banks-disk-and-its-release-route.md) |
+| KS9 | [A lying listed gateway keeps f honest logs behind at readers (open)](R2-KS9-lying-gateway-keeps-logs-behind.md) |
+| KW10 | [One archive made the SDK's balance a bare wrong figure](R2-KW10-one-archive-hides-a-horizon.md) |
+| KW15 | [An idle gateway said ready while its validators could not sign](R2-KW15-idle-gateway-says-ready.md) |
+| KW19 | [The explorer's "Lately stamped" could show a liar's stamp](R2-KW19-explorer-shows-a-liars-stamp.md) |
+| KW8 | [Running programs kept the list of nodes that they started with (KW8, KC5, KC6)](R2-KW8-majority-of-the-old-list.md) |
+| M15 | [`pay` with no reference paid again after it was killed as it ended](R2-M15-killed-command-pays-again.md) |
+| M8, M9 | [Banks that were already upgraded kept two wrong answers](R2-M8-M9-banks-that-were-already-upgraded.md) |
+| O1 | [A deposit under the id of a payment of format 1 made money](R2-O1-deposit-for-a-payment-of-format-1.md) |
+| O2, O3 | [Statements listed a payment that the opening had left out](R2-O2-O3-statements-list-what-the-opening-left-out.md) |
+| O4 | [An outage of over an hour moved a payment into an earlier cut-off](R2-O4-long-outage-changes-a-cut-off.md) |
+| O5 | [A restored bank changed a statement that an earlier release had given](R2-O5-earlier-statements-have-no-orders.md) |
+| O6 | [After a skip, one of two deposits with like names is refused](R2-O6-look-alike-deposit-after-a-skip.md) |
+| S10 | [One customer's questions stopped everyone's receipts and expiries](R2-S10-one-customer-stops-expiries.md) |
+| S4 | [A validator whose witness also missed its new key kept the old one](R2-S4-validator-and-witness-keep-a-retired-key.md) |
+| S5 | [Restarted gateways forgot the new keys, and nothing confirmed](R2-S5-restarted-gateways-forget-new-keys.md) |
+| U3, KL1 | [A validator on two old disks signed, though an archive had its newer seal](R2-U3-KL1-old-disks-are-vouched-for.md) |
+| U7 | [One unreadable sector stopped a node that had a sound second copy](R2-U7-unreadable-sector.md) |
+| V4 | [A bank that was put back with its old key said ready](R2-V4-bank-with-its-old-key.md) |
+| V5 | [On a closed network, a replaced key was told to retry for ever](R2-V5-replaced-key-retries-for-ever.md) |
+|  | [A running archive never filled its logs from archives that were only added](R2-added-archives-get-no-seat.md) |
+|  | [What stays open at archives and readers](R2-archives-what-stays.md) |
+|  | [One cancel stopped a bank's account statements while a validator was down](R2-cancel-stops-account-statements.md) |
+|  | [A closed shop went on selling](R2-closed-shop-goes-on-selling.md) |
+|  | [One cut-off gave two statements, or none](R2-cut-off-depends-on-when-it-is-settled.md) |
+|  | [Empty witnesses and their validators waited for each other](R2-empty-witnesses-never-learn-new-keys.md) |
+|  | [A full disk reads as a refusal](R2-full-disk-reads-as-a-refusal.md) |
+|  | [The simulator's judge took any start for the gap after a clock's jump](R2-gap-judge-was-loose.md) |
+|  | [A row in another currency, or for a later day, was paid](R2-garbled-header-hides-currency-and-day.md) |
+|  | [The library's `Reader` keeps the archives that it started with (open)](R2-library-reader-keeps-its-archives.md) |
+|  | [A shop that had lost its secret still sold orders twice](R2-lost-secret-still-sells-twice.md) |
+|  | [A mended till skipped a payment after a bare number](R2-mended-till-skips-after-a-bare-number.md) |
+|  | [An outage was called a failed disk](R2-outage-is-called-a-failed-disk.md) |
+|  | [One passing read error destroyed the only copy of a validator's log](R2-passing-read-error-cuts-the-only-log.md) |
+|  | [A prepared SDK bill shared its payment with another bill](R2-prepared-bill-shares-its-payment.md) |
+|  | [A reference that was garbled in two ways was paid twice](R2-reference-garbled-in-two-ways.md) |
+|  | [The SDK paid a repeat again while `fate` waited](R2-repeat-beside-fate-pays-twice.md) |
+|  | [The SDK's `pay` threw a bare `TimeoutError`](R2-sdk-bare-timeout.md) |
+|  | [A new SDK journal was refused as in use](R2-sdk-new-journal-is-in-use.md) |
+|  | [A second process of a bank does not take over from a busy one](R2-second-process-waits-for-a-busy-one.md) |
+|  | [A slow clock that was set right made the SDK pay a repeat again](R2-slow-clock-pays-a-repeat.md) |
+|  | [A ready validator seemed to lack its first payment](R2-slow-test-outlives-its-retention.md) |
+|  | [An order that changes nothing, and names an old generation, fences nothing](R2-stale-order-that-changes-nothing.md) |
+|  | [A stalled file of orders asked for an unfreeze to be sent again](R2-stalled-orders-unfreeze-the-old-key.md) |
+|  | [A resumed reader lost a payment whose last vote a liar hid](R2-sweep-passes-a-hidden-vote.md) |
+|  | [Two tills can make the same request](R2-two-tills-make-one-request.md) |
+|  | [A `resume` that could not write let a repeat pay again](R2-unwritten-resume-lets-a-repeat-pay.md) |
 
-[Leads, and plans for open bugs](R2-leads-and-plans.md) are kept apart.
+[Leads, and plans for open bugs](R2-leads-and-plans.md) are kept apart, and so is [the table of verdicts](verdicts.md) for the faults that were first only read.

@@ -1,22 +1,24 @@
 # What the fixes since format 2 cost
 
-Commits `5de9e3f4` and `b9ad56cb` ran in turn, three times each, as release builds on an otherwise idle machine with 32 AMD EPYC cores:
+Commits `5de9e3f4` and `4f7d6415` ran in turn, three times each, as release builds on an otherwise idle machine with 32 AMD EPYC cores:
 
 ```sh
 bench/one-machine.sh rate-60000 "--validators 6 --rate 10000 --seconds 10 --whole-scheme"
 ```
 
-| Case | Figure | `5de9e3f4` | `b9ad56cb` |
+| Case | Figure | `5de9e3f4` | `4f7d6415` |
 |---|---|---|---|
-| 60,000 a second | Payer's p99, ms | 182, 107, 101 | 94, 105, 99 |
-| | Validator, µs a payment | 46.3, 46.0, 46.6 | 44.7, 45.8, 45.5 |
-| | Gateway | 15.3, 15.5, 15.8 | 15.7, 15.8, 15.9 |
-| | Reader | 10.2, 8.1, 8.0 | 8.4, 8.3, 8.3 |
-| | Archive | 10.3, 8.9, 9.0 | 9.1, 9.2, 9.1 |
-| The whole scheme | Payer's p99, ms | 36.9, 37.1, 37.9 | 37.6, 39.2, 37.4 |
-| | Payee's p99, ms | 45.8, 45.6, 46.6 | 46.3, 47.1, 44.8 |
+| 60,000 a second | Payer's p99, ms | 475, 103, 103 | 207, 131, 117 |
+| | Second copies | 0, 3,061, 1,257 | 0, 7,350, 7,668 |
+| | Validator, µs a payment | 44.6, 44.4, 45.3 | 44.8, 45.5, 46.1 |
+| | Gateway | 15.4, 14.9, 15.3 | 15.5, 15.2, 15.6 |
+| | Reader | 10.7, 7.9, 8.1 | 7.8, 7.9, 8.1 |
+| | Archive | 10.9, 8.5, 8.7 | 8.5, 8.6, 8.5 |
+| The whole scheme | Payer's p99, ms | 43.5, 35.1, 34.6 | 61.4, 38.1, 38.7 |
+| | Payee's p99, ms | 51.5, 44.3, 43.5 | 64.3, 45.8, 46.3 |
 
-No run broke a promise. The medians of gateways' and readers' CPU are about 2% higher, and no figure is worse in every run.
+The lab counted no violation. The first run of each waited for its host's cores. By the medians, a payer's p99 is 27% higher at 60,000 a second and 10% higher in the whole scheme,
+and validators take 2% more CPU. None of that was won back. At `b9ad56cb`, before the fixes to retries and gateways, the same comparison showed no difference (94, 105 and 99 ms against 182, 107 and 101).
 
-The lab's payers and tills keep no journals, so this does not show what a real wallet or till now spends on asking the archives. A few more fixes followed `b9ad56cb`.
+The lab's payers and tills keep no journals, so this does not show what a real wallet or till now spends on asking the archives, or the SDK's second sync for each line. A few more fixes followed `4f7d6415`.
 The larger costs are in availability, and each [bug's entry](../bugs/README.md#rows-of-the-open-bugs) has its own.

@@ -1,0 +1,115 @@
+# A verdict for each fault that was read at `5de9e3f4`
+
+A model listed these by reading the documents, the journal and the history, and ran nothing. Other models then tried them. A test that is named beside **open** is expected to fail.
+A reviewer (a model) read each claim that no fix is possible. Where that only showed a fix to be costly, the row is open.
+
+## Loses data or money
+
+| | What happened | Verdict |
+|---|---|---|
+| [KL1](R2-U3-KL1-old-disks-are-vouched-for.md) | A validator on two old disks signs, though a slow archive has its newer seal. | Fixed for copied folders. **Open** for snapshots of both disks: the known fix makes every power cut wait for every archive. |
+| [KL2](R2-KL2-rot-in-other-entries.md) | An archive does not mend rot in receipts, outcomes or loss notices. | Fixed, where another archive has them. |
+| [KL3](R2-KL3-ready-before-receipts.md) | A refilled archive is ready before it has the others' posted receipts. | Fixed for an empty disk. **Open** for a snapshot, with no test. |
+| [KL4](R2-KL4-pruning-on-a-stale-word.md) | Validators prune on an archive's stale word. | Fixed for a dead machine. **Open** for unnoticed rot in most archives at once, with no test. |
+| [KL5](R2-KL5-skip-does-not-ask-the-gone.md) | A skip gives up what a validator still has. | Fixed |
+| [KL6](R2-KL6-ready-with-rot.md) | A validator or witness is ready with rot inside a file. | Fixed |
+| [KL7](R2-KL7-old-or-missing-record-of-drafts.md) | An old record of signed drafts replaces a damaged one. | Fixed |
+| [KL8](R2-KL8-lost-request-secret.md) | A shop that has lost its request secret forgets its sales. | Fixed, but **open** while the archives show the sale late: `a_shop_that_has_lost_its_secret_finds…` |
+| [KL9](R2-KL9-requests-on-one-disk.md) | A till's open requests are on one disk. | Fixed for money. A lost request that is opened again gets a new code. |
+| [KL10](R2-KL10-replaced-key-pays-after-a-skip.md) | After a bank's skip, a replaced key pays, and a balance is too high. | The key is fixed. No fix is possible for the balance, since no copy of the payments exists. |
+| [KL11](R2-KL11-account-after-a-stolen-bank-key.md) | An account on which the thief of a bank's key has signed is unusable. | **Open:** `an_account_on_which_a_thief…` |
+| [KL12](R2-KL12-damage-after-a-power-cut.md) | Damage to an SDK journal passes for a torn write. | Fixed |
+| [KL13](R2-KL13-two-writers-with-no-lock.md) | Two machines open one SDK journal. | Fixed on one machine. **Open** on a network file system: "a line that another machine overwrites…" |
+| [KL14](R2-KL14-two-file-systems-on-one-disk.md) | A bank takes two file systems on one disk for two disks. | Fixed |
+| [KL15](R2-KL15-payments-that-never-go-back.md) | Some payments to no customer never go back. | **Open** for a treasury: `a_strangers_payment_to_the_treasury_goes_back` |
+| [KL16](R2-KL16-whose-journal.md) | A bank's folder no longer says whose it is. | Fixed |
+
+## Wrong answer
+
+| | What happened | Verdict |
+|---|---|---|
+| [KW1](R2-KW1-forgotten-payment-never-ends.md) | A reader never calls a forgotten payment dead. | Fixed |
+| [KW2](R2-KW2-forgotten-range-below-past-perfect.md) | A forgotten payment's range starts below a past-perfect time. | Fixed |
+| [KW3](R2-KW3-tills-name-different-payments.md) | Two tills name different payments for one sale. | Fixed for money. No fix is possible for which is named first. |
+| [KW4](R2-KW4-payment-in-doubt-has-no-horizon.md) | After a skip, a payment in doubt has no horizon. | Fixed |
+| [KW5](R2-KW5-old-balance-with-no-warning.md) | A wallet on a snapshot shows an old balance. | Fixed |
+| [KW6](R2-KW6-old-copy-says-open.md) | A till from a backup calls a paid sale open. | Fixed |
+| [KW7](R2-KW7-removed-archive-says-ready.md) | A removed archive says ready. | Fixed |
+| [KW8](R2-KW8-majority-of-the-old-list.md) | Running programs trust a majority of the old archives. | Fixed |
+| [KW9](R2-A5-bank-behind.md) | A bank with a slow clock accepts an old feed. | Fixed |
+| [KW10](R2-KW10-one-archive-hides-a-horizon.md) | The SDK's balance hides a horizon. | Fixed |
+| [KW11](R2-KW11-old-amendments-without-a-warning.md) | An archive on an old disk gives old amendments. | Fixed |
+| [KW12](R2-KW12-unconfirmed-payment-in-an-unheard-log.md) | A refilled archive denies an unconfirmed payment. | Fixed |
+| [KW13](R2-KW13-audit-lacks-a-final-payment.md) | An audit lists a final payment as pending. | Fixed, but **open** for a given cut across a liar's broken link, with no test. |
+| [KW14](R2-archives-what-stays.md) | To a stranger, a payment that a rival killed stays pending. | **Open:** `a_stranger_is_shown_something…` |
+| [KW15](R2-KW15-idle-gateway-says-ready.md) | An idle gateway, or a deaf archive, says ready. | Fixed |
+| [KW16](R2-O5-earlier-statements-have-no-orders.md) | A restored bank changes a statement. | It gives the same one or refuses. The refusal is **open:** `a_restored_bank_gives_a_statement_again…` |
+| [KW17](R2-archives-what-stays.md) | A payment that only liars voted for is forgotten with one archive's disk. | No fix is possible: no honest party has a trace of it. |
+| [KW18](R2-KW18-closed-names-no-payment.md) | The SDK's `closed` names no payment. | Fixed |
+| [KW19](R2-KW19-explorer-shows-a-liars-stamp.md) | The explorer shows a liar's stamp. | Fixed |
+
+## Crash, hang or stuck
+
+| | What happened | Verdict |
+|---|---|---|
+| [KC1](R2-KC1-cancel-never-hears-of-holes.md) | An account at its limit of holes cannot finish a cancel. | Fixed |
+| [KC2](R2-H12-live-payments-die-behind-expired-ones.md) | Payments died though the quorum was back before their deadlines. | Fixed. It was not run again at full size. |
+| [KC3](R2-KC3-deaths-that-nobody-explained.md) | Two added archives exited. | **Open,** and not reproduced, so it has no test. |
+| [KC4](R2-KC4-quick-device-shuts-out-a-slow-one.md) | A quick device shuts out a slow one. | **Open:** `a_device_that_pays_without_a_pause…` |
+| [KC5](R2-KW8-majority-of-the-old-list.md) | A running client never calls an added archive. | Fixed, but **open** for the library's reader: `a_running_reader_calls_an_added_archive` |
+| [KC6](R2-KW8-majority-of-the-old-list.md) | A bank never returns to a gateway that is listed again. | Fixed |
+| [KC7](R2-KC7-ended-key-needs-an-archive.md) | With no archive, a wallet cannot pay after its bank's key has ended. | Fixed |
+| [KC8](R2-KC8-second-pass-is-refused.md) | An SDK bill fails with `pass_needed`. | Fixed |
+| KC9 | A barred payment holds up later bills. | Gone: `a_payment_is_cancelled_unasked_for_a_verified_suspension…` passes. |
+| [KC10](R2-KC10-what-a-wallet-cannot-know.md) | A second device signs nothing while no archive answers. | No fix is possible: it cannot know what its key has paid. |
+| [KC11](R2-U3-KL1-old-disks-are-vouched-for.md) | After a power cut, validators wait for most archives. | No fix is possible: old disks look the same. |
+| [KC12](R2-KC12-crashed-bank-needs-an-archive.md) | A bank does not start without a quorum, or after a crash without an archive. | The second is fixed. No fix is possible for the first. |
+| [KC13](R2-KC13-KS6-no-fix-is-possible.md) | One of two archives that stays down fills the validators' disks. | No fix is possible without pruning an only copy. |
+| [KC14](R2-archives-what-stays.md) | An account that has used up its later votes waits an hour. | **Open.** Some quota must remain, and no milder one was tried. |
+| [KC15](R2-KC3-deaths-that-nobody-explained.md) | Four failures that were each seen once. | **Open,** and not reproduced, so they have no test. |
+| [KC16](R2-KC16-archive-exits-for-a-damaged-entry.md) | An archive exits for a damaged entry. | Fixed |
+| [KC17](R2-KC17-unreadable-sector-stops-a-salvage.md) | An unreadable sector stops a node or a salvage. | Fixed. No bank was run on one. |
+| [KC18](R2-KC18-damaged-books-stop-a-bank.md) | Damaged books, takings or indexes stop a program. | Fixed |
+| [KC19](R2-KC19-no-descriptor.md) | A node stops after there is room again, or for want of a descriptor. | KC19V |
+| [KC20](R2-KC20-audit-gives-up.md) | An audit gives up on a busy or slow source. | Fixed |
+| [KC21](R2-H1-cut-off-gateway-stops-payments.md) | Wallets wait behind gateways that refuse falsely. | Fixed |
+| [KC22](R2-KC22-gateway-memory-grows.md) | A gateway's memory grows. | Fixed |
+| [KC23](R2-KC23-banks-and-archives-memory.md) | Banks' and archives' memory grows. | Gone: both levelled off in a run of 28 minutes. |
+| [KC24](R2-archives-what-stays.md) | What waits in a reader's links is outside `--memory-mib`. | KC24V |
+| KC25 | A fast clock holds up a wallet, and a suspension keeps a request open. | Gone: `a_payment_and_a_cancel_that_are_dated_ahead…` and the story `a-request-ends-though…` pass. |
+
+## Security
+
+| | What happened | Verdict |
+|---|---|---|
+| [KS1](R2-KS1-removed-node-uses-passes.md) | A removed node uses the passes that it has seen. | **Open:** `removing_an_archive_voids_the_passes…` |
+| [KS2](R2-KS2-retired-keys-count-for-good.md) | A retired key counts among the f for good. | No fix is possible for a verifier that is offline. One for the others is sketched, and not built. |
+| [KS3](R2-KS3-abandoned-draft-never-lapses.md) | An abandoned draft never lapses. | Fixed for drafts that this release signs. |
+| [KS4](R2-KS4-replaced-key-probes-its-line.md) | A replaced key learns how much of its line is spent. | **Open:** `a_replaced_key_cannot_tell…` |
+| [KS5](R2-KS5-forged-index-is-believed.md) | `settle` believes a forged index. | Fixed |
+| [KS6](R2-KC13-KS6-no-fix-is-possible.md) | 256 networks take a validator's places for unlisted clients. | No fix is possible: they cannot be told from honest ones. |
+| [KS7](R2-KS7-sum-of-quotas.md) | Thirty banks exhaust a validator, or one customer half of a bank's quota. | The first is fixed. The second is **open,** with no test. |
+| [KS8](R2-KS8-KS11-a-banks-disk-and-its-release-route.md) | A customer grows a bank's books, or a liar an archive, with no alert. | KS8V |
+| [KS9](R2-KS9-lying-gateway-keeps-logs-behind.md) | A lying gateway keeps honest logs behind at readers. | **Open:** `a_lying_gateway_keeps_no_honest_log_behind` |
+| [KS10](R2-archives-what-stays.md) | Liars slow an archive's reviewing thread. | KS10V |
+| [KS11](R2-KS11-one-address-takes-a-gateways-places.md) | Floods fill an archive's, a bank's or a gateway's queues. | Fixed for one address. No fix is possible for many networks. **Open** behind a proxy at gateways and archives, with no test. |
+| [KS12](R2-KS12-barred-payments-pass-for-a-flood.md) | A suspended bank's payments pass for a flood. | Fixed |
+| [KS13](R2-KS13-one-customer-delays-pay-backs.md) | One customer's wrong payments delay another's pay-back. | **Open:** `one_customers_wrong_payments…` |
+| [KS14](R2-archives-what-stays.md) | A lying or dripping archive holds up evidence or an audit. | KS14V |
+
+## Lateness, weakened tests and limits of design
+
+KT1 to KT14 are in the README's known issues, and KP1 to KP13 break no promise. The tests that were eased, KF1 to KF22, have not been gone through. These are open, and only KT17 has been tried:
+
+| | What happens |
+|---|---|
+| KT4 | The present code has never met the peak. Without IFMA it carried 90,000 of 120,000 a second, with a p99 of 80 s. Admitted payments had a p99 of 3.5 s. A credit took 6.7 s. |
+| KT15 | If the quorum suddenly takes over 700 ms, payments miss their second. |
+| KT16 | A wallet with one payment does not leave a gateway that is merely slow. |
+| KT17 | If both of a till's delivery nodes hide a payment, it hears up to a minute later. |
+| KT18 | Once any validator has forked, a backlog's deaths end one by one, at 4,000 a second. So do payments on which a liar votes unevenly. |
+| KT19 | A validator that lost one disk signs nothing for 15 minutes or more at the peak. With its disk, slow cores and an hour's holes, it may pass 10 s. |
+| KT20 | `pay` took 1.1 to 1.8 s while a backlog drained, in three runs on shared cores. Other new payments took under 0.7 s. |
+| KT21 | With the gateways and two of three archives frozen, two SDK payments of six took 4.8 s. |
+| KT22 | A payer at its limit of holes can miss its second. Liars can slow its refill. |
+| KT23 | Liars that hold back bodies cost a reader 0.5 s for each 2,048 bundles. While f liars hide votes, readers wait for a slow validator. |
