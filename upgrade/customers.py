@@ -71,7 +71,7 @@ class Customers:
         if len(rows) > 1:
             what = ["--batch", f"{name}.csv"]
             lines = ["address,amount,reference", *map(",".join, rows)]
-            (self.net.folder / what[1]).write_text("\n".join(lines) + "\n" + "\n")
+            (self.net.folder / what[1]).write_text("\n".join(lines) + "\n")
         line = [str(self.net.program), "pay", "--network", "network.toml", "--wallet", f"wallets/{name}", *what]
         with self.away[name]:
             ran = subprocess.run([*line, "--timeout-s", "10"], cwd=self.net.folder, capture_output=True, text=True)

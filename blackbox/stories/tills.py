@@ -298,7 +298,13 @@ async def a_request_ends_though_its_payers_bank_is_suspended(stage: Stage, varia
     rig.start(absent)
     done = await shop.attempt(*shop.orders["tea"], "--wait", timeout_s=120)
     states = [line["state"] for line in done["lines"][-1:]]
-    return verdict(states in (["paid"], ["expired"]), f"it ends as {states}")
+
+    async def fate() -> str | None:
+        page = await stage.get(stage.named("archive")[0], f"payments/{timely.id}")
+        return {"confirmed": "paid", "dead": "expired"}.get(page.body.get("state"))
+
+    await expect(fate, "a later round confirms the payment or kills it")
+    return verdict(states == [await fate()], f"it ends as {states}, as its payment did")
 
 
 @story("D33 D34", **BOTH)

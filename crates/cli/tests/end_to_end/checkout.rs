@@ -122,7 +122,7 @@ impl Rig {
     /// The first archive lies for as long as the result is kept, and the others are down.
     pub fn leave_only_an_archive_that_lists_nothing(&mut self) -> Runtime {
         self.kill(Role::Archive, 0..3);
-        let page = json!({"payments": [], "next": null, "caught_up_to": u64::MAX >> 12, "horizon": null});
+        let page = json!({"payments": [], "next": null, "caught_up_to": u64::MAX >> 12, "horizon": null, "fresh": true});
         let nothing = axum::routing::get(async move || axum::Json(page));
         let no_proofs = async || axum::Json(json!({"proofs": [], "to": "0", "more": false}));
         let router = axum::Router::new()

@@ -55,6 +55,10 @@ impl Liar {
         Self { signer, logs, bodies, _runtime: runtime }
     }
 
+    pub fn strangers_log(&self) -> &Served {
+        &self.logs[0]
+    }
+
     /// A vote that is in neither log.
     pub fn hidden_vote(&self, bundle: &Bundle) -> Vote {
         Vote::sign(

@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::{Value, json};
 use tallyline_devnet::Role;
-use tallyline_protocol::{Bundle, Endorsement, Part, Payment, ProofFile, Receipt, Signature};
+use tallyline_protocol::{Bundle, Endorsement, Part, Payment, ProofFile, Receipt, Signature, Timestamp};
 
 use crate::liar::{LIAR, Liar};
 use crate::program::{Background, eventually};
@@ -46,6 +46,24 @@ fn a_fork_whose_sides_went_to_different_readers_is_saved_as_evidence() {
     drop(events);
     drop(reader);
     assert_eq!(offences(rig, "found"), ["fork"]);
+}
+
+#[test]
+fn so_it_is_at_the_liar_s_next_seal_if_the_archives_side_came_first() {
+    let mut rig = Rig::without_banks();
+    let sides = [0, 10].map(|offset| [alone(&rig, rig.payment(offset, 10))]);
+    let liar = Liar::start(&mut rig, &sides[0], &sides[1]);
+    liar.strangers_log().go_away();
+    let mut reader =
+        Background::start(rig.devnet.dir(), "follow --network network.toml --json --evidence found");
+    let (mut events, shown) = (reader.events(), sides[0][0].ids()[0].to_string());
+    events.find(|event| event["id"] == shown).unwrap();
+    liar.strangers_log().seal(Timestamp::ZERO, Vec::new());
+    liar.strangers_log().come_back();
+    events.find(|event| event["event"] == "evidence").unwrap();
+    drop(events);
+    drop(reader);
+    assert_eq!(offences(rig, "found"), ["broken_link"]);
 }
 
 #[test]

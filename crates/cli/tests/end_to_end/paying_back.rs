@@ -176,7 +176,7 @@ fn pad_the_second_banks_histories(rig: &Rig) -> (Runtime, Arc<AtomicBool>) {
     for archive in &mut file.archives {
         let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
         let real = std::mem::replace(&mut archive.http, format!("http://{}", listener.local_addr().unwrap()));
-        let page = json!({"payments": [], "next": "on", "caught_up_to": u64::MAX >> 12, "horizon": null});
+        let page = json!({"payments": [], "next": "on", "caught_up_to": u64::MAX >> 12, "horizon": null, "fresh": true});
         let (passed_on, http) = (passed_on.clone(), client::new().unwrap());
         let pass_on = async move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| {
             passed_on.store(true, Ordering::Relaxed);
