@@ -511,8 +511,9 @@ async fn a_bill_that_was_given_up_is_not_then_told_of_a_failed_disk() {
     let bill =
         tallyline_wallet::Bill::new(sample.account(1), Amount(1), tallyline_protocol::Reference::EMPTY);
     let pending = wallet.start(bill).await;
-    for _ in 0..2 {
-        let error = pending.confirmed_within(Duration::ZERO).await.unwrap_err();
-        assert_eq!(error.retry(), tallyline_protocol::Retry::Later, "{error}");
-    }
+    let give_up = async || pending.confirmed_within(Duration::ZERO).await.unwrap_err();
+    let (first, second) = (give_up().await, give_up().await);
+    assert_eq!([first.retry(), second.retry()], [tallyline_protocol::Retry::Later; 2]);
+    assert!(!matches!(first, Error::Stopped));
+    assert_eq!(first.to_string(), second.to_string());
 }
