@@ -343,6 +343,7 @@ async fn a_late_vote_does_not_take_the_place_of_an_earlier_one_that_no_log_has()
     let proof = Base64(ProofFile::Receipt(Receipt(votes)).encode(rig.network()));
     rig.post::<PaymentStatus>("/v1/receipts", &Proof { proof }).await.unwrap();
     rig.stamp(&[payment], [4], &[]);
+    rig.catch_up(0).await;
     assert_eq!(rig.state(&payment).await, State::Confirmed);
     let Proof { proof } =
         rig.get(&format!("/v1/payments/{}/receipt?packed=true", rig.id(&payment))).await.unwrap();

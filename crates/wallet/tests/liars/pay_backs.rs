@@ -208,3 +208,26 @@ async fn a_till_whose_work_never_ends_lets_its_owner_into_the_wallet_and_then_go
     *votes.lock() = QUORUM;
     timeout(PATIENCE, till.paid_back()).await.unwrap();
 }
+
+#[tokio::test]
+async fn only_a_fresh_list_shows_that_a_wrong_amount_was_kept() {
+    for fresh in [true, false] {
+        let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
+        let nothing = |fresh| {
+            axum::routing::get(async move || {
+                Json(serde_json::json!({
+                    "payments": [], "caught_up_to": 9, "proofs": [], "to": "0", "more": false, "fresh": fresh,
+                }))
+            })
+        };
+        let routes = Router::new().route("/v1/payments", nothing(fresh)).fallback_service(nothing(true));
+        let mut file = with_bank(&sample, 0).await;
+        file.archives = vec![archive_at(serve_routes(routes).await)];
+        let wallet = shop(&sample, folder.path(), file).await;
+        let rent = tallyline_protocol::Reference::new(b"rent").unwrap();
+        let bill = |amount| tallyline_wallet::Bill::new(sample.account(1), Amount(amount), rent);
+        wallet.start(bill(6)).await.confirmed().await.unwrap();
+        let error = wallet.start(bill(5)).await.confirmed().await.unwrap_err();
+        assert_eq!(matches!(error, Error::Unknown { .. }), !fresh, "{error}");
+    }
+}
