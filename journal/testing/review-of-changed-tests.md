@@ -118,3 +118,44 @@ The 26 are `bank/{snapshot-of-a-bank,start-without-disks,verdict-before-sync,rec
 `money/{better-backup,damage-is-pruned,skip-on-a-backup}`, `promises/{snapshot-pays-twice,paid-becomes-undecided}`, `reader/{restarted-reader-loses-payments,liar-pins-a-gigabyte}`, `security/seats-taken`,
 `storage/{checkout-shows-expired,audit-of-no-statements,bank-denies-a-credit,stop-during-the-start-aborts,unnoticed-rot,flood-stops-a-validator}` and
 `wallet/{refund-on-a-snapshot,cancel-counted-twice,payment-in-flight-at-restore,sdk-journal-lock,paid-by-returned-money,split-vote}`.
+
+## The changes from `4603e79d` to `d2d7523c`
+
+A reviewer (a model), who wrote none of them, read each diff that removes or alters a line of a test, a judge or a rig. The generator of the upgrade's samples was not compared with its new home.
+
+### Weaker, and now restored
+
+| Test | What was lost | Now |
+|---|---|---|
+| `a_request_ends_though_its_payers_bank_is_suspended` (`7ef4cc60`) | Demanding `expired` was wrong, since a later round may confirm the payment. But it then took either ending, so a till could call a paid sale expired. | The ending must match the payment's fate. |
+| `a_fork_whose_sides…` (`a69d5a6a`) | The race was real: a reader that has the archives' side asks the liar only for what follows, and this liar had no more. But that order was then left untested. | A second test has that order, and demands evidence at the liar's next seal. If the liar signs no more, that reader never holds both sides. |
+| `a_till_that_learns_a_secret_late…` (`2340f633`) | It wrongly named which of two right payments goes back. Its successor changed the workload to a late one. | It has both. Exactly one of two right payments goes back. |
+| The lying archives of the end-to-end tests | No line changed, but wallets now discount a list that is not `fresh`, so the lie was easier. | They claim to be fresh. |
+| `a_bill_that_was_given_up…` | It passed without its fix, once a failed disk could be retried too. | Both answers must be the same. |
+| The upgrade's batches | They gained a blank last line that they did not need. | As before. |
+
+No test among the wallet's liars noticed if `is_returned` ignored `fresh`. `only_a_fresh_list_shows…` does.
+
+### Overtaken by a fix
+
+| Change | Verdict |
+|---|---|
+| `but_never_while_one_is_only_slow_or_busy` | It asserted the bug. Its successors have exact times, and still forbid going past a gateway that works through its backlog. The lab's wallets follow the product's rule. |
+| `a_retired_key_stops_a_validator_only_from_an_archive…`; the upgrade's `test_a_till_returns_no_late_payment…` | Each asserted the bug. Their successors are exact. |
+| `a_file_and_a_copy_that_was_cut_short…`, and last line ends in other batches | Stricter: the cut file pays nothing. **A stump that an older release paid no longer stops its whole row,** and no test has that case. |
+| Damaged takings, and a bank's damaged books | A rebuild replaces the refusal. The same takings and balances are asserted. |
+| Two tests in `rekeying.rs` also kill the validators | As strict. Validators now give amendments, and the node must still ask in vain. |
+| `replace_disk`, and `an_archive_keeps_coming_back` | As strict. They wait for the same moment as before, which now comes before `/ready`. |
+| The simulator's reader hears more archives after a denial | The new rule needs them. Logs, bodies and deaths still come from one. None is ever stale there, so only the reader's own tests show that bug. |
+| A forged allowance is offered to each validator; an under-signed amendment is signed by the test | The refusals are still exact. |
+| Four tests that were expected to fail: two horizons, an abandoned draft, the SDK's full disk | They pass, and assert as much or more. |
+
+### As strict, or stricter
+
+| Change | Why |
+|---|---|
+| The judge of gaps; the simulated tills; `give_up`; `a_request_is_paid_once…`; the SDK's `keys` and `wallet` tests | Stricter. Ranges became exact, and retries or filters went. |
+| The shops' judge goes by reference, and some steps share an instant | Two requests may share an expiry. The number of steps is the same, and the simulated time about 6% less. |
+| `a_full_validator_starts_without_writing…` measures its second start | The old test was wrong, since a first start may copy an entry from the witness. |
+| The SDK's test of giving up repeats the request's lifetime | That is part of the request. The assertions are the same. |
+| `sale-that-was-turned-down`; rigs that quote dead nodes; the lanes of CI; new signatures | Mechanical. |

@@ -149,15 +149,20 @@ async fn two_tills_that_open_a_label_at_one_moment_do_not_take_one_request_for_t
 
 #[tokio::test]
 async fn a_till_that_learns_a_secret_late_pays_back_what_it_had_passed_over() {
-    let (shop, lane) = (Shop::new().await, tempfile::tempdir().unwrap());
-    shop.open(LONG).await;
-    let request = shop.terminal(lane.path(), [7; 32]).open(PRICE, "cake", LONG).await.unwrap();
-    // Of two right payments either may go back, so the second is late.
-    let (first, second) = (shop.pay(1, &request, right), shop.pay(2, &request, late));
-    shop.take(&[&first, &second]).await;
-    shop.terminal(shop.folder.path(), [7; 32]);
-    shop.take(&[]).await;
-    shop.assert_paid_back(&[&second]);
+    for is_late in [true, false] {
+        let (shop, lane) = (Shop::new().await, tempfile::tempdir().unwrap());
+        shop.open(LONG).await;
+        let request = shop.terminal(lane.path(), [7; 32]).open(PRICE, "cake", LONG).await.unwrap();
+        let first = shop.pay(1, &request, right);
+        let second = shop.pay(2, &request, if is_late { late } else { right });
+        shop.take(&[&first, &second]).await;
+        shop.terminal(shop.folder.path(), [7; 32]);
+        shop.take(&[]).await;
+        // Of two right payments either may go back, but only one.
+        let back = PayBack { original: first.confirmation.id(), number: PayBack::AUTOMATIC }.reference();
+        let is_first = shop.wallet.payments().unwrap().iter().any(|it| it.payment.terms.reference == back);
+        shop.assert_paid_back(&[if is_first && !is_late { &first } else { &second }]);
+    }
 }
 
 #[tokio::test]
