@@ -5,7 +5,6 @@ import base64
 import json
 
 from ..journal import OVERTIME_S, SECOND, json_lines, now, read
-from ..nowhere import nowhere
 from ..protocol.signatures import SecretKey
 from .customer import Customer, ask_bank
 from .http import call

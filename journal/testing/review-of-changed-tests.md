@@ -119,7 +119,7 @@ The 26 are `bank/{snapshot-of-a-bank,start-without-disks,verdict-before-sync,rec
 `storage/{checkout-shows-expired,audit-of-no-statements,bank-denies-a-credit,stop-during-the-start-aborts,unnoticed-rot,flood-stops-a-validator}` and
 `wallet/{refund-on-a-snapshot,cancel-counted-twice,payment-in-flight-at-restore,sdk-journal-lock,paid-by-returned-money,split-vote}`.
 
-## The changes from `4603e79d` to `d2d7523c`
+## The changes from `4603e79d` to `6f7376dd`
 
 A reviewer (a model), who wrote none of them, read each diff that removes or alters a line of a test, a judge or a rig. The generator of the upgrade's samples was not compared with its new home.
 
@@ -149,6 +149,8 @@ No test among the wallet's liars noticed if `is_returned` ignored `fresh`. `only
 | The simulator's reader hears more archives after a denial | The new rule needs them. Logs, bodies and deaths still come from one. None is ever stale there, so only the reader's own tests show that bug. |
 | A forged allowance is offered to each validator; an under-signed amendment is signed by the test | The refusals are still exact. |
 | Four tests that were expected to fail: two horizons, an abandoned draft, the SDK's full disk | They pass, and assert as much or more. |
+| The probe of false link keys leaves out validators after their keys have changed | Each of them then shows its true key in an amendment, so no false pin is left. **Only runs with no new keys now probe them.** |
+| A story signs its suspension itself; a restored bank's accounts are compared without `horizon_spares_credits` | The first keeps the story's set-up. The second belongs to the horizon, which was already left out. |
 
 ### As strict, or stricter
 
