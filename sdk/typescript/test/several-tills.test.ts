@@ -49,7 +49,7 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
       [0, 1, 2].map(() =>
         liar(t, (response) => {
           const now = Date.now() * 1000;
-          says(200, { now, payments: [], next: null, caught_up_to: now, ...more() })(response);
+          says(200, { now, payments: [], next: null, caught_up_to: now, fresh: true, ...more() })(response);
         }),
       ),
     );
@@ -282,8 +282,20 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
     equal(await returnedOf(till), null);
     more = { caught_up_to: Number(timestamp) - 3e6 };
     equal(await returnedOf(till), null);
+    more = { fresh: false };
+    equal(await returnedOf(till), null);
     more = {};
     await eventually("it knows", async () => (await returnedOf(till)) === 0n);
+  });
+
+  // A known issue: a till gives the sum that it knows of once that is above zero, though it may lack a later refund.
+  test("expected to fail: gives no figure for a part that has gone back, on lists that are not fresh", async (t) => {
+    const { wallet, terminal } = await shop();
+    const archives = await archivesThatSay(t, () => ({ fresh: false }));
+    const till = await open(t, { ...terminal, wallet, archives });
+    await wallet.refund(await pay(till, (await till.request(TEA)).uri), { number: 1, amount: 1n });
+    const returned = await returnedOf(till);
+    throws(() => equal(returned, null), /1n/);
   });
 
   test("a taking does not pass for new by a clock that the archives have shown to be slow", async (t) => {

@@ -77,6 +77,23 @@ export async function search(
   }
 }
 
+/** The same, but it throws unless the list has all that was confirmed before the call, above its horizon. */
+export async function searchFresh(
+  network: Network,
+  archive: string,
+  wanted: Search,
+  signal: AbortSignal,
+): Promise<Extent> {
+  const extent = await search(
+    network,
+    archive,
+    { ...wanted, query: { ...wanted.query, fresh: "true" } },
+    signal,
+  );
+  ensure(extent.isFresh, "catching_up", `${archive} may lack the latest payments`);
+  return extent;
+}
+
 /** The terms of one payment's confirmed pay-backs, by their ids. */
 export type PayBacks = Map<Hex, Terms>;
 
@@ -108,10 +125,9 @@ export async function fetchPayBacks(
 ): Promise<number> {
   const wanted = payBacksSearch(original, found);
   const scope = new Scope(signal).endAfter(patienceMs);
-  const query = { ...wanted.query, fresh: "true" };
   const heard = await hearMost(archives, scope.signal, async (archive, signal) => {
-    const { isFresh, horizon } = await search(network, archive, { ...wanted, query }, signal);
-    ensure(isFresh && horizon < original.terms.issuedAt, "catching_up", `${archive} may lack pay-backs`);
+    const { horizon } = await searchFresh(network, archive, wanted, signal);
+    ensure(horizon < original.terms.issuedAt, "catching_up", `${archive} may lack pay-backs`);
   });
   scope.end();
   return heard;
