@@ -18,6 +18,7 @@ mod proofs;
 mod question;
 mod task;
 mod tracker;
+mod turns;
 
 pub use clock::Now;
 pub use dossier::{Dossier, PreparedTask};

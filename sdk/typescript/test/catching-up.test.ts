@@ -2,6 +2,7 @@
 
 import { deepEqual, equal, ok, rejects } from "node:assert/strict";
 import { readFileSync } from "node:fs";
+import { request } from "node:http";
 import { after, before, describe, type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { base64 } from "@scure/base";
@@ -66,9 +67,51 @@ describe("a wallet that catches up", { timeout: 5 * PATIENCE_MS }, () => {
       await other.pay(bill("")).catch(() => {});
       says(409, { code: "overlaps" })(response);
     });
+    // No archive takes a payment, or a knock could get round that gateway and win the bill a turn.
+    const real = fetch;
+    t.mock.method(globalThis, "fetch", (url: string, init: RequestInit) =>
+      devnet.network.archives.some(({ http }) => url.startsWith(`${http}/v1/payments?attempt`))
+        ? Promise.reject(new Error("down"))
+        : real(url, init),
+    );
     const wallet = await devnet.wallet(key, { journal: inMemory(), gateways: [slow], patienceMs: 10_000 });
     await rejects(wallet.pay(bill("rent"), { signal: AbortSignal.timeout(PATIENCE_MS) }), { code: "dead" });
   });
+
+  for (const lanes of [1, 8])
+    test(`gets a turn from a quicker device that pays without a pause, ${lanes} at a time`, async (t) => {
+      const key = await devnet.customer(1_000_000n);
+      const quick = await devnet.wallet(key, { patienceMs: PATIENCE_MS });
+      const afar = (node: string) =>
+        liar(t, async (response, body) => {
+          const { url, method, headers } = response.req;
+          await sleep(200);
+          request(node + url, { method, headers }, (answer) =>
+            answer.pipe(response.writeHead(answer.statusCode ?? 502, answer.headers)),
+          )
+            .on("error", () => response.destroy())
+            .end(Buffer.from(body, "latin1"));
+        });
+      const slow = await devnet.wallet(key, {
+        journal: inMemory(),
+        gateways: [await afar(devnet.node("gateway", 0).http)],
+        archives: [await afar(devnet.node("archive", 0).http)],
+        patienceMs: PATIENCE_MS,
+      });
+      const funds = await quick.balance();
+      let [paid, isOver] = [0n, false];
+      const paying = Array.from({ length: lanes }, async () => {
+        for (; !isOver; paid++) await quick.pay(bill(""));
+      });
+      try {
+        await slow.pay(bill("rent"), { signal: AbortSignal.timeout(PATIENCE_MS) });
+      } finally {
+        isOver = true;
+        await Promise.all(paying);
+      }
+      await quick.reclaim();
+      await eventually("no money is stuck", async () => (await quick.balance()) === funds - paid - 1n);
+    });
 
   test("saves the votes of a bundle once, and gives each of its receipts", async () => {
     const [{ key, wages }, lines] = [await afterWages(300), [] as string[]];

@@ -46,7 +46,7 @@ class Subject extends Device {
 
   /** An archive lists these as having a yes, and the bank has no news. */
   list(...listed: [owner: Subject, id?: string][]): void {
-    for (const [owner, id = ""] of listed) this.payer.handleListed(id, owner.payment(id));
+    for (const [owner, id = ""] of listed) this.payer.handleListed(at(0), id, owner.payment(id));
     this.payer.handleListEnd(this.payer.doubts);
     this.payer.handleBankEnd(this.payer.allowanceDoubt);
   }

@@ -178,7 +178,7 @@ class Process extends Device {
       if (covers(this.ledger.settled, rangeOf(payment.terms)) || !isShown()) continue;
       if (end?.isConfirmed) payer.handleSettlement(now, receipt(network, payment, end.round));
       // Validator 5 keeps its yeses out of its log.
-      else if (voters.some((voter) => voter !== 5)) payer.handleListed(id, payment);
+      else if (voters.some((voter) => voter !== 5)) payer.handleListed(at(0), id, payment);
     }
     if (released.length > 0 && isShown())
       payer.handleSettlement(now, release(network, released, world.voids));

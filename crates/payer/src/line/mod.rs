@@ -78,6 +78,11 @@ impl Line {
         self.top.max(self.settled.end()).max(self.floor())
     }
 
+    /// How much of what is settled has gone to others.
+    pub fn spent(&self) -> u64 {
+        self.settled.amount().0.saturating_sub(self.released.amount().0)
+    }
+
     pub fn limit(&self) -> Offset {
         self.allowance.map_or(Offset(0), |allowance| allowance.limit)
     }

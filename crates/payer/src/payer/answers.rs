@@ -50,10 +50,15 @@ impl Payer {
 
     /// A payment is final. A shell that keeps the proofs of many payments together gives no receipt.
     pub fn handle_confirmation(&mut self, confirmation: Confirmation, receipt: Option<Receipt>) {
-        let Some(OutgoingPayment { id, is_adopted, .. }) = self.open(confirmation.id()) else { return };
+        let Some(OutgoingPayment { id, is_adopted, payment, .. }) = self.open(confirmation.id()) else {
+            return;
+        };
         self.record(Entry::Confirmed(id), receipt.map(ProofFile::Receipt));
         if !is_adopted {
             self.signer.tries = 0;
+            if !payment.terms.is_self_payment() {
+                self.turns.handle_win();
+            }
             // A later round suggests that a dead payment's yeses lie ahead. Look for them, or they would send each further
             // payment to round 1 as well.
             if confirmation.round() > Round::FIRST {
@@ -101,6 +106,9 @@ impl Payer {
                 let is_known = points.ranges().iter().all(|&range| covers(&self.line.settled, range));
                 if release.account() == self.account && points.end() <= REVOKING_FROM && !is_known {
                     self.signer.open_run = None;
+                    for void in &proof.voids {
+                        self.turns.handle_seen(now.steady, &void.endorsement.payment.terms);
+                    }
                     let deaths = self.deaths_by_release(points, &proof);
                     self.record(Entry::Released(points.clone()), Some(ProofFile::Release(proof)));
                     deaths.into_iter().for_each(|proof| self.handle_death(now, proof));
@@ -129,7 +137,11 @@ impl Payer {
         if top > self.line.goal() {
             self.record(Entry::Top(top), None);
         }
-        if self.line.is_behind && listing.is_whole && question.serial >= self.behind_until {
+        if self.line.is_behind
+            && listing.is_whole
+            && question.serial >= self.behind_until
+            && !self.turns.poll_approach(self.line.known(), self.line.spent())
+        {
             self.record(Entry::Behind(false), None);
         }
     }
@@ -259,6 +271,7 @@ impl Payer {
                 self.handle_allowance(payment.terms.allowance);
             }
             self.record(Entry::Adopted(Box::new(*payment)), None);
+            self.turns.handle_seen(now.steady, &payment.terms);
             self.signer.open_run = None;
         }
         if self.line.is_awaited(id) {

@@ -116,8 +116,7 @@ impl Payer {
     /// A bank counts a daily limit from this total, which its books show as spent. Says whether the archives should be offered
     /// every receipt again: a task lacks money, and the bank and they may have lost some of those payments.
     pub fn handle_counted(&mut self, counted: u128) -> bool {
-        let spent = self.line.settled.amount().0.saturating_sub(self.line.released.amount().0);
-        counted < u128::from(spent)
+        counted < u128::from(self.line.spent())
             && self.jobs.all().any(|job| job.short.is_some())
             && self.bank.counted.replace(counted) != Some(counted)
     }

@@ -31,6 +31,7 @@ use crate::clock::Clock;
 use crate::line::Line;
 use crate::question::Question;
 use crate::tracker::Tracker;
+use crate::turns::Turns;
 use crate::{
     Action, Balance, Dossier, Entry, Inquiry, InvalidEntry, ListQuestion, Now, OutgoingPayment, Record,
 };
@@ -54,6 +55,7 @@ pub struct Payer {
     clock: Clock,
     jobs: Jobs,
     tracker: Tracker,
+    turns: Turns,
     bank: Bank,
     list: Question,
     /// Only the answer to this question, or to a later one, ends being behind.
@@ -91,6 +93,7 @@ impl Payer {
             clock: Clock::default(),
             jobs: Jobs::default(),
             tracker: Tracker::default(),
+            turns: Turns::default(),
             bank: Bank::new(),
             list: Question::new(POLL),
             behind_until: 0,
@@ -124,6 +127,7 @@ impl Payer {
         self.signer.stir(random);
         self.signer.paused_until.take_if(|until| *until <= now.steady);
         self.bank.advance(now.steady);
+        self.turns.given_until.take_if(|until| *until <= now.steady);
         let proven = (self.line.known(), self.line.old.paid);
         if std::mem::replace(&mut self.proven, proven) != proven {
             self.progressed_at = now.steady;
@@ -167,7 +171,12 @@ impl Payer {
     /// The steady time at which to call [`Self::advance`], if nothing else happens.
     pub fn poll_timeout(&self) -> Option<Timestamp> {
         let questions = [&self.bank.question, &self.list, &self.news].map(Question::poll_timeout);
-        let others = [self.tracker.poll_timeout(), self.jobs.poll_timeout(), self.signer.paused_until];
+        let others = [
+            self.tracker.poll_timeout(),
+            self.jobs.poll_timeout(),
+            self.signer.paused_until,
+            self.turns.given_until,
+        ];
         questions.into_iter().chain(others).flatten().chain(self.bank.doubt.map(|(_, until)| until)).min()
     }
 

@@ -98,7 +98,7 @@ impl Payer {
     pub(super) fn obstacle(&self) -> Option<Wait> {
         let (known, floor) = (self.line.known(), self.line.floor());
         // Report the pause before asking for a list, which would otherwise be stale by the time of signing.
-        if self.signer.paused_until.is_some() {
+        if self.signer.paused_until.or(self.turns.given_until).is_some() {
             Some(Wait::Pause)
         } else if self.line.is_behind {
             Some(Wait::History)

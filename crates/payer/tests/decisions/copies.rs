@@ -362,17 +362,3 @@ fn another_devices_cancel_above_an_unsent_payment_counts_once_in_the_balance() {
     let Balance { spendable, unclaimed, .. } = laptop.payer.balance();
     assert_eq!((laptop.payer.allowance().unwrap().limit.0, spendable.0, unclaimed.0), (150, 100, 1));
 }
-
-/// A known issue: the quick device never sees the slow one's payments, which get no yes, and so never makes way.
-#[test]
-#[should_panic(expected = "the slow device is shut out")]
-fn a_device_that_pays_without_a_pause_leaves_a_slower_one_a_turn() {
-    let mut world = World::new();
-    let [mut quick, mut slow] = [(); 2].map(|()| world.device());
-    let ticket = world.ask(&mut slow, Task::Pay(world.bill(1, "rent")));
-    for _ in 0..40 {
-        world.pay(&mut quick, 1, "").unwrap();
-        world.step(&mut slow);
-    }
-    assert!(matches!(slow.answers.get(&ticket), Some(Ok(_))), "the slow device is shut out");
-}

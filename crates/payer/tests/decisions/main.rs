@@ -6,4 +6,5 @@ mod clocks;
 mod copies;
 mod old_line;
 mod pay_backs;
+mod turns;
 mod world;

@@ -244,7 +244,7 @@ export class Driver {
         this.#verified = new Map(receipts.map((paid) => [paid.id, paid]));
         payer.handleShown(now(), receipts, base64.encode(encode(ReceiptBatch, batch)));
       },
-      onListed: (id, payment) => payer.handleListed(id, payment),
+      onListed: (id, payment) => payer.handleListed(now(), id, payment),
       onInherited: (id, payment, paid) => payer.handleInherited(now(), id, payment, paid),
       onLapsed: (id) => payer.handleLapsed(id),
     };
@@ -290,7 +290,7 @@ export class Driver {
   async #fetchTotals(signal?: AbortSignal): ReturnType<typeof fetchTotals> {
     const ask = () =>
       this.store.passes.showFor(signal, (signal) => fetchTotals(this.options.network, this.account, signal));
-    const spent = total(this.ledger.settled) - total(this.ledger.released);
+    const { spent } = this.ledger;
     let totals = await ask();
     const isShort =
       totals.dailyLimit !== undefined && totals.counted < spent && totals.counted !== this.#counted;

@@ -9,7 +9,7 @@ import { decode, encode, type Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import { payBackOf } from "../protocol/payback.js";
 import { isCancel, Payment, paymentId, rangeOf } from "../protocol/payment.js";
-import { covers, greatest, joined, overlap, type Range } from "../protocol/range.js";
+import { covers, greatest, joined, overlap, type Range, total } from "../protocol/range.js";
 import { appearance } from "../protocol/reference.js";
 import { OldLine, type Opening } from "./old-line.js";
 import type { OutgoingPayment } from "./outgoing.js";
@@ -223,6 +223,11 @@ export class Ledger {
     } else if ("allowance" in entry) this.allowance = decode(Allowance, base64.decode(entry.allowance));
     else if ("top" in entry) this.top = greatest(this.top, BigInt(entry.top));
     else this.isBehind = entry.behind;
+  }
+
+  /** How much of what is settled has gone to others. */
+  get spent(): bigint {
+    return total(this.settled) - total(this.released);
   }
 
   get #sets(): Set<OutgoingPayment>[] {

@@ -22,7 +22,7 @@ import {
   signPayment,
   type Terms,
 } from "../protocol/payment.js";
-import { deathBy, type Fate, type Paid, type Settlement } from "../protocol/proof.js";
+import { deathBy, type Fate, type Paid, type Settlement, voidsIn } from "../protocol/proof.js";
 import {
   covers,
   cutAtEdges,
@@ -39,6 +39,7 @@ import type { SecretKey } from "../protocol/signature.js";
 import { type Added, added, claimOf, type Ledger, type LedgerEntry, subjectOf } from "./ledger.js";
 import { heldBack, type Opening } from "./old-line.js";
 import type { OutgoingPayment } from "./outgoing.js";
+import { type Knock, Turns } from "./turns.js";
 import type { Wait } from "./wait.js";
 
 /** The most bills in a run. The protocol allows 4,096, but these fit in one request, and hold this thread only briefly. */
@@ -125,6 +126,7 @@ export class Payer {
   #upsets = 0;
   #fruitlessRuns = 0;
   #pausedUntilMs = 0;
+  readonly #turns = new Turns();
   /** The network's time at some moment, once the machine's has proved wrong. */
   #anchor: { machine: Now; time: bigint } | undefined;
 
@@ -173,7 +175,7 @@ export class Payer {
     const { isBehind, transfers, known, allowance } = this.ledger;
     const [open] = transfers;
     // The pause comes first. What was read before it would be stale again, and the next run would die too.
-    if (now.steadyMs < this.#pausedUntilMs) return { for: "turn" };
+    if (now.steadyMs < Math.max(this.#pausedUntilMs, this.#turns.givenUntilMs)) return { for: "turn" };
     if (isBehind) return { for: "history" };
     if (this.ledger.old.isShort) return { for: "old_receipts" };
     if (open) return { for: "payment", id: open.id };
@@ -220,7 +222,13 @@ export class Payer {
         steps.set(task, { refusal });
       }
     }
-    return { steps, run: plan.drafts.size > 0 ? this.#unsigned(now, plan, joining?.run) : undefined };
+    if (plan.drafts.size === 0) return { steps };
+    const room = (this.ledger.allowance?.limit ?? 0n) - plan.end;
+    const knock = joining ? undefined : this.#turns.pollKnock(now.steadyMs, this.ledger.spent, room);
+    if (!knock) return { steps, run: this.#unsigned(now, plan, joining?.run) };
+    this.#knock(now, knock);
+    for (const task of plan.drafts.keys()) steps.set(task, { wait: { for: "history" } });
+    return { steps };
   }
 
   /**
@@ -355,7 +363,7 @@ export class Payer {
         transfers.has(this.ledger.get(id)),
       );
       if (confirmed.length === 0) return;
-      this.#fruitlessRuns = 0;
+      this.#handleWin();
       this.record({
         confirmed,
         atMs: Number(now.time / 1000n),
@@ -385,7 +393,7 @@ export class Payer {
       receipts: batch,
       timestamp: latestOf(receipts),
     });
-    this.#handleAdopted(last.payment);
+    this.#handleAdopted(now, last.payment);
   }
 
   /** A verified receipt or release of the account's. It proves the death of its rivals, so a cancel needs no archive. */
@@ -401,20 +409,22 @@ export class Payer {
     for (const { payment } of [...ledger.transfers].filter(isRival))
       this.#recordFate(now, deathBy(this.network, payment, settlement));
     if (settlement.verdict === "released") {
+      for (const { endorsement } of voidsIn(this.network, settlement.proof))
+        this.#turns.handleSeen(now.steadyMs, endorsement.payment.terms);
       const released = points.map(({ start, end }): [string, string] => [String(start), String(end)]);
       this.record({ released, atMs: Number(now.time / 1000n), proof: base64.encode(settlement.proof) });
       return;
     }
-    this.#adopt(settlement.id, settlement.payment);
-    if (!ledger.adopted.has(settlement.id) && !isCancel(settlement.payment.terms)) this.#fruitlessRuns = 0;
+    this.#adopt(now, settlement.id, settlement.payment);
+    if (!ledger.adopted.has(settlement.id) && !isCancel(settlement.payment.terms)) this.#handleWin();
     this.#recordFate(now, settlement);
   }
 
   /** A valid payment of the account's, with its allowance verified, that an archive says has a yes. */
-  handleListed(id: Hex, payment: Payment): void {
+  handleListed(now: Now, id: Hex, payment: Payment): void {
     const [{ settled, top }, claim] = [this.ledger, rangeOf(payment.terms)];
     if (covers(settled, claim)) return;
-    this.#adopt(id, payment);
+    this.#adopt(now, id, payment);
     if (claim.end > top) this.record({ top: String(claim.end) });
     // A later copy of the journal has sent it.
     if (this.ledger.held.has(id)) this.record({ sent: id });
@@ -422,7 +432,9 @@ export class Payer {
 
   /** An archive has come to the end of a list that was asked for when there had been so many `doubts`. */
   handleListEnd(doubts: number): void {
-    if (this.ledger.isBehind && doubts === this.doubts) this.record({ behind: false });
+    const { isBehind, known, spent } = this.ledger;
+    if (isBehind && doubts === this.doubts && !this.#turns.pollApproach(known, spent))
+      this.record({ behind: false });
   }
 
   /** The bank's verified answer to a question that was asked for `tasks`. */
@@ -567,6 +579,7 @@ export class Payer {
       if (upsets !== this.#upsets) return undefined;
       if (!joining) {
         this.#fruitlessRuns++;
+        this.#turns.handleRun(now.steadyMs, this.ledger.spent);
         this.#randomRun = run && isRandom ? { run, end, sinceMs: now.steadyMs } : undefined;
       }
       if (this.#randomRun) this.#randomRun.end = end;
@@ -589,9 +602,20 @@ export class Payer {
     };
   }
 
-  #signCancel({ time }: Now, { start, end }: Range): Payment {
+  /** See `turns.ts`. The next run waits until every point below the knock is settled. */
+  #knock(now: Now, { lead, reference }: Knock): void {
+    const start = this.ledger.known + lead;
+    // A long pause of its own would use up the turn that it asks for.
+    this.#fruitlessRuns = 0;
+    this.#turns.handleKnock(start, this.ledger.spent);
+    this.handleDoubt();
+    this.record({ top: String(start + 1n) });
+    this.record({ signed: [encoded(this.#signCancel(now, { start, end: start + 1n }, reference))] });
+  }
+
+  #signCancel({ time }: Now, { start, end }: Range, reference: Uint8Array = new Uint8Array()): Payment {
     const dates = { issuedAt: time, deadline: time + this.network.longestDeadline };
-    const draft = { payee: this.account, amount: end - start, reference: new Uint8Array(), ...dates };
+    const draft = { payee: this.account, amount: end - start, reference, ...dates };
     return signPayment(this.network, this.key, this.#terms(draft, start, null));
   }
 
@@ -625,13 +649,19 @@ export class Payer {
     return { start: greatest(start, floor), end: least(end, limit + 1n) };
   }
 
-  #adopt(id: Hex, payment: Payment): void {
-    if (this.ledger.has(id)) return;
-    this.record({ adopted: encoded(payment) });
-    this.#handleAdopted(payment);
+  #handleWin(): void {
+    this.#fruitlessRuns = 0;
+    this.#turns.handleWin();
   }
 
-  #handleAdopted(payment: Payment): void {
+  #adopt(now: Now, id: Hex, payment: Payment): void {
+    if (this.ledger.has(id)) return;
+    this.record({ adopted: encoded(payment) });
+    this.#handleAdopted(now, payment);
+  }
+
+  #handleAdopted({ steadyMs }: Now, payment: Payment): void {
+    this.#turns.handleSeen(steadyMs, payment.terms);
     this.#randomRun = undefined;
     // Take the payment's allowance only if we have one already. The first must come from the bank, with its word on format 1.
     if (this.ledger.allowance) this.allow(payment.terms.allowance);

@@ -1,0 +1,20 @@
+# Taking turns between devices of one key
+
+**The problem.** A device that pays without a pause beats a slower one every time, and [never hears of it](../bugs/R2-KC4-quick-device-shuts-out-a-slow-one.md).
+
+| Option | Verdict |
+|---|---|
+| Every busy wallet pauses now and then. | Not built. It breaks the one-second promise for accounts that have only one device. |
+| Validators record the loser's payment, and the winner polls for such records. | Not built. It changes the validators' rules, and adds work to every busy wallet. |
+| The loser cancels a point ahead, and any other device's cancel causes a pause. | Not built. Restores, notes and ordinary collisions would cause pauses too. |
+| The loser cancels a point ahead, with a reference that asks for a pause. | Chosen. A wallet that is alone does just what it did, and no node changes. |
+
+**What failed.** At first the loser began to cancel the points below its knock at once. Each receipt of the other device moved the start of that range, so it signed a new cancel for each, and their deaths drove its own pause up to 8 s. It now reads the line until the other device stops.
+
+At first only a device that had lately had a receipt made way. That left out a shell's loop, in which each payment has a new process. Now any device makes way, unless it sees a transfer that was signed above the knock.
+
+The test that had pinned the bug could not pass with any pause: it let the slow device move only once for each finished payment of the quick one. Its replacement moves both by time.
+
+**Numbers.** With 200 ms added to each request of the slow device, on a busy machine, the SDK's test took 13 s against one payment at a time, and 16 s against eight, set-up and reclaiming included.
+Without the fix, the first timed out after 120 s, and the second got through.
+With `tallyline pay` behind such a delay, against a loop of that command, the bill timed out after 32 s without the fix (one run). With it, it took 8.6 and 11.4 s, and the loop's slowest payments took 6.7 and 5.2 s. A third run says nothing, since the machine stalled the loop.
