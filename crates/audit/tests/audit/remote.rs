@@ -208,3 +208,43 @@ fn bodies_are_fetched_from_an_archive_whose_every_answer_is_cut_short() {
         assert_eq!(export.cut(), &cut);
     }
 }
+
+/// An open bug: logs share a few links and take turns, so a dripping archive's delays add up over all the logs.
+#[test]
+#[should_panic(expected = "it waited its turn")]
+fn a_log_does_not_wait_for_an_archives_slow_answer_about_another() {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let (identity, any) = (key(1, "archive-link", 0), "127.0.0.1:0".parse().unwrap());
+    let listener = runtime.block_on(Listener::bind(any, &identity, MAX_FRAME_BYTES)).unwrap();
+    let address = listener.local_addr().to_string();
+    let info = ServiceInfo { address, link_key: identity.public(), ..archive_at(String::new()) };
+    let (steps, taken) = std::sync::mpsc::channel();
+    runtime.spawn(async move {
+        loop {
+            let ((mut requests, mut answers), steps) = (listener.accept().await.split(), steps.clone());
+            tokio::spawn(async move {
+                while let Ok(request) = requests.next().await {
+                    let answer = if let ToArchive::FirstHeld(logs) = request {
+                        _ = steps.send("asked");
+                        if logs.len() == 1 {
+                            tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+                        }
+                        _ = steps.send("answered");
+                        FromArchive::FirstHeld(vec![None; logs.len()])
+                    } else {
+                        FromArchive::Heads(Vec::new())
+                    };
+                    _ = answers.send(&answer).await;
+                }
+            });
+        }
+    });
+    let archive = &Archive::new(&info, runtime.handle().clone());
+    let steps = std::thread::scope(|scope| {
+        [0, 8].map(|log| {
+            scope.spawn(move || archive.first_held(ValidatorIndex(log), Sequence(0)));
+            taken.recv().unwrap()
+        })
+    });
+    assert_eq!(steps, ["asked"; 2], "it waited its turn");
+}

@@ -374,3 +374,20 @@ fn a_reader_with_little_memory_fetches_few_bodies_ahead_of_its_records() {
     let bundles = rig.followed.iter().filter(|it| matches!(it, Followed::Bundle(_))).count();
     assert!(rig.taken(0).len() == 100 && bundles < 200, "{bundles}");
 }
+
+/// An open bug: however little memory a reader has, each log may make it fetch 32 bodies ahead.
+#[test]
+#[should_panic(expected = "bytes of bodies wait")]
+fn the_bodies_behind_one_that_a_liar_withholds_fit_in_the_readers_memory() {
+    let memory_bytes = 1 << 20;
+    let mut rig = live(&Options { memory_bytes, ..Options::default() });
+    let stamps = Vec::from_iter((0..24).map(|first| rig.large_stamp(first..first + 500)));
+    rig.bodies.remove(&stamps[0].bundle);
+    rig.seal([0], at(1), &stamps);
+    rig.run(ms(30_000));
+    assert!(rig.taken(0).is_empty());
+    let bytes =
+        |it: &Followed| if let Followed::Bundle(bundle) = it { size_of_val(bundle.payments()) } else { 0 };
+    let waiting: usize = rig.followed.iter().map(bytes).sum();
+    assert!(waiting <= memory_bytes, "{waiting} bytes of bodies wait for their record");
+}

@@ -328,3 +328,37 @@ fn while_an_archive_catches_up_any_stamp_lists_a_payment_until_it_is_found_to_be
     }
     assert_eq!(history(&stage, 1), (1, None));
 }
+
+/// An open bug: one review reads every new copy of a payment, and the writer does nothing else meanwhile.
+#[test]
+#[should_panic(expected = "one review takes")]
+fn a_liar_cannot_lengthen_a_review_by_putting_a_payment_in_many_bundles() {
+    let reviewed_at_once = |bundles: u64| {
+        let mut stage = Stage::new();
+        let payment = stage.sample.payment(0, 1, 0, 1);
+        for filler in 0..bundles {
+            stage.stamp_but([5], &[stage.sample.payment(2, 1, filler, 1), payment], 0..1);
+        }
+        let before = copies_read(&stage, payment);
+        assert!(stage.writer.review_next(Duration::from_secs(1)).unwrap());
+        before - copies_read(&stage, payment)
+    };
+    let (few, many) = (reviewed_at_once(500), reviewed_at_once(2000));
+    assert!(many <= 2 * few, "one review takes {many} of 2,000 copies, and {few} of 500");
+}
+
+/// An open bug: nothing is ever pruned, so a liar fills the disk at the rate at which its log is read.
+#[test]
+#[should_panic(expected = "the forgeries are kept")]
+fn a_proven_forgers_bundles_take_no_lasting_room() {
+    let mut stage = Stage::new();
+    let own = stage.sample.payment(0, 1, 0, 1);
+    let forge = |offset| Payment { terms: Terms { offset: Offset(offset), ..own.terms }, ..own };
+    let mut lengths = Vec::new();
+    for forged in Vec::from_iter((1..=3000).map(forge)).chunks(500) {
+        stage.stamp([5], forged);
+        stage.wait();
+        lengths.push(stage.writer.store.journal.length().unwrap());
+    }
+    assert!(lengths[5] < 2 * lengths[0], "the forgeries are kept: {lengths:?}");
+}
