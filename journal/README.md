@@ -52,6 +52,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 
 - [Delivery nodes](wallets/delivery.md): how receipts reach 60,000 tills and 150 banks, and two collapses under overload.
 - [Delivery nodes hedge for one another](wallets/hedging.md): the tills' tail was the slowest node.
+- [Taking turns](wallets/taking-turns.md): how a slow device gets a quicker one with the same key to pause.
 - [Leaving a node that hides](wallets/exodus.md): its tills move a few at a time. Also what fills one machine at the peak.
 - [Bills and receipts that outlive a backup](wallets/bills-and-receipts.md): no bill is forgotten, and every receipt reaches the archives. *Partly superseded.*
 - [Wallets and tills that do not age](wallets/quick-clients.md): an index that can be thrown away, shared votes, and files of payments.

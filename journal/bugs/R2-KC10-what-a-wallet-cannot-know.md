@@ -8,4 +8,4 @@ Status: no fix is possible, but for a frozen account
 
 **Why no fix is possible.** Take two pasts, in one of which another device paid this bill, or its payee paid it back. If no archive shows that time, the wallet can be given the same answers in both: validators remember which points are spent, and prune what they were spent on. Signing pays twice in one past, and "unpaid" is false in it. Only waiting, `unknown`, or the owner's order is right in both.
 
-**What remains.** A frozen account's bank has the totals that would settle the question, and shows them only to its operator. Showing them to the holder is a change of the bank's API that was not tried. `unknown` is true meanwhile, and names the freeze as its cause.
+**What remains.** A frozen account's bank has the totals that would settle the question, and shows them only to its operator. Showing them to the holder is a change of the bank's API that was not tried. `unknown` is true meanwhile, and names the freeze as its cause. "tells a frozen account that its bill is unpaid, after a skip" in the SDK's `standing.test.ts` is expected to fail.

@@ -270,6 +270,20 @@ describe("a call that gets no receipt", { timeout: 5 * PATIENCE_MS }, () => {
     await rejects(tablet.balance(), { code: "no_archive" });
   });
 
+  // A known issue: only the bank's totals could excuse the skip, and it shows none to the holder of a frozen account.
+  test("expected to fail: tells a frozen account that its bill is unpaid, after a skip", async (t) => {
+    const key = await devnet.customer();
+    await devnet.order("PUT", `${accountOf(0, key.publicKey)}/frozen`);
+    const pay = async (page: object) => {
+      const archives = [await liar(t, says(200, page))];
+      return (await devnet.wallet(key, { journal: inMemory(), archives })).pay(bill(5n, "rent"));
+    };
+    await eventually("it says so with no skip", () =>
+      pay(EMPTY).catch(({ code }) => code === "account_frozen"),
+    );
+    await rejects(pay({ ...EMPTY, horizon: 7, validators: [{ whole_since: 5 }] }), { code: "unknown" });
+  });
+
   test("names its payment if the wallet is closed meanwhile", async (t) => {
     const options = {
       gateways: [
