@@ -17,7 +17,7 @@ def now():
 
 
 def keys(net):
-    return ["--keys", DIR / "m0/auditor.key"]
+    return ["--keys", net.archives[0].home / "auditor.key"]
 
 
 def member_pass(net):

@@ -178,3 +178,14 @@ def lose_history(net):
         archive.stop(), empty(archive.data), archive.set(skip_lost_history=True)
     ready(*[it.start() for it in net.archives]), time.sleep(3)
     [it.set(skip_lost_history=False) for it in net.archives]
+
+
+def snapshot(node: Node) -> dict[Path, bytes]:
+    return {it: it.read_bytes() for it in node.data.rglob("*") if it.is_file()}
+
+
+def roll_back(node: Node, old: dict[Path, bytes]) -> None:
+    """As a snapshot of the disk would: each file keeps its identity, since the old bytes are written in place."""
+    new = snapshot(node)
+    [it.unlink() for it in new.keys() - old.keys()]
+    [it.write_bytes(data) for it, data in old.items() if new.get(it) != data]
