@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde_json::json;
 use tallyline_audit::{Books, Cut, Progress, Statement};
-use tallyline_chain::{Entry, Extent, FromWitness, ToWitness, WitnessDisk, WitnessStatus};
+use tallyline_chain::{Entry, Extent, FromWitness, ToWitness, WitnessStatus};
 use tallyline_fuzz::{HISTORY, History, LIAR, chain, identity, network, pace, votes_on_ended, write};
 use tallyline_payer as payer;
 use tallyline_protocol::wire::{self, *};
@@ -115,7 +115,7 @@ fn proposals() -> [Proposal; 2] {
 }
 
 const STATUS: WitnessStatus =
-    WitnessStatus { clock: sample::Sample::EPOCH, short_of_room: false, disk: WitnessDisk::Reopened };
+    WitnessStatus { clock: sample::Sample::EPOCH, short_of_room: false, is_current: false };
 
 /// An entry with a stamp and a checkpoint, and a heartbeat after it.
 fn entries() -> Vec<Entry> {

@@ -6,7 +6,7 @@
 - **Fix:** a validator's, a witness's and an archive's folder each have a note, `store::origin`, which shows whether the folder is a copy or began empty, and has not caught up since.
   Such an archive shows its seals but makes no majority. If both of a validator's folders are such, it waits for every archive.
 - **Tests:** `copied_disks_wait_for_the_one_archive_that_has_a_newer_seal`, and `after_a_power_cut_an_archive_that_lost_its_disk_makes_no_majority_until_it_has_caught_up`.
-- **Cost:** one empty file in each folder. The witness's flag has a third value, so an older validator cannot fill a newer witness's empty disk. While one archive is down, two more starts wait:
+- **Cost:** one empty file in each folder. While one archive is down, two more starts wait:
   one after both folders were moved, and one after a power cut in which another archive lost its disk.
 
 ## Options
@@ -23,3 +23,4 @@
 Two snapshots look exactly like a power cut, and a witness that is put back with its memory looks like one that was paused. Only the archives can tell them apart.
 So a rule that signs without some archive forks if that one alone has the newer seal, and a rule that waits for it stays down without it. A majority is the choice between KL1's remainder and KC11.
 A backup from before the notes existed counts as a snapshot.
+A tester then found [four faults in this fix](R2-U3-KL1-vouching-after-its-first-fix.md).

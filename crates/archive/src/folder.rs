@@ -14,6 +14,7 @@ use tallyline_store::{DataFolder, FolderLock, RealDisk, origin};
 
 use crate::Config;
 use crate::disk::{Index, Journal};
+use crate::doubted_logs::DoubtedLogs;
 use crate::error::{Error, Result};
 use crate::writer::{Remainder, Stall, Writer};
 
@@ -26,22 +27,6 @@ pub(crate) struct SalvagePlan {
     pub keys_known: Mutex<Option<usize>>,
 }
 
-/// A journal that has not been complete since it was opened.
-pub(crate) struct Opened {
-    journal: PathBuf,
-    /// Whether it is a copy or began empty, and so may lack seals that the archive once had.
-    pub is_refilling: bool,
-}
-
-impl Opened {
-    /// Lets later starts vouch for a validator's disks at once. They cannot catch up first, since that takes running validators.
-    pub fn note_complete(self) {
-        if let Err(error) = origin::confirm(&self.journal) {
-            tracing::warn!(%error, "cannot note that the journal has caught up");
-        }
-    }
-}
-
 /// Returns the writer, and the logs that must get something from elsewhere before a damaged journal gives the rest.
 pub(crate) fn open(
     network: &Arc<Network>,
@@ -52,8 +37,11 @@ pub(crate) fn open(
     // The journal's own lock does not cover its renaming.
     let _lock = FolderLock::acquire(data)?;
     let (journal, index) = (data.join("journal"), data.join("index"));
-    let replay =
-        || Writer::open(network.clone(), Arc::new(RealDisk::open(&journal)?), &index, config.checkpoint_kib);
+    let replay = || {
+        let disk = Arc::new(RealDisk::open(&journal)?);
+        origin::inspect(&journal, "journal")?;
+        Writer::open(network.clone(), disk, &index, config.checkpoint_kib)
+    };
     let mut writer = match replay() {
         Err(Error::DamagedJournal(byte)) => {
             let number = numbered(data, "damaged")?.into_iter().chain(numbered(data, "salvaged")?).max();
@@ -68,8 +56,7 @@ pub(crate) fn open(
     if writer.store.summary.read().heads().iter().all(Option::is_none) {
         origin::doubt(&journal)?;
     }
-    *writer.store.opened.lock() =
-        Some(Opened { is_refilling: origin::is_in_doubt(&journal)?, journal: journal.clone() });
+    *writer.store.doubted_logs.lock() = DoubtedLogs::open(&journal, network.quorum())?;
     *plan.keys_known.lock() = None;
     let mut stalls = Vec::new();
     for number in numbered(data, "damaged")? {

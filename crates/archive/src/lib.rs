@@ -21,6 +21,7 @@ mod completeness;
 mod config;
 mod cursor;
 mod disk;
+mod doubted_logs;
 pub mod endings;
 mod error;
 mod folder;

@@ -1,6 +1,6 @@
 //! Serving heads, records, bodies and receipts on links. A client that does not read holds up only its own answers.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::body::Bytes;
 use tallyline_link::{Link, Listener, Receiver, Sender};
@@ -97,8 +97,17 @@ async fn converse(
     answers: &mut Answers<'_>,
     delivers: bool,
 ) -> Result<(), Hangup> {
+    // A validator of format 2 does not, and would wait for ever for an archive that cannot catch up without it.
+    let mut reads_heads = false;
     loop {
-        let request = requests.next().await?;
+        let request = match requests.next().await? {
+            // This shows the validator what is held, without saying that nothing newer ever was.
+            ToArchive::NewestSeal(log) if reads_heads && frontend.store.doubted_logs.lock().contains(log) => {
+                ToArchive::Heads
+            }
+            request => request,
+        };
+        reads_heads |= request == ToArchive::Heads;
         if !delivers && matches!(request, ToArchive::Confirmed { .. } | ToArchive::Parcels(_)) {
             return Err(Hangup::NoDeliveryNode);
         }
@@ -108,10 +117,6 @@ async fn converse(
 
 async fn answer(request: ToArchive, frontend: &Frontend, answers: &mut Answers<'_>) -> Result<(), Hangup> {
     let answer = match request {
-        // This shows the validator what is held, without saying that nothing newer ever was.
-        ToArchive::NewestSeal(_) if is_refilling(frontend) => {
-            FromArchive::Heads(frontend.store.summary.read().heads())
-        }
         ToArchive::NewestSeal(validator) => {
             FromArchive::NewestSeal(frontend.store.summary.read().head(validator).map(Box::new))
         }
@@ -172,11 +177,6 @@ async fn answer(request: ToArchive, frontend: &Frontend, answers: &mut Answers<'
     };
     answers.feed(answers.frame(answer)?).await?;
     Ok(answers.sender.flush().await?)
-}
-
-fn is_refilling(frontend: &Frontend) -> bool {
-    frontend.metrics.completeness.check(Instant::now()).is_err()
-        && frontend.store.opened.lock().as_ref().is_some_and(|it| it.is_refilling)
 }
 
 /// Whoever asks may have the bundle for which a salvage keeps a record waiting.

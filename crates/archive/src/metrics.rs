@@ -109,10 +109,6 @@ impl Metrics {
             let now = Instant::now();
             self.sample(store, SystemClock.now(), sampled.replace(now).map(|before| now - before));
             self.completeness.publish(store.journal.is_refilling(), Instant::now());
-            let completed = store.opened.lock().take_if(|_| self.completeness.check(now).is_ok());
-            if let Some(opened) = completed {
-                _ = tokio::task::spawn_blocking(|| opened.note_complete()).await;
-            }
             tokio::time::sleep(SAMPLE_INTERVAL).await;
         }
     }

@@ -11,7 +11,7 @@ use crate::address::Address;
 use crate::caches::{Announcements, Certificates, KnownConfirmed};
 use crate::disk::summary::Summary;
 use crate::disk::{Index, Journal, account_tag};
-use crate::folder::Opened;
+use crate::doubted_logs::DoubtedLogs;
 use crate::recent::Recent;
 use crate::unheard::Recall;
 
@@ -22,7 +22,7 @@ pub(crate) struct Store {
     /// The archives as they are listed now. `network` has those of the start.
     pub listing: watch::Sender<Arc<Network>>,
     pub journal: Arc<Journal>,
-    pub opened: Mutex<Option<Opened>>,
+    pub doubted_logs: Mutex<DoubtedLogs>,
     pub index: Index,
     pub summary: RwLock<Summary>,
     pub recent: RwLock<Recent>,
@@ -56,7 +56,7 @@ impl Store {
             listing: watch::Sender::new(network.clone()),
             network,
             journal,
-            opened: Mutex::default(),
+            doubted_logs: Mutex::default(),
             index,
             summary: RwLock::new(summary),
             recent: RwLock::default(),

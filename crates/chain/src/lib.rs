@@ -28,6 +28,6 @@ pub use entry::{Entry, EntryHash, Head};
 pub use error::Error;
 pub use extent::Extent;
 pub use history::{History, Pruner};
-pub use message::{FromWitness, MAX_FRAME_BYTES, MAX_UNSIGNED, ToWitness, WitnessDisk, WitnessStatus};
+pub use message::{FromWitness, MAX_FRAME_BYTES, MAX_UNSIGNED, ToWitness, WitnessStatus};
 pub use payload::{Payload, precedes_every_vote};
 pub use scrubber::Scrubber;

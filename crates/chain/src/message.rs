@@ -54,6 +54,8 @@ pub enum ToWitness {
     Lacks(Range<Sequence>),
     /// [`Self::Append`] of one entry, in fewer bytes.
     AppendAbridged(Box<Abridged>),
+    /// Opens a link for one question: whether the witness's folder is a copy or began empty. The answer is a bare `bool`.
+    IsReplaced,
 }
 
 impl ToWitness {
@@ -80,19 +82,8 @@ pub struct WitnessStatus {
     pub clock: Timestamp,
     /// Whether its disk is nearly full.
     pub short_of_room: bool,
-    /// Whether its disk may have gone back.
-    pub disk: WitnessDisk,
-}
-
-/// What a witness knows of the disk that it started on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum WitnessDisk {
-    /// It looks as the witness left it, but so would a snapshot.
-    Reopened,
-    /// It has taken a running validator's entry since the start, so it has not gone back.
-    Current,
-    /// The folder is a copy, or began empty.
-    Replaced,
+    /// Whether it has saved a running validator's entry since it started. If so, its disk has not gone back.
+    pub is_current: bool,
 }
 
 /// From the witness.

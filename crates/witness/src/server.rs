@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use prometheus_client::metrics::gauge::Gauge;
-use tallyline_chain::{Chain, FromWitness, MAX_FRAME_BYTES, Scrubber, WitnessDisk};
+use tallyline_chain::{Chain, FromWitness, MAX_FRAME_BYTES, Scrubber};
 use tallyline_link::{AccessList, Listener, Sender};
 use tallyline_protocol::{Network, ValidatorIndex};
 use tallyline_service::amendments::Amendments;
@@ -60,12 +60,12 @@ pub async fn run_on(config: Config, disk: Arc<dyn Disk>, shutdown: Shutdown) -> 
     let (index, validator_key) = config.validator_in(&network)?;
     let access_list = AccessList { listed: vec![validator_key], strangers: 0 };
     let keys = NodeKeys::load(&config.keys)?;
+    origin::inspect(&config.data, "log")?;
     let chain = open(&config, disk, network, index)?;
     if chain.extent().is_empty() {
         origin::doubt(&config.data)?;
     }
-    let start = if origin::is_in_doubt(&config.data)? { Witness::on_replaced_disk } else { Witness::new };
-    let witness = start(chain, config.reserve_mib << 20);
+    let witness = Witness::new(chain, config.reserve_mib << 20);
     witness.chain().scrubber().find_missing()?;
 
     let monitor = Monitor::new();
@@ -174,9 +174,9 @@ impl Server {
                 return Ok(None);
             };
             // This blocks on the disk. The next requests are read by a task of their own meanwhile.
-            let was_current = self.witness.disk() == WitnessDisk::Current;
+            let was_current = self.witness.is_current();
             let reply = self.witness.handle(session, request, SystemClock.now())?;
-            if !was_current && self.witness.disk() == WitnessDisk::Current {
+            if !was_current && self.witness.is_current() {
                 origin::confirm(&self.data)?;
             }
             let is_checked = self.witness.chain().scrubber().is_checked();

@@ -7,9 +7,7 @@
 //! The one exception is after its own disk has gone back. It enters each term before the validator does, so
 //! only then can a validator show it a higher term, and have it discard a few entries.
 
-use tallyline_chain::{
-    Chain, Entry, Error, Extent, FromWitness, MAX_UNSIGNED, ToWitness, WitnessDisk, WitnessStatus,
-};
+use tallyline_chain::{Chain, Entry, Error, Extent, FromWitness, MAX_UNSIGNED, ToWitness, WitnessStatus};
 use tallyline_protocol::{NetworkId, Sequence, Timestamp};
 use tallyline_service::VERSION;
 
@@ -25,8 +23,8 @@ pub struct Witness {
     session: Option<Session>,
     /// Whether the newest session has found the two copies equal.
     is_in_step: bool,
-    /// Being in step does not make it current, since two old disks agree.
-    disk: WitnessDisk,
+    /// See [`WitnessStatus::is_current`]. Being in step is not enough, since two old disks agree.
+    is_current: bool,
     prune_before: Option<Sequence>,
     reserve_bytes: u64,
     short_of_room: bool,
@@ -39,21 +37,16 @@ impl Witness {
             chain,
             session: None,
             is_in_step: false,
-            disk: WitnessDisk::Reopened,
+            is_current: false,
             prune_before: None,
             reserve_bytes,
             short_of_room: false,
         }
     }
 
-    /// The same, on a folder that is a copy or began empty.
-    pub fn on_replaced_disk(chain: Chain, reserve_bytes: u64) -> Self {
-        Self { disk: WitnessDisk::Replaced, ..Self::new(chain, reserve_bytes) }
-    }
-
-    /// Whether its disk may have gone back.
-    pub fn disk(&self) -> WitnessDisk {
-        self.disk
+    /// See [`WitnessStatus::is_current`].
+    pub fn is_current(&self) -> bool {
+        self.is_current
     }
 
     /// The copy of the log.
@@ -103,7 +96,7 @@ impl Witness {
             ToWitness::Discard { from, term } => self.discard(from, term, now),
             // The validator then compares logs, and sends the entry whole.
             ToWitness::AppendAbridged(_) => Ok(FromWitness::OutOfStep),
-            ToWitness::Amendments | ToWitness::Signing => Ok(FromWitness::OutOfStep),
+            ToWitness::Amendments | ToWitness::Signing | ToWitness::IsReplaced => Ok(FromWitness::OutOfStep),
         }
     }
 
@@ -169,9 +162,7 @@ impl Witness {
         }
         // A crash before this returns loses entries that nobody has been told of, and so nobody has signed.
         self.chain.sync()?;
-        if self.is_in_step {
-            self.disk = WitnessDisk::Current;
-        }
+        self.is_current |= self.is_in_step;
         Ok(reply)
     }
 
@@ -189,6 +180,6 @@ impl Witness {
     }
 
     fn status(&self, now: Timestamp) -> WitnessStatus {
-        WitnessStatus { clock: now, short_of_room: self.short_of_room, disk: self.disk }
+        WitnessStatus { clock: now, short_of_room: self.short_of_room, is_current: self.is_current }
     }
 }

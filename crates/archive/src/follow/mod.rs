@@ -109,7 +109,7 @@ impl Following {
             if upkept.elapsed() >= UPKEEP {
                 upkept = Instant::now();
                 self.find_bodies(now)?;
-                self.note_level_logs(SystemClock.now());
+                self.note_level_logs(SystemClock.now())?;
                 self.report();
                 if self.stalls.is_pass_due(&self.store, now)? {
                     return Ok(());
@@ -206,7 +206,7 @@ impl Following {
     ///
     /// Only its validator can say where a log ends. A timestamp cannot, since a clock that once leapt forward has dated old
     /// records after the start. Nor can another archive, whose copy may be as old as this one.
-    fn note_level_logs(&mut self, clock: Timestamp) {
+    fn note_level_logs(&mut self, clock: Timestamp) -> Result<()> {
         self.note_level_points();
         let had_quorum = self.store.recall.read().has_quorum;
         if !had_quorum {
@@ -230,6 +230,7 @@ impl Following {
             && !self.follower.is_catching_up()
             && self.stalls.len() == 0;
         drop(summary);
+        self.store.lift_doubt(ValidatorSet::all(quorum) - unheard)?;
         let mut recall = self.store.recall.write();
         (recall.unheard.logs, recall.arriving) = (unheard, arriving);
         // Stop updating this once a quorum is level. A validator that is first reached much later says nothing of when the
@@ -239,6 +240,7 @@ impl Following {
             recall.unheard.issued_by =
                 if has_quorum { self.latest_start() + MAX_ISSUED_AHEAD } else { Timestamp(u64::MAX) };
         }
+        Ok(())
     }
 
     fn report(&mut self) {

@@ -36,9 +36,9 @@ async fn an_archive_that_started_on_a_fast_clock_is_level_once_the_clock_is_corr
     let (_folder, mut following) = following();
     let store = following.store.clone();
     following.level_at.fill(Some((Sequence(1), Sample::EPOCH)));
-    following.note_level_logs(Sample::EPOCH + Duration::from_secs(86_400));
+    following.note_level_logs(Sample::EPOCH + Duration::from_secs(86_400)).unwrap();
     assert!(!store.recall.read().has_quorum);
-    following.note_level_logs(Sample::EPOCH);
+    following.note_level_logs(Sample::EPOCH).unwrap();
     assert!(store.recall.read().has_quorum);
 }
 
@@ -74,7 +74,7 @@ async fn a_slow_clock_makes_no_log_of_an_old_disk_level_even_with_a_liars_help()
             .iter_mut()
             .zip(times)
             .for_each(|(level, &time)| *level = Some((Sequence(1), time)));
-        following.note_level_logs(slow);
+        following.note_level_logs(slow).unwrap();
         following.store.recall.read().has_quorum
     };
     assert!(!has_quorum_with(&[]));

@@ -2,13 +2,14 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
+use tallyline_chain::{EntryHash, Extent, ToWitness};
 use tallyline_devnet::Role::{Archive, Gateway, Validator, Witness};
 use tallyline_devnet::{Node, Role};
 use tallyline_link::Listener;
 use tallyline_protocol::wire::{self, FromArchive, ToArchive};
 use tallyline_protocol::{Seal, SealHash, SealHeader, Sequence, Term, Timestamp, ValidatorIndex};
-use tallyline_store::origin;
 use tokio::runtime::Runtime;
 
 use crate::program::{TALLYLINE, eventually};
@@ -204,8 +205,13 @@ fn answering(rig: &Rig, archive: usize, seal: Option<Seal>) -> Runtime {
         loop {
             let (mut receiver, mut sender) = listener.accept().await.split();
             tokio::spawn(async move {
-                while let Ok(ToArchive::NewestSeal(_)) = receiver.next().await {
-                    let _left = sender.send(&FromArchive::NewestSeal(seal.map(Box::new))).await;
+                loop {
+                    let answer = match receiver.next().await {
+                        Ok(ToArchive::Heads) => FromArchive::Heads(vec![seal]),
+                        Ok(ToArchive::NewestSeal(_)) => FromArchive::NewestSeal(seal.map(Box::new)),
+                        _ => break,
+                    };
+                    let _left = sender.send(&answer).await;
                 }
             });
         }
@@ -234,7 +240,8 @@ fn after_a_power_cut_an_archive_that_lost_its_disk_makes_no_majority_until_it_ha
     rig.wait_ready();
 
     for journal in [0, 1].map(|archive| rig.node(Archive.node(archive)).data.join("journal")) {
-        eventually("that is saved", || (!origin::is_in_doubt(&journal).ok()?).then_some(()));
+        let is_doubted = |log| journal.join(format!("{log}.doubted")).exists();
+        eventually("that is saved", || (!(0..6).any(is_doubted)).then_some(()));
     }
     cut_power(&mut rig);
     // One replaced disk is no sign that both are old.
@@ -244,6 +251,147 @@ fn after_a_power_cut_an_archive_that_lost_its_disk_makes_no_majority_until_it_ha
     for validator in 0..6 {
         eventually("it is ready", || rig.readiness(rig.node(Validator.node(validator))).ok());
     }
+}
+
+#[test]
+fn a_refilled_archive_vouches_only_for_the_logs_that_it_could_refill() {
+    let mut rig = without_gateways();
+    [Validator, Witness].into_iter().for_each(|role| rig.kill(role, 0..1));
+    rig.kill(Archive, 0..2);
+    rig.wipe(Archive, 1..2);
+    let start_archive = |rig: &mut Rig| {
+        rig.restart(Archive, 1..2);
+        eventually("it has the five logs", || match rig.readiness(rig.node(Archive.node(1))) {
+            Ok(()) => Some(()),
+            Err(reason) => reason.contains("it answers questions").then_some(()),
+        });
+    };
+    start_archive(&mut rig);
+    // It remembers which log it lacks.
+    rig.kill(Archive, 1..2);
+    start_archive(&mut rig);
+    [Witness, Validator].into_iter().for_each(|role| rig.restart(role, 0..1));
+    assert_waits(&rig);
+
+    [Validator, Witness].into_iter().for_each(|role| rig.kill(role, 1..2));
+    [Witness, Validator].into_iter().for_each(|role| rig.restart(role, 1..2));
+    eventually("the other is ready", || rig.readiness(rig.node(Validator.node(1))).ok());
+    assert_waits(&rig);
+    rig.restart(Archive, 0..1);
+    eventually("it is ready", || rig.readiness(rig.node(Validator.node(0))).ok());
+}
+
+/// Such a validator knows no other answer, and the archive cannot catch up until the validators run.
+#[test]
+fn an_empty_archive_gives_a_validator_of_format_2_its_newest_seal() {
+    let mut rig = without_gateways();
+    rig.kill(Validator, 0..6);
+    rig.kill(Archive, 0..3);
+    rig.wipe(Archive, 0..1);
+    rig.restart(Archive, 0..1);
+    let archive = &rig.devnet.network().file().archives[0];
+    let ask = async || {
+        let link = tallyline_link::connect(&archive.address, &archive.link_key, None, wire::MAX_FRAME_BYTES);
+        let (mut receiver, mut sender) = link.await.ok()?.split();
+        sender.send(&ToArchive::NewestSeal(ValidatorIndex(0))).await.ok()?;
+        receiver.next().await.ok()
+    };
+    let answer: FromArchive = eventually("it answers", || rig.runtime.block_on(ask()));
+    assert_eq!(answer, FromArchive::NewestSeal(None));
+}
+
+#[test]
+fn a_validator_of_format_2_can_read_the_greeting_of_an_empty_witness() {
+    #[derive(serde::Deserialize)]
+    enum Format2 {
+        Holds {
+            _extent: Extent,
+            _hashes: Vec<(Sequence, EntryHash)>,
+            status: (Timestamp, bool, bool),
+            _version: String,
+        },
+    }
+    let mut rig = Rig::bare();
+    [Validator, Witness].into_iter().for_each(|role| rig.kill(role, 0..1));
+    rig.wipe(Witness, 0..1);
+    rig.restart(Witness, 0..1);
+    let [own, its] = [Validator, Witness].map(|role| rig.devnet.keys(role.node(0)).unwrap().link);
+    let (address, its) = (rig.node(Witness.node(0)).listen.to_string(), its.public());
+    let greet = async || {
+        let link = tallyline_link::connect(&address, &its, Some(&own), wire::MAX_FRAME_BYTES);
+        let (mut receiver, mut sender) = link.await.ok()?.split();
+        sender
+            .send(&ToWitness::Hello { network: rig.devnet.network().id(), next: Sequence(0) })
+            .await
+            .ok()?;
+        Some(receiver.next().await.unwrap())
+    };
+    let Format2::Holds { status: (.., is_current), .. } =
+        eventually("it answers", || rig.runtime.block_on(greet()));
+    assert!(!is_current);
+}
+
+/// The files of both of validator 0's folders, each with its contents and when it was last written.
+fn back_up(rig: &Rig) -> Vec<(PathBuf, Vec<u8>, SystemTime)> {
+    let folders = [Validator, Witness].map(|role| fs::read_dir(&rig.node(role.node(0)).data).unwrap());
+    let files = folders.into_iter().flatten().map(Result::unwrap).filter(|it| it.path().is_file());
+    files
+        .map(|it| (it.path(), fs::read(it.path()).unwrap(), it.metadata().unwrap().modified().unwrap()))
+        .collect()
+}
+
+/// Lets validator 0 vote, and puts back the files that differ from the backup. Only one archive is left with that vote.
+fn assert_waits_once_put_back(
+    mut rig: Rig,
+    backup: Vec<(PathBuf, Vec<u8>, SystemTime)>,
+    clear: impl Fn(&Path),
+) {
+    vote_into_the_archives(&rig, 3);
+    rig.kill(Archive, 0..3);
+    [Validator, Witness].into_iter().for_each(|role| rig.kill(role, 0..1));
+    for (path, ..) in back_up(&rig) {
+        if backup.iter().all(|(kept, ..)| *kept != path) {
+            fs::remove_file(path).unwrap();
+        }
+    }
+    for (path, contents, written) in backup {
+        if fs::read(&path).ok().as_ref() != Some(&contents) {
+            clear(&path);
+            fs::write(&path, contents).unwrap();
+            fs::File::open(&path).unwrap().set_modified(written).unwrap();
+        }
+    }
+    let _stale = [0, 1].map(|archive| answering(&rig, archive, None));
+    [Witness, Validator].into_iter().for_each(|role| rig.restart(role, 0..1));
+    assert_waits(&rig);
+    // In the time that another validator takes to start, this one would have signed.
+    rig.kill(Validator, 1..2);
+    rig.restart(Validator, 1..2);
+    eventually("the other is ready", || rig.readiness(rig.node(Validator.node(1))).ok());
+    assert_waits(&rig);
+    rig.restart(Archive, 2..3);
+    assert_stops_for_good(&mut rig);
+}
+
+#[test]
+fn backups_of_running_nodes_are_seen_as_copies_though_only_changed_files_are_replaced() {
+    let mut rig = without_gateways();
+    rig.stamp_at(0..6, rig.payment(10, 1));
+    [Validator, Witness].into_iter().for_each(|role| rig.processes.pause(role.node(0)).unwrap());
+    let backup = back_up(&rig);
+    [Validator, Witness].into_iter().for_each(|role| rig.processes.resume(role.node(0)).unwrap());
+    assert_waits_once_put_back(rig, backup, |path| _ = fs::remove_file(path));
+}
+
+#[test]
+fn backups_of_stopped_nodes_are_seen_as_copies_though_they_are_written_over_the_same_files() {
+    let mut rig = without_gateways();
+    rig.stamp_at(0..6, rig.payment(10, 1));
+    [Validator, Witness].into_iter().for_each(|role| rig.kill(role, 0..1));
+    let backup = back_up(&rig);
+    [Witness, Validator].into_iter().for_each(|role| rig.restart(role, 0..1));
+    rig.wait_ready();
+    assert_waits_once_put_back(rig, backup, |_| {});
 }
 
 #[test]

@@ -30,7 +30,7 @@ const MAX_BODIES: usize = 8192;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToArchive {
     /// Asks for the newest seal that the archive holds of this validator. One that may have lost newer seals with its disk
-    /// answers with [`FromArchive::Heads`].
+    /// answers with [`FromArchive::Heads`], if it has been asked for [`Self::Heads`] on this link.
     NewestSeal(ValidatorIndex),
     /// Asks for the newest seal of every validator.
     Heads,

@@ -77,7 +77,16 @@ impl Asking {
         let _some_are_slow = timeout(time, self.wait_until(|heard| !heard.contains(&Heard::Silence))).await;
     }
 
-    pub(super) async fn wait_for_enough(&self, are_replaced: bool, monitor: &Monitor) {
+    /// Both folders count as replaced until it is known that they are not.
+    pub(super) async fn wait_for_enough(&self, are_replaced: impl Future<Output = bool>, monitor: &Monitor) {
+        tokio::select! {
+            biased;
+            false = are_replaced => self.wait_by_rule(false, monitor).await,
+            () = self.wait_by_rule(true, monitor) => {}
+        }
+    }
+
+    async fn wait_by_rule(&self, are_replaced: bool, monitor: &Monitor) {
         let is_enough = |heard: &[Heard]| {
             let (is_enough, reason) =
                 (has_heard_enough(heard, are_replaced), why_it_waits(heard, are_replaced));
@@ -101,9 +110,9 @@ fn why_it_waits(heard: &[Heard], are_replaced: bool) -> String {
     let wanted = if heard.contains(&Heard::RetiredSeal) {
         "one holds a seal of its retired key that its log lacks, so either that archive lies or both disks are old"
     } else if are_replaced {
-        "both folders are copies or began empty, so every one must say what it last signed"
+        "both folders may be copies or have begun empty, so every one must say what it last signed"
     } else {
-        "a majority, not counting those that are refilling, must say what it last signed"
+        "a majority, not counting those that have yet to refill its log, must say what it last signed"
     };
     format!(
         "it started together with its witness, and waits for archives: {wanted}. \
@@ -129,7 +138,10 @@ async fn insist(
     let ask = async || {
         let link = connect(&archive.address, &archive.link_key, Some(link_key), MAX_FRAME_BYTES).await?;
         let (mut receiver, mut sender) = link.split();
+        // Only after this question does an archive own up to a log that it has not refilled.
+        sender.send(&ToArchive::Heads).await?;
         sender.send(&ToArchive::NewestSeal(validator)).await?;
+        let _heads: FromArchive = receiver.next().await?;
         receiver.next().await
     };
     let mut backoff = Backoff::new();

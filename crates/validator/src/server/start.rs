@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tallyline_chain::{Chain, WitnessDisk};
+use tallyline_chain::Chain;
 use tallyline_link::{Backoff, Listener};
 use tallyline_protocol::wire::MAX_FRAME_BYTES;
 use tallyline_protocol::{Network, PublicKey, SecretKey};
@@ -117,6 +117,7 @@ async fn validate_as(
     let witnessed = Witnessed::new(amendments.clone(), config, link_key.clone());
 
     monitor.set_not_ready("opening the log");
+    origin::inspect(&config.data, "log")?;
     let (disk, layout, opener) = (environment.disk.clone(), config.tuning.layout(), identity.clone());
     let chain = blocking(move || open(disk, layout, &opener)).await?;
     if chain.extent().is_empty() {
@@ -185,8 +186,9 @@ async fn validate_as(
         tokio::time::sleep(listening_time()),
     );
     let memory = memory?;
-    if witness.status.disk != WitnessDisk::Current {
-        let are_replaced = witness.status.disk == WitnessDisk::Replaced && origin::is_in_doubt(&config.data)?;
+    if !witness.status.is_current {
+        let is_replaced = origin::is_in_doubt(&config.data)?;
+        let are_replaced = async { is_replaced && dialer.is_replaced().await };
         tokio::select! {
             biased;
             () = vouching::given(&config.data) => tracing::info!("the operator has vouched for the disks"),
