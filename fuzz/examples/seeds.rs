@@ -188,6 +188,7 @@ fn write_wallet() {
         paid_before: None,
         lost_history_before: false,
         unsettled: Vec::new(),
+        horizon_spares_credits: false,
     };
     let status = |index: usize| {
         json!({
