@@ -1,11 +1,13 @@
 //! The ends of the statements that an earlier release gave. Only the journal has them, so each gets its order now, once.
+//!
+//! It has only those that were later than all before them. One more order tells a restored bank that there may be others.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_protocol::Timestamp;
+use tallyline_protocol::{Account, Timestamp};
 use tallyline_service::Problem;
 use tokio::time::sleep;
 
@@ -14,6 +16,7 @@ use crate::Result;
 use crate::books::{Fact, Key, Rows};
 use crate::bulk::AT_ONCE;
 use crate::disk::Place;
+use crate::teller::Request;
 use crate::writer::Writer;
 
 const DONE: &str = "boundaries ordered";
@@ -46,19 +49,28 @@ async fn order(api: &Api, times: &mut Option<Vec<Timestamp>>) -> Result<(), Prob
     while !times.is_empty() {
         api.knowledge()?.check_restored()?;
         let rest = times.len().saturating_sub(AT_ONCE);
-        let part = times[rest..].to_vec();
-        let without_an_order = |writer: &mut Writer| {
-            let lacks = |time| writer.teller.books.boundary(time).map(|it| it.is_none().then_some(time));
-            part.into_iter().filter_map(|time| lacks(time).transpose()).collect::<Result<Vec<_>>>()
-        };
-        let part = api.bank.with(without_an_order).await?;
-        if !part.is_empty() {
+        let mut part = without_orders(api, times[rest..].to_vec()).await?;
+        // The journal also has the ends that a restored bank has refused.
+        let refused = api.shelf.in_doubt(api, part.clone()).await?;
+        part.retain(|time| !refused.contains(time));
+        if let Some(&until) = times.last().filter(|_| !part.is_empty()) {
+            let notice = (Account::treasury(api.bank.index).key, Request::Unrecorded(until));
+            api.bank.order(vec![notice]).await?.into_iter().try_for_each(|answer| answer)?;
             api.shelf.read_within(api, part, |_| Ok(())).await?;
             tracing::info!(left = rest, "recorded the ends of earlier statements");
         }
         times.truncate(rest);
     }
     Ok(())
+}
+
+/// Those of these times that have no order as a boundary.
+pub(super) async fn without_orders(api: &Api, times: Vec<Timestamp>) -> Result<Vec<Timestamp>, Problem> {
+    let look_up = |writer: &mut Writer| {
+        let lacks = |time| writer.teller.books.boundary(time).map(|it| it.is_none().then_some(time));
+        times.into_iter().filter_map(|time| lacks(time).transpose()).collect::<Result<Vec<_>>>()
+    };
+    Ok(api.bank.with(look_up).await?)
 }
 
 async fn in_the_journal(api: &Api) -> Result<Vec<Timestamp>, Problem> {

@@ -22,11 +22,12 @@ use tokio::time::timeout_at;
 use utoipa::{IntoParams, ToSchema};
 
 use super::events::{Payment, due_in};
+use super::old_boundaries::without_orders;
 use super::{Address, Api, lines};
 use crate::Error;
 use crate::books::Fact;
 use crate::statements::{Daybook, Extract};
-use crate::teller::Request;
+use crate::teller::{Refused, Request};
 
 /// A period that has just ended is complete within about four seconds.
 const USUAL_WAIT_S: u32 = 10;
@@ -150,6 +151,10 @@ async fn answer(api: Arc<Api>, account: Option<PublicKey>, which: Which) -> Resu
     api.knowledge()?.check_restored()?;
     wait_until_complete(&api, &period, which.wait_s.unwrap_or(USUAL_WAIT_S)).await?;
     let Range { start, end } = period;
+    let in_doubt = api.shelf.in_doubt(&api, vec![start, end]).await?;
+    if let Some(&time) = without_orders(&api, in_doubt).await?.first() {
+        return Err(Refused::OtherLines(time).into());
+    }
     let extract =
         api.shelf.read_within(&api, vec![start, end], move |it| it.extract(account, &(start..end))).await?;
 
@@ -255,6 +260,18 @@ impl Shelf {
                 return Ok(shelved);
             }
         }
+    }
+
+    /// Those of these times, which ascend, that are [in doubt](Daybook::is_in_doubt).
+    pub(super) async fn in_doubt(&self, api: &Api, times: Vec<Timestamp>) -> Result<Vec<Timestamp>, Problem> {
+        let Some(&last) = times.last() else { return Ok(times) };
+        let shelved = self.book(api, last).await?;
+        let work = move || {
+            let daybook = shelved.as_ref().expect("it has been opened");
+            let doubted = |time| daybook.is_in_doubt(time).map(|it| it.then_some(time)).transpose();
+            times.into_iter().filter_map(doubted).collect()
+        };
+        api.read_daybook(work).await
     }
 
     /// Reads the daybook, and returns that once each of these times, which ascend, has its order as a boundary.

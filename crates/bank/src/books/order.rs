@@ -47,6 +47,11 @@ pub enum Order {
         /// That of all the lines that were booked before.
         checksum: Checksum,
     },
+    /// An earlier release gave statements, and left no record of some of their boundaries.
+    Unrecorded {
+        /// They are all before this.
+        until: Timestamp,
+    },
 }
 
 /// Who may spend from an account, and how fast.

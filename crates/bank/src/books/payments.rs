@@ -91,6 +91,11 @@ impl<R: Rows> Books<R> {
         self.read(&Key::revoked_end(account))
     }
 
+    /// Whether there is an [`Order::Unrecorded`] with this time.
+    pub fn is_unrecorded_until(&self, until: Timestamp) -> Result<bool> {
+        Ok(self.read::<()>(&Key::unrecorded(until))?.is_some())
+    }
+
     /// The checksum of the [`Order::Boundary`] at this time.
     pub fn boundary(&self, time: Timestamp) -> Result<Option<Checksum>> {
         self.read(&Key::boundary(time))
@@ -286,6 +291,7 @@ impl<R: Rows> Books<R> {
                 }
             }
             Order::Boundary { time, checksum } => self.write(Key::boundary(time), &checksum),
+            Order::Unrecorded { until } => self.write(Key::unrecorded(until), &()),
             Order::PayBack { payment } => self.write(Key::returning(&payment), &()),
             Order::Open { account, paid_before, paid_back_until } => {
                 let lost_until = self.overview.lost_until;

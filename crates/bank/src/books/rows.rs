@@ -131,6 +131,10 @@ impl Key {
         Self::note(&format!("boundary {}", time.0))
     }
 
+    pub(super) fn unrecorded(until: Timestamp) -> Self {
+        Self::note(&format!("unrecorded {}", until.0))
+    }
+
     pub(super) fn revoked_end(account: &PublicKey) -> Self {
         Self::note(&format!("revoked {account}"))
     }

@@ -45,6 +45,8 @@ pub struct Bookings {
     pub booked_until: Timestamp,
     /// The latest timestamp of any line of format 1. Those of format 2 are all later.
     pub old_until: Option<Timestamp>,
+    /// Between these times, another journal may have given statements whose boundaries have no orders.
+    pub unrecorded: Option<(Timestamp, Timestamp)>,
     pub lines: Vec<Line>,
     /// The lines that were booked earlier, and have been moved.
     pub removed: Vec<Line>,
@@ -71,8 +73,14 @@ impl Bookings {
             Fact::Confirmed(it)
                 if [it.payer, it.payee] == [Account::treasury(bank), Account::orders(bank)] =>
             {
-                if let Some(Order::Boundary { time, checksum }) = Order::from_reference(&it.reference) {
-                    self.boundaries.push((time, checksum));
+                match Order::from_reference(&it.reference) {
+                    Some(Order::Boundary { time, checksum }) => self.boundaries.push((time, checksum)),
+                    // The journal that gave those statements had booked that far before it gave the order.
+                    Some(Order::Unrecorded { until }) if self.booked_until < until => {
+                        let (_, end) = self.unrecorded.get_or_insert((self.booked_until, until));
+                        *end = until.max(*end);
+                    }
+                    _ => {}
                 }
             }
             Fact::Confirmed(entry) => Event::of(bank, entry).iter().for_each(|it| self.book(it, &is_old)),

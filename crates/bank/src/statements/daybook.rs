@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use tallyline_paperwork::Category;
 use tallyline_paperwork::statement::{Line, Particulars};
-use tallyline_protocol::{BankIndex, PaymentId, PublicKey, Timestamp, wire};
+use tallyline_protocol::{BankIndex, MAX_ISSUED_AHEAD, MAX_LIFETIME, PaymentId, PublicKey, Timestamp, wire};
 use tallyline_service::Shutdown;
 use tallyline_store::{Direction, Index, Load, RealDisk, TablesError, View};
 
@@ -53,6 +53,7 @@ struct Note {
     place: Place,
     booked_until: Timestamp,
     old_until: Option<Timestamp>,
+    unrecorded: Option<(Timestamp, Timestamp)>,
 }
 
 /// The lines of one statement.
@@ -92,8 +93,8 @@ impl Daybook {
         shutdown: &Shutdown,
     ) -> Result<()> {
         while !journal.ends_at(self.note.place) {
-            let Note { mut place, booked_until, old_until } = self.note;
-            let mut bookings = Bookings { booked_until, old_until, ..Bookings::default() };
+            let Note { mut place, booked_until, old_until, unrecorded } = self.note;
+            let mut bookings = Bookings { booked_until, old_until, unrecorded, ..Bookings::default() };
             while !journal.ends_at(place) && bookings.lines.len() + bookings.carried_in.len() < LINES_PER_LOAD
             {
                 if shutdown.is_triggered() {
@@ -107,8 +108,8 @@ impl Daybook {
                     }
                 }
             }
-            let Bookings { booked_until, old_until, .. } = bookings;
-            self.load(&bookings, Note { place, booked_until, old_until })?;
+            let Bookings { booked_until, old_until, unrecorded, .. } = bookings;
+            self.load(&bookings, Note { place, booked_until, old_until, unrecorded })?;
         }
         Ok(())
     }
@@ -143,6 +144,16 @@ impl Daybook {
             true
         })?;
         Ok(checksum)
+    }
+
+    /// Whether another journal may have given a boundary at `time` with no order, and with some line on its other side.
+    pub fn is_in_doubt(&self, time: Timestamp) -> Result<bool> {
+        // Two timestamps of one payment differ by no more than the time in which it can get a first vote.
+        let is_near = |line: &Line| {
+            time.since(line.booked_at).max(line.booked_at.since(time)) <= MAX_LIFETIME + MAX_ISSUED_AHEAD
+        };
+        Ok(self.note.unrecorded.is_some_and(|(from, until)| from < time && time < until)
+            && self.lines_near(time)?.iter().any(is_near))
     }
 
     /// What the journal needs next for a statement up to `end` to agree with all that have been given. Ask until that is nothing.

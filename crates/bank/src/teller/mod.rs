@@ -143,7 +143,9 @@ impl<R: Rows> Teller<R> {
     pub fn handle_request(&mut self, now: Now, account: PublicKey, request: Request) -> Result<Ticket> {
         let (ticket, arrival) = self.admit(now);
         match request {
-            Request::Boundary(..) => self.queue_at_treasury(ticket, arrival, account, request)?,
+            Request::Boundary(..) | Request::Unrecorded(_) => {
+                self.queue_at_treasury(ticket, arrival, account, request)?
+            }
             _ if self.address(account).is_the_banks() => self.answer(ticket, Err(Refused::NotOpen)),
             Request::Move(Movement::Withdrawal, name, amount) => {
                 self.desk(account).add(ticket, arrival, Errand::Withdraw(name, amount));

@@ -29,6 +29,8 @@ pub enum Request {
     Change(Change, Option<Generation>),
     /// Records that a statement starts or ends at this time. The account is the treasury.
     Boundary(Timestamp, Checksum),
+    /// Records that some boundaries before this time may have no order. The account is the treasury.
+    Unrecorded(Timestamp),
 }
 
 /// A change to an account's [`Control`].
@@ -73,7 +75,7 @@ pub enum Refused {
     #[error("another order has changed the account since, and its generation is now {0}")]
     Stale(Generation),
     #[error(
-        "a statement that starts or ends at {0} was given before the bank was restored, and the bank cannot tell which payments came before that time; ask for a period that reaches across it, and match its lines by `id`"
+        "a statement that starts or ends at {0} may have been given before the bank was restored, and the bank cannot tell which payments came before that time; ask for a period that reaches across it, and match its lines by `id`"
     )]
     OtherLines(Timestamp),
 }

@@ -284,6 +284,8 @@ impl<R: Rows> Teller<R> {
                 Some(given) if given == checksum => Verdict::Final(Ok(())),
                 Some(_) => Verdict::Final(Err(Refused::OtherLines(time))),
             },
+            Request::Unrecorded(until) if self.books.is_unrecorded_until(until)? => Verdict::Final(Ok(())),
+            Request::Unrecorded(until) => Verdict::Order(Order::Unrecorded { until }),
             Request::Open { paid_before, paid_back_until } if !standing.was_opened => {
                 // A new account owns nothing that format 1 paid to its address, so its till must ask about all of that.
                 let unowned_until = self.treasury.upgraded_by.filter(|_| paid_before.is_none());

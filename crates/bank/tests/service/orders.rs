@@ -235,3 +235,65 @@ async fn the_ends_of_statements_that_only_the_journal_knows_get_their_orders_una
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
 }
+
+#[tokio::test]
+async fn only_a_restored_bank_refuses_an_end_that_an_earlier_release_may_have_given_without_a_record() {
+    use tallyline_bank::books::Order;
+    let mut rig = Rig::start().await;
+    rig.stop().await;
+    let [far_from_any_line, asked_again, unrecorded, last] =
+        [1, 9003, 9004, 9005].map(|seconds| Timestamp((1_600_000_000 + seconds) * 1_000_000));
+    let terms = rig.sample.terms(1, 0, 0, 7);
+    let id = terms.id(&rig.sample.network);
+    let paid_at = |timestamp| {
+        Fact::Confirmed(tallyline_bank::books::Entry {
+            id,
+            format: terms.format,
+            issued_at: asked_again,
+            timestamp,
+            payer: terms.payer,
+            payee: terms.payee,
+            range: terms.range(),
+            reference: terms.reference,
+            generation: tallyline_protocol::Generation(1),
+            by_bank: false,
+            is_repeat: false,
+        })
+    };
+    let journal = |rig: &Rig, facts: &[Fact]| {
+        std::fs::create_dir_all(&rig.config.data).unwrap();
+        let copies = [rig.config.mirror.clone(), rig.config.data.join("orders")];
+        let journal = tallyline_bank::Journal::open(copies, (rig.sample.network.id(), BankIndex(0)));
+        journal.unwrap().append(facts).unwrap();
+    };
+    journal(&rig, &[paid_at(unrecorded), Fact::BookedUntil(last)]);
+    rig.restart_without(&[&rig.config.data.join("books")]).await;
+    let is_boundary =
+        |it: &Payment| matches!(Order::from_reference(&it.terms.reference), Some(Order::Boundary { .. }));
+    let started = Instant::now();
+    while !rig.lines.lock().values().any(is_boundary) {
+        assert!(started.elapsed() < PATIENCE);
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    let refusal = async |rig: &Rig, end: Timestamp| {
+        let url = format!("http://{}/v1/statement?to={}&wait_s=50", rig.config.http.listen, end.0);
+        match call::<Value>(rig.http.get(url).bearer_auth(TOKEN), PATIENCE).await {
+            Err(CallError::Refused(problem)) => Some(problem.code),
+            answer => answer.map(|_| None).unwrap(),
+        }
+    };
+    assert_eq!(refusal(&rig, asked_again).await, None);
+
+    rig.publish_the_banks(0);
+    rig.stop().await;
+    [&rig.config.data, &rig.config.mirror].into_iter().try_for_each(std::fs::remove_dir_all).unwrap();
+    journal(&rig, &[paid_at(Timestamp(unrecorded.0 - 1))]);
+    rig.restart_without(&[]).await;
+    for _ in 0..2 {
+        assert_eq!(refusal(&rig, unrecorded).await.as_deref(), Some("other_journal"));
+        for end in [asked_again, last, Timestamp(last.0 + 1), far_from_any_line] {
+            assert_eq!(refusal(&rig, end).await, None, "{end:?}");
+        }
+        rig.restart_without(&[&rig.config.data.join("books"), &rig.config.data.join("statements")]).await;
+    }
+}
