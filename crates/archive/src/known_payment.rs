@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tallyline_protocol::{
-    CastVote, Choice, DeathProof, Fate, FirstVotes, Payment, PaymentId, Quorum, Round, Standing, Tally,
-    Timestamp, ValidatorIndex, ValidatorSet,
+    CastVote, Choice, DeathProof, Fate, FirstVotes, Payment, PaymentId, Quorum, Receipt, Round, Standing,
+    Tally, Timestamp, ValidatorIndex, ValidatorSet, Vote,
 };
 
 use crate::address::Location;
@@ -107,6 +107,21 @@ impl KnownPayment {
             yeses.sort_by_key(|yes| yes.ballot.validator);
         }
         yeses
+    }
+
+    /// Whether a receipt would confirm it, or show that it had a quorum earlier. That takes a new voter, or a liar could fill the
+    /// journal by dating its vote ever earlier.
+    pub fn is_advanced_by(&self, quorum: Quorum, receipt: &Receipt) -> bool {
+        if !self.is_confirmed(quorum) {
+            return true;
+        }
+        let is_new = |vote: &Vote| !self.tally.voters(vote.round(), Choice::Yes).contains(vote.validator);
+        let is_earlier = || {
+            let last = receipt.0.votes().map(|vote| vote.timestamp).max();
+            let yeses = self.counted(quorum, self.standing(quorum).round, Choice::Yes);
+            yeses.iter().filter(|yes| Some(yes.ballot.timestamp) <= last).count() < quorum.size()
+        };
+        receipt.0.votes().any(is_new) && is_earlier()
     }
 
     /// The votes that logs show, but for those of some validators.

@@ -15,7 +15,7 @@ pub struct CutOff<'a> {
     pub(crate) time: Timestamp,
     /// Only a seal of that time or later shows that a log has no more votes before it. That every source ends there shows nothing.
     pub(crate) short: ValidatorSet,
-    newest: &'a Cut,
+    pub(crate) newest: &'a Cut,
     /// A time that is known to have come.
     present: Timestamp,
 }

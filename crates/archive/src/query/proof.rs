@@ -115,10 +115,10 @@ impl QueryContext<'_> {
         first.by_validator().iter().flatten().map(entry).collect()
     }
 
-    /// Whether a verified receipt would confirm its payment, or has a vote that should be compared with its log.
+    /// Whether a verified receipt would confirm its payment, or do so earlier, or has a vote that should be compared with its log.
     pub fn adds_anything(&mut self, receipt: &Receipt) -> Result<bool> {
         let known = self.with_votes(*receipt.payment())?;
-        Ok(!known.is_confirmed(self.quorum) || !self.unlogged(&known, receipt)?.parts.is_empty())
+        Ok(known.is_advanced_by(self.quorum, receipt) || !self.unlogged(&known, receipt)?.parts.is_empty())
     }
 
     /// The votes of a verified receipt that no log has shown, and that are not yet kept to be compared with one.

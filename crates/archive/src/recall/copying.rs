@@ -118,7 +118,7 @@ impl Copier<'_> {
     async fn import(&self, receipts: Vec<Receipt>) -> Result<()> {
         let network = &self.frontend.store.network;
         for receipt in receipts {
-            if !self.unconfirmed(&[receipt.payment().id(network)])?.is_empty() {
+            if self.lacks(&receipt)? {
                 receipt.verify(network)?;
                 let (reply, written) = oneshot::channel();
                 _ = self.frontend.writer.send(Input::Receipt(Box::new(receipt), reply));
@@ -162,6 +162,12 @@ impl Copier<'_> {
         let (reply, written) = oneshot::channel();
         _ = self.frontend.writer.send(Input::Findings(awaited, evidence, reply));
         Ok(written.await?)
+    }
+
+    fn lacks(&self, receipt: &Receipt) -> Result<bool> {
+        let mut context = QueryContext::new(&self.frontend.store);
+        let known = context.find(receipt.payment().id(&self.frontend.store.network))?;
+        Ok(known.is_none_or(|known| known.is_advanced_by(context.quorum, receipt)))
     }
 
     fn unconfirmed(&self, ids: &[PaymentId]) -> Result<Vec<PaymentId>> {

@@ -41,7 +41,7 @@ impl Writer {
         let mut context = QueryContext::new(&store);
         let known = context.with_votes(*receipt.payment())?;
         let unlogged = context.unlogged(&known, receipt)?;
-        if known.is_confirmed(context.quorum) {
+        if !known.is_advanced_by(context.quorum, receipt) {
             return self.compare_or_keep(&unlogged);
         }
         // The receipt goes first, since other archives are given awaited votes only for a confirmed payment.

@@ -485,3 +485,27 @@ async fn a_cancel_that_a_missing_log_could_confirm_gives_no_horizon_to_its_banks
         assert_eq!(page.horizon.is_some(), has_horizon, "{feed}");
     }
 }
+
+#[tokio::test]
+async fn an_archive_that_has_confirmed_a_payment_by_a_late_vote_copies_an_earlier_receipt() {
+    let rig = Rig::new().await;
+    let (archive, payment) = (rig.start(0).await, rig.payment(0, 1, 0, 70));
+    let posted = rig.post_unlogged_receipt(payment).await;
+    let other = rig.start(1).await;
+    has_copied(&rig, 1).await;
+    other.stop();
+    rig.stamp(&[payment], 1..6, &[]);
+    let _archive = rig.replace_disk(0, archive).await;
+    comes_to_say(&rig, &payment, State::Confirmed).await;
+    let positions = async || rig.get::<Value>("/v1/positions").await.unwrap()["banks"].to_string();
+    let before =
+        eventually("it is counted", async || Some(positions().await).filter(|it| it.contains("70"))).await;
+
+    let _other = rig.spawn(1);
+    has_copied(&rig, 0).await;
+    let Proof { proof } = rig.get(&format!("/v1/payments/{}/receipt", rig.id(&payment))).await.unwrap();
+    let given = ProofFile::decode(rig.network(), &proof.0).unwrap().into_receipt(rig.network()).unwrap();
+    let last_vote = |receipt: &Receipt| receipt.0.votes().map(|vote| vote.timestamp).max();
+    assert_eq!(last_vote(&given), last_vote(&posted));
+    assert_eq!(positions().await, before, "it counts once");
+}

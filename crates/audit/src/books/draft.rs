@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
     Choice, Fate, Kind, Network, PaymentId, Quorum, Receipt, Round, Tally, Timestamp, ValidatorIndex,
     ValidatorSet,
 };
 
+use super::cancels::OpenCancel;
 use super::register::{Change, Gathered, Notices, Register, Transfer, Votes, Watch};
 use crate::cut::Cut;
 use crate::cut_off::CutOff;
@@ -58,6 +60,8 @@ pub(super) struct Undecided {
     pub overdue: Sorted<Watch>,
     /// Those of them that may have been final before the cut-off, by votes that no source has.
     pub open: Sorted<PaymentId>,
+    /// The cancels among those.
+    pub cancels: Vec<OpenCancel>,
 }
 
 /// The count of all shards.
@@ -69,6 +73,7 @@ struct Count<'a> {
     payments: Sorter<PaymentId>,
     overdue: Sorter<Watch>,
     open: Sorter<PaymentId>,
+    cancels: Mutex<Vec<OpenCancel>>,
     changes: Sorter<Change>,
 }
 
@@ -114,13 +119,17 @@ impl Draft {
         claims: Sorted<Claim>,
     ) -> Result<(Self, Undecided), Error> {
         let (payments, overdue, open, changes) = (Sorter::new(), Sorter::new(), Sorter::new(), Sorter::new());
-        let count =
-            Count { network, register, heads: cut.timestamps(), cut_off, payments, overdue, open, changes };
+        let (heads, cancels) = (cut.timestamps(), Mutex::default());
+        let count = Count { network, register, heads, cut_off, payments, overdue, open, cancels, changes };
         let mut positions = Positions::new(network);
         claims.map_shards(|shard| count.shard(shard))?.iter().for_each(|part| positions.absorb(part));
         Ok((
             Self { payments: count.payments.finish()?, positions, changes: count.changes },
-            Undecided { overdue: count.overdue.finish()?, open: count.open.finish()? },
+            Undecided {
+                overdue: count.overdue.finish()?,
+                open: count.open.finish()?,
+                cancels: count.cancels.into_inner(),
+            },
         ))
     }
 
@@ -223,6 +232,13 @@ impl Count<'_> {
             Votes::Short(votes)
                 if self.cut_off.is_some_and(|it| it.leaves_open(quorum, &votes.tally, last_vote)) =>
             {
+                if watch.transfer.is_some_and(|it| it.kind == Kind::Cancel) {
+                    self.cancels.lock().push(OpenCancel {
+                        id: watch.id,
+                        votes: votes.clone(),
+                        deadline: last_vote,
+                    });
+                }
                 self.open.push(watch.id).and_then(|()| self.overdue.push(watch))
             }
             _ if watch.due > self.register.next_number() => Ok(()),

@@ -9,6 +9,7 @@
 //! one atomic write. So after a crash the register is that of some saved statement, and catches up by rechecking
 //! those after it. To recheck a whole chain is to do the same from an empty register.
 
+mod cancels;
 mod draft;
 mod register;
 
@@ -122,7 +123,7 @@ impl<'a> Books<'a> {
             let by = if short.is_some() { u64::MAX } else { self.register.next_number() };
             self.register.each_due(by, |watch| claims.push(Claim::Due(Box::new(watch))))?;
         }
-        let (draft, Undecided { overdue, open }) =
+        let (draft, Undecided { overdue, open, mut cancels }) =
             Draft::count(network, &self.register, (cut, cut_off), claims.finish()?)?;
         let mut open = open.iter().collect::<Result<BTreeSet<_>, _>>()?;
         let wider = cut_off.map(|cut_off| cut_off.past_leaps(cut, source)).transpose()?.flatten();
@@ -141,7 +142,12 @@ impl<'a> Books<'a> {
             }
             None => LeftOver::default(),
         };
-        if let Some((validator, id)) = short.zip(open.into_iter().find(|id| !offered.contains_key(id))) {
+        open.retain(|id| !offered.contains_key(id));
+        cancels.retain(|cancel| open.remove(&cancel.id));
+        if let Some(cut_off) = cut_off.filter(|_| open.is_empty()) {
+            open.extend(cancels::still_open(network, cut_off, source, cancels)?);
+        }
+        if let Some((validator, id)) = short.zip(open.pop_first()) {
             return Err(Error::OpenAtCutOff { validator, id });
         }
         self.close(draft, cut.since(&from), offered, left_over)
@@ -228,6 +234,7 @@ impl<'a> Books<'a> {
                 }
             }
         }
+        left_over.late.retain(|id| !offered.contains_key(id));
         Ok(left_over)
     }
 

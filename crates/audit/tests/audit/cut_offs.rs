@@ -177,3 +177,32 @@ fn a_cancel_that_lacks_a_vote_holds_up_no_cut_off_once_every_log_has_passed_its_
         assert_eq!(settle(&mut books, &transcript, time, &[]).is_ok(), is_settled);
     }
 }
+
+#[test]
+fn a_cancel_does_not_wait_for_a_validator_that_has_given_its_points_to_a_rival() {
+    for (payer, offset, round, is_settled) in
+        [(0, 700, 0, true), (0, 777, 0, false), (2, 700, 0, false), (0, 700, 1, false)]
+    {
+        for rivals_age in [Duration::ZERO, 300 * MINUTE] {
+            let mut transcript = Transcript::new(6);
+            let network = transcript.network().clone();
+            let other = transcript.submit(&[transcript.sample.payment(payer, 1, offset, 100)], [4]);
+            match round {
+                0 => _ = transcript.submit(other.payments(), [5]),
+                _ => vote(&mut transcript, &other, round, Choice::Yes, 5..6),
+            }
+            transcript.clock = transcript.clock + rivals_age;
+            let terms = transcript.sample.terms(0, 0, 0, 777).dated(transcript.clock);
+            let terms = Terms { deadline: transcript.clock + 30 * MINUTE, ..terms };
+            transcript.submit(&[terms.sign(&network, &transcript.sample.wallet(0))], 0..4);
+            let mut books = Books::temporary(&network);
+            for (logs, is_settled) in [(0..5, is_settled), (0..6, true), (0..5, is_settled)] {
+                let time = pass_time(&mut transcript, logs);
+                match settle(&mut books, &transcript, time, &[]) {
+                    Err(Error::OpenAtCutOff { .. }) => assert!(!is_settled, "it is refused"),
+                    outcome => assert_eq!((outcome.unwrap().0, is_settled), (0, true)),
+                }
+            }
+        }
+    }
+}

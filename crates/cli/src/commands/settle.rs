@@ -165,14 +165,15 @@ pub fn add(
 
     let shortened = cut_off.map(|time| export.cut_before(time, &last)).transpose()?;
     let cut = given.as_ref().or(shortened.as_ref()).unwrap_or(export.cut());
-    let cut_off = cut_off.map(|time| CutOff::new(network, time, export.cut()).seen_at(SystemClock.now()));
+    let until = cut_off;
+    let cut_off = until.map(|time| CutOff::new(network, time, export.cut()).seen_at(SystemClock.now()));
     // Banks that agree on a cut expect the same statement, which an archive's choice of votes would change.
     let archives = if given.is_some() { Vec::new() } else { sources.archives(network) };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let identity = sources.membership.identity(network)?;
     let draw_up = |books: &mut Books| {
         folder.catch_up(books, &export, progress)?;
-        let mut overdue = ArchiveLookups::new(network, &archives).known_by(identity.clone());
+        let mut overdue = ArchiveLookups::new(network, &archives).known_by(identity.clone()).until(until);
         let inquiry = &mut |ids: &[PaymentId]| runtime.block_on(overdue.ask(ids));
         let settlement = books.draw_up_until(cut_off, (cut, receipts), &export, progress, Some(inquiry));
         settlement.inspect(|settlement| overdue.warn(settlement.left_over()))

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
 use tallyline_audit::LeftOver;
-use tallyline_protocol::{Death, Network, PaymentId, ProofFile, Receipt, SecretKey, ServiceInfo};
+use tallyline_protocol::{Death, Network, PaymentId, ProofFile, Receipt, SecretKey, ServiceInfo, Timestamp};
 use tallyline_service::Passes;
 use tallyline_service::api::archive::Proof;
 use tallyline_service::api::client::{self, CallError};
@@ -26,6 +26,7 @@ pub struct ArchiveLookups<'a> {
     /// Those that have neither lied nor failed to answer.
     archives: Vec<&'a ServiceInfo>,
     passes: Passes,
+    cut_off: Option<Timestamp>,
     stuck: usize,
     named: Vec<String>,
 }
@@ -36,6 +37,7 @@ impl<'a> ArchiveLookups<'a> {
             network,
             archives: archives.iter().collect(),
             passes: Passes::default(),
+            cut_off: None,
             stuck: 0,
             named: Vec::new(),
         }
@@ -45,6 +47,11 @@ impl<'a> ArchiveLookups<'a> {
     pub fn known_by(self, identity: Option<SecretKey>) -> Self {
         let passes = identity.map(|key| Passes::of_member(self.network.clone().into(), key));
         Self { passes: passes.unwrap_or_default(), ..self }
+    }
+
+    /// Goes on to the next archive after a receipt with a vote from this time or later, since that one may have an earlier quorum.
+    pub fn until(self, cut_off: Option<Timestamp>) -> Self {
+        Self { cut_off, ..self }
     }
 
     /// The verified receipts and proofs of death that the archives have for these payments.
@@ -68,6 +75,11 @@ impl<'a> ArchiveLookups<'a> {
 
     async fn ask_for(&mut self, kinds: &[&str], ids: &[PaymentId]) -> Vec<ProofFile> {
         let (mut found, mut missing) = (BTreeMap::new(), ids.to_vec());
+        let cut_off = self.cut_off;
+        let is_late = |proof: &ProofFile| match (proof, cut_off) {
+            (ProofFile::Receipt(receipt), Some(time)) => receipt.0.votes().any(|vote| vote.timestamp >= time),
+            _ => false,
+        };
         for &kind in kinds {
             for archive in std::mem::take(&mut self.archives) {
                 let outcome = ask((self.network, &self.passes), (archive, kind), &missing, &mut found).await;
@@ -76,12 +88,13 @@ impl<'a> ArchiveLookups<'a> {
                 }
                 self.archives
                     .extend(matches!(outcome, Ok(()) | Err(CallError::Refused(_))).then_some(archive));
-                missing.retain(|id| !found.contains_key(id));
+                missing.retain(|id| found.get(id).is_none_or(|proofs| proofs.iter().all(is_late)));
             }
+            missing.retain(|id| !found.contains_key(id));
         }
         self.stuck += missing.len();
         self.named.extend(missing.iter().take(MAX_NAMED - self.named.len()).map(PaymentId::to_string));
-        found.into_values().collect()
+        found.into_values().flatten().collect()
     }
 
     /// Names the payments for which nothing was found, and those that a statement has left over.
@@ -114,7 +127,7 @@ async fn ask(
     (network, passes): (&Network, &Passes),
     (archive, kind): (&ServiceInfo, &str),
     ids: &[PaymentId],
-    found: &mut BTreeMap<PaymentId, ProofFile>,
+    found: &mut BTreeMap<PaymentId, Vec<ProofFile>>,
 ) -> Result<(), CallError> {
     let http = client::new()?;
     let ask = |id| {
@@ -137,7 +150,7 @@ async fn ask(
         let fate =
             ProofFile::decode(network, &proof.0).ok().and_then(|proof| Fate::verify(network, id, proof));
         let fate = fate.ok_or_else(|| CallError::Malformed(format!("its {kind} for {id} proves nothing")))?;
-        found.insert(id, fate.proof());
+        found.entry(id).or_default().push(fate.proof());
     }
     outcome
 }

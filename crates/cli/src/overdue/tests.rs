@@ -9,7 +9,7 @@ use axum::extract::Path;
 use axum::routing::get;
 use axum::{Json, Router};
 use tallyline_protocol::sample::{Sample, archive_at};
-use tallyline_protocol::{Bundle, PaymentId, ProofFile, Receipt, ServiceInfo};
+use tallyline_protocol::{Bundle, PaymentId, ProofFile, Receipt, ServiceInfo, Stamp};
 use tallyline_service::Problem;
 use tallyline_service::api::archive::Proof;
 use tallyline_service::api::text::Base64;
@@ -75,4 +75,23 @@ async fn an_archive_that_dawdles_is_left_for_the_next() {
     let ids = Vec::from_iter((0..40).map(|at| PaymentId([at; 32])).chain([id]));
     assert_eq!(ArchiveLookups::new(&sample.network, &archives).ask(&ids).await, [ProofFile::Receipt(right)]);
     assert!(asked.load(Ordering::Relaxed) <= 32);
+}
+
+#[tokio::test]
+async fn a_receipt_from_after_the_cut_off_does_not_end_the_search() {
+    let sample = Sample::new(1, 6);
+    let bundle = Bundle::new(&sample.network, vec![sample.payment(1, 0, 0, 10)]);
+    let (id, stamp) = (bundle.ids()[0], Stamp { bundle: bundle.root(), ballot: Default::default() });
+    let at = |seconds| Sample::EPOCH + Duration::from_secs(seconds);
+    let [late, timely, unasked] = [3, 2, 1].map(|seconds| {
+        let mut votes = sample.endorsement(&bundle, 0, 0..5);
+        votes.parts[0].votes = (0..5).map(|voter| sample.vote(voter, 0, at(seconds), &stamp)).collect();
+        Receipt(votes)
+    });
+    let mut archives = Vec::new();
+    for answer in [&late, &timely, &unasked] {
+        archives.push(archive(&sample, &[(id, answer.clone())]).await);
+    }
+    let found = ArchiveLookups::new(&sample.network, &archives).until(Some(at(3))).ask(&[id]).await;
+    assert_eq!(found, [late, timely].map(ProofFile::Receipt));
 }
