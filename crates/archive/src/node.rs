@@ -57,8 +57,9 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
 
     let amendments = Amendments::open(&network, &config.data);
     let last_resort = LastResort::start(&amendments, config.http.max_connections)?;
-    let (plan, mended) = Default::default();
-    let node = Node { config, network, amendments, identity, listener, last_resort, plan, mended, shutdown };
+    let (plan, found_whole) = Default::default();
+    let node =
+        Node { config, network, amendments, identity, listener, last_resort, plan, found_whole, shutdown };
     let mut ended = node.run_once(server).await;
     while !node.shutdown.is_triggered() {
         match ended {
@@ -83,8 +84,8 @@ struct Node {
     listener: Listener,
     last_resort: LastResort,
     plan: Arc<SalvagePlan>,
-    /// The entries that have stopped it. One that does so again wants more than mending.
-    mended: Mutex<BTreeSet<u64>>,
+    /// The entries that have stopped it since its index was made, and that then read whole.
+    found_whole: Mutex<BTreeSet<u64>>,
     shutdown: Shutdown,
 }
 
@@ -106,6 +107,7 @@ impl Node {
         }
         drop(store);
         if has_bad_index {
+            self.found_whole.lock().clear();
             Index::create(&self.config.data.join("index"))?;
         }
         ended
@@ -186,9 +188,14 @@ impl Node {
             }),
         );
         match written.and(followed).and(recalled).and(scrubbed).and(called).and(served).and(watched) {
-            Err(Error::DamagedJournal(at)) if self.mended.lock().insert(at) => self.mend(frontend, at).await,
+            Err(Error::DamagedJournal(at)) if self.may_mend(&frontend, at) => self.mend(frontend, at).await,
             ended => ended,
         }
+    }
+
+    /// An entry may rot any number of times. But one that stops the archive twice, and yet reads whole, wants more than mending.
+    fn may_mend(&self, Frontend { store, .. }: &Frontend, at: u64) -> bool {
+        store.journal.read(Address(at)).is_err() || self.found_whole.lock().insert(at)
     }
 
     /// Returns once another pass over a damaged journal could check more of it.

@@ -104,6 +104,31 @@ async fn an_archive_that_needs_a_damaged_entry_waits_for_the_other_to_start() {
 }
 
 #[tokio::test]
+async fn an_entry_that_stops_an_archive_is_mended_as_often_as_it_rots() {
+    let rig = Rig::new().await;
+    let payment = rig.payment(0, 1, 0, 1);
+    let bundle = rig.stamp(&[payment], 0..2, &[]);
+    let [archive, _other] = [rig.start(0).await, rig.start(1).await];
+    archive.stop();
+    let whole = fs::read(journal(&rig, 0)).unwrap();
+    let at = find(&rig, 0, &bundle.body().0)[0];
+    let mut archive = rig.start(0).await;
+    for validator in 2..5 {
+        let file = fs::File::options().write(true).open(journal(&rig, 0)).unwrap();
+        file.write_all_at(&[!whole[at]], at as u64).unwrap();
+        rig.stamp(&[payment], [validator], &[]);
+        eventually("it is mended", async || {
+            assert_eq!(archive.0.try_wait().unwrap(), None, "it has given up");
+            fs::read(journal(&rig, 0)).ok()?.starts_with(&whole).then_some(())
+        })
+        .await;
+        rig.catch_up(0).await;
+        alarm_becomes(&rig, 0, 0).await;
+    }
+    comes_to_confirm(&rig, 0, &payment).await;
+}
+
+#[tokio::test]
 async fn a_rotten_loss_notice_is_mended() {
     let rig = Rig::silent().await;
     let (log, payment) = (&rig.committee.logs[5], rig.payment(0, 1, 0, 1));
