@@ -10,4 +10,4 @@
 
 **Tests.** The two that begin `a_lost_sector` in `crates/archive/src/scrubber/tests.rs`, on a simulated disk.
 
-**Cost.** None.
+**Cost.** It [lost a receipt](R2-passing-read-error-loses-a-receipt.md), so a salvage past a read error now needs the operator.

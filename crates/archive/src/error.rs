@@ -27,6 +27,12 @@ pub enum Error {
          again, stop the archive, remove only the `index` folder and start it, and it salvages the journal"
     )]
     DamagedJournal(u64),
+    #[error(
+        "the disk cannot read part of the journal, which may exist nowhere else; check the disk, and start again. If \
+         that part is lost for good, make as much room again, remove only the `index` folder and start the archive, \
+         and it salvages the rest"
+    )]
+    UnreadableJournal,
     #[error("the journal cannot be mended in place, and must be salvaged")]
     #[doc(hidden)]
     NeedsSalvage,

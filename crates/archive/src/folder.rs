@@ -2,6 +2,8 @@
 //!
 //! It is renamed `damaged-N` in one step and never written again, and a new journal is filled from it. Once it has nothing
 //! more to give it is renamed `salvaged-N`, which only the operator removes. A crash anywhere repeats a pass.
+//!
+//! A read error may pass. So it never sets a journal aside unless the operator asks, and never lets one be called salvaged.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -10,9 +12,10 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tallyline_protocol::{Network, Sequence, ValidatorIndex};
-use tallyline_store::{DataFolder, FolderLock, RealDisk, origin};
+use tallyline_store::{DataFolder, Disk, FolderLock, RealDisk, origin};
 
 use crate::Config;
+use crate::address::Address;
 use crate::disk::{Index, Journal};
 use crate::doubted_logs::DoubtedLogs;
 use crate::error::{Error, Result};
@@ -33,17 +36,33 @@ pub(crate) fn open(
     config: &Config,
     plan: &SalvagePlan,
 ) -> Result<(Writer, Vec<Stall>)> {
+    open_on(&|path| Ok(Arc::new(RealDisk::open(path)?)), network, config, plan)
+}
+
+/// Opens the folder of a journal.
+type Disks<'a> = &'a dyn Fn(&Path) -> Result<Arc<dyn Disk>>;
+
+fn open_on(
+    disk: Disks,
+    network: &Arc<Network>,
+    config: &Config,
+    plan: &SalvagePlan,
+) -> Result<(Writer, Vec<Stall>)> {
     let data = &config.data;
     // The journal's own lock does not cover its renaming.
     let _lock = FolderLock::acquire(data)?;
     let (journal, index) = (data.join("journal"), data.join("index"));
+    let is_salvage_ordered = !index.try_exists()?;
     let replay = || {
-        let disk = Arc::new(RealDisk::open(&journal)?);
+        let disk = disk(&journal)?;
         origin::inspect(&journal, "journal")?;
         Writer::open(network.clone(), disk, &index, config.checkpoint_kib)
     };
     let mut writer = match replay() {
         Err(Error::DamagedJournal(byte)) => {
+            if !is_salvage_ordered {
+                Journal::open(disk(&journal)?)?.check_readable(Address(0)..Address::MAX)?;
+            }
             let number = numbered(data, "damaged")?.into_iter().chain(numbered(data, "salvaged")?).max();
             let aside = path(data, "damaged", number.map_or(1, |last| last + 1));
             tracing::error!(byte, kept_as = %aside.display(), "the journal is damaged; salvaging it into a new one");
@@ -65,20 +84,31 @@ pub(crate) fn open(
             fs::File::create(journal.join(DataFolder::STOP))?;
             fs::File::open(&journal)?.sync_all()?;
         }
-        stalls.extend(salvage(&mut writer, data, number, plan)?);
+        stalls.extend(salvage(&mut writer, disk, data, number, plan)?);
     }
     Ok((writer, stalls))
 }
 
-fn salvage(writer: &mut Writer, data: &Path, number: u32, plan: &SalvagePlan) -> Result<Vec<Stall>> {
+fn salvage(
+    writer: &mut Writer,
+    disk: Disks,
+    data: &Path,
+    number: u32,
+    plan: &SalvagePlan,
+) -> Result<Vec<Stall>> {
     let damaged = path(data, "damaged", number);
     let keys_known = writer.store.network.key_amendment_count();
-    let Remainder { stalls, lacks_keys } =
-        writer.salvage(&Journal::open(Arc::new(RealDisk::open(&damaged)?))?, &plan.skip_until.lock())?;
+    let journal = Journal::open(disk(&damaged)?)?;
+    let Remainder { stalls, lacks_keys } = writer.salvage(&journal, &plan.skip_until.lock())?;
+    let is_all_read = journal.unread().is_empty();
+    if !is_all_read {
+        tracing::error!(folder = %damaged.display(), "the disk cannot read part of this journal; keep it, since that may exist nowhere else");
+        writer.store.partly_read.lock().push(Arc::new(journal));
+    }
     if lacks_keys {
         plan.keys_known.lock().get_or_insert(keys_known);
         tracing::warn!(folder = %damaged.display(), "part of this journal is signed by keys that are not known yet; waiting for amendments");
-    } else if stalls.is_empty() {
+    } else if stalls.is_empty() && is_all_read {
         // An operator may bring a second backup under the number of one that has been salvaged.
         let taken = numbered(data, "salvaged")?;
         let free = (number..=u32::MAX).chain(0..number).find(|it| !taken.contains(it));
@@ -116,14 +146,96 @@ fn rename(data: &Path, from: &Path, to: &Path) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use std::borrow::Cow;
+    use std::time::Duration;
 
     use tallyline_protocol::sample::Sample;
     use tallyline_protocol::{Bundle, SealHeader, Term};
     use tallyline_service::HttpConfig;
+    use tallyline_store::FaultyDisk;
+    use tokio::time::timeout;
 
     use super::*;
-    use crate::address::Address;
     use crate::disk::Entry;
+    use crate::scrubber;
+
+    fn config(data: &Path) -> Config {
+        let listen = ([127, 0, 0, 1], 0).into();
+        Config {
+            network: PathBuf::new(),
+            keys: PathBuf::new(),
+            data: data.to_owned(),
+            listen,
+            http: HttpConfig::new(listen),
+            skip_lost_history: Default::default(),
+            checkpoint_kib: 24,
+        }
+    }
+
+    /// A data folder whose journal has a receipt in a sector that cannot be read.
+    struct HiddenReceipt {
+        network: Arc<Network>,
+        disk: FaultyDisk,
+        data: tempfile::TempDir,
+    }
+
+    impl HiddenReceipt {
+        /// Marks the folder that the simulated disk stands for, under any name.
+        const MARK: &str = "simulated";
+
+        fn new() -> Self {
+            let (sample, disk, data) = (Sample::new(1, 6), FaultyDisk::new(), tempfile::tempdir().unwrap());
+            fs::create_dir_all(data.path().join("journal").join(Self::MARK)).unwrap();
+            let folder = Self { network: Arc::new(sample.network.clone()), disk, data };
+            let mut writer = folder.open().unwrap();
+            let bundle = Bundle::new(&sample.network, vec![sample.payment(0, 1, 0, 1)]);
+            writer.import(&sample.receipt(&bundle, 0)).unwrap();
+            writer.store.journal.sync().unwrap();
+            drop(writer);
+            folder.disk.lose_sector("0000000000000000.journal", 512);
+            folder
+        }
+
+        fn open(&self) -> Result<Writer> {
+            let disk = |path: &Path| -> Result<Arc<dyn Disk>> {
+                let is_simulated = path.join(Self::MARK).exists();
+                Ok(if is_simulated { Arc::new(self.disk.clone()) } else { Arc::new(RealDisk::open(path)?) })
+            };
+            Ok(open_on(&disk, &self.network, &config(self.data.path()), &SalvagePlan::default())?.0)
+        }
+
+        /// How many payments a start finds confirmed, and whether the old journal is then called salvaged.
+        fn start(&self) -> Result<(u64, bool)> {
+            let confirmed = self.open()?.store.summary.read().confirmed;
+            Ok((confirmed, self.data.path().join("salvaged-1").exists()))
+        }
+    }
+
+    #[test]
+    fn a_start_does_not_go_on_without_what_a_read_error_hides() {
+        let folder = HiddenReceipt::new();
+        for _ in 0..2 {
+            assert!(matches!(folder.start(), Err(Error::UnreadableJournal)));
+        }
+        folder.disk.regain_sectors();
+        assert_eq!(folder.start().unwrap(), (1, false));
+    }
+
+    #[tokio::test]
+    async fn an_ordered_salvage_comes_back_for_what_a_read_error_hid() {
+        let folder = HiddenReceipt::new();
+        fs::remove_dir_all(folder.data.path().join("index")).unwrap();
+        assert_eq!(folder.start().unwrap(), (0, false));
+        {
+            let writer = folder.open().unwrap();
+            let wait = |seconds| {
+                timeout(Duration::from_secs(seconds), scrubber::until_more_can_be_read(&writer.store))
+            };
+            assert!(wait(3).await.is_err());
+            folder.disk.regain_sectors();
+            wait(300).await.unwrap();
+        }
+        assert_eq!(folder.start().unwrap(), (1, true));
+    }
 
     #[test]
     fn a_backup_is_kept_until_what_a_new_key_signed_has_been_copied() {
@@ -147,16 +259,7 @@ mod tests {
             appender.write().unwrap();
             drop((appender, backup));
 
-            let listen = ([127, 0, 0, 1], 0).into();
-            let config = Config {
-                network: PathBuf::new(),
-                keys: PathBuf::new(),
-                data: data.path().to_owned(),
-                listen,
-                http: HttpConfig::new(listen),
-                skip_lost_history: Default::default(),
-                checkpoint_kib: 24,
-            };
+            let config = config(data.path());
             let pass = || {
                 let (writer, stalls) =
                     open(&Arc::new(sample.network.clone()), &config, &SalvagePlan::default()).unwrap();

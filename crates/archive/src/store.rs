@@ -23,6 +23,8 @@ pub(crate) struct Store {
     pub listing: watch::Sender<Arc<Network>>,
     pub journal: Arc<Journal>,
     pub doubted_logs: Mutex<DoubtedLogs>,
+    /// The damaged journals of which the disk could not read everything in the last pass.
+    pub partly_read: Mutex<Vec<Arc<Journal>>>,
     pub index: Index,
     pub summary: RwLock<Summary>,
     pub recent: RwLock<Recent>,
@@ -57,6 +59,7 @@ impl Store {
             network,
             journal,
             doubted_logs: Mutex::default(),
+            partly_read: Mutex::default(),
             index,
             summary: RwLock::new(summary),
             recent: RwLock::default(),

@@ -42,6 +42,10 @@ pub(crate) struct Journal {
     durable: AtomicU64,
     synced: Mutex<Synced>,
     pub damage: Mutex<Damage>,
+    /// Pieces of mended entries that cannot be written yet, by the address of their page and their offset in it.
+    held_back: Mutex<BTreeMap<u64, BTreeMap<usize, Vec<u8>>>>,
+    /// For each sector in which an entry was sought in vain because of a read error, the first such address.
+    unread: Mutex<BTreeMap<u64, Address>>,
     is_refilling: AtomicBool,
 }
 
@@ -76,6 +80,8 @@ impl Journal {
         let files = Mutex::new(Files { starts, open: BTreeMap::new() });
         let journal = Self {
             damage: Mutex::new(Damage::recover(disk.clone(), &names)?),
+            held_back: Mutex::default(),
+            unread: Mutex::default(),
             is_refilling: AtomicBool::new(is_new || is_marked),
             disk,
             files,
@@ -127,7 +133,9 @@ impl Journal {
         let (start, file) = self.file_of(address.0)?;
         let read = |offset, buffer: &mut [u8]| match file.read_at(offset, buffer) {
             Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(false),
-            other => other.map(|()| true).map_err(damage_at(address.0)),
+            other => {
+                other.map(|()| true).map_err(damage_at(address.0)).inspect_err(|_| self.note_unread(address))
+            }
         };
         let mut header = [0; HEADER_BYTES];
         let present = read(address.0 - start, &mut header)?;
@@ -171,6 +179,9 @@ impl Journal {
         {
             let offset = next - start;
             let is_lost = offset > 0 && file.read_past_damage(offset, &mut [0])? > 0;
+            if is_lost {
+                self.note_unread(Address(next));
+            }
             let offset =
                 if is_lost { (offset + 1).next_multiple_of(SECTOR_BYTES).min(file.len()?) } else { offset };
             return Ok(Some(Address(start + offset)));
@@ -197,19 +208,81 @@ impl Journal {
             return Ok(());
         }
         let (start, file) = self.file_of(address.0)?;
-        let (offset, whole) = (address.0 - start, [&header_of(address, &bytes)[..], &bytes].concat());
-        // A lost sector takes only a write of all of it.
-        let first = offset - offset % PAGE_BYTES;
-        let end = (offset + whole.len() as u64).next_multiple_of(PAGE_BYTES).min(file.len()?);
-        let mut pages = vec![0; end.saturating_sub(first) as usize];
-        if !pages.is_empty() && file.read_past_damage(first, &mut pages)? > 0 {
-            file.write_at(first, &pages)?;
+        let whole = [&header_of(address, &bytes)[..], &bytes].concat();
+        let (mut at, mut rest) = (address.0, &whole[..]);
+        while !rest.is_empty() {
+            let room = PAGE_BYTES - (at - start) % PAGE_BYTES;
+            let (piece, after) = rest.split_at(rest.len().min(room as usize));
+            self.write_within_page(at, piece)?;
+            (at, rest) = (at + room, after);
         }
-        file.write_at(offset, &whole)?;
         // Remember a failed sync for the writer. The kernel reports it only once, and it may concern what the writer has
         // appended.
         let mut synced = self.synced.lock();
         Ok(file.sync().inspect_err(|_| synced.failed = true)?)
+    }
+
+    /// A page with an unreadable sector takes only a write of all of it. But the error may pass, and the sector may have the only
+    /// copy of another entry. So the piece is held back until there are pieces for all that cannot be read.
+    fn write_within_page(&self, address: u64, piece: &[u8]) -> Result<()> {
+        let (start, file) = self.file_of(address)?;
+        let first = address - (address - start) % PAGE_BYTES;
+        let length = (start + file.len()?).saturating_sub(first).min(PAGE_BYTES) as usize;
+        let (mut page, mut is_missing) = ([0; PAGE_BYTES as usize], [false; PAGE_BYTES as usize]);
+        for from in (0..length).step_by(SECTOR_BYTES as usize) {
+            let sector = from..length.min(from + SECTOR_BYTES as usize);
+            let lost = file.read_past_damage(first - start + from as u64, &mut page[sector.clone()])?;
+            is_missing[sector].fill(lost > 0);
+        }
+        let mut held_back = self.held_back.lock();
+        if is_missing.contains(&true) {
+            let pieces = held_back.entry(first).or_default();
+            pieces.insert((address - first) as usize, piece.to_vec());
+            for (&from, piece) in &*pieces {
+                page[from..][..piece.len()].copy_from_slice(piece);
+                is_missing[from..][..piece.len()].fill(false);
+            }
+            if is_missing.contains(&true) {
+                return Ok(());
+            }
+            file.write_at(first - start, &page[..length])?;
+        }
+        held_back.remove(&first);
+        Ok(file.write_at(address - start, piece)?)
+    }
+
+    fn note_unread(&self, address: Address) {
+        self.unread.lock().entry(address.0 / SECTOR_BYTES).or_insert(address);
+    }
+
+    /// Where read errors have hidden what may be entries, since it was opened.
+    pub fn unread(&self) -> Vec<Address> {
+        self.unread.lock().values().copied().collect()
+    }
+
+    /// Fails if the disk cannot read some of these bytes just now. Unlike bytes with a wrong checksum they may come back, and
+    /// nothing shows that another archive has them. So only the operator may begin a salvage without them.
+    pub fn check_readable(&self, within: Range<Address>) -> Result<()> {
+        let starts = Vec::from_iter(self.files.lock().starts.iter().copied().chain([u64::MAX]));
+        for &[start, next] in starts.array_windows() {
+            if start < within.end.0 && within.start.0 < next {
+                let file = match self.file_of(start) {
+                    Err(Error::Io(error)) if error.kind() == ErrorKind::NotFound => continue,
+                    found => found?.1,
+                };
+                let end = file.len()?.min(within.end.0 - start);
+                for offset in (within.start.0.saturating_sub(start)..end).step_by(MAX_ENTRY_BYTES) {
+                    let mut bytes = vec![0; (end - offset).min(MAX_ENTRY_BYTES as u64) as usize];
+                    match file.read_at(offset, &mut bytes) {
+                        Err(error) if error.kind() == ErrorKind::InvalidData => {
+                            Err(Error::UnreadableJournal)?
+                        }
+                        read => read?,
+                    }
+                }
+            }
+        }
+        Ok(())
     }
 
     /// The address after the last entry that can be read.
@@ -357,7 +430,7 @@ impl Appender {
     }
 }
 
-/// A sector that the disk has lost is damage like any other.
+/// A sector that the disk cannot read is damage, and another archive may mend it.
 fn damage_at(address: u64) -> impl FnOnce(std::io::Error) -> Error {
     move |error| {
         if error.kind() == ErrorKind::InvalidData { Error::DamagedJournal(address) } else { error.into() }

@@ -21,6 +21,7 @@ use tallyline_protocol::wire::{FromArchive, ToArchive};
 use tallyline_protocol::{Bundle, LossNotice, Record, SealHeader, SecretKey, ServiceInfo};
 use tokio::time::sleep;
 
+pub(crate) use self::salvaging::until_more_can_be_read;
 use crate::address::Address;
 use crate::background;
 use crate::disk::{Damage, Entry, Name};
@@ -33,7 +34,7 @@ use crate::store::Store;
 const SLICE: Duration = Duration::from_millis(5);
 const BETWEEN_SCANS: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_secs(1);
-/// An archive that damage has stopped waits so long for the others. A salvage takes hours, but can ask the validators too.
+/// An archive that damage has stopped waits so long for the others, or for a read error to pass. A salvage takes hours, but can ask the validators too.
 const PATIENCE: Duration = Duration::from_secs(600);
 /// A read that fails may take seconds, so the search for the next whole entry then moves on by this much.
 const SECTOR_BYTES: u64 = 4096;
@@ -52,7 +53,7 @@ struct Wanted {
     limit: Address,
 }
 
-/// It returns only to have the journal salvaged. It reads the disk, so it needs a thread of its own.
+/// It returns only to have a journal salvaged. It reads the disk, so it needs a thread of its own.
 pub(crate) async fn run(store: &Store, metrics: &Metrics, identity: &SecretKey) -> Result<()> {
     background::lower_priority();
     let scrubber = Scrubber { store, metrics, identity, rested: Cell::new(Instant::now()) };
@@ -61,6 +62,7 @@ pub(crate) async fn run(store: &Store, metrics: &Metrics, identity: &SecretKey) 
         never = scrubber.keep_mending() => never,
         never = scrubber.keep_finding_needed() => never,
         () = scrubber.until_a_salvage_is_safe() => Err(Error::NeedsSalvage),
+        () = until_more_can_be_read(store) => Ok(()),
     }
 }
 
@@ -78,22 +80,29 @@ pub(crate) async fn mend_at(
         if scrubber.end_of_damage(at).is_none() {
             scrubber.note_damage(at, Address(at.0 + 1)).await;
         }
-        let is_last_try = scrubber.others_hold(&[], false).await || began.elapsed() >= PATIENCE;
+        let is_last_try = began.elapsed() >= PATIENCE
+            || (scrubber.others_hold(&[], false).await
+                && !matches!(scrubber.check_damage_is_readable(), Err(Error::UnreadableJournal)));
         scrubber.mend().await?;
         if scrubber.after(at).is_some() {
             break;
         } else if is_last_try {
+            scrubber.check_damage_is_readable()?;
             let has_room = store.journal.has_room_for_a_copy()?;
             return Err(if has_room { Error::NeedsSalvage } else { Error::DamagedJournal(at.0) });
         }
-        tracing::warn!(at = at.0, "cannot go on without a damaged entry; waiting for the other archives");
+        tracing::warn!(
+            at = at.0,
+            "cannot go on without a damaged entry; waiting for the other archives, or for the disk"
+        );
         scrubber.rest(POLL).await;
     }
     Ok(())
 }
 
 pub(crate) fn show_alarm(store: &Store, metrics: &Metrics) {
-    metrics.damaged.set((!store.journal.damage.lock().is_empty()).into());
+    let is_whole = store.journal.damage.lock().is_empty() && store.partly_read.lock().is_empty();
+    metrics.damaged.set((!is_whole).into());
 }
 
 impl Scrubber<'_> {

@@ -2,23 +2,49 @@
 //!
 //! No other archive has the very bytes of an outcome or a posted receipt. A salvage works out the one and copies the other again, but
 //! answers nothing meanwhile, and would wait for ever for a bundle or a record that nobody gives. So it is begun only when the
-//! damage that is left holds up no log, the disk has room, and every other archive is up, can give its receipts, and is not behind.
+//! damage that is left is no read error and holds up no log, the disk has room, and every other archive is up, can give its receipts, and is not behind.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use tallyline_protocol::wire::{FromArchive, ToArchive};
 use tallyline_protocol::{Seal, Sequence, ServiceInfo};
+use tokio::time::sleep;
 
 use super::{POLL, Scrubber};
 use crate::address::Address;
 use crate::error::Result;
 use crate::peer::{self, Peer, wrong_answer};
+use crate::store::Store;
 
 /// Each archive waits so much longer than the one before it, and so sees whether that has begun a salvage of its own.
 const STAGGER: Duration = Duration::from_secs(5);
 
+/// Returns once another pass could read something of a damaged journal that the last could not.
+pub(crate) async fn until_more_can_be_read(store: &Store) {
+    let journals = store.partly_read.lock().clone();
+    let places =
+        Vec::from_iter(journals.iter().flat_map(|it| it.unread().into_iter().map(move |at| (it, at))));
+    loop {
+        sleep(2 * POLL).await;
+        for &(journal, at) in &places {
+            let began = Instant::now();
+            if journal.read_if_whole(at).is_ok() {
+                return;
+            }
+            // A read that fails may take seconds.
+            sleep(10 * began.elapsed()).await;
+        }
+    }
+}
+
 impl Scrubber<'_> {
+    /// Fails if some of the known damage is a read error, which may pass.
+    pub(super) fn check_damage_is_readable(&self) -> Result<()> {
+        let stretches = self.damage().stretches();
+        stretches.into_iter().try_for_each(|(from, to)| self.store.journal.check_readable(from..to))
+    }
+
     /// The only archive of a network never returns from this. It has no copy to lose, and nobody would answer in its place.
     pub(super) async fn until_a_salvage_is_safe(&self) {
         let place = self.store.listing.borrow().archive_index(&self.identity.public()).unwrap_or(0);
@@ -43,6 +69,7 @@ impl Scrubber<'_> {
             && !peer::others(self.store, self.identity).is_empty()
             && self.store.journal.has_room_for_a_copy().unwrap_or(false)
             && self.holds_up_no_log(&stretches).await.unwrap_or(false)
+            && self.check_damage_is_readable().is_ok()
             && self.others_hold(heads, stretches.iter().any(has_imports)).await
             && self.damage().stretches() == stretches
     }

@@ -188,6 +188,30 @@ fn a_lost_sector_is_damage_and_a_salvage_copies_all_that_lies_outside_it() {
     assert_eq!(writer.store.index.names().count(), whole);
 }
 
+#[test]
+fn mending_one_entry_overwrites_no_other_that_cannot_be_read() {
+    let archive = Archive::new();
+    let (journal, at) = (&archive.store.journal, archive.bundles[50]);
+    let entry = journal.read(at).unwrap();
+    (45..55).for_each(|bundle| archive.disk.0.lose_sector(FILE, archive.bundles[bundle].0));
+    journal.write_back(at..archive.bundles[55], &entry).unwrap();
+    archive.disk.0.regain_sectors();
+    assert_eq!(archive.bundles.iter().filter(|&&at| journal.read(at).is_ok()).count(), 100);
+}
+
+#[tokio::test]
+async fn an_archive_that_a_read_error_has_stopped_waits_for_it_to_pass() {
+    let archive = Archive::new();
+    let (Scrubber { store, metrics, identity, .. }, at) = (archive.scrubber(), archive.bundles[50]);
+    assert!(peer::others(store, identity).is_empty(), "it would wait for those");
+    archive.disk.0.lose_sector(FILE, at.0);
+    let mut mending = std::pin::pin!(mend_at(store, metrics, identity, at));
+    let ended = tokio::time::timeout(3 * POLL, &mut mending).await;
+    assert!(ended.is_err(), "it has given up: {ended:?}");
+    archive.disk.0.regain_sectors();
+    mending.await.unwrap();
+}
+
 impl Disk for Failing<FaultyDisk> {
     fn list(&self) -> io::Result<Vec<String>> {
         self.0.list()
