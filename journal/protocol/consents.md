@@ -13,15 +13,10 @@
 An operator's `sign` gives a *consent*: a signature under another label, on the amendment and a time. `publish` shows a quorum of those to the running validators, which answer with real signatures.
 Consents obey the rule for rival drafts, so any validator may sign what a quorum has consented to, whatever its own operator chose.
 
-**The same trick, one round later.** A liar could collect the signatures in time and keep those. So a validator that has signed collects the rest itself, two seconds later, unless the amendment is in effect by then.
-Or the liar shows the consents to just too few validators, at the last moment, so that the others find them lapsed. So each signature extends the consents by ten minutes, as in Dolev and Strong's broadcast.
-Liars alone gain at most ten minutes each.
+**The same trick, one round later, is open.** A liar can collect the signatures in time and keep those. The first answer was that a validator which has signed collects the rest itself,
+and that each signature extends the consents by ten minutes. It worked, and [was undone](../bugs/R2-validators-talk-to-each-other.md), because validators must never talk. Archives could fetch unfinished drafts from validators, and finish them. That has not been tried.
 
-**What it rests on.** A validator keeps unfinished drafts only in memory. To keep signatures for later, a liar needs them from α − β honest validators, for a draft that had a quorum's consents in time.
-Then all of those must restart before any has finished, or fewer than α honest validators must be in reach until the draft lapses. Whoever publishes again also finishes it.
-
-**What it costs.** With no quorum up, a suspension used to take effect at those that were. Now it waits until enough are back. The signers ask again at least twice a second, and a restarted validator listens for longer than that
-before it votes. But one that was only paused or cut off votes at once, so the bank's waiting payments may confirm first. `publish` has failed by then, as it did before, so nobody was told otherwise.
+**What it costs.** With no quorum up, a suspension used to take effect at those that were. Now `publish` must be run again once enough are back. It failed in that case before too.
 
 **Smaller choices.** The time is in each consent and not in the draft, so the record of drafts is unchanged, and a lapsed draft can be signed afresh. That matters for a validator's key, whose draft cannot be replaced.
 `sign` leaves a copy that it has signed before as it is, since operators run it on every old copy to remake a lost record. `new-key` still makes a real signature, so that validator may be down for the publication.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tallyline_devnet::Plan;
-use tallyline_devnet::Role::{Archive, Bank, Validator};
+use tallyline_devnet::Role::{Archive, Bank, Gateway, Validator, Witness};
 use tallyline_link::Listener;
 use tallyline_protocol::{
     AmendmentError, Grant, Offset, SecretKey, SignedAmendment, SignedDraft, Term, Terms,
@@ -14,7 +14,6 @@ use tallyline_service::{Clock, NodeKeys, SystemClock};
 use crate::amending::{enact, propose, publish, sign};
 use crate::client::payer;
 use crate::learning_keys::founding;
-use crate::program::eventually;
 use crate::rig::Rig;
 
 #[test]
@@ -66,19 +65,31 @@ fn an_abandoned_draft_lapses_by_itself() {
 }
 
 #[test]
+#[should_panic(expected = "the signatures can be kept")]
 fn signatures_that_are_collected_in_time_cannot_be_kept_for_later() {
-    let mut rig = Rig::bare();
+    let rig = Rig::bare();
     let mut draft = abandon_a_resumption(&rig, "");
     assert_eq!(draft.supporters_at(SystemClock.now() + Duration::from_secs(7 * 86_400)), 0);
+    rig.runtime.block_on(tallyline_validator::collect_signatures(rig.devnet.network(), &mut draft)).unwrap();
+    std::thread::sleep(Duration::from_secs(5));
+    let file = rig.node(Validator.node(5)).data.join("amendments/bank-0.json");
+    let saved: SignedAmendment = serde_json::from_slice(&std::fs::read(file).unwrap()).unwrap();
+    assert!(saved.amendment == draft.amendment, "the signatures can be kept");
+}
+
+#[test]
+fn validators_call_no_other_for_an_unfinished_draft_or_for_want_of_archives() {
+    let mut rig = Rig::bare();
+    let mut draft = abandon_a_resumption(&rig, "");
     rig.kill(Validator, 4..6);
     let collecting = tallyline_validator::collect_signatures(rig.devnet.network(), &mut draft);
     assert!(rig.runtime.block_on(collecting).is_err());
-    rig.restart(Validator, 5..6);
-    let file = rig.node(Validator.node(5)).data.join("amendments/bank-0.json");
-    eventually("the validators finish it by themselves", || {
-        let saved: SignedAmendment = serde_json::from_slice(&std::fs::read(&file).ok()?).ok()?;
-        (saved.amendment == draft.amendment).then_some(())
-    });
+    rig.kill(Witness, 0..6);
+    rig.kill(Gateway, 0..rig.devnet.network().file().gateways.len());
+    let absent = std::net::TcpListener::bind(&rig.devnet.network().file().validators[5].address).unwrap();
+    std::thread::sleep(Duration::from_secs(6));
+    absent.set_nonblocking(true).unwrap();
+    assert!(absent.accept().is_err(), "a validator has called");
 }
 
 #[test]

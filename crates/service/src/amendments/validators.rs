@@ -1,6 +1,8 @@
 //! Asking the validators for amendments. A quorum of them holds each one that was published, so whenever payments can be confirmed,
 //! amendments can be learned.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use futures_util::future::join_all;
 use tallyline_link::connect_to_anyone;
 use tallyline_protocol::wire::{MAX_FRAME_BYTES, ToValidator};
@@ -11,8 +13,17 @@ use super::Amendments;
 use super::asking::INTERVAL;
 
 impl Amendments {
+    /// These never ask a validator, since validators do not talk to each other.
+    pub fn of_a_validator(self) -> Self {
+        self.0.is_a_validators.store(true, Relaxed);
+        self
+    }
+
     /// Asks up to `count` validators at once, chosen at random.
     pub(super) async fn ask_validators(&self, count: usize) {
+        if self.0.is_a_validators.load(Relaxed) {
+            return;
+        }
         let network = self.network();
         let mut all = Vec::from_iter(&network.file().validators);
         let chosen =

@@ -1,29 +1,22 @@
 //! Turning operators' consents into the validators' signatures that put an amendment into effect.
-//!
-//! Whoever asks for a signature may keep it for later. So a validator that gives one does not leave the rest to the asker: it collects
-//! a quorum's itself, unless the amendment takes effect first.
 
 use std::collections::BTreeMap;
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tallyline_link::{Backoff, connect_to_anyone};
+use tallyline_link::connect_to_anyone;
 use tallyline_protocol::wire::{MAX_FRAME_BYTES, ToValidator};
 use tallyline_protocol::{
-    Amendment, Network, NotAgreed, SignedAmendment, SignedDraft, ValidatorIndex, ValidatorSignature,
+    Network, NotAgreed, SignedAmendment, SignedDraft, ValidatorIndex, ValidatorSignature,
 };
 use tallyline_service::Clock;
 use tallyline_service::amendments::Amendments;
-use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::rules::Identity;
 
-/// How long a validator leaves the asker to finish.
-const HEAD_START: Duration = Duration::from_secs(2);
 /// A connection and a check, at a node on the other side of the world.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -33,64 +26,22 @@ pub(super) struct Ratifier {
     identity: Identity,
     in_effect: Amendments,
     clock: Arc<dyn Clock>,
-    /// What it has signed, and has not yet seen take effect or lapse.
-    unfinished: watch::Sender<BTreeMap<Amendment, SignedDraft>>,
 }
 
 impl Ratifier {
     pub(super) fn new(identity: Identity, in_effect: Amendments, clock: Arc<dyn Clock>) -> Self {
-        Self { identity, in_effect, clock, unfinished: watch::Sender::default() }
+        Self { identity, in_effect, clock }
     }
 
     /// Returns this validator's signature, or a quorum's if the amendment is in effect.
-    pub(super) fn sign(&self, mut draft: SignedDraft) -> Result<Vec<ValidatorSignature>, NotAgreed> {
+    pub(super) fn sign(&self, draft: SignedDraft) -> Result<Vec<ValidatorSignature>, NotAgreed> {
         let network = self.in_effect.network();
         draft.check(&network)?;
         if let Some(signed) = network.in_effect(&draft.amendment) {
             return Ok(signed.signatures.clone());
         }
         draft.check_agreed(&network, self.clock.now())?;
-        let own = draft.amendment.sign(&network, self.identity.index, &self.identity.key);
-        draft.add_signature(&network, own)?;
-        self.remember(draft);
-        Ok(vec![own])
-    }
-
-    /// Puts into effect whatever this validator has signed. The other nodes then learn of it as of any amendment.
-    pub(super) async fn finish(self) -> Infallible {
-        let mut changes = self.unfinished.subscribe();
-        loop {
-            changes.wait_for(|all| !all.is_empty()).await.expect("`self` has the sender");
-            sleep(HEAD_START).await;
-            // A validator that comes back listens for longer than this waits, before it votes. So a suspension normally precedes its votes.
-            let mut backoff = Backoff::new();
-            while !self.unfinished.borrow().is_empty() {
-                self.try_to_finish().await;
-                backoff.wait().await;
-            }
-        }
-    }
-
-    async fn try_to_finish(&self) {
-        let (network, now) = (self.in_effect.network(), self.clock.now());
-        self.unfinished.send_modify(|all| all.retain(|_, it| it.check_agreed(&network, now).is_ok()));
-        let drafts = self.unfinished.borrow().clone();
-        for mut draft in drafts.into_values() {
-            let Ok(signed) = collect_signatures(&network, &mut draft).await else {
-                self.remember(draft);
-                continue;
-            };
-            if let Err(error) = self.in_effect.take(signed).await {
-                tracing::warn!(%error, "an amendment that a quorum has signed was not taken");
-            }
-            self.in_effect.visit_all().await;
-        }
-    }
-
-    fn remember(&self, draft: SignedDraft) {
-        self.unfinished.send_modify(|all| {
-            all.entry(draft.amendment.clone()).or_insert_with(|| draft.clone()).merge(draft)
-        });
+        Ok(vec![draft.amendment.sign(&network, self.identity.index, &self.identity.key)])
     }
 }
 

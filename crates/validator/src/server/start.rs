@@ -91,7 +91,7 @@ pub async fn run_in(config: Config, environment: Environment, shutdown: Shutdown
 }
 
 async fn validate(config: &Config, environment: Environment, monitor: &Monitor) -> Result<Infallible, Error> {
-    let amendments = Amendments::open(&load_network(&config.network)?, &config.data);
+    let amendments = Amendments::open(&load_network(&config.network)?, &config.data).of_a_validator();
     let chosen = keys::identify_anew(config, &amendments, monitor).await?;
     let (other_key, mut following) =
         (keys::other_key_in_effect(config, &amendments, &chosen.0)?, JoinSet::new());
@@ -160,9 +160,7 @@ async fn validate_as(
         Some(listener) => listener,
         None => bind().await?,
     };
-    let (ratifier, mut finishing) =
-        (Ratifier::new(identity.clone(), amendments.clone(), clocks.wall.clone()), JoinSet::new());
-    finishing.spawn_on(ratifier.clone().finish(), links.handle());
+    let ratifier = Ratifier::new(identity.clone(), amendments.clone(), clocks.wall.clone());
     let acceptor = {
         let _there = links.handle().enter();
         Acceptor::open(
