@@ -512,5 +512,15 @@ These were found at `5de9e3f4` or since. Each entry says what was fixed, what th
 |  | [A resumed reader lost a payment whose last vote a liar hid](R2-sweep-passes-a-hidden-vote.md) |
 |  | [Two tills can make the same request](R2-two-tills-make-one-request.md) |
 |  | [A `resume` that could not write let a repeat pay again](R2-unwritten-resume-lets-a-repeat-pay.md) |
+| KC19 | [KC19. An archive stopped for a full disk after there was room again](R2-KC19-manifest-finds-no-room.md) |
+| P3 | [A restored bank changed an earlier release's statement that ended before another](R2-P3-unrecorded-end-of-a-statement.md) |
+| U3, KL1 | [The fix for old disks left two forks, and broke two mixed networks](R2-U3-KL1-vouching-after-its-first-fix.md) |
+|  | [A cancel blocked every cut-off if a validator stopped before its deadline](R2-contested-cancel-blocks-every-cut-off.md) |
+|  | [One cut-off gave two statements after an archive was down](R2-cut-off-changes-after-an-archive-was-down.md) |
+|  | [The SDK gave no balance for as long as one validator was down](R2-no-balance-while-a-validator-is-down.md) |
+|  | [A passing read error cost an archive the only copy of a receipt](R2-passing-read-error-loses-a-receipt.md) |
+|  | [An SDK till missed a final refund while the archives were cut off](R2-sdk-till-misses-a-final-refund.md) |
+|  | [An archive exited when one address stopped it twice](R2-second-rot-in-one-entry-ends-an-archive.md) |
+|  | [Validators connected to each other](R2-validators-talk-to-each-other.md) |
 
 [Leads, and plans for open bugs](R2-leads-and-plans.md) are kept apart, and so is [the table of verdicts](verdicts.md) for the faults that were first only read.

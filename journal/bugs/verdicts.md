@@ -7,14 +7,14 @@ A reviewer (a model) read each claim that no fix is possible. Where that only sh
 
 | | What happened | Verdict |
 |---|---|---|
-| [KL1](R2-U3-KL1-old-disks-are-vouched-for.md) | A validator on two old disks signs, though a slow archive has its newer seal. | Fixed for copied folders. **Open** for snapshots of both disks: the known fix makes every power cut wait for every archive. |
+| [KL1](R2-U3-KL1-old-disks-are-vouched-for.md) | A validator on two old disks signs, though a slow archive has its newer seal. | Fixed for copied folders. **Open** for snapshots: `two-snapshots-make-a-validator-fork`. The known fix makes every power cut wait for every archive. |
 | [KL2](R2-KL2-rot-in-other-entries.md) | An archive does not mend rot in receipts, outcomes or loss notices. | Fixed, where another archive has them. |
-| [KL3](R2-KL3-ready-before-receipts.md) | A refilled archive is ready before it has the others' posted receipts. | Fixed for an empty disk. **Open** for a snapshot, with no test. |
+| [KL3](R2-KL3-ready-before-receipts.md) | A refilled archive is ready before it has the others' posted receipts. | Fixed for an empty disk. **Open** for a snapshot: `archive-from-a-snapshot-is-ready-without-a-receipt` |
 | [KL4](R2-KL4-pruning-on-a-stale-word.md) | Validators prune on an archive's stale word. | Fixed for a dead machine. **Open** for unnoticed rot in most archives at once, with no test. |
 | [KL5](R2-KL5-skip-does-not-ask-the-gone.md) | A skip gives up what a validator still has. | Fixed |
 | [KL6](R2-KL6-ready-with-rot.md) | A validator or witness is ready with rot inside a file. | Fixed |
 | [KL7](R2-KL7-old-or-missing-record-of-drafts.md) | An old record of signed drafts replaces a damaged one. | Fixed |
-| [KL8](R2-KL8-lost-request-secret.md) | A shop that has lost its request secret forgets its sales. | Fixed, but **open** while the archives show the sale late: `a_shop_that_has_lost_its_secret_finds…` |
+| [KL8](R2-KL8-lost-request-secret.md) | A shop that has lost its request secret forgets its sales. | Partly fixed. **Open:** `a_shop_that_has_lost_its_secret_finds…` and `lost-secret-never-pays-back-what-it-adopts` |
 | [KL9](R2-KL9-requests-on-one-disk.md) | A till's open requests are on one disk. | Fixed for money. A lost request that is opened again gets a new code. |
 | [KL10](R2-KL10-replaced-key-pays-after-a-skip.md) | After a bank's skip, a replaced key pays, and a balance is too high. | The key is fixed. No fix is possible for the balance, since no copy of the payments exists. |
 | [KL11](R2-KL11-account-after-a-stolen-bank-key.md) | An account on which the thief of a bank's key has signed is unusable. | **Open:** `an_account_on_which_a_thief…` |
@@ -55,27 +55,27 @@ A reviewer (a model) read each claim that no fix is possible. Where that only sh
 | [KC1](R2-KC1-cancel-never-hears-of-holes.md) | An account at its limit of holes cannot finish a cancel. | Fixed |
 | [KC2](R2-H12-live-payments-die-behind-expired-ones.md) | Payments died though the quorum was back before their deadlines. | Fixed. It was not run again at full size. |
 | [KC3](R2-KC3-deaths-that-nobody-explained.md) | Two added archives exited. | **Open,** and not reproduced, so it has no test. |
-| [KC4](R2-KC4-quick-device-shuts-out-a-slow-one.md) | A quick device shuts out a slow one. | **Open:** `a_device_that_pays_without_a_pause…` |
+| [KC4](R2-KC4-quick-device-shuts-out-a-slow-one.md) | A quick device shuts out a slow one. | Fixed |
 | [KC5](R2-KW8-majority-of-the-old-list.md) | A running client never calls an added archive. | Fixed, but **open** for the library's reader: `a_running_reader_calls_an_added_archive` |
 | [KC6](R2-KW8-majority-of-the-old-list.md) | A bank never returns to a gateway that is listed again. | Fixed |
 | [KC7](R2-KC7-ended-key-needs-an-archive.md) | With no archive, a wallet cannot pay after its bank's key has ended. | Fixed |
 | [KC8](R2-KC8-second-pass-is-refused.md) | An SDK bill fails with `pass_needed`. | Fixed |
 | KC9 | A barred payment holds up later bills. | Gone: `a_payment_is_cancelled_unasked_for_a_verified_suspension…` passes. |
-| [KC10](R2-KC10-what-a-wallet-cannot-know.md) | A second device signs nothing while no archive answers. | No fix is possible: it cannot know what its key has paid. |
+| [KC10](R2-KC10-what-a-wallet-cannot-know.md) | A second device signs nothing while no archive answers. | No fix is possible: it cannot know what its key has paid. **Open** for a frozen account: `frozen-wallet-calls-a-refused-bill-unknown` |
 | [KC11](R2-U3-KL1-old-disks-are-vouched-for.md) | After a power cut, validators wait for most archives. | No fix is possible: old disks look the same. |
 | [KC12](R2-KC12-crashed-bank-needs-an-archive.md) | A bank does not start without a quorum, or after a crash without an archive. | The second is fixed. No fix is possible for the first. |
 | [KC13](R2-KC13-KS6-no-fix-is-possible.md) | One of two archives that stays down fills the validators' disks. | No fix is possible without pruning an only copy. |
-| [KC14](R2-archives-what-stays.md) | An account that has used up its later votes waits an hour. | **Open.** Some quota must remain, and no milder one was tried. |
+| [KC14](R2-archives-what-stays.md) | An account that has used up its later votes waits an hour. | **Open:** `split-votes-beyond-an-accounts-quota-stay-open` |
 | [KC15](R2-KC3-deaths-that-nobody-explained.md) | Four failures that were each seen once. | **Open,** and not reproduced, so they have no test. |
 | [KC16](R2-KC16-archive-exits-for-a-damaged-entry.md) | An archive exits for a damaged entry. | Fixed |
 | [KC17](R2-KC17-unreadable-sector-stops-a-salvage.md) | An unreadable sector stops a node or a salvage. | Fixed. No bank was run on one. |
 | [KC18](R2-KC18-damaged-books-stop-a-bank.md) | Damaged books, takings or indexes stop a program. | Fixed |
-| [KC19](R2-KC19-no-descriptor.md) | A node stops after there is room again, or for want of a descriptor. | KC19V |
+| [KC19](R2-KC19-manifest-finds-no-room.md) | A node stops after there is room again, or for want of a descriptor. | The first is fixed. The second is gone: a validator with 256 descriptors ran through a flood. |
 | [KC20](R2-KC20-audit-gives-up.md) | An audit gives up on a busy or slow source. | Fixed |
 | [KC21](R2-H1-cut-off-gateway-stops-payments.md) | Wallets wait behind gateways that refuse falsely. | Fixed |
 | [KC22](R2-KC22-gateway-memory-grows.md) | A gateway's memory grows. | Fixed |
 | [KC23](R2-KC23-banks-and-archives-memory.md) | Banks' and archives' memory grows. | Gone: both levelled off in a run of 28 minutes. |
-| [KC24](R2-archives-what-stays.md) | What waits in a reader's links is outside `--memory-mib`. | KC24V |
+| [KC24](R2-archives-what-stays.md) | What waits in a reader's links is outside `--memory-mib`. | **Open:** `the_bodies_behind_one_that_a_liar_withholds…` |
 | KC25 | A fast clock holds up a wallet, and a suspension keeps a request open. | Gone: `a_payment_and_a_cancel_that_are_dated_ahead…` and the story `a-request-ends-though…` pass. |
 
 ## Security
@@ -84,18 +84,18 @@ A reviewer (a model) read each claim that no fix is possible. Where that only sh
 |---|---|---|
 | [KS1](R2-KS1-removed-node-uses-passes.md) | A removed node uses the passes that it has seen. | **Open:** `removing_an_archive_voids_the_passes…` |
 | [KS2](R2-KS2-retired-keys-count-for-good.md) | A retired key counts among the f for good. | No fix is possible for a verifier that is offline. One for the others is sketched, and not built. |
-| [KS3](R2-KS3-abandoned-draft-never-lapses.md) | An abandoned draft never lapses. | Fixed for drafts that this release signs. |
+| [KS3](R2-KS3-abandoned-draft-never-lapses.md) | An abandoned draft never lapses. | Fixed for drafts that this release signs, but **open** if a liar collects the signatures in time: `signatures_that_are_collected_in_time…` |
 | [KS4](R2-KS4-replaced-key-probes-its-line.md) | A replaced key learns how much of its line is spent. | **Open:** `a_replaced_key_cannot_tell…` |
 | [KS5](R2-KS5-forged-index-is-believed.md) | `settle` believes a forged index. | Fixed |
 | [KS6](R2-KC13-KS6-no-fix-is-possible.md) | 256 networks take a validator's places for unlisted clients. | No fix is possible: they cannot be told from honest ones. |
 | [KS7](R2-KS7-sum-of-quotas.md) | Thirty banks exhaust a validator, or one customer half of a bank's quota. | The first is fixed. The second is **open,** with no test. |
-| [KS8](R2-KS8-KS11-a-banks-disk-and-its-release-route.md) | A customer grows a bank's books, or a liar an archive, with no alert. | KS8V |
+| [KS8](R2-KS8-KS11-a-banks-disk-and-its-release-route.md) | A customer grows a bank's books, or a liar an archive, with no alert. | A bank now has an alert. **Open** at archives: `a_proven_forgers_bundles…` |
 | [KS9](R2-KS9-lying-gateway-keeps-logs-behind.md) | A lying gateway keeps honest logs behind at readers. | **Open:** `a_lying_gateway_keeps_no_honest_log_behind` |
-| [KS10](R2-archives-what-stays.md) | Liars slow an archive's reviewing thread. | KS10V |
+| [KS10](R2-archives-what-stays.md) | Liars slow an archive's reviewing thread. | **Open:** `a_liar_cannot_lengthen_a_review…` |
 | [KS11](R2-KS11-one-address-takes-a-gateways-places.md) | Floods fill an archive's, a bank's or a gateway's queues. | Fixed for one address. No fix is possible for many networks. **Open** behind a proxy at gateways and archives, with no test. |
 | [KS12](R2-KS12-barred-payments-pass-for-a-flood.md) | A suspended bank's payments pass for a flood. | Fixed |
 | [KS13](R2-KS13-one-customer-delays-pay-backs.md) | One customer's wrong payments delay another's pay-back. | **Open:** `one_customers_wrong_payments…` |
-| [KS14](R2-archives-what-stays.md) | A lying or dripping archive holds up evidence or an audit. | KS14V |
+| [KS14](R2-archives-what-stays.md) | A lying or dripping archive holds up evidence or an audit. | **Open** for an audit: `a_log_does_not_wait_for_an_archives_slow_answer…`. For evidence, 503 is the true answer. |
 
 ## Lateness, weakened tests and limits of design
 
