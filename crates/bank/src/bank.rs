@@ -52,8 +52,11 @@ pub struct Bank {
 pub type Opened = (Bank, Writer, Receiver<Option<Work>>);
 
 impl Bank {
-    /// Opens the bank's disks, and brings the books up to the journal. It gives up at `shutdown`.
-    pub fn open(config: &Config, monitor: &Monitor, shutdown: &Shutdown) -> Result<Option<Opened>> {
+    /// The network, the bank's key, and which bank that makes it. It gives up at `shutdown`.
+    pub fn identify(
+        config: &Config,
+        shutdown: &Shutdown,
+    ) -> Result<Option<(Arc<Network>, SecretKey, BankIndex)>> {
         let saved = Amendments::open(&load_network(&config.network)?, &config.data).network();
         let key = NodeKeys::load(&config.keys)?.signing;
         let network = latest_for(key.public(), saved, shutdown);
@@ -61,12 +64,18 @@ impl Bank {
             return Ok(None);
         }
         let index = config.index_in(&network, &key.public())?;
+        Ok(Some((network, key, index)))
+    }
+
+    /// Opens the bank's disks, and brings the books up to the journal. It gives up at `shutdown`.
+    pub fn open(config: &Config, monitor: &Monitor, shutdown: &Shutdown) -> Result<Option<Opened>> {
+        let Some((network, key, index)) = Self::identify(config, shutdown)? else { return Ok(None) };
         let term = config.term_in(&network, index, &key.public())?;
         config.check_apart()?;
         DataFolder::Log.check(&config.mirror)?;
         DataFolder::Bank.claim(&config.data)?;
         let (owner, directory) = ((network.id(), index), Arc::new(Directory::default()));
-        let journal = Journal::open([config.mirror.clone(), config.data.join("orders")], owner)?;
+        let journal = Journal::open(config.journal_folders(), owner)?;
         let database = Database::open(&config.data.join("books"), owner, directory.clone())?;
         let mut books = Books::open(database, network.quorum(), index)?;
         if !writer::replay(&mut books, &journal, &directory, shutdown)? {

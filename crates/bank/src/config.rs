@@ -63,6 +63,10 @@ fn yes() -> bool {
 }
 
 impl Config {
+    pub(crate) fn journal_folders(&self) -> [PathBuf; 2] {
+        [self.mirror.clone(), self.data.join("orders")]
+    }
+
     /// Which bank this is, given its signing key.
     pub fn index_in(&self, network: &Network, key: &PublicKey) -> Result<BankIndex, ConfigError> {
         let indexes = network.indexes_of(key);

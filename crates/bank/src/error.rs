@@ -32,6 +32,10 @@ pub enum Error {
     #[error("the books are damaged: {0}")]
     DamagedBooks(String),
     #[error(
+        "the books do not read back ({0}) and cannot be rebuilt, so they were left in place; check the disk and start again: {1}"
+    )]
+    IrreplaceableBooks(String, Box<Error>),
+    #[error(
         "the books are another bank's, or another network's; mount the right disk, or move the `books` folder aside, and the bank rebuilds them"
     )]
     ForeignBooks,

@@ -78,6 +78,12 @@ impl Header {
         (HEADER_BYTES + self.head.len + self.payload.len + self.attachment.len) as u64
     }
 
+    /// Whether these bytes begin with the record's head, payload and attachment.
+    pub fn matches(&self, mut contents: &[u8]) -> bool {
+        let mut parts = [self.head, self.payload, self.attachment].into_iter();
+        parts.all(|part| contents.split_off(..part.len).is_some_and(|bytes| part.matches(bytes)))
+    }
+
     fn fields(&self) -> [u8; HEADER_BYTES - 4] {
         let mut fields = [0; HEADER_BYTES - 4];
         let mut out = &mut fields[..];

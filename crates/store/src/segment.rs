@@ -198,10 +198,10 @@ impl Segment {
         Ok(self.file.uncache_ahead(self.extent(number).unwrap_or_default()).map(drop)?)
     }
 
-    /// The file up to where record `next` starts, unchecked.
-    pub fn bytes_before(&self, next: u64) -> Result<Vec<u8>> {
+    /// The file up to where record `next` starts, unchecked, and how many of the bytes are zeros for what could not be read.
+    pub fn bytes_before(&self, next: u64) -> Result<(Vec<u8>, u64)> {
         let mut bytes = vec![0; self.start_of(next) as usize];
-        Ok(self.read_past_damage(0, &mut bytes).map(|_| bytes)?)
+        Ok(self.read_past_damage(0, &mut bytes).map(|lost| (bytes, lost))?)
     }
 
     /// Where a record's contents start, if its header says that these are they.
@@ -246,29 +246,65 @@ impl Segment {
     /// only if all of it is written.
     ///
     /// The files should hold the records before `next`. Bytes that the copy lacks are given up only if it has all of those.
+    /// A read error may pass, so no part of those records is written over unless their checksums vouch for what replaces it.
     pub fn mend_pages_from(&self, copy: &Self, next: u64) -> Result<u64> {
-        let (len, copy_len, mut mended) = (self.file.len()?, copy.file.len()?, 0);
-        for start in (0..len).step_by(PAGE_BYTES as usize) {
-            let mut page = vec![0; PAGE_BYTES.min(len - start) as usize];
-            if self.read_if_present(start, &mut page)? {
+        let (mut bytes, copy_len, mut pages) =
+            (vec![0; self.file.len()? as usize], copy.file.len()?, Vec::new());
+        for (start, page) in (0..).step_by(PAGE_BYTES as usize).zip(bytes.chunks_mut(PAGE_BYTES as usize)) {
+            if self.read_if_present(start, page)? {
                 continue;
             }
-            let mut is_whole = true;
+            let (mut is_whole, mut borrowed) = (true, Vec::new());
             for (at, sector) in
                 (start..).step_by(SECTOR_BYTES as usize).zip(page.chunks_mut(SECTOR_BYTES as usize))
             {
                 let shared = sector.len().min(copy_len.saturating_sub(at) as usize);
-                is_whole &= self.read_if_present(at, sector)?
-                    || ((shared == sector.len() || next <= copy.next())
-                        && copy.read_if_present(at.min(copy_len), &mut sector[..shared])?);
+                if !self.read_if_present(at, sector)? {
+                    is_whole &= (shared == sector.len() || next <= copy.next())
+                        && copy.read_if_present(at.min(copy_len), &mut sector[..shared])?;
+                    borrowed.push(at as usize..at as usize + sector.len());
+                }
             }
             if is_whole {
-                self.file.write_at(start, &page)?;
-                self.file.sync()?;
-                mended += 1;
+                pages.push((start as usize..start as usize + page.len(), borrowed));
             }
         }
-        Ok(mended)
+        if pages.is_empty() {
+            return Ok(0);
+        }
+        let mut theirs = vec![0; copy_len as usize];
+        copy.read_past_damage(0, &mut theirs)?;
+        for doubt in self.unproven([&bytes, &theirs], next) {
+            pages.retain(|(_, borrowed)| {
+                borrowed.iter().all(|it| it.end <= doubt.start || doubt.end <= it.start)
+            });
+        }
+        for (page, _) in &pages {
+            self.file.write_at(page.start as u64, &bytes[page.clone()])?;
+            self.file.sync()?;
+        }
+        Ok(pages.len() as u64)
+    }
+
+    /// Where the records before `next` match their checksums in neither of two versions of this file.
+    fn unproven(&self, versions: [&[u8]; 2], next: u64) -> Vec<Range<usize>> {
+        let (mut start, mut link, mut doubts) = (0, 0, Vec::new());
+        for number in self.id.first..next {
+            let header = versions.iter().find_map(|bytes| {
+                Header::decode(bytes.get(start..)?.first_chunk()?, self.id, number)
+                    .filter(|it| it.link == link)
+            });
+            let Some(header) = header else {
+                doubts.push(start..usize::MAX);
+                break;
+            };
+            let contents = start + HEADER_BYTES..start + header.record_bytes() as usize;
+            (start, link) = (contents.end, header.checksum(self.id));
+            if !versions.iter().filter_map(|bytes| bytes.get(contents.clone())).any(|it| header.matches(it)) {
+                doubts.push(contents);
+            }
+        }
+        doubts
     }
 
     /// Whether a sector that could not be read may be why record `next` is not whole. If so, no torn write explains it.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tallyline_store::{Disk, Error, FaultyDisk, Log, MirroredLog, Options, Record, Scan};
+use tallyline_store::{Disk, Error, FaultyDisk, Log, MirrorError, MirroredLog, Options, Record, Scan};
 
 const OPTIONS: Options = Options { segment_bytes: 9000 };
 const RECORDS: u64 = 100;
@@ -120,6 +120,40 @@ fn each_copy_of_a_mirrored_log_mends_a_sector_that_the_other_cannot_read() {
         for disk in disks {
             let alone = open(&[disk, FaultyDisk::new()]);
             (1..=RECORDS).for_each(|number| assert_eq!(alone.read(number).unwrap(), record(number)));
+        }
+    }
+}
+
+#[test]
+fn a_passing_read_error_costs_nothing_of_the_only_whole_copy_of_a_mirrored_log() {
+    let scrubbed = |disks: &[FaultyDisk; 2]| {
+        let mut log = MirroredLog::open(disks.clone().map(|disk| Arc::new(disk) as _), OPTIONS, b"ours")?;
+        let mut scan = Scan::default();
+        while let Some(pair) = log.next_pair(&mut scan) {
+            log.repair(&pair)?;
+        }
+        Ok::<_, MirrorError>(log)
+    };
+    for at in (0..OPTIONS.segment_bytes - 1000).step_by(SECTOR_BYTES) {
+        for (is_emptied, is_all_unreadable) in [(true, true), (true, false), (false, true), (false, false)] {
+            let mut disks = [FaultyDisk::new(), FaultyDisk::new()];
+            let mut log = scrubbed(&disks).unwrap();
+            (1..RECORDS).for_each(|number| log.append(&[record(number)]).unwrap());
+            drop(log);
+            let (name, before) =
+                disks[1].snapshot().into_iter().filter(|it| it.0.ends_with(".log")).min().unwrap();
+            match is_emptied {
+                true => disks[0] = FaultyDisk::new(),
+                false => disks[0].open(&name).unwrap().write_at(at + 500, b"rot").unwrap(),
+            }
+            let unreadable = if is_all_unreadable { at..before.len() as u64 } else { at..at + 1 };
+            unreadable.step_by(SECTOR_BYTES).for_each(|at| disks[1].lose_sector(&name, at));
+            assert!(scrubbed(&disks).is_err());
+            disks[1].regain_sectors();
+            assert!(disks[1].snapshot()[&name] == before, "at {at}");
+            let log = scrubbed(&disks).unwrap();
+            (1..RECORDS).for_each(|number| assert_eq!(log.read(number).unwrap(), record(number)));
+            assert!(disks[0].snapshot()[&name] == before, "at {at}");
         }
     }
 }

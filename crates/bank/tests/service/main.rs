@@ -552,6 +552,37 @@ async fn a_bank_rebuilds_books_with_a_damaged_write_or_manifest() {
 }
 
 #[tokio::test]
+async fn books_that_cannot_be_rebuilt_outlast_damage_that_passes() {
+    let mut rig = Rig::start().await;
+    rig.stop().await;
+    let (books, copies) =
+        (rig.config.data.join("books"), [rig.config.mirror.clone(), rig.config.data.join("orders")]);
+    // An entry with no facts closes the first file.
+    for copy in &copies {
+        let mut log =
+            Log::open(Arc::new(RealDisk::open(copy).unwrap()), Options { segment_bytes: 1 }).unwrap();
+        log.append(&[], &[&wire::encode(&([1u8; 16], Vec::<Fact>::new()))]).unwrap();
+        log.sync().unwrap();
+    }
+    rig.restart_without(&[]).await;
+    rig.deposit(0, "cash", 5, TOKEN).await.unwrap();
+    rig.stop().await;
+    copies.iter().for_each(|copy| flip(copy, |len| len - 1));
+    let paths = std::fs::read_dir(&books).unwrap().map(|entry| entry.unwrap().path());
+    let runs = paths.filter(|path| path.extension().is_some_and(|it| it == "run"));
+    let runs = Vec::from_iter(runs.map(|path| (std::fs::read(&path).unwrap(), path)));
+    runs.iter().for_each(|(_, path)| std::fs::write(path, [0; 8]).unwrap());
+    let refusal = tallyline_bank::run(rig.config.clone(), Shutdown::new()).await.unwrap_err().to_string();
+    for (bytes, path) in runs {
+        assert_eq!(std::fs::read(&path).expect("the books are in place"), [0; 8]);
+        std::fs::write(path, bytes).unwrap();
+    }
+    assert!(refusal.contains("left in place"), "{refusal}");
+    rig.restart_without(&[]).await;
+    assert_eq!(rig.state(0).await.unwrap().limit, 1005);
+}
+
+#[tokio::test]
 async fn a_running_bank_rebuilds_its_books_as_often_as_they_are_damaged() {
     let mut rig = Rig::start().await;
     let (books, aside) = (rig.config.data.join("books"), rig.config.data.join("books-damaged"));

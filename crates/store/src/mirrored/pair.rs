@@ -88,6 +88,10 @@ impl Pair {
         for side in 0..2 {
             let reached = halves[side].0.as_ref().map(Segment::next);
             if reached.is_none_or(|reached| reached < end) {
+                // The record that seems lost may be in this file, and read back later.
+                if lost.is_some() && reached.is_some() && halves.iter().any(Half::has_failed_a_read) {
+                    return Ok(lost);
+                }
                 self.copy(side, &halves, end)?;
                 if halves[1 - side].0.is_some() {
                     repaired[side] += self.end.saturating_sub(reached.unwrap_or(self.id.first));
@@ -112,8 +116,13 @@ impl Pair {
     }
 
     fn copy(&self, side: usize, halves: &[Half; 2], end: u64) -> Result<()> {
-        let bytes = halves[1 - side].0.as_ref().map_or(Ok(Vec::new()), |whole| whole.bytes_before(end))?;
+        let (bytes, unread) =
+            halves[1 - side].0.as_ref().map_or(Ok((Vec::new(), 0)), |whole| whole.bytes_before(end))?;
         let file = match &halves[side].0 {
+            Some(_) if unread > 0 => {
+                let why = format!("a part of {} cannot be read, so it was not copied", self.id.name());
+                return Err(std::io::Error::other(why).into());
+            }
             Some(short) => short.file.clone(),
             None => Segment::create(&*self.disks[side], self.id)?.file,
         };
@@ -132,6 +141,10 @@ impl Pair {
 }
 
 impl Half {
+    fn has_failed_a_read(&self) -> bool {
+        self.0.as_ref().is_some_and(|segment| segment.is_unreadable_from(segment.id.first))
+    }
+
     /// Whether the chain of headers reaches a record.
     fn indexes(&self, number: u64) -> bool {
         self.0.as_ref().is_some_and(|segment| number < segment.next())
