@@ -161,3 +161,5 @@ No test among the wallet's liars noticed if `is_returned` ignored `fresh`. `only
 | `a_full_validator_starts_without_writing…` measures its second start | The old test was wrong, since a first start may copy an entry from the witness. |
 | The SDK's test of giving up repeats the request's lifetime | That is part of the request. The assertions are the same. |
 | `sale-that-was-turned-down`; rigs that quote dead nodes; the lanes of CI; new signatures | Mechanical. |
+
+`so_it_is_at_the_liar_s_next_seal…` later failed once with evidence of a fork in place of a broken link, and now takes either. The test of consents lost the ten minutes that were undone. Nobody has reviewed those two changes, or others after `6f7376dd`.
