@@ -523,5 +523,6 @@ These were found at `5de9e3f4` or since. Each entry says what was fixed, what th
 |  | [An archive exited when one address stopped it twice](R2-second-rot-in-one-entry-ends-an-archive.md) |
 |  | [Validators connected to each other](R2-validators-talk-to-each-other.md) |
 | Q1, Q2 | [A passing read error destroyed a bank's only journal, or books that could not be rebuilt](R2-Q1-Q2-passing-read-errors-destroy-a-banks-data.md) |
+| Q5 | [A lost index and a read error change a cut-off (open)](R2-Q5-lost-index-and-a-read-error.md) |
 
 [Leads, and plans for open bugs](R2-leads-and-plans.md) are kept apart, and so is [the table of verdicts](verdicts.md) for the faults that were first only read.
