@@ -278,9 +278,9 @@ class Rehearsal:
                 it for it in rows if it["kind"] in ("payment", "pay_back") and int(it["timestamp"]) > self.upgraded_at
             ]
             self.bulk([{"deposit": it["payee"], "name": it["id"], "amount": it["amount"]} for it in lost])
+            self.order(f'POST "recovery/complete?restore={restore}"')
             for name in self.ours():
                 net.wallet(name, "wallet", "reclaim")
-            self.order(f'POST "recovery/complete?restore={restore}"')
 
     def configure(self, role: str, lines: str) -> None:
         for path in self.net.folder.glob(f"config/{role}-*.toml"):

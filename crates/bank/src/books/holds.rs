@@ -2,10 +2,12 @@
 //!
 //! Such a payment is *held*: it is neither credited nor part of the balance, until the operator deposits it under its id or its
 //! pay-back turns up. It stays in the limit, since a pay-back has used up as many points of the line as the payment added.
+//! So if the payment is lost too, a deposit named [`WENT_BACK`] and its id takes its place, and is held.
 
 use tallyline_protocol::{Format, PaymentId, PublicKey, Timestamp};
 
-use super::{Books, Key, Movement, Posting, Rows, decode};
+use super::payments::WENT_BACK;
+use super::{Books, Key, Made, Movement, Posting, Rows, decode};
 use crate::Result;
 
 impl<R: Rows> Books<R> {
@@ -38,15 +40,36 @@ impl<R: Rows> Books<R> {
 
     /// Takes a payment out of this account's `held`. Call it just before writing the row that ends the hold.
     pub(super) fn end_hold(&mut self, account: &PublicKey, id: &PaymentId) -> Result<()> {
-        if let Some((issued_at, posting)) = self.posting_to(account, id)?
-            && self.is_held(issued_at, id, &posting)?
-        {
+        let amount = match self.posting_to(account, id)? {
+            Some((issued_at, posting)) if self.is_held(issued_at, id, &posting)? => Some(posting.amount),
+            _ => self.held_as_gone(account, id)?.map(|it| it.amount),
+        };
+        if let Some(amount) = amount {
             let standing = self.standing_mut(account)?;
             // This saturates, since a second opening, from history that has turned up again, can put in doubt a payment that was
             // never counted as held.
-            standing.held = standing.held.saturating_sub(posting.amount.0.into());
+            standing.held = standing.held.saturating_sub(amount.0.into());
         }
         Ok(())
+    }
+
+    /// The deposit that stands for a payment which has gone back.
+    pub(super) fn deposited_as_gone(&self, account: &PublicKey, id: &PaymentId) -> Result<Option<Made>> {
+        self.made(account, Movement::Deposit, &format!("{WENT_BACK}{id}"))
+    }
+
+    /// That deposit, while it is held.
+    pub(super) fn held_as_gone(&self, account: &PublicKey, id: &PaymentId) -> Result<Option<Made>> {
+        let has_ended =
+            self.is_returned(id)? || self.made(account, Movement::Deposit, &id.to_string())?.is_some();
+        Ok(self.deposited_as_gone(account, id)?.filter(|_| !has_ended))
+    }
+
+    /// Whether a deposit of this name would say that a payment went back, which the books have credited.
+    pub fn names_a_credit_as_gone(&self, account: &PublicKey, name: &str) -> Result<bool> {
+        let Some(id) = name.strip_prefix(WENT_BACK).and_then(|id| id.parse().ok()) else { return Ok(false) };
+        self.posting_to(account, &id)?
+            .map_or(Ok(false), |(issued_at, _)| self.is_credited(account, issued_at, &id))
     }
 
     /// Raises `lost_until`, and counts the payments in the books that this puts in doubt.

@@ -50,6 +50,14 @@ pub(crate) fn stands_for(name: &[u8]) -> Option<PaymentId> {
     name.parse().ok().filter(|id: &PaymentId| id.to_string() == name)
 }
 
+/// Comes before the id in the name of a deposit that stands for a payment which the bank has paid back.
+pub(crate) const WENT_BACK: &str = "went-back:";
+
+/// [`stands_for`], whether or not the name says that the payment went back.
+pub(crate) fn named_in(name: &[u8]) -> Option<PaymentId> {
+    stands_for(name.strip_prefix(WENT_BACK.as_bytes()).unwrap_or(name))
+}
+
 impl<R: Rows> Books<R> {
     /// A confirmed payment to or from one of the bank's accounts.
     pub fn posting(&self, issued_at: Timestamp, id: &PaymentId) -> Result<Option<Posting>> {
@@ -128,7 +136,7 @@ impl<R: Rows> Books<R> {
 
     /// The payment that a deposit of this name would stand for, if the books have it.
     pub fn payment_named(&self, account: &PublicKey, name: &str) -> Result<Option<(PaymentId, Posting)>> {
-        let Some(id) = stands_for(name.as_bytes()) else { return Ok(None) };
+        let Some(id) = named_in(name.as_bytes()) else { return Ok(None) };
         Ok(self.posting_to(account, &id)?.map(|(_, posting)| (id, posting)))
     }
 
@@ -242,9 +250,7 @@ impl<R: Rows> Books<R> {
     fn credit(&mut self, entry: &Entry, posting: &Posting) -> Result<()> {
         let account = &entry.payee.key;
         self.note_date(entry);
-        if self.standing_mut(account)?.has_stand_ins
-            && self.made(account, Movement::Deposit, &entry.id.to_string())?.is_some()
-        {
+        if self.standing_mut(account)?.has_stand_ins && self.stand_ins(account, &entry.id)? > 0 {
             self.has_met_a_repeat = true;
             return Ok(());
         }
@@ -269,15 +275,30 @@ impl<R: Rows> Books<R> {
         for awaited in self.standing_mut(account)?.unsettled.values_mut() {
             awaited.take_if(|awaited| awaited.as_bytes() == name);
         }
-        if let Some(id) = stands_for(name) {
+        let amount = u128::from(entry.range.amount().0);
+        if let Some(id) = named_in(name) {
             self.standing_mut(account)?.has_stand_ins = true;
             // One for a payment of format 1 is made only if the opening lacks that.
-            if self.posting_to(account, &id)?.is_some_and(|(_, it)| it.format == Format::Two) {
+            if self.posting_to(account, &id)?.is_some_and(|(_, it)| it.format == Format::Two)
+                || self.stand_ins(account, &id)? > 1
+            {
                 self.has_met_a_repeat = true;
                 return Ok(());
             }
+            // What is held is a part of what has been received.
+            if name.starts_with(WENT_BACK.as_bytes()) {
+                let held = self.held_as_gone(account, &id)?.map_or(0, |_| amount);
+                self.standing_mut(account)?.held += held;
+                return self.raise_limit(account, |it| it.received += amount);
+            }
         }
-        self.raise_limit(account, |it| it.deposited += u128::from(entry.range.amount().0))
+        self.raise_limit(account, |it| it.deposited += amount)
+    }
+
+    /// How many deposits stand for a payment.
+    fn stand_ins(&self, account: &PublicKey, id: &PaymentId) -> Result<usize> {
+        let plain = self.made(account, Movement::Deposit, &id.to_string())?;
+        Ok(plain.into_iter().chain(self.deposited_as_gone(account, id)?).count())
     }
 
     fn carry_out(&mut self, entry: &Entry) -> Result<()> {

@@ -39,7 +39,9 @@ impl<R: Rows> Books<R> {
 
     /// Whether a payment to this account has gone back, or has an order whose pay-back the books could lack.
     pub(super) fn may_go_back(&self, account: &PublicKey, id: &PaymentId) -> Result<bool> {
-        Ok(self.is_returned(id)? || self.is_due_back(account, id)?)
+        Ok(self.is_returned(id)?
+            || self.is_due_back(account, id)?
+            || self.deposited_as_gone(account, id)?.is_some())
     }
 
     /// Whether a payment's order still stands. The account's first spending ends it. So does an opening, unless its

@@ -10,7 +10,7 @@ use sha2::{Digest, Sha512};
 use tallyline_paperwork::Category;
 use tallyline_paperwork::statement::Line;
 
-use crate::books::stands_for;
+use crate::books::named_in;
 
 const BITS: usize = 512;
 /// With so many, the chance that a wrong set of them fits is 2⁻⁶⁴.
@@ -24,7 +24,7 @@ impl Checksum {
     /// A deposit that stands for a payment counts as that payment, since a bank books whichever of the two it meets first.
     pub(super) fn of(line: &Line) -> Self {
         let named =
-            stands_for(line.payment.reference.as_bytes()).filter(|_| line.payment.kind == Category::Deposit);
+            named_in(line.payment.reference.as_bytes()).filter(|_| line.payment.kind == Category::Deposit);
         let hash = Sha512::new()
             .chain_update(named.unwrap_or(line.payment.id).0)
             .chain_update(line.parties().0.key.0)

@@ -23,7 +23,7 @@ pub enum Request {
         /// Until when format 1 may have paid back what was sent to it.
         paid_back_until: Option<Timestamp>,
     },
-    /// Moves money, once for each name. A name has from 1 to 64 bytes, and an amount is above zero.
+    /// Moves money, once for each name. A name fits in a reference, and an amount is above zero.
     Move(Movement, String, Amount),
     /// Changes who may spend. If a generation is given, only while that is the account's.
     Change(Change, Option<Generation>),

@@ -307,7 +307,7 @@ impl<R: Rows> Teller<R> {
                     Verdict::Order(Order::Change { account, replaces: generation, control })
                 }
             }
-            _ if is_closed => Verdict::Refuse(Refused::Closed),
+            _ if is_closed && !self.restores(&account, request)? => Verdict::Refuse(Refused::Closed),
             // A process that has yet to learn that it is superseded could otherwise pay this money back.
             Request::Open { .. }
                 if standing.received > 0
@@ -339,6 +339,16 @@ impl<R: Rows> Teller<R> {
         })
     }
 
+    /// Whether a request only puts back what a skip has lost, so that a closing does not bar it.
+    fn restores(&self, account: &PublicKey, request: &Request) -> Result<bool> {
+        let is_restoring = self.books.overview().restore.is_some();
+        Ok(match request {
+            Request::Open { .. } => is_restoring,
+            Request::Move(_, name, _) => is_restoring || self.books.payment_named(account, name)?.is_some(),
+            _ => false,
+        })
+    }
+
     /// Why no deposit is made under the id of a payment that the books have, if none is.
     fn judge_stand_in(&self, account: PublicKey, name: &str, amount: Amount) -> Result<Option<Verdict>> {
         let Some((id, paid)) = self.books.payment_named(&account, name)? else { return Ok(None) };
@@ -347,6 +357,7 @@ impl<R: Rows> Teller<R> {
         }
         let is_old = self.books.standing(&account)?.paid_before.is_some();
         Ok(match self.books.left_out() {
+            _ if self.books.names_a_credit_as_gone(&account, name)? => Some(Verdict::Final(Ok(()))),
             _ if paid.format == Format::Two => None,
             Some(left_out) => {
                 (is_old && !left_out.contains(&(account, id))).then_some(Verdict::Final(Ok(())))

@@ -1,11 +1,11 @@
 //! A payment to an account that is not open goes back or is that account's, and never both.
 
 use proptest::prelude::*;
-use tallyline_bank::books::{Movement, OPENING};
+use tallyline_bank::books::{Fact, Movement, OPENING};
 use tallyline_bank::teller::{Change, Phase, Refused, Request, State};
 use tallyline_protocol::{Account, Amount, BankIndex, PayBack, PaymentId, Terms, Timestamp};
 
-use crate::world::{CAROL, NOBODY, Process, World, deposit};
+use crate::world::{CAROL, NOBODY, Process, World, deposit, entry};
 
 fn original_of(terms: &Terms) -> Option<PaymentId> {
     PayBack::from_reference(&terms.reference).map(|it| it.original)
@@ -430,5 +430,58 @@ proptest! {
             let is_credited = last.teller.books.is_credited(&world.sample.account(wallet).key, issued_at, &id).unwrap();
             prop_assert_eq!(is_credited, pay_backs == 0);
         }
+    }
+}
+
+#[test]
+fn a_closed_account_takes_the_deposits_that_restore_it_and_no_others() {
+    let mut world = World::new();
+    let mut bank = world.start(None);
+    world.order(&mut bank, CAROL, Request::OPEN).unwrap();
+    let (_, sale) = world.pay(1, CAROL, 30);
+    let mut bank = after_a_skip(&mut world);
+    let closing = Request::Change(Change::State(State::Closed), None);
+    for request in [Request::OPEN, closing, Request::OPEN, deposit("first", 1000)] {
+        assert_eq!(world.order(&mut bank, CAROL, request), Ok(()));
+    }
+    let reopening = Request::Change(Change::State(State::Open), None);
+    assert_eq!(world.order(&mut bank, CAROL, reopening), Err(Refused::Closed));
+    complete(&world, &mut bank);
+    assert_eq!(world.order(&mut bank, CAROL, deposit(&sale.to_string(), 30)), Ok(()));
+    for name in ["second", &"a".repeat(64)] {
+        assert_eq!(world.order(&mut bank, CAROL, deposit(name, 5)), Err(Refused::Closed));
+    }
+    assert_eq!(world.standing(&bank, CAROL).balance(), 1030);
+}
+
+#[test]
+fn a_lost_payment_that_went_back_funds_just_its_pay_back_whatever_turns_up_and_when() {
+    for steps in ["d", "dp", "db", "pd", "bd", "dpb", "dbp", "pdb", "pbd", "bdp", "bpd"] {
+        let mut world = World::new();
+        let mut bank = world.start(None);
+        let paid @ (_, id) = world.pay(1, CAROL, 400);
+        let payment = *world.log.last().unwrap();
+        world.run(&mut bank, 2);
+        let pay_back = *world.log.iter().find(|it| is_pay_back(it)).unwrap();
+        world.order(&mut bank, CAROL, Request::OPEN).unwrap();
+        world.pay(1, CAROL, 30);
+        world.log.retain(|it| *it != payment);
+        let mut bank = after_a_skip(&mut world);
+        for request in [Request::OPEN, deposit("first", 1000)] {
+            world.order(&mut bank, CAROL, request).unwrap();
+        }
+        for step in steps.chars() {
+            let found = Fact::Confirmed(entry(&world.sample, if step == 'p' { &payment } else { &pay_back }));
+            match step {
+                'd' => world.order(&mut bank, CAROL, deposit(&format!("went-back:{id}"), 400)).unwrap(),
+                _ => _ = bank.teller.handle_fact(world.now, found).unwrap(),
+            }
+        }
+        assert_eq!(world.order(&mut bank, CAROL, deposit(&id.to_string(), 400)), Err(Refused::PaidBack));
+        let standing = world.standing(&bank, CAROL);
+        let held = if steps.contains('b') { 30 } else { 430 };
+        assert_eq!((standing.limit().0, standing.balance(), standing.held), (1430, 1000, held), "{steps}");
+        assert_eq!((standing.deposited, standing.received), (1000, 430), "{steps}");
+        assert!(!is_carols(&world, &bank, paid));
     }
 }
