@@ -6,5 +6,4 @@
 - **Fix:** that half of KS3's fix is undone, and a validator's `Amendments` ask no validator. Its witness still may.
 - **Test:** `validators_call_no_other_for_an_unfinished_draft_or_for_want_of_archives`.
 - **Cost:** a part of [KS3](R2-KS3-abandoned-draft-never-lapses.md) is open again.
-- **Open:** a tester of this fix (a model) found two faults, for which no fix has been tried. A validator's search for an unknown key (`amendments/learning.rs`) has `Amendments` of its own, which still call validators (Q7).
-  And with every archive down, one that missed a bank's key now never votes by it (Q6). The plan is that both ask gateways. [open-bugs](../../open-bugs) has their tests.
+- **Afterwards:** a tester of this fix (a model) found two faults, [Q7](R2-Q7-validator-calls-others-for-a-key.md) and [Q6](R2-Q6-validator-never-learns-a-key.md).

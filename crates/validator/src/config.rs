@@ -7,7 +7,8 @@ use std::time::Duration;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{Network, PublicKey};
-use tallyline_service::{ConfigError, HttpConfig, NodeConfig};
+use tallyline_service::amendments::{Amendments, learn_keys_on_demand};
+use tallyline_service::{ConfigError, HttpConfig, NodeConfig, load_network};
 use tallyline_store::Options;
 
 use crate::rules::{MOST_HOLES, Pace, Quotas};
@@ -154,6 +155,13 @@ impl Tuning {
 }
 
 impl Config {
+    /// The network with the saved amendments. A validator gets it in no other way, and so never has the address of another.
+    pub(crate) fn amendments(&self) -> Result<Amendments, ConfigError> {
+        let network = load_network(&self.network)?.for_a_validator();
+        learn_keys_on_demand(&network, None);
+        Ok(Amendments::open(&network, &self.data))
+    }
+
     /// The archives that pruning waits for. Waiting for none loses history, so that has to be asked for.
     pub fn awaited_archives(&self, network: &Network) -> Result<Vec<PublicKey>, ConfigError> {
         let listed: Vec<_> = network.file().archives.iter().map(|archive| archive.link_key).collect();

@@ -34,6 +34,7 @@ mod liar;
 mod live_view;
 mod losses;
 mod lying;
+mod missed_amendments;
 mod money;
 mod monitoring;
 mod orders;

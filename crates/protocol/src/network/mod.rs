@@ -253,6 +253,13 @@ impl Network {
         Self::new(toml::from_str(text).map_err(|error| NetworkError::Malformed(explain_toml(text, error)))?)
     }
 
+    /// The network as a validator has it: with no validator's address. So no code that is given it, or any clone, can call one.
+    #[must_use]
+    pub fn for_a_validator(mut self) -> Self {
+        self.file.validators.iter_mut().for_each(|it| (it.address, it.http) = Default::default());
+        Self::new(self.file).expect("no check looks at a validator's address")
+    }
+
     /// The text of the network file.
     pub fn to_toml(&self) -> String {
         toml::to_string(&self.file).expect("a network file is plain TOML")

@@ -9,6 +9,7 @@ mod driver;
 mod keepalives;
 mod session;
 mod stopwatch;
+mod telling;
 mod validator_link;
 
 use std::sync::Arc;

@@ -20,6 +20,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 
+use super::telling::Telling;
 use crate::timing::SLACK;
 
 /// The window keeps the queue to half of this, unless the validator answers without reading.
@@ -138,11 +139,15 @@ impl ValidatorLink {
     }
 
     async fn read(&mut self, mut receiver: Receiver, backoff: &mut Backoff) -> Error {
+        let telling = Telling::start(self.network.clone(), self.validator);
         loop {
             let message = match self.next(&mut receiver).await {
                 Ok(message) => message,
                 Err(error) => return error,
             };
+            if let FromValidator::Answer(answer) = &message {
+                telling.handle_answer(answer);
+            }
             if let FromValidator::Answer(answer) = &message
                 && let Some(vote) = &answer.vote
                 && self.newest_vote.as_ref().is_none_or(|(_, newest)| newest.sequence < vote.sequence)

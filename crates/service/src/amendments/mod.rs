@@ -16,7 +16,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 pub use canvass::finish_canvasses;
 pub use learning::{
@@ -50,7 +49,6 @@ struct Shared {
     kept_keys: Mutex<usize>,
     /// The archives, by their addresses, that have given all that they had.
     heard: Mutex<BTreeSet<String>>,
-    is_a_validators: AtomicBool,
     /// The latest one.
     canvass: Mutex<Option<canvass::Canvass>>,
     http: OnceCell<reqwest::Client>,
@@ -131,7 +129,6 @@ impl Amendments {
             saved: Mutex::new(saved),
             kept_keys: Mutex::new(kept_keys),
             heard: Mutex::default(),
-            is_a_validators: AtomicBool::new(false),
             canvass: Mutex::default(),
             http: OnceCell::new(),
         }))

@@ -1,8 +1,6 @@
 //! Asking the validators for amendments. A quorum of them holds each one that was published, so whenever payments can be confirmed,
 //! amendments can be learned.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use futures_util::future::join_all;
 use tallyline_link::connect_to_anyone;
 use tallyline_protocol::wire::{MAX_FRAME_BYTES, ToValidator};
@@ -13,19 +11,14 @@ use super::Amendments;
 use super::asking::INTERVAL;
 
 impl Amendments {
-    /// These never ask a validator, since validators do not talk to each other.
-    pub fn of_a_validator(self) -> Self {
-        self.0.is_a_validators.store(true, Relaxed);
-        self
-    }
-
-    /// Asks up to `count` validators at once, chosen at random.
+    /// Asks up to `count` validators at once, chosen at random. A validator has no address of another, so it asks gateways, which ask
+    /// the validators for themselves.
     pub(super) async fn ask_validators(&self, count: usize) {
-        if self.0.is_a_validators.load(Relaxed) {
-            return;
-        }
         let network = self.network();
-        let mut all = Vec::from_iter(&network.file().validators);
+        let mut all = Vec::from_iter(network.file().validators.iter().filter(|it| !it.address.is_empty()));
+        if all.is_empty() {
+            return self.ask_gateways(count).await;
+        }
         let chosen =
             Vec::from_iter((0..count.min(all.len())).map(|_| all.swap_remove(random::within(0..all.len()))));
         join_all(chosen.iter().map(|validator| self.ask_validator(&validator.address))).await;

@@ -9,7 +9,7 @@ use tallyline_link::{Backoff, Listener};
 use tallyline_protocol::wire::MAX_FRAME_BYTES;
 use tallyline_protocol::{Network, PublicKey, SecretKey};
 use tallyline_service::amendments::Amendments;
-use tallyline_service::{ConfigError, Monitor, Shutdown, SystemClock, http, load_network};
+use tallyline_service::{ConfigError, Monitor, Shutdown, SystemClock, http};
 use tallyline_store::{Disk, Options, RealDisk, origin};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -42,8 +42,7 @@ fn listening_time() -> Duration {
 
 /// Starts the log of a validator whose key has never signed. A lost log is restored from the witness instead.
 pub fn create_log(config: &Config) -> Result<(), Error> {
-    let (identity, _) =
-        config.identify(Amendments::open(&load_network(&config.network)?, &config.data).network())?;
+    let (identity, _) = config.identify(config.amendments()?.network())?;
     if !identity.term().is_first() {
         return Err(ConfigError::new(
             &config.keys,
@@ -91,7 +90,7 @@ pub async fn run_in(config: Config, environment: Environment, shutdown: Shutdown
 }
 
 async fn validate(config: &Config, environment: Environment, monitor: &Monitor) -> Result<Infallible, Error> {
-    let amendments = Amendments::open(&load_network(&config.network)?, &config.data).of_a_validator();
+    let amendments = config.amendments()?;
     let chosen = keys::identify_anew(config, &amendments, monitor).await?;
     let (other_key, mut following) =
         (keys::other_key_in_effect(config, &amendments, &chosen.0)?, JoinSet::new());
