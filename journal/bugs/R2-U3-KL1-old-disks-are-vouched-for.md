@@ -24,3 +24,4 @@ Two snapshots look exactly like a power cut, and a witness that is put back with
 So a rule that signs without some archive forks if that one alone has the newer seal, and a rule that waits for it stays down without it. A majority is the choice between KL1's remainder and KC11.
 A backup from before the notes existed counts as a snapshot.
 A tester then found [four faults in this fix](R2-U3-KL1-vouching-after-its-first-fix.md).
+The notes have since been [replaced by waiting for every archive](R2-KL1-snapshots-make-a-fork.md).

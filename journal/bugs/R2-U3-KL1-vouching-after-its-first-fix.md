@@ -1,6 +1,6 @@
 # The fix for old disks left two forks, and broke two mixed networks
 
-A tester of backups and upgrades (a model) found all four, in [that fix](R2-U3-KL1-old-disks-are-vouched-for.md). The tests are in `amnesia.rs`.
+A tester of backups and upgrades (a model) found all four, in [that fix](R2-U3-KL1-old-disks-are-vouched-for.md). The notes and most of these tests have since been [replaced by waiting for every archive](R2-KL1-snapshots-make-a-fork.md).
 
 ## A refilled archive vouched for a log that it lacked
 

@@ -1,6 +1,6 @@
 # Old disks, stalled lines and slewed clocks
 
-Three ways in which a validator trusted something that it could not see.
+Three ways in which a validator trusted something that it could not see. The majority below has since become [every archive](every-archive.md).
 
 ## Both disks are old, and no archive is up
 

@@ -12,12 +12,11 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tallyline_protocol::{Network, Sequence, ValidatorIndex};
-use tallyline_store::{DataFolder, Disk, FolderLock, RealDisk, origin};
+use tallyline_store::{DataFolder, Disk, FolderLock, RealDisk};
 
 use crate::Config;
 use crate::address::Address;
 use crate::disk::{Index, Journal};
-use crate::doubted_logs::DoubtedLogs;
 use crate::error::{Error, Result};
 use crate::writer::{Remainder, Stall, Writer};
 
@@ -53,11 +52,7 @@ fn open_on(
     let _lock = FolderLock::acquire(data)?;
     let (journal, index) = (data.join("journal"), data.join("index"));
     let is_salvage_ordered = !index.try_exists()?;
-    let replay = || {
-        let disk = disk(&journal)?;
-        origin::inspect(&journal, "journal")?;
-        Writer::open(network.clone(), disk, &index, config.checkpoint_kib)
-    };
+    let replay = || Writer::open(network.clone(), disk(&journal)?, &index, config.checkpoint_kib);
     let mut writer = match replay() {
         Err(Error::DamagedJournal(byte)) => {
             if !is_salvage_ordered {
@@ -72,10 +67,6 @@ fn open_on(
         }
         opened => opened,
     }?;
-    if writer.store.summary.read().heads().iter().all(Option::is_none) {
-        origin::doubt(&journal)?;
-    }
-    *writer.store.doubted_logs.lock() = DoubtedLogs::open(&journal, network.quorum())?;
     *plan.keys_known.lock() = None;
     let mut stalls = Vec::new();
     for number in numbered(data, "damaged")? {

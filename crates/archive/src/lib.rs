@@ -21,7 +21,6 @@ mod completeness;
 mod config;
 mod cursor;
 mod disk;
-mod doubted_logs;
 pub mod endings;
 mod error;
 mod folder;

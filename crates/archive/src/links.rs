@@ -97,17 +97,8 @@ async fn converse(
     answers: &mut Answers<'_>,
     delivers: bool,
 ) -> Result<(), Hangup> {
-    // A validator of format 2 does not, and would wait for ever for an archive that cannot catch up without it.
-    let mut reads_heads = false;
     loop {
-        let request = match requests.next().await? {
-            // This shows the validator what is held, without saying that nothing newer ever was.
-            ToArchive::NewestSeal(log) if reads_heads && frontend.store.doubted_logs.lock().contains(log) => {
-                ToArchive::Heads
-            }
-            request => request,
-        };
-        reads_heads |= request == ToArchive::Heads;
+        let request = requests.next().await?;
         if !delivers && matches!(request, ToArchive::Confirmed { .. } | ToArchive::Parcels(_)) {
             return Err(Hangup::NoDeliveryNode);
         }

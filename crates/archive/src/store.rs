@@ -11,7 +11,6 @@ use crate::address::Address;
 use crate::caches::{Announcements, Certificates, KnownConfirmed};
 use crate::disk::summary::Summary;
 use crate::disk::{Index, Journal, account_tag};
-use crate::doubted_logs::DoubtedLogs;
 use crate::recent::Recent;
 use crate::unheard::Recall;
 
@@ -22,7 +21,6 @@ pub(crate) struct Store {
     /// The archives as they are listed now. `network` has those of the start.
     pub listing: watch::Sender<Arc<Network>>,
     pub journal: Arc<Journal>,
-    pub doubted_logs: Mutex<DoubtedLogs>,
     /// The damaged journals of which the disk could not read everything in the last pass.
     pub partly_read: Mutex<Vec<Arc<Journal>>>,
     pub index: Index,
@@ -58,7 +56,6 @@ impl Store {
             listing: watch::Sender::new(network.clone()),
             network,
             journal,
-            doubted_logs: Mutex::default(),
             partly_read: Mutex::default(),
             index,
             summary: RwLock::new(summary),

@@ -54,8 +54,6 @@ pub enum ToWitness {
     Lacks(Range<Sequence>),
     /// [`Self::Append`] of one entry, in fewer bytes.
     AppendAbridged(Box<Abridged>),
-    /// Opens a link for one question: whether the witness's folder is a copy or began empty. The answer is a bare `bool`.
-    IsReplaced,
 }
 
 impl ToWitness {
@@ -82,7 +80,8 @@ pub struct WitnessStatus {
     pub clock: Timestamp,
     /// Whether its disk is nearly full.
     pub short_of_room: bool,
-    /// Whether it has saved a running validator's entry since it started. If so, its disk has not gone back.
+    /// Whether it has saved a running validator's entry since it started, and has run without a break since then. If so, its disk has
+    /// not gone back.
     pub is_current: bool,
 }
 

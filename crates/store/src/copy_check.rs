@@ -43,7 +43,7 @@ fn note(folder: &Path) -> io::Result<PathBuf> {
     Ok(folder.join(format!("{}.{EXTENSION}", fingerprint(&newest))))
 }
 
-pub(crate) fn files(folder: &Path, extension: &str) -> io::Result<Vec<PathBuf>> {
+fn files(folder: &Path, extension: &str) -> io::Result<Vec<PathBuf>> {
     let mut files = fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
     files.retain(|file| file.extension().is_some_and(|it| it == extension));
     Ok(files)

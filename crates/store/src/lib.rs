@@ -39,7 +39,6 @@ mod index;
 mod log;
 mod mirrored;
 mod name;
-pub mod origin;
 mod os_errors;
 mod pruner;
 mod reader;

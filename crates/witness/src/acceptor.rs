@@ -12,7 +12,6 @@ use tallyline_chain::ToWitness;
 use tallyline_link::{Listener, Receiver, Sender};
 use tallyline_protocol::{Drafts, Network, ValidatorIndex};
 use tallyline_service::amendments::{Amendments, ExchangeError, NotTaken, drafts};
-use tallyline_store::origin;
 use tokio::sync::{Mutex, mpsc};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
@@ -43,22 +42,18 @@ impl Acceptor {
         sorting.spawn(async move { match known.keep_listing(&door, link_key).await {} });
         sorting.spawn(async move {
             let (copies, mut links) =
-                (Arc::new(Copies { amendments, data: Mutex::new(data.clone()) }), JoinSet::new());
+                (Arc::new(Copies { amendments, data: Mutex::new(data) }), JoinSet::new());
             loop {
                 let (link, found, copies) = (listener.accept().await, found.clone(), copies.clone());
-                let (readiness, data) = (readiness.clone(), data.clone());
+                let readiness = readiness.clone();
                 while links.try_join_next().is_some() {}
                 links.spawn(async move {
-                    let (mut receiver, mut sender) = link.split();
+                    let (mut receiver, sender) = link.split();
                     match receiver.next().await {
                         Ok(first @ (ToWitness::Amendments | ToWitness::Signing)) => {
                             let readiness = matches!(first, ToWitness::Amendments).then_some(&readiness);
                             copies.serve(readiness, receiver, sender).await;
                         }
-                        Ok(ToWitness::IsReplaced) => match origin::is_in_doubt(&data) {
-                            Ok(is_replaced) => drop(sender.send(&is_replaced).await),
-                            Err(error) => tracing::warn!(%error, "cannot tell whether the folder is a copy"),
-                        },
                         Err(error) => tracing::debug!(%error, "a link ended before its first message"),
                         Ok(first) => {
                             let requests = Requests::after(first, receiver, copies.amendments.network());

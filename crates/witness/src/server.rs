@@ -1,6 +1,5 @@
 //! The witness's process: one link, one disk.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,12 +8,13 @@ use tallyline_chain::{Chain, FromWitness, MAX_FRAME_BYTES, Scrubber};
 use tallyline_link::{AccessList, Listener, Sender};
 use tallyline_protocol::{Network, ValidatorIndex};
 use tallyline_service::amendments::Amendments;
-use tallyline_service::{Clock, ConfigError, Monitor, NodeKeys, Shutdown, SystemClock, http, load_network};
-use tallyline_store::{Disk, Options, RealDisk, origin};
+use tallyline_service::{ConfigError, Monitor, NodeKeys, Shutdown, http, load_network};
+use tallyline_store::{Disk, Options, RealDisk};
 use tokio::task::JoinSet;
 
 use crate::acceptor::Acceptor;
 use crate::config::Config;
+use crate::pulse::Pulse;
 use crate::readiness::Readiness;
 use crate::requests::Requests;
 use crate::witness::{Session, Witness};
@@ -60,11 +60,7 @@ pub async fn run_on(config: Config, disk: Arc<dyn Disk>, shutdown: Shutdown) -> 
     let (index, validator_key) = config.validator_in(&network)?;
     let access_list = AccessList { listed: vec![validator_key], strangers: 0 };
     let keys = NodeKeys::load(&config.keys)?;
-    origin::inspect(&config.data, "log")?;
     let chain = open(&config, disk, network, index)?;
-    if chain.extent().is_empty() {
-        origin::doubt(&config.data)?;
-    }
     let witness = Witness::new(chain, config.reserve_mib << 20);
     witness.chain().scrubber().find_missing()?;
 
@@ -78,7 +74,7 @@ pub async fn run_on(config: Config, disk: Arc<dyn Disk>, shutdown: Shutdown) -> 
             readiness.clone(),
         ),
         witness,
-        data: config.data.clone(),
+        pulse: Pulse::start()?,
         pruning: JoinSet::new(),
         next_sequence: monitor
             .gauge("witness_next_sequence", "The sequence number after the newest seal held"),
@@ -136,7 +132,7 @@ fn open(
 struct Server {
     acceptor: Acceptor,
     witness: Witness,
-    data: PathBuf,
+    pulse: Pulse,
     pruning: JoinSet<Result<(), tallyline_chain::Error>>,
     next_sequence: Gauge,
     connected: Gauge,
@@ -173,12 +169,12 @@ impl Server {
             else {
                 return Ok(None);
             };
-            // This blocks on the disk. The next requests are read by a task of their own meanwhile.
-            let was_current = self.witness.is_current();
-            let reply = self.witness.handle(session, request, SystemClock.now())?;
-            if !was_current && self.witness.is_current() {
-                origin::confirm(&self.data)?;
+            let (now, was_interrupted) = self.pulse.take();
+            if was_interrupted {
+                self.witness.handle_interruption();
             }
+            // This blocks on the disk. The next requests are read by a task of their own meanwhile.
+            let reply = self.witness.handle(session, request, now)?;
             let is_checked = self.witness.chain().scrubber().is_checked();
             self.readiness.handle_log(session, self.witness.is_in_step(), is_checked);
             tokio::select! {

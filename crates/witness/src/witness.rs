@@ -25,6 +25,8 @@ pub struct Witness {
     is_in_step: bool,
     /// See [`WitnessStatus::is_current`]. Being in step is not enough, since two old disks agree.
     is_current: bool,
+    /// Entries before this may have been sent before an interruption, so they show nothing about the time after it.
+    stale_before: Sequence,
     prune_before: Option<Sequence>,
     reserve_bytes: u64,
     short_of_room: bool,
@@ -38,15 +40,16 @@ impl Witness {
             session: None,
             is_in_step: false,
             is_current: false,
+            stale_before: Sequence(0),
             prune_before: None,
             reserve_bytes,
             short_of_room: false,
         }
     }
 
-    /// See [`WitnessStatus::is_current`].
-    pub fn is_current(&self) -> bool {
-        self.is_current
+    /// The process has stood still, or has been put back from a snapshot of its memory. The validator may have signed more meanwhile.
+    pub fn handle_interruption(&mut self) {
+        (self.is_current, self.stale_before) = (false, Sequence(self.chain.extent().next.0 + MAX_UNSIGNED));
     }
 
     /// The copy of the log.
@@ -79,7 +82,7 @@ impl Witness {
             ToWitness::Prune(before) => self.allow_pruning(before, now),
             ToWitness::Agree(term) => {
                 self.chain.enter_term(term)?;
-                self.is_in_step = true;
+                (self.is_in_step, self.stale_before) = (true, Sequence(0));
                 Ok(FromWitness::Saved { through: None, status: self.status(now) })
             }
             ToWitness::Copy(wanted) => {
@@ -96,7 +99,7 @@ impl Witness {
             ToWitness::Discard { from, term } => self.discard(from, term, now),
             // The validator then compares logs, and sends the entry whole.
             ToWitness::AppendAbridged(_) => Ok(FromWitness::OutOfStep),
-            ToWitness::Amendments | ToWitness::Signing | ToWitness::IsReplaced => Ok(FromWitness::OutOfStep),
+            ToWitness::Amendments | ToWitness::Signing => Ok(FromWitness::OutOfStep),
         }
     }
 
@@ -162,7 +165,7 @@ impl Witness {
         }
         // A crash before this returns loses entries that nobody has been told of, and so nobody has signed.
         self.chain.sync()?;
-        self.is_current |= self.is_in_step;
+        self.is_current |= self.is_in_step && self.chain.extent().next > self.stale_before;
         Ok(reply)
     }
 

@@ -230,7 +230,6 @@ impl Following {
             && !self.follower.is_catching_up()
             && self.stalls.len() == 0;
         drop(summary);
-        self.store.lift_doubt(ValidatorSet::all(quorum) - unheard)?;
         let mut recall = self.store.recall.write();
         (recall.unheard.logs, recall.arriving) = (unheard, arriving);
         // Stop updating this once a quorum is level. A validator that is first reached much later says nothing of when the

@@ -42,7 +42,7 @@ pub struct ValidatorArgs {
     #[command(flatten)]
     log: LogArgs,
     /// Let a validator that waits for the archives sign without them, once, and exit. Only if its disk or its witness's is surely no old copy
-    // Gain: a validator that started with its witness votes while most archives are down. Off because two old disks would
+    // Gain: a validator that started with its witness votes while an archive is down. Off because two old disks would
     // then sign a fork. Turn it on after a power cut that the archives have not survived. See journal/validators/old-disks.md.
     #[arg(long, conflicts_with = "create_log")]
     vouch_for_disks: bool,

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use tallyline_chain::{EntryHash, Extent, ToWitness};
 use tallyline_devnet::Role::{Archive, Gateway, Validator, Witness};
@@ -12,6 +12,7 @@ use tallyline_protocol::wire::{self, FromArchive, ToArchive};
 use tallyline_protocol::{Seal, SealHash, SealHeader, Sequence, Term, Timestamp, ValidatorIndex};
 use tokio::runtime::Runtime;
 
+use crate::amending::enact;
 use crate::program::{TALLYLINE, eventually};
 use crate::rekeying::publish_new_key;
 use crate::rig::Rig;
@@ -219,66 +220,72 @@ fn answering(rig: &Rig, archive: usize, seal: Option<Seal>) -> Runtime {
     runtime
 }
 
-#[test]
-fn after_a_power_cut_an_archive_that_lost_its_disk_makes_no_majority_until_it_has_caught_up() {
+/// Cuts the power of the whole network, and starts all but the last archive. Every validator then waits for that one.
+fn power_cut_that_an_archive_does_not_survive() -> Rig {
     let mut rig = without_gateways();
-    let cut_power = |rig: &mut Rig| {
-        [(Validator, 6), (Witness, 6), (Archive, 3)]
-            .into_iter()
-            .for_each(|(role, all)| rig.kill(role, 0..all));
-    };
-    let start_all_but_an_archive = |rig: &mut Rig| {
-        [(Archive, 2), (Witness, 6), (Validator, 6)]
-            .into_iter()
-            .for_each(|(role, up)| rig.restart(role, 0..up));
-    };
-    cut_power(&mut rig);
-    rig.wipe(Archive, 0..1);
-    start_all_but_an_archive(&mut rig);
-    assert_waits(&rig);
-    rig.restart(Archive, 2..3);
-    rig.wait_ready();
-
-    for journal in [0, 1].map(|archive| rig.node(Archive.node(archive)).data.join("journal")) {
-        let is_doubted = |log| journal.join(format!("{log}.doubted")).exists();
-        eventually("that is saved", || (!(0..6).any(is_doubted)).then_some(()));
-    }
-    cut_power(&mut rig);
-    // One replaced disk is no sign that both are old.
-    rig.wipe(Validator, 0..1);
-    rig.wipe(Witness, 1..2);
-    start_all_but_an_archive(&mut rig);
+    [(Validator, 6), (Witness, 6), (Archive, 3)].into_iter().for_each(|(role, all)| rig.kill(role, 0..all));
+    [(Archive, 2), (Witness, 6), (Validator, 6)].into_iter().for_each(|(role, up)| rig.restart(role, 0..up));
+    let named = format!("waits for archives: {}. ", rig.devnet.network().file().archives[2].name);
     for validator in 0..6 {
-        eventually("it is ready", || rig.readiness(rig.node(Validator.node(validator))).ok());
+        eventually("it names the archive", || {
+            let reason =
+                rig.readiness(rig.node(Validator.node(validator))).expect_err("its disks may be old");
+            reason.contains(&named).then_some(())
+        });
     }
+    rig
 }
 
 #[test]
-fn a_refilled_archive_vouches_only_for_the_logs_that_it_could_refill() {
-    let mut rig = without_gateways();
-    [Validator, Witness].into_iter().for_each(|role| rig.kill(role, 0..1));
-    rig.kill(Archive, 0..2);
-    rig.wipe(Archive, 1..2);
-    let start_archive = |rig: &mut Rig| {
-        rig.restart(Archive, 1..2);
-        eventually("it has the five logs", || match rig.readiness(rig.node(Archive.node(1))) {
-            Ok(()) => Some(()),
-            Err(reason) => reason.contains("it answers questions").then_some(()),
-        });
-    };
-    start_archive(&mut rig);
-    // It remembers which log it lacks.
-    rig.kill(Archive, 1..2);
-    start_archive(&mut rig);
-    [Witness, Validator].into_iter().for_each(|role| rig.restart(role, 0..1));
-    assert_waits(&rig);
+fn after_a_power_cut_a_dead_archive_can_be_started_on_an_empty_disk() {
+    let mut rig = power_cut_that_an_archive_does_not_survive();
+    rig.wipe(Archive, 2..3);
+    rig.restart(Archive, 2..3);
+    rig.wait_ready();
+    rig.stamp_at(0..6, rig.payment(0, 1));
+}
 
-    [Validator, Witness].into_iter().for_each(|role| rig.kill(role, 1..2));
-    [Witness, Validator].into_iter().for_each(|role| rig.restart(role, 1..2));
-    eventually("the other is ready", || rig.readiness(rig.node(Validator.node(1))).ok());
-    assert_waits(&rig);
-    rig.restart(Archive, 0..1);
-    eventually("it is ready", || rig.readiness(rig.node(Validator.node(0))).ok());
+#[test]
+fn after_a_power_cut_waiting_validators_can_remove_a_dead_archive() {
+    let rig = power_cut_that_an_archive_does_not_survive();
+    enact(&rig, &format!("--remove {}", rig.devnet.network().file().archives[2].link_key)).expect(0);
+    for validator in 0..6 {
+        eventually("it is ready", || rig.readiness(rig.node(Validator.node(validator))).ok());
+    }
+    rig.stamp_at(0..6, rig.payment(0, 1));
+}
+
+/// The paused witness is the snapshot. Copies of both nodes play the time after it.
+#[test]
+fn a_witness_that_is_put_back_with_its_memory_vouches_for_nothing() {
+    let mut rig = without_gateways();
+    rig.stamp_at(0..6, rig.payment(10, 1));
+    rig.processes.pause(Witness.node(0)).unwrap();
+    // The entries that are sent meanwhile wait in the witness's socket, which is a part of its memory.
+    std::thread::sleep(Duration::from_secs(2));
+    rig.kill(Validator, 0..1);
+    let elsewhere = format!("127.0.0.1:{}", rig.node(Validator.node(0)).spare_port);
+    let later = [Witness, Validator].map(|role| {
+        let first = rig.node(role.node(0)).clone();
+        let [config, data, log] =
+            [&first.config, &first.data, &first.log].map(|it| it.with_extension("later"));
+        copy_folder(&first.data, &data);
+        let mut text: toml::Table = fs::read_to_string(&first.config).unwrap().parse().unwrap();
+        text["data"] = data.to_str().unwrap().into();
+        *if role == Witness { &mut text["listen"] } else { &mut text["witness"]["address"] } =
+            elsewhere.clone().into();
+        fs::write(&config, text.to_string()).unwrap();
+        let node = Node { id: role.node(99), config, data, log, ..first };
+        rig.processes.start_with(&node, node.argv(Path::new(TALLYLINE))).unwrap();
+        node.id
+    });
+    vote_into_the_archives(&rig, 3);
+    later.into_iter().for_each(|id| rig.processes.kill(id).unwrap());
+    rig.kill(Archive, 0..3);
+
+    rig.processes.resume(Witness.node(0)).unwrap();
+    rig.restart(Validator, 0..1);
+    assert_only_the_last_archive_ends_the_wait(rig);
 }
 
 /// Such a validator knows no other answer, and the archive cannot catch up until the validators run.
@@ -361,8 +368,13 @@ fn assert_waits_once_put_back(
             fs::File::open(&path).unwrap().set_modified(written).unwrap();
         }
     }
-    let _stale = [0, 1].map(|archive| answering(&rig, archive, None));
     [Witness, Validator].into_iter().for_each(|role| rig.restart(role, 0..1));
+    assert_only_the_last_archive_ends_the_wait(rig);
+}
+
+/// For a rig with no archive running, in which validator 0 is starting on old disks.
+fn assert_only_the_last_archive_ends_the_wait(mut rig: Rig) {
+    let _stale = [0, 1].map(|archive| answering(&rig, archive, None));
     assert_waits(&rig);
     // In the time that another validator takes to start, this one would have signed.
     rig.kill(Validator, 1..2);
@@ -373,18 +385,28 @@ fn assert_waits_once_put_back(
     assert_stops_for_good(&mut rig);
 }
 
-#[test]
-fn backups_of_running_nodes_are_seen_as_copies_though_only_changed_files_are_replaced() {
+fn put_back_a_backup_of_running_nodes(clear: impl Fn(&Path)) {
     let mut rig = without_gateways();
     rig.stamp_at(0..6, rig.payment(10, 1));
     [Validator, Witness].into_iter().for_each(|role| rig.processes.pause(role.node(0)).unwrap());
     let backup = back_up(&rig);
     [Validator, Witness].into_iter().for_each(|role| rig.processes.resume(role.node(0)).unwrap());
-    assert_waits_once_put_back(rig, backup, |path| _ = fs::remove_file(path));
+    assert_waits_once_put_back(rig, backup, clear);
 }
 
 #[test]
-fn backups_of_stopped_nodes_are_seen_as_copies_though_they_are_written_over_the_same_files() {
+fn backups_of_running_nodes_sign_no_fork_though_only_changed_files_are_replaced() {
+    put_back_a_backup_of_running_nodes(|path| _ = fs::remove_file(path));
+}
+
+/// Old contents in the same files leave no more sign than snapshots of the disks do.
+#[test]
+fn snapshots_of_both_disks_wait_for_the_one_archive_that_has_a_newer_seal() {
+    put_back_a_backup_of_running_nodes(|_| {});
+}
+
+#[test]
+fn backups_of_stopped_nodes_sign_no_fork_though_they_are_written_over_the_same_files() {
     let mut rig = without_gateways();
     rig.stamp_at(0..6, rig.payment(10, 1));
     [Validator, Witness].into_iter().for_each(|role| rig.kill(role, 0..1));
@@ -429,12 +451,16 @@ fn a_validator_that_starts_with_its_witness_waits_for_slow_archives_however_ofte
     rig.processes.resume(Archive.node(0)).unwrap();
     assert_stops_for_good(&mut rig);
 
-    // One archive that hangs keeps nobody down.
+    // An archive that hangs may hold the only proof, so it is waited for until it wakes.
     rig.processes.resume(Archive.node(1)).unwrap();
     for role in [Witness, Validator] {
         rig.kill(role, 1..2);
     }
     [Witness, Validator].into_iter().for_each(|role| rig.restart(role, 1..2));
+    eventually("the other waits", || {
+        rig.readiness(rig.node(Validator.node(1))).unwrap_err().contains("waits for archives").then_some(())
+    });
+    rig.processes.resume(Archive.node(2)).unwrap();
     eventually("the other is ready", || rig.readiness(rig.node(Validator.node(1))).ok());
 }
 
@@ -450,7 +476,7 @@ fn a_gateways_greeting_stops_a_validator_whose_disks_both_went_back() {
 }
 
 #[test]
-fn a_retired_key_stops_no_validator_from_one_archive_and_keeps_it_waiting_from_most() {
+fn an_archive_with_a_retired_key_stops_no_validator_and_counts_as_silent() {
     let mut rig = Rig::without_banks();
     let forged = SealHeader {
         validator: ValidatorIndex(0),
@@ -464,14 +490,14 @@ fn a_retired_key_stops_no_validator_from_one_archive_and_keeps_it_waiting_from_m
     let forged = forged.sign(rig.devnet.network(), &rig.devnet.keys(Validator.node(0)).unwrap().signing);
     publish_new_key(&rig, 0);
     [Validator, Witness].into_iter().for_each(|role| rig.kill(role, 0..1));
-    rig.kill(Archive, 0..2);
-    let [_liar, second_liar] = [0, 1].map(|archive| answering(&rig, archive, Some(forged)));
+    rig.kill(Archive, 0..1);
+    let liar = answering(&rig, 0, Some(forged));
     [Witness, Validator].into_iter().for_each(|role| rig.restart(role, 0..1));
     eventually("it waits, and says why", || {
         let reason = rig.readiness(rig.node(Validator.node(0))).expect_err("both disks may be old");
         reason.contains("a seal of its retired key").then_some(())
     });
-    drop(second_liar);
-    rig.restart(Archive, 1..2);
+    drop(liar);
+    rig.restart(Archive, 0..1);
     eventually("it is ready", || rig.readiness(rig.node(Validator.node(0))).ok());
 }

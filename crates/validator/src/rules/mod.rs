@@ -38,7 +38,7 @@ pub use ranges::{MOST_HOLES, RANGES_A_BANK};
 pub use reconcile::{Phase, ReconcileError, Reconciler, Step};
 pub use retention::{Retention, archived};
 pub use rival::RivalWatch;
-pub use shown::{Amnesia, Heard, check_shown, has_heard_enough, lacks_retired_seal};
+pub use shown::{Amnesia, Heard, check_shown, is_vouched_for, lacks_retired_seal};
 pub use stamper::{Publication, Stamper};
 use tallyline_chain::{MAX_UNSIGNED, Salt};
 use tallyline_protocol::{HEARTBEAT, Network, SecretKey, Term, Timestamp, ValidatorIndex};

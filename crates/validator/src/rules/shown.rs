@@ -1,9 +1,10 @@
 //! The backstop for losing both disks: clients and archives show the validator what it once signed.
 
-use tallyline_chain::{Error, History};
-use tallyline_protocol::{Seal, SealOrVote, Sequence};
+use tallyline_chain::{Error, History, WitnessStatus};
+use tallyline_protocol::{Seal, SealOrVote, Sequence, Timestamp};
 
 use super::Identity;
+use super::timekeeper::LEAP;
 
 /// The validator's key has signed something that its log does not have. It must never sign again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -18,8 +19,6 @@ pub struct Amnesia(pub Sequence);
 pub enum Heard {
     /// An answer, which showed nothing forgotten.
     Answer,
-    /// The same from an archive whose own disk was replaced, and which has not caught up since.
-    Refilling,
     /// See [`lacks_retired_seal`].
     RetiredSeal,
     /// Nothing yet, though the archive may be in reach.
@@ -28,15 +27,13 @@ pub enum Heard {
     OutOfReach,
 }
 
-/// Whether a validator whose two disks may both have gone back has heard enough to sign.
+/// Whether the witness proves, at a start, that the two disks have not both gone back.
 ///
-/// That takes answers from a majority of the archives, as pruning does, or else all that every archive has. If both disks
-/// `are_replaced`, they are likely to be old, and only the second will do. Neither time nor a refused connection decides it,
-/// since an archive that is slow or switched off may hold the proof.
-pub fn has_heard_enough(archives: &[Heard], are_replaced: bool) -> bool {
-    let answers = archives.iter().filter(|&&heard| heard == Heard::Answer).count();
-    archives.iter().all(|heard| matches!(heard, Heard::Answer | Heard::Refilling))
-        || (!are_replaced && 2 * answers > archives.len())
+/// If not, every archive must give an [answer](Heard::Answer). Snapshots of both disks look just like a power cut, and any one archive
+/// may hold the only newer seal. So neither a majority, nor time, nor a refused connection decides it.
+pub fn is_vouched_for(witness: WitnessStatus, now: Timestamp) -> bool {
+    // A witness that is put back with its memory notices the lost time, unless its clock has gone back with it.
+    witness.is_current && now.since(witness.clock) <= LEAP
 }
 
 /// Whether an archive's newest seal is one of a retired key that the log lacks. Either both disks are from before the change of

@@ -16,7 +16,7 @@ use super::Moment;
 
 /// Two clocks that differ by more than this do not agree. Synchronised clocks never do, and it is far below the 30 s by
 /// which a payment may be dated ahead.
-const LEAP: Duration = Duration::from_secs(5);
+pub(super) const LEAP: Duration = Duration::from_secs(5);
 
 /// A reading of the witness's clock is a step if it is this far from what the last one foretold, beyond any slew.
 const STEP: Duration = Duration::from_secs(1);

@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use super::event::Event;
 use super::served_log::{ClientKind, ServedLog};
 use super::{Error, PEER_TIMEOUT};
-use crate::rules::{Heard, has_heard_enough};
+use crate::rules::Heard;
 
 /// Asks each archive until it answers, or until this is dropped. It begins again whenever an amendment changes their list.
 pub(super) struct Asking {
@@ -50,8 +50,8 @@ impl Asking {
                 let note = |news| poll.send_modify(|poll| poll.heard[number] = news);
                 let mut backoff = Backoff::new();
                 loop {
-                    let (seal, heard) = insist(&archive, served_log.identity.index, link_key, note).await;
-                    match weigh(served_log, seal, heard).await {
+                    let seal = insist(&archive, served_log.identity.index, link_key, note).await;
+                    match weigh(served_log, seal).await {
                         Ok(Heard::Answer) => break note(Heard::Answer),
                         Ok(heard) => note(heard),
                         Err(failure) => break drop(events.send(Event::Failed(failure)).await),
@@ -74,59 +74,56 @@ impl Asking {
 
     /// Gives all the archives that are in reach this long.
     pub(super) async fn wait(&self, time: Duration) {
-        let _some_are_slow = timeout(time, self.wait_until(|heard| !heard.contains(&Heard::Silence))).await;
+        let _some_are_slow =
+            timeout(time, self.wait_until(|poll| !poll.heard.contains(&Heard::Silence))).await;
     }
 
-    /// Both folders count as replaced until it is known that they are not.
-    pub(super) async fn wait_for_enough(&self, are_replaced: impl Future<Output = bool>, monitor: &Monitor) {
-        tokio::select! {
-            biased;
-            false = are_replaced => self.wait_by_rule(false, monitor).await,
-            () = self.wait_by_rule(true, monitor) => {}
-        }
-    }
-
-    async fn wait_by_rule(&self, are_replaced: bool, monitor: &Monitor) {
-        let is_enough = |heard: &[Heard]| {
-            let (is_enough, reason) =
-                (has_heard_enough(heard, are_replaced), why_it_waits(heard, are_replaced));
-            if !is_enough && monitor.readiness().as_ref().err() != Some(&reason) {
+    pub(super) async fn wait_for_all(&self, monitor: &Monitor) {
+        self.wait_until(|poll| {
+            let Some(reason) = poll.why_it_waits() else { return true };
+            if monitor.readiness().as_ref().err() != Some(&reason) {
                 tracing::warn!("{reason}");
                 monitor.set_not_ready(reason);
             }
-            is_enough
-        };
-        self.wait_until(is_enough).await;
+            false
+        })
+        .await;
     }
 
-    async fn wait_until(&self, holds: impl Fn(&[Heard]) -> bool) {
+    async fn wait_until(&self, holds: impl Fn(&Poll) -> bool) {
         let is_enough =
-            |poll: &Poll| poll.archives == self.amendments.network().file().archives && holds(&poll.heard);
+            |poll: &Poll| poll.archives == self.amendments.network().file().archives && holds(poll);
         self.heard.subscribe().wait_for(is_enough).await.expect("`self` has the sender");
     }
 }
 
-fn why_it_waits(heard: &[Heard], are_replaced: bool) -> String {
-    let wanted = if heard.contains(&Heard::RetiredSeal) {
-        "one holds a seal of its retired key that its log lacks, so either that archive lies or both disks are old"
-    } else if are_replaced {
-        "both folders may be copies or have begun empty, so every one must say what it last signed"
-    } else {
-        "a majority, not counting those that have yet to refill its log, must say what it last signed"
-    };
-    format!(
-        "it started together with its witness, and waits for archives: {wanted}. \
-         If they cannot, and you are sure that not both disks are old copies, run it once with --vouch-for-disks"
-    )
+impl Poll {
+    /// `None` once every archive has answered.
+    fn why_it_waits(&self) -> Option<String> {
+        let awaited = self.archives.iter().zip(&self.heard).filter_map(|(archive, heard)| match heard {
+            Heard::Answer => None,
+            Heard::Silence | Heard::OutOfReach => Some(archive.name.clone()),
+            Heard::RetiredSeal => Some(format!(
+                "{} (it holds a seal of its retired key that its log lacks, so either that archive lies or both disks are old)",
+                archive.name
+            )),
+        });
+        let awaited = awaited.reduce(|all, next| format!("{all}, {next}"))?;
+        Some(format!(
+            "its witness has not run without a break, so it waits for archives: {awaited}. Each must say what it last signed. \
+             Start such an archive, on an empty disk if its own is lost, or remove it by an amendment. \
+             Or, if you are sure that not both of this validator's disks are old copies, run it once with --vouch-for-disks"
+        ))
+    }
 }
 
 /// What an archive's answer counts as, once its seal has been compared with the log.
-async fn weigh(served_log: &ServedLog, seal: Option<Seal>, heard: Heard) -> Result<Heard, Error> {
-    let Some(seal) = seal else { return Ok(heard) };
+async fn weigh(served_log: &ServedLog, seal: Option<Seal>) -> Result<Heard, Error> {
+    let Some(seal) = seal else { return Ok(Heard::Answer) };
     if let Some(amnesia) = served_log.check_shown(SealOrVote::Seal(seal), ClientKind::Listed).await? {
         return Err(amnesia.into());
     }
-    Ok(if served_log.lacks_retired_seal(seal).await? { Heard::RetiredSeal } else { heard })
+    Ok(if served_log.lacks_retired_seal(seal).await? { Heard::RetiredSeal } else { Heard::Answer })
 }
 
 async fn insist(
@@ -134,23 +131,17 @@ async fn insist(
     validator: ValidatorIndex,
     link_key: &SecretKey,
     note: impl Fn(Heard),
-) -> (Option<Seal>, Heard) {
+) -> Option<Seal> {
     let ask = async || {
         let link = connect(&archive.address, &archive.link_key, Some(link_key), MAX_FRAME_BYTES).await?;
         let (mut receiver, mut sender) = link.split();
-        // Only after this question does an archive own up to a log that it has not refilled.
-        sender.send(&ToArchive::Heads).await?;
         sender.send(&ToArchive::NewestSeal(validator)).await?;
-        let _heads: FromArchive = receiver.next().await?;
         receiver.next().await
     };
     let mut backoff = Backoff::new();
     loop {
         match timeout(PEER_TIMEOUT, ask()).await {
-            Ok(Ok(FromArchive::NewestSeal(seal))) => return (seal.map(|seal| *seal), Heard::Answer),
-            Ok(Ok(FromArchive::Heads(seals))) => {
-                return (seals.get(validator.as_usize()).copied().flatten(), Heard::Refilling);
-            }
+            Ok(Ok(FromArchive::NewestSeal(seal))) => return seal.map(|seal| *seal),
             Ok(Err(tallyline_link::Error::WrongKey)) => note(Heard::OutOfReach),
             _ => {}
         }

@@ -10,7 +10,7 @@ use tallyline_protocol::wire::MAX_FRAME_BYTES;
 use tallyline_protocol::{Network, PublicKey, SecretKey};
 use tallyline_service::amendments::Amendments;
 use tallyline_service::{ConfigError, Monitor, Shutdown, SystemClock, http};
-use tallyline_store::{Disk, Options, RealDisk, origin};
+use tallyline_store::{Disk, Options, RealDisk};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
@@ -29,7 +29,7 @@ use super::threads::{Threads, run_on};
 use super::witness::WitnessDialer;
 use super::{Clocks, Environment, Error, blocking, keys, repairing, vouching};
 use crate::config::Config;
-use crate::rules::{Identity, Intake, Phase, Stamper};
+use crate::rules::{Identity, Intake, Phase, Stamper, is_vouched_for};
 
 /// While a file of this name is in the data folder, the validator does not start.
 pub(super) const HALTED: &str = "HALTED";
@@ -116,12 +116,8 @@ async fn validate_as(
     let witnessed = Witnessed::new(amendments.clone(), config, link_key.clone());
 
     monitor.set_not_ready("opening the log");
-    origin::inspect(&config.data, "log")?;
     let (disk, layout, opener) = (environment.disk.clone(), config.tuning.layout(), identity.clone());
     let chain = blocking(move || open(disk, layout, &opener)).await?;
-    if chain.extent().is_empty() {
-        origin::doubt(&config.data)?;
-    }
     let pruning = Arc::new(Pruning::new(config, &archives, &chain, environment.disk));
     let (history, scrubber) = (chain.history().clone(), chain.scrubber().clone());
     let finder = scrubber.clone();
@@ -150,6 +146,7 @@ async fn validate_as(
         Some(never) = async { Some(keys::tell_of_later_keys(early_listener.as_ref()?, &amendments).await) } => match never {},
     };
     let reconciled_at = clocks.now().uptime;
+    let is_vouched_for = is_vouched_for(witness.status, clocks.now().wall);
 
     // From here the log is whole, so it can be compared with what others hold while it is replayed.
     monitor.set_not_ready("replaying the log");
@@ -183,20 +180,17 @@ async fn validate_as(
         tokio::time::sleep(listening_time()),
     );
     let memory = memory?;
-    if !witness.status.is_current {
-        let is_replaced = origin::is_in_doubt(&config.data)?;
-        let are_replaced = async { is_replaced && dialer.is_replaced().await };
+    if !is_vouched_for {
         tokio::select! {
             biased;
             () = vouching::given(&config.data) => tracing::info!("the operator has vouched for the disks"),
-            () = asking.wait_for_enough(are_replaced, monitor) => {}
+            () = asking.wait_for_all(monitor) => {}
             // Nothing else is queued before the welcome.
             Some(Event::Failed(failure)) = inbox.recv() => return Err(failure),
         }
     }
     drop(asking);
     vouching::use_up(&config.data)?;
-    origin::confirm(&config.data)?;
     let newest = history.newest()?.map(|head| head.header.timestamp).unwrap_or_default();
     keys::retire_earlier_keys(&identity, &amendments, newest).await;
     let stamper = Stamper::new(identity.clone(), pace, memory, witness.status, reconciled_at);

@@ -51,24 +51,6 @@ impl WitnessDialer {
         run_on(&self.links, async move { dialer.keep_trying(phase).await }).await
     }
 
-    /// Asks, until it is answered, whether the witness's folder is a copy or began empty. A witness of format 2 never answers.
-    pub(super) async fn is_replaced(&self) -> bool {
-        let WitnessAddress { address, link_key } = &self.witness;
-        let ask = async || {
-            let (mut receiver, mut sender) =
-                connect(address, link_key, Some(&self.link_key), MAX_FRAME_BYTES).await?.split();
-            sender.send(&ToWitness::IsReplaced).await?;
-            receiver.next().await
-        };
-        let mut backoff = Backoff::new();
-        loop {
-            if let Ok(Ok(is_replaced)) = tokio::time::timeout(PEER_TIMEOUT, ask()).await {
-                return is_replaced;
-            }
-            backoff.wait().await;
-        }
-    }
-
     async fn keep_trying(&self, phase: Phase) -> Result<WitnessLink, ReconcileError> {
         let (mut backoff, mut reported) = (Backoff::new(), String::new());
         let mut rivals = RivalWatch::default();
