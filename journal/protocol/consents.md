@@ -13,8 +13,8 @@
 An operator's `sign` gives a *consent*: a signature under another label, on the amendment and a time. `publish` shows a quorum of those to the running validators, which answer with real signatures.
 Consents obey the rule for rival drafts, so any validator may sign what a quorum has consented to, whatever its own operator chose.
 
-**The same trick, one round later, is open.** A liar can collect the signatures in time and keep those. The first answer was that a validator which has signed collects the rest itself,
-and that each signature extends the consents by ten minutes. It worked, and [was undone](../bugs/R2-validators-talk-to-each-other.md), because validators must never talk. Archives could fetch unfinished drafts from validators, and finish them. That has not been tried.
+**The same trick, one round later.** A liar can collect the signatures in time and keep those. The first answer was that a validator which has signed collects the rest itself,
+and that each signature extends the consents by ten minutes. It worked, and [was undone](../bugs/R2-validators-talk-to-each-other.md), because validators must never talk. Now archives fetch unfinished drafts from validators, and finish them. The ten minutes are back, since a liar could otherwise ask in the last second, and leave them no time.
 
 **What it costs.** With no quorum up, a suspension used to take effect at those that were. Now `publish` must be run again once enough are back. It failed in that case before too.
 

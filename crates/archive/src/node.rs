@@ -180,6 +180,7 @@ impl Node {
             stop.until(self.watch_listing(&frontend)),
             stop.until(metrics.keep_sampling(&frontend.store)),
             stop.until(links::serve(&self.listener, frontend.clone(), &self.amendments)),
+            stop.until(self.amendments.finish_drafts()),
             stop.until(self.amendments.keep_listing(&self.listener, links::listed)),
             stop.until(async {
                 self.amendments.scrub().await;

@@ -1,9 +1,11 @@
 //! Operators' consents to a draft, which lapse.
 //!
 //! A signature on an amendment is good for ever, since a verifier that hears of it late cannot tell when it was made. So an operator
-//! gives only a consent, which no verifier counts. A running validator signs once it is shown a quorum's consents in time.
+//! gives only a consent, which no verifier counts. A running validator signs once it is shown a quorum's consents in time, and
+//! archives then collect the others' signatures. A draft thus takes effect about when its consents end, or sooner, or never.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +14,10 @@ use crate::hash::{Digest, Domain};
 use crate::network::Network;
 use crate::signature::{SecretKey, SignatureCheck};
 use crate::units::{Timestamp, ValidatorIndex};
+
+/// Each signature keeps the consents alive for this much longer. So a validator that is shown them at the last moment has this long
+/// to show the others, with its own signature added.
+const RELAY_TIME: Duration = Duration::from_secs(600);
 
 /// An operator's vote for a draft.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,7 +49,8 @@ pub enum NotAgreed {
     #[error(transparent)]
     Unfit(#[from] AmendmentError),
     #[error(
-        "the draft has lapsed: {has} operators' signatures are still valid, and it needs {needs}; propose it and have it signed again"
+        "the draft has lapsed: {has} operators' signatures are still valid, and it needs {needs}; propose it and have it signed again. \
+         If an earlier `publish` began it, the archives may yet finish it"
     )]
     Lapsed { has: u16, needs: u16 },
     #[error("version {0} has replaced it")]
@@ -110,7 +117,8 @@ impl SignedDraft {
 
     /// How many validators have signed it, or have a consent that has not lapsed.
     pub fn supporters_at(&self, now: Timestamp) -> u16 {
-        let alive = self.consents.iter().filter(|it| now <= it.until).map(|it| &it.by);
+        let extension = RELAY_TIME * self.signatures.len() as u32;
+        let alive = self.consents.iter().filter(|it| now.since(it.until) <= extension).map(|it| &it.by);
         BTreeSet::from_iter(alive.chain(&self.signatures).map(|it| it.validator)).len() as u16
     }
 

@@ -172,7 +172,7 @@ proptest! {
 }
 
 #[test]
-fn consents_lapse_even_once_a_validator_has_signed() {
+fn consents_lapse_but_leave_the_last_signer_time_to_show_the_others() {
     let (sample, until, second) = (Sample::new(1, 6), Timestamp(1 << 50), Duration::from_secs(1));
     let (network, amendment) = (&sample.network, sample.amendment(FOUNDER, 1, true));
     let signers = || (0..5).map(ValidatorIndex).zip(&sample.validators);
@@ -183,7 +183,11 @@ fn consents_lapse_even_once_a_validator_has_signed() {
 
     let signature = draft.amendment.sign(network, ValidatorIndex(0), &sample.validators[0]);
     (0..2).for_each(|_| draft.add_signature(network, signature).unwrap());
-    assert_eq!(draft.check_agreed(network, until + second), Err(NotAgreed::Lapsed { has: 1, needs: 5 }));
+    assert_eq!(draft.check_agreed(network, until + 600 * second), Ok(()));
+    assert_eq!(
+        draft.check_agreed(network, until + 601 * second),
+        Err(NotAgreed::Lapsed { has: 1, needs: 5 })
+    );
 
     let forged = Err(AmendmentError::BadSignature(ValidatorIndex(1)));
     assert_eq!(draft.add_signature(network, draft.consents[1].by), forged);

@@ -131,6 +131,7 @@ impl Validator {
             | ToValidator::Amend(_)
             | ToValidator::GetAmendments(_)
             | ToValidator::Ratify(..)
+            | ToValidator::GetUnfinished
             | ToValidator::GetPlaces(_) => {}
         }
         answers

@@ -15,6 +15,5 @@ mod server;
 
 pub use config::{Config, Tuning, WitnessAddress};
 pub use server::{
-    Environment, Error, SigningError, collect_signatures, create_log, propose_key, run, run_in,
-    sign_amendment, vouch_for_disks,
+    Environment, Error, SigningError, create_log, propose_key, run, run_in, sign_amendment, vouch_for_disks,
 };

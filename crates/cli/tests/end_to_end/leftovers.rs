@@ -9,11 +9,13 @@ use tallyline_protocol::{
     AmendmentError, Grant, Offset, SecretKey, SignedAmendment, SignedDraft, Term, Terms,
 };
 use tallyline_reader::{Options, Reader};
+use tallyline_service::amendments::collect_signatures;
 use tallyline_service::{Clock, NodeKeys, SystemClock};
 
 use crate::amending::{enact, propose, publish, sign};
 use crate::client::payer;
 use crate::learning_keys::founding;
+use crate::program::eventually;
 use crate::rig::Rig;
 
 #[test]
@@ -65,16 +67,16 @@ fn an_abandoned_draft_lapses_by_itself() {
 }
 
 #[test]
-#[should_panic(expected = "the signatures can be kept")]
 fn signatures_that_are_collected_in_time_cannot_be_kept_for_later() {
-    let rig = Rig::bare();
+    let rig = Rig::without_banks();
     let mut draft = abandon_a_resumption(&rig, "");
     assert_eq!(draft.supporters_at(SystemClock.now() + Duration::from_secs(7 * 86_400)), 0);
-    rig.runtime.block_on(tallyline_validator::collect_signatures(rig.devnet.network(), &mut draft)).unwrap();
-    std::thread::sleep(Duration::from_secs(5));
+    rig.runtime.block_on(collect_signatures(rig.devnet.network(), &mut draft)).unwrap();
     let file = rig.node(Validator.node(5)).data.join("amendments/bank-0.json");
-    let saved: SignedAmendment = serde_json::from_slice(&std::fs::read(file).unwrap()).unwrap();
-    assert!(saved.amendment == draft.amendment, "the signatures can be kept");
+    eventually("the signatures cannot be kept", || {
+        let saved: SignedAmendment = serde_json::from_slice(&std::fs::read(&file).unwrap()).unwrap();
+        (saved.amendment == draft.amendment).then_some(())
+    });
 }
 
 #[test]
@@ -82,7 +84,7 @@ fn validators_call_no_other_for_an_unfinished_draft_or_for_want_of_archives() {
     let mut rig = Rig::bare();
     let mut draft = abandon_a_resumption(&rig, "");
     rig.kill(Validator, 4..6);
-    let collecting = tallyline_validator::collect_signatures(rig.devnet.network(), &mut draft);
+    let collecting = collect_signatures(rig.devnet.network(), &mut draft);
     assert!(rig.runtime.block_on(collecting).is_err());
     rig.kill(Witness, 0..6);
     rig.kill(Gateway, 0..rig.devnet.network().file().gateways.len());

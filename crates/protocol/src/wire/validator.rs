@@ -90,6 +90,9 @@ pub enum ToValidator {
     /// Shows operators' consents to a draft, in place of `Describe`. The answer is a bare `Result<Vec<ValidatorSignature>, String>`: the
     /// validator's signature, or a quorum's if the amendment is in effect, or else why not.
     Ratify(Box<SignedAmendment>, Vec<Consent>),
+    /// Before any greeting: asks for a draft that the validator has signed, and that has neither taken effect nor lapsed. The answer
+    /// is a bare `Option` of what [`Self::Ratify`] carries.
+    GetUnfinished,
 }
 
 impl ToValidator {

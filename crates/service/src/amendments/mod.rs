@@ -9,6 +9,7 @@ mod amended;
 mod asking;
 mod canvass;
 pub mod drafts;
+mod finishing;
 mod learning;
 mod validators;
 
@@ -18,6 +19,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 pub use canvass::finish_canvasses;
+pub use finishing::collect_signatures;
 pub use learning::{
     latest, latest_blocking, latest_for, learn_keys_on_demand, once_learned, once_learned_blocking,
     while_learning,

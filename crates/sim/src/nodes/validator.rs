@@ -298,7 +298,8 @@ impl Validator {
             ToValidator::Describe
             | ToValidator::Amend(_)
             | ToValidator::GetAmendments(_)
-            | ToValidator::Ratify(..) => {}
+            | ToValidator::Ratify(..)
+            | ToValidator::GetUnfinished => {}
         }
         Ok(())
     }

@@ -163,6 +163,7 @@ impl Connection {
                     | ToValidator::Amend(_)
                     | ToValidator::GetAmendments(_)
                     | ToValidator::Ratify(..)
+                    | ToValidator::GetUnfinished
                     | ToValidator::GetBodies(_) => {
                         return Err(Hangup::malformed(
                             "it belongs at the start of a link, or names too many bodies",
@@ -207,6 +208,12 @@ impl Connection {
                 }
                 ToValidator::GetAmendments(known) => {
                     let answer = wire::encode(&lacking(&self.shared.amendments.in_effect.network(), known));
+                    rate.spend(answer.len().max(LEAST_FRAME_BYTES)).await;
+                    answer
+                }
+                ToValidator::GetUnfinished => {
+                    let answer =
+                        wire::encode(&self.shared.ratifier.unfinished().map(|it| (it.signed(), it.consents)));
                     rate.spend(answer.len().max(LEAST_FRAME_BYTES)).await;
                     answer
                 }

@@ -29,7 +29,6 @@ use std::time::{Duration, Instant};
 
 pub use amendments::{SigningError, sign_amendment};
 pub use keys::propose_key;
-pub use ratifying::collect_signatures;
 pub use start::{create_log, run, run_in, vouch_for_disks};
 use tallyline_service::{Clock, ConfigError};
 use tallyline_store::Disk;

@@ -15,7 +15,7 @@ use serde_json::json;
 use tallyline_link::connect;
 use tallyline_protocol::wire::{MAX_FRAME_BYTES, ToValidator};
 use tallyline_protocol::{Network, NotAgreed, SignedAmendment, SignedDraft, ValidatorInfo, pasted};
-use tallyline_service::amendments::Amendments;
+use tallyline_service::amendments::{Amendments, collect_signatures};
 use tallyline_service::api::archive::Amended;
 use tallyline_service::api::client;
 use tallyline_service::{Clock, NodeConfig, SystemClock, load_network, write_atomic};
@@ -221,11 +221,11 @@ async fn complete(network: &Network, mut draft: SignedDraft) -> Result<SignedAme
     if let Some(signed) = network.in_effect(&draft.amendment) {
         return Ok(signed.clone());
     }
-    tallyline_validator::collect_signatures(network, &mut draft).await.map_err(|refusals| {
+    collect_signatures(network, &mut draft).await.map_err(|refusals| {
         for (index, reason) in refusals {
             eprintln!("validator {index} did not take it: {}", reason.escape_debug());
         }
-        anyhow!("too few validators have taken it. Any that have will put it into effect if a quorum is up before it lapses")
+        anyhow!("too few validators have taken it. If any has, the archives will put it into effect if a quorum is up before it lapses")
     })
 }
 
