@@ -104,6 +104,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [The witness](validators/witness.md): restarting on an old or empty disk without ever signing twice. *Partly superseded.*
 - [A witness that keeps no payments](validators/slim-witness.md): half the bytes, loss notices, the probes at full size, and one clock for batches and seals. *Partly superseded: a witness keeps every body again.*
 - [Repairing the log](validators/mending-the-log.md): whose a folder is, finding damage in time, and voting before a refill is over.
+- [Every archive](validators/every-archive.md): why a validator waits for all of them after a power cut.
 - [Old disks](validators/old-disks.md), stalled lines and slewed clocks: three things that a validator trusted unseen.
 - [Displaced files](validators/displaced-files.md), rot that the cache hides, and folders of another format.
 - [The checkpoint](validators/checkpoint-in-the-log.md): slices of the ranges ride in the log itself.

@@ -17,8 +17,8 @@ A tester of backups and upgrades (a model) found all four, in [that fix](R2-U3-K
 - **Fix:** each start renames the note, which gives away a backup of an earlier run, whatever tool puts it back. A backup of the same run is seen by a log file that was born after the note, and after its own last write.
 - **Tests:** `backups_of_running_nodes_are_seen_as_copies_though_only_changed_files_are_replaced` and `backups_of_stopped_nodes_are_seen_as_copies_though_they_are_written_over_the_same_files`.
 - **Cost:** a rename and a sync at each start.
-- **Still open:** a backup of the same run counts as a snapshot if it is written over the same files, or if only changed files are replaced and their times are not kept.
-  `open-bugs/live-backups-written-over-the-same-files-make-a-fork.py` pins it. Two more signs were weighed, and not built:
+- **Left open then:** a backup of the same run counts as a snapshot if it is written over the same files, or if only changed files are replaced and their times are not kept.
+  Two more signs were weighed, and not built:
   - A log file's change time also moves with `chown`, which some container hosts run at every start. They would then wait for every archive after any power cut.
   - A note that is renamed every second vanishes under a running backup, and a backup with no note is believed.
 

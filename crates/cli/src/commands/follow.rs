@@ -10,10 +10,9 @@ use serde::Serialize;
 use tallyline_paperwork::dates;
 use tallyline_protocol::{Account, Currency, Network, Payment, SecretKey, Timestamp};
 use tallyline_reader::{Begin, Event, Line, Options, Reader, Seen, Timing};
-use tallyline_service::amendments::{Amendments, latest};
+use tallyline_service::amendments::latest;
 use tallyline_service::api::delivery::Audience;
 use tallyline_service::{Clock, Shutdown, SystemClock, load_network};
-use tokio::sync::watch;
 
 use crate::membership::{self, Membership};
 
@@ -100,12 +99,8 @@ pub async fn run(args: Args) -> Result<()> {
         // A folder that cannot be made is better found now than when there is evidence to lose.
         crate::evidence::save(&network, folder, &[])?;
     }
-    // A validator with a new link key cannot be dialled until that is known.
-    let amendments = Amendments::new(network.clone());
-    let amended = amendments.watch();
-    tokio::spawn(async move { amendments.follow().await });
     let shutdown = Shutdown::on_signals()?;
-    match shutdown.until(follow(&args, identity, network, amended)).await {
+    match shutdown.until(follow(&args, identity, network)).await {
         // A broken pipe is no error: whoever read the output has seen enough.
         Some(Err(error)) if error.downcast_ref().map(io::Error::kind) == Some(ErrorKind::BrokenPipe) => {
             Ok(())
@@ -114,12 +109,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
 }
 
-async fn follow(
-    args: &Args,
-    identity: Option<SecretKey>,
-    network: Arc<Network>,
-    amended: watch::Receiver<Arc<Network>>,
-) -> Result<()> {
+async fn follow(args: &Args, identity: Option<SecretKey>, network: Arc<Network>) -> Result<()> {
     let options = Options {
         begin: args.from.clone(),
         memory_bytes: (args.memory_mib as usize) << 20,
@@ -146,7 +136,7 @@ async fn follow(
                 args.print(network.currency(), event, &mut out)?;
             },
             _ = seconds.tick() => {
-                let is_listed = auditor.is_none_or(|key| amended.borrow().is_member(&key));
+                let is_listed = auditor.is_none_or(|key| reader.network().is_member(&key));
                 ensure!(is_listed, "an amendment has removed this auditor, so it is shown no more payments");
                 ensure!(
                     !reader.ask(|core| core.follower.is_shut_out()).await,
@@ -154,22 +144,11 @@ async fn follow(
                      you are an auditor, and go on with --from {}",
                     summary.past_perfect
                 );
-                ensure!(
-                    keeps_most_archives(&network, &amended.borrow()),
-                    "most of the archives that this reader asks have been removed; go on with --from {}",
-                    summary.past_perfect
-                );
                 summary.print(args, &mut out)?;
             }
         }
         out.flush()?;
     }
-}
-
-/// A reader keeps the archives that it started with, and needs most of those to learn what it has missed.
-fn keeps_most_archives(at_start: &Network, now: &Network) -> bool {
-    let all = &at_start.file().archives;
-    all.is_empty() || 2 * all.iter().filter(|it| now.file().archives.contains(it)).count() > all.len()
 }
 
 fn print_json(value: &impl Serialize, out: &mut impl Write) -> io::Result<()> {

@@ -118,7 +118,6 @@ fn an_account_on_which_a_thief_of_the_bank_s_key_has_signed_can_pay_under_the_ne
 }
 
 #[test]
-#[should_panic(expected = "the added archive is not called")]
 fn a_running_reader_calls_an_added_archive() {
     let (rig, runtime) = (Rig::bare(), tokio::runtime::Runtime::new().unwrap());
     let (key, reader_key, _there) = (SecretKey::generate(), SecretKey::generate(), runtime.enter());

@@ -1,5 +1,6 @@
 //! One link to each archive. They are read, and their bodies hashed, on a thread of their own.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -105,6 +106,10 @@ impl ArchiveLinks {
         }
     }
 
+    pub(super) fn taken_seats(&self) -> BTreeSet<usize> {
+        (0..).zip(&*self.seats.borrow()).filter_map(|(seat, it)| it.as_ref().and(Some(seat))).collect()
+    }
+
     pub(super) fn flush(&mut self, follower: &mut Follower) {
         while let Some((archive, question)) = follower.poll_archive_transmit() {
             // An archive that does not read its questions falls silent, and gets a new link.
@@ -113,14 +118,14 @@ impl ArchiveLinks {
     }
 }
 
-/// The seat of a removed archive passes to one that has none, so no archive ever counts twice. The rest get new seats.
+/// A removed archive's seat stays empty, so that nothing which it has said counts as another's.
 fn reseat(seats: &mut Vec<Option<ServiceInfo>>, listed: &[ServiceInfo]) {
-    let mut unseated =
-        Vec::from_iter(listed.iter().filter(|&it| seats.iter().flatten().all(|seated| seated != it)));
-    for seat in seats.iter_mut().filter(|seat| seat.as_ref().is_none_or(|it| !listed.contains(it))) {
-        *seat = unseated.pop().cloned();
+    seats.iter_mut().for_each(|seat| _ = seat.take_if(|it| !listed.contains(it)));
+    for archive in listed.iter().cloned().map(Some) {
+        if !seats.contains(&archive) {
+            seats.push(archive);
+        }
     }
-    seats.extend(unseated.into_iter().cloned().map(Some));
 }
 
 impl Dialer {

@@ -3,6 +3,7 @@
 //! All that needs none of the follower's state is done before it gets its input. A few threads read the sockets,
 //! decode frames and hash bodies (`dialer`), and two check records (`checking`).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -69,6 +70,11 @@ impl Links {
     pub fn follow_listing(&mut self, mut listing: watch::Receiver<Arc<Network>>) {
         listing.mark_changed();
         self.archives.listing = Some(listing);
+    }
+
+    /// The numbers by which the follower knows the archives that are listed now.
+    pub(super) fn archives(&self) -> BTreeSet<usize> {
+        self.archives.taken_seats()
     }
 
     /// The time to give the follower. It started as the wall clock's, and never steps.

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use tallyline_protocol::{Confirmation, Network, ProofError, Receipt, Seal, Timestamp, ValidatorIndex};
-use tokio::sync::{mpsc, oneshot};
+use tallyline_service::amendments::Amendments;
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 
 use super::dialer::Arrivals;
@@ -23,20 +24,29 @@ pub struct Reader {
     batches: mpsc::UnboundedReceiver<(Batch, Room)>,
     questions: mpsc::Sender<Question>,
     arrivals: Arc<Arrivals>,
+    amended: watch::Receiver<Arc<Network>>,
     _task: JoinSet<()>,
 }
 
 impl Reader {
-    /// Starts following every validator. Needs a Tokio runtime, and at peak takes up to half of one of its threads.
+    /// Starts following every validator, and the amendments. Needs a Tokio runtime, and at peak takes up to half of one of its threads.
     /// Reading and checking have threads of their own: see [`Links`].
     pub fn start(network: Arc<Network>, options: Options) -> Self {
         let (reports, batches) = Outbox::new(options.memory_bytes);
         let (questions, asked) = mpsc::channel(QUEUED_QUESTIONS);
         let mut task = JoinSet::new();
-        let links = Links::start(&network, &options);
+        let (mut links, amendments) = (Links::start(&network, &options), Amendments::new(network.clone()));
+        let amended = amendments.watch();
+        links.follow_listing(amended.clone());
+        task.spawn(async move { match amendments.follow().await {} });
         let arrivals = links.arrivals.clone();
         task.spawn(run(network, options, links, reports, asked));
-        Self { batches, questions, arrivals, _task: task }
+        Self { batches, questions, arrivals, amended, _task: task }
+    }
+
+    /// The network with the amendments that the reader has learned.
+    pub fn network(&self) -> Arc<Network> {
+        self.amended.borrow().clone()
     }
 
     /// The next events, in order and never none. After an error, every call gives that error. Cancel-safe.
@@ -79,6 +89,7 @@ async fn run(
             continue;
         }
         let now = links.turn(&mut core.follower).await;
+        core.view.set_archives(links.archives());
         let questions = std::iter::from_fn(|| asked.try_recv().ok());
         questions.take(QUEUED_QUESTIONS).for_each(|question| question(&mut core));
         core.follower.handle_timeout(now);

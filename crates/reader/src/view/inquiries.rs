@@ -26,7 +26,8 @@ const MEMORY_PER_ID: usize = 2048;
 
 #[derive(Debug, Default)]
 pub(super) struct Inquiries {
-    archives: usize,
+    /// Those that are listed.
+    pub(super) archives: BTreeSet<usize>,
     /// For each priority.
     most_ids: usize,
     open: HashMap<PaymentId, Priority>,
@@ -47,13 +48,13 @@ pub(super) struct Inquiries {
 impl Inquiries {
     pub(super) fn new(archives: usize, memory_bytes: usize) -> Self {
         let most_ids = (memory_bytes / MEMORY_PER_ID).max(4 * MAX_RECEIPT_REQUESTS);
-        Self { archives, most_ids, ..Self::default() }
+        Self { archives: (0..archives).collect(), most_ids, ..Self::default() }
     }
 
     /// Returns false if there is no room. The payment must then be offered again, or be given to the [`Past`].
     #[must_use]
     pub(super) fn add(&mut self, id: PaymentId, priority: Priority, now: Timestamp) -> bool {
-        if self.archives == 0 || self.open.get(&id).is_some_and(|&known| known <= priority) {
+        if self.archives.is_empty() || self.open.get(&id).is_some_and(|&known| known <= priority) {
             return true;
         }
         let has_room = self.queued(priority) < self.most_ids;
@@ -173,9 +174,9 @@ impl Inquiries {
     ) {
         (self.ask_at, self.denials) = (now, if proved_something { 0 } else { self.denials + 1 });
         self.deniers.extend((!proved_something && caught_up_to >= self.denied_up_to).then_some(archive));
-        if self.denials >= self.archives {
+        if self.denials >= self.archives.len() {
             // One archive may have had every turn.
-            let is_denied = 2 * self.deniers.len() >= self.archives;
+            let is_denied = 2 * self.deniers.intersection(&self.archives).count() >= self.archives.len();
             // The past-perfect time may be waiting for more of those that are asked about once.
             let pause = if is_denied && !std::mem::take(&mut self.once).is_empty() {
                 TICK
@@ -239,6 +240,20 @@ mod tests {
             }
             assert_eq!(asked.len(), 20_000);
         }
+    }
+
+    #[test]
+    fn only_half_of_the_archives_that_are_listed_now_can_deny_a_payment() {
+        let (mut inquiries, mut past) = (Inquiries::new(1, 0), Past::new(std::env::temp_dir()));
+        inquiries.add_once(at(0), |_| vec![id(1)], at(0));
+        inquiries.archives = [1, 2, 3].into();
+        let mut is_open_after = |archive| {
+            for _ in 0..3 {
+                inquiries.handle_answer(Respondent { archive, caught_up_to: at(0) }, false, &mut past, at(0));
+            }
+            !inquiries.once.is_empty()
+        };
+        assert_eq!([0, 1, 2].map(&mut is_open_after), [true, true, false]);
     }
 
     /// An answer takes 10 ms and proves 500 payments. One payment in a hundred is a cheat's, and has no receipt.

@@ -168,6 +168,11 @@ impl View {
         self.catching_up = catching_up;
     }
 
+    /// From now on only these archives' denials count.
+    pub(crate) fn set_archives(&mut self, archives: BTreeSet<usize>) {
+        self.recovery.inquiries.archives = archives;
+    }
+
     /// Does all the work that is due. `now` need only be steady, not right.
     pub fn handle_timeout(&mut self, now: Timestamp) {
         let input = if self.catching_up { usize::MAX } else { self.counter.arrived.len() };

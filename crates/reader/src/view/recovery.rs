@@ -23,8 +23,7 @@ pub(super) struct Recovery {
     pub(super) inquiries: Inquiries,
     /// A stranger has none, since a proof of death shows terms.
     pub(super) inquests: Option<Inquests>,
-    /// With no archive in the network there is nobody to ask, and nothing to wait for.
-    resumption: Option<Resumption>,
+    resumption: Resumption,
     /// The bundle that each validator stamped last.
     pub(super) last_stamped: Vec<BundleKey>,
     quorum: Quorum,
@@ -38,11 +37,16 @@ impl Recovery {
             resender: (options.resend && options.sight(network).is_whole()).then(Resender::default),
             inquiries: Inquiries::new(network.file().archives.len(), options.memory_bytes),
             inquests: options.sight(network).is_whole().then(Inquests::default),
-            resumption: (!network.file().archives.is_empty()).then(|| Resumption::new(options)),
+            resumption: Resumption::new(options),
             last_stamped: vec![BundleKey::default(); network.quorum().validators()],
             quorum: network.quorum(),
             late_at: Timestamp::ZERO,
         }
+    }
+
+    /// With no archive in the network there is nobody to ask, and nothing to wait for.
+    fn has_archives(&self) -> bool {
+        !self.inquiries.archives.is_empty()
     }
 
     /// Takes the payments that are pending at their first review. One that liars' hidden votes could have made final
@@ -76,7 +80,7 @@ impl Recovery {
         if self.inquests.is_some() {
             counter.store.push_question(Queue::Deaths, key);
         }
-        if self.resumption.is_some() {
+        if self.has_archives() {
             Resumption::ask_if_missed(
                 counter,
                 key,
@@ -91,14 +95,14 @@ impl Recovery {
 
     /// A waiting payment has new votes. If its earlier ones are forgotten, only an archive can tell whether that makes it final.
     pub(super) fn handle_new_votes(&mut self, counter: &mut Counter, key: Key) {
-        if self.resumption.is_some() && counter.store.entry(key).is_partial {
+        if self.has_archives() && counter.store.entry(key).is_partial {
             counter.store.push_question(Queue::Once, key);
         }
     }
 
     /// See [`Resumption::allow`].
     pub(super) fn allow_past_perfect(&mut self, counter: &mut Counter, point: Timestamp) -> Timestamp {
-        self.resumption.as_mut().map_or(point, |resumption| resumption.allow(counter, point))
+        if self.has_archives() { self.resumption.allow(counter, point) } else { point }
     }
 
     /// Payments whose receipts to ask for. While the logs have a backlog, that waits unless the past-perfect time depends on it.
@@ -108,7 +112,8 @@ impl Recovery {
         catching_up: bool,
         now: Timestamp,
     ) -> Option<Vec<PaymentId>> {
-        let resumption = self.resumption.as_mut().filter(|it| !catching_up || it.is_sweeping())?;
+        let is_due = self.has_archives() && (!catching_up || self.resumption.is_sweeping());
+        let resumption = is_due.then_some(&mut self.resumption)?;
         self.inquiries.add_once(
             resumption.time_in_question(),
             |most| resumption.poll(&mut counter.store, most),
