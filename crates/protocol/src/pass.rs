@@ -2,7 +2,11 @@
 //!
 //! An account's pass is signed by its bank, which gives one to the present signer and to that signer's terminals. A member
 //! signs its own.
+//!
+//! A node that is removed may have seen any pass, so a removal voids them all. A pass says how many [`Network::removals`] its signer
+//! knew by the microseconds of its expiry, which leaves its bytes as every client reads them.
 
+use std::cmp::Ordering;
 use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
@@ -21,6 +25,9 @@ use crate::signature::{PublicKey, SecretKey, Signature, SignatureCheck};
 use crate::units::{BankIndex, Generation, Timestamp};
 
 const PREFIX: &str = "tlpass.";
+const MICROS_PER_S: u64 = 1_000_000;
+/// A pass that expires later than this in its second says nothing about removals, and none voids it.
+const MOST_REMOVALS: u64 = 999;
 
 /// Whose pass it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -56,7 +63,7 @@ pub enum PassError {
     Forged,
     #[error("the pass has expired")]
     Expired,
-    #[error("the bank has changed the account since it gave this pass")]
+    #[error("the account has changed, or a node has been removed, since this pass was given")]
     Revoked,
 }
 
@@ -109,7 +116,8 @@ impl Holder {
 impl Pass {
     /// Signs a pass with a member's own link key, or else with the bank's key.
     pub fn issue(network: &Network, key: &SecretKey, holder: Holder, now: Timestamp) -> Self {
-        let expires_at = now + holder.lifetime();
+        let second = (now + holder.lifetime()).0 / MICROS_PER_S;
+        let expires_at = Timestamp(second * MICROS_PER_S + network.removals().min(MOST_REMOVALS));
         Self { holder, expires_at, signature: key.sign(Domain::Pass, &holder.digest(network, expires_at)) }
     }
 
@@ -144,7 +152,18 @@ impl Pass {
         {
             return Err(PassError::Forged);
         }
-        if now <= self.expires_at { Ok(viewer) } else { Err(PassError::Expired) }
+        if now > self.expires_at {
+            return Err(PassError::Expired);
+        }
+        if self.compare_removals(network).is_lt() { Err(PassError::Revoked) } else { Ok(viewer) }
+    }
+
+    /// Whether its signer knew fewer removals than `network`, so that it is void, or more, so that `network` lists a node which must not see it.
+    pub fn compare_removals(&self, network: &Network) -> Ordering {
+        match self.expires_at.0 % MICROS_PER_S {
+            known @ ..=MOST_REMOVALS => known.cmp(&network.removals().min(MOST_REMOVALS)),
+            _ => Ordering::Equal,
+        }
     }
 
     /// Whether a quarter of its life has gone, so that its holder should get another.

@@ -13,7 +13,7 @@ use reqwest::{Client, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
-    Account, Applicant, BankIndex, Holder, Network, Pass, SecretKey, Timestamp, Viewer,
+    Account, Applicant, BankIndex, Holder, Network, Pass, PassError, SecretKey, Timestamp,
 };
 use tokio::time::{Instant, timeout};
 use utoipa::ToSchema;
@@ -147,10 +147,11 @@ impl Passes {
                     amendments.canvassed().await;
                 }
                 require_listed()?;
-                // An order about the account may have voided the new pass too.
+                // An order about the account, or a removal, may have voided the new pass too.
                 send(Some(renewed)).await.map_err(|error| match error {
                     CallError::Refused(mut problem) if problem.code == PASS_NEEDED => {
-                        problem.retry |= matches!(shared.issuer, Issuer::Bank(..));
+                        problem.retry |= matches!(shared.issuer, Issuer::Bank(..))
+                            || problem.extensions.get("reason").is_some_and(|it| it == "revoked");
                         CallError::Refused(problem)
                     }
                     error => error,
@@ -269,7 +270,13 @@ impl Shared {
     async fn obtain(&self, http: &Client) -> Result<Pass, CallError> {
         let (network, now) = (&self.network, SystemClock.now());
         let (account, applicant) = match &self.issuer {
-            Issuer::Oneself(holder, key) => return Ok(Pass::issue(network, key, *holder, now)),
+            Issuer::Oneself(holder, key) => {
+                let network = match self.amendments.get() {
+                    Some(followed) => followed.network(),
+                    None => latest(network.clone()).await,
+                };
+                return Ok(Pass::issue(&network, key, *holder, now));
+            }
             Issuer::Bank(account, applicant) => (*account, applicant().await.map_err(CallError::NoPass)?),
         };
         let bank = network.bank(account.bank).and_then(|bank| bank.http.as_ref());
@@ -290,14 +297,27 @@ impl Shared {
         *self.is_shut_out.lock() =
             matches!(&issued, Err(CallError::Refused(it)) if it.code == "not_the_signer" && !it.retry);
         // This machine's clock has no say in when a pass expires.
-        let holds = |pass: &Pass| pass.verify(network, Timestamp::ZERO) == Ok(Viewer::Account(account));
+        let holds = |pass: &Pass| {
+            matches!(pass.holder, Holder::Account(named, _) if named == account)
+                && matches!(pass.verify(network, Timestamp::ZERO), Ok(_) | Err(PassError::Revoked))
+        };
         let pass = issued?.pass.parse().ok();
         if pass.is_some_and(|pass| !holds(&pass)) {
             // The bank may have a new key.
             latest(network.clone()).await;
         }
         let flaw = "its pass does not hold under any key that the bank is known to have";
-        pass.filter(holds).ok_or_else(|| CallError::Malformed(flaw.to_owned()))
+        let pass = pass.filter(holds).ok_or_else(|| CallError::Malformed(flaw.to_owned()))?;
+        let lacks_a_removal = |known: &&Amendments| pass.compare_removals(&known.network()).is_gt();
+        if let Some(amendments) = self.amendments.get().filter(lacks_a_removal) {
+            let is_learned = amendments.learn_until(|it| pass.compare_removals(it).is_le()).await;
+            if !is_learned {
+                return Err(CallError::NoPass(
+                    "a node has been removed, and nobody has yet said which".into(),
+                ));
+            }
+        }
+        Ok(pass)
     }
 }
 

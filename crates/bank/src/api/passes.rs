@@ -49,7 +49,7 @@ pub async fn issue(
         refusal.extensions.remove("horizon");
         return Err(refusal);
     }
-    let pass = Pass::issue(&bank.network, &bank.key, Holder::Account(account, generation), now);
+    let pass = Pass::issue(&bank.amendments.network(), &bank.key, Holder::Account(account, generation), now);
     Ok(Json(IssuedPass { pass: pass.to_text(), expires_at: pass.expires_at }))
 }
 
@@ -66,7 +66,7 @@ pub(super) struct Books(pub Arc<Api>);
 
 impl Keeper for Books {
     fn network(&self) -> Arc<Network> {
-        self.0.bank.network.clone()
+        self.0.bank.amendments.network()
     }
 
     async fn judge(&self, pass: &Pass, viewer: Viewer) -> Result<Viewer, Problem> {

@@ -6,11 +6,11 @@ use tallyline_devnet::Plan;
 use tallyline_devnet::Role::{Archive, Bank, Gateway, Validator, Witness};
 use tallyline_link::Listener;
 use tallyline_protocol::{
-    AmendmentError, Grant, Offset, SecretKey, SignedAmendment, SignedDraft, Term, Terms,
+    AmendmentError, Applicant, Grant, Offset, SecretKey, SignedAmendment, SignedDraft, Term, Terms,
 };
 use tallyline_reader::{Options, Reader};
-use tallyline_service::amendments::collect_signatures;
-use tallyline_service::{Clock, NodeKeys, SystemClock};
+use tallyline_service::amendments::{Amendments, collect_signatures};
+use tallyline_service::{Clock, NodeKeys, Passes, SystemClock, client};
 
 use crate::amending::{enact, propose, publish, sign};
 use crate::client::payer;
@@ -19,7 +19,6 @@ use crate::program::eventually;
 use crate::rig::Rig;
 
 #[test]
-#[should_panic(expected = "a pass that the removed node has seen still works")]
 fn removing_an_archive_voids_the_passes_that_it_has_seen() {
     let rig = Rig::start(&Plan { closed: true, ..Plan::default() });
     let with_the_pass = rig.http();
@@ -30,6 +29,21 @@ fn removing_an_archive_voids_the_passes_that_it_has_seen() {
     assert!(opens(0));
     enact(&rig, &format!("--remove {}", rig.devnet.network().file().archives[0].link_key)).expect(0);
     assert!(!opens(1), "a pass that the removed node has seen still works");
+}
+
+#[test]
+fn a_wallet_whose_bank_knows_of_a_removal_learns_of_it_before_it_has_a_pass() {
+    let rig = Rig::start(&Plan { closed: true, ..Plan::default() });
+    enact(&rig, &format!("--remove {}", rig.devnet.network().file().archives[0].link_key)).expect(0);
+    let (known, applicant) =
+        (Amendments::new(founding(&rig)), Applicant::of_signer(rig.terms(0, 1).payer, &payer()));
+    let passes = Passes::of_account(known.network(), applicant, None).shunning_removed(known.clone());
+    let pass = eventually("the bank knows of the removal", || {
+        let pass = rig.runtime.block_on(passes.issue(&client::new().unwrap())).ok()??;
+        pass.compare_removals(rig.devnet.network()).is_gt().then_some(pass)
+    });
+    assert_eq!(known.network().file().archives.len(), 2);
+    assert!(pass.verify(&known.network(), SystemClock.now()).is_ok());
 }
 
 /// Five operators sign a resumption of bank 0, with these options. It is not published.

@@ -4,7 +4,7 @@
 //! do not depend on the order in which amendments arrive, nor on whether the file that they started from had some applied already.
 
 use super::{AuditorInfo, DeliveryInfo, Network, NetworkFile, ServiceInfo, trim_url};
-use crate::amendment::{Amendment, NodeRole};
+use crate::amendment::{Amendment, NodeRole, Subject};
 use crate::signature::PublicKey;
 use crate::topic::Topic;
 
@@ -27,6 +27,15 @@ impl Network {
     /// Whether the two list the same archives and delivery nodes.
     pub fn has_sources_of(&self, other: &Self) -> bool {
         (&self.file.archives, &self.file.delivery) == (&other.file.archives, &other.file.delivery)
+    }
+
+    /// A number that rises whenever an archive or a delivery node is removed. Those are the nodes that are shown passes.
+    pub fn removals(&self) -> u64 {
+        let sees_passes = |it: &&Amendment| {
+            matches!(it.subject, Subject::Node { role: NodeRole::Archive | NodeRole::Delivery, .. })
+        };
+        let amendments = self.amendments().iter().map(|signed| &signed.amendment).filter(sees_passes);
+        amendments.map(|it| u64::from(it.version) - u64::from(!it.suspended)).sum()
     }
 
     /// Lists or removes the node that `amendment` names. The caller has checked the amendment, and filed it.

@@ -154,6 +154,20 @@ impl Amendments {
         }
     }
 
+    /// Asks every kind of node at once, until the network `is_known` and saved, or all have had their time. Returns which.
+    pub(crate) async fn learn_until(&self, is_known: impl Fn(&Network) -> bool) -> bool {
+        let mut changes = self.watch();
+        tokio::select! {
+            _ = async { tokio::join!(self.catch_up(), self.ask_gateways(1)) } => {}
+            _ = async { changes.wait_for(|it| is_known(it)).await.is_ok() } => {}
+        }
+        let is_known = is_known(&self.network());
+        if let Err(error) = self.blocking(Self::save).await {
+            tracing::warn!(%error, "an amendment was not saved, and will be fetched again");
+        }
+        is_known
+    }
+
     /// Catches up every minute, since a node that has been removed may go on answering.
     pub async fn refresh(self) {
         loop {

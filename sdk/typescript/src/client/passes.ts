@@ -9,7 +9,7 @@
 import { ensure, TallylineError } from "../error.js";
 import { type Account, parseAccount } from "../protocol/account.js";
 import type { Network } from "../protocol/network.js";
-import { type Applicant, application, isPassOf, type Pass, parsePass } from "../protocol/pass.js";
+import { type Applicant, application, isPassOf, lacksARemoval, type Pass, parsePass } from "../protocol/pass.js";
 import { learnAmendments, learnUntil } from "./amendments.js";
 import { PATIENCE_MS } from "./archives.js";
 import { call } from "./http.js";
@@ -150,8 +150,11 @@ export class Passes implements Credentials {
       });
     this.isShutOut = false;
     const pass = parsePass(answer?.pass);
-    await learnUntil(network, () => isPassOf(network, account, pass));
+    await learnUntil(network, () => isPassOf(network, account, pass) && !lacksARemoval(network, pass));
     ensure(isPassOf(network, account, pass), "malformed", "the bank's pass does not hold");
+    if (lacksARemoval(network, pass))
+      throw new TallylineError("unreachable", "a node has been removed, and nobody has yet said which", true);
+    this.#options.saveAmendments();
     this.#held = pass;
     save({ pass: pass.text });
     return pass.text;

@@ -9,6 +9,7 @@ import { requestSecretOf } from "./request.js";
 import { digest, SecretKey, signatureHolds } from "./signature.js";
 
 const PREFIX = "tlpass.";
+const MOST_REMOVALS = 999;
 
 const Holder = variants({
   account: { account: Account, generation: u64 },
@@ -55,6 +56,16 @@ export function isPassOf(
       signatureHolds(key, "tl/pass", signed, signature),
     )
   );
+}
+
+/** Whether a pass's signer knew of a removal that `network` lacks. The microseconds of its expiry count those. */
+export function lacksARemoval(network: Network, { expiresAt }: Pass): boolean {
+  const theirs = Number(expiresAt % 1_000_000n);
+  const ours = network.amendments
+    .map(({ amendment }) => amendment)
+    .filter(({ node }) => node?.role === "archive" || node?.role === "delivery")
+    .reduce((sum, { version, suspended }) => sum + version - Number(!suspended), 0);
+  return ours < theirs && theirs <= MOST_REMOVALS;
 }
 
 const keyOf = (requestSecret: Hex): SecretKey => new SecretKey(digest("tl/apply", hash, requestSecret));
