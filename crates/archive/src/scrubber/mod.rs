@@ -5,6 +5,7 @@
 //! Other entries have no exact copy anywhere, and need a salvage: `salvaging` decides when.
 
 mod needed;
+mod recent;
 mod salvaging;
 #[cfg(test)]
 mod tests;
@@ -59,6 +60,7 @@ pub(crate) async fn run(store: &Store, metrics: &Metrics, identity: &SecretKey) 
     let scrubber = Scrubber { store, metrics, identity, rested: Cell::new(Instant::now()) };
     tokio::select! {
         never = scrubber.keep_reading() => never,
+        never = scrubber.keep_reading_recent(recent::AGE) => never,
         never = scrubber.keep_mending() => never,
         never = scrubber.keep_finding_needed() => never,
         () = scrubber.until_a_salvage_is_safe() => Err(Error::NeedsSalvage),
@@ -161,9 +163,12 @@ impl Scrubber<'_> {
     }
 
     /// Reads up to where the journal ends now.
-    async fn read_from(&self, mut at: Address) {
+    async fn read_from(&self, at: Address) {
+        self.read(at, self.store.journal.written()).await;
+    }
+
+    async fn read(&self, mut at: Address, end: Address) {
         self.store.journal.close_displaced_files();
-        let end = self.store.journal.written();
         while at < end {
             at = match self.end_of_damage(at).or_else(|| self.after_on_disk(at)) {
                 Some(next) => next,

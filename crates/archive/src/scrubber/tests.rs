@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use futures_util::FutureExt;
 use parking_lot::Mutex;
+use tallyline_protocol::Sequence;
 use tallyline_protocol::sample::Sample;
 use tallyline_reader::Followed;
 use tallyline_store::{Disk, FaultyDisk, File};
@@ -110,6 +111,32 @@ async fn a_scan_finds_rot_that_the_cache_hides() {
     assert!(archive.scrubber().after(archive.bundles[50]).is_some());
     archive.scrubber().read_from(Address(0)).await;
     assert!(archive.is_known_damaged(50));
+}
+
+/// No scan of the whole journal runs, as if it were days from the end.
+#[tokio::test]
+async fn rot_in_a_new_entry_stops_the_pruning_before_a_scan_comes_to_it() {
+    let Archive { sample, disk, store, metrics, folder, .. } = Archive::new();
+    drop(store);
+    let mut writer = open(&sample, &disk, folder.path());
+    let bundles = vec![writer.store.journal.written()];
+    let archive = Archive { sample, disk, store: writer.store.clone(), metrics, bundles, folder };
+    let (scrubber, sample) = (archive.scrubber(), &archive.sample);
+    let rots = async {
+        let bundle = Bundle::new(&sample.network, vec![sample.payment(0, 1, 100, 1)]);
+        writer.take(&[Followed::Bundle(Arc::new(bundle))], Duration::ZERO).unwrap();
+        archive.store.journal.sync().unwrap();
+        archive.flip(0);
+        while archive.store.lower_to_undamaged(vec![Sequence(1)]) != [Sequence(0)] {
+            sleep(SLICE).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        ended = scrubber.keep_reading_recent(SLICE) => panic!("{ended:?}"),
+        found = tokio::time::timeout(60 * POLL, rots) => found.expect("validators may prune it"),
+    }
+    assert!(archive.is_known_damaged(0));
 }
 
 #[tokio::test]
