@@ -9,3 +9,5 @@ Status: open
   Noes only for archives would not help, since the old key can have an archive end its payment, and read the ending.
 - **What could work:** remembering, for each account, the top of the line when the generation rose. Above it an old payment never had a yes, so it can always get a no. That changes the checkpoint's format, and the floor would leak in the same way.
 - **Test:** `a_replaced_key_cannot_tell_spent_money_from_unspent`, which is expected to fail.
+- **Also weighed, on paper:** at a change of key, the bank could cancel all that the old allowance reaches, and raise the limit by as much. Every probe would then find its range taken, with no new format.
+  But that cancel is a rival of each payment on its way, and the holder could spend nothing until it had been released.

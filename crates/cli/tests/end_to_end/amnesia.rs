@@ -110,6 +110,9 @@ fn roll_back(rig: &mut Rig, meanwhile: impl FnOnce(&mut Rig)) {
         let (backup, data) = backup(rig, role);
         copy_folder(&data, &backup);
     }
+    // These disks are still the newest, and an archive may be off.
+    let config = rig.node(Validator.node(0)).config.display();
+    rig.run(&format!("validator --config {config} --vouch-for-disks")).expect(0);
     [Witness, Validator].into_iter().for_each(|role| rig.restart(role, 0..1));
     rig.wait_ready();
     meanwhile(rig);
@@ -169,7 +172,7 @@ fn assert_waits(rig: &Rig) {
 }
 
 #[test]
-fn old_disks_wait_for_a_majority_of_the_archives_though_those_are_switched_off() {
+fn old_disks_wait_for_the_archives_though_those_are_switched_off() {
     let mut rig = without_gateways();
     rig.kill(Archive, 2..3);
     roll_back(&mut rig, |rig| {
@@ -264,7 +267,7 @@ fn a_witness_that_is_put_back_with_its_memory_vouches_for_nothing() {
     // The entries that are sent meanwhile wait in the witness's socket, which is a part of its memory.
     std::thread::sleep(Duration::from_secs(2));
     rig.kill(Validator, 0..1);
-    let elsewhere = format!("127.0.0.1:{}", rig.node(Validator.node(0)).spare_port);
+    let [link, http] = [0, 1].map(|it| format!("127.0.0.1:{}", rig.node(Validator.node(it)).spare_port));
     let later = [Witness, Validator].map(|role| {
         let first = rig.node(role.node(0)).clone();
         let [config, data, log] =
@@ -272,8 +275,12 @@ fn a_witness_that_is_put_back_with_its_memory_vouches_for_nothing() {
         copy_folder(&first.data, &data);
         let mut text: toml::Table = fs::read_to_string(&first.config).unwrap().parse().unwrap();
         text["data"] = data.to_str().unwrap().into();
-        *if role == Witness { &mut text["listen"] } else { &mut text["witness"]["address"] } =
-            elsewhere.clone().into();
+        if role == Witness {
+            text["listen"] = link.clone().into();
+            text["http"]["listen"] = http.clone().into();
+        } else {
+            text["witness"]["address"] = link.clone().into();
+        }
         fs::write(&config, text.to_string()).unwrap();
         let node = Node { id: role.node(99), config, data, log, ..first };
         rig.processes.start_with(&node, node.argv(Path::new(TALLYLINE))).unwrap();

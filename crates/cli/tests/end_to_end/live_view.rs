@@ -7,6 +7,7 @@ use tallyline_devnet::{Devnet, OPENING_DEPOSIT, Plan};
 use tallyline_protocol::{Amount, Grant, Reference, Term, Terms};
 use tallyline_service::NodeKeys;
 use tallyline_service::amendments::Amendments;
+use tallyline_service::{Clock, SystemClock};
 use tallyline_wallet::{Courier, CourierOptions, Delivery, Outcome, Route, Wallet, WalletOptions};
 
 use crate::amending::{enact, publish, sign};
@@ -172,17 +173,17 @@ fn a_running_archive_stops_waiting_for_one_that_is_removed() {
 }
 
 #[test]
-fn a_reader_that_has_lost_most_of_its_archives_stops_and_goes_on_with_the_new_list() {
-    let rig = Rig::without_delivery();
-    let line = "follow --network network.toml --summary --json";
-    let mut reader = Background::start(rig.devnet.dir(), line);
-    std::io::Read::read_exact(reader.0.stdout.as_mut().unwrap(), &mut [0]).unwrap();
+fn a_reader_that_has_lost_most_of_its_archives_goes_on_with_the_new_list() {
+    let mut rig = Rig::without_delivery();
+    let mut reader = Background::start(rig.devnet.dir(), "follow --network network.toml --summary --json");
+    let mut summaries = reader.events().filter(|it| it["event"] == "summary");
+    summaries.next().unwrap();
     for archive in &rig.devnet.network().file().archives[..2] {
         enact(&rig, &format!("--remove {}", archive.link_key)).expect(0);
     }
-    assert_eq!(reader.wait(), Some(1));
-    let mut again = Background::start(rig.devnet.dir(), line);
-    assert!(again.events().any(|it| it["event"] == "summary"));
+    rig.kill(Archive, 0..2);
+    let later = SystemClock.now() + std::time::Duration::from_secs(5);
+    assert!(summaries.any(|it| it["past_perfect"].as_u64().unwrap() > later.0), "it has stopped");
 }
 
 #[test]

@@ -4,6 +4,7 @@ use tallyline_protocol::wire::Refusal;
 use tallyline_protocol::{BankIndex, BankRefusal, Offset, Range};
 
 use crate::rig::{Running, Site};
+use crate::voter::{Voter, YES, pay};
 
 /// Offers a cancel of one at `offset`, which only its range and its floor decide.
 fn offer(site: &mut Site, running: &mut Running, payer: u64, offset: u64, floor: u64) -> Option<Refusal> {
@@ -112,4 +113,25 @@ fn many_banks_together_get_eight_quotas_and_then_a_small_share_each() {
     running = site.start().unwrap();
     assert_eq!(offer(&mut site, &mut running, 23, 0, 0), Some(Refusal::Bank(BankRefusal::OverQuota)));
     assert_eq!(offer(&mut site, &mut running, 11, 1, 0), None, "an account that it has goes on paying");
+}
+
+/// An open bug: a validator cannot tell whose accounts have used the first half of the quota, so the rest get few holes.
+#[test]
+#[should_panic(expected = "the neighbour has fewer")]
+fn one_customers_accounts_leave_a_neighbour_all_of_its_holes() {
+    let mut site = Site::new();
+    site.pace.ranges_a_bank = 480;
+    let (mut running, banks) = (site.start().unwrap(), site.sample.banks.len() as u64);
+    (0..3).for_each(|account| _ = riddle(&mut site, &mut running, account * banks));
+    assert_eq!(riddle(&mut site, &mut running, 3 * banks), 80, "the neighbour has fewer");
+}
+
+/// An open bug: if a quorum needs this validator, the payer must first fill holes, which takes more round trips.
+#[test]
+#[should_panic(expected = "an honest payment is refused")]
+fn a_validator_that_has_missed_many_of_a_payers_payments_votes_for_the_next() {
+    let mut voter = Voter::new();
+    for at in (1..200).step_by(2) {
+        assert_eq!(voter.offer(pay(at, at + 1)), YES, "an honest payment is refused");
+    }
 }

@@ -1,10 +1,12 @@
 //! Crashes, lost disks and second copies.
 
+use std::time::Duration;
+
 use tallyline_chain::{FromWitness, MAX_UNSIGNED, ToWitness};
 use tallyline_protocol::{PaymentId, SealOrVote, Sequence};
 use tallyline_store::FaultyDisk;
 use tallyline_validator::rules::{
-    Amnesia, Identity, Memory, Phase, ReconcileError, Reconciler, RivalWatch, check_shown,
+    Amnesia, Identity, Memory, Phase, ReconcileError, Reconciler, RivalWatch, check_shown, is_vouched_for,
     lacks_retired_seal, loss_notice,
 };
 
@@ -390,5 +392,20 @@ fn a_retired_key_stops_no_validator_and_casts_doubt_only_before_the_new_keys_fir
         let lacks = |seal| lacks_retired_seal(&site.identity, history, published, seal).unwrap();
         assert_eq!([last.seal, seal].map(lacks), [false, is_doubted]);
         site.heartbeat(&mut running);
+    }
+}
+
+#[test]
+fn a_witness_vouches_only_with_a_timely_clock_and_once_it_has_been_used_since_an_interruption() {
+    for (entries, lag_s, vouches) in
+        [(MAX_UNSIGNED, 0, false), (MAX_UNSIGNED + 1, 5, true), (MAX_UNSIGNED + 1, 6, false)]
+    {
+        let mut site = Site::new();
+        let mut running = site.start().unwrap();
+        site.heartbeat(&mut running);
+        site.witness.handle_interruption();
+        (0..entries).for_each(|_| drop(site.heartbeat(&mut running)));
+        let (_, status) = site.reconcile(Phase::Starting, &mut running.chain, usize::MAX).unwrap().unwrap();
+        assert_eq!(is_vouched_for(status, site.now.wall + Duration::from_secs(lag_s)), vouches);
     }
 }

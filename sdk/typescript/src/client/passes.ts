@@ -9,7 +9,14 @@
 import { ensure, TallylineError } from "../error.js";
 import { type Account, parseAccount } from "../protocol/account.js";
 import type { Network } from "../protocol/network.js";
-import { type Applicant, application, isPassOf, lacksARemoval, type Pass, parsePass } from "../protocol/pass.js";
+import {
+  type Applicant,
+  application,
+  isPassOf,
+  lacksARemoval,
+  type Pass,
+  parsePass,
+} from "../protocol/pass.js";
 import { learnAmendments, learnUntil } from "./amendments.js";
 import { PATIENCE_MS } from "./archives.js";
 import { call } from "./http.js";
