@@ -60,6 +60,15 @@ test("short runs learn of a removal, and then show those nodes no pass, payment 
   // Closing does not wait long for the answer, which a busy machine can miss.
   for (let tries = 1; (await shownInASale()) > 0; tries++) ok(tries < 5, "they have not learned of it");
   for (const _ of [1, 2, 3]) equal(await shownInASale(), 0);
+
+  // New devices know nothing of the removal until they get their passes.
+  for (const journal of Object.values(lines)) journal.length = 0;
+  await shownInASale();
+  for (const {
+    arguments: [url, init],
+  } of fetched.calls)
+    if (removed.some(({ http }) => String(url).startsWith(`${http}/`)))
+      ok(!new Headers(init?.headers).has("authorization"), `${url} is shown a pass`);
 });
 
 test("an open wallet and till go by a majority of the archives that are listed now", {

@@ -6,10 +6,12 @@ use std::ops::Range;
 use reqwest::header::AUTHORIZATION;
 use tallyline_devnet::{Devnet, Node, NodeId, Plan, Probe, Processes, Role};
 use tallyline_protocol::{Account, Holder, Pass, REVOKING_FROM};
+use tallyline_service::amendments::Amendments;
 use tallyline_service::{Clock, NodeKeys, Passes, SystemClock};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
+use crate::learning_keys::founding;
 use crate::program::{PATIENCE, Ran, TALLYLINE, eventually, run};
 
 /// Six validators, of which five confirm. The fields drop in order: processes first, their folder last.
@@ -74,12 +76,9 @@ impl Rig {
     /// A client that shows such a pass with every request.
     pub fn http(&self) -> reqwest::Client {
         let issue = |keys: NodeKeys| {
-            Pass::issue(
-                self.devnet.network(),
-                &keys.link,
-                Holder::Member(keys.link.public()),
-                SystemClock.now(),
-            )
+            // A pass must know of every removal.
+            let known = Amendments::open(&founding(self), &self.node(Role::Validator.node(0)).data);
+            Pass::issue(&known.network(), &keys.link, Holder::Member(keys.link.public()), SystemClock.now())
         };
         let pass = NodeKeys::load(Devnet::auditor_file(self.devnet.dir())).map(issue);
         let header = pass.map(|pass| (AUTHORIZATION, format!("Bearer {}", pass.to_text()).parse().unwrap()));
