@@ -20,4 +20,13 @@ No such rule can be right. A history with `inv-7` and a file with `inv-73` are t
 - **Fix:** a row is refused unless a delimiter or a line end follows its amount, reference, currency and day. The rules about starts are deleted.
 - **Tests:** `a_file_that_is_cut_anywhere_is_refused_or_has_only_whole_payments`, `a_file_and_a_copy_that_was_cut_short_pay_a_row_once` and `references_that_only_start_alike_are_all_paid`.
   Other tests' files that are meant to be sound gained a last line end.
-- **Cost:** a program that writes no last line end must add one, or put the payee last. The message says so. A stump that an older release paid is not recognised.
+- **Cost:** a program that writes no last line end must add one, or put the payee last. The message says so.
+
+## A stump that an earlier release paid
+
+After the upgrade, the whole file paid that row again.
+
+- **Fix:** a row is refused if the history looks as it would after such a copy. A payment has the row's payee and amount, and the start of its reference. It is the last of those signed with it. It follows another row of the file, or else it
+  was signed alone and the row is the first. And an earlier release or another device made it: `pay` notes in the wallet's folder how many entries it first found there. So the sound files above are still paid.
+- **Test:** `a_row_that_an_earlier_release_paid_from_a_short_copy_is_not_paid_again`.
+- **Cost:** a first row `inv-73` is refused after such a lone `inv-7` of the same amount. It can be paid by itself. The stump of a first row is missed if the rows have been reordered since.

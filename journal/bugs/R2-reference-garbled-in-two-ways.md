@@ -1,6 +1,6 @@
 # A reference that was garbled in two ways was paid twice
 
-Status: fixed, but open for dropped accents and the code pages of DOS
+Status: fixed
 
 **Found by.** A tester of the clients' fixes (a model).
 
@@ -14,4 +14,13 @@ Status: fixed, but open for dropped accents and the code pages of DOS
 
 **Cost.** More look-ups for a reference that is not ASCII. Two bills to one payee that differ only in the length of a run of `?` are taken for one.
 
-**What remains.** `Łukasz` and `Lukasz` are two bills, as are `März` and `M├ñrz`. The library of encodings has neither table. `a_reference_is_looked_up_without_its_accents…` is expected to fail.
+## What that missed
+
+`MÃ¤rz` and then `MŠrz` were both paid, as were `Łukasz` and `Lukasz`, and `März` and `M├ñrz`. Spellings were worked out only from the new row, and a plain or once-garbled row does not say what it was.
+
+**Fix.** A batch also reads the wallet's history once, garbles each earlier reference, and looks for that among its rows (`precedents.rs`). Garbling now includes four code pages of DOS, and accents that are dropped or spelled out.
+Comparing only the ASCII letters would have been simpler, but would refuse `Möller` after `Müller`, and every month after the first in Russian or Chinese. So a text is read anew in other code pages only if it is misshapen.
+
+**Tests.** `no_two_spellings_of_one_word_are_both_paid_and_other_words_are`, and `a_reference_is_looked_up_without_its_accents…`.
+
+**Cost.** A batch with any new row reads the wallet's whole log, and so stops at a damaged entry anywhere in it. `Muller` is refused after `Müller` to the same payee. Two more libraries hold the tables.

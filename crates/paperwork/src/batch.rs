@@ -6,7 +6,7 @@ use tallyline_protocol::{Account, Currency, Reference, Timestamp, appearance, pa
 use crate::pain001::{self, Origin};
 use crate::sheet::{Row, Sheet};
 use crate::transfer::{MAX_TRANSFERS, Transfer, reference, too_many};
-use crate::{Directory, Faults, amounts, cell_dates, dates, quoted, respelling};
+use crate::{Directory, Faults, amounts, cell_dates, dates, garbling, quoted, respelling};
 
 /// The longest file.
 pub const MAX_BYTES: u64 = 512 << 20;
@@ -61,7 +61,7 @@ impl Batch {
     /// `1001` and the reverse. A transfer is not new if one of them has a payment.
     pub fn other_spellings(&self, transfer: &Transfer) -> Vec<Reference> {
         let Some(text) = transfer.reference.as_text() else { return Vec::new() };
-        let mut spellings = respelling::encoded_otherwise(text);
+        let mut spellings = garbling::encoded_otherwise(text);
         // No spreadsheet saves a pain.001.
         if self.origin.is_none() {
             spellings.extend(respelling::marked_otherwise(text));

@@ -35,7 +35,7 @@ pub(crate) fn spellings(text: &str) -> Vec<String> {
     formats.map(|format| day.strftime(format).to_string()).chain([serial.to_string()]).collect()
 }
 
-fn typed(text: &str) -> Option<Date> {
+pub(crate) fn typed(text: &str) -> Option<Date> {
     if let Ok(serial) = text.parse() {
         return SERIALS.contains(&serial).then(|| SERIAL_ZERO + jiff::Span::new().days(serial));
     }

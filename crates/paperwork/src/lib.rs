@@ -9,7 +9,9 @@ mod category;
 mod cell_dates;
 pub mod dates;
 mod directory;
+mod garbling;
 mod pain001;
+mod precedents;
 pub mod report;
 mod respelling;
 pub mod sheet;
@@ -20,7 +22,8 @@ pub mod xml;
 pub use batch::{Batch, MAX_BYTES};
 pub use category::Category;
 pub use directory::Directory;
-pub use respelling::{may_have_lost_letters, outline, outlines};
+pub use garbling::{outline, outlines};
+pub use precedents::{Earlier, Likeness, Precedents};
 pub use transfer::{MAX_TRANSFERS, Transfer};
 
 /// What is wrong with a file, as sentences that each name their row.

@@ -2,12 +2,8 @@
 //!
 //! A whole number that has lost its leading zeros needs no rule here, since a wallet refuses it as a look-alike.
 
-use std::iter::successors;
-
-use encoding_rs::{Encoding, MACINTOSH, WINDOWS_1250, WINDOWS_1251, WINDOWS_1252};
-
 use crate::amounts::is_digits;
-use crate::quoted;
+use crate::{cell_dates, quoted};
 
 /// As spreadsheets shorten them in English, German, Dutch, French, Italian, Spanish, Portuguese, the Scandinavian languages and Polish.
 const MONTHS: &str = "jan feb mar apr may jun jul aug sep sept oct nov dec jän mär mrz mai okt dez mrt mei janv févr mars avr \
@@ -17,12 +13,6 @@ const MONTHS: &str = "jan feb mar apr may jun jul aug sep sept oct nov dec jän 
 /// The longer names in English and German.
 const LONG_MONTHS: &str = "january february march april june july august september october november december \
                            januar februar märz juni juli oktober dezember";
-
-/// What programs save text in, or take it for, other than Unicode.
-const OLDER_ENCODINGS: [&Encoding; 4] = [WINDOWS_1252, WINDOWS_1250, WINDOWS_1251, MACINTOSH];
-
-/// What they put for a letter that they cannot write or read.
-const LOST_LETTER: [char; 2] = ['?', char::REPLACEMENT_CHARACTER];
 
 /// The most digits to which a reference is padded with zeros: those of a Swiss QR bill's.
 const WIDEST_NUMBER: usize = 27;
@@ -39,6 +29,29 @@ pub(crate) fn is_a_value(text: &str) -> bool {
     let has_digits = text.contains(|it: char| it.is_ascii_digit());
     (starts_as_one && has_digits && words.all(|word| is_among("e am pm", word) || is_month(word)))
         || is_among("true false wahr falsch", text)
+}
+
+/// What stays of a number or a day, however a program pads and separates it, or adds a midnight or decimals of zero. Two references
+/// that have one of these in common may be the same.
+pub(crate) fn values(text: &str) -> Vec<String> {
+    let is_of_a_value = |it: char| it.is_ascii_digit() || "-+/:.,' \u{a0}\u{202f}TZ".contains(it);
+    let text = [" 12:00:00 AM", " 12:00 AM"].iter().find_map(|it| text.strip_suffix(it)).unwrap_or(text);
+    let day = |text| cell_dates::typed(text).map(|it| format!("{} {} {}", it.year(), it.month(), it.day()));
+    if !text.starts_with(|it: char| it.is_ascii_digit()) || !text.chars().all(is_of_a_value) {
+        return Vec::from_iter(Some(text).filter(|it| is_a_value(it)).and_then(day));
+    }
+    let numbers = |text: &str| {
+        let runs = text.split(|it: char| !it.is_ascii_digit()).filter(|it| !it.is_empty());
+        Vec::from_iter(runs.map(|it| it.trim_start_matches('0'))).join(" ").trim_end().to_owned()
+    };
+    let whole = text.strip_suffix("00").and_then(|it| it.strip_suffix(['.', ','])).unwrap_or(text);
+    let groups = Vec::from_iter(whole.split([',', '.', '\'', ' ', '\u{a0}', '\u{202f}']));
+    let has_thousands =
+        groups.len() > 1 && groups[0].len() <= 3 && groups[1..].iter().all(|it| it.len() == 3);
+    [Some(numbers(text)), has_thousands.then(|| numbers(&groups.concat())), day(text)]
+        .into_iter()
+        .flatten()
+        .collect()
 }
 
 /// Fails if a spreadsheet has probably rewritten this reference, or could do so and leave no sign.
@@ -90,92 +103,6 @@ pub(crate) fn before_lost_digits(text: &str) -> impl Iterator<Item = String> {
     (number - unit / 2..=number + (unit - 1))
         .filter(move |&it| it != number)
         .map(move |it| format!("{it:0width$}"))
-}
-
-/// What encodings may have made of the text that this one comes from, which may be itself.
-pub(crate) fn encoded_otherwise(text: &str) -> Vec<String> {
-    if text.is_ascii() {
-        return Vec::new();
-    }
-    let mut others = Vec::new();
-    for sound in mended(text).into_iter().chain([text.to_owned()]) {
-        others.extend(garbled(&sound));
-        others.extend(with_letters_lost(&sound));
-        others.push(sound);
-    }
-    others.sort();
-    others.dedup();
-    others
-}
-
-/// The same text after a program has read its UTF-8 in an older encoding, once or twice, or one older encoding as another.
-fn garbled(text: &str) -> Vec<String> {
-    let saved = OLDER_ENCODINGS.map(|it| it.encode(text));
-    let mut others = Vec::new();
-    for encoding in OLDER_ENCODINGS {
-        let read = |bytes: &[u8]| encoding.decode_without_bom_handling(bytes).0.into_owned();
-        others.extend(successors(Some(text.to_owned()), |it| Some(read(it.as_bytes()))).skip(1).take(2));
-        others.extend(saved.iter().filter(|(.., is_lossy)| !is_lossy).map(|(bytes, ..)| read(bytes)));
-    }
-    others
-}
-
-/// The same text before its UTF-8 was read in an older encoding, once or twice.
-fn mended(text: &str) -> Vec<String> {
-    let mut others = Vec::new();
-    for encoding in OLDER_ENCODINGS {
-        let mend = |text: &String| {
-            let (bytes, _, is_lossy) = encoding.encode(text);
-            String::from_utf8(bytes.into_owned()).ok().filter(|_| !is_lossy)
-        };
-        // The second byte of `à` becomes a no-break space, and that of `í` a soft hyphen. Both are lost at a cell's end.
-        for lost in ["", "\u{a0}", "\u{ad}"] {
-            others.extend(successors(Some(format!("{text}{lost}")), mend).skip(1).take(2));
-        }
-    }
-    others
-}
-
-/// The same text with one `?` for each run of marks, since programs differ on how many a lost letter gets.
-pub fn outline(text: &str) -> String {
-    let mut letters = Vec::from_iter(text.replace(LOST_LETTER, "?").chars());
-    letters.dedup_by(|one, other| (*one, *other) == ('?', '?'));
-    String::from_iter(letters)
-}
-
-/// The [`outline`] of this text, and of whatever it becomes as it loses letters.
-pub fn outlines(text: &str) -> Vec<String> {
-    let mut all =
-        Vec::from_iter(with_letters_lost(text).iter().map(String::as_str).chain([text]).map(outline));
-    all.sort();
-    all.dedup();
-    all
-}
-
-/// Whether this text has a mark that may stand for a lost letter.
-pub fn may_have_lost_letters(text: &str) -> bool {
-    text.contains(LOST_LETTER)
-}
-
-/// The same text with a mark for each letter that ASCII or an older encoding lacks, or for each of its bytes: `M?rz` and `M??rz`.
-fn with_letters_lost(text: &str) -> Vec<String> {
-    if text.is_ascii() {
-        return Vec::new();
-    }
-    let mut others = Vec::new();
-    for mark in LOST_LETTER {
-        let keeping =
-            |has: &dyn Fn(char) -> bool| text.chars().map(|it| if has(it) { it } else { mark }).collect();
-        others.push(text.bytes().map(|it| if it.is_ascii() { it.into() } else { mark }).collect());
-        let unit = |it: u16| char::from_u32(it.into()).filter(char::is_ascii).unwrap_or(mark);
-        others.push(text.encode_utf16().map(unit).collect());
-        others.push(keeping(&|it| it.is_ascii()));
-        others.extend(OLDER_ENCODINGS.map(|old| keeping(&|it| !old.encode(it.encode_utf8(&mut [0; 4])).2)));
-    }
-    others.retain(|it: &String| it != text);
-    others.sort();
-    others.dedup();
-    others
 }
 
 /// Such as `31/01/2027`, `1/31/27 9:00`, `Okt 27` or `2-Jan`. ISO's `2027-01-31` is the spelling that they come from.

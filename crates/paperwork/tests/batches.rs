@@ -569,16 +569,14 @@ fn a_reference_is_looked_up_as_it_was_before_an_encoding_or_a_format_changed_it(
     }
 }
 
-/// A known issue: a program that drops accents leaves no mark, and the code pages of DOS are not tried.
 #[test]
-#[should_panic(expected = "each would be paid again")]
 fn a_reference_is_looked_up_without_its_accents_or_in_a_code_page_of_dos() {
     let is_found = |(text, other): &(&str, &str)| {
         let batch = read(&format!("address;amount;reference\nANN;1;{text}\n")).unwrap();
         batch.other_spellings(&batch.transfers[0]).iter().any(|it| it.as_text() == Some(other))
     };
     assert!(
-        [("Łukasz Wąs", "Lukasz Was"), ("März", "M├ñrz")].iter().any(is_found),
+        [("Łukasz Wąs", "Lukasz Was"), ("März", "M├ñrz")].iter().all(is_found),
         "each would be paid again"
     );
 }

@@ -19,7 +19,7 @@ use tallyline_service::{Clock, SystemClock, write_atomic};
 use tallyline_wallet::{Bill, BillState, Declined, Error, Knowledge, PaymentState, Pending, Wallet};
 
 use super::paying::{HAND_OVER, Paying, explain};
-use super::repeated_rows;
+use super::repeated_rows::RepeatedRows;
 use crate::exit::Usage;
 
 /// How many runs the wallet is given at once. The next is then ready whenever one ends.
@@ -40,6 +40,7 @@ pub struct Files {
 struct Payroll<'a> {
     wallet: &'a Wallet,
     batch: &'a Batch,
+    repeated: RepeatedRows<'a>,
     within: Option<Duration>,
     statuses: Vec<Status>,
     /// What the wallet knew when the whole file was checked.
@@ -62,6 +63,7 @@ pub async fn run(paying: &Paying, files: Files, within: Option<Duration>) -> Res
     let mut payroll = Payroll {
         wallet: &wallet,
         batch: &batch,
+        repeated: RepeatedRows::new(&paying.location.folder(), &wallet, &batch),
         within,
         statuses: Vec::new(),
         checked_with: wallet.learned(),
@@ -88,8 +90,9 @@ impl Payroll<'_> {
         let refreshed = wallet.refresh().await;
         self.checked_with = wallet.learned();
         let (balance, mut faults, mut due) = (wallet.balance(), Faults::default(), 0);
+        let repeated = &self.repeated;
         let parts = stream::iter(self.batch.transfers.chunks(CHECKED_TOGETHER)).map(|transfers| async move {
-            let (foreseen, repeats) = repeated_rows::foresee(wallet, batch, transfers).await?;
+            let (foreseen, repeats) = repeated.foresee(transfers).await?;
             Ok::<_, Error>((transfers, foreseen, repeats))
         });
         let mut parts = parts.buffered(CHECKED_AT_ONCE);
@@ -213,7 +216,7 @@ impl Payroll<'_> {
         let learned = self.wallet.learned();
         if learned != self.checked_with {
             let transfers = Vec::from_iter(places.iter().map(|&at| self.batch.transfers[at]));
-            for (at, why) in repeated_rows::foresee(self.wallet, self.batch, &transfers).await?.1 {
+            for (at, why) in self.repeated.foresee(&transfers).await?.1 {
                 self.statuses[places[at]] = Status::Failed(why);
             }
             places.retain(|&at| !matches!(self.statuses[at], Status::Failed(_)));

@@ -1,86 +1,110 @@
 //! Rows of a batch that a wallet takes for new bills, though they have a payment under another spelling of their reference.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
-use std::sync::LazyLock;
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
 
-use tallyline_paperwork::{Batch, Transfer, may_have_lost_letters, outline, outlines};
-use tallyline_protocol::{PaymentId, Reference};
+use tallyline_paperwork::{Batch, Earlier, Likeness, Precedents, Transfer};
+use tallyline_protocol::{PaymentId, Reference, Terms};
 use tallyline_wallet::{Bill, Declined, Error, PaymentState, Wallet};
+use tokio::sync::Mutex;
 
 type Foreseen = Result<Option<(PaymentId, PaymentState)>, Declined>;
 /// Why each such row is refused, by its place among those that were asked about.
 type Repeats = BTreeMap<usize, String>;
 
-/// [`Wallet::foresee`] for some of a batch's transfers, and which of those that it calls new are not.
-pub async fn foresee(
-    wallet: &Wallet,
-    batch: &Batch,
-    transfers: &[Transfer],
-) -> Result<(Vec<Foreseen>, Repeats), Error> {
-    let foreseen =
-        wallet.foresee(&Vec::from_iter(transfers.iter().map(|it| renamed(it, it.reference)))).await?;
-    let new = Vec::from_iter((0..transfers.len()).filter(|&at| matches!(foreseen[at], Ok(None))));
-    let mut paid = respelled(wallet, batch, transfers, &new).await?;
-    paid.extend(with_all_letters(wallet, transfers, &new)?);
-    // A payment that belongs to another row of the file is not this row's.
-    let rows = LazyLock::new(|| {
-        batch.transfers.iter().map(|it| (it.payee, it.reference.as_bytes())).collect::<HashSet<_>>()
-    });
-    let mut repeats = Repeats::new();
-    for (at, other) in paid {
-        if !rows.contains(&(transfers[at].payee, other.as_bytes())) {
-            let text = transfers[at].reference;
-            let what = if text.as_bytes().iter().all(u8::is_ascii_digit) { "number" } else { "spelling" };
-            repeats.entry(at).or_insert(format!(
-                "the reference \"{text}\" is a spreadsheet's {what} for \"{other}\", which has a payment; put that back, or if it is new, add a word"
-            ));
-        }
-    }
-    Ok((foreseen, repeats))
+/// The file in a wallet's folder that holds [`whole_rows_from`].
+const WHOLE_ROWS_FROM: &str = "whole-rows-from";
+/// A number has up to a thousand spellings, and each is held as a bill.
+const ROWS_AT_ONCE: usize = 256;
+
+/// How many entries the wallet had when it was first used by a release that pays no row which is cut short. The first call notes that.
+pub fn whole_rows_from(folder: &Path, wallet: &Wallet) -> u64 {
+    let (note, entries) = (folder.join(WHOLE_ROWS_FROM), wallet.saved_entries());
+    fs::read_to_string(&note).ok().and_then(|it| it.strip_suffix('\n')?.parse().ok()).unwrap_or_else(|| {
+        let _or_more_payments_are_doubted = fs::write(&note, format!("{entries}\n"));
+        entries
+    })
 }
 
-/// The wallet would pay each of the `new` as it stands, so any other answer for a spelling comes from an earlier payment.
-async fn respelled(
-    wallet: &Wallet,
-    batch: &Batch,
-    transfers: &[Transfer],
-    new: &[usize],
-) -> Result<Vec<(usize, Reference)>, Error> {
-    /// A number has up to a thousand spellings, and each is held as a bill.
-    const ROWS_AT_ONCE: usize = 256;
-    let mut paid = Vec::new();
-    for new in new.chunks(ROWS_AT_ONCE) {
-        let others = |&at: &usize| batch.other_spellings(&transfers[at]).into_iter().map(move |it| (at, it));
-        let others = Vec::from_iter(new.iter().flat_map(others));
-        let bills = Vec::from_iter(others.iter().map(|&(at, it)| renamed(&transfers[at], it)));
-        let answers = others.into_iter().zip(wallet.foresee(&bills).await?);
-        paid.extend(answers.filter(|(_, foreseen)| !matches!(foreseen, Ok(None))).map(|(other, _)| other));
-    }
-    Ok(paid)
+pub struct RepeatedRows<'a> {
+    wallet: &'a Wallet,
+    batch: &'a Batch,
+    whole_rows_from: u64,
+    /// With how many of the wallet's entries they have been shown.
+    precedents: Mutex<(Precedents<'a>, u64)>,
 }
 
-/// Nothing says which letter a `?` was, so if one of the `new` has that mark, this reads the wallet's whole history.
-fn with_all_letters(
-    wallet: &Wallet,
-    transfers: &[Transfer],
-    new: &[usize],
-) -> Result<Vec<(usize, Reference)>, Error> {
-    let (mut marked, mut paid) = (HashMap::<_, Vec<usize>>::default(), Vec::new());
-    for &at in new {
-        if let Some(text) = transfers[at].reference.as_text().filter(|it| may_have_lost_letters(it)) {
-            marked.entry((transfers[at].payee, outline(text))).or_default().push(at);
-        }
+impl<'a> RepeatedRows<'a> {
+    pub fn new(folder: &Path, wallet: &'a Wallet, batch: &'a Batch) -> Self {
+        let precedents = Mutex::new((Precedents::new(batch), 0));
+        Self { wallet, batch, whole_rows_from: whole_rows_from(folder, wallet), precedents }
     }
-    if !marked.is_empty() {
-        for earlier in wallet.history() {
-            let (state, terms) = earlier.map(|it| (it.state, it.payment.terms))?;
-            let text = terms.reference.as_text().filter(|_| state != PaymentState::Dead);
-            let rows = text.into_iter().flat_map(outlines).filter_map(|it| marked.get(&(terms.payee, it)));
-            let others = rows.flatten().filter(|&&at| transfers[at].reference != terms.reference);
-            paid.extend(others.map(|&at| (at, terms.reference)));
+
+    /// [`Wallet::foresee`] for some of the batch's transfers, and which of those that it calls new are not.
+    pub async fn foresee(&self, transfers: &[Transfer]) -> Result<(Vec<Foreseen>, Repeats), Error> {
+        let foreseen = self
+            .wallet
+            .foresee(&Vec::from_iter(transfers.iter().map(|it| renamed(it, it.reference))))
+            .await?;
+        let new = Vec::from_iter((0..transfers.len()).filter(|&at| matches!(foreseen[at], Ok(None))));
+        let mut repeats = Repeats::new();
+        for new in new.chunks(ROWS_AT_ONCE) {
+            let others = self.other_references(transfers, new).await?;
+            let bills = Vec::from_iter(others.iter().map(|&(at, other, _)| renamed(&transfers[at], other)));
+            for ((at, other, likeness), answer) in others.into_iter().zip(self.wallet.foresee(&bills).await?)
+            {
+                // The wallet would pay the row as it stands, so any other answer comes from an earlier payment.
+                let is_paid = match answer {
+                    Ok(None) => false,
+                    Err(Declined::LookAlike { .. }) => likeness != Likeness::Swapped,
+                    _ => true,
+                };
+                // A payment that belongs to another row of the file is not this row's.
+                if is_paid && !self.precedents.lock().await.0.has_row(transfers[at].payee, &other) {
+                    repeats.entry(at).or_insert_with(|| why(transfers[at].reference, other, likeness));
+                }
+            }
         }
+        Ok((foreseen, repeats))
     }
-    Ok(paid)
+
+    async fn other_references(
+        &self,
+        transfers: &[Transfer],
+        places: &[usize],
+    ) -> Result<Vec<(usize, Reference, Likeness)>, Error> {
+        let (precedents, shown) = &mut *self.precedents.lock().await;
+        let entries = self.wallet.all_saved().await?;
+        for outgoing in self.wallet.history_in(*shown..entries) {
+            let outgoing = outgoing?;
+            let Terms { payee, amount, reference, issued_at, .. } = outgoing.payment.terms;
+            if !outgoing.payment.terms.is_self_payment() && outgoing.state != PaymentState::Dead {
+                let may_be_cut = outgoing.is_adopted || outgoing.entry < self.whole_rows_from;
+                precedents.handle(Earlier { payee, amount, reference, issued_at, may_be_cut });
+            }
+        }
+        *shown = entries;
+        let mut others = Vec::new();
+        for &at in places {
+            let (row, spellings) = (&transfers[at], self.batch.other_spellings(&transfers[at]));
+            others.extend(spellings.into_iter().map(|it| (at, it, Likeness::of(&row.reference, &it))));
+            others.extend(precedents.of(row).map(|(other, likeness)| (at, other, likeness)));
+        }
+        Ok(others)
+    }
+}
+
+fn why(text: Reference, other: Reference, likeness: Likeness) -> String {
+    if likeness == Likeness::Cut {
+        return format!(
+            "the reference \"{text}\" has a payment as \"{other}\", if that came from a copy of this file that was cut short; put that back, or if it is new, put a word before it"
+        );
+    }
+    let what = if text.as_bytes().iter().all(u8::is_ascii_digit) { "number" } else { "spelling" };
+    format!(
+        "the reference \"{text}\" is a spreadsheet's {what} for \"{other}\", which has a payment; put that back, or if it is new, add a word"
+    )
 }
 
 fn renamed(transfer: &Transfer, reference: Reference) -> Bill {

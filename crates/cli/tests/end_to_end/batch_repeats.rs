@@ -49,6 +49,87 @@ fn a_row_is_not_paid_again_when_it_loses_or_regains_a_letter() {
 }
 
 #[test]
+fn no_two_spellings_of_one_word_are_both_paid_and_other_words_are() {
+    let rig = Rig::whole();
+    let (mut first, mut second, mut count) = (String::new(), String::new(), 0);
+    for spellings in [
+        &["März", "MÃ¤rz", "MŠrz", "M„rz", "M├ñrz", "M?rz", "Marz"][..],
+        &["Dvořák", "DvoÅ™Ã¡k", "Dvoøák", "Dvorák", "Dvorak"],
+        &["Łukasz Wąs", "LUKASZ WAS"],
+        &["Grüße", "Gruesse"],
+    ] {
+        for one in spellings {
+            for other in spellings.iter().filter(|it| *it != one) {
+                first += &format!("BOB,1,wage {count} {one}\n");
+                second += &format!("BOB,1,wage {count} {other}\n");
+                count += 1;
+            }
+        }
+    }
+    rig.pay_rows(&first, 0);
+    for rows in Vec::from_iter(second.split_inclusive('\n')).chunks(10) {
+        let refusal = rig.pay_rows(&rows.concat(), 2);
+        assert_eq!(refusal.matches("which has a payment").count(), rows.len(), "{rows:?}: {refusal}");
+    }
+    let words = [
+        ["Müller", "Möller"],
+        ["MÃ¼ller 2", "MÃ¶ller 2"],
+        ["Bäcker", "Becker"],
+        ["lån", "län"],
+        ["dés", "dès"],
+        ["bít", "být"],
+        ["зарплата июнь", "зарплата июль"],
+        ["一月工资", "二月工资"],
+    ];
+    for side in 0..2 {
+        rig.pay_rows(&words.map(|pair| format!("BOB,1,{}\n", pair[side])).concat(), 0);
+    }
+    rig.assert_spendable("alice", START - count - 16);
+}
+
+#[test]
+fn a_number_or_a_day_is_paid_once_however_it_is_written() {
+    let rig = Rig::whole();
+    let row = |reference: &str| format!("BOB,1,\"{reference}\"\n");
+    let pairs = [
+        ["01.2027", "1.2027"],
+        ["2.2027", "02.2027"],
+        ["2027-01-05", "2027-01-05 00:00:00"],
+        ["2027-01-06T00:00:00Z", "2027-01-06"],
+        ["2027-1-7", "2027-01-07"],
+        ["2027-01-08 12:00:00 AM", "46395"],
+        ["1234567", "1,234,567"],
+        ["2027.01", "2027,01"],
+    ];
+    rig.pay_rows(&pairs.map(|[first, _]| row(first)).concat(), 0);
+    for [_, again] in pairs {
+        assert!(rig.pay_rows(&row(again), 2).contains("which has a payment"), "{again}");
+    }
+    rig.pay_rows(&["10.2027", "2027-01-05 10:00:00", "1234-567", "2027.11", "12345670"].map(row).concat(), 0);
+    rig.assert_spendable("alice", START - 13);
+}
+
+#[test]
+fn a_row_that_an_earlier_release_paid_from_a_short_copy_is_not_paid_again() {
+    let rig = Rig::whole();
+    rig.pay_rows("BOB,5,rent 2027-\n", 0);
+    rig.pay_rows("BOB,1,bonus\nBOB,7,'wage 20\n", 0);
+    rig.pay_rows("BOB,1,tea 2027-1\nBOB,1,cake 2027-1\n", 0);
+    // An earlier release leaves no such note.
+    _ = std::fs::remove_file(rig.devnet.wallet("alice").join("whole-rows-from"));
+    rig.add_device("laptop");
+    rig.wallet("laptop", "restore");
+    for whole in ["BOB,5,rent 2027-01\n", "BOB,1,bonus\nBOB,7,wage 2027\n", "BOB,7,wage 2027\nBOB,1,bonus\n"]
+    {
+        assert!(rig.pay_rows(whole, 2).contains("cut short"), "{whole}");
+        rig.run(&PAY.replace("alice", "laptop")).expect(2);
+    }
+    rig.pay_rows("BOB,1,tea 2027-10\nBOB,1,cake 2027-10\n", 0);
+    rig.pay_rows("BOB,6,rent 2027-02\n", 0);
+    rig.assert_spendable("alice", START - 15 - 8);
+}
+
+#[test]
 fn references_that_only_start_alike_are_all_paid() {
     let rig = Rig::whole();
     for rows in [

@@ -15,9 +15,18 @@ const LONGEST_PART: u64 = 1 << 17;
 impl Wallet {
     /// Every payment that it has saved, in the order in which it did, read from the disk a part at a time. See [`Self::is_behind`].
     pub fn history(&self) -> impl DoubleEndedIterator<Item = Result<OutgoingPayment, Error>> {
-        let saved = self.saved_entries();
+        self.history_in(0..self.saved_entries())
+    }
+
+    /// The part of its [history](Self::history) that these saved entries added.
+    pub fn history_in(
+        &self,
+        entries: Range<u64>,
+    ) -> impl DoubleEndedIterator<Item = Result<OutgoingPayment, Error>> {
+        let Range { start, end: saved } = entries;
         let ending_at = |end: u64| {
-            (end > 0).then(|| end.saturating_sub((saved - end).clamp(SHORTEST_PART, LONGEST_PART))..end)
+            (end > start)
+                .then(|| end.saturating_sub((saved - end).clamp(SHORTEST_PART, LONGEST_PART)).max(start)..end)
         };
         let parts = Vec::from_iter(std::iter::successors(ending_at(saved), |later| ending_at(later.start)));
         parts.into_iter().rev().flat_map(|entries| self.added_by(entries))
@@ -26,6 +35,11 @@ impl Wallet {
     /// How many entries it has saved. No later payment has a lower [`OutgoingPayment::entry`].
     pub fn saved_entries(&self) -> u64 {
         *self.saved.borrow()
+    }
+
+    /// [`Self::saved_entries`], once those have all that the wallet knows now.
+    pub async fn all_saved(&self) -> Result<u64, Error> {
+        self.save().await.map(|()| self.saved_entries())
     }
 
     fn added_by(&self, entries: Range<u64>) -> Vec<Result<OutgoingPayment, Error>> {

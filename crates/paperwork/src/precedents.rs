@@ -1,0 +1,197 @@
+//! Earlier payments that may be a batch's own rows, under references that cannot be worked out from those rows.
+//!
+//! Nothing in `Lukasz` or `M?rz` says what it once was. So each earlier payment is garbled instead, and sought among the rows.
+
+use std::cell::OnceCell;
+
+use foldhash::HashMap;
+use tallyline_protocol::{Account, Amount, Reference, Timestamp, appearance};
+
+use crate::garbling::{encoded_otherwise, fills_in, may_have_lost_letters, outline, outlines, swaps_letters};
+use crate::respelling::{unmarked, values};
+use crate::{Batch, Transfer};
+
+/// A payment that the batch's payer has made to another account.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs, reason = "they are a payment's terms")]
+pub struct Earlier {
+    pub payee: Account,
+    pub amount: Amount,
+    pub reference: Reference,
+    /// Rows that were signed together have the same.
+    pub issued_at: Timestamp,
+    /// Whether a release may have made it that paid the last row of a file which was cut short.
+    pub may_be_cut: bool,
+}
+
+/// How a row may have come by another reference.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Likeness {
+    /// A program has spelled it otherwise.
+    Respelled,
+    /// The same, but the reference counts only letter for letter. What merely looks like it may be another word.
+    Swapped,
+    /// A copy of the file ended within it.
+    Cut,
+}
+
+impl Likeness {
+    /// Of two spellings of one reference.
+    pub fn of(one: &Reference, other: &Reference) -> Self {
+        if swaps_letters(text(one), text(other)) { Self::Swapped } else { Self::Respelled }
+    }
+}
+
+/// Reads a payer's history once, in order, and keeps only what resembles a row.
+pub struct Precedents<'a> {
+    rows: &'a [Transfer],
+    /// Made once some payment needs it. None does while all references are plain.
+    index: OnceCell<Index<'a>>,
+    /// Of the rows that may have lost letters.
+    marked: Index<'a>,
+    /// The rows by their [`values`]. It too is made only if it is needed.
+    by_value: OnceCell<HashMap<(Account, String), Vec<&'a Transfer>>>,
+    /// The last payment so far, and the one before it.
+    last: Option<(Earlier, Option<Earlier>)>,
+    found: HashMap<usize, Vec<(Reference, Likeness)>>,
+}
+
+#[derive(Default)]
+struct Index<'a> {
+    by_name: HashMap<(Account, String), Vec<&'a Transfer>>,
+    /// No encoding changes a digit.
+    by_digits: HashMap<(Account, String), Vec<&'a Transfer>>,
+}
+
+impl<'a> Index<'a> {
+    fn new(rows: impl Iterator<Item = &'a Transfer>, name: impl Fn(&str) -> String) -> Self {
+        let mut index = Self::default();
+        for row in rows {
+            index.by_name.entry((row.payee, name(text(&row.reference)))).or_default().push(row);
+            index.by_digits.entry((row.payee, digits(text(&row.reference)))).or_default().push(row);
+        }
+        index
+    }
+
+    fn named(&self, payee: Account, text: &str) -> &[&'a Transfer] {
+        self.by_name.get(&(payee, appearance(text))).map_or(&[], Vec::as_slice)
+    }
+
+    fn with_digits(&self, payee: Account, text: &str) -> &[&'a Transfer] {
+        self.by_digits.get(&(payee, digits(text))).map_or(&[], Vec::as_slice)
+    }
+}
+
+impl<'a> Precedents<'a> {
+    /// Of a payer that has paid nothing.
+    pub fn new(batch: &'a Batch) -> Self {
+        let marked = batch.transfers.iter().filter(|it| may_have_lost_letters(text(&it.reference)));
+        let marked = Index::new(marked, |it| appearance(&outline(it)));
+        Self {
+            rows: &batch.transfers,
+            index: OnceCell::new(),
+            by_value: OnceCell::new(),
+            marked,
+            last: None,
+            found: HashMap::default(),
+        }
+    }
+
+    /// Takes the next payment of the history.
+    pub fn handle(&mut self, payment: Earlier) {
+        for row in [self.respelled_as(&payment), self.of_equal_value(&payment)].concat() {
+            self.found.entry(row.row).or_default().push((payment.reference, Likeness::Respelled));
+        }
+        // A row that was cut was the last of its file, so none was signed together with it and after it.
+        if let Some((stump, _)) = self.last.filter(|(it, _)| it.issued_at != payment.issued_at) {
+            for row in self.rows_of_the_last() {
+                self.found.entry(row.row).or_default().push((stump.reference, Likeness::Cut));
+            }
+        }
+        self.last = Some((payment, self.last.map(|(it, _)| it)));
+    }
+
+    /// The references of the payments so far that may be this row's.
+    pub fn of(&self, row: &Transfer) -> impl Iterator<Item = (Reference, Likeness)> {
+        let stump = self.last.filter(|_| self.ends_in(row)).map(|(it, _)| (it.reference, Likeness::Cut));
+        self.found.get(&row.row).into_iter().flatten().copied().chain(stump)
+    }
+
+    /// Whether the batch has a row for this very bill.
+    pub fn has_row(&self, payee: Account, reference: &Reference) -> bool {
+        self.index().named(payee, text(reference)).iter().any(|it| it.reference == *reference)
+    }
+
+    fn index(&self) -> &Index<'a> {
+        self.index.get_or_init(|| Index::new(self.rows.iter(), appearance))
+    }
+
+    fn respelled_as(&self, &Earlier { payee, ref reference, .. }: &Earlier) -> Vec<&'a Transfer> {
+        let (paid, mut rows) = (text(reference), Vec::new());
+        let is_plain = paid.is_ascii() && !may_have_lost_letters(paid);
+        let index = if is_plain { &self.marked } else { self.index() };
+        if index.by_name.is_empty()
+            || index.with_digits(payee, paid).is_empty()
+            || self.has_row(payee, reference)
+        {
+            return rows;
+        }
+        for other in encoded_otherwise(paid) {
+            let counts = |row: &&&Transfer| !swaps_letters(paid, &other) || text(&row.reference) == other;
+            rows.extend(index.named(payee, &other).iter().filter(counts));
+        }
+        rows.extend(outlines(paid).iter().flat_map(|it| self.marked.named(payee, it)));
+        let fits =
+            |row: &&&Transfer| fills_in(paid, text(&row.reference)) || fills_in(text(&row.reference), paid);
+        let index = if may_have_lost_letters(paid) { index } else { &self.marked };
+        rows.extend(index.with_digits(payee, paid).iter().filter(fits));
+        rows
+    }
+
+    fn of_equal_value(&self, payment: &Earlier) -> Vec<&'a Transfer> {
+        let index = || {
+            let mut index = HashMap::<_, Vec<_>>::default();
+            for row in self.rows {
+                for value in values(text(&row.reference)) {
+                    index.entry((row.payee, value)).or_default().push(row);
+                }
+            }
+            index
+        };
+        let rows = |value| self.by_value.get_or_init(index).get(&(payment.payee, value));
+        let equal = values(text(&payment.reference)).into_iter().filter_map(rows).flatten();
+        equal.filter(|row| row.reference != payment.reference).copied().collect()
+    }
+
+    /// The rows of which the last payment may be a stump.
+    fn rows_of_the_last(&self) -> Vec<&'a Transfer> {
+        let rows = if self.last_follows_a_row() { self.rows } else { &self.rows[..1] };
+        rows.iter().filter(|row| self.ends_in(row)).collect()
+    }
+
+    fn last_follows_a_row(&self) -> bool {
+        let is_row = |it: &Earlier| self.has_row(it.payee, &it.reference);
+        matches!(&self.last, Some((last, Some(before))) if last.may_be_cut && is_row(before) && !is_row(last))
+    }
+
+    /// Whether the history so far ends as it would after a copy of this file that was cut in this row's reference. The stump then
+    /// follows another of the rows, or else is the first row's, and was signed alone.
+    fn ends_in(&self, row: &Transfer) -> bool {
+        let Some((last, before)) = &self.last else { return false };
+        let start = || appearance(text(&last.reference).trim_start_matches(['=', '"', '\'']));
+        let is_alone = before.is_none_or(|it| it.issued_at != last.issued_at);
+        last.may_be_cut
+            && (last.payee, last.amount) == (row.payee, row.amount)
+            && !text(&last.reference).is_empty()
+            && appearance(text(&row.reference)).starts_with(&start())
+            && ((is_alone && row.row == self.rows[0].row) || self.last_follows_a_row())
+    }
+}
+
+fn text(reference: &Reference) -> &str {
+    unmarked(reference.as_text().unwrap_or_default())
+}
+
+fn digits(text: &str) -> String {
+    text.chars().filter(char::is_ascii_digit).collect()
+}
