@@ -304,11 +304,30 @@ test("a line that loses a race with a writer that no lock reaches is refused, an
   deepEqual(await visit(path), ENTRIES);
 });
 
-// A known issue: no lock reaches another machine, and a network file system lets its append land on this one's.
-test("expected to fail: a line that another machine overwrites is not acknowledged", async (t) => {
+test("a line that another machine overwrites is not acknowledged", async (t) => {
   const [path, methods] = [newPath(t), await fileMethods()];
   const journal = await FileJournal.open(path);
   await journal.read();
   t.mock.method(methods, "appendFile", () => writeFile(path, "hers\n"));
-  await rejects(rejects(journal.append("ours")), /Missing expected rejection/).finally(() => journal.close());
+  await rejects(journal.append("ours"), { code: "in_use" }).finally(() => journal.close());
+});
+
+test("a journal that another machine has taken over saves nothing more", async (t) => {
+  const path = newPath(t);
+  const journal = await FileJournal.open(path);
+  await journal.read();
+  // From there, this process looks dead.
+  for (const claim of readdirSync(`${path}.lock`)) rmSync(join(`${path}.lock`, claim));
+  await rejects(journal.append("ours"), { code: "in_use" }).finally(() => journal.close());
+  deepEqual(readFileSync(path, "utf8"), "");
+});
+
+test("a late write of the machine from which a journal was taken lands on no saved line", async (t) => {
+  const path = newPath(t);
+  await visit(path);
+  writeFileSync(join(`${path}.lock`, "hostboot-1234567"), "");
+  const hers = await open(path, "r+");
+  await visit(path, ENTRIES);
+  await hers.write("hers\n", 0).finally(() => hers.close());
+  deepEqual(await visit(path), ENTRIES);
 });

@@ -17,7 +17,7 @@ import {
 import { dirname, join, resolve } from "node:path";
 import { ensure } from "../error.js";
 import { damaged, type Journal } from "./journal.js";
-import { lock } from "./lock.js";
+import { type Lock, lock } from "./lock.js";
 import { RowFiles } from "./row-files.js";
 import type { JournalIndex } from "./rows.js";
 
@@ -53,13 +53,13 @@ export class FileJournal implements Journal {
   private constructor(
     private readonly path: string,
     private readonly file: FileHandle,
-    private readonly unlock: () => Promise<void>,
+    private readonly unlock: Lock,
     readonly identity: string,
   ) {
     this.#rows = new RowFiles(`${path}.index`);
   }
 
-  /** Opens or makes the file. It throws `in_use` while another process of this machine has it open. */
+  /** Opens or makes the file. It throws `in_use` while another process of this machine has it open, and takes it from one on another. */
   static async open(name: string): Promise<FileJournal> {
     await makeFolderDurably(dirname(resolve(name)));
     // The lock and the notes lie beside the file itself, whichever link leads there. Only a file that exists has a real path.
@@ -68,7 +68,7 @@ export class FileJournal implements Journal {
     const unlock = await lock(path);
     try {
       // The new file needs a lock of its own.
-      if (await renewIfOverwritten(path)) return await unlock().then(() => FileJournal.open(path));
+      if (await renewIfUnsafe(path, unlock)) return await unlock().then(() => FileJournal.open(path));
       const file = await open(path, "a+", 0o600);
       await syncFolder(dirname(path));
       const { ino, birthtimeNs } = await file.stat({ bigint: true });
@@ -121,12 +121,15 @@ export class FileJournal implements Journal {
 
   async append(line: string): Promise<void> {
     // No lock reaches a process that is in another container and has another name for the file.
-    const inUse = `something else has written to ${this.path}: close it, and open it again`;
-    ensure((await this.file.stat()).size === this.#length, "in_use", inUse);
+    const inUse = `something else has written to ${this.path}, or removed its lock: close it, and open it again`;
+    const [{ size }, isHeld] = await Promise.all([this.file.stat(), this.unlock.holds()]);
+    ensure(size === this.#length && isHeld, "in_use", inUse);
     await this.file.appendFile(`${line}\n`);
     ensure(await this.#keepIfFirst(`${line}\n`), "in_use", inUse);
     await this.file.datasync();
     await this.#ensureInPlace();
+    // Whoever takes the lock from now on reads this line.
+    ensure(await this.unlock.holds(), "in_use", inUse);
     const before = note(this.path, this.#length);
     this.#length += Buffer.byteLength(line) + 1;
     this.#edges.push(this.#length);
@@ -158,7 +161,7 @@ export class FileJournal implements Journal {
   /** Whether the line just appended came before any other writer's. If not, it is cut off again, since its checksum would fail. */
   async #keepIfFirst(line: string): Promise<boolean> {
     const added = (await this.file.stat()).size - this.#length;
-    if (added <= Buffer.byteLength(line)) return added === Buffer.byteLength(line);
+    if (added < Buffer.byteLength(line)) return false;
     const { buffer } = await this.file.read(Buffer.alloc(added), 0, added, this.#length);
     const at = buffer.lastIndexOf(line);
     // Whoever wrote behind it was not first either, and so has acknowledged nothing.
@@ -248,11 +251,14 @@ async function notedLengths(path: string): Promise<number[]> {
   return names.filter((name) => /^(0|[1-9]\d*)$/.test(name)).map(Number);
 }
 
-/** A backup that was written over the journal is made a new file, so that it has another identity, as any other copy has. */
-async function renewIfOverwritten(path: string): Promise<boolean> {
+/**
+ * A backup that was written over the journal is made a new file, so that it has another identity, as any other copy has. So is a
+ * journal that another machine may have open, whose last write may yet land on the old file.
+ */
+async function renewIfUnsafe(path: string, { isTakenOver }: Lock): Promise<boolean> {
   const { size } = await stat(path);
   const beyond = (await notedLengths(path)).filter((length) => length > size);
-  if (beyond.length === 0) return false;
+  if (beyond.length === 0 && !isTakenOver) return false;
   await copyFile(path, `${path}.new`);
   const copy = await open(`${path}.new`, "r+");
   await copy.sync().finally(() => copy.close());
