@@ -14,4 +14,5 @@ Status: fixed
 
 **What it costs.** One small synced file for each `pay` with no reference.
 
-**What remains.** A kill between the removal and the exit leaves no sign. The result has been printed by then, and no write can be atomic with an exit.
+**Why the last instant has no fix.** Closing the wallet and waiting for a canvass used to follow the removal, and could take seconds. The command now exits straight after it.
+A kill between those two system calls leaves the same disk and the same output as a success, after which an equal command must pay anew. No program can tell the two apart, whatever its last write is. The result has been printed by then, and a reference closes the gap.

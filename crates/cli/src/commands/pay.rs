@@ -9,7 +9,7 @@ use tallyline_protocol::{Amount, MAX_LIFETIME, PaymentRequest, Reference};
 use tallyline_wallet::{Bill, LEAST_LIFETIME, PaymentState};
 
 use super::batch::{self, Files};
-use super::paying::Paying;
+use super::paying::{Paying, time_to_linger};
 use super::untold::Untold;
 use crate::exit::Usage;
 
@@ -70,7 +70,7 @@ pub async fn run(args: Args) -> Result<()> {
         return batch::run(&paying, Files { batch, directory, report }, within_s.map(Duration::from_secs))
             .await;
     }
-    let network = paying.location.network()?;
+    let (started, network) = (Instant::now(), paying.location.network()?);
     let read =
         |uri: String| PaymentRequest::from_uri(&network, &uri).map_err(|error| Usage(error.to_string()));
     let (request, payee) =
@@ -100,8 +100,15 @@ pub async fn run(args: Args) -> Result<()> {
     let pending = wallet.start(Bill { within, finishes_equal: true, ..bill }).await;
     let outcome =
         paying.finish(&wallet, pending, within, began, to).await.and_then(|()| crate::output::check());
-    if let Some(untold) = untold.filter(|it| outcome.is_ok() || matches!(it.payment(&wallet), Ok(None))) {
-        untold.remove();
+    match untold {
+        // A kill after the note has gone leaves no sign, so nothing that takes time may follow that.
+        Some(untold) if outcome.is_ok() => {
+            tallyline_service::amendments::finish_canvasses(time_to_linger(started));
+            untold.remove();
+            crate::exit::now(0)
+        }
+        Some(untold) if matches!(untold.payment(&wallet), Ok(None)) => untold.remove(),
+        _ => {}
     }
     outcome
 }
