@@ -1,6 +1,6 @@
 # A wallet that cannot learn its past signs nothing, or says `unknown`
 
-Status: no fix is possible, but for a frozen account
+Status: fixed for a frozen or closed account, and no fix is possible for the rest
 
 **Found by.** A review of the journal (a model).
 
@@ -8,4 +8,5 @@ Status: no fix is possible, but for a frozen account
 
 **Why no fix is possible.** Take two pasts, in one of which another device paid this bill, or its payee paid it back. If no archive shows that time, the wallet can be given the same answers in both: validators remember which points are spent, and prune what they were spent on. Signing pays twice in one past, and "unpaid" is false in it. Only waiting, `unknown`, or the owner's order is right in both.
 
-**What remains.** A frozen account's bank has the totals that would settle the question, and shows them only to its operator. Showing them to the holder is a change of the bank's API that was not tried. `unknown` is true meanwhile, and names the freeze as its cause. "tells a frozen account that its bill is unpaid, after a skip" in the SDK's `standing.test.ts` is expected to fail.
+**A frozen account.** Its bank had the totals that settle the question, and showed them only to its operator. The refusals `account_frozen` and `account_closed` now have a member `settled`, which both wallets compare with what they have proved.
+It is what the account has spent or released, which its payments show anyway, and not its balance. The test is "tells a frozen account that its bill is unpaid, after a skip" in the SDK's `standing.test.ts`.

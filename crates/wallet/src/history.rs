@@ -176,10 +176,19 @@ impl Inquirer {
             let status: Status = call(request, PATIENCE).await.ok()?;
             let has_skipped = status.validators.iter().any(|log| log.whole_since.is_some());
             (has_skipped && Some(horizon) <= status.horizon).then_some(())?;
-            let (_, said) = self.ask_bank(&account, "").await.ok()?;
-            Some(
-                said.paid.saturating_add(said.withdrawn).saturating_add(said.released).max(said.floor.into()),
-            )
+            match self.ask_bank(&account, "").await {
+                Ok((_, said)) => Some(
+                    said.paid
+                        .saturating_add(said.withdrawn)
+                        .saturating_add(said.released)
+                        .max(said.floor.into()),
+                ),
+                // Of a frozen or closed account, it says only that.
+                Err(Error::Bank(CallError::Refused(it))) => {
+                    it.extensions.get("settled")?.as_str()?.parse().ok()
+                }
+                Err(_) => None,
+            }
         };
         matches!(timeout(PROMISED, settled).await, Ok(Some(settled)) if settled <= reader.known().0.into())
     }

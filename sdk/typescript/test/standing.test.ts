@@ -268,10 +268,13 @@ describe("a call that gets no receipt", { timeout: 5 * PATIENCE_MS }, () => {
       async () => (await fetchTotals(devnet.network, tablet.account)).counted,
     );
     await rejects(tablet.balance(), { code: "no_archive" });
+    await devnet.order("PUT", `${tablet.account}/frozen`);
+    await rejects((await devnet.wallet(key, { journal: inMemory(), archives })).pay(bill(5n, "rent")), {
+      code: "unknown",
+    });
   });
 
-  // A known issue: only the bank's totals could excuse the skip, and it shows none to the holder of a frozen account.
-  test("expected to fail: tells a frozen account that its bill is unpaid, after a skip", async (t) => {
+  test("tells a frozen account that its bill is unpaid, after a skip", async (t) => {
     const key = await devnet.customer();
     await devnet.order("PUT", `${accountOf(0, key.publicKey)}/frozen`);
     const pay = async (page: object) => {
@@ -281,7 +284,11 @@ describe("a call that gets no receipt", { timeout: 5 * PATIENCE_MS }, () => {
     await eventually("it says so with no skip", () =>
       pay(EMPTY).catch(({ code }) => code === "account_frozen"),
     );
-    await rejects(pay({ ...EMPTY, horizon: 7, validators: [{ whole_since: 5 }] }), { code: "unknown" });
+    await eventually("it says so after one", () =>
+      pay({ ...EMPTY, horizon: 7, validators: [{ whole_since: 5 }] }).catch(
+        ({ code }) => code === "account_frozen",
+      ),
+    );
   });
 
   test("names its payment if the wallet is closed meanwhile", async (t) => {

@@ -232,7 +232,14 @@ impl Api {
     fn show(&self, key: PublicKey, to_operator: bool) -> Result<Json<AccountState>, Problem> {
         let knowledge = self.knowledge()?;
         let standing = self.standing(knowledge, key)?;
-        let barred = |code, detail| Err(Problem::new(StatusCode::FORBIDDEN, code, Retry::No, detail));
+        let barred = |code, detail| {
+            // After a skip, only this tells a wallet that it knows all that the account has paid.
+            let AccountState { paid, withdrawn, released, floor, .. } =
+                self.bank.describe(key, &standing, knowledge, false);
+            let settled = paid.saturating_add(withdrawn).saturating_add(released).max(floor.into());
+            Err(Problem::new(StatusCode::FORBIDDEN, code, Retry::No, detail)
+                .with("settled", settled.to_string()))
+        };
         match standing.control.state {
             State::Frozen if !to_operator => {
                 barred("account_frozen", "the bank has frozen this account, so it cannot pay; ask the bank")

@@ -7,6 +7,7 @@ import { type Allowance, verifyAllowance } from "../protocol/allowance.js";
 import { encode } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import type { Paid } from "../protocol/proof.js";
+import { greatest } from "../protocol/range.js";
 import { VoidVotes } from "../protocol/release.js";
 import type { Opening } from "../wallet/old-line.js";
 import { learnUntil } from "./amendments.js";
@@ -30,6 +31,15 @@ export function fetchAllowance(
 /** The allowance, and the total that the bank says it has released, which nothing proves. */
 export function fetchTotals(network: Network, account: Account, signal?: AbortSignal): Promise<Totals> {
   return askTotals(network, account, "", { signal });
+}
+
+/** How much of the account's line the bank knows to be spent or released. It says that of a frozen or closed account too. */
+export function fetchSettled(network: Network, account: Account, signal?: AbortSignal): Promise<bigint> {
+  return fetchTotals(network, account, signal).then(
+    ({ allowance, counted, released }) => greatest(allowance.floor, counted + released),
+    (error) =>
+      /^[0-9]{1,39}$/.test(error?.members?.settled) ? BigInt(error.members.settled) : Promise.reject(error),
+  );
 }
 
 /** Gives votes to their payer's bank, which may not have seen them, and returns its totals once it has counted them. */

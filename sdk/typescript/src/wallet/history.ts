@@ -2,7 +2,7 @@
 // complete. It can only bring payments and proofs that verify.
 
 import { callWhenFree, hasSkipped, hearMost, isMost } from "../client/archives.js";
-import { fetchTotals } from "../client/bank.js";
+import { fetchSettled } from "../client/bank.js";
 import { cursorFrom, fromBase64 } from "../client/http.js";
 import { pause, Scope } from "../client/time.js";
 import { ensure } from "../error.js";
@@ -86,8 +86,7 @@ async function isSpared(
   signal: AbortSignal,
 ): Promise<boolean> {
   if (!(await hasSkipped(archive, horizon, signal))) return false;
-  const { allowance, counted, released } = await fetchTotals(network, account, signal);
-  return allowance.floor <= ledger.known && counted + released <= ledger.known;
+  return (await fetchSettled(network, account, signal)) <= ledger.known;
 }
 
 async function readSettled(
