@@ -22,5 +22,5 @@ a shop that has lost it already.
 **Cost.** A request with such a payment stays open until the bank answers, which it does not for a frozen or closed account. The SDK makes one more search for
 each request.
 
-**What remains.** A payment for a lost secret's code is `doubtful` until its label is opened again. So is a second one that came before that, or one of the
-wrong amount. Those stay until the merchant refunds them.
+**Why the rest has no fix.** A payment for a lost secret's code is `doubtful` until its label is opened again, and so is one of the wrong amount for a code that nobody paid rightly.
+Only the secret says what such a code asked for. Those stay until the merchant refunds them.

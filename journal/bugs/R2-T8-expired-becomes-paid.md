@@ -13,7 +13,17 @@ design](../wallets/one-judgement-of-a-sale.md) for the case in which two tills c
 
 **Tests.** `an_expired_sale_stays_so_when_a_later_code_is_paid_and_a_paid_one_does_not_reopen`, and `vectors/sales.jsonl`.
 
-## Why the last case has no fix
+## A payment that was held up
+
+A tester of the till's fixes (a model) signed another code's payment before the expiry, and let it through afterwards. A terminal said `expired`, lost its disk, and said `paid`.
+
+**Fix.** Such a payment counts only if its receipt had all its votes by the expiry. A till saves that time with each new payment. Orders that an earlier release saved have none, and are judged as they were.
+
+**Tests.** `a_till_that_lost_its_disk_does_not_call_a_request_paid_by_what_came_after_its_expiry`, and "a request stays expired…" in `several-tills.test.ts`.
+
+**Cost.** About 40 bytes for each sale. An earlier release cannot read the new orders.
+
+## Why the last instant has no fix
 
 Request A expires at E. A payment P for request B of the same sale has a later deadline. A terminal signs nothing, so a till that has lost its
 disk cannot learn what it said. It must work A's ending out again from the log. We need three things:
@@ -27,5 +37,5 @@ time. The ending changes at some step, where two histories differ in one validat
 A all the same, and it contradicts a till that had heard the validator in one of the two histories. Agreeing would take a vote among the
 validators on each expiry, which a terminal cannot ask for.
 
-Judging by the votes' times would make the case rarer, but would judge saved orders anew, as [happened once](R2-paid-sale-expires-when-this-release-is-installed.md).
+So two tills can still differ if one holds a receipt for P from just before E, and the other one from just after.
 No money depends on it. P is `paid` in every till's events, and the shop keeps one payment.

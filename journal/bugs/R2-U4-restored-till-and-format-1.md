@@ -1,6 +1,6 @@
 # U4. Tills disagreed about requests of format 1
 
-Status: partly fixed
+Status: fixed, but for requests that an earlier release called expired
 
 **Found by.** A tester of the upgrade (a model).
 
@@ -10,7 +10,7 @@ real sale showed there as `unrequested`.
 **Cause.** An old reference has no expiry, so nothing in the log tells a late payment from a timely one. The sale was saved under the new label's key, and
 looked for under the old.
 
-**Fix.** Such a request can be paid until its expiry is in the log, at every till. A Rust till signs format 1's mark before it says `expired`, and tills of both
+**Fix.** Such a request can be paid until its expiry is in the log, at every till. A till with the wallet signs format 1's mark before it says `expired`, and tills of both
 languages look for it. A late payment with no mark is `doubtful` until the request is asked about, and is then the sale. The old key points to the order that
 has found its sale.
 
@@ -19,6 +19,5 @@ has found its sale.
 
 **Cost.** One cancel for each old request that expires. It stays open while the wallet cannot sign.
 
-**What remains.** An SDK wallet cannot sign the mark, and `5de9e3f4` signed none. If such a till has said `expired`, a payment that comes afterwards is the sale
-at any other. `several-tills.test.ts` has that as a test that is expected to fail. By reading, the same holds for a till that asks in the moment between a
-payment's receipt and the mark's. The money stays in each case.
+**What remains.** Earlier releases signed no mark, and a till that is opened without its wallet cannot. If such a till has said `expired`, a payment that comes afterwards is the sale
+at any other. By reading, the same holds for a till that asks in the moment between a payment's receipt and the mark's. The money stays in each case.

@@ -21,16 +21,12 @@ Each bug's own entry has more.
 
 - **KL1.** Waiting for every archive after any power cut would close it. One archive that is down would then stop all payments until operators vouch.
 - **KS3.** Archives could fetch a draft that validators have begun to sign, and finish it.
-- **KL8.** Adopting a lost secret's payments should move the queue of pay-backs back, as a new secret does.
-- **T8.** A till with the key could mark each expiry in the log, as it does for format 1.
 
 ## Leads
 
 - Under a load average of 600, the readers of `test_beside` have twice quit or not caught up.
 - Once in 745,000 checks, an archive's `incoming` list lacked a payment from before its `caught_up_to`, with no horizon. The final lists were whole.
 - An archive stops copying receipts from a removed one at once, and the manual's step does not wait for `peers_not_copied` to be 0.
-- A crash between the two renames of `till/mending.rs` leaves no sign that the takings were renumbered.
-- A wallet calls every failure of its storage retryable, perhaps even lasting damage.
 - An account that is opened just after any restart of an upgraded bank shows good payments as `doubtful` while its bank is down. Seen twice.
 - After a skip, an account with 6,000 lost payments and a daily limit was still refused at its eighth `pay`.
 - One run of the lab ended with "BOOKS DIFFER", though banks and statements agreed. The lab's `onward.rs` is the suspect.

@@ -1,6 +1,6 @@
 # A shop that had lost its secret still sold orders twice
 
-Status: fixed, but open if the archives show the earlier sale too late
+Status: fixed
 
 **Found by.** A tester of the clients' fixes (a model).
 
@@ -14,4 +14,13 @@ Status: fixed, but open if the archives show the earlier sale too late
 
 **Cost.** One more small file in a till's folder, or one more member of a journal's line. Earlier releases ignore both.
 
-**What remains.** The earlier sale is sought only while the request is open. If a new payment comes before any archive has shown the old one, the new one is `paid` and the old one `doubtful`, and both stay until the merchant refunds one. So it is with the bank down, if the bank has not answered this till since the key was replaced. To close that, a till of a replaced key would have to call no payment `paid` until most archives had listed its label, which was not tried. `…finds_a_sale_that_the_archives_show_late` is expected to fail.
+## What that missed
+
+The earlier sale was sought only while the request was open, so both stayed if a new payment came first. And the queue of pay-backs had passed the adopted payments as owing nothing, so a given-up or second one stayed too.
+
+**Fix.** A paid request adopts as well. A till of a replaced key that has had a payment for an unknown secret passes no sale in that queue until most archives have listed its label. Each adoption starts the queue anew.
+In Rust any process may adopt, so a note in the till's folder changes before and after. Calling nothing `paid` without the archives was rejected, since such a shop could then never again sell in their outage.
+
+**Tests.** `…finds_a_sale_that_the_archives_show_late`, `…pays_back_what_it_passed_before_the_label_was_opened` and `…keeps_one_payment_though_nobody_asks_about_the_request`, and the last two in `several-tills.test.ts` too.
+
+**Cost.** Such a till makes one more search for each sale, in the background, and goes through its takings again after each adoption. As with two tills, it may call the new payment `paid` and then return it.

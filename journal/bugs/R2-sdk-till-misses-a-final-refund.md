@@ -1,6 +1,6 @@
 # An SDK till missed a final refund while the archives were cut off
 
-Status: fixed for a first refund, and open for a later one
+Status: fixed
 
 **Found by.** A tester of the clients' fixes (a model).
 
@@ -14,4 +14,5 @@ Status: fixed for a first refund, and open for a later one
 
 **Cost.** One more round of questions for each outcome, and for each taking that is not new. While the archives cannot make a list fresh, that takes up to 3 s, and `returned` is null.
 
-**What remains.** A till that knows of some refund gives that sum without a fresh list, in Rust too, and so may miss a later refund. `vectors/sales.jsonl` says so. Null there would hide a refund that the till knows of, so the answer needs a way to say "at least". "gives no figure for a part that has gone back…" is expected to fail.
+**A later refund.** A till that knew of some refund gave that sum without a fresh list, in Rust too, and so missed a second one. It now gives null, unless all has gone back.
+That hides a refund that the till knows of, but null already tells a shop to ask again. A field for "at least" would have been a new feature. The tests are "gives no figure for a part that has gone back…" and `vectors/sales.jsonl`.

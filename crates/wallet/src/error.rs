@@ -74,6 +74,8 @@ pub enum Error {
     Archive(#[source] CallError),
     #[error("too few archives have shown all that the account has paid; retry later")]
     Unchecked,
+    #[error("the till has yet to take all that most archives have for it; retry later")]
+    TillBehind,
     #[error("the network file lists no archive")]
     NoArchive,
     #[error("the wallet was used on another network")]
@@ -126,6 +128,8 @@ impl From<tallyline_store::Error> for Error {
         match error {
             // The log's own advice is to empty the folder, which here holds the key.
             tallyline_store::Error::Corrupt { number } => Self::DamagedLog(number),
+            // A wallet prunes nothing, so it has lost a file.
+            tallyline_store::Error::Pruned { number, .. } => Self::DamagedLog(number),
             error => Self::Storage(error),
         }
     }
@@ -147,18 +151,34 @@ impl Error {
             Self::Declined(declined) => declined.retry(),
             Self::Bank(CallError::Refused(problem)) if !problem.retry => Retry::No,
             Self::Bank(_) | Self::NotKnownOpen(_) | Self::Archive(_) | Self::InUse(_) => Retry::Later,
-            Self::Unchecked | Self::BankUnchecked(_) | Self::DailyLimit { .. } | Self::MayBePaid => {
-                Retry::Later
-            }
+            Self::Unchecked
+            | Self::TillBehind
+            | Self::BankUnchecked(_)
+            | Self::DailyLimit { .. }
+            | Self::MayBePaid => Retry::Later,
             Self::TimedOut { .. } | Self::Unknown { .. } | Self::NotCredited(_) | Self::NoReceipt(_) => {
                 Retry::Later
             }
             // A disk that is full may get room, and whatever it has stopped may be opened again. Only an index mends its own damage.
-            Self::File(_, error) if error.kind() == std::io::ErrorKind::InvalidData => Retry::No,
-            Self::File(..) | Self::Storage(_) | Self::Till(_) | Self::Index(_) => Retry::Later,
+            Self::File(_, error) => retry_after(error),
+            Self::Storage(error) | Self::Till(error) => {
+                use tallyline_store::Error::*;
+                match error {
+                    Io(error) => retry_after(error),
+                    Full | Poisoned | NotYet { .. } => Retry::Later,
+                    _ => Retry::No,
+                }
+            }
+            Self::Index(TablesError::InUse | TablesError::Disk(_)) => Retry::Later,
             Self::Stopped | Self::TillStopped | Self::DamagedIndex(_) => Retry::Later,
             Self::History(cause) => cause.retry(),
             _ => Retry::No,
         }
     }
+}
+
+/// A disk may fail for a while, but a file stays what it is.
+fn retry_after(error: &std::io::Error) -> Retry {
+    use std::io::ErrorKind::{InvalidData, IsADirectory, NotADirectory};
+    if matches!(error.kind(), InvalidData | IsADirectory | NotADirectory) { Retry::No } else { Retry::Later }
 }

@@ -15,6 +15,7 @@ mod identity;
 pub mod import;
 mod incoming;
 mod inquiry;
+mod lanes;
 mod lazy_client;
 mod mark;
 mod old_line;

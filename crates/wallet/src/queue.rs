@@ -3,7 +3,6 @@
 //! The items are numbered, and are durable before they get here. All that is noted is how many are done. If that note is
 //! lost the work is done again, so it must be safe to repeat.
 
-use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -19,11 +18,14 @@ use tokio::time::{Instant, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::disk::Stored;
+use crate::lanes::{Lane, Lanes};
 use crate::retry::PROMISED;
 use crate::{Error, Inquirer, Listed};
 
 /// How many items are worked on at once.
 const WINDOW: usize = 16;
+/// So many new items take turns. Later ones wait in their order.
+const LOOK_AHEAD: usize = 16_384;
 
 /// Where a receipt came from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -75,10 +77,12 @@ struct Progress {
 struct Worker<W> {
     note: PathBuf,
     seal: Box<dyn Fn(u64) -> Option<String> + Send + Sync>,
+    lane: Box<dyn Fn(u64) -> Lane + Send + Sync>,
     work: W,
-    /// The first item that has not been tried.
+    /// Every item below this is done, or in one of the following.
     next: u64,
-    failed: VecDeque<u64>,
+    fresh: Lanes,
+    failed: Lanes,
 }
 
 impl WorkQueue {
@@ -94,6 +98,21 @@ impl WorkQueue {
         W: Fn(u64) -> F + Send + Sync + 'static,
         F: Future<Output = Result<(), Error>> + Send + 'static,
     {
+        Self::in_lanes(note, count, seal, |_| None, work)
+    }
+
+    /// The same, for items that take turns by their lanes.
+    pub fn in_lanes<W, F>(
+        note: PathBuf,
+        count: watch::Receiver<u64>,
+        seal: impl Fn(u64) -> Option<String> + Send + Sync + 'static,
+        lane: impl Fn(u64) -> Lane + Send + Sync + 'static,
+        work: W,
+    ) -> Self
+    where
+        W: Fn(u64) -> F + Send + Sync + 'static,
+        F: Future<Output = Result<(), Error>> + Send + 'static,
+    {
         let (mut done, backlog) = (read_note(&note, &seal).unwrap_or(0), *count.borrow());
         // The items were put back from an older copy than the note, so their numbers will be used again.
         if done > backlog {
@@ -102,7 +121,9 @@ impl WorkQueue {
         }
         let ((reporter, progress), hurry) =
             (watch::channel(Progress { done, tried: done }), Arc::<Notify>::default());
-        let worker = Worker { note, seal: Box::new(seal), work, next: done, failed: VecDeque::new() };
+        let (fresh, failed) = Default::default();
+        let worker =
+            Worker { note, seal: Box::new(seal), lane: Box::new(lane), work, next: done, fresh, failed };
         let again = Arc::<Notify>::default();
         let task = tokio::spawn(worker.run(backlog, count.clone(), reporter, hurry.clone(), again.clone()));
         Self { count, progress, hurry, again, _task: AbortOnDropHandle::new(task) }
@@ -203,19 +224,25 @@ impl<W: Fn(u64) -> F, F: Future<Output = Result<(), Error>>> Worker<W> {
         again: Arc<Notify>,
     ) {
         loop {
-            self.round(end).await;
-            let done = self.failed.iter().copied().fold(self.next, u64::min);
+            let seen = *count.borrow();
+            let is_cut_short = self.round(end).await;
+            let done = self.failed.numbers().chain(self.fresh.numbers()).fold(self.next, u64::min);
             if done > reporter.borrow().done
                 && let Some(seal) = (self.seal)(done)
             {
                 let (note, text) = (self.note.clone(), format!("{done} {seal}"));
                 let _at_worst_the_work_is_repeated = spawn_blocking(move || write_atomic(note, text)).await;
             }
-            reporter.send_replace(Progress { done, tried: end });
+            let tried = if is_cut_short { self.fresh.numbers().fold(self.next, u64::min) } else { end };
+            reporter.send_replace(Progress { done, tried });
+            if is_cut_short {
+                end = seen;
+                continue;
+            }
             let items = tokio::select! {
                 biased;
                 () = again.notified() => {
-                    (self.next, self.failed) = Default::default();
+                    (self.next, self.fresh, self.failed) = Default::default();
                     reporter.send_replace(Progress { done: 0, tried: 0 });
                     continue;
                 }
@@ -232,28 +259,31 @@ impl<W: Fn(u64) -> F, F: Future<Output = Result<(), Error>>> Worker<W> {
     }
 
     /// New items go first, and then one window of those that failed, so that none can stand in front of another.
-    async fn round(&mut self, end: u64) {
-        let mut retries = self.failed.len().min(WINDOW);
+    /// Says whether it was cut short, to let in the items that have come meanwhile. It has then served as their pause.
+    async fn round(&mut self, end: u64) -> bool {
+        let began = Instant::now();
         loop {
-            let mut numbers: Vec<_> = (self.next..end).take(WINDOW).collect();
-            self.next += numbers.len() as u64;
-            if numbers.is_empty() {
-                numbers.extend(self.failed.drain(..std::mem::take(&mut retries)));
+            while self.next < end && self.fresh.count() < LOOK_AHEAD {
+                self.fresh.push((self.lane)(self.next), self.next);
+                self.next += 1;
+                tokio::task::consume_budget().await;
             }
-            let mut is_over = numbers.is_empty();
+            let is_last = self.fresh.count() == 0 || began.elapsed() >= PROMISED;
+            let numbers = if is_last { &mut self.failed } else { &mut self.fresh }.take(WINDOW);
+            let mut is_over = false;
             let outcomes = join_all(numbers.iter().copied().map(&self.work).collect::<Vec<_>>()).await;
             for (number, error) in
                 numbers.into_iter().zip(outcomes).filter_map(|(at, it)| Some((at, it.err()?)))
             {
                 tracing::debug!(queue = %self.note.display(), number, %error, "it will be tried again");
-                self.failed.push_back(number);
+                self.failed.push((self.lane)(number), number);
                 is_over |= matches!(
                     error,
                     Error::Archive(CallError::Unreachable(_)) | Error::Bank(CallError::Unreachable(_))
                 );
             }
-            if is_over {
-                return;
+            if is_over || is_last {
+                return !is_over && self.fresh.count() > 0;
             }
             tokio::task::yield_now().await;
         }

@@ -42,3 +42,22 @@ fn giving_up_has_its_marks_and_is_ruled_out_in_time() {
         }
     }
 }
+
+/// An open bug with no possible fix, as journal/bugs/R2-T8-expired-becomes-paid.md argues.
+#[test]
+#[should_panic(expected = "two tills differ")]
+fn receipts_from_just_before_and_just_after_an_expiry_end_a_request_alike() {
+    use tallyline_protocol::{Amount, Fit, PaymentId, PaymentRequest, Terms, Timestamp};
+    let sample = tallyline_protocol::sample::Sample::new(1, 1);
+    let [own, later] = [1_000_000, 9_000_000].map(|at| {
+        PaymentRequest::new(&[7; 32], sample.account(0), Amount(5), "tea", Timestamp(at), 9).unwrap()
+    });
+    let terms = Terms { reference: later.reference, issued_at: Timestamp(1), ..sample.terms(1, 0, 0, 5) };
+    let [one, other] = [999_999, 1_000_001].map(|held_at| {
+        let mut order = tallyline_wallet::Order::default();
+        order.open(&own, None).unwrap();
+        order.handle_payment(PaymentId([1; 32]), &terms, Fit::Right, Timestamp(held_at), 0);
+        order.state(&own)
+    });
+    assert_eq!(one, other, "two tills differ");
+}

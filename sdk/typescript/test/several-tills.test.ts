@@ -1,6 +1,6 @@
 // What a till says agrees with the shop's money, whatever other tills, keys and clocks there are.
 
-import { deepEqual, equal, ok, rejects, throws } from "node:assert/strict";
+import { deepEqual, equal, ok, rejects } from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
@@ -190,13 +190,13 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
     });
 
   /** A till whose request of format 1 has run out, one that lacks it, and a way to pay it late. */
-  async function lapsed(t: TestContext) {
-    const [{ terminal }, lines] = [await shop(), [] as string[]];
+  async function lapsed(t: TestContext, hasWallet = false) {
+    const [{ wallet, terminal }, lines] = [await shop(), [] as string[]];
     const reference = oldReferenceOf(terminal.requestSecret, TEA.amount, "tea");
     await new JournalWriter<object>(inMemory(lines)).write({
       request: { reference, amount: "100", expiresAt: 1 },
     });
-    const own = await open(t, { ...terminal, journal: inMemory(lines) });
+    const own = await open(t, { ...terminal, ...(hasWallet && { wallet }), journal: inMemory(lines) });
     const payLate = async () => {
       const { proof } = await (await customer()).pay({ payee: terminal.account, amount: 100n, reference });
       await devnet.archived((await own.accept(proof)).id);
@@ -215,13 +215,79 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
     deepEqual([await here(), await elsewhere()], ["paid", "paid"]);
   });
 
-  test("EXPECTED TO FAIL: a request of format 1 that has expired is paid at no other till", async (t) => {
-    const { payLate, here, elsewhere } = await lapsed(t);
+  test("a request of format 1 that has expired is paid at no other till", async (t) => {
+    const { payLate, here, elsewhere } = await lapsed(t, true);
     equal(await here(), "expired");
     await payLate();
-    const state = await elsewhere();
-    // An open bug: this SDK's wallet cannot put the expiry in the log.
-    throws(() => equal(state, "expired"));
+    equal(await elsewhere(), "expired");
+  });
+
+  test("a request stays expired at a till that has lost its disk, though another's payment was on its way", async (t) => {
+    const [{ terminal }, payer] = [await shop(), await customer()];
+    const { uri } = await (await open(t, terminal)).request(TEA);
+    const id = await payer.prepare(parseRequest(devnet.network, uri));
+    const order = { ...TEA, expiresAt: BigInt(Date.now() + 1) * 1000n };
+    for (const _ of "ab") {
+      const till = await open(t, terminal);
+      await till.request(order);
+      equal((await till.outcome("tea", patiently())).state, "expired");
+      await devnet.archived((await payer.fate(id)).id);
+    }
+  });
+
+  /** A shop that has had two payments for one order, and has then lost its key and its secret. */
+  async function bereft(t: TestContext) {
+    const [{ terminal }, key] = [await shop(), SecretKey.generate()];
+    const [{ account }, lost] = [terminal, await open(t, terminal)];
+    const { uri } = await lost.request(TEA);
+    const paid = [await pay(lost, uri), await pay(lost, uri)];
+    for (const { id } of paid) await devnet.archived(id);
+    await devnet.order("PUT", `${account}/frozen`);
+    await devnet.order("PUT", `${account}/signer`, { key: key.publicKey });
+    await devnet.order("DELETE", `${account}/frozen`);
+    const wallet = await devnet.wallet(key, { account });
+    const keepsOne = () => paid.filter(({ id }) => wallet.payBacksOf(id).length === 0).length === 1;
+    return { account, wallet, paid, keepsOne };
+  }
+
+  test("a shop that has lost its secret pays back what it passed before the label was opened", async (t) => {
+    const [{ account, wallet, keepsOne }, lines] = [await bereft(t), [] as string[]];
+    const till = await open(t, { account, wallet, journal: inMemory(lines) });
+    await eventually("it has passed them", () => lines.some((it) => it.includes('"pay-backs","done":2')));
+    await till.request({ ...TEA, expiresInMs: 1 });
+    equal((await till.outcome("tea", patiently())).state, "paid");
+    await eventually("one has gone back", keepsOne);
+  });
+
+  test("a shop that has lost its secret keeps one payment, though the archives show the earlier ones late", async (t) => {
+    const [{ account, wallet, paid, keepsOne }, real] = [await bereft(t), fetch];
+    const outage = t.mock.method(globalThis, "fetch", (url: string, init: RequestInit) =>
+      url.includes("label=") ? Promise.reject(new Error("down")) : real(url, init),
+    );
+    const till = await open(t, { account, wallet });
+    paid.push(await pay(till, (await till.request(TEA)).uri));
+    outage.mock.restore();
+    await eventually("two have gone back", keepsOne);
+  });
+
+  test("one customer's wrong payments do not delay another's pay-back", async (t) => {
+    const [{ wallet, terminal }, lines, clumsy] = [await shop(), [] as string[], await customer()];
+    const lane = await open(t, { ...terminal, journal: inMemory(lines) });
+    const wrong = async (reference: string) => ({
+      ...(await lane.request({ ...TEA, reference })),
+      amount: 1n,
+    });
+    await Promise.all(
+      Array.from({ length: 40 }, async (_, at) =>
+        lane.accept((await clumsy.pay(await wrong(`tea ${at}`))).proof),
+      ),
+    );
+    const other = await lane.accept((await (await customer()).pay(await wrong("cake"))).proof);
+    await lane.close();
+    await eventually("all is credited", async () => (await wallet.balance()) === 1041n);
+    await open(t, { ...terminal, wallet, journal: inMemory(lines) });
+    await eventually("it has gone back", () => wallet.payBacksOf(other.id).length === 1);
+    ok(wallet.payments.findIndex(({ payment }) => payment.terms.payee === other.payment.terms.payer) < 20);
   });
 
   test("a closed shop opens no new sale, and still shows its old ones", async (t) => {
@@ -288,14 +354,13 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
     await eventually("it knows", async () => (await returnedOf(till)) === 0n);
   });
 
-  // A known issue: a till gives the sum that it knows of once that is above zero, though it may lack a later refund.
-  test("expected to fail: gives no figure for a part that has gone back, on lists that are not fresh", async (t) => {
+  test("gives no figure for a part that has gone back, on lists that are not fresh", async (t) => {
     const { wallet, terminal } = await shop();
     const archives = await archivesThatSay(t, () => ({ fresh: false }));
     const till = await open(t, { ...terminal, wallet, archives });
     await wallet.refund(await pay(till, (await till.request(TEA)).uri), { number: 1, amount: 1n });
     const returned = await returnedOf(till);
-    throws(() => equal(returned, null), /1n/);
+    equal(returned, null);
   });
 
   test("a taking does not pass for new by a clock that the archives have shown to be slow", async (t) => {

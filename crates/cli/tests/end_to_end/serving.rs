@@ -210,6 +210,25 @@ fn reports_and_lists_have_another_devices_payments_or_fail() {
 }
 
 #[test]
+fn a_terminal_gives_no_report_that_may_lack_what_came_while_it_was_off() {
+    let mut rig = Rig::whole();
+    rig.run("wallet terminal --dir . --name bob --out wallets/lane").expect(0);
+    let paid = rig.pay("--amount 9").json();
+    for archive in &rig.devnet.network().file().archives {
+        rig.await_page(&format!("{}/v1/payments/{}/receipt", archive.http, paid["id"].as_str().unwrap()));
+    }
+    let issued_at = serde_json::from_value(rig.wallet("alice", "list")[0]["issued_at"].take()).unwrap();
+    let path = format!("/v1/report?day={}", tallyline_paperwork::dates::date(issued_at));
+    let shop = Shop::start(&rig, "lane");
+    let report = eventually("it reports", || {
+        Some(shop.ask(&rig, Method::GET, &path, Value::Null)).filter(|it| it.0 == 200)
+    });
+    assert_eq!(report.1["received"], "9");
+    rig.kill(tallyline_devnet::Role::Archive, 0..2);
+    assert_eq!(shop.ask(&rig, Method::GET, &path, Value::Null).0, 503);
+}
+
+#[test]
 fn a_final_refund_is_shown_again_once_the_shop_is_frozen() {
     let rig = Rig::whole();
     let sale = rig.pay("--amount 9").json();

@@ -7,6 +7,7 @@
 //! A payer may also hand over a receipt. However a receipt came, the till sees it into every archive.
 
 mod archives;
+mod catching_up;
 mod checked_files;
 mod closure;
 mod findings;
@@ -37,7 +38,7 @@ pub use archives::Holdup;
 pub use findings::{Findings, Learned, Reach};
 pub use inbox::Inbox;
 pub use order::{OldEnd, Opener, Order, Returned};
-use pay_backs::PayBacks;
+use pay_backs::{PayBacks, PayingBack};
 use recorder::{MAX_UNSAVED, Recorder};
 pub use requests::Requests;
 pub use sale::{Disposition, RequestState};
@@ -71,8 +72,8 @@ pub struct Till {
     reachable: watch::Receiver<usize>,
     listed: Listed,
     forwarding: Forwarding,
-    paying_back: Option<WorkQueue>,
-    _tasks: JoinSet<()>,
+    paying_back: Option<Arc<PayingBack>>,
+    tasks: JoinSet<()>,
 }
 
 impl Till {
@@ -139,7 +140,7 @@ impl Till {
             listed,
             forwarding,
             paying_back: None,
-            _tasks: tasks,
+            tasks,
         })
     }
 
@@ -165,10 +166,17 @@ impl Till {
         let (takings, orders) = (seal(&self.store), Arc::downgrade(&self.requests.files.orders));
         // A till that lacked a secret has passed that secret's payments as owing nothing.
         let secrets = self.requests.secrets_digest();
-        let seal = move |done| {
-            Some(format!("{} {} {secrets}", takings(done)?, orders.upgrade()?.identity().unwrap_or(0)))
-        };
-        self.paying_back = Some(WorkQueue::start(note, count, seal, settle));
+        let saved = Arc::downgrade(&self.store);
+        let payer = move |number| Some(saved.upgrade()?.head(number).ok()?.payment.terms.payer);
+        let paying_back = PayingBack::new(Arc::downgrade(&self.requests.files), move |adoption| {
+            let (takings, orders, rest) = (takings.clone(), orders.clone(), format!("{secrets}{adoption}"));
+            let seal = move |done| {
+                Some(format!("{} {} {rest}", takings(done)?, orders.upgrade()?.identity().unwrap_or(0)))
+            };
+            WorkQueue::in_lanes(note.clone(), count.clone(), seal, payer.clone(), settle.clone())
+        });
+        self.tasks.spawn(PayingBack::follow(Arc::downgrade(&paying_back)));
+        self.paying_back = Some(paying_back);
     }
 
     /// Its requests, which share its wallet.
@@ -216,8 +224,8 @@ impl Till {
 
     /// Waits until all that is to be paid back so far has been, if the till [pays back](Self::pay_back_with).
     pub async fn paid_back(&self) {
-        if let Some(queue) = &self.paying_back {
-            WorkQueue::finish_one(std::slice::from_ref(queue)).await;
+        if let Some(paying_back) = &self.paying_back {
+            paying_back.finish().await;
         }
     }
 
@@ -252,6 +260,7 @@ pub(crate) fn open_store(
     let lock = std::fs::File::open(&home).map_err(checked_files::at(&home))?;
     lock.lock().map_err(checked_files::at(&home))?;
     let takings = home.join("takings");
+    mending::finish(&takings)?;
     let opened = match TillStore::open(&takings, network.clone()) {
         Err(Error::DamagedTill(..)) if may_mend => {
             mending::mend(&takings, network).and_then(|()| TillStore::open(&takings, network.clone()))

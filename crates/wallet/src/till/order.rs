@@ -124,9 +124,12 @@ pub struct Order {
     pub(super) former: Option<Reference>,
     #[serde(skip)]
     pub(super) annex: Annex,
-    /// The requests that [were saved as paid](Asked::was_paid). A row has them after its annex, if there are any.
+    /// The requests that [were saved as paid](Asked::was_paid). A row has them after its annex.
     #[serde(skip)]
     were_paid: Vec<Reference>,
+    /// The [`held_at`] of each right payment, but for those that an earlier release saved. A row has them last.
+    #[serde(skip)]
+    held: Vec<(PaymentId, Timestamp)>,
 }
 
 /// When, by the validators' clocks, a receipt had all its votes. An archive that has caught up beyond that lists the payment.
@@ -150,14 +153,14 @@ impl Order {
 
     /// What is saved under `key`.
     pub(super) fn to_row(&self, key: &str) -> Vec<u8> {
-        match &self.were_paid {
-            none if none.is_empty() => wire::encode(&(key, self, &self.annex)).into(),
-            were_paid => wire::encode(&(key, self, &self.annex, were_paid)).into(),
-        }
+        wire::encode(&(key, self, &self.annex, &self.were_paid, &self.held)).into()
     }
 
     /// The key and the order of a row that any release has saved.
     pub(super) fn from_row(row: &[u8]) -> Option<(String, Self)> {
+        if let Ok((key, order, annex, were_paid, held)) = wire::decode::<(_, Self, _, _, _)>(row) {
+            return Some((key, Self { annex, were_paid, held, ..order }));
+        }
         if let Ok((key, order, annex)) = wire::decode::<(_, Self, _)>(row) {
             return Some((key, Self { annex, ..order }));
         }
@@ -326,10 +329,21 @@ impl Order {
     pub fn handle_payment(&mut self, id: PaymentId, terms: &Terms, fit: Fit, held_at: Timestamp, run: u128) {
         if self.fit(id, terms, fit) == Fit::Right && !self.holds(id) {
             self.payments.push((id, *terms));
+            self.held.push((id, held_at));
             self.annex.paid_at = self.annex.paid_at.max(held_at);
             self.note_revocable(terms.reference, None);
             self.rule_out(run, |_| true);
         }
+    }
+
+    /// These payments were made under an earlier key, and so before the others. One that may have been given up keeps its place, since
+    /// at the front it would open a paid request again.
+    pub(super) fn put_first(&mut self, adopted: &[Terms]) {
+        let mut payments = std::mem::take(&mut self.payments);
+        payments.sort_by_key(|(_, it)| {
+            !adopted.contains(it) || self.giving_up(&it.reference) == GivingUp::Possible
+        });
+        self.payments = payments;
     }
 
     /// A majority of the archives has shown these receipts, whose pay-backs have been handled. A payment among them with its
@@ -396,9 +410,10 @@ impl Order {
     }
 
     fn received(&self, id: PaymentId, terms: &Terms, fit: Fit, asked: Option<&Reference>) -> Received {
+        let held_at = self.held.iter().find(|it| it.0 == id).map(|it| it.1);
         Received {
             id,
-            issued_at: terms.issued_at,
+            issued_at: terms.issued_at.max(held_at.unwrap_or_default()),
             fit: self.fit(id, terms, fit),
             names_asked: asked == Some(&terms.reference),
             giving_up: self.giving_up(&terms.reference),

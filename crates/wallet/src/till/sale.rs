@@ -100,9 +100,9 @@ pub enum Sight {
 }
 
 impl Sight {
-    /// What a till says has gone back, given the sum that it knows of.
-    pub fn vouches_for(self, returned: Amount) -> Option<Amount> {
-        Some(returned).filter(|it| self == Self::Whole || it.0 > 0)
+    /// What a till says has gone back of a payment's `amount`, given the sum that it knows of.
+    pub fn vouches_for(self, returned: Amount, amount: Amount) -> Option<Amount> {
+        Some(returned).filter(|it| self == Self::Whole || *it >= amount)
     }
 }
 
@@ -138,7 +138,7 @@ pub struct Asked {
 pub struct Received {
     /// Its id.
     pub id: PaymentId,
-    /// Its own date.
+    /// Its own date, or the time at which its receipt had all its votes if the till has saved a later one.
     pub issued_at: Timestamp,
     /// How it stands to the request that it names.
     pub fit: Fit,
@@ -200,7 +200,7 @@ pub struct Ruling {
     pub disposition: Result<Disposition, Awaits>,
     /// What to do with the money.
     pub debt: Debt,
-    /// How much has gone back, unless none is known to have and some may have.
+    /// How much has gone back, unless more may have.
     pub returned: Option<Amount>,
 }
 
@@ -225,7 +225,7 @@ impl Received {
         if self.giving_up == GivingUp::RuledOut { self.returned } else { Amount(0) }
     }
 
-    /// A payment for another request of the sale pays this one too, unless it was issued after this had expired.
+    /// A payment for another request of the sale pays this one too, unless it came after this had expired.
     pub(super) fn claims(&self, asked: &Asked) -> bool {
         self.may_pay() && (self.names_asked || asked.was_paid || self.issued_at <= asked.expires_at)
     }
@@ -303,6 +303,6 @@ impl Sale {
             _ if payment.returned >= self.amount => (Ok(Disposition::Duplicate), Debt::Nothing),
             (.., Ok(Some(id))) => (Err(Awaits::PayBack), Debt::WhileKept(id)),
         };
-        Ruling { disposition, debt, returned: self.sight.vouches_for(payment.returned) }
+        Ruling { disposition, debt, returned: self.sight.vouches_for(payment.returned, self.amount) }
     }
 }

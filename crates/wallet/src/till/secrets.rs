@@ -3,12 +3,15 @@
 use std::collections::BTreeSet;
 
 use sha2::{Digest, Sha256};
-use tallyline_protocol::{Account, Applicant, Fit, PaymentRequest, RequestReference, SecretKey, Terms};
+use tallyline_protocol::{
+    Account, Applicant, Fit, PaymentRequest, RequestReference, SecretKey, Terms, Timestamp,
+};
 use tallyline_service::api::client::CallError;
 use tokio::sync::OnceCell;
 
 use super::{Findings, Requests, Terminal};
 use crate::Error;
+use crate::inquiry::PATIENCE;
 
 #[derive(Default)]
 pub(super) struct Secrets {
@@ -125,6 +128,28 @@ impl Requests {
         }
         let paid_back_until = self.paid_back_until().await?;
         Ok(strays.into_iter().filter(|terms| Some(terms.issued_at) > paid_back_until).collect())
+    }
+
+    /// A shop that has lost a secret may have had this payment's order paid under it, and nobody need ask about the request again. This
+    /// has the order adopt such payments, and fails until most archives have listed them.
+    pub(super) async fn seek_sales_of_lost_secrets(&self, terms: &Terms) -> Result<(), Error> {
+        let Some(RequestReference { stem, .. }) = RequestReference::parse(&terms.reference) else {
+            return Ok(());
+        };
+        if !self.files.has_had_a_stray() {
+            if self.fit(terms).await? != Fit::Unrelated {
+                return Ok(());
+            }
+            self.on_disk(|files| files.note_stray()).await?;
+        }
+        let Some(latest) =
+            self.files.orders.read(stem).await?.latest().filter(|_| self.files.has_later_key())
+        else {
+            return Ok(());
+        };
+        let request = self.read(latest).await?.0;
+        let (.., holdup) = Box::pin(self.consult(stem, request, true, Timestamp::ZERO, PATIENCE)).await?;
+        holdup.map_or(Ok(()), |_| Err(Error::MayBePaid))
     }
 
     async fn saved_secrets(&self) -> Result<&[[u8; 32]], Error> {

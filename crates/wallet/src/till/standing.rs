@@ -113,7 +113,7 @@ impl Requests {
             .filter(|_| state == RequestState::Open);
         self.report(reference, holdup.filter(|_| is_due));
         let returned = match state {
-            RequestState::Paid(id) => learned.sight.vouches_for(order.returned(id)),
+            RequestState::Paid(id) => learned.sight.vouches_for(order.returned(id), request.amount),
             _ => Some(Amount(0)),
         };
         Ok(Standing { state, returned, holdup })
@@ -161,10 +161,12 @@ impl Requests {
             if findings.has_expired && !Box::pin(self.mark_old_expiry(&order, &request, &findings)).await {
                 (findings.has_expired, holdup) = (false, Some(Holdup::Wallet));
             }
-            let adopted = if may_end && is_open {
+            let adopted = if may_end && matches!(before.state, RequestState::Open | RequestState::Paid(_)) {
                 Box::pin(self.sales_of_lost_secrets(&request, &findings, &secrets)).await.unwrap_or_else(
                     |_| {
-                        findings = Findings { has_expired: false, reach: None, ..findings.clone() };
+                        if is_open {
+                            findings = Findings { has_expired: false, reach: None, ..findings.clone() };
+                        }
                         holdup = Some(Holdup::Bank);
                         Vec::new()
                     },
@@ -172,16 +174,21 @@ impl Requests {
             } else {
                 Vec::new()
             };
-            let (taught, secrets) = (findings.clone(), secrets.clone());
+            let (taught, secrets, adopts) = (findings.clone(), secrets.clone(), !adopted.is_empty());
             let teach = move |order: &mut Order| {
                 taught.teach(order, &request, run, |terms| match adopted.contains(terms) {
                     true => Fit::Right,
                     false => secrets::fit(&secrets, &request.payee, terms),
                 });
+                order.put_first(&adopted);
                 Ok(())
             };
             self.point_to(key, &order, &findings).await?;
+            // The first note outlasts a crash, and the second is for a till that has gone through its takings in between.
+            let note = async || if adopts { self.on_disk(|it| it.note_adoption()).await } else { Ok(()) };
+            note().await?;
             order = self.files.orders.update(key, teach).await?;
+            note().await?;
             let learned = findings.conclude(&order, &request, asked_at);
             // A payment that is new changes the question.
             let has_news = learned.verdict.rulings.len() > before.rulings.len();

@@ -190,12 +190,8 @@ impl TillStore {
         before: impl FnOnce(&[Saved]) -> Result<()>,
     ) -> Result<u64> {
         let (mut writer, mut seen) = (self.writer.lock(), HashSet::default());
-        self.read_unfiled(&mut writer)?;
-        payments.retain(|it| !writer.unfiled.contains_key(&it.proven.id()) && seen.insert(it.proven.id()));
-        let (_, filed) =
-            self.index.read(|view| disk::search(&payments, |it| view.get(IDS, &it.proven.id().0)))?;
-        let mut filed = filed.into_iter();
-        payments.retain(|_| filed.next().flatten().is_none());
+        payments.retain(|it| seen.insert(it.proven.id()));
+        self.keep_new(&mut writer, &mut payments, |it| it.proven.id())?;
         if payments.is_empty() {
             return self.file(&mut writer).map(|()| 0);
         }
@@ -223,6 +219,25 @@ impl TillStore {
             .map_err(|error| explain(&self.folder, error))?;
         writer.unfiled.extend(proven.iter().map(Proven::id).zip(first..));
         self.file(&mut writer).map(|()| proven.len() as u64)
+    }
+
+    /// Those of these payments that the till has not taken.
+    pub(super) fn lacking(&self, mut ids: Vec<PaymentId>) -> Result<Vec<PaymentId>> {
+        self.keep_new(&mut self.writer.lock(), &mut ids, |&id| id).map(|()| ids)
+    }
+
+    fn keep_new<T: Sync>(
+        &self,
+        writer: &mut Writer,
+        payments: &mut Vec<T>,
+        id: fn(&T) -> PaymentId,
+    ) -> Result<()> {
+        self.read_unfiled(writer)?;
+        payments.retain(|it| !writer.unfiled.contains_key(&id(it)));
+        let (_, filed) = self.index.read(|view| disk::search(payments, |it| view.get(IDS, &id(it).0)))?;
+        let mut filed = filed.into_iter();
+        payments.retain(|_| filed.next().flatten().is_none());
+        Ok(())
     }
 
     fn read_unfiled(&self, writer: &mut Writer) -> Result<()> {

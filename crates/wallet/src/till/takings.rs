@@ -54,8 +54,8 @@ pub struct Taking {
 
 /// A place among the takings of a running [`super::Till`]. A till can have any number of them.
 pub struct Takings {
-    store: Weak<TillStore>,
-    requests: Requests,
+    pub(super) store: Weak<TillStore>,
+    pub(super) requests: Requests,
     /// How many takings are durable. It closes if the recorder fails.
     pub(super) count: watch::Receiver<u64>,
     mark: Mark,

@@ -3,12 +3,15 @@
 // All that is noted is how many are done, so the work must be safe to do again.
 
 import { TallylineError } from "../error.js";
+import { Lanes } from "./lanes.js";
 import { pause, Scope } from "./time.js";
 
 /** The pause before each round. By then archives and banks nearly always have a payment from the logs. */
 const PAUSE_MS = 1000;
 /** How many items that have failed are tried again in one round. */
 const RETRIES = 16;
+/** So many new items take turns. Later ones wait in their order. */
+const LOOK_AHEAD = 16_384;
 
 /** A journal's note that a queue has done its first so many items. */
 export interface Progress {
@@ -20,6 +23,8 @@ export interface QueueOptions<Item> {
   name: string;
   /** It grows, with items that are durable. */
   items: { readonly length: number; at(number: number): Item | undefined };
+  /** Items of different lanes take turns. */
+  laneOf?: (item: Item) => unknown;
   work: (item: Item, signal: AbortSignal) => Promise<unknown>;
   save: (note: Progress) => Promise<void>;
   onSetback?: (server: string, error: unknown) => void;
@@ -72,33 +77,36 @@ export class WorkQueue<Item> {
   }
 
   async #work(afterMs: number): Promise<void> {
-    const [{ name, items, work, save, onSetback }, { signal }] = [this.options, this.#scope];
-    const failed: number[] = [];
-    for (
-      let next = this.#done, waitMs = afterMs;
-      !signal.aborted && this.#done < items.length;
-      waitMs = PAUSE_MS
-    ) {
-      const end = items.length;
+    const [{ name, items, laneOf, work, save, onSetback }, { signal }] = [this.options, this.#scope];
+    let [next, fresh, failed] = [this.#done, new Lanes(), new Lanes()];
+    const put = (lanes: Lanes, number: number) => lanes.push(laneOf?.(items.at(number) as Item), number);
+    for (let waitMs = afterMs, end = 0; !signal.aborted && this.#done < items.length; ) {
+      const seen = items.length;
       await pause(waitMs, signal);
-      // New items go first, so that one which keeps failing cannot stand in front of another.
-      for (
-        let retries = Math.min(failed.length, RETRIES);
-        !signal.aborted && (next < end || retries-- > 0);
-      ) {
-        const number = next < end ? next++ : (failed.shift() ?? 0);
+      if (waitMs > 0 || fresh.size === 0) end = seen;
+      while (next < end && fresh.size < LOOK_AHEAD) put(fresh, next++);
+      // New items go first, so that one which keeps failing cannot stand in front of another. A long round ends early, to let in
+      // those that have come meanwhile, and has then served as their pause.
+      let [retries, isCutOff] = [Math.min(failed.size, RETRIES), false];
+      for (const untilMs = performance.now() + PAUSE_MS; !signal.aborted && !isCutOff; ) {
+        const isNew = fresh.size > 0 && performance.now() < untilMs;
+        if (!isNew && retries-- === 0) break;
+        const number = (isNew ? fresh : failed).pop();
         try {
           await work(items.at(number) as Item, signal);
         } catch (error) {
-          failed.push(number);
+          put(failed, number);
           if (!signal.aborted) onSetback?.(name, error);
-          if (error instanceof TallylineError && error.code === "unreachable") break;
+          isCutOff = error instanceof TallylineError && error.code === "unreachable";
+          if (!isNew && fresh.size > 0) break;
         }
       }
-      const done = failed.reduce((least, number) => Math.min(least, number), next);
-      if (done > this.#done) await save({ queue: name, done });
+      [end, waitMs] = [seen, fresh.size > 0 && !isCutOff ? 0 : PAUSE_MS];
+      const done = Math.min(next, fresh.least, failed.least);
+      if (done > this.#done && !this.#startsOver) await save({ queue: name, done });
       this.#done = done;
-      if (this.#startsOver) [this.#startsOver, this.#done, next, failed.length] = [false, 0, 0, 0];
+      if (this.#startsOver)
+        [this.#startsOver, this.#done, next, fresh, failed] = [false, 0, 0, new Lanes(), new Lanes()];
     }
     this.#running = undefined;
   }

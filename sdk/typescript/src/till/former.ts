@@ -31,6 +31,11 @@ export async function fetchBankWord(
   return { paidBackUntil, ...(allowance.signer !== null && { hasLaterKey: true }) };
 }
 
+/** A till ends a request of format 1 with no sale by a cancel that has this reference. */
+export function oldExpiryMark(request: string): Hex {
+  return `fd${hex.encode(utf8ToBytes(request)).slice(-26)}${"00".repeat(22)}`;
+}
+
 /** The payments with this old reference that the shop did not turn down. It is undefined if too few archives answer. */
 export async function findFormerSales(
   { network, nodes: { archives } }: Pick<Inquirer, "network" | "nodes">,
@@ -39,8 +44,7 @@ export async function findFormerSales(
   signal: AbortSignal,
 ): Promise<Received[] | undefined> {
   const reference = hex.encode(utf8ToBytes(former));
-  // A till ends such a request with no sale by a cancel that has this reference.
-  const expiry = `fd${reference.slice(-26)}${"00".repeat(22)}`;
+  const expiry = oldExpiryMark(former);
   const [payments, turnedDown] = [new Map<Hex, Received>(), new Set<Hex>()];
   const heard = await hearMost(archives, signal, async (archive, signal) => {
     const find = async (query: Record<string, string>, fits: (terms: Terms) => boolean) => {
@@ -77,7 +81,7 @@ export async function findFormerSales(
 
 /**
  * The payments for a request's sale whose nonces fit no secret, if the account has had another key. Such a nonce cannot be checked, so a
- * payment must have come by the request's expiry: whoever makes one up gains nothing. It is undefined unless most archives answer, and the bank if it is needed.
+ * payment must have come by the request's expiry: whoever makes one up gains nothing. The list is whole if most archives answer, and the bank if it is needed.
  */
 export async function findSalesOfLostSecrets(
   { network, nodes: { archives } }: Pick<Inquirer, "network" | "nodes">,
@@ -85,10 +89,10 @@ export async function findSalesOfLostSecrets(
   request: PaymentRequest,
   isStray: (received: Received) => boolean,
   signal: AbortSignal,
-): Promise<Paid[] | undefined> {
+): Promise<{ sales: Paid[]; isWhole: boolean }> {
   const [{ payee, amount, expiresAt }, found] = [request, new Map<Hex, Paid>()];
   const stem = parseReference(utf8ToBytes(request.reference))?.stem;
-  if (!stem) return [];
+  if (!stem) return { sales: [], isWhole: true };
   const isWanted = (id: Hex, terms: Terms): boolean => {
     const name = parseReference(terms.reference);
     const isOfSale = isTransfer(terms) && terms.payee === payee && terms.amount === amount;
@@ -98,12 +102,14 @@ export async function findSalesOfLostSecrets(
   const heard = await hearMost(archives, signal, (archive, signal) =>
     search(network, archive, { query: orderQuery(request), isWanted, onFound }, signal),
   );
-  if (found.size === 0) return 2 * heard > archives.length ? [] : undefined;
+  const isWhole = 2 * heard > archives.length;
+  if (found.size === 0) return { sales: [], isWhole };
   const word = saved?.hasLaterKey
     ? saved
     : await fetchBankWord(network, payee, signal).catch(() => undefined);
-  if (!word) return undefined;
-  return [...found.values()]
+  if (!word) return { sales: [], isWhole: false };
+  const sales = [...found.values()]
     .filter(({ payment }) => word.hasLaterKey && payment.terms.issuedAt > word.paidBackUntil)
     .sort((a, b) => Number(a.timestamp - b.timestamp));
+  return { sales, isWhole };
 }

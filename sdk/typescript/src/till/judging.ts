@@ -151,7 +151,7 @@ export class Judge {
     return {
       state: "paid",
       id: state.paid,
-      returned: vouchedFor(sight, returnedBy(returns.payBacksOf(state.paid))),
+      returned: vouchedFor(sight, returnedBy(returns.payBacksOf(state.paid)), amount),
     };
   }
 

@@ -3,7 +3,7 @@
 // A change takes effect before anything is awaited, so no other call can decide otherwise, and is durable before anyone hears of it.
 
 import { utf8ToBytes } from "@noble/hashes/utils.js";
-import { base64 } from "@scure/base";
+import { base64, hex } from "@scure/base";
 import { PATIENCE_MS } from "../client/archives.js";
 import type { PayBacks } from "../client/search.js";
 import { backoffMs, pause, Scope } from "../client/time.js";
@@ -29,8 +29,8 @@ import {
   requestUri,
   stemOf,
 } from "../protocol/request.js";
-import { type Holdup, type Inquirer, Inquiry, UNLISTED } from "./findings.js";
-import { type BankWord, findFormerSales, findSalesOfLostSecrets } from "./former.js";
+import { type Holdup, heldAt, type Inquirer, Inquiry, UNLISTED } from "./findings.js";
+import { type BankWord, findFormerSales, findSalesOfLostSecrets, oldExpiryMark } from "./former.js";
 import { OrderRecord, type Received } from "./order.js";
 import type { GivingUp, Ruling, Sight } from "./sale.js";
 
@@ -55,7 +55,7 @@ export type RequestEntry =
   | { request: string; amount: string; former?: string; old?: { expiresAt: string } & OrderRecord["old"] }
   | { expired: string }
   | { revocable: string; givingUp: GivingUp }
-  | { soldBefore: string; sale: Hex; terms: string };
+  | { soldBefore: string; sale: Hex; terms: string; heldAt?: number; goesLast?: boolean };
 
 /** How many of its latest requests a run remembers as its own. */
 const MAX_OWN = 1024;
@@ -79,6 +79,10 @@ export interface Surroundings extends Omit<Inquirer, "isWanted"> {
   payBacksOf: (id: Hex) => PayBacks;
   /** What the bank said of the account when it first answered. */
   bankSaid: () => BankWord | undefined;
+  /** Told before an order takes payments that the till may have passed as naming no request. */
+  onAdopting: () => void;
+  /** Has a cancel with this reference confirmed. A terminal cannot. */
+  putInLog: ((reference: Uint8Array, signal: AbortSignal) => Promise<void>) | undefined;
 }
 
 export class Requests {
@@ -87,7 +91,7 @@ export class Requests {
   /** Every secret that the till has had, by which it recognises the requests of the account's earlier keys too. */
   readonly secrets = new Set<Hex>();
   /** The payments that look like a request's, and that no secret had made when they came. */
-  readonly #strays: RowList<{ id: Hex; terms: string; number: number; isEarly: boolean }>;
+  readonly #strays: RowList<{ id: Hex; terms: string; heldAt?: number; number: number; isEarly: boolean }>;
   readonly #ofThisRun = new Set<string | undefined>();
 
   constructor(private readonly till: Surroundings) {
@@ -99,10 +103,10 @@ export class Requests {
     this.secrets.add(secret);
     let first = Infinity;
     for (let at = 0; at < this.#strays.length; at++) {
-      const { id, number, isEarly, ...stray } = this.#strays.at(at);
+      const { id, heldAt, number, isEarly, ...stray } = this.#strays.at(at);
       const terms = decode(Terms, base64.decode(stray.terms));
       if (fitOf(secret, this.till.account, terms) === "unrelated") continue;
-      this.handlePayment({ id, terms }, number, isEarly);
+      this.handlePayment({ id, terms, heldAt }, number, isEarly);
       first = Math.min(first, number);
     }
     return first;
@@ -120,7 +124,12 @@ export class Requests {
       if ("expired" in entry) return void order.expired.add(reference);
       if ("soldBefore" in entry) {
         order.former = undefined;
-        return order.add({ id: entry.sale, terms: decode(Terms, base64.decode(entry.terms)) }, -1);
+        const sale = {
+          id: entry.sale,
+          terms: decode(Terms, base64.decode(entry.terms)),
+          heldAt: entry.heldAt,
+        };
+        return order.add(sale, entry.goesLast ? Number.MAX_SAFE_INTEGER : -1);
       }
       order.former ??= entry.former;
       const request = { payee: this.till.account, amount: BigInt(entry.amount), reference };
@@ -197,13 +206,17 @@ export class Requests {
    * The till has saved a payment's receipt, as the taking with this number. It `isEarly` if the journal has no secret before it. The
    * release that saved requests and no secrets let any right payment pay every request of its order.
    */
-  handlePayment({ id, terms }: Received, number: number, isEarly: boolean = this.secrets.size === 0): void {
+  handlePayment(
+    { id, terms, heldAt }: Received,
+    number: number,
+    isEarly: boolean = this.secrets.size === 0,
+  ): void {
     const fit = this.#fitOf({ id, terms });
     if (fit === "unrelated" && parseReference(terms.reference))
-      this.#strays.push({ id, terms: base64.encode(encode(Terms, terms)), number, isEarly });
+      this.#strays.push({ id, terms: base64.encode(encode(Terms, terms)), heldAt, number, isEarly });
     if (fit !== "right") return;
     const order = this.#change(this.#keyOf(terms), (order) => {
-      order.add({ id, terms }, number);
+      order.add({ id, terms, heldAt }, number);
       for (const { amount, reference } of order.requests)
         if (isEarly && amount === terms.amount) order.werePaid.add(reference);
     });
@@ -265,7 +278,9 @@ export class Requests {
     const proving = inquiry.proveExpiry(scope.signal, tell).then(async (isProved) => {
       for (let asked = 0; isProved && !scope.signal.aborted && !(await this.#recall(request, scope.signal)); )
         await pause(backoffMs(asked++), scope.signal);
-      if (!isProved || scope.signal.aborted || order().old?.sale) return;
+      if (!isProved || order().old?.sale) return;
+      if (order().old) await this.#markOldExpiry(request, scope.signal);
+      if (scope.signal.aborted) return;
       this.endInquiry(request);
       if (!order().verdict(request).isClaimed) this.#record({ expired: request.reference });
     });
@@ -292,6 +307,28 @@ export class Requests {
     this.#inquiries.delete(request.reference);
   }
 
+  /**
+   * A shop that has lost a secret may have had this payment's order paid under it, and nobody need ask about the request again.
+   * This has the order take such payments, and says whether that question is settled.
+   */
+  async recallFor({ reference }: Terms, signal: AbortSignal): Promise<boolean> {
+    const request = this.#strays.length > 0 ? this.orderOf(reference).requests.at(-1) : undefined;
+    if (!request || !this.till.bankSaid()?.hasLaterKey) return true;
+    const scope = new Scope(signal).endAfter(PATIENCE_MS);
+    return this.#recallLostSecrets(request, scope.signal).finally(scope.end);
+  }
+
+  /** A reference of format 1 has no expiry. So before a till calls such a request expired, it puts that in the log for the other tills. */
+  async #markOldExpiry({ reference }: PaymentRequest, signal: AbortSignal): Promise<void> {
+    for (let tries = 0; !signal.aborted; await pause(backoffMs(tries++), signal)) {
+      try {
+        return await this.till.putInLog?.(hex.decode(oldExpiryMark(reference)), signal);
+      } catch (error) {
+        if (!signal.aborted) this.till.onSetback?.("requests", error);
+      }
+    }
+  }
+
   /** Looks for a sale of the request's order that the till's secrets do not show, and says whether that question is settled. */
   async #recall(request: PaymentRequest, signal: AbortSignal): Promise<boolean> {
     const questions = [this.#recallFormat1(request, signal), this.#recallLostSecrets(request, signal)];
@@ -300,18 +337,33 @@ export class Requests {
 
   async #recallLostSecrets(request: PaymentRequest, signal: AbortSignal): Promise<boolean> {
     const isStray = (it: Received): boolean => this.#fitOf(it) === "unrelated";
-    const sales = await findSalesOfLostSecrets(this.till, this.till.bankSaid(), request, isStray, signal);
-    const { state, isClaimed } = this.orderOf(utf8ToBytes(request.reference)).verdict(request);
-    if (sales?.length && !signal.aborted && state === "open" && !isClaimed) {
-      // Any of them may have gone back, or been given up. The order's own rules choose the sale.
-      for (const { id, payment } of sales) {
-        const terms = base64.encode(encode(Terms, payment.terms));
-        this.#record({ soldBefore: request.reference, sale: id, terms });
-      }
-      await Promise.all(sales.map((sale) => this.till.onFound(sale)));
-      this.endInquiry(request);
+    const { sales, isWhole } = await findSalesOfLostSecrets(
+      this.till,
+      this.till.bankSaid(),
+      request,
+      isStray,
+      signal,
+    );
+    const order = this.orderOf(utf8ToBytes(request.reference));
+    const { state, isClaimed } = order.verdict(request);
+    if (sales.length === 0 || (state !== "open" && typeof state === "string")) return isWhole;
+    if (signal.aborted) return false;
+    this.till.onAdopting();
+    // Any of them may have gone back, or been given up. The order's own rules choose the sale.
+    for (const paid of sales) {
+      const { terms } = paid.payment;
+      this.#record({
+        soldBefore: request.reference,
+        sale: paid.id,
+        terms: base64.encode(encode(Terms, terms)),
+        heldAt: Number(heldAt(this.till.network, paid)),
+        // At the front, one that may have been given up would open a paid request again.
+        goesLast: isClaimed && order.givingUpOf(referenceText(terms.reference) ?? "") === "possible",
+      });
     }
-    return sales !== undefined;
+    await Promise.all(sales.map((sale) => this.till.onFound(sale)));
+    this.endInquiry(request);
+    return isWhole;
   }
 
   async #recallFormat1(request: PaymentRequest, signal: AbortSignal): Promise<boolean> {

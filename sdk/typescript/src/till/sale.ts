@@ -107,14 +107,14 @@ export function judge(sale: Sale): Verdict {
     isClaimed: asked !== undefined && payments.some((it) => claims(it, asked)),
     rulings: payments.map((it) => ({
       ...rulingOn(sale, it, kept),
-      returned: vouchedFor(sight, it.returned),
+      returned: vouchedFor(sight, it.returned, sale.amount),
     })),
   };
 }
 
-/** What a till says has gone back, given the sum that it knows of. */
-export function vouchedFor(sight: Sight, returned: bigint): bigint | null {
-  return sight === "whole" || returned > 0n ? returned : null;
+/** What a till says has gone back of a payment's `amount`, given the sum that it knows of. */
+export function vouchedFor(sight: Sight, returned: bigint, amount: bigint): bigint | null {
+  return sight === "whole" || returned >= amount ? returned : null;
 }
 
 /**

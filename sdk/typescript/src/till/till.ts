@@ -24,9 +24,9 @@ import { isCancel, Payment } from "../protocol/payment.js";
 import { checkProof, type Paid } from "../protocol/proof.js";
 import { referenceText } from "../protocol/reference.js";
 import { type PaymentRequest, parseReference, requestUri } from "../protocol/request.js";
-import { requestSecrets, type Wallet } from "../wallet/wallet.js";
+import { noteWriters, requestSecrets, type Wallet } from "../wallet/wallet.js";
 import { Closure } from "./closure.js";
-import type { Holdup } from "./findings.js";
+import { type Holdup, heldAt } from "./findings.js";
 import { type BankWord, fetchBankWord } from "./former.js";
 import { Judge, type Outcome, Patience } from "./judging.js";
 import { type Order, type RequestEntry, Requests } from "./requests.js";
@@ -78,12 +78,17 @@ export interface Taking extends Paid {
 }
 
 /** A receipt, its payment apart, and where each archive's stream had got to by then. */
-type ReceiptEntry = SavedProof & { id: Hex; payment: string; cursors: Record<string, string> };
+type ReceiptEntry = SavedProof & {
+  id: Hex;
+  payment: string;
+  heldAt?: number;
+  cursors: Record<string, string>;
+};
 
 type Entry = ReceiptEntry | PassEntry | AmendmentEntry | Progress | RequestEntry | BankWord | { secret: Hex };
 
 /** A receipt. It stays in this line of the journal, and is verified again when it is needed. */
-type Saved = { id: Hex; mark: string; line: number };
+type Saved = { id: Hex; mark: string; line: number; payer?: string };
 
 const PAY_BACKS = "pay-backs";
 /** Names what the index's rows hold. An index that has other rows is made again. */
@@ -179,6 +184,13 @@ export class Till {
         this.#announce();
       },
       bankSaid: () => this.#bankSaid,
+      onAdopting: () => {
+        for (const queue of this.#payingBack) queue.startOver();
+        // The journal may next be opened with the wallet, even if it has none now.
+        this.#notes.delete(PAY_BACKS);
+        this.#writer.write({ queue: PAY_BACKS, done: 0 }).catch(() => {});
+      },
+      putInLog: wallet && noteWriters.get(wallet),
       payBacksOf: (id) => this.#returns.payBacksOf(id),
       onFound: async (paid) => void (await this.#take(paid, false)),
     });
@@ -195,6 +207,7 @@ export class Till {
         name,
         work,
         items: this.#takings,
+        laneOf: name === PAY_BACKS ? ({ payer }) => payer : undefined,
         save: (note) => {
           this.#notes.set(name, note);
           return this.#writer.write(note);
@@ -403,7 +416,13 @@ export class Till {
     if (this.#has(id)) return this.#writer.saved().then(() => false);
     if (isCancel(payment.terms)) return this.#cancels.add(id).has(id);
     const encoded = { proof: base64.encode(proof), payment: base64.encode(encode(Payment, payment)) };
-    const entry = { id, ...encoded, handed, cursors: { ...this.#streams.cursors } };
+    const entry = {
+      id,
+      ...encoded,
+      handed,
+      heldAt: Number(heldAt(this.#options.network, paid)),
+      cursors: { ...this.#streams.cursors },
+    };
     // The receipt may rest on a key that has just been learned.
     this.#saveAmendments();
     try {
@@ -435,9 +454,10 @@ export class Till {
   /** Resolves once nothing of the payment is owed to its payer. */
   async #payBack(wallet: Wallet, saved: Saved, signal: AbortSignal): Promise<void> {
     const paid = await this.#paid(saved);
+    const isRecalled = await this.#requests.recallFor(paid.payment.terms, signal);
     const debt = await this.#judge.debt({ id: paid.id, terms: paid.payment.terms }, signal);
     this.#ensureOpen();
-    if (debt === "unknown")
+    if (debt === "unknown" || (debt === "nothing" && !isRecalled))
       throw new TallylineError(
         "undecided",
         `too few archives have shown whether payment ${paid.id} is to go back`,
@@ -490,15 +510,17 @@ export class Till {
 
   /** Takes in the journal's last entry. */
   #apply(entry: ReceiptEntry, { terms }: Payment): void {
-    const [{ id }, number] = [entry, this.#takings.length];
+    const [{ id, heldAt }, number] = [entry, this.#takings.length];
     this.#writer.rows.set(`taken ${id}`, String(number));
     this.#takings.push({
       id,
       line: this.#writer.keep(entry),
       mark: markAfter(this.#markAt(number), id),
+      // The end of an address is its checksum, which is enough for taking turns.
+      payer: terms.payer.slice(-6),
     });
     Object.assign(this.#cursors, entry.cursors);
-    this.#requests.handlePayment({ id, terms }, number);
+    this.#requests.handlePayment({ id, terms, heldAt }, number);
   }
 
   #has(id: Hex): boolean {

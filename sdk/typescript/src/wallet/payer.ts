@@ -261,6 +261,16 @@ export class Payer {
       this.record({ signed: pieces.map((piece) => encoded(this.#signCancel(now, piece))) });
   }
 
+  /** Signs a cancel only for its reference, if it is the wallet's turn. It takes the first free point, so it hurts no payment. */
+  signNote(machine: Now, reference: Uint8Array): Hex | undefined {
+    const [now, start] = [this.corrected(machine), this.ledger.known];
+    if (this.wait(now)) return undefined;
+    const cancel = this.#signCancel(now, { start, end: start + 1n }, reference);
+    this.record({ top: String(start + 1n) });
+    this.record({ signed: [encoded(cancel)] });
+    return paymentId(this.network, cancel.terms);
+  }
+
   /** Cancels for the holes that a validator names. Only settled points are cancelled, so they change nothing and need not be saved. */
   fill(machine: Now, holes: Range[]): Payment[] {
     const { allowance, settled } = this.ledger;

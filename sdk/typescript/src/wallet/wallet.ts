@@ -32,6 +32,11 @@ export interface WalletOptions extends DriverOptions {
 
 /** For a till that has the wallet, and asks the bank itself before it opens a request. */
 export const requestSecrets = new WeakMap<Wallet, Hex>();
+/** For such a till too: has a cancel with this reference confirmed, for the account's other tills to find. */
+export const noteWriters = new WeakMap<
+  Wallet,
+  (reference: Uint8Array, signal: AbortSignal) => Promise<void>
+>();
 
 export class Wallet {
   readonly account: Account;
@@ -51,6 +56,7 @@ export class Wallet {
     this.#warrant = () => applicantOf(this.account, key).warrant;
     this.#driver = new Driver(options, this.account);
     requestSecrets.set(this, requestSecretOf(options.key));
+    noteWriters.set(this, (reference, signal) => this.#signing(() => this.#putInLog(reference, signal)));
   }
 
   /** Reads the journal, and sends no payment. Call `resume` to finish what an earlier run began. */
@@ -305,6 +311,16 @@ export class Wallet {
     this.#driver.stop(new TallylineError("closed", "the wallet is closed"));
     this.#closing ??= this.#driver.store.close();
     return this.#closing;
+  }
+
+  async #putInLog(reference: Uint8Array, signal: AbortSignal): Promise<void> {
+    const [driver, { payer, ledger }] = [this.#driver, this.#driver];
+    if (!ledger.allowance) await driver.askBank(signal);
+    for (;;) {
+      await driver.clear(() => payer.wait(now()), true, signal);
+      const id = payer.signNote(now(), reference);
+      if (id && (await until(driver.fate(id), signal)).verdict === "confirmed") return;
+    }
   }
 
   async #awaitCredit(original: Paid, signal?: AbortSignal): Promise<void> {

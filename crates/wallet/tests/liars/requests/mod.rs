@@ -451,7 +451,7 @@ async fn a_sale_that_has_expired_stays_so_when_it_is_given_up() {
 async fn a_paid_order_that_a_backup_lacks_is_paid_when_it_is_opened_again() {
     let shop = Shop::new().await;
     let (put_back, request) = (shop.snapshot(), shop.open(LONG).await);
-    let sale = shop.pay(1, &request, right);
+    let sale = shop.just_confirmed(shop.pay(1, &request, right));
     put_back();
     shop.show(0..1, &[]);
     shop.show(1..2, &[&sale]);

@@ -266,9 +266,7 @@ async fn a_shop_that_has_lost_its_secret_judges_every_code_of_an_order() {
     shop.assert_paid_back(&[&sales[other]]);
 }
 
-/// A known issue: the earlier sale is sought only while the request is open, and a new payment ends that with no archive's word.
 #[tokio::test]
-#[should_panic(expected = "the order is sold twice")]
 async fn a_shop_that_has_lost_its_secret_finds_a_sale_that_the_archives_show_late() {
     let (mut shop, lane) = (Shop::new().await, tempfile::tempdir().unwrap());
     let lost = shop.terminal(lane.path(), [7; 32]).open(PRICE, "tea", LONG).await.unwrap();
@@ -278,4 +276,91 @@ async fn a_shop_that_has_lost_its_secret_finds_a_sale_that_the_archives_show_lat
     shop.take(&[&shop.pay(2, &request, right)]).await;
     shop.show(0..3, &[&sale]);
     assert_eq!(shop.state(&request).await, paid_by(&sale), "the order is sold twice");
+}
+
+#[tokio::test]
+async fn a_shop_that_has_lost_its_secret_pays_back_what_it_passed_before_the_label_was_opened() {
+    for is_running in [false, true] {
+        let (mut shop, lane) = (Shop::new().await, tempfile::tempdir().unwrap());
+        let lost = shop.terminal(lane.path(), [7; 32]).open(PRICE, "tea", LONG).await.unwrap();
+        let [sale, again] = [1, 2].map(|payer| shop.just_confirmed(shop.pay(payer, &lost, right)));
+        replace_the_key(&mut shop).await;
+        shop.requests().open(PRICE, "cake", LONG).await.unwrap();
+        shop.take(&[&sale, &again]).await;
+        let running = is_running.then(|| shop.till());
+        shop.show(0..3, &[&sale]);
+        let request = shop.open(LONG).await;
+        until(async || shop.state(&request).await == paid_by(&sale)).await;
+        timeout(PATIENCE, running.unwrap_or_else(|| shop.till()).paid_back()).await.unwrap();
+        shop.assert_paid_back(&[&again]);
+    }
+}
+
+#[tokio::test]
+async fn a_shop_that_has_lost_its_secret_keeps_one_payment_though_nobody_asks_about_the_request() {
+    for is_sale_first in [false, true] {
+        let (mut shop, lane) = (Shop::new().await, tempfile::tempdir().unwrap());
+        let lost = shop.terminal(lane.path(), [7; 32]).open(PRICE, "tea", LONG).await.unwrap();
+        let sale = shop.just_confirmed(shop.pay(1, &lost, right));
+        replace_the_key(&mut shop).await;
+        shop.requests().open(PRICE, "cake", LONG).await.unwrap();
+        if is_sale_first {
+            shop.take(&[&sale]).await;
+        }
+        let second = shop.pay(2, &shop.open(LONG).await, right);
+        shop.show(0..3, &[&sale]);
+        shop.take(&[&second]).await;
+        shop.take(&[&sale]).await;
+        shop.take(&[]).await;
+        shop.assert_paid_back(&[&second]);
+    }
+}
+
+#[tokio::test]
+async fn a_till_that_lost_its_disk_does_not_call_a_request_paid_by_what_came_after_its_expiry() {
+    let shop = Shop::new().await;
+    let [other, old, new] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let later = shop.terminal(other.path(), [7; 32]).open(PRICE, "tea", LONG).await.unwrap();
+    let expires_at = SystemClock.now() + Duration::from_millis(5);
+    tokio::time::sleep(Duration::from_millis(10)).await;
+    let held_up = shop.just_confirmed(shop.pay(1, &later, right));
+    for (disk, shown) in [(old, &[][..]), (new, &[&held_up])] {
+        shop.show(0..3, shown);
+        let terminal = shop.terminal(disk.path(), [7; 32]);
+        let request = terminal.open_until(PRICE, "tea", expires_at, LONG).await.unwrap();
+        assert_eq!(terminal.outcome(request.reference).await.unwrap(), RequestState::Expired);
+    }
+}
+
+#[tokio::test]
+async fn a_crash_between_the_moves_of_mended_takings_loses_no_receipt() {
+    let shop = Shop::new().await;
+    let tip = shop.pay(1, &shop.open(LONG).await, |terms| terms.reference = Reference::EMPTY);
+    shop.take(&[&tip]).await;
+    let log = files(shop.folder.path()).into_iter().find(|it| it.extension().is_some_and(|it| it == "log"));
+    let takings = log.as_ref().unwrap().ancestors().nth(2).unwrap();
+    std::fs::write(takings.join("renumbered"), "").unwrap();
+    std::fs::rename(takings, takings.with_extension("new")).unwrap();
+    let till = shop.till();
+    assert_eq!(till.takings().waiting(), 1);
+    assert!(matches!(till.takings().after(1), Err(Error::OtherTill(_))));
+}
+
+#[test]
+fn lasting_damage_is_not_worth_a_retry_and_a_full_disk_is() {
+    use tallyline_protocol::Retry;
+    use tallyline_store::{Error as Store, TablesError};
+    let io = |kind| Store::Io(std::io::Error::new(kind, ""));
+    for error in [
+        Store::Pruned { number: 0, first: 9 }.into(),
+        io(std::io::ErrorKind::NotADirectory).into(),
+        Error::Till(Store::Corrupt { number: 0 }),
+        Error::Till(io(std::io::ErrorKind::InvalidData)),
+        Error::Index(TablesError::Damaged(String::new())),
+    ] {
+        assert_eq!(Error::retry(&error), Retry::No, "{error}");
+    }
+    for error in [Store::Full, Store::Poisoned, io(std::io::ErrorKind::Other)] {
+        assert_eq!(Error::from(error).retry(), Retry::Later);
+    }
 }

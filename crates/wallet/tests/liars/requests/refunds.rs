@@ -82,9 +82,7 @@ async fn a_merchants_refund_cannot_have_the_number_that_turns_a_sale_down() {
     shop.assert_paid_back(&[]);
 }
 
-/// An open bug, so this is expected to fail: pay-backs go in the order of their payments, and payers do not take turns.
 #[tokio::test]
-#[should_panic(expected = "it waited for the other customer's")]
 async fn one_customers_wrong_payments_do_not_delay_anothers_pay_back() {
     let shop = Shop::new().await;
     let request = shop.open(LONG).await;

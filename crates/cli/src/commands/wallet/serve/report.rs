@@ -64,6 +64,7 @@ pub async fn day(
     if let Some(wallet) = &shop.wallet {
         wallet.catch_up().await.map_err(|error| shop.problem(error))?;
     }
+    shop.takings.catch_up().await.map_err(|error| shop.problem(error))?;
     let answer = move || {
         let report = Report::read(&shop, period).map_err(|error| shop.problem(error))?;
         Ok(match format {
