@@ -115,7 +115,7 @@ impl Network {
         ((first % archives + u64::from(round.0)) % archives) as usize
     }
 
-    /// How long after [`Motion::supported_at`] a validator takes this archive's proposal. It is zero for the archive whose turn
+    /// How long after [`Motion::waiting_since`] a validator takes this archive's proposal. It is zero for the archive whose turn
     /// it is, which never waits. The others come one by one, so that two of them do not split the round again. They
     /// share one more turn, so that absent archives hold up a round for two at most, however many they are.
     pub fn wait_for_turn(&self, archive: usize, payer: &Account, round: Round) -> Duration {

@@ -18,6 +18,7 @@ use crate::vote::Vote;
 pub struct Motion {
     choice: Choice,
     supported_at: Timestamp,
+    own_vote_at: Option<Timestamp>,
     own_yes: OwnYes,
 }
 
@@ -46,6 +47,8 @@ struct Shown {
     /// In the round before the proposal's, by choice.
     voters: [Voters; 2],
     own_yes: Option<Timestamp>,
+    /// When the validator itself voted on it in the round before.
+    own_vote_at: Option<Timestamp>,
 }
 
 impl Motion {
@@ -57,6 +60,12 @@ impl Motion {
     /// The median time of the support's seals. Liars are under half of any support.
     pub fn supported_at(&self) -> Timestamp {
         self.supported_at
+    }
+
+    /// When the wait for an archive's turn began: at [`Self::supported_at`], or at the validator's own vote in the round before, if that was shown and
+    /// is earlier. So other validators' fast clocks do not lengthen it.
+    pub fn waiting_since(&self) -> Timestamp {
+        self.own_vote_at.map_or(self.supported_at, |own| own.min(self.supported_at))
     }
 
     /// What the validator was shown of its own yes.
@@ -101,7 +110,8 @@ impl Proposal {
             }
             let others = with_a_yes.get(&terms[index].payer).into_iter().flatten();
             let others = others.filter(|&&number| number != index).map(|&number| &shown[number]);
-            let motion = own.motion(network, choice, others.filter(|other| other.claim.is_rival(&own.claim)));
+            let motion =
+                own.motion(network, me, choice, others.filter(|other| other.claim.is_rival(&own.claim)));
             motion.map(Some).ok_or(ProposalError::Unsupported { index: index as u16 })
         };
         (0..count).map(motion).collect()
@@ -132,8 +142,12 @@ impl Proposal {
         Vote::verify_all(network, votes.filter(|(_, vote)| vote.round() == before || is_own(vote)))
             .map_err(|_| ProposalError::BadVote)?;
 
-        let blank =
-            |terms: &&Terms| Shown { claim: terms.claim(), voters: Default::default(), own_yes: None };
+        let blank = |terms: &&Terms| Shown {
+            claim: terms.claim(),
+            voters: Default::default(),
+            own_yes: None,
+            own_vote_at: None,
+        };
         let mut shown: Vec<_> = terms.iter().map(blank).collect();
         let mut signers = vec![Vec::new(); terms.len()];
         let mut count = |number: usize, votes: &[Vote], index: usize| {
@@ -145,6 +159,9 @@ impl Proposal {
                 let Some(choice) = vote.choice(index) else { continue };
                 if vote.round() == before {
                     shown[number].voters[choice as usize].insert(vote.validator, vote.timestamp);
+                    if vote.validator == me {
+                        shown[number].own_vote_at = Some(vote.timestamp);
+                    }
                 }
                 if choice == Choice::Yes && is_own(vote) {
                     shown[number].own_yes = Some(vote.timestamp);
@@ -176,12 +193,17 @@ impl Shown {
     fn motion<'a>(
         &self,
         network: &Network,
+        me: ValidatorIndex,
         choice: Choice,
         rivals: impl Iterator<Item = &'a Self>,
     ) -> Option<Motion> {
         let mut support = self.voters[choice as usize].clone();
         let mut own_yes = self.own_yes.map_or(OwnYes::NotShown, OwnYes::ForThis);
+        let mut own_vote_at = self.own_vote_at;
         for rival in rivals {
+            if own_vote_at.is_none() && rival.voters[Choice::Yes as usize].set.contains(me) {
+                own_vote_at = rival.own_vote_at;
+            }
             if choice == Choice::No {
                 support.unite(&rival.voters[Choice::Yes as usize]);
             }
@@ -196,7 +218,7 @@ impl Shown {
         (held >= network.quorum().support()).then(|| {
             let (_, &mut (_, supported_at), _) =
                 support.times.select_nth_unstable_by_key(held / 2, |&(_, time)| time);
-            Motion { choice, supported_at, own_yes }
+            Motion { choice, supported_at, own_vote_at, own_yes }
         })
     }
 }

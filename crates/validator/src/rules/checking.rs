@@ -111,7 +111,7 @@ impl Submission {
         let (archive, round) = (self.archive().ok_or(ProposalError::NotAnArchive)?, proposal.round);
         let asked = proposal.verify(network, bundle, me)?.into_iter().zip(terms).map(|(motion, terms)| {
             let (motion, wait) = (motion?, network.wait_for_turn(archive.into(), &terms.payer, round));
-            let not_before = if wait.is_zero() { Timestamp::ZERO } else { motion.supported_at() + wait };
+            let not_before = if wait.is_zero() { Timestamp::ZERO } else { motion.waiting_since() + wait };
             Some(Asked { choice: motion.choice(), own_yes: motion.own_yes(), not_before })
         });
         Ok(Purpose::LaterRound { archive, round, asked: asked.collect() })

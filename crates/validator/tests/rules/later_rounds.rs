@@ -131,6 +131,18 @@ fn an_archive_out_of_turn_waits_twice_as_long_in_each_round() {
     assert_eq!(voter.propose(payment, 4, No), NO, "a slow clock does not hold up the round's owner");
 }
 
+#[test]
+fn a_validator_that_is_shown_its_own_vote_counts_the_wait_on_its_own_clock() {
+    let (mut voter, payment) = (Voter::new(), pay(0, 10));
+    let archive = (voter.turn(payment, 1) + 2) % 3;
+    assert_eq!(voter.offer(payment), YES);
+    voter.supported_at = voter.site.now.wall + Duration::from_secs(4);
+    voter.site.wait(Duration::from_millis(1900));
+    assert_eq!(said(&voter.propose_as(archive, &[payment], 1, No), 0), Err(Refusal::OutOfTurn));
+    voter.site.wait(Duration::from_millis(100));
+    assert_eq!(said(&voter.propose_as(archive, &[payment], 1, No), 0), NO);
+}
+
 fn any_pay() -> impl Strategy<Value = Pay> {
     (0..24u64, 1..5u64, 0..8u64, 0..3u8, 0..12u64, 0..30u64).prop_map(
         |(start, amount, blind, run, kind, lag)| {
