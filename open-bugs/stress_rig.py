@@ -113,18 +113,6 @@ def split(net, pairs):
     return [beside(post, gateway, side) for gateway, side in zip(net.gateways, zip(*pairs))]
 
 
-def ending(archive, id, patience):
-    """The seconds from the payment's first vote until the archive calls it confirmed or dead. None if it got no yes."""
-    state = lambda: call(f"{archive.http}/v1/payments/{id}", timeout=10)[1].get("state")
-    if until(state, 8, 0.25):
-        until(lambda: state() in ("confirmed", "dead"), patience, 0.25)
-        at, found = (
-            now(),
-            until(lambda: (it := call(f"{archive.http}/v1/payments/{id}/votes", timeout=10))[0] == 200 and it[1], 20),
-        )
-        return (at - min(it["timestamp"] for it in found["votes"])) / 1e6 if found and found["votes"] else None
-
-
 def memory(node):
     """MiB, without mapped files."""
     return next(int(it.split()[1]) / 1024 for it in open(f"/proc/{node.kid.pid}/status") if it.startswith("RssAnon"))

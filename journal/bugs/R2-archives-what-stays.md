@@ -15,8 +15,7 @@
   `a_stranger_is_shown_something_of_a_proof_of_death` is expected to fail.
 - **KS8.** An archive keeps every bundle that a log stamps, even a proven forger's: 44 kB for each 500 forgeries. Audits need those bodies to read that log, so dropping them takes a new kind of loss notice. No fix was tried.
   `a_proven_forgers_bundles_take_no_lasting_room` is expected to fail. A bank's books grow with each real payment, which its statements need, and `BankDiskFilling` warns a day ahead.
-- **KS10.** One review takes every new copy of a payment, however many bundles a liar has put it in. A bound needs a review that can stop and go on, and none was tried.
-  `a_liar_cannot_lengthen_a_review_by_putting_a_payment_in_many_bundles` is expected to fail. The row's other ways did not show: from 10 to 500 forged copies cost a walk of two steps, and an old bundle that was stamped again cost no review.
+- **KS10** has [an entry of its own](R2-KS10-a-payment-in-many-bundles.md). The row's other ways did not show: from 10 to 500 forged copies cost a walk of two steps, and an old bundle that was stamped again cost no review.
 - **KC24.** Behind a body that it withholds, one liar had a reader with 1 MiB of memory fetch 5 MB of payments. Each log may look 32 stamps ahead whatever the memory, and fewer would slow a small reader's catching up. No fix was tried.
   `the_bodies_behind_one_that_a_liar_withholds_fit_in_the_readers_memory` is expected to fail.
 - **KS14, a dripping archive.** An audit's logs take turns on eight links, so one slow answer holds up the logs behind it. Giving up on the turn could fail an honest audit on a narrow line, so it wants questions that share a link without waiting. No fix was tried.

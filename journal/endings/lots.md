@@ -85,5 +85,5 @@ The second confirmed 89,400, 87,500 and 90,700 when offered 120,000.
 
 ## Limits
 
-- Payments end one by one, at about 4,000 a second, if a quorum needs the uneven liar, or if a liar contradicts itself on each of them. Deaths also do once any validator has forked. The last two leave evidence.
+- Payments end one by one, at about 4,000 a second, if a quorum needs the uneven liar. Forks and contradictions [no longer have that effect](../bugs/R2-KT18-liars-break-up-lots.md).
 - What an archive has not read of a lone log when the quorum returns is read at 256 KiB a second again.

@@ -89,6 +89,14 @@ pub(crate) struct Trust {
     pub forgers: ValidatorSet,
     /// Then any stamp does, since the archive may once have answered from it.
     pub is_catching_up: bool,
+    pub convicted: Convicted,
+}
+
+/// Those against whom there is evidence of each kind of contradiction. Another of that kind makes no payment suspect.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Convicted {
+    pub of_yes_and_no: ValidatorSet,
+    pub of_redating: ValidatorSet,
 }
 
 /// Payments of one bundle that have the same votes in it, but for those of the `ignored`.
@@ -169,12 +177,16 @@ impl BundleTally {
     }
 
     /// Counts the votes of a stamp that its validator has not cast in this bundle before.
-    pub fn add(&mut self, mut ballot: HeldBallot) {
+    pub fn add(&mut self, ballot: HeldBallot) {
+        self.add_knowing(ballot, Convicted::default());
+    }
+
+    fn add_knowing(&mut self, mut ballot: HeldBallot, convicted: Convicted) {
         if ballot.round() > MAX_ROUND {
             return;
         }
         if self.voters.contains(ballot.validator.as_usize()) {
-            self.drop_repeats(&mut ballot);
+            self.drop_repeats(&mut ballot, convicted);
         } else if !ballot.is_plain() {
             ballot.retain(self.size, |_, _| true);
         }
@@ -217,7 +229,7 @@ impl BundleTally {
     }
 
     /// Also notes where the validator contradicts itself.
-    fn drop_repeats(&mut self, ballot: &mut HeldBallot) {
+    fn drop_repeats(&mut self, ballot: &mut HeldBallot, convicted: Convicted) {
         let earlier: Vec<_> = self.ballots.iter().filter(|it| it.validator == ballot.validator).collect();
         let (mut without_yes, mut noes): (Bitmap, _) = ((0..self.size).collect(), Bitmap::default());
         for same_round in earlier.iter().filter(|it| it.round() == ballot.round()) {
@@ -234,9 +246,13 @@ impl BundleTally {
                 first.choice(index) == Some(Choice::Yes) && first.date(index) != ballot.date(index)
             })
         };
+        let [is_flip_news, is_date_news] =
+            [convicted.of_yes_and_no, convicted.of_redating].map(|known| !known.contains(ballot.validator));
         let contradicts = |&index: &usize| match ballot.choice(index) {
-            Some(Choice::Yes) => noes.contains(index) || is_redated(index),
-            Some(Choice::No) => !without_yes.contains(index),
+            Some(Choice::Yes) => {
+                (is_flip_news && noes.contains(index)) || (is_date_news && is_redated(index))
+            }
+            Some(Choice::No) => is_flip_news && !without_yes.contains(index),
             None => false,
         };
         self.verdicts.suspect.unite(&(0..self.size).filter(contradicts).collect());
@@ -278,7 +294,7 @@ impl BundleTally {
             if !trust.forgers.contains(ballot.validator) {
                 left.intersect(ballot.exclusions());
             }
-            self.add(ballot);
+            self.add_knowing(ballot, trust.convicted);
         }
         let voted = without(&unvoted, &self.unvoted);
         if self.is_vouched_for(trust.quorum) {
@@ -378,7 +394,8 @@ impl BundleTally {
 
     /// The open payments that have just the same votes here as the middle one. A liar could leave that one alone by voting
     /// differently on each, so up to `spare` validators are ignored if that gains over a thirty-second of the payments.
-    pub fn alike(&self, spare: usize) -> Option<Alike> {
+    /// The `unheeded` are ignored in any case.
+    pub fn alike(&self, spare: usize, unheeded: ValidatorSet) -> Option<Alike> {
         let is_sound = |&index: &usize| {
             !self.verdicts.suspect.contains(index)
                 && self.forged().is_none_or(|forged| !forged.contains(index))
@@ -391,12 +408,11 @@ impl BundleTally {
                 unlike.entry(ballot.validator).or_default().insert(index);
             }
         }
-        let mut unlike = Vec::from_iter(unlike);
+        let mut unlike = Vec::from_iter(unlike.into_iter().filter(|(it, _)| !unheeded.contains(*it)));
         unlike.sort_by_cached_key(|(_, positions)| positions.iter().count());
         let (heeded, most_uneven) = unlike.split_at(unlike.len().saturating_sub(spare));
         let mut positions = heeded.iter().fold(Bitmap::from_iter(open), |left, it| without(&left, &it.1));
-        let (most, mut ignored, mut votes) =
-            (positions.iter().count(), ValidatorSet::default(), Tally::default());
+        let (most, mut ignored, mut votes) = (positions.iter().count(), unheeded, Tally::default());
         for (validator, differing) in most_uneven {
             match without(&positions, differing) {
                 left if left.iter().count() >= most - most / 32 => positions = left,

@@ -640,6 +640,7 @@ impl Index {
         self.tallies.update([outcome.bundle.0], |tally| {
             tally.verdicts.confirmed.unite(&outcome.confirmed);
             tally.verdicts.invalid.unite(&outcome.invalid);
+            tally.verdicts.suspect = without(&tally.verdicts.suspect, &outcome.examined);
         })?;
         for copy in &outcome.copies {
             self.tallies.update([copy.address().0], |tally| tally.verdicts.confirmed.insert(copy.index()))?;

@@ -38,6 +38,8 @@ const SHARE_PACE: Duration = Duration::from_millis(250);
 pub(super) enum Lane {
     /// Payments whose vote is split, before their deadlines.
     Disputes,
+    /// The same, of accounts that have very many. One payer can make any number.
+    Floods,
     /// Payments that are past their deadlines. An outage can leave millions.
     Overdue,
     /// The same, but so few have voted on them that all of those may be liars.
@@ -86,13 +88,20 @@ struct Flight {
 }
 
 impl Lane {
-    pub const ALL: [Self; 6] =
-        [Self::Disputes, Self::Reminders, Self::Overdue, Self::Doubtful, Self::Confirmed, Self::Lookups];
+    pub const ALL: [Self; 7] = [
+        Self::Disputes,
+        Self::Reminders,
+        Self::Overdue,
+        Self::Floods,
+        Self::Doubtful,
+        Self::Confirmed,
+        Self::Lookups,
+    ];
 
     /// The time that each payment takes up, if the lane gathers them.
     pub fn pace(self) -> Option<Duration> {
         match self {
-            Self::Disputes | Self::Overdue | Self::Doubtful => None,
+            Self::Disputes | Self::Floods | Self::Overdue | Self::Doubtful => None,
             Self::Reminders | Self::Confirmed => Some(Duration::from_millis(1)),
             Self::Lookups => Some(Duration::from_millis(10)),
         }
@@ -103,7 +112,7 @@ impl Lane {
         match self {
             Self::Doubtful => MAX_BUNDLE_PAYMENTS as u32,
             Self::Reminders => 16,
-            Self::Disputes | Self::Overdue | Self::Confirmed | Self::Lookups => 0,
+            Self::Disputes | Self::Floods | Self::Overdue | Self::Confirmed | Self::Lookups => 0,
         }
     }
 
@@ -145,7 +154,7 @@ impl<K: Copy + Ord> Lanes<K> {
     /// Finds room for one payment, in the lane or in a share of its sponsors', or else has its case wait.
     pub fn admit(&mut self, lane: Lane, case: K, sponsors: Sponsors, now: Duration) -> bool {
         let has_room = self.has_room(lane);
-        let Queue { waiting, shares, gathered, .. } = &mut self.lanes[lane as usize];
+        let Queue { shares, gathered, .. } = &mut self.lanes[lane as usize];
         let sponsor = sponsors.queues().find(|&sponsor| lane.has_share(shares, sponsor, now));
         if let Some(sponsor) = sponsor.filter(|_| gathered.len() < MAX_BUNDLE_PAYMENTS) {
             let whole_at = shares.entry(sponsor).or_default();
@@ -153,9 +162,13 @@ impl<K: Copy + Ord> Lanes<K> {
             return true;
         }
         if !has_room {
-            waiting.push(case, sponsors);
+            self.wait(lane, case, sponsors);
         }
         has_room
+    }
+
+    pub fn wait(&mut self, lane: Lane, case: K, sponsors: Sponsors) {
+        self.lanes[lane as usize].waiting.push(case, sponsors);
     }
 
     /// A case whose lane is one of these, and now has room for it.

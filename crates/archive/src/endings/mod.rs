@@ -7,6 +7,7 @@
 //! [`expiry()`] decides whether a payment request can still be paid.
 
 mod expiry;
+pub(crate) mod hull;
 mod lanes;
 mod proposals;
 mod proposer;

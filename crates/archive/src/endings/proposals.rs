@@ -50,6 +50,25 @@ pub(super) fn support(
     all
 }
 
+/// One vote of round `before` of each validator that has none in the `support`, by which it can count the wait on its own clock.
+pub(super) fn others(
+    open: &Open,
+    before: Round,
+    support: &[Selection],
+    votes: &impl Votes,
+) -> Vec<Selection> {
+    let mut shown = support.iter().fold(ValidatorSet::default(), |shown, it| shown | it.voters);
+    let rivals = open.known_rivals().iter().map(|rival| (rival.id, &rival.tally, Choice::Yes));
+    // Its own noes come last, since its tally counts the rivals' yeses among them.
+    let own = [Choice::Yes, Choice::No].map(|choice| (open.id, &open.tally, choice));
+    let all = rivals.chain(own).map(|(id, tally, choice)| {
+        let new = Selection { id, round: before, choice, voters: tally.voters(before, choice) - shown };
+        shown |= new.voters;
+        Selection { voters: new.voters - votes.bulky(new), ..new }
+    });
+    all.filter(|selection| !selection.voters.is_empty()).collect()
+}
+
 /// Each validator's yes of round 0 on the payment's range. Without it, one whose range is taken cannot date a later yes.
 fn first_yeses(open: &Open) -> impl Iterator<Item = Selection> {
     let overlapping = open.known_rivals().iter().filter(|rival| rival.terms.overlaps(&open.payment.terms));

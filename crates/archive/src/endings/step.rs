@@ -76,6 +76,8 @@ impl Step {
             (false, true) if is_urgent => (lane, PROPOSE_AFTER),
             (false, false) if is_overdue => (Lane::Doubtful, PROPOSE_AFTER),
             (false, false) if is_disputed => (Lane::Reminders, PROPOSE_AFTER),
+            // Its search may show that the others have voted for a rival, and so need no reminder. It is considered again then.
+            (false, true) if open.rivals.is_none() => (Lane::Reminders, 4 * PROMISED),
             (false, _) => (Lane::Reminders, PROMISED),
         };
         (Self { round: Round::FIRST, lane }, patience)

@@ -161,7 +161,7 @@ impl<'a> QueryContext<'a> {
     /// `None` unless a valid payment with this id has been seen. Liars can log invalid ones.
     pub fn find(&mut self, id: PaymentId) -> Result<Option<KnownPayment>> {
         let network = &self.store.network;
-        let copies = self.copies(id, |terms| terms.id(network) == id)?;
+        let copies = self.copies(id, usize::MAX, |terms| terms.id(network) == id)?;
         let voted: Vec<_> = copies.iter().map(|copy| Ok(copy.location)).collect();
         for location in voted.into_iter().chain(self.store.index.unvoted(&id)) {
             let location = location?;
@@ -189,8 +189,13 @@ impl<'a> QueryContext<'a> {
 
     /// Gathers the votes of a valid payment, whether or not it has been seen.
     pub fn with_votes(&mut self, payment: Payment) -> Result<KnownPayment> {
+        self.with_first_copies(payment, usize::MAX)
+    }
+
+    /// The same for at `most` so many of its copies. If it gets that many, it may lack votes.
+    pub fn with_first_copies(&mut self, payment: Payment, most: usize) -> Result<KnownPayment> {
         let id = payment.id(&self.store.network);
-        Ok(KnownPayment::new(id, payment, self.copies(id, |terms| *terms == payment.terms)?))
+        Ok(KnownPayment::new(id, payment, self.copies(id, most, |terms| *terms == payment.terms)?))
     }
 
     /// The time before which nobody can have held the payment's receipt.
@@ -260,13 +265,21 @@ impl<'a> QueryContext<'a> {
         }
     }
 
-    fn copies(&mut self, id: PaymentId, has_it: impl Fn(&Terms) -> bool) -> Result<Vec<PaymentCopy>> {
+    fn copies(
+        &mut self,
+        id: PaymentId,
+        most: usize,
+        has_it: impl Fn(&Terms) -> bool,
+    ) -> Result<Vec<PaymentCopy>> {
         let mut copies = Vec::new();
         for location in self.store.index.voted(id_tag(&id)) {
             let location = location?;
             self.work += 1;
             if has_it(&self.payment(location)?.terms) {
                 copies.push(PaymentCopy { location, tally: self.tally(location.address())? });
+            }
+            if copies.len() == most {
+                break;
             }
         }
         Ok(copies)

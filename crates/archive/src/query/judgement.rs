@@ -1,27 +1,14 @@
-//! Finding a payment's rivals, and so its fate.
-//!
-//! A rival may end anywhere above the payment's `known`, so the search reads the rows of all the payer's payments that do.
-//! That is a handful, unless the payer is very busy or means harm. No search is cut short and then believed: one that outruns
-//! its allowance fails, and is done again where it holds up nobody else. Searches of one account share what they have read.
+//! A payment's fate, by its own votes and those of its [rivals](super::rivals).
 
 use std::sync::Arc;
 
-use tallyline_protocol::{
-    Choice, Fate, MAX_ISSUED_AHEAD, PaymentId, Round, Standing, Tally, Terms, ValidatorSet,
-};
+use tallyline_protocol::{Choice, Fate, MAX_ISSUED_AHEAD, PaymentId, Standing, Terms, ValidatorSet};
 
 use super::QueryContext;
-use super::payer_rows::{Row, Rows};
 use crate::address::Address;
-use crate::disk::{Direction, Entry, account_tag, id_tag, line_tag};
+use crate::disk::{Entry, account_tag};
 use crate::error::{Error, Result};
 use crate::known_payment::{Judgement, KnownPayment};
-
-/// A search goes this far even if the payment is already dead, so that in an ordinary dispute every rival is seen.
-const MIN_ROWS: usize = 16;
-const MAX_PAGE_ROWS: usize = 4096;
-/// Some ten megabytes. A longer search keeps nothing for the next.
-const MAX_KEPT_ROWS: usize = 1 << 16;
 
 impl Judgement {
     /// The judgement of a payment if these are all its rivals.
@@ -47,10 +34,15 @@ impl Judgement {
 impl QueryContext<'_> {
     /// Fails with [`Error::LongSearch`] if it would have to go through more than [`Self::max_rows`].
     pub fn judge(&mut self, known: &KnownPayment) -> Result<Judgement> {
+        self.ending(known)?.map_or_else(|| self.search(known), Ok)
+    }
+
+    /// The judgement, if it takes no search.
+    pub(super) fn ending(&mut self, known: &KnownPayment) -> Result<Option<Judgement>> {
         if known.is_confirmed(self.quorum) {
-            return Ok(Judgement::of(self, known, Vec::new()));
+            return Ok(Some(Judgement::of(self, known, Vec::new())));
         }
-        self.recorded_death(known)?.map_or_else(|| self.search(known), Ok)
+        self.recorded_death(known)
     }
 
     /// Whether the payment is undecided here, and yet may have been called final before the archive started.
@@ -92,56 +84,9 @@ impl QueryContext<'_> {
         whole.map(|((validator, _), _)| validator).collect()
     }
 
-    /// Looks for the payment's rivals, even if it is confirmed.
-    pub fn search(&mut self, known: &KnownPayment) -> Result<Judgement> {
-        let (terms, claim) = (&known.payment.terms, known.payment.terms.claim());
-        let from =
-            [line_tag(&terms.payer, terms.format), terms.known.min(terms.offset).0.saturating_add(1), 0];
-        let mut position = self.rows.seek(from);
-        let (mut judged, mut opposed) = (Judgement::of(self, known, Vec::new()), Tally::default());
-        // A proposal shows each validator its yes on the range, so an overlapping rival is kept even if it adds no no.
-        let (mut overlapped, mut last) = (ValidatorSet::default(), None::<Arc<Tally>>);
-        for read in 0.. {
-            if (read >= MIN_ROWS && judged.fate == Fate::Dead) || !self.read_rows(&mut position)? {
-                break;
-            }
-            if read >= self.max_rows {
-                return Err(Error::LongSearch);
-            }
-            let (at, row) = (position, &self.rows.rows[position]);
-            position += 1;
-            if !row.claim.is_rival(&claim) || row.key[2] == id_tag(&known.id) {
-                continue;
-            }
-            let (overlaps, votes) = (row.claim.range.overlaps(&claim.range), self.votes_of_row(at)?);
-            let is_like_last = last.replace(votes.clone()).is_some_and(|last| Arc::ptr_eq(&last, &votes));
-            let has_more = |round, than| !(votes.voters(round, Choice::Yes) - than).is_empty();
-            // Most rows show no new validator, and then no payment is read.
-            let is_news = (overlaps && has_more(Round::FIRST, overlapped))
-                || (!is_like_last
-                    && votes.counts().any(|it| has_more(it.round, opposed.voters(it.round, Choice::No))));
-            if !is_news {
-                continue;
-            }
-            let Some(rival) = self.payment_of_row(at)?.filter(|it| it.payment.terms.is_rival(terms)) else {
-                last = None;
-                continue;
-            };
-            if overlaps {
-                overlapped |= rival.tally.voters(Round::FIRST, Choice::Yes);
-            }
-            opposed.add_rival(&rival.tally);
-            judged.tally.add_rival(&rival.tally);
-            judged.rivals.push(rival);
-            Standing { fate: judged.fate, round: judged.round } =
-                judged.tally.standing(self.quorum, claim.kind);
-        }
-        self.with_releases(known, judged, self.max_rows)
-    }
-
     /// A release may rest on a liar's vote that no log shows. The bank raises its floor all the same, and then the logs can never
     /// end the payments on those points.
-    fn with_releases(
+    pub(super) fn with_releases(
         &mut self,
         known: &KnownPayment,
         mut judged: Judgement,
@@ -171,51 +116,5 @@ impl QueryContext<'_> {
             }
         }
         Ok(judged)
-    }
-
-    /// Sees to it that there is a row at `position`, unless the payer has no more.
-    fn read_rows(&mut self, position: &mut usize) -> Result<bool> {
-        if *position == self.rows.rows.len()
-            && let Some(next @ [payer, ..]) = self.rows.next
-        {
-            let limit = (*position / 4).clamp(MIN_ROWS, MAX_PAGE_ROWS);
-            let mut page = self.store.index.outgoing.scan(
-                next..=[payer, u64::MAX, u64::MAX],
-                Direction::Ascending,
-                limit + 1,
-            )?;
-            if *position >= MAX_KEPT_ROWS {
-                (self.rows, *position) = (Rows::starting_at(next), 0);
-            }
-            self.rows.next = page.drain(limit.min(page.len())..).next().map(|(key, _)| key);
-            self.work += page.len();
-            self.rows.rows.extend(page.into_iter().map(|(key, listed)| Row {
-                key,
-                claim: listed.claim(key[1]),
-                location: listed.location,
-                votes: None,
-                known: None,
-            }));
-        }
-        Ok(*position < self.rows.rows.len())
-    }
-
-    fn votes_of_row(&mut self, at: usize) -> Result<Arc<Tally>> {
-        if let Some(votes) = &self.rows.rows[at].votes {
-            return Ok(votes.clone());
-        }
-        self.work += 1;
-        let votes = self.store.index.votes(self.rows.rows[at].key[2])?;
-        let before = self.rows.rows[..at].last().and_then(|row| row.votes.clone());
-        let votes = before.filter(|before| **before == votes).unwrap_or_else(|| Arc::new(votes));
-        Ok(self.rows.rows[at].votes.insert(votes).clone())
-    }
-
-    fn payment_of_row(&mut self, at: usize) -> Result<Option<Arc<KnownPayment>>> {
-        if let Some(known) = &self.rows.rows[at].known {
-            return Ok(known.clone());
-        }
-        let known = self.find_at(self.rows.rows[at].location)?.map(Arc::new);
-        Ok(self.rows.rows[at].known.insert(known).clone())
     }
 }

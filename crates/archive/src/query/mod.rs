@@ -12,6 +12,7 @@ mod parcels;
 mod payer_rows;
 mod proof;
 mod request;
+mod rivals;
 mod settled;
 mod survey;
 

@@ -58,11 +58,7 @@ pub(super) async fn report_the_rest(frontend: &Frontend) -> Result<()> {
     }
     let Some(left) = review_open_bundles(frontend).await? else { return Ok(()) };
     for copies in left.chunks(REVIEWS_PER_TURN) {
-        let mut found = Vec::new();
-        for of_a_bundle in copies.chunk_by(|one, other| one.address() == other.address()) {
-            found.push(Found::search(store, of_a_bundle)?);
-            tokio::task::yield_now().await;
-        }
+        let found = Found::search(store, copies)?;
         let (reply, written) = oneshot::channel();
         _ = frontend.writer.send(Input::Found(found, reply));
         let Ok(()) = written.await else { return Ok(()) };

@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use tallyline_protocol::{Fate, Kind, MAX_BUNDLE_PAYMENTS, Payment};
+use tallyline_protocol::{Fate, Kind, MAX_BUNDLE_PAYMENTS, Payment, ValidatorSet};
 
 use super::Writer;
 use super::case::CaseVotes;
@@ -27,9 +27,9 @@ const LEAST_PAYMENTS: usize = 8;
 pub(super) const CHUNK: usize = 32;
 
 impl Store {
-    /// A bundle's lot and its fate, if `spare` validators may be ignored.
-    fn lot(&self, bundle: Address, spare: usize) -> Result<Option<(Alike, Fate)>> {
-        let alike = self.index.tally(bundle, |tally| tally.alike(spare))?;
+    /// A bundle's lot and its fate, if `spare` validators may be ignored besides the `unheeded`.
+    fn lot(&self, bundle: Address, spare: usize, unheeded: ValidatorSet) -> Result<Option<(Alike, Fate)>> {
+        let alike = self.index.tally(bundle, |tally| tally.alike(spare, unheeded))?;
         let alike = alike.filter(|it| it.positions.iter().count() >= LEAST_PAYMENTS && it.votes.has_a_yes());
         Ok(alike.map(|it| {
             let fate = it.votes.standing(self.network.quorum(), Kind::Transfer).fate;
@@ -39,15 +39,19 @@ impl Store {
 
     /// The largest lot of a bundle that has ended.
     pub(super) fn ended_lot(&self, bundle: Address) -> Result<Option<(Bitmap, Fate)>> {
-        // A forker's no may be in no cut, so a payment whose death could rest on one must still be proposed.
-        let has_forkers = !self.summary.read().forkers().is_empty();
-        for spare in [self.network.quorum().byzantine(), 0] {
-            match self.lot(bundle, spare)? {
-                Some((lot, fate)) if fate == Fate::Confirmed || (fate == Fate::Dead && !has_forkers) => {
-                    return Ok(Some((lot.positions, fate)));
+        // A forker's no may be in no cut, so a lot is dead only by the other validators' votes.
+        let forkers = self.summary.read().forkers();
+        for unheeded in [forkers].into_iter().chain((!forkers.is_empty()).then(ValidatorSet::default)) {
+            for spare in [self.network.quorum().byzantine(), 0] {
+                match self.lot(bundle, spare, unheeded)? {
+                    Some((lot, fate))
+                        if fate == Fate::Confirmed || (fate == Fate::Dead && unheeded == forkers) =>
+                    {
+                        return Ok(Some((lot.positions, fate)));
+                    }
+                    Some((lot, _)) if lot.ignored == unheeded => break,
+                    _ => {}
                 }
-                Some((lot, _)) if lot.ignored.is_empty() => break,
-                _ => {}
             }
         }
         Ok(None)
@@ -70,7 +74,9 @@ impl Writer {
             self.ended_lots.push(bundle, rest, positions.iter().count());
             return Ok((0..MAX_BUNDLE_PAYMENTS).collect());
         }
-        let lot = if is_backlog { store.lot(bundle, self.proposer.spare_validators())? } else { None };
+        let unheeded = store.summary.read().forkers() - self.proposer.asked_validators();
+        let lot =
+            if is_backlog { store.lot(bundle, self.proposer.spare_validators(), unheeded)? } else { None };
         let Some((alike, Fate::Pending)) = lot else { return Ok(Bitmap::default()) };
         let mut context = QueryContext::new(&store);
         let contents = context.contents(bundle)?;

@@ -51,7 +51,7 @@ use crate::query::Contents;
 use crate::review_queue::ReviewQueue;
 use crate::splits::Splits;
 use crate::store::Store;
-use crate::tally::{BundleTally, HeldBallot, News, Trust};
+use crate::tally::{BundleTally, Convicted, HeldBallot, News, Trust};
 use crate::turns::Sponsors;
 
 /// The most ballots that wait in memory for a checkpoint, at 56 bytes each.
@@ -349,8 +349,13 @@ impl Indexer {
 
     fn trust(&self) -> Trust {
         let is_catching_up = !self.store.recall.read().may_answer;
-        let forgers = self.store.summary.read().forgers();
-        Trust { quorum: self.store.network.quorum(), forgers, is_catching_up }
+        let summary = self.store.summary.read();
+        let of = |kind| {
+            let all = self.store.network.validators().map(|(validator, _)| validator);
+            all.filter(|&validator| summary.has_evidence(validator, kind)).collect()
+        };
+        let convicted = Convicted { of_yes_and_no: of("yes_and_no"), of_redating: of("two_first_yeses") };
+        Trust { quorum: self.store.network.quorum(), forgers: summary.forgers(), is_catching_up, convicted }
     }
 
     /// Lists a bundle's valid payments, and unlists the `forged`.

@@ -17,8 +17,8 @@ use tallyline_protocol::{
 use super::case::CaseVotes;
 use super::contradictions::{self, Contradiction};
 use super::searches::{Found, Searches};
-use crate::address::{Address, Bitmap, Location};
-use crate::disk::{Outcome, VoidReport, account_tag};
+use crate::address::{Address, Bitmap, Location, without};
+use crate::disk::{Outcome, VoidReport, account_tag, id_tag};
 use crate::endings::Open;
 use crate::error::{Error, Result};
 use crate::known_payment::{Judgement, KnownPayment, PaymentCopy, StoredVote};
@@ -32,8 +32,8 @@ const SHORT_SEARCH_ROWS: usize = 64;
 const MAX_WORK: usize = 4096;
 /// A payment with votes in more bundles than retries would put them in reaches its bank as an exception.
 const MAX_PLAIN_COPIES: usize = 8;
-/// So many copies of one payment are set aside at once, which fits in an entry of the journal. The rest are still open.
-const MAX_REPEATS: usize = 1 << 16;
+/// A review reads about so many copies of one payment. If it can set most of those aside, it leaves the rest to the next.
+const COPIES_AT_ONCE: usize = 256;
 
 pub(super) struct Review<'a, 'b> {
     votes: CaseVotes<'a>,
@@ -54,6 +54,8 @@ pub(super) struct Findings {
     pub unfinished: Bitmap,
     /// Those that wait for a long search.
     pub unsearched: Bitmap,
+    /// Whether some of those were not looked at, since their search had been asked for before.
+    pub has_passed_over: bool,
     pub evidence: Vec<Evidence>,
     /// The payments that have a yes, and that the logs have not ended.
     pub open: Vec<Open>,
@@ -140,16 +142,19 @@ impl<'a, 'b> Review<'a, 'b> {
                 }
             } else if !is_suspect && self.decide_split(location)? {
                 continue;
+            } else if !is_suspect && self.awaits_search(location, &contents)? {
+                self.findings.unsearched.insert(index);
+                self.findings.has_passed_over = true;
+                continue;
             }
             // Liars can stamp a bundle that has one payment twice.
             if !seen.insert(contents.id(index, &self.store().network)) {
                 continue;
             }
-            let mut known = self.context().with_votes(contents.payments()[index])?;
-            if is_suspect || known.copies.len() > 1 {
-                self.accuse(contradictions::within(quorum, &known))?;
-            }
-            self.set_aside_repeats(&mut known)?;
+            let Some(known) = self.gather(contents.payments()[index], is_suspect)? else {
+                self.findings.unfinished.insert(index);
+                continue;
+            };
             // Even if this copy has been set aside, its vote has put the payment back in searches.
             if is_valid {
                 self.decide(index, Arc::new(known))?;
@@ -158,7 +163,40 @@ impl<'a, 'b> Review<'a, 'b> {
                 self.findings.ruled_out.insert(index);
             }
         }
+        let Findings { outcome, unfinished, .. } = &mut self.findings;
+        for done in [&mut outcome.examined, &mut outcome.invalid] {
+            *done = without(done, unfinished);
+        }
         Ok(())
+    }
+
+    /// Whether nothing can be told of a payment until a search that is under way has ended.
+    fn awaits_search(&self, copy: Location, contents: &Contents) -> Result<bool> {
+        if !self.searches.has(copy) {
+            return Ok(false);
+        }
+        let Store { index, network, .. } = self.store();
+        let votes = index.votes(id_tag(&contents.id(copy.index(), network)))?;
+        Ok(!votes.standing(network.quorum(), contents.payments()[copy.index()].terms.kind()).fate.is_final())
+    }
+
+    /// A payment with all its votes, once the evidence among them has been taken and the repeats set aside. `None` if there were too
+    /// many repeats for one review.
+    fn gather(&mut self, payment: Payment, is_suspect: bool) -> Result<Option<KnownPayment>> {
+        let mut most = COPIES_AT_ONCE;
+        loop {
+            let mut known = self.context().with_first_copies(payment, most)?;
+            let is_whole = known.copies.len() < most;
+            if is_suspect || known.copies.len() > 1 {
+                self.accuse(contradictions::within(self.store().network.quorum(), &known))?;
+            }
+            let repeats = self.take_repeats(&mut known)?;
+            if is_whole || 2 * repeats.len() >= most {
+                self.findings.outcome.repeats.extend((!repeats.is_empty()).then_some((known.id, repeats)));
+                return Ok(is_whole.then_some(known));
+            }
+            most *= 2;
+        }
     }
 
     /// An audit reads only logs, and each only up to a broken link. So a confirmed payment stays open until logs that never
@@ -208,10 +246,10 @@ impl<'a, 'b> Review<'a, 'b> {
     /// A validator can be made to repeat a no in any number of copies, and every question about the payment would read them
     /// all. The evidence has been taken, so those copies change no answer. A valid one is always kept, and so is one that is
     /// marked as announced.
-    fn set_aside_repeats(&mut self, known: &mut KnownPayment) -> Result<()> {
+    fn take_repeats(&mut self, known: &mut KnownPayment) -> Result<Vec<Location>> {
         let mut repeats = known.take_repeats();
         if repeats.is_empty() {
-            return Ok(());
+            return Ok(Vec::new());
         }
         if self.first_valid(&known.copies)?.is_none()
             && let Some(valid) = self.first_valid(&repeats)?
@@ -223,9 +261,7 @@ impl<'a, 'b> Review<'a, 'b> {
         {
             known.copies.push(repeats.remove(announced));
         }
-        let repeats: Vec<_> = repeats.iter().take(MAX_REPEATS).map(|copy| copy.location).collect();
-        self.findings.outcome.repeats.extend((!repeats.is_empty()).then_some((known.id, repeats)));
-        Ok(())
+        Ok(repeats.iter().map(|copy| copy.location).collect())
     }
 
     fn first_valid(&mut self, copies: &[PaymentCopy]) -> Result<Option<usize>> {

@@ -147,7 +147,7 @@ impl Writer {
         let is_completing = awaits_logs && !is_early && self.proposer.admit_confirmed(bundle, self.now);
         let review = Review::new(&store, &self.indexer.splits, &self.searches, bundle);
         let (findings, mut votes) = review.with_found(found).completing(is_completing).run(only.as_ref())?;
-        let is_whole = only.is_none() && findings.unfinished.is_empty();
+        let is_whole = only.is_none() && findings.unfinished.is_empty() && !findings.has_passed_over;
         self.indexer.doubts.handle_reviewed(bundle, findings.in_doubt, is_whole);
         let again = self.proposer.consider(
             Case { key: bundle, since, open: &findings.open },

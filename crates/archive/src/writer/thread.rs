@@ -1,6 +1,6 @@
 //! The writer's thread, and how it shares its time between new records and the review queue.
 
-use std::sync::mpsc::{Receiver, RecvTimeoutError, sync_channel};
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use tallyline_protocol::{
@@ -14,7 +14,6 @@ use super::Writer;
 use super::reviewing::Due;
 use super::searches::Found;
 use crate::address::{Address, Location};
-use crate::background;
 use crate::disk::{Entry, Index};
 use crate::endings::Transmit;
 use crate::error::Result;
@@ -26,9 +25,6 @@ const IDLE_TICK: Duration = Duration::from_millis(20);
 const BUSY_TICK: Duration = Duration::from_millis(3);
 /// How long reviewing goes on before new records are looked at again.
 const SLICE: Duration = Duration::from_millis(5);
-
-/// Results of long searches that wait for the writer.
-const QUEUED_RESULTS: usize = 256;
 
 /// Work for the writer.
 pub(crate) enum Input {
@@ -63,13 +59,10 @@ impl Writer {
         shutdown: &Shutdown,
     ) -> Result<()> {
         let (store, searches, stop) = (self.store.clone(), self.searches.clone(), shutdown.child());
-        let (results, found) = sync_channel(QUEUED_RESULTS);
         let search = || {
-            background::lower_priority();
             while !stop.is_triggered() {
-                match searches.run_next(&store).transpose() {
-                    Some(result) => _ = results.send(result),
-                    None => std::thread::sleep(IDLE_TICK),
+                if !searches.take_turn(&store) {
+                    std::thread::sleep(IDLE_TICK);
                 }
             }
         };
@@ -85,7 +78,7 @@ impl Writer {
                 let thread = std::thread::Builder::new().name("index".into());
                 thread.spawn_scoped(scope, keep_settling).inspect_err(|_| stop.trigger())?;
             }
-            let worked = self.work(inputs, found, transmits, metrics, shutdown);
+            let worked = self.work(inputs, transmits, metrics, shutdown);
             stop.trigger();
             worked
         })?;
@@ -95,7 +88,6 @@ impl Writer {
     fn work(
         &mut self,
         inputs: &Receiver<Input>,
-        found: Receiver<Result<Found>>,
         transmits: &mpsc::Sender<Transmit>,
         metrics: &Metrics,
         shutdown: &Shutdown,
@@ -107,7 +99,9 @@ impl Writer {
                 upkeep_at = Instant::now() + IDLE_TICK;
                 self.handle_live(*metrics.live.lock());
             }
-            match inputs.recv_timeout(if has_more { Duration::ZERO } else { IDLE_TICK }) {
+            let input = inputs.recv_timeout(if has_more { Duration::ZERO } else { IDLE_TICK });
+            let received = Instant::now();
+            match input {
                 Ok(Input::Followed(batch)) => self.take(&batch, started.elapsed())?,
                 Ok(Input::Receipt(receipt, reply)) => _ = reply.send(self.import(&receipt)?),
                 Ok(Input::Release(release, reply)) => {
@@ -146,17 +140,10 @@ impl Writer {
                 Err(RecvTimeoutError::Disconnected) => break,
             }
             // While there is other work, reviewing gets at most half the time, so that no flood of stuck payments holds up the others.
+            // It gets as long as that work took, so that no flood of the others holds up the stuck.
             let began = Instant::now();
             if began >= rest_until || self.indexer.review_queue.is_full() {
-                while began.elapsed() < SLICE || self.indexer.review_queue.is_full() {
-                    let had_result =
-                        found.try_recv().ok().map(|found| self.review_found(found?, true)).transpose()?;
-                    has_more = self.review_next(started.elapsed())? || had_result.is_some();
-                    if !has_more {
-                        break;
-                    }
-                    metrics.reviews.inc();
-                }
+                has_more = self.review_for(SLICE.max(began - received), started, metrics)?;
                 self.announce_lots()?;
                 rest_until = Instant::now() + began.elapsed();
             }
@@ -175,5 +162,23 @@ impl Writer {
             self.checkpoint_if_due()?;
         }
         Ok(())
+    }
+
+    /// Reviews for about a `slice` of time, and says whether there may be more to do. A long search's result can have a thousand
+    /// payments of one account, so after each the other reviews get as long as it took.
+    fn review_for(&mut self, slice: Duration, started: Instant, metrics: &Metrics) -> Result<bool> {
+        let (until, mut others_until) = (Instant::now() + slice, started);
+        while Instant::now() < until.max(others_until) || self.indexer.review_queue.is_full() {
+            let began = Instant::now();
+            let is_results_turn = began >= others_until;
+            if is_results_turn && let Some(found) = self.searches.poll_found()? {
+                self.review_found(found, true)?;
+                others_until = Instant::now() + began.elapsed();
+            } else if !self.review_next(started.elapsed())? {
+                return Ok(!is_results_turn);
+            }
+            metrics.reviews.inc();
+        }
+        Ok(true)
     }
 }

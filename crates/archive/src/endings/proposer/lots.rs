@@ -9,7 +9,7 @@ use std::time::Duration;
 use tallyline_protocol::wire::{MAX_FRAME_BYTES, ToValidator};
 use tallyline_protocol::{PaymentId, Positions, ProposalBuilder, Round, ValidatorSet};
 
-use super::{FIRST_RETRY, Proposer, has_no_repeats};
+use super::{FIRST_RETRY, NotYet, Proposer, has_no_repeats};
 use crate::endings::lanes::{Lane, Lanes};
 use crate::endings::step::Step;
 use crate::endings::{Open, Transmit, Votes};
@@ -78,6 +78,11 @@ impl<K: Copy + Ord> Proposer<K> {
         self.logs.live.len().saturating_sub(quorum.size()).min(quorum.byzantine())
     }
 
+    /// The validators that it sends to.
+    pub fn asked_validators(&self) -> ValidatorSet {
+        self.logs.live
+    }
+
     /// Like [`Self::consider`], for a lot.
     pub fn consider_lot<V: Votes>(
         &mut self,
@@ -86,7 +91,7 @@ impl<K: Copy + Ord> Proposer<K> {
         now: Duration,
     ) -> Result<Result<Option<Duration>, NoProgress>, V::Error> {
         let Some(me) = self.me.filter(|_| self.has_quorum()) else { return Ok(Err(NoProgress)) };
-        let (Step { round, lane }, _) =
+        let (step @ Step { round, lane }, _) =
             Step::next(self.network.quorum(), self.logs, open, ValidatorSet::default());
         let last = self.lots.sent.get(&key).copied();
         if let Some((_, at)) = last.filter(|&(sent, _)| sent == round) {
@@ -108,17 +113,15 @@ impl<K: Copy + Ord> Proposer<K> {
         }
         // Turns go by account, and a lot has many accounts. So it waits for the last archive's turn.
         let payer = &open.payment.terms.payer;
-        let longest = |_| {
-            (0..archives).map(|it| self.network.wait_for_turn(it, payer, round)).max().unwrap_or_default()
+        let longest = (0..archives).map(|it| self.network.wait_for_turn(it, payer, round)).max();
+        let ask = match self.ask_in_turn(key, open, step, longest, votes, now) {
+            Ok(ask) if self.lanes.has_room(lane) => ask,
+            Err(NotYet::Wait(wait)) => return Ok(Ok(Some(now + wait))),
+            Ok(_) | Err(NotYet::Room) => {
+                self.lots.waiting.entry(lane).or_default().insert(key);
+                return Ok(Ok(None));
+            }
         };
-        let ask = match self.ask_in_turn(open, round, votes, longest) {
-            Ok(ask) => ask,
-            Err(wait) => return Ok(Ok(Some(now + wait))),
-        };
-        if !self.lanes.has_room(lane) {
-            self.lots.waiting.entry(lane).or_default().insert(key);
-            return Ok(Ok(None));
-        }
         let Some(bundle) = votes.bundle()?.filter(|it| has_no_repeats(it)) else {
             return Ok(Err(NoProgress));
         };

@@ -3,7 +3,9 @@
 //! Safety depends on nothing here, since validators check a proposal's support. Turns, and backing one of any two rivals, only
 //! see to it that a round does end the payment.
 
+mod backed;
 mod lots;
+mod turn;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -11,12 +13,14 @@ use std::time::Duration;
 
 use tallyline_protocol::wire::{Answer, Refusal, ToValidator};
 use tallyline_protocol::{
-    Account, Bundle, Choice, Claim, HEARTBEAT, Kind, MAX_ISSUED_AHEAD, Network, Payment, PaymentId, Round,
-    Tally, Terms, Timestamp, ValidatorIndex, ValidatorSet,
+    Account, Bundle, Choice, HEARTBEAT, Kind, MAX_ISSUED_AHEAD, Network, Payment, PaymentId, Round, Tally,
+    Terms, Timestamp, ValidatorIndex, ValidatorSet,
 };
 
+use self::backed::Backed;
 use self::lots::Lots;
 pub use self::lots::{Lot, NoProgress};
+use self::turn::{Turn, Waits};
 use super::lanes::{Lane, Lanes};
 use super::proposals::{self, Ask};
 use super::step::{Logs, Step};
@@ -28,6 +32,8 @@ const FIRST_RETRY: Duration = Duration::from_secs(1);
 const LONGEST_RETRY: Duration = Duration::from_secs(8);
 /// By then the votes that were asked for are usually in the logs. They may be on another bundle than the case's.
 const VOTES_DUE: Duration = Duration::from_millis(250);
+/// An account that has lately had so many payments sent goes on in [`Lane::Floods`]. Its count halves every second.
+const FLOOD: usize = 64;
 
 /// Decides what an archive sends to validators. `K` names a bundle, and times are on any steady clock.
 #[derive(Debug)]
@@ -40,14 +46,24 @@ pub struct Proposer<K> {
     quorum_since: Option<Duration>,
     lanes: Lanes<K>,
     lots: Lots<K>,
+    waits: Waits<K>,
+    /// How many disputed payments of each account have been sent lately.
+    disputed: BTreeMap<Account, usize>,
     /// The payments that have been sent lately. The lanes' pace bounds their number.
     attempts: BTreeMap<PaymentId, Attempt>,
     /// Those of them for which a yes was proposed.
-    backed: BTreeMap<(Account, Round), Vec<(PaymentId, Claim)>>,
+    backed: BTreeMap<(Account, Round), Backed>,
     /// For some of them, who has refused for too many holes, and who for a floor.
     refusers: BTreeMap<PaymentId, (ValidatorSet, ValidatorSet)>,
     stranded: VecDeque<PaymentId>,
     forget_at: Duration,
+}
+
+/// Why a step is not taken now.
+enum NotYet {
+    Wait(Duration),
+    /// Its lane must first have room.
+    Room,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -70,6 +86,8 @@ impl<K: Copy + Ord> Proposer<K> {
             quorum_since: None,
             lanes: Lanes::new(),
             lots: Lots::new(),
+            waits: Waits::new(),
+            disputed: BTreeMap::new(),
             attempts,
             backed,
             refusers,
@@ -121,11 +139,16 @@ impl<K: Copy + Ord> Proposer<K> {
             waits.extend((time <= deadline).then(|| deadline.since(time) + HEARTBEAT));
             let holes = self.refusers.get(&open.id).map(|&(holes, _)| holes).unwrap_or_default();
             let (step, patience) = Step::next(self.network.quorum(), self.logs, open, holes);
-            match self.ask(open, step, case.since + patience, votes, now) {
-                Err(wait) => waits.push(wait),
-                Ok(_)
-                    if !self.lanes.admit(step.lane, case.key, open.sponsors(self.network.quorum()), now) => {}
+            let (payer, sponsors) = (open.payment.terms.payer, open.sponsors(self.network.quorum()));
+            let lane = self.lane(step, &payer);
+            match self.ask(case.key, open, step, case.since + patience, votes, now) {
+                Err(NotYet::Wait(wait)) => waits.push(wait),
+                Err(NotYet::Room) => self.lanes.wait(lane, case.key, sponsors),
+                Ok(_) if !self.lanes.admit(lane, case.key, sponsors, now) => {}
                 Ok(ask) => {
+                    if step.lane == Lane::Disputes {
+                        *self.disputed.entry(payer).or_default() += 1;
+                    }
                     waits.push(self.remember(&ask, step, now).next_look(now));
                     due.entry(step).or_default().push(ask);
                 }
@@ -173,6 +196,13 @@ impl<K: Copy + Ord> Proposer<K> {
                 Refusal::BallotFull => {
                     _ = self.attempts.entry(id).and_modify(|it| it.retry_after = VOTES_DUE)
                 }
+                // Its clock is slow, and it was shown no vote of its own. Backing off would miss the turn.
+                Refusal::OutOfTurn => {
+                    _ = self
+                        .attempts
+                        .entry(id)
+                        .and_modify(|it| it.retry_after = it.retry_after.min(FIRST_RETRY))
+                }
                 _ => {}
             }
         }
@@ -218,52 +248,68 @@ impl<K: Copy + Ord> Proposer<K> {
         self.logs.live.len() >= self.network.quorum().size()
     }
 
-    /// What to ask in this step, or how long to wait before looking again.
+    fn lane(&self, step: Step, payer: &Account) -> Lane {
+        let is_flood =
+            step.lane == Lane::Disputes && self.disputed.get(payer).is_some_and(|&sent| sent >= FLOOD);
+        if is_flood { Lane::Floods } else { step.lane }
+    }
+
+    /// What to ask in this step.
     fn ask<'a>(
-        &self,
+        &mut self,
+        case: K,
         open: &'a Open,
         step: Step,
         earliest: Duration,
         votes: &impl Votes,
         now: Duration,
-    ) -> Result<Ask<'a>, Duration> {
+    ) -> Result<Ask<'a>, NotYet> {
         if now < earliest {
-            return Err(earliest - now);
+            return Err(NotYet::Wait(earliest - now));
         }
         if let Some(last) =
             self.attempts.get(&open.id).filter(|last| last.step == step && now < last.retry_at())
         {
-            return Err(last.next_look(now));
+            return Err(NotYet::Wait(last.next_look(now)));
         }
-        self.ask_in_turn(open, step.round, votes, |me| {
-            self.network.wait_for_turn(me, &open.payment.terms.payer, step.round)
-        })
+        let wait = self.me.map(|me| self.network.wait_for_turn(me, &open.payment.terms.payer, step.round));
+        self.ask_in_turn(case, open, step, wait, votes, now)
     }
 
-    /// The same, once the step is due. `wait_for_turn` is given the archive's position.
+    /// The same, once the step is due. An archive that may not propose has no `wait` for its turn.
     fn ask_in_turn<'a>(
-        &self,
+        &mut self,
+        case: K,
         open: &'a Open,
-        round: Round,
+        step @ Step { round, .. }: Step,
+        wait: Option<Duration>,
         votes: &impl Votes,
-        wait_for_turn: impl FnOnce(usize) -> Duration,
-    ) -> Result<Ask<'a>, Duration> {
+        now: Duration,
+    ) -> Result<Ask<'a>, NotYet> {
         if (self.logs.live - open.voted(round)).is_empty() {
-            return Err(LONGEST_RETRY);
+            return Err(NotYet::Wait(LONGEST_RETRY));
         }
         let Some(before) = round.previous() else {
             return Ok(Ask { open, choice: Choice::Yes, support: Vec::new() });
         };
-        let (me, choice) = self.me.zip(self.choose(open, round)).ok_or(LONGEST_RETRY)?;
-        let support = proposals::support(self.network.quorum(), open, before, choice, votes);
-        let wait = wait_for_turn(me);
+        let (wait, choice) = wait.zip(self.choose(open, round)).ok_or(NotYet::Wait(LONGEST_RETRY))?;
+        let mut support = proposals::support(self.network.quorum(), open, before, choice, votes);
         if !wait.is_zero() {
             let mut times: Vec<_> = support.iter().flat_map(|&shown| votes.sealed_at(shown)).collect();
             let middle = times.len() / 2;
-            let turn = *times.select_nth_unstable(middle).1 + wait;
-            if self.logs.time < turn {
+            let waiter = (case, round, *times.select_nth_unstable(middle).1);
+            let has_room = self.lanes.has_room(self.lane(step, &open.payment.terms.payer));
+            // Archives share out what an outage has left by starting at different points of it.
+            let turn = if step.lane == Lane::Overdue && self.logs.time >= waiter.2 + wait {
+                Turn::Come
+            } else {
+                self.waits.turn(waiter, wait, has_room, self.logs.time, now).ok_or(NotYet::Room)?
+            };
+            match turn {
                 // Look again soon: another archive's proposal may split this round, and the next may be this archive's.
-                return Err(turn.since(self.logs.time).clamp(HEARTBEAT, FIRST_RETRY));
+                Turn::After(left) => return Err(NotYet::Wait(left.clamp(HEARTBEAT, FIRST_RETRY))),
+                Turn::Come => {}
+                Turn::ComeByOwnVotes => support.extend(proposals::others(open, before, &support, votes)),
             }
         }
         Ok(Ask { open, choice, support })
@@ -280,8 +326,7 @@ impl<K: Copy + Ord> Proposer<K> {
         }
         let (claim, backed) =
             (open.payment.terms.claim(), self.backed.get(&(open.payment.terms.payer, round)));
-        let rival_is_backed =
-            backed.into_iter().flatten().any(|(id, other)| other.is_rival(&claim) && *id != open.id);
+        let rival_is_backed = backed.is_some_and(|backed| backed.has_rival(open.id, &claim));
         // If another archive has begun this round, or this one did before a restart, follow that choice. The other choice would
         // split the round.
         let [yeses, noes] = [Choice::Yes, Choice::No].map(|choice| open.tally.voters(round, choice).len());
@@ -293,11 +338,13 @@ impl<K: Copy + Ord> Proposer<K> {
     }
 
     fn remember(&mut self, Ask { open, choice, .. }: &Ask, step: Step, now: Duration) -> Attempt {
-        if step.round != Round::FIRST && *choice == Choice::Yes {
+        let is_backed = |last: &Attempt| (last.step.round, last.choice) == (step.round, Choice::Yes);
+        if step.round != Round::FIRST
+            && *choice == Choice::Yes
+            && !self.attempts.get(&open.id).is_some_and(is_backed)
+        {
             let backed = self.backed.entry((open.payment.terms.payer, step.round)).or_default();
-            if backed.iter().all(|(id, _)| *id != open.id) {
-                backed.push((open.id, open.payment.terms.claim()));
-            }
+            backed.push(open.id, open.payment.terms.claim());
         }
         self.note_attempt(open.id, step, *choice, now)
     }
@@ -313,11 +360,15 @@ impl<K: Copy + Ord> Proposer<K> {
 
     fn send<V: Votes>(
         &mut self,
-        Step { round, lane }: Step,
+        step @ Step { round, .. }: Step,
         mut asks: Vec<Ask>,
         votes: &mut V,
         now: Duration,
     ) -> Result<(), V::Error> {
+        // A message counts as a flood if most of it is.
+        let flooding =
+            asks.iter().filter(|ask| self.lane(step, &ask.open.payment.terms.payer) == Lane::Floods);
+        let lane = if 2 * flooding.count() >= asks.len() { Lane::Floods } else { step.lane };
         let to = asks
             .iter()
             .fold(ValidatorSet::default(), |to, ask| to | (self.logs.live - ask.open.voted(round)));
@@ -358,10 +409,13 @@ impl<K: Copy + Ord> Proposer<K> {
         self.forget_at = now + FIRST_RETRY;
         self.attempts.retain(|_, attempt| now < attempt.retry_at() + 2 * FIRST_RETRY);
         self.lots.forget(now);
+        self.waits.forget(now);
+        self.disputed.values_mut().for_each(|sent| *sent /= 2);
+        self.disputed.retain(|_, sent| *sent > 0);
         self.refusers.retain(|id, _| self.attempts.contains_key(id));
         self.stranded.retain(|id| self.attempts.contains_key(id));
         self.backed.retain(|_, backed| {
-            backed.retain(|(id, _)| self.attempts.contains_key(id));
+            backed.retain(|id| self.attempts.contains_key(id));
             !backed.is_empty()
         });
     }

@@ -8,14 +8,15 @@ use std::time::Duration;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{self, Answer, Refusal, ToValidator};
 use tallyline_protocol::{
-    Account, Ballot, Bundle, Choice, Evidence, Fate, OwnYes, Payment, ProofFile, Proposal, Record, Round,
-    Run, SealOrVote, Stamp, Terms, Timestamp, ValidatorIndex, ValidatorSet,
+    Account, Ballot, Bundle, Choice, Evidence, Fate, Offset, OwnYes, Payment, ProofFile, Proposal, Record,
+    Round, Run, SealOrVote, Stamp, Terms, Timestamp, ValidatorIndex, ValidatorSet,
 };
 use tallyline_reader::Followed;
 use tallyline_store::FaultyDisk;
 
 use crate::address::Address;
 use crate::config::DEFAULT_CHECKPOINT_KIB;
+use crate::endings::hull::CLAIMS_COMPARED;
 use crate::endings::{Proposer, Transmit};
 use crate::fuzzing::script::review;
 use crate::query::QueryContext;
@@ -39,6 +40,8 @@ struct Validator {
     votes: BTreeMap<Account, Vec<(Terms, Round, Choice, Timestamp)>>,
     /// What it says in place of any vote of round 0.
     refusal: Option<Refusal>,
+    /// How fast its clock is.
+    ahead: Duration,
 }
 
 struct World {
@@ -154,7 +157,7 @@ impl World {
                 |index: usize| !self.uneven.contains(&validator) || (index >> (validator % 2)) & 1 == 0;
             let (validator, mut ballot) = (&mut self.validators[validator], Ballot::default());
             for (index, payment) in payments.iter().enumerate() {
-                match validator.first_round(&payment.terms, time).filter(|_| heeds(index)) {
+                match validator.first_round(&payment.terms, time + validator.ahead).filter(|_| heeds(index)) {
                     None => ballot.abstain(index),
                     Some(Choice::No) => ballot.say_no(index),
                     Some(Choice::Yes) => {}
@@ -173,7 +176,7 @@ impl World {
         round: Round,
         asked: Vec<Option<(Choice, OwnYes)>>,
     ) {
-        let (mut ballot, time) = (Ballot::new(round), self.time());
+        let (mut ballot, time) = (Ballot::new(round), self.time() + self.validators[validator].ahead);
         for (index, (payment, asked)) in bundle.payments().iter().zip(asked).enumerate() {
             match asked
                 .map(|asked| self.validators[validator].later_round(&payment.terms, round, asked, time))
@@ -202,7 +205,11 @@ impl World {
             let motions = proposal.verify(&network, &bundle, ValidatorIndex(validator as u16)).unwrap();
             for (motion, payment) in motions.iter().zip(bundle.payments()) {
                 let wait = network.wait_for_turn(archive, &payment.terms.payer, proposal.round);
-                assert!(motion.is_none_or(|it| it.supported_at() + wait <= self.time()), "it is out of turn");
+                let time = self.time() + self.validators[validator].ahead;
+                assert!(
+                    wait.is_zero() || motion.is_none_or(|it| it.waiting_since() + wait <= time),
+                    "it is out of turn"
+                );
             }
             let asked = motions.iter().map(|motion| motion.map(|it| (it.choice(), it.own_yes())));
             self.vote(validator, &bundle, proposal.round, asked.collect());
@@ -254,7 +261,7 @@ impl World {
                 let record = self.sample.record(
                     index,
                     validator.last.as_ref(),
-                    time,
+                    time + validator.ahead,
                     std::mem::take(&mut validator.unsealed),
                 );
                 let record = validator.last.insert(record).clone().verify(&self.sample.network).unwrap();
@@ -664,5 +671,161 @@ fn liars_who_vote_unevenly_break_up_no_lot() {
             let in_lots: usize = tallies.map(|it| it.unwrap().1.verdicts.dead_alone.iter().count()).sum();
             assert_eq!(in_lots as u64, 2000 - confirmed);
         }
+    }
+}
+
+/// One account splits the votes on so many pairs, all with one `known`. Returns how many claims were compared for each.
+fn comparisons_to_end(pairs: u64, runs: [u8; 2]) -> usize {
+    let mut world = World::new(6);
+    let owner = world.sample.network.turn(&world.sample.account(0), Round(1));
+    (0..3).filter(|&it| it != owner).for_each(|it| world.archives[it] = None);
+    for (payee, run, voters) in [(1, runs[0], 0..4), (2, runs[1], 4..6)] {
+        let sign = |offset| {
+            let terms = Terms {
+                run: Some(Run([run; 16])),
+                known: Offset(0),
+                ..world.sample.terms(0, payee, offset, 1)
+            };
+            terms.sign(&world.sample.network, &world.sample.wallet(0))
+        };
+        Vec::from_iter((0..pairs).map(sign)).chunks(100).for_each(|some| world.submit(voters.clone(), some));
+    }
+    CLAIMS_COMPARED.set(0);
+    world.run_for(1500);
+    world.assert_ended(pairs, pairs);
+    CLAIMS_COMPARED.get() / pairs as usize
+}
+
+#[test]
+fn the_work_of_ending_a_split_does_not_grow_with_its_accounts_other_splits() {
+    for runs in [[1, 1], [1, 2]] {
+        let (few, many) = (comparisons_to_end(300, runs), comparisons_to_end(1500, runs));
+        assert!(many <= 2 * few, "{many} comparisons for each of 1,500 splits, and {few} for each of 300");
+    }
+}
+
+#[test]
+fn clocks_that_are_four_seconds_apart_do_not_lengthen_the_wait_for_a_turn() {
+    for slow in 0..5 {
+        let mut world = World::new(6);
+        let [first, second] = world.rivals(0);
+        let owner = world.owner(&first, 1);
+        (world.archives[owner], world.archives[(owner + 1) % 3], world.down) = (None, None, 5..6);
+        (0..6).filter(|&it| it != slow).for_each(|it| world.validators[it].ahead = Duration::from_secs(4));
+        world.submit(0..3, &[first]);
+        world.submit(3..5, &[second]);
+        world.run_for(3000);
+        world.assert_ended(1, 1);
+    }
+}
+
+#[test]
+fn archives_that_are_behind_do_not_all_propose_the_same_payments() {
+    // They lack time for reviews, and then room in the lane.
+    for (races, reviews_per_tick) in [(150, 5), (1000, usize::MAX)] {
+        let mut world = World::new(6);
+        world.reviews_per_tick = reviews_per_tick;
+        for payer in 0..races {
+            let [first, second] = world.rivals(payer);
+            world.submit(0..4, &[first]);
+            world.submit(4..6, &[second]);
+        }
+        world.run_for(12_000);
+        world.assert_ended(races, races);
+        assert!(
+            world.sent.len() as u64 <= 2 * races * 11 / 10,
+            "{} messages for {races} races",
+            world.sent.len()
+        );
+    }
+}
+
+#[test]
+fn a_split_does_not_wait_for_room_behind_another_accounts_thousands() {
+    let mut world = World::new(6);
+    let rivals = world.rivals::<2>(1);
+    let owner = world.owner(&rivals[0], 1);
+    let has_that_owner =
+        |payer: &u64| world.sample.network.turn(&world.sample.account(*payer), Round(1)) == owner;
+    let cheat = (2..100).find(has_that_owner).unwrap();
+    (0..3).filter(|&it| it != owner).for_each(|it| world.archives[it] = None);
+    for offset in 0..1000 {
+        world.submit(0..4, &[world.sample.payment(cheat, 0, offset, 1)]);
+        world.submit(4..6, &[world.sample.payment(cheat, 1, offset, 1)]);
+    }
+    world.run_for(500);
+    world.submit(0..3, &rivals[..1]);
+    world.submit(3..6, &rivals[1..]);
+    world.run_for(1000);
+    assert!(rivals.iter().all(|payment| world.standing(payment).0.is_final()));
+    assert!(world.archives.iter().flatten().all(|it| it.writer.indexer.review_queue.len() > 500));
+    world.run_for(5000);
+    world.assert_ended(1001, 1001);
+}
+
+#[test]
+fn a_backlog_dies_by_the_bundle_though_a_validator_has_forked_and_not_by_its_noes() {
+    for (up, forker) in [(2, 10), (4, 10), (4, 0)] {
+        let mut world = World::new(11);
+        let [one, other] = [0, 1].map(|us| world.sample.record(forker, None, Timestamp(us), Vec::new()).seal);
+        let fork = Evidence::Fork(SealOrVote::Seal(one), SealOrVote::Seal(other));
+        world.archives.iter_mut().flatten().for_each(|it| it.writer.accuse(&fork).unwrap());
+        let payments = leave_a_large_backlog(&mut world, up);
+        world.run_for(6950);
+        world.down = 0..0;
+        payments.chunks(50).for_each(|bundle| world.submit([10], bundle));
+        world.run_for(4000);
+        world.liars = usize::from(forker)..usize::from(forker) + 1;
+        world.assert_ended(0, 2000);
+        for Archive { writer: Writer { store, .. }, .. } in world.archives.iter().flatten() {
+            let tallies = store.index.tallies_in(Address(0)..store.summary.read().end);
+            let in_lots: usize = tallies.map(|it| it.unwrap().1.verdicts.dead_alone.iter().count()).sum();
+            assert_eq!(in_lots, 2000, "{up} were up");
+            let known = QueryContext::new(store).with_votes(payments[7]).unwrap();
+            let sound = known.logged(store.summary.read().forkers());
+            assert_eq!(sound.standing(store.network.quorum(), payments[7].terms.kind()).fate, Fate::Dead);
+        }
+    }
+}
+
+#[test]
+fn a_bundle_on_which_a_liar_has_contradicted_itself_leaves_the_review_queue() {
+    let mut world = World::new(6);
+    let payments = world.rivals::<1>(0);
+    world.submit(0..6, &payments);
+    let (bundle, mut ballot) = (world.unshown[0].root(), Ballot::default());
+    ballot.say_no(0);
+    world.validators[5].unsealed.push(Stamp { bundle, ballot });
+    world.liars = 5..6;
+    world.run_for(1000);
+    world.assert_ended(1, 0);
+    for Archive { writer, .. } in world.archives.iter().flatten() {
+        assert!(writer.store.summary.read().has_evidence(ValidatorIndex(5), "yes_and_no"));
+    }
+}
+
+#[test]
+fn a_liar_who_contradicts_itself_on_every_payment_breaks_up_lots_only_until_it_is_convicted() {
+    let mut world = World::new(11);
+    let payments = leave_a_large_backlog(&mut world, 2);
+    world.liars = 0..1;
+    let deny = |world: &mut World, payments: &[Payment]| {
+        let (bundle, mut ballot) =
+            (Bundle::new(&world.sample.network, payments.to_vec()).root(), Ballot::default());
+        (0..payments.len()).for_each(|index| ballot.say_no(index));
+        world.validators[0].unsealed.push(Stamp { bundle, ballot });
+    };
+    deny(&mut world, &payments[..50]);
+    world.run_for(6950);
+    world.down = 0..0;
+    for bundle in payments.chunks(50) {
+        world.submit(2..11, bundle);
+        deny(&mut world, bundle);
+    }
+    world.run_for(1000);
+    world.assert_ended(0, 2000);
+    for Archive { writer: Writer { store, .. }, .. } in world.archives.iter().flatten() {
+        let tallies = store.index.tallies_in(Address(0)..store.summary.read().end);
+        assert_eq!(tallies.map(|it| it.unwrap().1.verdicts.dead_alone.iter().count()).sum::<usize>(), 2000);
     }
 }

@@ -3,13 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use tallyline_protocol::{
-    BankIndex, Bundle, MAX_SEAL_STAMPS, Offset, Payment, Receipt, Signature, Stamp, Terms,
+    BankIndex, Bundle, MAX_SEAL_STAMPS, Offset, Payment, Receipt, Signature, Stamp, Tally, Terms,
 };
 
 use super::Bank;
 use super::incomplete::Stage;
+use crate::known_payment::KnownPayment;
 use crate::query::QueryContext;
+use crate::writer::review::Review;
 
 #[test]
 fn copies_without_a_vote_cost_nothing() {
@@ -40,6 +44,52 @@ fn a_long_search_holds_up_neither_a_confirmation_nor_another_accounts_search() {
     assert!(stage.writer.searches.len() > 900);
     let next = || stage.writer.searches.run_next(&stage.writer.store).unwrap().unwrap().bundle;
     assert_ne!(next(), next());
+}
+
+#[test]
+fn an_accounts_searches_share_one_turn_and_its_results_hold_up_no_other_accounts() {
+    let mut stage = Stage::new();
+    for (payer, count) in [(0, 3000), (3, 100)] {
+        let run = Vec::from_iter((0..count).map(|offset| stage.sample.run_payment(payer, 1, offset, 1)));
+        run.chunks(if payer == 0 { 50 } else { 100 }).for_each(|some| stage.stamp(0..2, some));
+    }
+    stage.wait();
+    let (searches, store) = (&stage.writer.searches, &stage.writer.store);
+    assert_eq!((0..).take_while(|_| searches.take_turn(store)).count(), 2);
+    let sizes = std::iter::from_fn(|| searches.poll_found().unwrap()).map(|found| found.rivals.len());
+    assert_eq!(Vec::from_iter(sizes), [&[50, 100][..], &[50; 59]].concat());
+}
+
+#[test]
+fn searches_that_go_together_read_each_row_once_and_miss_no_rivals_yes() {
+    let (mut stage, rng) = (Stage::of(11), &mut StdRng::seed_from_u64(1));
+    let mut all = Vec::new();
+    for first in (0..2500).step_by(100) {
+        let run =
+            Vec::from_iter((first..first + 100).map(|offset| stage.sample.run_payment(0, 1, offset, 1)));
+        stage.stamp(0..3, &run);
+        all.extend(run);
+    }
+    for validator in 3..11 {
+        let stray = stage.sample.payment(0, rng.random_range(0..2) * 2, rng.random_range(0..2500), 70);
+        stage.stamp([validator], &[stray]);
+        all.push(stray);
+    }
+    let mut context = QueryContext::new(&stage.writer.store);
+    let all = Vec::from_iter(all.into_iter().map(|payment| context.with_votes(payment).unwrap()));
+    let found = context.rivals_of_each(&all).unwrap();
+    assert!(context.work < 4 * all.len(), "{}", context.work);
+    let noes = |is_counted: &dyn Fn(&&KnownPayment) -> bool| {
+        let mut noes = Tally::default();
+        all.iter().filter(is_counted).for_each(|rival| noes.add_rival(&rival.tally));
+        noes
+    };
+    for (known, rivals) in all.iter().zip(found) {
+        assert_eq!(
+            noes(&|it| rivals.contains(&it.id)),
+            noes(&|it| it.payment.terms.is_rival(&known.payment.terms))
+        );
+    }
 }
 
 #[test]
@@ -329,9 +379,7 @@ fn while_an_archive_catches_up_any_stamp_lists_a_payment_until_it_is_found_to_be
     assert_eq!(history(&stage, 1), (1, None));
 }
 
-/// An open bug: one review reads every new copy of a payment, and the writer does nothing else meanwhile.
 #[test]
-#[should_panic(expected = "one review takes")]
 fn a_liar_cannot_lengthen_a_review_by_putting_a_payment_in_many_bundles() {
     let reviewed_at_once = |bundles: u64| {
         let mut stage = Stage::new();
@@ -345,6 +393,26 @@ fn a_liar_cannot_lengthen_a_review_by_putting_a_payment_in_many_bundles() {
     };
     let (few, many) = (reviewed_at_once(500), reviewed_at_once(2000));
     assert!(many <= 2 * few, "one review takes {many} of 2,000 copies, and {few} of 500");
+}
+
+/// An open bug: until the payment's own reviews have set a liar's copies aside, a rival's review reads them all.
+#[test]
+#[should_panic(expected = "a rival's review reads")]
+fn a_liar_cannot_lengthen_a_review_by_putting_a_rival_in_many_bundles() {
+    let work = |bundles: u64| {
+        let mut stage = Stage::new();
+        let [own, rival] = [1, 2].map(|payee| stage.sample.payment(0, payee, 0, 1));
+        stage.stamp([0], &[own]);
+        for filler in 0..bundles {
+            stage.stamp_but([5], &[stage.sample.payment(2, 1, filler, 1), rival], 0..1);
+        }
+        let (writer, root) = (&stage.writer, Bundle::new(&stage.sample.network, vec![own]).root());
+        let bundle = writer.store.index.bundle(&root).unwrap().unwrap();
+        let review = Review::new(&writer.store, &writer.indexer.splits, &writer.searches, bundle);
+        review.run(None).unwrap().1.context.work
+    };
+    let (few, many) = (work(500), work(2000));
+    assert!(many <= 2 * few, "a rival's review reads {many} rows for 2,000 copies, and {few} for 500");
 }
 
 /// An open bug: nothing is ever pruned, so a liar fills the disk at the rate at which its log is read.
