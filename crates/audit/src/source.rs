@@ -1,5 +1,7 @@
 //! Where signed output comes from. A source may lie, so an audit's result never depends on which one it was.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
     Body, Bundle, BundleRoot, LossNotice, Network, Record, Sequence, Sight, ValidatorIndex,
@@ -25,6 +27,16 @@ pub struct Wanted {
 pub trait Source: Sync {
     /// A validator's records, starting at `from` and ending at the newest that the source has now.
     fn records(&self, validator: ValidatorIndex, from: Sequence) -> Result<Records<'_>, Fault>;
+
+    /// The same, but it may fail with [`Fault::TooSlow`] if other logs keep the source busy for longer than `patience` before it begins.
+    fn records_unless_busy(
+        &self,
+        validator: ValidatorIndex,
+        from: Sequence,
+        _patience: Duration,
+    ) -> Result<Records<'_>, Fault> {
+        self.records(validator, from)
+    }
 
     /// The body of each bundle, in order, where the source has it. All are wanted for the same validator.
     /// An answer that was cut short has only the first few.

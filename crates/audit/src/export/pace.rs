@@ -22,7 +22,9 @@ pub(super) struct Paced<'a>(pub &'a dyn Source, pub Duration);
 
 impl Source for Paced<'_> {
     fn records(&self, validator: ValidatorIndex, from: Sequence) -> Result<Records<'_>, Fault> {
-        let (mut records, mut credit) = (self.0.records(validator, from)?, Some(GRACE));
+        // At the last pace there is nothing else to turn to.
+        let patience = if PACES.last() == Some(&self.1) { Duration::MAX } else { GRACE };
+        let (mut records, mut credit) = (self.0.records_unless_busy(validator, from, patience)?, Some(GRACE));
         Ok(Box::new(std::iter::from_fn(move || {
             let Some(left) = credit else { return Some(Err(Fault::TooSlow)) };
             let (asked, record) = (Instant::now(), records.next());

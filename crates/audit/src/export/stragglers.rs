@@ -60,8 +60,19 @@ pub(super) struct Hurried<'a>(pub &'a dyn Source, pub &'a Stragglers);
 
 impl Source for Hurried<'_> {
     fn records(&self, validator: ValidatorIndex, from: Sequence) -> Result<Records<'_>, Fault> {
+        self.records_unless_busy(validator, from, Duration::MAX)
+    }
+
+    fn records_unless_busy(
+        &self,
+        validator: ValidatorIndex,
+        from: Sequence,
+        patience: Duration,
+    ) -> Result<Records<'_>, Fault> {
         self.1.check()?;
-        Ok(Box::new(self.0.records(validator, from)?.map(|record| self.1.check().and(record))))
+        Ok(Box::new(
+            self.0.records_unless_busy(validator, from, patience)?.map(|record| self.1.check().and(record)),
+        ))
     }
 
     fn bodies(&self, wanted: &[Wanted]) -> Result<Vec<Option<Body>>, Fault> {

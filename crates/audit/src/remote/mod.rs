@@ -2,6 +2,7 @@
 
 mod archive;
 mod call;
+mod shared;
 mod validators;
 
 pub use archive::Archive;

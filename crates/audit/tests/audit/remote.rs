@@ -58,7 +58,7 @@ fn an_archive_that_hangs_up_is_asked_again_but_not_for_ever() {
                     while let Ok(request) = requests.next::<ToArchive>().await {
                         let answer = match request {
                             ToArchive::Heads => FromArchive::Heads(Vec::new()),
-                            _ if link <= hang_ups => break,
+                            _ if link < hang_ups => break,
                             _ => FromArchive::Body(BundleRoot([0; 32]), None),
                         };
                         answers.send(&answer).await.unwrap();
@@ -66,7 +66,7 @@ fn an_archive_that_hangs_up_is_asked_again_but_not_for_ever() {
                 });
             }
         });
-        // The heads come over link 0, and this log has another.
+        // The first try is on link 0, after the heads.
         let wanted =
             Wanted { validator: ValidatorIndex(1), sequence: Sequence(0), bundle: BundleRoot([0; 32]) };
         let bodies = Archive::new(&info, runtime.handle().clone()).bodies(&[wanted]);
@@ -209,9 +209,7 @@ fn bodies_are_fetched_from_an_archive_whose_every_answer_is_cut_short() {
     }
 }
 
-/// An open bug: logs share a few links and take turns, so a dripping archive's delays add up over all the logs.
 #[test]
-#[should_panic(expected = "it waited its turn")]
 fn a_log_does_not_wait_for_an_archives_slow_answer_about_another() {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
     let (identity, any) = (key(1, "archive-link", 0), "127.0.0.1:0".parse().unwrap());
@@ -247,4 +245,40 @@ fn a_log_does_not_wait_for_an_archives_slow_answer_about_another() {
         })
     });
     assert_eq!(steps, ["asked"; 2], "it waited its turn");
+}
+
+#[test]
+fn logs_turn_to_the_next_source_while_a_dripping_archive_keeps_every_link_busy() {
+    const LOGS: u16 = 41;
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let (identity, any) = (key(1, "archive-link", 0), "127.0.0.1:0".parse().unwrap());
+    let listener = runtime.block_on(Listener::bind(any, &identity, MAX_FRAME_BYTES)).unwrap();
+    let address = listener.local_addr().to_string();
+    let info = ServiceInfo { address, link_key: identity.public(), ..archive_at(String::new()) };
+    let (mut transcript, asked) = (Transcript::new(LOGS.into()), Arc::new(AtomicUsize::new(0)));
+    (0..LOGS).for_each(|validator| transcript.seal(validator, Vec::new()));
+    let (cut, counter) = (transcript.cut(), asked.clone());
+    let heads = cut.heads.clone();
+    runtime.spawn(async move {
+        loop {
+            let (mut requests, mut answers) = listener.accept().await.split();
+            let (heads, counter) = (heads.clone(), counter.clone());
+            tokio::spawn(async move {
+                while let Ok(request) = requests.next().await {
+                    let answer = if let ToArchive::Records(..) = request {
+                        counter.fetch_add(1, Relaxed);
+                        tokio::time::sleep(std::time::Duration::from_secs(7)).await;
+                        FromArchive::Records(Vec::new())
+                    } else {
+                        FromArchive::Heads(heads.clone())
+                    };
+                    _ = answers.send(&answer).await;
+                }
+            });
+        }
+    });
+    let (archive, folder) = (Archive::new(&info, runtime.handle().clone()), tempfile::tempdir().unwrap());
+    crate::exports::extend(transcript.network(), folder.path(), &[&archive, &transcript], Goal::Cut(&cut))
+        .unwrap();
+    assert!(asked.load(Relaxed) < LOGS.into(), "every log waited its turn");
 }
