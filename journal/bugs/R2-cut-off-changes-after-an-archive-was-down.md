@@ -13,5 +13,4 @@ The first `settle --until` owed 777, and later ones 0, all with exit 0.
 
 **Cost.** One more question to each archive for each overdue payment that ended after the cut-off. A receipt that overtakes a slow log may be journalled though its payment is confirmed.
 
-**What remains.** `settle` does not wait for an archive that is down, so it misses a receipt that no running archive has copied. `open-bugs/cut-off-misses-a-receipt-whose-archives-are-down.py` shows it.
-No fix was tried. One archive may have the only copy, so it would have to refuse while any archive is down and some payment was within β hidden votes of a quorum.
+A receipt that only absent archives have has [its own entry](R2-O7-cut-off-and-an-absent-archive.md).

@@ -52,6 +52,15 @@ impl<'a> CutOff<'a> {
         })
     }
 
+    /// Whether a payment with these votes may have had its quorum in time, if liars have kept theirs out of the logs. Only a
+    /// receipt could show that. `lost_by` have lost its bundle.
+    pub(crate) fn hangs_on_a_receipt(&self, quorum: Quorum, tally: &Tally, lost_by: ValidatorSet) -> bool {
+        tally.counts().any(|count| {
+            let possible = tally.voters(count.round, Choice::Yes) | self.short | lost_by;
+            possible.len() + quorum.byzantine() >= quorum.size()
+        })
+    }
+
     /// `cut`, with all the rest of each log whose very next date is too late to be true of a first vote on a payment made in time.
     /// `None` if no log is so, or if most are, which is an outage.
     pub(crate) fn past_leaps(&self, cut: &Cut, source: &dyn Source) -> Result<Option<Cut>, Error> {

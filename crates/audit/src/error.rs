@@ -88,6 +88,10 @@ pub enum Error {
         "no source has the log of validator {validator} up to the cut-off, and whether payment {id} was final by then depends on it"
     )]
     OpenAtCutOff { validator: ValidatorIndex, id: PaymentId },
+    #[error(
+        "{archive} has given no answer about payment {id}, and may have the only receipt that makes it final before the cut-off"
+    )]
+    UnheardAtCutOff { archive: String, id: PaymentId },
     #[error("statement {number} is wrong: `{field}` is not what recomputing it gives")]
     WrongStatement { number: u64, field: &'static str },
     #[error("statement {number} is wrong: {reason}")]

@@ -62,6 +62,8 @@ pub(super) struct Undecided {
     pub open: Sorted<PaymentId>,
     /// The cancels among those.
     pub cancels: Vec<OpenCancel>,
+    /// The overdue ones that a receipt could show to have been final before the cut-off.
+    pub near: Sorted<PaymentId>,
 }
 
 /// The count of all shards.
@@ -74,6 +76,7 @@ struct Count<'a> {
     overdue: Sorter<Watch>,
     open: Sorter<PaymentId>,
     cancels: Mutex<Vec<OpenCancel>>,
+    near: Sorter<PaymentId>,
     changes: Sorter<Change>,
 }
 
@@ -119,8 +122,9 @@ impl Draft {
         claims: Sorted<Claim>,
     ) -> Result<(Self, Undecided), Error> {
         let (payments, overdue, open, changes) = (Sorter::new(), Sorter::new(), Sorter::new(), Sorter::new());
-        let (heads, cancels) = (cut.timestamps(), Mutex::default());
-        let count = Count { network, register, heads, cut_off, payments, overdue, open, cancels, changes };
+        let (heads, cancels, near) = (cut.timestamps(), Mutex::default(), Sorter::new());
+        let count =
+            Count { network, register, heads, cut_off, payments, overdue, open, cancels, near, changes };
         let mut positions = Positions::new(network);
         claims.map_shards(|shard| count.shard(shard))?.iter().for_each(|part| positions.absorb(part));
         Ok((
@@ -129,6 +133,7 @@ impl Draft {
                 overdue: count.overdue.finish()?,
                 open: count.open.finish()?,
                 cancels: count.cancels.into_inner(),
+                near: count.near.finish()?,
             },
         ))
     }
@@ -165,6 +170,7 @@ impl Count<'_> {
             let known = transfer.map(|transfer| self.register.votes(&transfer)).transpose()?.flatten();
             let was_unproven = matches!(known, None | Some(Votes::Unproven(_)));
             let kind = transfer.map_or(Kind::Transfer, |it| it.kind);
+            let has_news = !matches!(news.votes, Votes::Unproven(_)) || !news.lost_by.is_empty();
             let votes = known.iter().fold(news.votes, |votes, known| merged(quorum, kind, votes, known));
             let was_lost_by = match &votes {
                 Votes::Quorum => None,
@@ -180,14 +186,22 @@ impl Count<'_> {
             if let Some(deadline) = news.deadline.filter(|_| was_lost_by.is_some()) {
                 self.changes.push(Change::Deadline(id, deadline))?;
             }
+            // A transfer ends. Anything else may stay undecided for ever, and must not hold up every later cut-off.
+            let is_near = self.cut_off.zip(was_lost_by).is_some_and(|(cut_off, before)| match &votes {
+                _ if is_lost => has_news,
+                Votes::Short(votes) if has_news || kind == Kind::Transfer => {
+                    cut_off.hangs_on_a_receipt(quorum, &votes.tally, before | news.lost_by)
+                }
+                _ => false,
+            });
             match news.watch {
                 Some(watch) if was_lost_by.is_none() => self.changes.push(Change::Unwatched(watch))?,
-                Some(watch) => self.ask_if_overdue(watch, &votes, news.deadline, is_lost)?,
+                Some(watch) => self.ask_if_overdue(watch, &votes, news.deadline, is_lost, is_near)?,
                 None if is_new && was_lost_by.is_some() => {
                     let now = self.register.next_number();
                     let watch = Watch { id, transfer, since: now, due: now };
                     self.changes.push(Change::Watched(watch))?;
-                    self.ask_if_overdue(watch, &votes, news.deadline, is_lost)?;
+                    self.ask_if_overdue(watch, &votes, news.deadline, is_lost, is_near)?;
                 }
                 None => {}
             }
@@ -218,6 +232,7 @@ impl Count<'_> {
         votes: &Votes,
         deadline: Option<Timestamp>,
         is_lost: bool,
+        is_near: bool,
     ) -> Result<(), Error> {
         let quorum = self.network.quorum();
         // Under a cut-off, a log whose time has leapt ends before the leap, and says nothing of how long anyone has waited.
@@ -228,6 +243,11 @@ impl Count<'_> {
             (None, Some(cancel)) => self.register.deadline(&cancel)?,
             (None, None) => Timestamp(u64::MAX),
         };
+        let is_overdue =
+            is_lost || !matches!(votes, Votes::Short(votes) if waited(&votes.first_yeses) < OVERDUE_AFTER);
+        if is_near && is_overdue {
+            self.near.push(watch.id)?;
+        }
         match votes {
             Votes::Short(votes)
                 if self.cut_off.is_some_and(|it| it.leaves_open(quorum, &votes.tally, last_vote)) =>
@@ -241,9 +261,10 @@ impl Count<'_> {
                 }
                 self.open.push(watch.id).and_then(|()| self.overdue.push(watch))
             }
-            _ if watch.due > self.register.next_number() => Ok(()),
-            Votes::Short(votes) if !is_lost && waited(&votes.first_yeses) < OVERDUE_AFTER => Ok(()),
-            _ => self.overdue.push(watch),
+            _ if is_overdue && (is_near || watch.due <= self.register.next_number()) => {
+                self.overdue.push(watch)
+            }
+            _ => Ok(()),
         }
     }
 }

@@ -61,6 +61,9 @@ pub struct LeftOver {
     pub late: BTreeSet<PaymentId>,
     /// How many overdue ones were not asked about, because the statement has enough receipts.
     pub unasked: u64,
+    /// Those that a receipt could still show to have been final before the cut-off. One archive may have the only copy, so the
+    /// statement holds only if every archive has answered about each of them.
+    pub near: BTreeSet<PaymentId>,
 }
 
 impl<'a> Books<'a> {
@@ -120,10 +123,10 @@ impl<'a> Books<'a> {
         let claims = draft::claims(network, (&from, cut), source, progress)?;
         let short = cut_off.and_then(|cut_off| cut_off.short.iter().next());
         if inquiry.is_some() || short.is_some() {
-            let by = if short.is_some() { u64::MAX } else { self.register.next_number() };
+            let by = if cut_off.is_some() { u64::MAX } else { self.register.next_number() };
             self.register.each_due(by, |watch| claims.push(Claim::Due(Box::new(watch))))?;
         }
-        let (draft, Undecided { overdue, open, mut cancels }) =
+        let (draft, Undecided { overdue, open, mut cancels, near }) =
             Draft::count(network, &self.register, (cut, cut_off), claims.finish()?)?;
         let mut open = open.iter().collect::<Result<BTreeSet<_>, _>>()?;
         let wider = cut_off.map(|cut_off| cut_off.past_leaps(cut, source)).transpose()?.flatten();
@@ -136,12 +139,14 @@ impl<'a> Books<'a> {
                 cut_off.admits(receipt, confirmation, by_leapt_logs.contains(&confirmation.id()))
             })
         };
-        let left_over = match inquiry {
+        let mut left_over = match inquiry {
             Some(inquiry) => {
                 self.inquire((&overdue, is_in_time), inquiry, (&mut offered, &mut open), &draft)?
             }
             None => LeftOver::default(),
         };
+        left_over.near = near.iter().collect::<Result<_, _>>()?;
+        left_over.near.retain(|id| !offered.contains_key(id));
         open.retain(|id| !offered.contains_key(id));
         cancels.retain(|cancel| open.remove(&cancel.id));
         if let Some(cut_off) = cut_off.filter(|_| open.is_empty()) {
@@ -199,7 +204,7 @@ impl<'a> Books<'a> {
         draft: &Draft,
     ) -> Result<LeftOver, Error> {
         let (now, mut left_over) =
-            (self.register.next_number(), LeftOver { late: BTreeSet::new(), unasked: overdue.count() });
+            (self.register.next_number(), LeftOver { unasked: overdue.count(), ..LeftOver::default() });
         let (mut overdue, enough) = (overdue.iter().peekable(), offered.len() + ENOUGH_RECEIPTS);
         while overdue.peek().is_some() && offered.len() < enough {
             let watches = overdue.by_ref().take(ASKED_AT_ONCE).collect::<Result<Vec<_>, _>>()?;

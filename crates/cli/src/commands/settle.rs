@@ -175,8 +175,10 @@ pub fn add(
         folder.catch_up(books, &export, progress)?;
         let mut overdue = ArchiveLookups::new(network, &archives).known_by(identity.clone()).until(until);
         let inquiry = &mut |ids: &[PaymentId]| runtime.block_on(overdue.ask(ids));
-        let settlement = books.draw_up_until(cut_off, (cut, receipts), &export, progress, Some(inquiry));
-        settlement.inspect(|settlement| overdue.warn(settlement.left_over()))
+        let settlement = books.draw_up_until(cut_off, (cut, receipts), &export, progress, Some(inquiry))?;
+        overdue.check_all_have_answered(&settlement.left_over().near)?;
+        overdue.warn(settlement.left_over());
+        Ok(settlement)
     };
     let outcome = match draw_up(&mut books) {
         Err(error @ Error::Index(_)) => {
@@ -187,11 +189,15 @@ pub fn add(
         outcome => outcome,
     };
     let settlement = match outcome {
-        Err(error @ Error::OpenAtCutOff { .. }) => {
+        Err(error @ (Error::OpenAtCutOff { .. } | Error::UnheardAtCutOff { .. })) => {
+            let when = match error {
+                Error::OpenAtCutOff { .. } => "that validator is back",
+                _ => "that archive is ready, with no --from that leaves it out",
+            };
             let file = folder.proposed_cut();
             json::write(&file, cut)?;
             bail!(
-                "{error}. Nothing is settled. Run this again when that validator is back. Or the banks can agree to go by the logs as \
+                "{error}. Nothing is settled. Run this again when {when}. Or the banks can agree to go by the logs as \
                  they are, and leave such payments to a later statement: each then gives `--cut {}` in place of --until",
                 file.display()
             );

@@ -1,13 +1,13 @@
 //! Asking the archives what became of payments that a cut does not confirm.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
-use tallyline_audit::LeftOver;
+use tallyline_audit::{Error, LeftOver};
 use tallyline_protocol::{Death, Network, PaymentId, ProofFile, Receipt, SecretKey, ServiceInfo, Timestamp};
 use tallyline_service::Passes;
-use tallyline_service::api::archive::Proof;
+use tallyline_service::api::archive::{Proof, ReceiptQuery};
 use tallyline_service::api::client::{self, CallError};
 use tallyline_wallet::Fate;
 use tokio::time::timeout_at;
@@ -27,6 +27,8 @@ pub struct ArchiveLookups<'a> {
     archives: Vec<&'a ServiceInfo>,
     passes: Passes,
     cut_off: Option<Timestamp>,
+    /// For each payment that is neither dead nor final in time, the archives that have not said what receipt they have.
+    unheard: BTreeMap<PaymentId, Vec<&'a ServiceInfo>>,
     stuck: usize,
     named: Vec<String>,
 }
@@ -38,6 +40,7 @@ impl<'a> ArchiveLookups<'a> {
             archives: archives.iter().collect(),
             passes: Passes::default(),
             cut_off: None,
+            unheard: BTreeMap::new(),
             stuck: 0,
             named: Vec::new(),
         }
@@ -80,9 +83,19 @@ impl<'a> ArchiveLookups<'a> {
             (ProofFile::Receipt(receipt), Some(time)) => receipt.0.votes().any(|vote| vote.timestamp >= time),
             _ => false,
         };
+        let all = Vec::from_iter(&self.network.file().archives);
+        let mut unheard = BTreeMap::from_iter(ids.iter().map(|&id| (id, all.clone())));
         for &kind in kinds {
+            let before = cut_off.filter(|_| kind == "receipt");
             for archive in std::mem::take(&mut self.archives) {
-                let outcome = ask((self.network, &self.passes), (archive, kind), &missing, &mut found).await;
+                let answered = |id, proof: Option<ProofFile>| {
+                    proof.into_iter().for_each(|proof| found.entry(id).or_insert_with(Vec::new).push(proof));
+                    if before.is_some() {
+                        unheard.entry(id).or_default().retain(|&it| it != archive);
+                    }
+                };
+                let outcome =
+                    ask((self.network, &self.passes), (archive, kind, before), &missing, answered).await;
                 if let Err(error) = &outcome {
                     tracing::warn!(archive = archive.name, %error, "cannot ask for every {kind}");
                 }
@@ -92,13 +105,26 @@ impl<'a> ArchiveLookups<'a> {
             }
             missing.retain(|id| !found.contains_key(id));
         }
+        unheard.retain(|id, archives| {
+            !archives.is_empty() && found.get(id).is_none_or(|it| it.iter().all(is_late))
+        });
+        if cut_off.is_some() {
+            self.unheard.append(&mut unheard);
+        }
         self.stuck += missing.len();
         self.named.extend(missing.iter().take(MAX_NAMED - self.named.len()).map(PaymentId::to_string));
         found.into_values().flatten().collect()
     }
 
+    /// Fails unless each of these payments is dead or final in time, or every archive of the network has said what it has for it.
+    pub fn check_all_have_answered(&self, ids: &BTreeSet<PaymentId>) -> Result<(), Error> {
+        let silent = ids.iter().find_map(|&id| Some((id, self.unheard.get(&id)?.first()?)));
+        silent
+            .map_or(Ok(()), |(id, archive)| Err(Error::UnheardAtCutOff { archive: archive.name.clone(), id }))
+    }
+
     /// Names the payments for which nothing was found, and those that a statement has left over.
-    pub fn warn(&self, LeftOver { late, unasked }: &LeftOver) {
+    pub fn warn(&self, LeftOver { late, unasked, .. }: &LeftOver) {
         if !late.is_empty() {
             let named = Vec::from_iter(late.iter().take(MAX_NAMED).map(PaymentId::to_string));
             eprintln!(
@@ -125,13 +151,14 @@ impl<'a> ArchiveLookups<'a> {
 
 async fn ask(
     (network, passes): (&Network, &Passes),
-    (archive, kind): (&ServiceInfo, &str),
+    (archive, kind, before): (&ServiceInfo, &str, Option<Timestamp>),
     ids: &[PaymentId],
-    found: &mut BTreeMap<PaymentId, Vec<ProofFile>>,
+    mut answered: impl FnMut(PaymentId, Option<ProofFile>),
 ) -> Result<(), CallError> {
     let http = client::new()?;
     let ask = |id| {
-        passes.call::<Proof>(http.get(format!("{}/v1/payments/{id}/{kind}", archive.http)), REQUEST_TIMEOUT)
+        let request = http.get(format!("{}/v1/payments/{id}/{kind}", archive.http));
+        passes.call::<Proof>(request.query(&ReceiptQuery { before, packed: None }), REQUEST_TIMEOUT)
     };
     let mut answers = stream::iter(ids).map(ask).buffered(ASKED_AT_ONCE).zip(stream::iter(ids));
     let (mut outcome, mut deadline) = (Ok(()), Instant::now() + REQUEST_TIMEOUT);
@@ -139,7 +166,10 @@ async fn ask(
     while let Some((answer, &id)) = timeout_at(deadline.into(), answers.next()).await.map_err(too_slow)? {
         deadline += TIME_PER_ANSWER;
         let proof = match answer {
-            Err(CallError::Refused(problem)) if problem.status == NOT_FOUND => continue,
+            Err(CallError::Refused(problem)) if problem.status == NOT_FOUND => {
+                answered(id, None);
+                continue;
+            }
             // An archive that is catching up refuses to speak of a stuck payment, and still has the others' receipts.
             Err(refusal @ CallError::Refused(_)) => {
                 outcome = Err(refusal);
@@ -150,7 +180,7 @@ async fn ask(
         let fate =
             ProofFile::decode(network, &proof.0).ok().and_then(|proof| Fate::verify(network, id, proof));
         let fate = fate.ok_or_else(|| CallError::Malformed(format!("its {kind} for {id} proves nothing")))?;
-        found.entry(id).or_default().push(fate.proof());
+        answered(id, Some(fate.proof()));
     }
     outcome
 }

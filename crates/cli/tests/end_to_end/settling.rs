@@ -117,6 +117,31 @@ fn a_cut_off_that_hangs_on_an_absent_validator_waits_for_it_or_for_the_banks_to_
 }
 
 #[test]
+fn a_cut_off_waits_for_an_absent_archive_just_while_a_receipt_that_only_it_has_could_change_the_statement() {
+    let mut rig = Rig::without_banks();
+    rig.kill(Role::Archive, 0..3);
+    let [prompt, slow] = [0, 1].map(|offset| rig.payment(offset, 1));
+    rig.stamp_at(0..6, prompt);
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    let first = format!("--until {}", SystemClock.now());
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    rig.stamp_at(0..4, slow);
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    let second = format!("--until {}", SystemClock.now());
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    rig.stamp_at(4..6, slow);
+    rig.restart(Role::Archive, 0..2);
+    assert_eq!(settle(&rig, &first).json()["payments"], 1);
+    assert!(settle(&rig, &second).expect(1).stderr.contains("may have the only receipt"));
+    assert_eq!(statements(&rig).len(), 1);
+
+    rig.restart(Role::Archive, 2..3);
+    rig.wait_ready();
+    assert!(settle(&rig, &format!("{second} --from archive-0")).expect(1).stderr.contains("archive-1"));
+    assert_eq!(settle(&rig, &second).json()["payments"], 0);
+}
+
+#[test]
 fn settling_deletes_nothing_that_it_did_not_write() {
     let rig = Rig::bare();
     let notes = rig.devnet.dir().join("books/index/notes.txt");

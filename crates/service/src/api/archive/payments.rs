@@ -138,6 +138,10 @@ pub struct WaitQuery {
 pub struct ReceiptQuery {
     /// Whether to pack it. By default it is packed if that makes it smaller, and one that cannot be packed never is.
     pub packed: Option<bool>,
+    /// A cut-off. The receipt is then the earliest that the archive holds, and is not packed. If that has a vote from this time or
+    /// later, and the archive cannot read all that it was given, the answer is `catching_up`.
+    #[param(value_type = Option<u64>)]
+    pub before: Option<Timestamp>,
 }
 
 /// A payment to look up.
