@@ -83,6 +83,11 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} has a damaged journal that no other archive has mended" }
+      - alert: ArchiveDiskFilling
+        expr: predict_linear(tallyline_archive_disk_free_bytes[1h], 86400) < 1e9
+        for: 15m
+        labels: { severity: page }
+        annotations: { summary: "The disk of {{ $labels.instance }} will be full within a day, and the archive will stop" }
       - alert: ArchiveLogStuck
         expr: tallyline_archive_stuck_logs > 0
         for: 10m

@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tallyline_protocol::{HEARTBEAT, Quorum, SealHeader, Sequence, Timestamp};
+use tallyline_protocol::{HEARTBEAT, PROMISED, Quorum, SealHeader, Sequence, Timestamp};
 use tallyline_service::{Monitor, Problem};
 
 /// A log is *current* if it is held up to this long ago. Validators seal a hundred times in that time.
@@ -101,16 +101,13 @@ impl Completeness {
         self.state.lock().logs.iter_mut().zip(reports).for_each(|(log, &report)| log.handle(report, now));
     }
 
-    /// Brings `/ready` up to date. An archive that is refilling answers questions, but its operator must not take it for a whole copy.
-    pub fn publish(&self, is_refilling: bool, now: Instant) {
+    /// Brings `/ready` up to date. An archive that is no whole copy answers questions, but its operator must not rely on it.
+    pub fn publish(&self, why_not_whole: Option<&str>, now: Instant) {
         let mut state = self.state.lock();
         let checked = state.check(self.quorum.size(), now);
         state.was_complete = checked.is_ok();
         match checked {
-            Ok(()) if is_refilling => self.monitor.set_not_ready(
-                "refilling: it answers questions, but has yet to copy another archive; replace no other disk (if that \
-                 archive is gone for good, take it out of the network file, or remove it by amendment)",
-            ),
+            Ok(()) if let Some(reason) = why_not_whole => self.monitor.set_not_ready(reason),
             Ok(()) => self.monitor.set_ready(),
             Err(reason) => self.monitor.set_not_ready(reason),
         }
@@ -131,6 +128,16 @@ impl Completeness {
         self.check_with(logs_that_see_all(self.quorum), now)
     }
 
+    /// Whether it has seen every payment that was confirmed longer ago than a confirmation is promised to take.
+    pub fn is_abreast(&self, now: Instant) -> bool {
+        self.state.lock().held_up_to(PROMISED, now) >= logs_that_see_all(self.quorum)
+    }
+
+    /// Whether it is still one of the network's archives.
+    pub fn check_listed(&self) -> Result<(), Problem> {
+        self.state.lock().check_listed().map_err(|reason| Problem::unavailable("catching_up", reason))
+    }
+
     /// Runs a read. The check comes first, or an archive that caught up meanwhile would vouch for what it found before.
     pub fn find<T, E>(&self, read: impl FnOnce() -> Result<T, E>) -> Result<Finding<T>, E> {
         let completeness = self.check(Instant::now());
@@ -143,16 +150,25 @@ impl Completeness {
 }
 
 impl State {
-    fn check(&self, needed: usize, now: Instant) -> Result<(), String> {
+    /// How many logs are held up to so long ago.
+    fn held_up_to(&self, lag: Duration, now: Instant) -> usize {
+        self.logs.iter().filter(|log| log.until.is_some_and(|until| now.duration_since(until) < lag)).count()
+    }
+
+    fn check_listed(&self) -> Result<(), String> {
         if self.is_removed {
             return Err("an amendment has removed this archive from the network".to_owned());
         }
+        Ok(())
+    }
+
+    fn check(&self, needed: usize, now: Instant) -> Result<(), String> {
+        self.check_listed()?;
         if now.duration_since(self.synced_at) >= STUCK_AFTER {
             return Err("it has stored nothing lately; its disk hangs, or is far too slow".to_owned());
         }
         self.start.clone()?;
-        let is_current = |log: &&HeldLog| log.until.is_some_and(|until| now.duration_since(until) < MAX_LAG);
-        match self.logs.iter().filter(is_current).count() {
+        match self.held_up_to(MAX_LAG, now) {
             current if current >= needed => Ok(()),
             current => Err(format!(
                 "catching up: only {current} logs are held up to the last {} s, and {needed} are needed; validators are \

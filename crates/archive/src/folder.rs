@@ -3,7 +3,8 @@
 //! It is renamed `damaged-N` in one step and never written again, and a new journal is filled from it. Once it has nothing
 //! more to give it is renamed `salvaged-N`, which only the operator removes. A crash anywhere repeats a pass.
 //!
-//! A read error may pass. So it never sets a journal aside unless the operator asks, and never lets one be called salvaged.
+//! A read error may pass. So it sets a journal aside only if there is no index either, and never lets one be called salvaged. Until
+//! the rest has been read, or the operator has moved it away, the archive denies no receipt that may be there.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -51,11 +52,11 @@ fn open_on(
     // The journal's own lock does not cover its renaming.
     let _lock = FolderLock::acquire(data)?;
     let (journal, index) = (data.join("journal"), data.join("index"));
-    let is_salvage_ordered = !index.try_exists()?;
+    let has_index = index.try_exists()?;
     let replay = || Writer::open(network.clone(), disk(&journal)?, &index, config.checkpoint_kib);
     let mut writer = match replay() {
         Err(Error::DamagedJournal(byte)) => {
-            if !is_salvage_ordered {
+            if has_index {
                 Journal::open(disk(&journal)?)?.check_readable(Address(0)..Address::MAX)?;
             }
             let number = numbered(data, "damaged")?.into_iter().chain(numbered(data, "salvaged")?).max();
@@ -222,6 +223,7 @@ mod tests {
                 timeout(Duration::from_secs(seconds), scrubber::until_more_can_be_read(&writer.store))
             };
             assert!(wait(3).await.is_err());
+            assert!(writer.store.why_not_whole().unwrap().contains("cannot read"));
             folder.disk.regain_sectors();
             wait(300).await.unwrap();
         }

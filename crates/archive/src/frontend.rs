@@ -145,6 +145,12 @@ impl Frontend {
         self.sync_up_to(end).await.map(|()| answer)
     }
 
+    /// Returns once a client may be told that the proof which it has handed in is kept. A removed archive is about to be stopped.
+    pub async fn acknowledge(&self) -> std::result::Result<(), Problem> {
+        self.sync_up_to(self.store.journal.written()).await?;
+        self.metrics.completeness.check_listed()
+    }
+
     pub async fn sync_up_to(&self, end: Address) -> std::result::Result<(), Problem> {
         if self.store.journal.is_durable(end) {
             return Ok(());

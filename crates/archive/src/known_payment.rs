@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tallyline_protocol::{
     CastVote, Choice, DeathProof, Fate, FirstVotes, Payment, PaymentId, Quorum, Receipt, Round, Standing,
-    Tally, Timestamp, ValidatorIndex, ValidatorSet, Vote,
+    Tally, Timestamp, ValidatorIndex, ValidatorSet,
 };
 
 use crate::address::Location;
@@ -100,28 +100,27 @@ impl KnownPayment {
     /// The yeses of the round that confirms it. If no log shows one of them, only the earliest quorum: a statement up to a cut-off
     /// then goes by the receipt, which a late vote must not make later.
     pub fn confirming(&self, quorum: Quorum) -> Vec<StoredVote<'_>> {
-        let mut yeses = self.counted(quorum, self.standing(quorum).round, Choice::Yes);
-        if yeses.iter().any(StoredVote::is_imported) {
-            yeses.sort_by_key(|yes| yes.ballot.timestamp);
-            yeses.truncate(quorum.size());
-            yeses.sort_by_key(|yes| yes.ballot.validator);
-        }
-        yeses
+        let yeses = self.counted(quorum, self.standing(quorum).round, Choice::Yes);
+        if yeses.iter().any(StoredVote::is_imported) { earliest_of(quorum, yeses) } else { yeses }
     }
 
-    /// Whether a receipt would confirm it, or show that it had a quorum earlier. That takes a new voter, or a liar could fill the
-    /// journal by dating its vote ever earlier.
+    /// The quorum of yeses that was complete first, in whichever round. It is empty if there is none.
+    pub fn earliest_quorum(&self, quorum: Quorum) -> Vec<StoredVote<'_>> {
+        let rounds = self.tally.counts().filter(|count| count.yes >= quorum.size());
+        let quorums = rounds.map(|count| earliest_of(quorum, self.counted(quorum, count.round, Choice::Yes)));
+        quorums.min_by_key(|yeses| last_of(yeses)).unwrap_or_default()
+    }
+
+    /// Whether a receipt would confirm it, or show that it had a quorum earlier. That takes a voter whom no imported receipt has, or a
+    /// liar could fill the journal by dating its vote ever earlier.
     pub fn is_advanced_by(&self, quorum: Quorum, receipt: &Receipt) -> bool {
         if !self.is_confirmed(quorum) {
             return true;
         }
-        let is_new = |vote: &Vote| !self.tally.voters(vote.round(), Choice::Yes).contains(vote.validator);
-        let is_earlier = || {
-            let last = receipt.0.votes().map(|vote| vote.timestamp).max();
-            let yeses = self.counted(quorum, self.standing(quorum).round, Choice::Yes);
-            yeses.iter().filter(|yes| Some(yes.ballot.timestamp) <= last).count() < quorum.size()
-        };
-        receipt.0.votes().any(is_new) && is_earlier()
+        let imported = self.votes_in(receipt.0.round(), Choice::Yes).filter(StoredVote::is_imported);
+        let imported: ValidatorSet = imported.map(|yes| yes.ballot.validator).collect();
+        receipt.0.votes().any(|vote| !imported.contains(vote.validator))
+            && receipt.0.votes().map(|vote| vote.timestamp).max() < last_of(&self.earliest_quorum(quorum))
     }
 
     /// The votes that logs show, but for those of some validators.
@@ -177,6 +176,18 @@ fn tally_of<'a>(copies: impl Iterator<Item = &'a PaymentCopy>, except: Validator
     let mut tally = Tally::default();
     copies.for_each(|copy| copy.tally.count_into(&mut tally, copy.location.index(), except));
     tally
+}
+
+/// The earliest quorum among these, by validator.
+fn earliest_of(quorum: Quorum, mut yeses: Vec<StoredVote>) -> Vec<StoredVote> {
+    yeses.sort_by_key(|yes| yes.ballot.timestamp);
+    yeses.truncate(quorum.size());
+    yeses.sort_by_key(|yes| yes.ballot.validator);
+    yeses
+}
+
+fn last_of(votes: &[StoredVote]) -> Option<Timestamp> {
+    votes.iter().map(|vote| vote.ballot.timestamp).max()
 }
 
 fn first_of<'a>(quorum: Quorum, votes: impl Iterator<Item = StoredVote<'a>>) -> FirstVotes<StoredVote<'a>> {

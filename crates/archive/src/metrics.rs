@@ -44,6 +44,7 @@ pub(crate) struct Metrics {
     pub stuck_logs: Gauge,
     pub scrubs: Counter,
     pub damaged: Gauge,
+    pub disk_free_bytes: Gauge,
     pub query_seconds: Histogram,
     confirmed: Counter,
     rate: Gauge,
@@ -84,6 +85,7 @@ impl Metrics {
             query_seconds: monitor.histogram("archive_query_seconds", "Time to answer about one payment"),
             confirmed: counter("confirmed_payments", "Payments confirmed, ever"),
             rate: gauge("payments_per_second", "Payments confirmed in the last second"),
+            disk_free_bytes: gauge("disk_free_bytes", "Room left on the journal's disk"),
             journal_bytes: gauge("journal_bytes", "The size of the journal"),
             lag_ms: gauge("lag_ms", "The age of the time up to which a quorum of logs is held"),
             past_perfect_lag_ms: gauge("past_perfect_lag_ms", "The age of the past-perfect point"),
@@ -108,7 +110,7 @@ impl Metrics {
         loop {
             let now = Instant::now();
             self.sample(store, SystemClock.now(), sampled.replace(now).map(|before| now - before));
-            self.completeness.publish(store.journal.is_refilling(), Instant::now());
+            self.completeness.publish(store.why_not_whole(), Instant::now());
             tokio::time::sleep(SAMPLE_INTERVAL).await;
         }
     }

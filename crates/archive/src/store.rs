@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
-use tallyline_protocol::{Account, Network, Sequence};
+use tallyline_protocol::{Account, Network, Sequence, Timestamp};
 use tokio::sync::watch;
 
 use crate::address::Address;
@@ -25,6 +25,8 @@ pub(crate) struct Store {
     pub partly_read: Mutex<Vec<Arc<Journal>>>,
     pub index: Index,
     pub summary: RwLock<Summary>,
+    /// How far it had caught up when it last announced the quorums in its logs. The summary's heads move a moment before that.
+    pub announced_up_to: Mutex<Timestamp>,
     pub recent: RwLock<Recent>,
     pub recall: RwLock<Recall>,
     pub needed: Mutex<Needed>,
@@ -53,6 +55,7 @@ pub(crate) struct Subscription {
 impl Store {
     pub fn new(network: Arc<Network>, journal: Arc<Journal>, index: Index, summary: Summary) -> Self {
         Self {
+            announced_up_to: Mutex::new(summary.caught_up_to(network.quorum())),
             listing: watch::Sender::new(network.clone()),
             network,
             journal,
@@ -66,6 +69,28 @@ impl Store {
             certificates: Mutex::default(),
             known_confirmed: Mutex::default(),
             subscribers: Mutex::default(),
+        }
+    }
+
+    /// Whether something that it has acknowledged may lie in a part of a damaged journal that cannot be read.
+    pub fn has_unread(&self) -> bool {
+        !self.partly_read.lock().is_empty()
+    }
+
+    /// Why it may lack a receipt that it once had, and so must not be taken for a whole copy.
+    pub fn why_not_whole(&self) -> Option<&'static str> {
+        if self.has_unread() {
+            Some(
+                "it answers questions, but cannot read part of a damaged journal; replace no other disk (if that part is \
+                 lost for good, stop the archive and move its `damaged-` folder away)",
+            )
+        } else if self.journal.is_refilling() || self.recall.read().awaits_a_receipt {
+            Some(
+                "refilling: it answers questions, but has yet to copy another archive; replace no other disk (if that \
+                 archive is gone for good, take it out of the network file, or remove it by amendment)",
+            )
+        } else {
+            None
         }
     }
 

@@ -21,6 +21,8 @@ pub(crate) struct Recall {
     pub has_quorum: bool,
     /// Whether the archive may call itself ready.
     pub may_answer: bool,
+    /// Whether a receipt that it has yet to be given could confirm some payment, or one that it was given is not durable yet.
+    pub awaits_a_receipt: bool,
     /// For each list that may lack a payment, by the tag of its payee or search or the number of its bank, when the
     /// latest such was issued.
     pub horizons: HashMap<u64, Timestamp>,
@@ -37,7 +39,7 @@ pub(crate) struct Recall {
 pub(crate) struct Unheard {
     /// The logs that are not level.
     pub logs: ValidatorSet,
-    /// Whether some other archive has yet to give its receipts.
+    /// Whether some other archive, or a damaged journal of its own, has yet to give its receipts.
     pub archives: bool,
     /// Whether some other archive has yet to give the logs as far as it had them, with its side of each fork.
     pub copies: bool,

@@ -115,9 +115,13 @@ impl Journal {
         Ok(())
     }
 
+    pub fn free_bytes(&self) -> Result<u64> {
+        Ok(self.disk.free_bytes()?)
+    }
+
     /// Whether its disk could hold it twice, with some to spare for what comes meanwhile.
     pub fn has_room_for_a_copy(&self) -> Result<bool> {
-        Ok(self.disk.free_bytes()? / 5 > self.length()? / 4)
+        Ok(self.free_bytes()? / 5 > self.length()? / 4)
     }
 
     /// The entry at an address that the index gave.

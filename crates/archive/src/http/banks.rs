@@ -125,9 +125,10 @@ pub(super) async fn positions(
 ) -> Answer<Json<Positions>> {
     let found = frontend.recollect(|store| {
         let unlisted = store.recall.read().latest_unlisted();
-        (unlisted, store.summary.read().clone())
+        let caught_up_to = *store.announced_up_to.lock();
+        (unlisted, caught_up_to, store.summary.read().clone())
     });
-    let ((unlisted, summary), network) = (found.whole()?, amendments.network());
+    let ((unlisted, caught_up_to, summary), network) = (found.whole()?, amendments.network());
     frontend.sync_up_to(summary.end).await?;
     let banks = (0..).map(BankIndex).zip(&summary.banks).map(|(bank, totals)| Position {
         bank,
@@ -136,6 +137,6 @@ pub(super) async fn positions(
         received: totals.received,
         net: totals.received.cast_signed() - totals.paid.cast_signed(),
     });
-    let (caught_up_to, horizon) = (summary.caught_up_to(network.quorum()), summary.horizon(network.quorum()));
+    let horizon = summary.horizon(network.quorum());
     Ok(Json(Positions { caught_up_to, horizon: horizon.max(unlisted), banks: banks.collect() }))
 }

@@ -64,5 +64,5 @@ pub(super) async fn import(
     if !frontend.query(Pool::Lines, |context| context.holds(&release)).await?.held() {
         frontend.write(|reply| Input::Release(Box::new((proof, release)), reply)).await?;
     }
-    frontend.sync_up_to(frontend.store.journal.written()).await.map(|()| Json(Filed { account }))
+    frontend.acknowledge().await.map(|()| Json(Filed { account }))
 }

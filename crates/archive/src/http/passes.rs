@@ -17,7 +17,7 @@ use tallyline_service::{Clock, SystemClock};
 use super::Answer;
 use crate::disk::{Direction, line_tag};
 use crate::error::Result;
-use crate::frontend::{Frontend, Pool};
+use crate::frontend::{Frontend, Pool, QUEUE_TIMEOUT};
 use crate::query::QueryContext;
 
 /// Far more than any account has orders and withdrawals.
@@ -45,7 +45,7 @@ impl Keeper for Revocations {
 
     async fn judge(&self, pass: &Pass, viewer: Viewer) -> Answer<Viewer> {
         let Holder::Account(account, generation) = pass.holder else { return Ok(viewer) };
-        let readiness = self.frontend.metrics.completeness.check_seen(Instant::now());
+        let readiness = self.catch_up().await;
         let read =
             self.frontend.read(Pool::Status, |store| self.generation(QueryContext::new(store), &account));
         if generation < read.await?.held() {
@@ -57,6 +57,19 @@ impl Keeper for Revocations {
 }
 
 impl Revocations {
+    /// Returns once it would have seen a revocation. While the logs flow, that takes no question.
+    async fn catch_up(&self) -> Answer<()> {
+        let Frontend { store, metrics, roll_call, .. } = &self.frontend;
+        metrics.completeness.check_seen(Instant::now())?;
+        if metrics.completeness.is_abreast(Instant::now()) || roll_call.catch_up(store, QUEUE_TIMEOUT).await {
+            return Ok(());
+        }
+        Err(Problem::unavailable(
+            "catching_up",
+            "this archive is behind, and may lack an order that voids the pass",
+        ))
+    }
+
     fn generation(&self, mut context: QueryContext, account: &Account) -> Result<Generation> {
         let (tag, network) = (line_tag(account, Format::Two), self.network());
         let range = [tag, REVOKING_FROM.0 + 1, 0]..=[tag, u64::MAX, u64::MAX];

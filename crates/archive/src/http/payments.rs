@@ -214,7 +214,13 @@ pub(super) async fn receipt(
     headers: HeaderMap,
 ) -> Answer<Response> {
     let build = |context: &mut QueryContext, known: &KnownPayment, _: &Judgement| {
-        context.receipt_as(known, query.packed)
+        let Some(cut_off) = query.before else { return context.receipt_as(known, query.packed).map(Ok) };
+        let receipt = context.earliest_receipt_held(known)?;
+        if frontend.store.has_unread() && receipt.0.votes().any(|vote| vote.timestamp >= cut_off) {
+            let detail = "a part of the journal that this archive cannot read may have an earlier receipt";
+            return Ok(Err(Problem::unavailable("catching_up", detail)));
+        }
+        Ok(Ok(Base64(ProofFile::Receipt(receipt).encode(&frontend.store.network))))
     };
     proof(&frontend, &id, (visitor, &headers), (Fate::Confirmed, "not_confirmed"), build).await
 }
@@ -231,7 +237,7 @@ pub(super) async fn death(
     headers: HeaderMap,
 ) -> Answer<Response> {
     proof(&frontend, &id, (visitor, &headers), (Fate::Dead, "not_dead"), |context, known, judged| {
-        context.death(known, judged)
+        context.death(known, judged).map(Ok)
     })
     .await
 }
@@ -289,7 +295,7 @@ pub(super) async fn import(
     if frontend.read(Pool::Proofs, |store| QueryContext::new(store).adds_anything(&receipt)).await?.held() {
         frontend.write(|reply| Input::Receipt(Box::new(receipt), reply)).await?;
     }
-    frontend.sync_up_to(frontend.store.journal.written()).await?;
+    frontend.acknowledge().await?;
     look_up(&frontend, visitor, payment).await.map(Json)
 }
 
@@ -335,7 +341,7 @@ async fn proof(
     id: &str,
     (visitor, headers): (Visitor, &HeaderMap),
     (wanted, otherwise): (Fate, &'static str),
-    build: impl Fn(&mut QueryContext, &KnownPayment, &Judgement) -> Result<Base64>,
+    build: impl Fn(&mut QueryContext, &KnownPayment, &Judgement) -> Result<Answer<Base64>>,
 ) -> Answer<Response> {
     visitor.require_a_pass()?;
     let found = find(frontend, Pool::Proofs, id, |context, known, judged| {
@@ -343,7 +349,8 @@ async fn proof(
         if !visitor.0.sees(&known.payment.terms) || (is_wanted && !may_have_proof(visitor, known, judged)) {
             return Ok(Err(visitor.refusal()));
         }
-        Ok(Ok((judged.fate, is_wanted.then(|| build(context, known, judged)).transpose()?)))
+        let proof = is_wanted.then(|| build(context, known, judged)).transpose()?;
+        Ok(proof.transpose().map(|proof| (judged.fate, proof)))
     });
     match found.await?? {
         (_, Some(Base64(file))) if headers.get(ACCEPT).is_some_and(|accept| accept == OCTET_STREAM) => {

@@ -33,6 +33,8 @@ pub(crate) struct QueryContext<'a> {
     /// For each log that has a hole, the time of the first record after the last.
     pub(super) whole_since: Vec<Option<Timestamp>>,
     pub caught_up_to: Timestamp,
+    /// The same for a list of announced payments.
+    pub(super) announced_up_to: Timestamp,
     pub horizon: Option<Timestamp>,
     /// Also read before any tally.
     pub unheard: Unheard,
@@ -112,6 +114,7 @@ impl Store {
 impl<'a> QueryContext<'a> {
     pub fn new(store: &'a Store) -> Self {
         let Recall { unheard, in_doubt, .. } = *store.recall.read();
+        let announced_up_to = *store.announced_up_to.lock();
         let (quorum, summary) = (store.network.quorum(), store.summary.read());
         Self {
             store,
@@ -119,6 +122,7 @@ impl<'a> QueryContext<'a> {
             heads: summary.head_times(),
             whole_since: summary.validators.iter().map(|log| log.whole_since).collect(),
             caught_up_to: summary.caught_up_to(quorum),
+            announced_up_to,
             horizon: summary.horizon(quorum).max(in_doubt),
             unheard,
             read_up_to: Address(0),

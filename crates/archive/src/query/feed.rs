@@ -116,7 +116,7 @@ impl QueryContext<'_> {
         let page = FeedPage {
             cursor: self.store.cursor(next).to_string(),
             more: next < end,
-            caught_up_to: self.caught_up_to,
+            caught_up_to: self.announced_up_to,
             horizon: self.horizon,
             extract: Base64(wire::encode(&Extract { records, payments: page.payments })),
             proofs: page.proofs,

@@ -146,7 +146,7 @@ impl QueryContext<'_> {
         Ok(History {
             payments,
             next,
-            caught_up_to: self.caught_up_to,
+            caught_up_to: self.announced_up_to,
             horizon,
             unconfirmed_horizon: None,
             fresh: false,

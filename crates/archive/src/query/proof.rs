@@ -48,6 +48,15 @@ impl QueryContext<'_> {
         Ok(Receipt(self.endorsement(known.payment, known.confirming(self.quorum), self.quorum.size())?))
     }
 
+    /// The receipt whose last vote is the earliest.
+    pub fn earliest_receipt_held(&mut self, known: &KnownPayment) -> Result<Receipt> {
+        Ok(Receipt(self.endorsement(
+            known.payment,
+            known.earliest_quorum(self.quorum),
+            self.quorum.size(),
+        )?))
+    }
+
     /// The receipt, with the shortest votes that make a quorum. `packed` overrides the choice of form.
     pub fn receipt_as(&mut self, known: &KnownPayment, packed: Option<bool>) -> Result<Base64> {
         let packing = if packed == Some(false) { None } else { self.packed_receipt(known)? };

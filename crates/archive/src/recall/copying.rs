@@ -5,7 +5,7 @@
 //! nearly confirmed here.
 
 use std::cell::Cell;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tallyline_protocol::wire::{FromArchive, MAX_RECEIPT_REQUESTS, ToArchive};
 use tallyline_protocol::{
@@ -50,6 +50,18 @@ impl Copier<'_> {
             tracing::debug!(archive = self.info.name, %error, "cannot copy from another archive");
             self.report.update(|report| Report { has_failed: true, ..report });
             sleep(POLL).await;
+        }
+    }
+
+    /// For an archive that has been removed, which takes receipts until it learns of that. It is told nothing, and waited for by
+    /// nothing. This never returns.
+    pub async fn drain(self) {
+        let copy = async || self.copy_imported(&mut Peer::connect(self.info, self.identity).await?).await;
+        let began = Instant::now();
+        loop {
+            _ = copy().await;
+            // Most likely it is soon gone for good.
+            sleep(POLL + began.elapsed() / 10).await;
         }
     }
 

@@ -60,7 +60,8 @@ pub(crate) async fn run(frontend: Frontend, identity: SecretKey) -> Result<()> {
     let Some((boundary, open)) = nearly_confirmed(&frontend).await? else { return Ok(()) };
     {
         let mut recall = store.recall.write();
-        (recall.unheard.boundary, recall.unheard.archives) = (boundary, !others.is_empty());
+        (recall.unheard.boundary, recall.unheard.archives) =
+            (boundary, !others.is_empty() || store.has_unread());
         recall.deaths_horizon = Some(recall.unheard.issued_by);
     }
     if !has_a_past(store, boundary)? {
@@ -70,9 +71,14 @@ pub(crate) async fn run(frontend: Frontend, identity: SecretKey) -> Result<()> {
     let (frontend, identity, mut sources) =
         (&frontend, &identity, Vec::from_iter(others.into_iter().map(awaited)));
     let copy_listed = async {
-        let mut listing = store.listing.subscribe();
+        let (mut listing, mut removed) = (store.listing.subscribe(), Vec::new());
         loop {
-            sources = relist(sources, peer::others(store, identity));
+            let listed = peer::others(store, identity);
+            removed.extend(sources.iter().map(|it| it.info.clone()));
+            removed.retain(|info| listed.iter().all(|it| it.link_key != info.link_key));
+            sources = relist(sources, listed);
+            let report = &Cell::default();
+            let drains = removed.iter().map(|info| Copier { frontend, identity, info, report }.drain());
             let copiers = sources.iter().map(|Source { info, report, forks: copied, .. }| {
                 join(
                     Copier { frontend, identity, info, report }.run(open.clone()),
@@ -80,7 +86,7 @@ pub(crate) async fn run(frontend: Frontend, identity: SecretKey) -> Result<()> {
                 )
             });
             let copying = async {
-                join_all(copiers).await;
+                join(join_all(copiers), join_all(drains)).await;
                 std::future::pending().await
             };
             tokio::select! {
@@ -131,8 +137,14 @@ async fn watch(
                 Report { is_copied: report.is_copied && (forkers - forks.get()).is_empty(), ..report }
             },
         ));
-        store.recall.write().unheard.archives = reports.iter().any(|report| !report.has_given_receipts);
+        let may_lack_receipts = store.has_unread() || reports.iter().any(|report| !report.has_given_receipts);
+        store.recall.write().unheard.archives = may_lack_receipts;
         update_horizons(store, &mut open)?;
+        let (awaited, awaits) = (store.recall.read().awaits_a_receipt, may_lack_receipts && !open.is_empty());
+        if awaited && !awaits {
+            store.journal.sync()?;
+        }
+        store.recall.write().awaits_a_receipt = awaits;
         let not_copied = reports.iter().filter(|report| !report.is_copied);
         if not_copied.clone().next().is_none() {
             store.journal.end_refill()?;

@@ -128,6 +128,9 @@ impl Scrubber<'_> {
 
     async fn keep_mending(&self) -> Result<()> {
         loop {
+            if let Ok(bytes) = self.store.journal.free_bytes() {
+                self.metrics.disk_free_bytes.set(bytes.try_into().unwrap_or(i64::MAX));
+            }
             if let Err(error) = self.note_lost_files() {
                 tracing::error!(%error, "cannot look for the journal's files");
             }

@@ -164,6 +164,8 @@ impl Writer {
             }
         }
         self.commit(&entries)?;
+        let caught_up_to = self.store.summary.read().caught_up_to(quorum);
+        *self.store.announced_up_to.lock() = caught_up_to;
         self.indexer.update_review_queue(now)
     }
 

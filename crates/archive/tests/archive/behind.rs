@@ -160,6 +160,21 @@ async fn an_archive_that_is_cut_off_while_it_runs_says_so_on_every_route_and_sti
 }
 
 #[tokio::test]
+async fn a_second_after_the_logs_stop_a_pass_is_taken_only_if_the_validators_say_that_there_is_no_more() {
+    let rig = closed_rig().await;
+    let (heartbeats, _archive) = (rig.start_heartbeats(0..6), rig.start(0).await);
+    let path =
+        format!("/v1/pass?pass={}", pass(&rig, Holder::Account(rig.account(0), Generation::default())));
+    let status = async || rig.request(&path).send().await.unwrap().status().as_u16();
+    eventually("the pass is taken", async || (status().await == 204).then_some(())).await;
+    heartbeats.abort();
+    rig.catch_up(0).await;
+    rig.committee.logs.iter().for_each(|log| log.go_away());
+    tokio::time::sleep(2 * tallyline_protocol::PROMISED).await;
+    assert_eq!(status().await, 503);
+}
+
+#[tokio::test]
 async fn an_archive_that_has_been_removed_is_not_ready() {
     let rig = Rig::new().await;
     let _archive = rig.start(0).await;

@@ -5,6 +5,7 @@ mod committee;
 mod fates;
 mod faults;
 mod fresh;
+mod posted;
 mod process;
 mod recall;
 mod receipts;

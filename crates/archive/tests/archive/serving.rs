@@ -240,3 +240,15 @@ async fn bad_input_gets_a_problem_that_says_whether_to_retry() {
     let document: serde_json::Value = rig.get("/openapi.json").await.unwrap();
     assert_eq!(document["paths"].as_object().unwrap().len(), 29);
 }
+
+#[tokio::test]
+async fn an_archive_shows_the_room_on_its_disk() {
+    let rig = Rig::new().await;
+    let _archive = rig.start(0).await;
+    eventually("it shows some room", async || {
+        let metrics = rig.request("/metrics").send().await.ok()?.text().await.ok()?;
+        let shown = metrics.lines().find_map(|line| line.strip_prefix("tallyline_archive_disk_free_bytes "));
+        (shown.expect("there is no such metric") != "0").then_some(())
+    })
+    .await;
+}

@@ -121,6 +121,30 @@ fn every_fate_is_announced_once_and_reaches_the_bank_whatever_a_crash_loses() {
 }
 
 #[test]
+fn a_list_that_is_read_between_a_record_and_its_announcement_is_not_caught_up_past_the_payment() {
+    let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
+    let mut writer = open(&sample, &FaultyDisk::new(), folder.path()).unwrap();
+    let bundle = Arc::new(Bundle::new(&sample.network, vec![sample.payment(0, 1, 0, 1)]));
+    let stamp = Stamp { bundle: bundle.root(), ballot: Default::default() };
+    writer.take(&[Followed::Bundle(bundle)], Duration::ZERO).unwrap();
+    for validator in 0..5 {
+        let record = sample.record(validator, None, Sample::EPOCH, vec![stamp.clone()]);
+        writer.commit(&[Entry::Record(std::borrow::Cow::Owned(record))]).unwrap();
+    }
+    for is_announced in [false, true] {
+        let (mut context, payee) = (QueryContext::new(&writer.store), sample.account(1));
+        let list = context.incoming(&payee, Default::default(), 10).unwrap();
+        let (feed, has_news) = context.feed(payee.bank, Cursor::default()).unwrap();
+        assert_eq!([!list.payments.is_empty(), has_news], [is_announced; 2]);
+        assert_eq!(
+            [list.caught_up_to, feed.caught_up_to].map(|time| time >= Sample::EPOCH),
+            [is_announced; 2]
+        );
+        writer.announce_quorums(Duration::ZERO).unwrap();
+    }
+}
+
+#[test]
 fn another_networks_folder_is_refused_with_or_without_a_checkpoint() {
     let (ours, theirs) = (Sample::new(1, 6), Sample::new(2, 6));
     let (disk, folder) = (FaultyDisk::new(), tempfile::tempdir().unwrap());

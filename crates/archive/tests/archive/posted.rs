@@ -1,0 +1,146 @@
+//! A posted receipt may be at only one archive. The others copy it, and are not ready while they may lack it.
+
+use tallyline_protocol::{
+    Amendment, Endorsement, NodeRole, Part, Payment, ProofFile, Receipt, Stamp, Subject, Timestamp,
+};
+use tallyline_service::api::archive::{Amended, PaymentStatus, Proof};
+use tallyline_service::api::text::Base64;
+use tallyline_service::{Clock, Problem, SystemClock};
+
+use crate::faults::pay;
+use crate::recall::has_copied;
+use crate::refill::answer;
+use crate::rig::{Rig, eventually};
+
+/// Validators 0 to 3 log a yes, and validator 4 gives one that it does not log.
+fn with_a_hidden_vote(rig: &Rig, payment: Payment) -> Receipt {
+    let (bundle, sample) = (rig.committee.bundle(vec![payment]), &rig.committee.sample);
+    let stamp = Stamp { bundle: bundle.root(), ballot: Default::default() };
+    let logged = |voter: u16| {
+        rig.committee.seal(voter, vec![stamp.clone()]);
+        let log = &rig.committee.logs[usize::from(voter)].lock().log;
+        let header = log.iter().rfind(|record| record.stamps.contains(&stamp)).unwrap().seal.header;
+        sample.vote(voter, header.sequence.0, header.timestamp, &stamp)
+    };
+    let mut votes = Vec::from_iter((0..4).map(logged));
+    votes.push(sample.vote(4, 1 << 30, SystemClock.now(), &stamp));
+    Receipt(Endorsement { payment, parts: vec![Part { place: bundle.place(0), votes }] })
+}
+
+async fn post(rig: &Rig, receipt: &Receipt) -> Result<PaymentStatus, Problem> {
+    let proof = Base64(ProofFile::Receipt(receipt.clone()).encode(rig.network()));
+    rig.post("/v1/receipts", &Proof { proof }).await
+}
+
+fn last_vote(receipt: &Receipt) -> Option<Timestamp> {
+    receipt.0.votes().map(|vote| vote.timestamp).max()
+}
+
+async fn receipt_at(rig: &Rig, archive: usize, payment: &Payment, query: &str) -> Option<Receipt> {
+    let url = format!("{}/v1/payments/{}/receipt?{query}", rig.committee.url(archive), rig.id(payment));
+    let Proof { proof } = rig.http.get(url).send().await.ok()?.json().await.ok()?;
+    ProofFile::decode(rig.network(), &proof.0).unwrap().into_receipt(rig.network()).ok()
+}
+
+/// Tells one archive that the first has been removed.
+async fn remove_the_first(rig: &Rig, told: usize) {
+    let subject = Subject::Node { role: NodeRole::Archive, address: None };
+    let listing = Amendment::of_key(rig.network(), subject, rig.network().file().archives[0].link_key);
+    let removal = rig.committee.sample.signed(Amendment { suspended: true, ..listing });
+    let request = rig.http.post(format!("{}/v1/amendments", rig.committee.url(told))).json(&removal);
+    request.send().await.unwrap().json::<Amended>().await.unwrap();
+}
+
+async fn becomes_ready(rig: &Rig) {
+    eventually("it is ready", async || rig.request("/ready").send().await.ok()?.error_for_status().ok())
+        .await;
+}
+
+async fn is_ready(rig: &Rig) -> bool {
+    rig.request("/ready").send().await.unwrap().status().is_success()
+}
+
+/// Nothing tells a disk that was only stopped from one that a snapshot has put back.
+#[tokio::test]
+async fn a_restarted_archive_waits_for_an_absent_one_just_while_its_receipt_could_confirm_a_payment() {
+    let rig = Rig::new().await;
+    let [archive, other] = [rig.start(0).await, rig.start(1).await];
+    pay(&rig, 0);
+    has_copied(&rig, 0).await;
+    [archive, other].into_iter().for_each(|process| process.stop());
+    let archive = rig.spawn(0);
+    becomes_ready(&rig).await;
+
+    archive.stop();
+    with_a_hidden_vote(&rig, rig.payment(77, 1, 0, 1));
+    let _archive = rig.start(0).await;
+    assert!(!is_ready(&rig).await, "it is ready, though the other may have the only receipt");
+    let _other = rig.spawn(1);
+    becomes_ready(&rig).await;
+}
+
+#[tokio::test]
+async fn a_timely_receipt_outlives_each_disk_in_turn_after_its_liar_has_logged_a_late_vote() {
+    let rig = Rig::new().await;
+    let (archive, payment) = (rig.start(0).await, rig.payment(0, 1, 0, 70));
+    let posted = with_a_hidden_vote(&rig, payment);
+    post(&rig, &posted).await.unwrap();
+    rig.stamp(&[payment], [4], &[]);
+    let _other = rig.start(1).await;
+    has_copied(&rig, 1).await;
+    let _archive = rig.replace_disk(0, archive).await;
+    has_copied(&rig, 0).await;
+    assert_eq!(last_vote(&receipt_at(&rig, 0, &payment, "").await.unwrap()), last_vote(&posted));
+}
+
+#[tokio::test]
+async fn a_receipt_for_a_cut_off_has_the_earliest_quorum() {
+    let rig = Rig::new().await;
+    let (_archive, payment) = (rig.start(0).await, rig.payment(0, 1, 0, 70));
+    rig.stamp(&[payment], 1..6, &[]);
+    tokio::time::sleep(std::time::Duration::from_millis(2)).await;
+    let cut_off = SystemClock.now();
+    rig.stamp(&[payment], [0], &[]);
+    rig.catch_up(0).await;
+    let given = receipt_at(&rig, 0, &payment, &format!("before={}", cut_off.0)).await.unwrap();
+    assert!(given.verify(rig.network()).is_ok() && last_vote(&given) < Some(cut_off));
+}
+
+#[tokio::test]
+async fn a_removed_archive_is_still_copied_and_acknowledges_nothing_once_it_knows() {
+    let rig = Rig::new().await;
+    let _other = rig.start(1).await;
+    // The first hears nothing from the other, and so not of its own removal.
+    rig.write_off(1);
+    let _archive = rig.start(0).await;
+    remove_the_first(&rig, 1).await;
+    // Time enough to stop copying. On a slow machine this shows less, and does not fail.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    let [early, late] = [0, 2].map(|payer| with_a_hidden_vote(&rig, rig.payment(payer, 1, 0, 70)));
+    post(&rig, &early).await.unwrap();
+    eventually("the other has it", async || receipt_at(&rig, 1, early.payment(), "").await).await;
+
+    remove_the_first(&rig, 0).await;
+    rig.waits_because("removed").await;
+    assert_eq!(post(&rig, &late).await.map_err(|problem| problem.status), Err(503));
+    assert_eq!(answer(&rig, "/ready").await.0, 503);
+}
+
+/// An open bug. The first archive stands for one that is down, and has the only copy. The second may have had it before a snapshot.
+#[tokio::test]
+#[should_panic(expected = "it is ready without the earlier receipt")]
+async fn an_archive_on_a_snapshot_waits_for_an_earlier_receipt() {
+    let rig = Rig::new().await;
+    let ([archive, other], payment) = ([rig.start(0).await, rig.start(1).await], rig.payment(0, 1, 0, 70));
+    has_copied(&rig, 1).await;
+    other.stop();
+    post(&rig, &with_a_hidden_vote(&rig, payment)).await.unwrap();
+    archive.stop();
+    rig.stamp(&[payment], [5], &[]);
+    let _other = rig.start(1).await;
+    for _ in 0..600 {
+        let said = rig.http.get(format!("{}/ready", rig.committee.url(1))).send().await.unwrap();
+        assert!(!said.status().is_success(), "it is ready without the earlier receipt");
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+}
