@@ -7,7 +7,7 @@ use std::time::Instant;
 use axum::http::StatusCode;
 use parking_lot::Mutex;
 use tallyline_protocol::{
-    Account, Format, Generation, Holder, Network, Pass, PassError, REVOKING_FROM, Viewer,
+    Account, Format, Generation, Holder, Network, Pass, PassError, Payment, REVOKING_FROM, Viewer,
 };
 use tallyline_service::Problem;
 use tallyline_service::amendments::Amendments;
@@ -27,8 +27,16 @@ const MAX_REMEMBERED: usize = 1 << 18;
 pub(super) struct Revocations {
     pub frontend: Frontend,
     pub amendments: Amendments,
-    /// For an account that has any: how many revoking cancels it had when they were last read, and their highest generation.
-    pub known: Mutex<HashMap<Account, (usize, Generation)>>,
+    /// For each account that has any revoking cancels.
+    pub known: Mutex<HashMap<Account, Known>>,
+}
+
+/// The highest generation of an account's revoking cancels, when it had so many and so many keys were known.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Known {
+    cancels: usize,
+    keys: usize,
+    generation: Generation,
 }
 
 /// Whether the pass that comes with the request holds. On an open network, the answer is always yes.
@@ -47,9 +55,15 @@ impl Keeper for Revocations {
         let Holder::Account(account, generation) = pass.holder else { return Ok(viewer) };
         let readiness = self.catch_up().await;
         let read =
-            self.frontend.read(Pool::Status, |store| self.generation(QueryContext::new(store), &account));
-        if generation < read.await?.held() {
+            self.frontend.read(Pool::Status, |store| self.generations(QueryContext::new(store), &account));
+        let (checked, unchecked) = read.await?.held();
+        if generation < checked {
             return Ok(Viewer::Stranger(PassError::Revoked));
+        }
+        if generation < unchecked {
+            let detail =
+                "an order that may void the pass is signed by a key that this archive has yet to learn";
+            return Err(Problem::unavailable("catching_up", detail));
         }
         // One vote shows a revocation, so this needs no quorum, and payers can fetch their receipts while there is none.
         readiness.map(|()| viewer)
@@ -70,26 +84,38 @@ impl Revocations {
         ))
     }
 
-    fn generation(&self, mut context: QueryContext, account: &Account) -> Result<Generation> {
+    /// The highest that a sound order has, and the highest that an honest validator has voted for under a key which is not known here.
+    fn generations(&self, mut context: QueryContext, account: &Account) -> Result<(Generation, Generation)> {
         let (tag, network) = (line_tag(account, Format::Two), self.network());
         let range = [tag, REVOKING_FROM.0 + 1, 0]..=[tag, u64::MAX, u64::MAX];
         let rows = self.frontend.store.index.outgoing.scan(range, Direction::Ascending, MAX_REVOCATIONS)?;
-        let (count, mut highest) = self.known.lock().get(account).copied().unwrap_or_default();
-        if count == rows.len() {
-            return Ok(highest);
+        let (known, keys) =
+            (self.known.lock().get(account).copied().unwrap_or_default(), network.key_amendment_count());
+        let (mut highest, mut unchecked, mut lacks_a_key) = (known.generation, Generation::default(), false);
+        if rows.is_empty() || (known.cancels, known.keys) == (rows.len(), keys) {
+            return Ok((highest, unchecked));
         }
         for (_, listed) in &rows {
-            let terms = context.payment(listed.location)?.terms;
+            let payment @ Payment { terms, .. } = context.payment(listed.location)?;
             let is_higher = terms.payer == *account && terms.allowance.generation > highest;
             if is_higher && terms.is_allowed_at(&network, SystemClock.now()) {
                 highest = terms.allowance.generation;
+            } else if is_higher && terms.allowance_check(&network).is_err() {
+                lacks_a_key = true;
+                let tally = context.with_votes(payment)?.tally;
+                if tally.counts().any(|count| count.yes > context.quorum.byzantine()) {
+                    unchecked = unchecked.max(terms.allowance.generation);
+                }
             }
+        }
+        if lacks_a_key {
+            return Ok((highest, unchecked));
         }
         let mut known = self.known.lock();
         if known.len() >= MAX_REMEMBERED {
             known.clear();
         }
-        known.insert(*account, (rows.len(), highest));
-        Ok(highest)
+        known.insert(*account, Known { cancels: rows.len(), keys, generation: highest });
+        Ok((highest, unchecked))
     }
 }

@@ -4,8 +4,8 @@ use std::process::Command;
 
 use serde_json::{Value, json};
 use tallyline_protocol::{
-    Amendment, Amount, BankIndex, Generation, Holder, NodeRole, Pass, PaymentRequest, Subject, Timestamp,
-    wire,
+    Amendment, Amount, BankIndex, Generation, Grant, Holder, NodeRole, Pass, PaymentRequest, REVOKING_FROM,
+    Subject, Term, Timestamp, wire,
 };
 use tallyline_service::api::archive::{Amended, Proof, Settled};
 use tallyline_service::api::delivery::Page;
@@ -172,6 +172,32 @@ async fn a_second_after_the_logs_stop_a_pass_is_taken_only_if_the_validators_say
     rig.committee.logs.iter().for_each(|log| log.go_away());
     tokio::time::sleep(2 * tallyline_protocol::PROMISED).await;
     assert_eq!(status().await, 503);
+}
+
+#[tokio::test]
+async fn an_order_under_a_key_that_comes_later_voids_a_pass_and_a_liars_alone_holds_none_up() {
+    let rig = closed_rig().await;
+    rig.start_heartbeats(0..6);
+    let (_archive, sample, account) = (rig.start(0).await, &rig.committee.sample, rig.account(0));
+    let path = format!("/v1/pass?pass={}", pass(&rig, Holder::Account(account, Generation::default())));
+    let status = async || rig.request(&path).send().await.unwrap().status().as_u16();
+    let (key, mut terms) =
+        (tallyline_protocol::sample::key(1, "new", 0), sample.terms(0, 0, REVOKING_FROM.0, 1));
+    let grant = Grant { generation: Generation(1), term: Term(1), ..Grant::up_to(terms.range().end) };
+    terms.allowance = grant.sign(rig.network(), &key, &account);
+    let order = [terms.sign(rig.network(), &sample.wallet(0))];
+    rig.stamp(&order, [5], &[]);
+    rig.catch_up(0).await;
+    eventually("the pass is taken", async || (status().await == 204).then_some(())).await;
+    rig.stamp(&order, 0..5, &[]);
+    rig.catch_up(0).await;
+    assert_eq!(status().await, 503);
+
+    let old_until = SystemClock.now() + std::time::Duration::from_secs(86_400);
+    let subject = Subject::BankKey { bank: account.bank, term: Term(1), replaces: Term::FIRST, old_until };
+    let amendment = sample.signed(Amendment::of_key(rig.network(), subject, key.public()));
+    rig.post::<Amended>("/v1/amendments", &amendment).await.unwrap();
+    assert_eq!(status().await, 401);
 }
 
 #[tokio::test]
