@@ -24,3 +24,11 @@ Comparing only the ASCII letters would have been simpler, but would refuse `Möl
 **Tests.** `no_two_spellings_of_one_word_are_both_paid_and_other_words_are`, and `a_reference_is_looked_up_without_its_accents…`.
 
 **Cost.** A batch with any new row reads the wallet's whole log, and so stops at a damaged entry anywhere in it. `Muller` is refused after `Müller` to the same payee. Two more libraries hold the tables.
+
+These are the CPU seconds of the check alone, after 100,000 payments with an accent, in a debug build on a busy machine, from one run each:
+
+| New rows | Before | After |
+|---|---|---|
+| One | 0.1 | 2.8 |
+| 10,000 with an accent | 1.2 | 6.2 |
+| 100,000 plain ones, each with the payee and the digits of an earlier payment | 2.5 | 21 |
