@@ -22,8 +22,11 @@ The validator, its witness, A and B hold the same bytes in both. A rule that sig
 **A witness's memory.** One that is put back with its memory has, to itself, only stood still. If its clock was corrected it sees the jump, and if not the validator sees that clock lag.
 Entries that waited in its socket must not make it current again, so it takes more than can be in flight, or a new comparison. Clocks here only ever withdraw trust.
 
+**A validator's memory.** A running validator that has stood still is in the same doubt. A witness with no break settles it by taking the next entry. Otherwise the validator asks every archive before it signs again.
+To a pair that was only paused, that costs a round trip, or the wait for an archive that is down.
+
 **What no rule here can do.**
 
 - A newer seal that no archive holds is shown only if a client that has it greets the validator in time.
 - A witness that is snapshotted and put back within 2 s, or within 5 s with its clock, is not noticed. Trusting no witness would make every restart wait for every archive.
-- A *validator* that is put back with its memory does not start, so it asks nobody. Its witness fences it off, unless that has gone back too. Then both look like a pair that was paused, or with their clocks like nothing at all.
+- A validator that is put back with its memory *and its clock* has nothing by which to notice it. Its witness fences it off, unless that has gone back too.

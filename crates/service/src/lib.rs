@@ -17,6 +17,7 @@ mod monitor;
 mod network_file;
 mod own_thread;
 mod passes;
+mod pulse;
 mod shutdown;
 
 pub use clock::{Clock, SystemClock};
@@ -29,4 +30,5 @@ pub use monitor::{Monitor, VERSION, VERSION_HEADER};
 pub use network_file::load_network;
 pub use own_thread::OwnThread;
 pub use passes::Passes;
+pub use pulse::Pulse;
 pub use shutdown::Shutdown;

@@ -6,7 +6,6 @@
 
 mod acceptor;
 mod config;
-mod pulse;
 mod readiness;
 mod requests;
 mod server;

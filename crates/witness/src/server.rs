@@ -8,13 +8,12 @@ use tallyline_chain::{Chain, FromWitness, MAX_FRAME_BYTES, Scrubber};
 use tallyline_link::{AccessList, Listener, Sender};
 use tallyline_protocol::{Network, ValidatorIndex};
 use tallyline_service::amendments::Amendments;
-use tallyline_service::{ConfigError, Monitor, NodeKeys, Shutdown, http, load_network};
+use tallyline_service::{ConfigError, Monitor, NodeKeys, Pulse, Shutdown, http, load_network};
 use tallyline_store::{Disk, Options, RealDisk};
 use tokio::task::JoinSet;
 
 use crate::acceptor::Acceptor;
 use crate::config::Config;
-use crate::pulse::Pulse;
 use crate::readiness::Readiness;
 use crate::requests::Requests;
 use crate::witness::{Session, Witness};

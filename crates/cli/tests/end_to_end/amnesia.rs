@@ -258,15 +258,9 @@ fn after_a_power_cut_waiting_validators_can_remove_a_dead_archive() {
     rig.stamp_at(0..6, rig.payment(0, 1));
 }
 
-/// The paused witness is the snapshot. Copies of both nodes play the time after it.
-#[test]
-fn a_witness_that_is_put_back_with_its_memory_vouches_for_nothing() {
-    let mut rig = without_gateways();
-    rig.stamp_at(0..6, rig.payment(10, 1));
-    rig.processes.pause(Witness.node(0)).unwrap();
-    // The entries that are sent meanwhile wait in the witness's socket, which is a part of its memory.
-    std::thread::sleep(Duration::from_secs(2));
-    rig.kill(Validator, 0..1);
+/// A paused witness stands for a snapshot of its memory. Copies of validator 0 and its witness play the time after that, and vote.
+/// Then they and the archives are stopped.
+fn vote_from_copies(rig: &mut Rig) {
     let [link, http] = [0, 1].map(|it| format!("127.0.0.1:{}", rig.node(Validator.node(it)).spare_port));
     let later = [Witness, Validator].map(|role| {
         let first = rig.node(role.node(0)).clone();
@@ -286,10 +280,45 @@ fn a_witness_that_is_put_back_with_its_memory_vouches_for_nothing() {
         rig.processes.start_with(&node, node.argv(Path::new(TALLYLINE))).unwrap();
         node.id
     });
-    vote_into_the_archives(&rig, 3);
+    vote_into_the_archives(rig, 3);
     later.into_iter().for_each(|id| rig.processes.kill(id).unwrap());
     rig.kill(Archive, 0..3);
+}
 
+/// Both are paused, and then an archive shows the seal that they have signed in the time that they lost.
+#[test]
+fn a_validator_that_is_put_back_with_its_memory_asks_the_archives_before_it_signs() {
+    let mut rig = without_gateways();
+    rig.kill(Archive, 0..3);
+    let pair = [Witness, Validator].map(|role| role.node(0));
+    let stand_still = |rig: &mut Rig| {
+        pair.into_iter().for_each(|id| rig.processes.pause(id).unwrap());
+        std::thread::sleep(Duration::from_secs(3));
+        pair.into_iter().for_each(|id| rig.processes.resume(id).unwrap());
+        eventually("it waits", || {
+            rig.readiness(rig.node(pair[1])).err().filter(|reason| reason.contains("waits for archives"))
+        });
+    };
+    let _stale = [0, 1].map(|archive| answering(&rig, archive, None));
+    stand_still(&mut rig);
+    let last = answering(&rig, 2, None);
+    rig.stamp_at(0..1, rig.payment(0, 1));
+    drop(last);
+
+    stand_still(&mut rig);
+    let _last = answering(&rig, 2, Some(seal_from_the_future(&rig)));
+    assert_stops_for_good(&mut rig);
+}
+
+#[test]
+fn a_witness_that_is_put_back_with_its_memory_vouches_for_nothing() {
+    let mut rig = without_gateways();
+    rig.stamp_at(0..6, rig.payment(10, 1));
+    rig.processes.pause(Witness.node(0)).unwrap();
+    // The entries that are sent meanwhile wait in the witness's socket, which is a part of its memory.
+    std::thread::sleep(Duration::from_secs(2));
+    rig.kill(Validator, 0..1);
+    vote_from_copies(&mut rig);
     rig.processes.resume(Witness.node(0)).unwrap();
     rig.restart(Validator, 0..1);
     assert_only_the_last_archive_ends_the_wait(rig);
@@ -485,16 +514,7 @@ fn a_gateways_greeting_stops_a_validator_whose_disks_both_went_back() {
 #[test]
 fn an_archive_with_a_retired_key_stops_no_validator_and_counts_as_silent() {
     let mut rig = Rig::without_banks();
-    let forged = SealHeader {
-        validator: ValidatorIndex(0),
-        term: Term(0),
-        sequence: Sequence(1 << 30),
-        timestamp: Timestamp::ZERO,
-        previous: SealHash([0; 32]),
-        stamps: SealHeader::stamps_root(&[]),
-        gap: None,
-    };
-    let forged = forged.sign(rig.devnet.network(), &rig.devnet.keys(Validator.node(0)).unwrap().signing);
+    let forged = seal_from_the_future(&rig);
     publish_new_key(&rig, 0);
     [Validator, Witness].into_iter().for_each(|role| rig.kill(role, 0..1));
     rig.kill(Archive, 0..1);
@@ -507,4 +527,17 @@ fn an_archive_with_a_retired_key_stops_no_validator_and_counts_as_silent() {
     drop(liar);
     rig.restart(Archive, 0..1);
     eventually("it is ready", || rig.readiness(rig.node(Validator.node(0))).ok());
+}
+
+fn seal_from_the_future(rig: &Rig) -> Seal {
+    let header = SealHeader {
+        validator: ValidatorIndex(0),
+        term: Term(0),
+        sequence: Sequence(1 << 30),
+        timestamp: Timestamp::ZERO,
+        previous: SealHash([0; 32]),
+        stamps: SealHeader::stamps_root(&[]),
+        gap: None,
+    };
+    header.sign(rig.devnet.network(), &rig.devnet.keys(Validator.node(0)).unwrap().signing)
 }

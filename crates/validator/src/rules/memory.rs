@@ -55,6 +55,11 @@ struct Decoded {
 }
 
 impl Memory {
+    /// The number of the next entry to be made.
+    pub fn next(&self) -> Sequence {
+        self.tip.sequence.next()
+    }
+
     /// Rebuilds the memory from a log that has been reconciled with the witness's.
     pub fn replay(identity: &Identity, pace: &Pace, history: &History) -> Result<Self, Error> {
         let newest = history.newest()?.expect("a reconciled log is never empty");

@@ -12,6 +12,7 @@ mod absence;
 mod ahead;
 mod checking;
 mod checkpoint;
+mod continuity;
 mod fair_queue;
 mod intake;
 mod log_budget;
@@ -31,6 +32,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use checking::{Checked, Sender, Submission, check_batch};
+pub use continuity::Continuity;
 pub use intake::{Intake, Quotas};
 pub use loss::loss_notice;
 pub use memory::Memory;

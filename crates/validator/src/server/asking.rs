@@ -1,5 +1,6 @@
-//! A starting validator asks the archives for its newest seal, in case both of its disks have gone back.
+//! A validator asks the archives for its newest seal, in case both of its disks have gone back.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use tokio::time::timeout;
 
 use super::event::Event;
 use super::served_log::{ClientKind, ServedLog};
-use super::{Error, PEER_TIMEOUT};
+use super::{Error, PEER_TIMEOUT, vouching};
 use crate::rules::Heard;
 
 /// Asks each archive until it answers, or until this is dropped. It begins again whenever an amendment changes their list.
@@ -78,7 +79,16 @@ impl Asking {
             timeout(time, self.wait_until(|poll| !poll.heard.contains(&Heard::Silence))).await;
     }
 
-    pub(super) async fn wait_for_all(&self, monitor: &Monitor) {
+    /// Waits until every archive has answered, or the operator has vouched for the disks.
+    pub(super) async fn wait_for_proof(&self, data: &Path, monitor: &Monitor) {
+        tokio::select! {
+            biased;
+            () = vouching::given(data) => tracing::info!("the operator has vouched for the disks"),
+            () = self.wait_for_all(monitor) => {}
+        }
+    }
+
+    async fn wait_for_all(&self, monitor: &Monitor) {
         self.wait_until(|poll| {
             let Some(reason) = poll.why_it_waits() else { return true };
             if monitor.readiness().as_ref().err() != Some(&reason) {

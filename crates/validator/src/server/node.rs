@@ -3,19 +3,22 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use prometheus_client::metrics::histogram::Histogram;
-use tallyline_chain::{Entry, FromWitness, Salt, ToWitness};
+use tallyline_chain::{Entry, FromWitness, Salt, ToWitness, WitnessStatus};
 use tallyline_protocol::wire::FromValidator;
 use tallyline_protocol::{KnownValid, ProposalError, Sequence};
+use tallyline_service::Pulse;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use super::acceptor::Acceptor;
 use super::amendments::Witnessed;
+use super::asking::Asking;
 use super::disk::Writer;
 use super::event::{Answers, Event};
 use super::metrics::Metrics;
@@ -23,10 +26,11 @@ use super::pruning::{Pruned, Pruning};
 use super::repairing::repair;
 use super::served_log::ServedLog;
 use super::witness::{WitnessDialer, WitnessLink};
-use super::{Clocks, Error};
+use super::{Clocks, Error, vouching};
 use crate::config::Tuning;
 use crate::rules::{
-    Checked, Client, Intake, Phase, Publication, ReconcileError, Sender, Stamper, Submission, check_batch,
+    Checked, Client, Continuity, Intake, Phase, Publication, ReconcileError, Sender, Stamper, Submission,
+    check_batch,
 };
 
 /// How often the log is pruned and scrubbed, and the gauges are set.
@@ -61,12 +65,17 @@ pub(super) struct Parts {
     pub(super) served_log: Arc<ServedLog>,
     pub(super) pruning: Arc<Pruning>,
     pub(super) acceptor: Acceptor,
+    pub(super) pulse: Pulse,
+    pub(super) data: PathBuf,
 }
 
 pub(super) struct Node {
     parts: Parts,
     inbox: mpsc::Receiver<Event>,
     witness: Option<WitnessLink>,
+    continuity: Continuity,
+    /// What the witness has just acknowledged. It is weighed once it is known whether the process has stood still.
+    witnessed: Option<(Sequence, WitnessStatus)>,
     work: JoinSet<Finished>,
     checking: usize,
     verify_threads: usize,
@@ -100,6 +109,8 @@ impl Node {
             inbox,
             witness_short_of_room: witness.status.short_of_room,
             witness: Some(witness),
+            continuity: Continuity::default(),
+            witnessed: None,
             work: JoinSet::new(),
             checking: 0,
             known: Arc::default(),
@@ -120,7 +131,18 @@ impl Node {
         self.parts.acceptor.welcome();
         let mut housekeeping = tokio::time::interval(HOUSEKEEPING);
         housekeeping.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        let mut next = self.parts.stamper.memory().next();
         loop {
+            if self.parts.pulse.take().1 {
+                self.continuity.handle_interruption(next);
+            }
+            if let Some((next, status)) = self.witnessed.take() {
+                self.continuity.handle_witnessed(next, status);
+            }
+            if self.continuity.needs_archives() {
+                self.ask_archives().await?;
+            }
+            next = self.parts.stamper.memory().next();
             self.act();
             let listens = !self.wakes_soon();
             let wake_at = self.parts.clocks.started + self.deadline();
@@ -134,6 +156,22 @@ impl Node {
             }
             self.take_events()?;
         }
+    }
+
+    /// The loop stands still meanwhile, so nothing is signed.
+    async fn ask_archives(&mut self) -> Result<(), Error> {
+        let (Parts { served_log, dialer, amendments, metrics, data, .. }, (events, mut failures)) =
+            (&self.parts, mpsc::channel(1));
+        dialer.health.set_can_sign(false);
+        let asking = Asking::start(served_log, &dialer.link_key, &events, &amendments.in_effect);
+        tokio::select! {
+            biased;
+            Some(Event::Failed(failure)) = failures.recv() => return Err(failure),
+            () = asking.wait_for_proof(data, &metrics.monitor) => vouching::use_up(data)?,
+        }
+        self.continuity = Continuity::default();
+        self.report_readiness();
+        self.take_events()
     }
 
     /// Whether a batch will shortly be due or done. Bundles can then wait in the inbox, and need not wake this thread one by one.
@@ -266,6 +304,7 @@ impl Node {
             Finished::Reconciled(link) => {
                 let link = *link?;
                 tracing::info!(next = link.next.0, "the witness is in step again");
+                self.witnessed = Some((link.next, link.status));
                 self.parts.stamper.handle_witnessed(link.next, link.status, self.parts.clocks.uptime());
                 self.witness_short_of_room = link.status.short_of_room;
                 self.witness = Some(link);
@@ -329,6 +368,7 @@ impl Node {
                 self.witness_short_of_room = status.short_of_room;
                 if let Some(next) = through {
                     self.observe(&self.parts.metrics.witness_seconds, next);
+                    self.witnessed = Some((next, status));
                     self.parts.stamper.handle_witnessed(next, status, self.parts.clocks.uptime());
                 }
             }

@@ -9,7 +9,7 @@ use tallyline_link::{Backoff, Listener};
 use tallyline_protocol::wire::MAX_FRAME_BYTES;
 use tallyline_protocol::{Network, PublicKey, SecretKey};
 use tallyline_service::amendments::Amendments;
-use tallyline_service::{ConfigError, Monitor, Shutdown, SystemClock, http};
+use tallyline_service::{ConfigError, Monitor, Pulse, Shutdown, SystemClock, http};
 use tallyline_store::{Disk, Options, RealDisk};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -170,6 +170,7 @@ async fn validate_as(
         )?
     };
     let pace = config.tuning.pace();
+    let pulse = Pulse::start()?;
     let asking = Asking::start(&served_log, &link_key, &events, &amendments);
     let (memory, ..) = tokio::join!(
         repairing::replay(&identity, pace, &history, &scrubber, (&dialer, &mut witness)),
@@ -183,8 +184,7 @@ async fn validate_as(
     if !is_vouched_for {
         tokio::select! {
             biased;
-            () = vouching::given(&config.data) => tracing::info!("the operator has vouched for the disks"),
-            () = asking.wait_for_all(monitor) => {}
+            () = asking.wait_for_proof(&config.data, monitor) => {}
             // Nothing else is queued before the welcome.
             Some(Event::Failed(failure)) = inbox.recv() => return Err(failure),
         }
@@ -209,6 +209,8 @@ async fn validate_as(
         served_log,
         pruning,
         acceptor,
+        pulse,
+        data: config.data.clone(),
     };
     Node::new(parts, witness, inbox).run().await
 }

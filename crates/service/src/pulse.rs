@@ -5,14 +5,16 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tallyline_protocol::Timestamp;
-use tallyline_service::{Clock, SystemClock};
 
-/// Two readings of the wall clock that are further apart than this show an interruption. A false alarm costs nothing, unless the
-/// validator next starts while an archive is down.
+use crate::{Clock, SystemClock};
+
+/// Two readings of the wall clock that are further apart than this show an interruption. A false alarm costs nothing while every
+/// archive is up.
 const INTERRUPTION: Duration = Duration::from_secs(2);
 
 /// The last reading, and whether there has been an interruption that was not yet reported.
-pub(crate) struct Pulse(Arc<Mutex<(Timestamp, bool)>>);
+#[derive(Debug)]
+pub struct Pulse(Arc<Mutex<(Timestamp, bool)>>);
 
 impl Pulse {
     /// Reads the clock until this is dropped, on a thread that no disk can hold up.
