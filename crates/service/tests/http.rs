@@ -1,9 +1,11 @@
 //! The HTTP server over real sockets.
 
 use std::future::pending;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use axum::Router;
+use axum::extract::ConnectInfo;
 use axum::http::StatusCode;
 use axum::response::Html;
 use axum::routing::{get, post};
@@ -19,6 +21,7 @@ fn routes(monitor: &Monitor) -> Router {
     Router::new()
         .route("/double", post(async |Json(number): Json<u32>| Json(2 * u64::from(number))))
         .route("/echo/{number}", get(async |Path(number): Path<u32>| Json(number)))
+        .route("/client", get(async |ConnectInfo(it): ConnectInfo<SocketAddr>| Json(it.ip())))
         .route("/holes", get(async move || hole()))
         .route("/events", get(async || ([("content-type", "text/event-stream")], "id: 1\n\n")))
         .route(
@@ -227,4 +230,27 @@ async fn the_longest_cursor_fits_a_request_however_it_is_escaped() {
 async fn a_server_that_could_take_no_connection_does_not_start() {
     let refusal = Server::bind(HttpConfig { max_connections: 0, ..config() }).await.map(drop).unwrap_err();
     assert!(refusal.to_string().contains("max_connections"), "{refusal}");
+}
+
+/// Every bound on one address's share goes by the address that the routes are given.
+#[tokio::test]
+async fn a_proxy_s_clients_are_told_apart_and_nobody_else_can_name_an_address() {
+    let seen = async |config, forwarded: &[&str]| {
+        let request = client().get(start(config, &Monitor::new()).await + "/client");
+        let request =
+            forwarded.iter().fold(request, |request, &it| request.header("x-forwarded-for", it.as_bytes()));
+        request.send().await.unwrap().json::<String>().await.unwrap()
+    };
+    for (forwarded, address) in [
+        (&["192.0.2.1"][..], "192.0.2.1"),
+        (&["192.0.2.8", "caf\u{e9}, 192.0.2.9, 192.0.2.2"], "192.0.2.2"),
+        (&["192.0.2.3:4711"], "192.0.2.3"),
+        (&["2001:db8::1"], "2001:db8::1"),
+        (&["192.0.2.9, unknown"], "127.0.0.1"),
+        (&[], "127.0.0.1"),
+    ] {
+        assert_eq!(seen(config(), forwarded).await, address);
+    }
+    let proxies = vec![[192, 0, 2, 7].into()];
+    assert_eq!(seen(HttpConfig { proxies, ..config() }, &["192.0.2.1"]).await, "127.0.0.1");
 }

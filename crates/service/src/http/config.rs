@@ -1,6 +1,6 @@
 //! The `[http]` table of a node's config file.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 
 use schemars::JsonSchema;
@@ -27,6 +27,10 @@ pub struct HttpConfig {
     /// The origins whose pages may call the API: `"*"` for any, or an empty list for none.
     #[serde(default = "cors_origins")]
     pub cors_origins: Vec<String>,
+    /// The addresses of the operator's own proxies. A request from one counts as coming from the last address in its `X-Forwarded-For`.
+    #[serde(default = "proxies", skip_serializing_if = "are_usual_proxies")]
+    #[schemars(!skip_serializing_if)]
+    pub proxies: Vec<IpAddr>,
 }
 
 /// A certificate chain and its private key, both PEM.
@@ -48,6 +52,7 @@ impl HttpConfig {
             requests_per_second: requests_per_second(),
             max_connections: max_connections(),
             cors_origins: cors_origins(),
+            proxies: proxies(),
         }
     }
 
@@ -69,4 +74,12 @@ fn max_connections() -> usize {
 /// No route trusts a cookie, so a foreign page can do nothing that its author could not do directly.
 fn cors_origins() -> Vec<String> {
     vec!["*".to_owned()]
+}
+
+fn proxies() -> Vec<IpAddr> {
+    vec![Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()]
+}
+
+fn are_usual_proxies(given: &[IpAddr]) -> bool {
+    given == proxies()
 }

@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,6 +34,7 @@ pub(super) struct Guard {
     routes: Router,
     rate: RateLimit,
     cors: CorsLayer,
+    proxies: Vec<IpAddr>,
     max_body_bytes: BodyLimit,
 }
 
@@ -43,7 +44,13 @@ pub(super) type BodyLimit = Box<dyn Fn(&HeaderMap) -> usize + Send + Sync>;
 impl Guard {
     pub fn new(routes: Router, config: &HttpConfig, max_body_bytes: BodyLimit) -> io::Result<Self> {
         let (rate, cors) = (RateLimit::new(config.requests_per_second), cors(&config.cors_origins)?);
-        Ok(Self { routes: routes.with_state(()), rate, cors, max_body_bytes })
+        Ok(Self {
+            routes: routes.with_state(()),
+            rate,
+            cors,
+            proxies: config.proxies.clone(),
+            max_body_bytes,
+        })
     }
 
     pub async fn answer(
@@ -59,7 +66,9 @@ impl Guard {
         answer.map(|answer| answer.map(|body| AwaitedBody::new(body, slot.clone())))
     }
 
-    async fn admit(&self, client: SocketAddr, slot: &Arc<Slot>, request: Request) -> Response {
+    async fn admit(&self, peer: SocketAddr, slot: &Arc<Slot>, request: Request) -> Response {
+        let is_proxied = self.proxies.contains(&peer.ip().to_canonical());
+        let client = is_proxied.then(|| forwarded_for(request.headers())).flatten().unwrap_or(peer);
         let monitoring = matches!(request.uri().path(), "/ready" | "/metrics");
         if !monitoring && !self.rate.admit(tallyline_link::source(client.ip())) {
             let detail = "too many requests from this address; try again in a second";
@@ -79,6 +88,13 @@ impl Guard {
         let _waiting = slot.in_use();
         self.routes.clone().oneshot(request).await.into_response()
     }
+}
+
+/// The client that a proxy names. It adds that at the end, and whatever comes before is the client's own word.
+fn forwarded_for(headers: &HeaderMap) -> Option<SocketAddr> {
+    let list = String::from_utf8_lossy(headers.get_all("x-forwarded-for").iter().next_back()?.as_bytes());
+    let last = list.rsplit(',').next()?.trim();
+    last.parse().map(|address| SocketAddr::new(address, 0)).or_else(|_| last.parse()).ok()
 }
 
 /// Whether an answer with these headers may go on for ever.
