@@ -590,3 +590,24 @@ fn a_wallet_hears_of_a_split_once_for_each_copy_and_a_false_one_costs_it_no_rece
         assert!(matches!(bench.outcomes()[..], [Outcome::Confirmed(_)]));
     }
 }
+
+#[test]
+fn a_wallet_with_one_payment_at_a_time_leaves_a_slow_gateway_and_settles_on_the_quickest() {
+    let payments_by_route = |delays_ms: [u64; 3]| {
+        let (mut bench, mut counts) = (Bench::new(3), [0; 3]);
+        for number in 0..12 {
+            let payment = bench.sample.payment(0, 1, number, 1);
+            bench.dispatcher.handle_submission(bench.now, payment.id(&bench.sample.network), payment.into());
+            let [route] = bench.routes_used()[..] else { panic!("each payment is sent once") };
+            counts[route] += 1;
+            bench.dispatcher.handle_alive(route);
+            bench.pass(delays_ms[route]);
+            bench.confirm(route, payment);
+            bench.pass(10_000);
+        }
+        counts
+    };
+    assert_eq!(payments_by_route([450, 100, 50]), [1, 7, 4]);
+    assert_eq!(payments_by_route([450, 350, 400]), [1, 10, 1]);
+    assert_eq!(payments_by_route([250, 100, 50]), [4, 4, 4]);
+}

@@ -1,11 +1,11 @@
 // The retry rule, in virtual time.
 
-import { deepEqual, rejects } from "node:assert/strict";
-import { test } from "node:test";
+import { deepEqual, ok, rejects } from "node:assert/strict";
+import { type TestContext, test } from "node:test";
 import { setImmediate as nextTurn } from "node:timers/promises";
 import { hex } from "@scure/base";
-import { Courier, decode, Payment } from "@tallyline/sdk";
-import { cases, network } from "./vectors.js";
+import { Courier, decode, Network, Payment, verifyProof } from "@tallyline/sdk";
+import { cases, network, read } from "./vectors.js";
 
 test("a fourth gateway is asked within the second when three hang", async (t) => {
   let nowMs = 0;
@@ -125,4 +125,64 @@ test("the payers of a gateway that is out of reach scatter over all the others",
     pairs.add(tried.slice(0, 2));
   }
   deepEqual(pairs.size, 4 * 3);
+});
+
+/** Takes over the clock. The result lets time pass until a promise settles, and says how long that took. */
+function virtualTime(t: TestContext): (promise: Promise<unknown>) => Promise<number> {
+  let nowMs = 0;
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  t.mock.method(performance, "now", () => nowMs);
+  // The platform would check signatures on other threads, in real time.
+  t.mock.method(crypto.subtle, "importKey", () => Promise.reject(new Error("unsupported")));
+  return async (promise) => {
+    let isSettled = false;
+    const began = nowMs;
+    const settled = promise.finally(() => {
+      isSettled = true;
+    });
+    while (!isSettled) {
+      nowMs += 25;
+      t.mock.timers.tick(25);
+      for (let turn = 0; turn < 8; turn++) await nextTurn(t.mock.timers.tick(0));
+    }
+    await settled;
+    return nowMs - began;
+  };
+}
+
+/** Servers answer with a receipt after so long, or hang if they are not named. The result delivers that payment. */
+function serversThatTake(t: TestContext, delaysMs: Record<string, number>) {
+  const proof = hex.decode(cases("proofs.jsonl").find(({ name }) => name.includes("both forms")).bytes);
+  const paid = verifyProof(network, proof);
+  ok("payment" in paid);
+  t.mock.method(globalThis, "fetch", (url: string) => {
+    const delayMs = delaysMs[url.replace(/\/v1\/payments\?.*/, "")];
+    return new Promise((resolve) => {
+      if (delayMs) setTimeout(() => resolve(new Response(Uint8Array.from(proof))), delayMs);
+    });
+  });
+  return (courier: Courier) => courier.deliver(paid.payment);
+}
+
+test("with every gateway hung, the one archive that answers is found within the second", async (t) => {
+  const gateways = [..."abcd"].map((http) => ({ http }));
+  const listed = Object.assign(Network.fromToml(read("network.toml")), { gateways });
+  const [archives, timed, tookMs] = [[..."vwxyz"], virtualTime(t), [] as number[]];
+  t.mock.method(Math, "random", () => 0);
+  for (const sound of archives)
+    tookMs.push(await timed(serversThatTake(t, { [sound]: 100 })(new Courier(listed, { archives }))));
+  deepEqual(tookMs, [700, 800, 800, 800, 800]);
+});
+
+test("a wallet with one payment at a time leaves a slow gateway, and settles on the quickest", async (t) => {
+  const timed = virtualTime(t);
+  const times = async (delaysMs: Record<string, number>) => {
+    const courier = new Courier(network, { gateways: Object.keys(delaysMs), archives: [] });
+    const [pay, tookMs] = [serversThatTake(t, delaysMs), [] as number[]];
+    while (tookMs.length < 5) tookMs.push(await timed(pay(courier)));
+    return tookMs;
+  };
+  deepEqual(await times({ a: 450, b: 100, c: 50 }), [450, 100, 100, 100, 100]);
+  deepEqual(await times({ a: 450, b: 350, c: 400 }), [450, 350, 400, 350, 350]);
+  deepEqual(await times({ a: 250, b: 100 }), [250, 250, 250, 250, 250]);
 });

@@ -2,11 +2,20 @@
 //!
 //! Payments that travel together stay together, for they then share a frame, a bundle and a quorum of votes. If copies
 //! scattered, the courier would have to verify the votes on nearly every bundle of every gateway.
+//!
+//! A lone payment has nothing to compare its gateway with, so the next one makes the comparison, at no cost in copies.
+
+use std::time::Duration;
 
 use tallyline_protocol::wire::LONGEST_BACKOFF;
 use tallyline_protocol::{LEAST_COST, Timestamp};
 
 use crate::retry;
+
+/// A route that brings a lone payment's proof within this time is as good as any.
+const PROMPT: Duration = Duration::from_millis(300);
+/// For how long a route that took longer is passed over.
+const REMEMBERED: Duration = Duration::from_secs(3600);
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Link {
@@ -14,6 +23,9 @@ struct Link {
     /// When it counts as silent, unless it is heard from first.
     heard_by: Option<Timestamp>,
     silent: bool,
+    /// By how much the last lone payment that began here missed [`PROMPT`], and when.
+    late_by: Duration,
+    timed_at: Timestamp,
 }
 
 #[derive(Debug)]
@@ -85,6 +97,20 @@ impl Routes {
         let preferred = (0..self.prefer.len()).map(|step| self.prefer[(turn + step) % self.prefer.len()]);
         let usable = named.into_iter().chain(preferred).find(|&route| self.is_usable(route));
         usable.or_else(|| self.spread(0, turn))
+    }
+
+    /// A lone payment that went by this route first has its proof, and `took` so long.
+    pub fn handle_timed(&mut self, now: Timestamp, route: usize, took: Duration) {
+        let link = &mut self.links[route];
+        (link.late_by, link.timed_at) = (took.saturating_sub(PROMPT), now);
+    }
+
+    /// The route for a lone payment: from the `first` on, the next that has not been slow, or else the quickest.
+    pub fn for_lone(&self, now: Timestamp, first: usize) -> usize {
+        let in_turn = (0..self.links.len()).map(|step| (first + step) % self.links.len());
+        let late_by =
+            |it: Link| if now.since(it.timed_at) < REMEMBERED { it.late_by } else { Duration::ZERO };
+        in_turn.filter(|&it| self.is_usable(it)).min_by_key(|&it| late_by(self.links[it])).unwrap_or(first)
     }
 
     /// The route after the one that a copy was `meant_for`. It is the one that the copy `took` only if there is no other.

@@ -15,9 +15,11 @@ import type { Range } from "../protocol/range.js";
 import { quickly } from "../protocol/signature.js";
 import { learnKeysOnDemand } from "./amendments.js";
 import { call, fromBase64, post, touch } from "./http.js";
+import { Lateness } from "./lateness.js";
 import { Nodes } from "./nodes.js";
 import {
   type Attempt,
+  archivesToAsk,
   attemptAt,
   beforeDeadlineMs,
   FIRST_DEADLINE_MS,
@@ -27,7 +29,6 @@ import {
   patienceMs,
   pauseMs,
   reliesOnGateways,
-  turnsToAnArchive,
 } from "./retry.js";
 import { inSlices, nextTurn } from "./slices.js";
 import { backoffMs, pause, Scope, until } from "./time.js";
@@ -89,6 +90,7 @@ export class Courier {
   readonly nodes: Nodes;
   /** The order in which gateways are tried, while they are listed. */
   #preferred: readonly string[];
+  readonly #lateness = new Lateness();
 
   constructor(
     private readonly network: Network,
@@ -218,7 +220,9 @@ export class Courier {
     // The unanswered copy that is no hedge.
     let [awaited, isAsNew] = [undefined as number | undefined, true];
     // Whether a gateway has given a reason to wait, in the first second or else since the last copy.
-    let [isHeard, archiveTurn] = [false, Math.floor(Math.random() * this.#lastResorts.length)];
+    let [isHeard, atArchives] = [false, 0];
+    const firstArchive = Math.floor(Math.random() * this.#lastResorts.length);
+    let first: { gateway: string; ageMs: number } | undefined;
     delivery.signal.addEventListener("abort", () => clearTimeout(timer));
     return new Promise((resolve) => {
       const schedule = (ms: number) => {
@@ -234,12 +238,11 @@ export class Courier {
         if (awaited === undefined || attempt === "backlog") awaited = copy;
         isAsNew = false;
         const gateway = gateways[copy % gateways.length] ?? "";
-        if (
-          !reliesOnGateways(age(), isHeard) &&
-          this.#lastResorts.length > 0 &&
-          turnsToAnArchive(age(), copy, gateways.length)
-        ) {
-          const archive = this.#lastResorts[archiveTurn++ % this.#lastResorts.length] ?? "";
+        first ??= { gateway, ageMs: age() };
+        const archives = reliesOnGateways(age(), isHeard) ? [] : this.#lastResorts;
+        const wanted = archivesToAsk(age(), copy, gateways.length, archives.length - atArchives);
+        for (let left = Math.min(wanted, archives.length); left > 0; left--) {
+          const archive = archives[(firstArchive + atArchives++) % archives.length] ?? "";
           ask(archive, attemptAt(age(), true)).then(resolve, (error) =>
             this.#setback(delivery, archive, error),
           );
@@ -247,7 +250,10 @@ export class Courier {
         if (attempt === "backlog") isHeard = false;
         try {
           resolve(await ask(gateway, attempt));
+          // A run takes its time wherever it goes.
+          if (payments.length === 1) this.#lateness.note(first.gateway, age() - first.ageMs);
           this.#prefer(gateway);
+          this.#prefer(this.#lateness.best(this.#gateways.slice(0, MAX_CONNECTED)) ?? gateway);
         } catch (error) {
           this.#setback(delivery, gateway, error);
           const failure = error instanceof TallylineError ? error : undefined;

@@ -56,11 +56,12 @@ export function reliesOnGateways(ageMs: number, hasReasonToWait: boolean): boole
 }
 
 /**
- * Whether the next copy also goes to an archive, if the payment does not rely on the gateways. A second gateway that was merely
- * short of room would have refused by then.
+ * To how many archives the next copy also goes, if the payment does not rely on the gateways. A second gateway that was merely
+ * short of room would have refused by then. The last hedge goes to all that are `untried`, since any of them may be the only one that is up.
  */
-export function turnsToAnArchive(ageMs: number, copies: number, gateways: number): boolean {
-  return copies >= gateways || (copies > 0 && ageMs + EARLY_MS >= LAST_RESORT_MS);
+export function archivesToAsk(ageMs: number, copies: number, gateways: number, untried: number): number {
+  if (copies < gateways && (copies === 0 || ageMs + EARLY_MS < LAST_RESORT_MS)) return 0;
+  return untilHedgeMs(ageMs) === undefined && ageMs < PROMISED_MS ? Math.max(untried, 1) : 1;
 }
 
 /** How long to go on waiting for an earlier copy, if the newest is a hedge and a busy gateway has asked for this. It matters only after the last. */
