@@ -122,9 +122,11 @@ impl FanOut {
     ) {
         let mut ranked: Vec<_> =
             self.peers.iter_mut().map(|peer| (peer.forecast(now).unwrap_or(Duration::MAX), peer)).collect();
-        // Validators that are down rank last. The forecast of a validator that has just woken is swollen by its sleep, but it is
-        // more likely to answer than they are.
-        ranked.sort_by_key(|(forecast, peer)| (*forecast == Duration::MAX || peer.is_down(now), *forecast));
+        // Validators that are down rank last, after those that are stalled. The forecast of a validator that has just woken is swollen by
+        // its sleep, but it is more likely to answer than they are.
+        ranked.sort_by_key(|(forecast, peer)| {
+            (*forecast == Duration::MAX || peer.is_down(now), peer.is_stalled(now), *forecast)
+        });
         // Allow half the forecast again, since a long forecast errs by more. Overdue bundles go to every validator, so if all
         // slow bundles were overdue, none would be spared just when sparing adds capacity.
         let expected = ranked[self.quorum.size() - 1].0.min(2 * LATE);
@@ -206,6 +208,22 @@ impl FanOut {
                 self.catch_up(now, validator);
             }
         }
+        self.call_on_stalled(now);
+    }
+
+    /// If a quorum needs a stalled validator, none of those is spared. Nothing tells which have only become slower, and which have stopped.
+    fn call_on_stalled(&mut self, now: Timestamp) {
+        let answering = self.peers.iter().filter(|peer| peer.link.is_some() && !peer.is_stalled(now));
+        if answering.count() >= self.quorum.size() {
+            return;
+        }
+        for peer in self.peers.iter_mut().filter(|peer| peer.is_stalled(now) && !peer.is_down(now)) {
+            for (id, bundle) in self.unfinished.iter_mut().filter(|(_, it)| now.since(it.made_at) < LATE) {
+                if peer.forecast(now).is_some() && peer.skipped.remove(id) {
+                    self.outputs.extend([peer.send(now, bundle), Output::Measure(Measure::SentLate)]);
+                }
+            }
+        }
     }
 
     /// Gives up on what left before `cutoff` and is unanswered.
@@ -268,6 +286,10 @@ impl Peer {
         let Some(link) = &self.link else { return false };
         let keeps_up = self.skipped.is_empty() && !link.is_behind(now);
         keeps_up && link.forecast(now).is_some() || link.has_room(now, slack)
+    }
+
+    fn is_stalled(&self, now: Timestamp) -> bool {
+        self.link.as_ref().is_some_and(|link| link.is_stalled(now))
     }
 
     fn is_down(&self, now: Timestamp) -> bool {

@@ -100,6 +100,11 @@ impl Link {
         since.is_some_and(|since| now.since(since) > self.path + LATE)
     }
 
+    /// Whether it has been silent for longer than a stutter.
+    pub fn is_stalled(&self, now: Timestamp) -> bool {
+        self.unanswered.front().is_some_and(|oldest| self.busy_with(oldest, now) > LATE)
+    }
+
     /// Whether it has been silent for longer than a stall.
     pub fn is_down(&self, now: Timestamp) -> bool {
         self.unanswered.front().is_some_and(|oldest| self.busy_with(oldest, now) > OUTAGE)

@@ -15,7 +15,7 @@ use crate::output::Measure;
 use crate::timing::LATE;
 
 /// A full window is spent in about this many bundles, if the cadence allows: few enough to be cheap, and enough to keep the
-/// pipe full.
+/// pipe full. A bundle waits until it has its share of room, so with fewer than half as many, much of the window would stand empty.
 const BUNDLES_PER_WINDOW: usize = 8;
 /// How many payments a bundle may take beyond the window. It is the additive increase that brings competing relays
 /// to equal shares. A small window gets less, or this alone would keep its bundles late.
@@ -175,8 +175,8 @@ impl Dispatcher {
     /// The size of a bundle of the attempts up to `last`, if the window has room for one that is worth cutting.
     fn bundle_size(&self, now: Timestamp, track: Track, last: Attempt) -> Option<usize> {
         let (waiting, room) = (self.intake.waiting(track, last), self.room(now, last));
-        let share =
-            self.window.size(now, last).div_ceil(BUNDLES_PER_WINDOW.min(self.intake.most_unanswered()));
+        let bundles = self.intake.most_unanswered().clamp(BUNDLES_PER_WINDOW / 2, BUNDLES_PER_WINDOW);
+        let share = self.window.size(now, last).div_ceil(bundles);
         (waiting > 0 && room >= share.min(waiting).clamp(1, track.full_bundle()))
             .then(|| waiting.min(share.min(room) + share.min(OVERDRAFT)))
     }

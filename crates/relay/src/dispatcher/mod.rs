@@ -79,6 +79,12 @@ impl Dispatcher {
         Self { edge: Edge::at(place), ..Self::new(network) }
     }
 
+    /// For a simulation in which each payment stands for `scale` real ones.
+    pub fn scaled(mut self, scale: usize) -> Self {
+        self.window.light /= scale;
+        self
+    }
+
     /// Whether it leaves bundling to others, as a rule.
     pub(crate) fn is_edge(&self) -> bool {
         self.edge.is_some()
@@ -189,6 +195,7 @@ impl Dispatcher {
         self.next_sweep = now + INTERVAL;
         if self.fanout.all_take_over(now, SLACK + INTERVAL) {
             self.intake.handle_slow(now);
+            self.window.handle_all_slow(now);
         }
         self.sweep_door(now);
         self.edge.iter_mut().for_each(|edge| edge.handle_timeout(now));

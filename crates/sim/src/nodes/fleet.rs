@@ -63,6 +63,8 @@ impl Fleet {
             prefer: vec![number],
             seed: number as u64,
             compares_routes: !load.wallets_are_alone,
+            // Only a load generator waits for a second gateway to say "overlaps". A wallet asks the archives on the first one's word.
+            stop_on_overlaps: !load.wallets_are_alone,
             ..Default::default()
         };
         Self {
@@ -187,21 +189,23 @@ impl Node for Fleet {
             self.gateways.send(context, route, &ToGateway::Submit(attempt, payments));
         }
         for delivery in self.courier.poll_deliveries() {
-            if delivery.outcome.is_final() && self.open.remove(&delivery.tag) {
-                match delivery.outcome {
-                    Outcome::Overlaps => self.at_archives.push((delivery.id, delivery.tag)),
-                    outcome => context.meter().ended(
-                        delivery.tag as usize,
-                        matches!(outcome, Outcome::Confirmed(_)),
-                        now,
-                    ),
-                }
+            match delivery.outcome {
+                Outcome::Overlaps | Outcome::Contested => self.at_archives.push((delivery.id, delivery.tag)),
+                outcome if outcome.is_final() && self.open.remove(&delivery.tag) => context.meter().ended(
+                    delivery.tag as usize,
+                    matches!(outcome, Outcome::Confirmed(_)),
+                    now,
+                ),
+                _ => {}
             }
         }
         let meter = context.meter();
-        for (_, tag) in Vec::from_iter(self.at_archives.extract_if(.., |(id, _)| meter.has_quorum(id))) {
-            meter.work(now).from_archives += 1;
-            meter.ended(tag as usize, true, now);
+        for (id, tag) in Vec::from_iter(self.at_archives.extract_if(.., |(id, _)| meter.has_quorum(id))) {
+            if self.open.remove(&tag) {
+                self.courier.handle_withdrawal(id);
+                meter.work(now).from_archives += 1;
+                meter.ended(tag as usize, true, now);
+            }
         }
         let inquiry = self.at_archives.first().map(|_| now + ROUND);
         let timeout = self.courier.poll_timeout().map(|at| at.since(Sample::EPOCH));

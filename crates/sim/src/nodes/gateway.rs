@@ -30,8 +30,9 @@ pub(super) struct Gateway {
 impl Gateway {
     pub fn start(context: &mut Context, place: usize) -> Self {
         let bundlers = bundlers_of(place);
+        let scale = context.scenario.load.as_ref().map_or(1, |load| load.scale as usize);
         Self {
-            relay: Dispatcher::at(context.scenario.network.clone(), place),
+            relay: Dispatcher::at(context.scenario.network.clone(), place).scaled(scale),
             bundlers: (Dialer::new(context, bundlers.iter().copied().map(Address::Gateway)), bundlers),
             validators: Dialer::to_validators(context),
             newest_votes: BTreeMap::new(),

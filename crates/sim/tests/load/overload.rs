@@ -98,9 +98,15 @@ fn a_lone_payment_whose_gateway_hangs_behind_a_queue_is_sent_again_when_its_seco
     assert!(figures.latency_ms(100, 1500..) < 2000);
 }
 
-/// A known miss: the slowest takes over 4 s.
+/// An open bug: the slowest takes 1.6 s. To be in time its copy would have to leave while every other payment is unanswered too.
 #[test]
 #[should_panic(expected = "a lone payment was late")]
+fn a_lone_payment_whose_gateway_hangs_behind_a_queue_keeps_its_second() {
+    let figures = run(behind_a_queue(Trouble::GatewaysFrozen(vec![0])));
+    assert!(figures.latency_ms(100, 1500..) < 1000, "a lone payment was late");
+}
+
+#[test]
 fn a_lone_payment_whose_gateway_withholds_behind_a_queue_is_as_quick() {
     let figures = behind_a_queue(Trouble::GatewaysLie(vec![0], Conduct::Withholds)).run().unwrap();
     println!("{figures}");
@@ -125,6 +131,49 @@ fn a_quorum_that_is_slow_and_not_full_costs_no_payment_its_second() {
         let figures = run(small(6, 2, 1, 1000, 5000).with(ms(1000)..ms(9000), slow));
         assert!(figures.latency_ms(100, ..) < 1000, "{late_ms} ms late");
     }
+}
+
+/// From the first second on, a needed validator answers so much later. Returns how long the slowest payment took, of those due `since_ms`.
+fn slowest_on_a_slower_path_ms(load: Load, late_ms: u32, since_ms: u32) -> u64 {
+    let slow = Trouble::Lie(vec![0], Conduct::Late(ms(late_ms)));
+    run(load.with(ms(1000)..ms(60_000), slow)).latency_ms(100, since_ms..)
+}
+
+#[test]
+fn nor_does_one_that_suddenly_takes_most_of_the_second() {
+    for (late_ms, wallets_are_alone) in [(700, false), (750, true), (850, false), (850, true)] {
+        let load = Load { wallets_are_alone, ..small(6, 2, 1, 1000, 13_000) };
+        assert!(slowest_on_a_slower_path_ms(load, late_ms, 0) < 1000, "{late_ms} ms late");
+    }
+}
+
+#[test]
+fn nor_does_one_that_comes_to_that_in_small_steps() {
+    let step = |load: Load, number: u32| {
+        load.with(ms(400 * number)..ms(60_000), Trouble::Lie(vec![0], Conduct::Late(ms(100 * number))))
+    };
+    assert!(run((1..=8).fold(small(6, 2, 1, 1000, 13_000), step)).latency_ms(100, ..) < 1000);
+}
+
+#[test]
+fn nor_does_a_validator_that_becomes_slow_just_as_another_stops() {
+    for stops_at_ms in [950, 1050] {
+        let load = Load { troubles: Vec::new(), wallets_are_alone: true, ..small(6, 2, 1, 1000, 4000) };
+        let load = load.with(ms(stops_at_ms)..ms(60_000), Trouble::Frozen(vec![5]));
+        assert!(slowest_on_a_slower_path_ms(load, 750, 0) < 1000);
+    }
+}
+
+#[test]
+fn at_the_peak_a_slower_quorum_costs_no_payment_its_second_once_it_has_answered() {
+    assert!(slowest_on_a_slower_path_ms(small(6, 2, 40, PEAK, 13_000), 800, 2000) < 1000);
+}
+
+/// An open bug. These payments find the door shut, since it would otherwise leave validators that have stopped too much to wake to.
+#[test]
+#[should_panic(expected = "a payment was late")]
+fn nor_does_it_before_its_first_answer() {
+    assert!(slowest_on_a_slower_path_ms(small(6, 2, 40, PEAK, 3000), 800, 0) < 1000, "a payment was late");
 }
 
 /// The load is half of the capacity. As the quorum returns it rises by half, and one gateway of four dies.
@@ -253,9 +302,7 @@ fn so_they_do_through_uneven_bundlers() {
     lone_wallets_rebound(uneven(BUNDLERS));
 }
 
-/// A known miss: the backlog takes 89%.
 #[test]
-#[should_panic(expected = "figures.confirmed(7000..13_000)")]
 fn so_they_do_when_all_the_edges_are_idle() {
     lone_wallets_rebound(Load { listed_gateways: 150, ..uneven(32) });
 }

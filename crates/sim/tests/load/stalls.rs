@@ -153,6 +153,15 @@ fn second_copies_do_not_turn_stuttering_machines_into_an_overload() {
     assert!(copies(&figures) < figures.due(..) / 100);
 }
 
+/// An open bug: with this luck p99 is 355 ms. Either machine's stall is the quorum's, and the slow validators are long in making it up.
+#[test]
+#[should_panic(expected = "p99 was missed")]
+fn stuttering_machines_keep_the_usual_delay_with_other_luck_too() {
+    let figures = run(Load { seed: 4, ..stuttering(uneven(&[120; 4], 3000), 2, 60) });
+    assert!(figures.latency_ms(100, ..) < 1000 && copies(&figures) < figures.due(..) / 100);
+    assert!(figures.latency_ms(99, ..) < 300, "p99 was missed");
+}
+
 /// Six validators have little to spare and stutter, so that most bundles are late. Three of them stand still just as they come to be needed.
 #[test]
 fn a_backlog_drains_among_stuttering_validators_that_are_all_needed() {
