@@ -6,7 +6,7 @@ Status: fixed, but for the moment before the first late answer under a heavy loa
 - **Causes:** the door shut after 450 ms of silence. Any delay over 700 ms passed for a queue, so the window shrank on each round trip until the path was learnt.
   And the first late answer swelled the slow validator's forecast, so that bundles went to a frozen one in its place.
 - **Fix:** a light load of new payments, 768 for each gateway, leaves for as long as it could be in time, unless the delay has grown with no silence and at every validator.
-  After a silence that ended within the second, new payments have no limit while bundles take no longer than that one did. Silent validators rank after those that answer, and if one of them is needed, all get the bundle.
+  After a silence that ended within the second, new payments have no limit while bundles take no longer than that one did. Under a light load, silent validators rank after those that answer, and if one of them is needed, all get the bundle.
 - **Tests:** the five after `a_quorum_that_is_slow_and_not_full…` in `crates/sim/tests/load/overload.rs`, and the third case of `overload/slow-quorum`.
 - **Cost:** frozen validators wake to as many as 768 payments from a quiet gateway, where they woke to 450 ms of its traffic.
 
@@ -25,3 +25,4 @@ A heavy load is also still parked if the delay passes 700 ms in small steps, and
 Having both needs a message by which a relay takes back what it has sent, so that validators wake to nothing. That was not built.
 
 **What failed.** With the light load always allowed, a network that carries 3,200 a second kept a queue of a whole second, and `an_overload_that_comes_through_edges…` stayed late. Withholding it for 2.2 s after an overload did not help.
+Ranking silent validators last at any load took the p99 of `a_backlog_drains_among_stuttering_validators…` from 1,828 to 3,829 ms. So under a heavy load, one that froze in the last 2 s can still be preferred to the slow one.

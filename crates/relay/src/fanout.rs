@@ -53,6 +53,8 @@ pub(crate) struct FanOut {
     peers: Vec<Peer>,
     unfinished: BTreeMap<FlightId, Outgoing>,
     finished: BTreeMap<FlightId, Outgoing>,
+    /// Only then are stalled validators told from the rest. Under a heavy load, one that has just woken has a true queue, and needs the sparing.
+    is_load_light: bool,
     outputs: VecDeque<Output>,
 }
 
@@ -65,6 +67,7 @@ impl FanOut {
             peers,
             unfinished: BTreeMap::new(),
             finished: BTreeMap::new(),
+            is_load_light: true,
             outputs: VecDeque::new(),
         }
     }
@@ -125,7 +128,11 @@ impl FanOut {
         // Validators that are down rank last, after those that are stalled. The forecast of a validator that has just woken is swollen by
         // its sleep, but it is more likely to answer than they are.
         ranked.sort_by_key(|(forecast, peer)| {
-            (*forecast == Duration::MAX || peer.is_down(now), peer.is_stalled(now), *forecast)
+            (
+                *forecast == Duration::MAX || peer.is_down(now),
+                self.is_load_light && peer.is_stalled(now),
+                *forecast,
+            )
         });
         // Allow half the forecast again, since a long forecast errs by more. Overdue bundles go to every validator, so if all
         // slow bundles were overdue, none would be spared just when sparing adds capacity.
@@ -195,7 +202,8 @@ impl FanOut {
     }
 
     /// Forgets finished bundles that are no longer recent, and probes silent validators.
-    pub fn handle_timeout(&mut self, now: Timestamp) {
+    pub fn handle_timeout(&mut self, now: Timestamp, is_load_light: bool) {
+        self.is_load_light = is_load_light;
         while let Some(oldest) =
             self.finished.first_entry().filter(|oldest| oldest.get().made_at < now - OUTAGE)
         {
@@ -214,7 +222,7 @@ impl FanOut {
     /// If a quorum needs a stalled validator, none of those is spared. Nothing tells which have only become slower, and which have stopped.
     fn call_on_stalled(&mut self, now: Timestamp) {
         let answering = self.peers.iter().filter(|peer| peer.link.is_some() && !peer.is_stalled(now));
-        if answering.count() >= self.quorum.size() {
+        if !self.is_load_light || answering.count() >= self.quorum.size() {
             return;
         }
         for peer in self.peers.iter_mut().filter(|peer| peer.is_stalled(now) && !peer.is_down(now)) {

@@ -199,7 +199,7 @@ impl Dispatcher {
         }
         self.sweep_door(now);
         self.edge.iter_mut().for_each(|edge| edge.handle_timeout(now));
-        self.fanout.handle_timeout(now);
+        self.fanout.handle_timeout(now, self.window.load() <= self.window.light);
         self.collector.handle_timeout(now, &self.fanout);
         self.take_progress(now);
     }

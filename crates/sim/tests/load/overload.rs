@@ -133,17 +133,17 @@ fn a_quorum_that_is_slow_and_not_full_costs_no_payment_its_second() {
     }
 }
 
-/// From the first second on, a needed validator answers so much later. Returns how long the slowest payment took, of those due `since_ms`.
-fn slowest_on_a_slower_path_ms(load: Load, late_ms: u32, since_ms: u32) -> u64 {
+/// From the first second on, a needed validator answers so much later. Returns how long the slowest payment took.
+fn slowest_on_a_slower_path_ms(load: Load, late_ms: u32) -> u64 {
     let slow = Trouble::Lie(vec![0], Conduct::Late(ms(late_ms)));
-    run(load.with(ms(1000)..ms(60_000), slow)).latency_ms(100, since_ms..)
+    run(load.with(ms(1000)..ms(60_000), slow)).latency_ms(100, ..)
 }
 
 #[test]
 fn nor_does_one_that_suddenly_takes_most_of_the_second() {
     for (late_ms, wallets_are_alone) in [(700, false), (750, true), (850, false), (850, true)] {
         let load = Load { wallets_are_alone, ..small(6, 2, 1, 1000, 13_000) };
-        assert!(slowest_on_a_slower_path_ms(load, late_ms, 0) < 1000, "{late_ms} ms late");
+        assert!(slowest_on_a_slower_path_ms(load, late_ms) < 1000, "{late_ms} ms late");
     }
 }
 
@@ -160,20 +160,24 @@ fn nor_does_a_validator_that_becomes_slow_just_as_another_stops() {
     for stops_at_ms in [950, 1050] {
         let load = Load { troubles: Vec::new(), wallets_are_alone: true, ..small(6, 2, 1, 1000, 4000) };
         let load = load.with(ms(stops_at_ms)..ms(60_000), Trouble::Frozen(vec![5]));
-        assert!(slowest_on_a_slower_path_ms(load, 750, 0) < 1000);
+        assert!(slowest_on_a_slower_path_ms(load, 750) < 1000);
     }
+}
+
+fn slower_at_the_peak(for_ms: u32) -> Load {
+    small(6, 2, 40, PEAK, for_ms).with(ms(3000)..ms(60_000), Trouble::Lie(vec![0], Conduct::Late(ms(800))))
 }
 
 #[test]
 fn at_the_peak_a_slower_quorum_costs_no_payment_its_second_once_it_has_answered() {
-    assert!(slowest_on_a_slower_path_ms(small(6, 2, 40, PEAK, 13_000), 800, 2000) < 1000);
+    assert!(run(slower_at_the_peak(15_000)).latency_ms(100, 4000..) < 1000);
 }
 
 /// An open bug. These payments find the door shut, since it would otherwise leave validators that have stopped too much to wake to.
 #[test]
 #[should_panic(expected = "a payment was late")]
 fn nor_does_it_before_its_first_answer() {
-    assert!(slowest_on_a_slower_path_ms(small(6, 2, 40, PEAK, 3000), 800, 0) < 1000, "a payment was late");
+    assert!(run(slower_at_the_peak(5000)).latency_ms(100, ..) < 1000, "a payment was late");
 }
 
 /// The load is half of the capacity. As the quorum returns it rises by half, and one gateway of four dies.
