@@ -15,6 +15,7 @@
 mod accounts;
 mod amendments;
 mod banks;
+mod held;
 mod lines;
 mod logs;
 mod passes;

@@ -19,6 +19,7 @@ use tallyline_service::api::text::Base64;
 use tallyline_service::doors::Visitor;
 use tallyline_service::{Clock, SystemClock};
 
+use super::held::Held;
 use super::{Answer, FRESH_WAIT_MS, Wait, page_size, parse, parse_cursor, unprocessable};
 use crate::disk::Search;
 use crate::error::Result;
@@ -136,7 +137,7 @@ pub(super) async fn status(
     visitor: Visitor,
     Query(query): Query<StatusQuery>,
 ) -> Answer<Json<Shown>> {
-    let wait = Wait::new(query.wait_ms);
+    let mut held = Held::new(parse("id", &id)?, Wait::new(query.wait_ms));
     loop {
         let began = Instant::now();
         let found = find(&frontend, Pool::Status, &id, |context, known, judged| {
@@ -153,7 +154,7 @@ pub(super) async fn status(
         });
         let found = found.await.flatten();
         frontend.metrics.query_seconds.observe(began.elapsed().as_secs_f64());
-        if is_final(&found) || !wait.pause().await {
+        if is_final(&found) || !held.pause(&frontend).await {
             return found.map(|status| Json(Shown::to(visitor, status)));
         }
     }
@@ -263,9 +264,10 @@ pub(super) async fn lookup(
     let (network, terms) = (amendments.network(), &payment.terms);
     visitor
         .require(visitor.0.sees_account(&terms.payer) || terms.is_allowed_at(&network, SystemClock.now()))?;
+    let mut held = Held::new(payment.id(&network), wait);
     loop {
         let found = look_up(&frontend, visitor, payment).await;
-        if is_final(&found) || !wait.pause().await {
+        if is_final(&found) || !held.pause(&frontend).await {
             return found.map(Json);
         }
     }

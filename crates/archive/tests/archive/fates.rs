@@ -352,3 +352,30 @@ async fn a_late_vote_does_not_take_the_place_of_an_earlier_one_that_no_log_has()
     };
     assert!(receipt.0.votes().any(|vote| vote.validator.0 == 5));
 }
+
+#[tokio::test]
+async fn a_held_question_is_seldom_judged_again_while_its_payment_gains_no_vote() {
+    let rig = Rig::new().await;
+    let _archives = (rig.start(1).await, rig.start(0).await);
+    let payment = rig.fresh_payment(0, 1, 0, 70);
+    rig.stamp(&[payment], 0..2, &[]);
+    assert_eq!(rig.state(&payment).await, State::Pending);
+    let judgements = async || -> u64 {
+        let metrics = rig.request("/metrics").send().await.unwrap().text().await.unwrap();
+        let count =
+            metrics.lines().find_map(|line| line.strip_prefix("tallyline_archive_query_seconds_count "));
+        count.unwrap().parse().unwrap()
+    };
+    let held = async |ms: u32| {
+        rig.get::<PaymentStatus>(&format!("/v1/payments/{}?wait_ms={ms}", rig.id(&payment))).await
+    };
+    let before = judgements().await;
+    assert!(!held(2000).await.is_ok_and(|status| status.state.is_final()));
+    let made = judgements().await - before;
+    assert!((1..=8).contains(&made), "it was judged {made} times");
+    let confirm = async {
+        eventually("the question is held", async || (judgements().await > before + made).then_some(())).await;
+        rig.stamp(&[payment], 2..5, &[]);
+    };
+    assert_eq!(tokio::join!(held(30_000), confirm).0.unwrap().state, State::Confirmed);
+}
