@@ -19,3 +19,6 @@ node to the archives.
 If both of a till's nodes answer and hide a payment, it hears at its next visit to the archives, within a minute. It has nothing to
 notice, since a quiet shop gets the same bytes. Any fix has every idle till ask some further server more often, which is the load that delivery nodes exist to
 remove. Asking about a sale does not wait, since that searches the archives.
+
+Visiting the archives every 2 s while a sale is open was weighed later, and not built. It would pass the script, whose margin is 3 s, and still miss the promised 300 ms. A busy shop always has a sale open, so by arithmetic
+60,000 tills would ask each archive 30,000 times a second, where they now ask 1,000 times. That would risk every till's time with no fault, to help against two liars.

@@ -14,7 +14,7 @@
 | A payment whose search was under way was judged and queued again. A loser whose rival was not yet known was sent to the validators again, 10,000 times by each archive. | The first is passed over unless its own votes end it. The second waits up to 4 s for its search. |
 | Every account's results stood in one queue, and every account's proposals in one lane. | Accounts take turns with the results, and the other reviews get as long as each took. An account with over some 32 to 64 disputed payments a second goes in a lane for floods. |
 
-The first two together gave 5.9 s. The third made no difference that showed, at 6.2 and 6.6 s. With the rest, three runs took 3.6, 4.0 and 3.1 s, and the control 3.0 s.
+The first two together gave 5.9 s. The third made no difference that showed, at 6.2 and 6.6 s. With the rest, eleven runs in a row took from 2.8 to 4.2 s, and the control 2.7 and 3.0 s.
 
 **Tests.** `the_work_of_ending_a_split_does_not_grow_with_its_accounts_other_splits`, `a_split_does_not_wait_for_room_behind_another_accounts_thousands`,
 `an_accounts_searches_share_one_turn_and_its_results_hold_up_no_other_accounts`, `searches_that_go_together_read_each_row_once_and_miss_no_rivals_yes` and `a_hull_hides_no_rival`.

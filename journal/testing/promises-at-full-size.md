@@ -81,7 +81,7 @@ The black box now judges the load's endings too, and finds E1 late in this recor
 
 ### Why they ended late
 
-There were two queues in each archive. **Nothing is fixed, and a factor of eight in the first is not explained.** The run has no profile, and no archive's metrics over time.
+There were two queues in each archive. **A factor of eight in the first is not explained.** [Three of the fixes below](../bugs/R2-KT1-many-splits-at-once.md) were made later. The run has no profile, and no archive's metrics over time.
 
 **Split votes waited for the one thread that reviews.** About 7,500 of the 11,017 were still open in the logs. A *race* is two rivals with a split vote. The timestamps in 4,915 losers' proofs show when round 1 ended each.
 
