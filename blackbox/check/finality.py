@@ -43,7 +43,7 @@ def a_reader_only_narrows(h: History):
         last: dict[str, Timing] = {}
         for event in events:
             before = last.get(event.get("id"))
-            if event["event"] == "confirmed":
+            if event["event"] in ("confirmed", "narrowed"):
                 last[event["id"]] = timing = Timing.of(event)
                 if before and (timing.min < before.min or timing.max > before.max):
                     yield f"{name} widened {event['id']} from {before} to {timing}"
@@ -127,7 +127,7 @@ def nothing_appears_below_past_perfect(h: History):
                 is_old = is_marked and (payment is None or payment.issued_at <= horizon)
                 if event.get("min", seen) < seen and not is_old:
                     yield f"{name} first saw {event['id']} after {seen}, and gives it the minimum {event['min']}"
-                if event["event"] == "confirmed" and event["timestamp"] < seen:
+                if event["event"] in ("confirmed", "narrowed") and event["timestamp"] < seen:
                     yield f"{name} first saw {event['id']} after {seen}, and confirms it at {event['timestamp']}"
         for id in h.confirmed:
             earliest = min((timing.timestamp for _, timing in h.timings.get(id, [])), default=math.inf)

@@ -138,8 +138,13 @@ class History:
         for receipt in self.proofs(proof.Endorsement):
             votes = {validator: vote.first_yes for validator, vote in receipt.votes.items()}
             timings[receipt.payment.id].append(("receipts", self.quorum.timing(votes)))
-        reports = [(name, e) for name, events in self.readers.items() for e in events if e["event"] == "confirmed"]
-        reports += [("blinkered", event) for event in self.blinkered if event["event"] == "confirmed"]
+        reports = [
+            (name, e)
+            for name, events in self.readers.items()
+            for e in events
+            if e["event"] in ("confirmed", "narrowed")
+        ]
+        reports += [("blinkered", event) for event in self.blinkered if event["event"] in ("confirmed", "narrowed")]
         states = [(f"archive-{lookup['archive']}", lookup["body"]) for lookup in self.events["lookup"]]
         states += [("audit", row) for row in self.audit]
         states += [("wallet", line) for c in self.events["command"] if "bill" in c for line in c["lines"]]

@@ -425,7 +425,7 @@ async def _await_receipts(session: Session, file: Path) -> None:
         while True:
             whole, _, unfinished = (unfinished + lines.read()).rpartition("\n")
             for event in (event for event in json_lines(whole + "\n") if "id" in event):
-                (stuck.discard if event["event"] in ("confirmed", "dead") else stuck.add)(event["id"])
+                (stuck.discard if event["event"] in ("confirmed", "narrowed", "dead") else stuck.add)(event["id"])
             asks = [call("GET", f"{url}/v1/payments/{id}") for id in stuck for url in session.network.archives]
             if all(answer.body.get("state") != "confirmed" for answer in await asyncio.gather(*asks)):
                 return

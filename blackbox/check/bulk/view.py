@@ -261,7 +261,7 @@ class Bulk(History):
             kind, id = event["event"], event.get("id", "")
             if id:
                 it.listed.setdefault(id, it.past_perfect)
-            if kind == "confirmed":
+            if kind in ("confirmed", "narrowed"):
                 low, high = event["min"], math.inf if event["max"] is None else event["max"]
                 self._dated(id, event["timestamp"], low, high)
                 if id not in it.first:

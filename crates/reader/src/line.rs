@@ -5,7 +5,7 @@ use tallyline_protocol::{PaymentId, Timestamp, ValidatorIndex};
 
 use crate::event::{Event, Timing};
 
-/// The stable, serialisable form of an [`Event`]. A narrowed range is another `confirmed` line.
+/// The stable, serialisable form of an [`Event`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 #[allow(missing_docs, reason = "each variant is documented on `Event`")]
@@ -23,6 +23,14 @@ pub enum Line {
         validator: ValidatorIndex,
     },
     Confirmed {
+        id: PaymentId,
+        timestamp: Timestamp,
+        min: Timestamp,
+        max: Option<Timestamp>,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        historical: bool,
+    },
+    Narrowed {
         id: PaymentId,
         timestamp: Timestamp,
         min: Timestamp,
@@ -65,13 +73,12 @@ impl From<&Event> for Line {
         match *event {
             Event::Start(timestamp) => Self::Start { timestamp },
             Event::Pending { ref seen, historical } => Self::Pending { id: seen.id(), historical },
-            Event::Confirmed(ref seen, timing) | Event::Narrowed(ref seen, timing) => Self::Confirmed {
-                id: seen.id(),
-                timestamp: timing.timestamp,
-                min: timing.sway.min,
-                max: timing.sway.max,
-                historical: timing.historical,
-            },
+            Event::Confirmed(ref seen, Timing { timestamp, sway, historical }) => {
+                Self::Confirmed { id: seen.id(), timestamp, min: sway.min, max: sway.max, historical }
+            }
+            Event::Narrowed(ref seen, Timing { timestamp, sway, historical }) => {
+                Self::Narrowed { id: seen.id(), timestamp, min: sway.min, max: sway.max, historical }
+            }
             Event::Earlier(ref seen, Timing { timestamp, sway, .. }) => {
                 Self::Earlier { id: seen.id(), timestamp, min: sway.min, max: sway.max }
             }

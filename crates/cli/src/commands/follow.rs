@@ -30,7 +30,8 @@ stated. What the validators no longer have comes from an archive; if none has it
 restart, give --from the last past-perfect time. So that no payment is lost that way, that time waits for an archive if a
 payment has been pending for 15 to 30 s, and may be final on votes that this reader lacks.
 
-A payment is confirmed once, and its range only narrows. One issued at or before the stated horizon, or forgotten while it was
+A payment is confirmed once, and any later change of its range is a line called narrowed.
+One issued at or before the stated horizon, or forgotten while it was
 pending, is marked historical: it is final all the same, but its range may be as wide as a receipt's. One that proves to be
 from before the start, and to lie below a past-perfect time already reported, is called earlier in place of confirmed.")]
 pub struct Args {

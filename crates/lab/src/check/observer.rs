@@ -155,7 +155,7 @@ impl Observer {
             "receipt" => self.handle_receipt(id()?, Timing::of(line)?, line),
             "death" => self.handle_death(id()?, timestamp()?, line),
             "pending" => self.handle_pending(id()?, line.historical),
-            "confirmed" => self.handle_confirmed(id()?, Timing::of(line)?),
+            "confirmed" | "narrowed" => self.handle_confirmed(id()?, Timing::of(line)?),
             "earlier" => self.handle_earlier(id()?, Timing::of(line)?),
             "lost" => drop(self.lost.entry(id()?).or_insert(self.past_perfect)),
             "aside" => drop(self.asides.insert(id()?)),

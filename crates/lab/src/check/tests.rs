@@ -23,7 +23,7 @@ const READER: &str = r#"{"event":"past_perfect","timestamp":1000000}
 {"event":"pending","id":"bb"}
 {"event":"past_perfect","timestamp":1000500}
 {"event":"confirmed","id":"aa","timestamp":1000110,"min":1000050,"max":1000190}
-{"event":"confirmed","id":"aa","timestamp":1000105,"min":1000090,"max":1000150}
+{"event":"narrowed","id":"aa","timestamp":1000105,"min":1000090,"max":1000150}
 {"event":"confirmed","id":"bb","timestamp":1000300,"min":1000200,"max":1000400}
 {"event":"dead","id":"cc"}
 {"event":"evidence","validator":5}

@@ -24,6 +24,9 @@ fn a_payment_is_pending_until_the_last_vote_of_a_quorum_and_then_only_narrows() 
     let timings: Vec<_> =
         stage.timings(id).iter().map(|it| (it.sway.min, it.timestamp, it.sway.max)).collect();
     assert_eq!(timings, [(at(1), at(5), Some(at(9))), (at(3), at(4), Some(at(7)))]);
+    let lines = stage.lines().into_iter().map(|line| serde_json::to_value(line).unwrap());
+    let printed = lines.filter(|it| it.get("id").is_some()).map(|it| it["event"].clone());
+    assert_eq!(Vec::from_iter(printed), ["pending", "confirmed", "narrowed"]);
     assert_eq!(stage.view.receipt(&id).unwrap().verify(&stage.sample.network).unwrap().id(), id);
 }
 

@@ -51,7 +51,9 @@ fn assert_nothing_is_listed_late(rig: &Rig) {
         match *line {
             Line::PastPerfect { timestamp } => point = timestamp,
             Line::Pending { id, .. } => _ = listed_at.entry(id).or_insert(point),
-            Line::Confirmed { id, timestamp, .. } => assert!(timestamp >= listed_at[&id]),
+            Line::Confirmed { id, timestamp, .. } | Line::Narrowed { id, timestamp, .. } => {
+                assert!(timestamp >= listed_at[&id])
+            }
             _ => {}
         }
     }

@@ -249,6 +249,10 @@ fn a_new_key_voids_the_old_passes_and_their_streams_and_no_pass_is_logged() {
     for name in ["bob", "counter"] {
         assert!(rig.run(&format!("pass --dir . --name {name}")).expect(1).stderr.contains("not_the_signer"));
     }
+    let shop = crate::serving::Shop::start(rig, "bob");
+    let (status, problem) = shop.ask(rig, reqwest::Method::GET, "/v1/balance", json!(null));
+    assert_eq!((status, &problem["code"]), (403, &json!("other_key")));
+    drop(shop);
     rig.run("pay --dir . --from new --to alice --amount 5").expect(0);
     for stream in streams {
         rig.runtime

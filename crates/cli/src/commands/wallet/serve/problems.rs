@@ -57,6 +57,9 @@ impl Shop {
             Error::Bank(CallError::Refused(it)) if it.code == "account_closed" => {
                 (StatusCode::FORBIDDEN, "account_closed")
             }
+            Error::Bank(CallError::Refused(it)) if it.code == "not_the_signer" => {
+                (StatusCode::FORBIDDEN, "other_key")
+            }
             Error::Unknown { .. } | Error::Stopped => (StatusCode::SERVICE_UNAVAILABLE, "unknown"),
             Error::ShutOut => (StatusCode::FORBIDDEN, "unknown"),
             Error::Dead(_) => (StatusCode::CONFLICT, "dead"),
