@@ -21,7 +21,7 @@ const SEARCH_BYTES: usize = 1 << 20;
 /// The same, for the last header of a file.
 const TAIL_BYTES: u64 = 1 << 16;
 /// Indexing reads a header with the rest of its page, which the disk gives anyway, and where the next few may lie.
-const PAGE_BYTES: u64 = 4096;
+pub(crate) const PAGE_BYTES: u64 = 4096;
 
 pub(crate) struct Segment {
     pub id: SegmentId,
@@ -247,6 +247,7 @@ impl Segment {
     ///
     /// The files should hold the records before `next`. Bytes that the copy lacks are given up only if it has all of those.
     /// A read error may pass, so no part of those records is written over unless their checksums vouch for what replaces it.
+    /// The caller has shown that the copy is of the same log.
     pub fn mend_pages_from(&self, copy: &Self, next: u64) -> Result<u64> {
         let (mut bytes, copy_len, mut pages) =
             (vec![0; self.file.len()? as usize], copy.file.len()?, Vec::new());

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use proptest::prelude::*;
-use tallyline_store::{Disk, FaultyDisk, MirrorError, MirroredLog, Options, Record, Scan};
+use tallyline_store::{Disk, FaultyDisk, Log, MirrorError, MirroredLog, Options, Record, Scan};
 
 /// About five records a file.
 const OPTIONS: Options = Options { segment_bytes: 250 };
@@ -243,6 +243,16 @@ fn a_fork_or_anothers_log_is_refused_and_not_copied() {
         MirroredLog::open([Arc::new(empty.clone()), Arc::new(ours[0].clone())], OPTIONS, b"another");
     assert!(matches!(foreign, Err(MirrorError::Foreign)));
     assert_eq!(((files(&ours[0]), files(&theirs[0])), files(&empty)), (before, Vec::new()));
+}
+
+#[test]
+fn a_log_whose_files_have_other_names_is_refused_and_not_copied() {
+    let disks = [FaultyDisk::new(), filled().0[0].clone()];
+    let mut salted = Log::open_past_damage(Arc::new(disks[0].clone()), OPTIONS).unwrap();
+    salted.append(b"seal", &[]).and_then(|_| salted.sync()).unwrap();
+    let before = disks.each_ref().map(FaultyDisk::snapshot);
+    assert!(matches!(open(&disks), Err(MirrorError::Foreign)));
+    assert_eq!(disks.each_ref().map(FaultyDisk::snapshot), before);
 }
 
 proptest! {

@@ -157,3 +157,66 @@ fn a_passing_read_error_costs_nothing_of_the_only_whole_copy_of_a_mirrored_log()
         }
     }
 }
+
+fn open_mirrored(disks: &[FaultyDisk; 2]) -> Result<MirroredLog, MirrorError> {
+    MirroredLog::open(disks.clone().map(|disk| Arc::new(disk) as _), OPTIONS, b"ours")
+}
+
+fn one_copy_of(records: impl Iterator<Item = Record>) -> FaultyDisk {
+    let disks = [FaultyDisk::new(), FaultyDisk::new()];
+    let mut log = open_mirrored(&disks).unwrap();
+    records.for_each(|record| log.append(&[record]).unwrap());
+    disks[0].clone()
+}
+
+#[test]
+fn a_read_error_that_hides_a_fork_lets_neither_log_be_written_over_the_other() {
+    for (fork, ours, theirs) in
+        [(1, 20, 4), (1, 20, 30), (1, 20, 100), (1, 100, 20), (9, 20, 30), (9, 70, 100)]
+    {
+        for (sector, count, side) in (0..10).flat_map(|at| [(at, 1, 0), (at, 1, 1), (at, 8, 0), (at, 30, 1)])
+        {
+            let mut disks = [
+                one_copy_of((1..ours).map(record)),
+                one_copy_of(
+                    (1..theirs).map(|number| record(if number < fork { number } else { number + 1 })),
+                ),
+            ];
+            let unreadable = sectors(&disks[0]).into_iter().skip(sector).take(count);
+            unreadable.for_each(|(name, at)| disks[0].lose_sector(&name, at));
+            disks.swap(0, side);
+            let before = disks.each_ref().map(FaultyDisk::snapshot);
+            let case = format!("{ours} and {theirs} records, without {count} sectors from {sector}");
+            assert!(open_mirrored(&disks).is_err(), "{case}");
+            assert!(disks.each_ref().map(FaultyDisk::snapshot) == before, "{case}");
+        }
+    }
+}
+
+#[test]
+fn a_sector_that_a_crash_left_unreadable_in_the_middle_of_an_append_is_mended() {
+    for (length, side) in (10..30).flat_map(|length| [(length, 0), (length, 1)]) {
+        let disks = [length + 1, length].map(|length| one_copy_of((1..length).map(record)));
+        let (name, at) = sectors(&disks[1]).pop().unwrap();
+        let mut unnoted = disks[1].snapshot();
+        unnoted.insert(name.clone(), disks[0].snapshot()[&name].clone());
+        disks[0].restore(&unnoted);
+        disks[side].lose_sector(&name, at);
+        let log = open_mirrored(&disks).unwrap();
+        (1..length).for_each(|number| assert_eq!(log.read(number).unwrap(), record(number)));
+    }
+}
+
+#[test]
+fn a_backup_gets_all_of_a_closed_file_but_its_dead_sector() {
+    for at in (1024..OPTIONS.segment_bytes as usize - 1000).step_by(SECTOR_BYTES) {
+        let disks = [3, RECORDS].map(|length| one_copy_of((1..length).map(record)));
+        let name = sectors(&disks[1]).remove(0).0;
+        let whole = disks[1].snapshot()[&name].to_vec();
+        disks[1].lose_sector(&name, at as u64);
+        open_mirrored(&disks).unwrap();
+        let mut readable = whole.clone();
+        readable[at..at + SECTOR_BYTES].fill(0);
+        assert!(disks.map(|disk| disk.snapshot()[&name].to_vec()) == [readable, whole], "at {at}");
+    }
+}

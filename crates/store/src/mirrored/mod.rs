@@ -6,6 +6,7 @@
 //! Both copies begin new files at the same records, and no file depends on another. So each [`Pair`] of files is
 //! repaired alone, and an empty or old folder is only the case in which whole files are missing or short.
 
+mod kinship;
 mod pair;
 
 use std::collections::BTreeSet;
@@ -20,7 +21,7 @@ use crate::{Disk, Error, Log, LogReader, Options, Record};
 
 type Result<T> = std::result::Result<T, MirrorError>;
 
-/// Why a mirrored log cannot be used. Retrying cannot help, unless the disk was full.
+/// Why a mirrored log cannot be used. Retrying cannot help, unless the disk was full or failed a read.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum MirrorError {
@@ -28,6 +29,10 @@ pub enum MirrorError {
     Lost(u64),
     #[error("the two copies have gone different ways at record {0}")]
     Diverged(u64),
+    #[error(
+        "one copy cannot be read from record {0} on, and the other may not be of the same log, so neither file was changed; check the disks, and if a folder was put back from a backup, empty it"
+    )]
+    Unproven(u64),
     #[error("a folder holds another's log")]
     Foreign,
     #[error(transparent)]
@@ -176,8 +181,10 @@ fn survey(disk: &dyn Disk, owner: &[u8]) -> Result<(BTreeSet<SegmentId>, u64)> {
     disk.sync()?;
     let names = disk.list()?;
     let files = files_in(&names);
-    if files.contains(&SegmentId::default())
-        && Segment::open(disk, SegmentId::default())?.head(0).is_ok_and(|head| head != owner)
+    // A mirrored log is never salted or reset.
+    if files.iter().any(|id| (id.epoch, id.salt) != (0, 0))
+        || files.contains(&SegmentId::default())
+            && Segment::open(disk, SegmentId::default())?.head(0).is_ok_and(|head| head != owner)
     {
         return Err(MirrorError::Foreign);
     }

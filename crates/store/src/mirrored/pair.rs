@@ -1,12 +1,12 @@
 //! The two copies of one file of a log: checking them, and repairing each from the other.
 //!
-//! But for a header that is damaged or a sector that cannot be read, nothing is written until the copies are known to agree wherever both can be read. A record that only one of them has
-//! is never written over, so a crash part-way loses nothing.
+//! Nothing is written until the files are known to be [of one log](kinship). A record that only one of them has is never written
+//! over, so a crash part-way loses nothing.
 
 use std::io::ErrorKind;
 use std::sync::Arc;
 
-use super::{MirrorError, Result};
+use super::{MirrorError, Result, kinship};
 use crate::name::SegmentId;
 use crate::segment::Segment;
 use crate::{Disk, Error, Record};
@@ -43,6 +43,7 @@ impl Pair {
     /// In closed files it goes on past such a record, and returns the first, since all else in them still needs two copies.
     pub(super) fn repair(&self, repaired: &mut [u64; 2]) -> Result<Option<u64>> {
         if let [Half(Some(one)), Half(Some(other))] = self.halves()? {
+            kinship::check([&one, &other], self.end)?;
             repaired[0] += one.mend_pages_from(&other, self.end)?;
             repaired[1] += other.mend_pages_from(&one, self.end)?;
         }
@@ -88,9 +89,9 @@ impl Pair {
         for side in 0..2 {
             let reached = halves[side].0.as_ref().map(Segment::next);
             if reached.is_none_or(|reached| reached < end) {
-                // The record that seems lost may be in this file, and read back later.
+                // The record that seems lost may be in this file, and read back later. So it is only added to.
                 if lost.is_some() && reached.is_some() && halves.iter().any(Half::has_failed_a_read) {
-                    return Ok(lost);
+                    continue;
                 }
                 self.copy(side, &halves, end)?;
                 if halves[1 - side].0.is_some() {
@@ -98,14 +99,14 @@ impl Pair {
                 }
             }
         }
-        if end < self.end {
-            self.copy_unindexed()?;
+        if lost.is_some() {
+            self.lengthen_the_shorter()?;
         }
         Ok(lost)
     }
 
-    /// What lies behind a header that is damaged in both is of use again once a backup has mended that.
-    fn copy_unindexed(&self) -> Result<()> {
+    /// It writes over nothing. What lies behind a header that is damaged in both is of use again once a backup has mended that.
+    fn lengthen_the_shorter(&self) -> Result<()> {
         let [Half(Some(one)), Half(Some(other))] = self.halves()? else { return Ok(()) };
         let (short, long) = if one.file.len()? < other.file.len()? { (one, other) } else { (other, one) };
         let from = short.file.len()?;

@@ -1,0 +1,80 @@
+//! Whether two files are copies of one log, which must be known before either is written from the other.
+//!
+//! A log that was begun anew, or put back from a backup, has files of the same names, and every record in them matches its own
+//! checksums. But a header links to the one before it. So a header that a file has itself vouches for all that comes before,
+//! whichever file that is read from.
+
+use std::collections::BTreeSet;
+
+use super::{MirrorError, Result};
+use crate::disk::SECTOR_BYTES;
+use crate::record::{HEADER_BYTES, Header};
+use crate::segment::{MAX_RECORDS, PAGE_BYTES, Segment};
+
+const SECTOR: usize = SECTOR_BYTES as usize;
+
+/// A file as one reading gave it.
+struct Reading {
+    bytes: Vec<u8>,
+    unread_sectors: BTreeSet<usize>,
+}
+
+impl Reading {
+    fn of(segment: &Segment) -> Result<Self> {
+        let (mut bytes, mut unread_sectors) = (vec![0; segment.file.len()? as usize], BTreeSet::new());
+        if segment.file.read_past_damage(0, &mut bytes)? > 0 {
+            for (number, sector) in bytes.chunks_mut(SECTOR).enumerate() {
+                if segment.file.read_past_damage((number * SECTOR) as u64, sector)? > 0 {
+                    unread_sectors.insert(number);
+                }
+            }
+        }
+        Ok(Self { bytes, unread_sectors })
+    }
+
+    fn hides_header_at(&self, start: usize) -> bool {
+        [start, start + HEADER_BYTES - 1].iter().any(|at| self.unread_sectors.contains(&(at / SECTOR)))
+    }
+}
+
+/// Fails if the files have gone different ways, or if a read error may hide that. They should hold the records before `end`.
+pub(super) fn check(files: [&Segment; 2], end: u64) -> Result<()> {
+    let (id, readings) = (files[0].id, [Reading::of(files[0])?, Reading::of(files[1])?]);
+    // For each file, the number and the start of each record after the last whose header it has itself.
+    let mut unvouched = [Vec::new(), Vec::new()];
+    let (mut start, mut link, mut needed_bytes) = (0, 0, usize::MAX);
+    for number in id.first..id.first.saturating_add(MAX_RECORDS) {
+        let headers = readings.each_ref().map(|Reading { bytes, .. }| {
+            let header = Header::decode(bytes.get(start..)?.first_chunk()?, id, number)?;
+            (header.link == link && start + header.record_bytes() as usize <= bytes.len()).then_some(header)
+        });
+        let Some(header) = headers[0].or(headers[1]) else { break };
+        link = header.checksum(id);
+        for (own, unvouched) in headers.iter().zip(&mut unvouched) {
+            match own {
+                Some(own) if own.checksum(id) != link => return Err(MirrorError::Diverged(number)),
+                Some(_) => unvouched.clear(),
+                None => unvouched.extend((number < end).then_some((number, start))),
+            }
+        }
+        start += header.record_bytes() as usize;
+        if number + 1 == end {
+            needed_bytes = start;
+        }
+    }
+    for (reading, unvouched) in readings.iter().zip(unvouched) {
+        let is_hidden = |&(_, start): &(u64, usize)| reading.hides_header_at(start);
+        if !unvouched.iter().any(is_hidden) {
+            continue;
+        }
+        // No header follows a file's last, so there its length has to do. A crash can leave one copy longer, and tear its page.
+        let ((number, first), (_, last)) = (unvouched[0], unvouched[unvouched.len() - 1]);
+        let is_torn =
+            needed_bytes <= reading.bytes.len() && last - first < PAGE_BYTES as usize + HEADER_BYTES;
+        let ends_alike = readings[0].bytes.len() == readings[1].bytes.len() || is_torn;
+        if !(ends_alike && unvouched.iter().all(is_hidden)) {
+            return Err(MirrorError::Unproven(number));
+        }
+    }
+    Ok(())
+}
