@@ -36,6 +36,10 @@ pub enum Error {
     )]
     IrreplaceableBooks(String, Box<Error>),
     #[error(
+        "the `statements` folder cannot be used ({0}) or rebuilt, so it was left in place; check the disk, or put it back from a backup: {1}"
+    )]
+    IrreplaceableStatements(String, Box<Error>),
+    #[error(
         "the books are another bank's, or another network's; mount the right disk, or move the `books` folder aside, and the bank rebuilds them"
     )]
     ForeignBooks,

@@ -46,7 +46,6 @@ use tokio::task::{JoinSet, spawn_blocking};
 
 use crate::api::Token;
 use crate::bank::Bank;
-use crate::disk::Place;
 use crate::feed::Follower;
 use crate::last_run::LastRun;
 use crate::teller::Phase;
@@ -104,15 +103,14 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
         if shutdown.until(tokio::time::sleep(BEFORE_REBUILDING)).await.is_none() {
             return Ok(());
         }
-        // The damage may be a read error that passes, and the books all that is left of some record.
         let (settings, stop) = (config.clone(), shutdown.clone());
         let checked =
             spawn_blocking(move || check_journal(&settings, &stop)).await.map_err(io::Error::other)?;
-        if let Err(why) = checked {
-            return Err(Error::IrreplaceableBooks(how, Box::new(why)));
-        }
         if shutdown.is_triggered() {
             return Ok(());
+        }
+        if let Err(why) = checked {
+            return Err(Error::IrreplaceableBooks(how, Box::new(why)));
         }
         tracing::error!(how, "the books are damaged, and will be rebuilt from the journal; replace the disk");
         let aside = config.data.join(DAMAGED_BOOKS);
@@ -128,12 +126,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
 /// Reads every entry that a rebuild needs. It gives up at `shutdown`.
 fn check_journal(config: &Config, shutdown: &Shutdown) -> Result<()> {
     let Some((network, _, index)) = Bank::identify(config, shutdown)? else { return Ok(()) };
-    let (journal, mut place) =
-        (Journal::open(config.journal_folders(), (network.id(), index))?, Place::default());
-    while !journal.ends_at(place) && !shutdown.is_triggered() {
-        place = journal.read(place)?.1;
-    }
-    Ok(())
+    Journal::open(config.journal_folders(), (network.id(), index))?.reader().check_whole(shutdown)
 }
 
 async fn serve(config: Config, shutdown: Shutdown) -> Result<()> {

@@ -244,8 +244,9 @@ impl Shelf {
             let (bank, folder, shutdown) = (api.bank.clone(), self.folder.clone(), self.shutdown.clone());
             let work = move || {
                 // Take the daybook off the shelf, so that after an error the next request opens it afresh.
-                let mut daybook =
-                    shelved.take().map_or_else(|| Daybook::open(&folder, bank.index, &journal), Ok)?;
+                let mut daybook = shelved
+                    .take()
+                    .map_or_else(|| Daybook::open(&folder, bank.index, &journal, &shutdown), Ok)?;
                 let left_out = bank.left_out.get().expect("the bank has opened");
                 let is_old = |key: &_, id| {
                     bank.directory.standing(key).is_some_and(|it| it.paid_before.is_some())
@@ -260,6 +261,11 @@ impl Shelf {
                 return Ok(shelved);
             }
         }
+    }
+
+    /// No statement has ended later than this.
+    pub(super) async fn booked_until(&self, api: &Api) -> Result<Timestamp, Problem> {
+        Ok(self.book(api, Timestamp::ZERO).await?.as_ref().expect("it has been opened").booked_until())
     }
 
     /// Those of these times, which ascend, that are [in doubt](Daybook::is_in_doubt).
@@ -296,7 +302,7 @@ impl Shelf {
 }
 
 impl Api {
-    /// [`Self::aside`]. A daybook that turns out to be damaged is deleted, and the next request makes another.
+    /// [`Self::aside`]. A daybook that turns out to be damaged is [discarded](Daybook::discard), and the next request makes another.
     async fn read_daybook<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> crate::Result<T> + Send + 'static,
@@ -305,12 +311,13 @@ impl Api {
             Err(Error::DamagedBooks(how)) => how,
             outcome => return outcome.map_err(super::unreadable),
         };
-        tracing::warn!(how, "the index of the statements is damaged, and will be made again");
+        tracing::warn!(how, "the index of the statements is damaged");
         let mut shelved = self.shelf.daybook.clone().lock_owned().await;
-        let folder = self.shelf.folder.clone();
+        let (folder, shutdown) = (self.shelf.folder.clone(), self.shelf.shutdown.clone());
+        let journal = self.bank.journal().await?;
         let delete = move || {
             *shelved = None;
-            Ok(std::fs::remove_dir_all(folder)?)
+            Daybook::discard(&folder, how, &journal, &shutdown)
         };
         self.aside(delete).await?;
         Err(Problem::unavailable("unreadable", "the index of the statements was damaged; ask again"))

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tallyline_protocol::{BankIndex, NetworkId, PublicKey, wire};
-use tallyline_store::{Direction, Disk, Index, RealDisk, TablesError, View};
+use tallyline_store::{Direction, Index, RealDisk, TablesError, View};
 
 use super::journal::Place;
 use super::sieve::Sieve;
@@ -69,9 +69,8 @@ impl Database {
     /// Opens or makes the books in `folder`, and fills the directory from them.
     pub fn open(folder: &Path, owner: (NetworkId, BankIndex), directory: Arc<Directory>) -> Result<Self> {
         let (disk, tables) = (Arc::new(RealDisk::open(folder)?), Table::ALL.len() as u8);
-        // An index with no file of rows is made anew, since a crash may have left it half made.
-        let has_rows = disk.list()?.iter().any(|name| name.ends_with(".run"));
-        let index = if has_rows { Index::open(disk, tables)? } else { Index::create(disk, tables)? };
+        let index =
+            if Index::has_rows(&*disk)? { Index::open(disk, tables)? } else { Index::create(disk, tables)? };
         let view = index.view();
         let (found, place) =
             if view.note().is_empty() { (owner, Place::default()) } else { decode(view.note())? };

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{BankIndex, NetworkId, wire};
+use tallyline_service::Shutdown;
 use tallyline_store::{
     Disk, MirrorError, MirroredLog, MirroredReader, Options, Pair, RealDisk, Record, Scan,
 };
@@ -72,6 +73,27 @@ impl JournalReader {
         let record = self.log.read(FIRST_ENTRY + from.entries)?;
         let (tag, facts) = wire::decode(&record.payload).map_err(|_| UNREADABLE)?;
         Ok((facts, Place { entries: from.entries + 1, tag }))
+    }
+
+    /// The entry that follows so many others, unless neither copy has it.
+    pub fn read_unless_lost(&self, entries: u64) -> Result<Option<Vec<Fact>>, Error> {
+        match self.read(Place { entries, ..Place::default() }) {
+            Err(Error::Journal(MirrorError::Lost(_))) => Ok(None),
+            read => Ok(Some(read?.0)),
+        }
+    }
+
+    /// Reads every entry. Nothing that was built from the journal may be given up until this has succeeded: its damage may be
+    /// a read error that passes, and it may be all that is left of some record.
+    pub fn check_whole(&self, shutdown: &Shutdown) -> Result<(), Error> {
+        let mut place = Place::default();
+        while !self.ends_at(place) {
+            if shutdown.is_triggered() {
+                return Err(Error::Stopping);
+            }
+            place = self.read(place)?.1;
+        }
+        Ok(())
     }
 }
 

@@ -1,4 +1,4 @@
-//! The statements' lines on disk, by time and by account. It all follows from the journal, so it may be deleted.
+//! The statements' lines on disk, by time and by account. It all follows from the journal, so it may be deleted if that is whole.
 
 use std::ops::Range;
 use std::path::Path;
@@ -8,13 +8,15 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use tallyline_paperwork::Category;
 use tallyline_paperwork::statement::{Line, Particulars};
-use tallyline_protocol::{BankIndex, MAX_ISSUED_AHEAD, MAX_LIFETIME, PaymentId, PublicKey, Timestamp, wire};
+use tallyline_protocol::{
+    BankIndex, Format, MAX_ISSUED_AHEAD, MAX_LIFETIME, PaymentId, PublicKey, Timestamp, wire,
+};
 use tallyline_service::Shutdown;
 use tallyline_store::{Direction, Index, Load, RealDisk, TablesError, View};
 
 use super::booking::{Bookings, Rebooking};
 use super::checksum::{Checksum, MAX_CANDIDATES};
-use crate::books::{Fact, decode};
+use crate::books::{Entry, Fact, decode};
 use crate::disk::{JournalReader, Place};
 use crate::{Error, Result};
 
@@ -29,6 +31,7 @@ const CHECKSUMS: u8 = 3;
 /// The checksum of each boundary that has yet to be compared with the lines, under its time.
 const UNCHECKED: u8 = 4;
 const TABLES: u8 = 5;
+const TABLES_WITHOUT_CHECKSUMS: u8 = 3;
 
 /// Stands for all accounts together in [`SUMS`]. No payment can have so weak a key.
 const WHOLE_BANK: PublicKey = PublicKey([0; 32]);
@@ -56,6 +59,10 @@ struct Note {
     unrecorded: Option<(Timestamp, Timestamp)>,
 }
 
+/// The rows that one load adds to [`CHECKSUMS`].
+#[derive(Default)]
+struct Checksums(HashMap<[u8; 48], Checksum>);
+
 /// The lines of one statement.
 pub struct Extract {
     pub opening: i128,
@@ -68,16 +75,75 @@ pub struct Extract {
 }
 
 impl Daybook {
-    /// Opens the one in `folder`. If that is missing, damaged or another journal's, it begins a new one.
-    pub fn open(folder: &Path, bank: BankIndex, journal: &JournalReader) -> Result<Self> {
+    /// Opens the one in `folder`. If that is missing, or is of no use and can be [discarded](Self::discard), it begins a new one.
+    pub fn open(
+        folder: &Path,
+        bank: BankIndex,
+        journal: &JournalReader,
+        shutdown: &Shutdown,
+    ) -> Result<Self> {
         let disk = Arc::new(RealDisk::open(folder)?);
-        if let Ok(index) = Index::open(disk.clone(), TABLES)
-            && let Ok(note) = wire::decode::<Note>(index.view().note())
-            && journal.ending_at(note.place)?.is_some()
+        let how = match Index::open(disk.clone(), TABLES) {
+            Ok(index) => match wire::decode::<Note>(index.view().note()) {
+                Ok(note) if journal.ending_at(note.place)?.is_some() => {
+                    return Ok(Self { index, bank, note });
+                }
+                _ => "it is another journal's".to_owned(),
+            },
+            Err(error) => error.to_string(),
+        };
+        if Index::has_rows(&*disk)?
+            && let Err(refusal) = check_replaceable(how, journal, shutdown)
         {
-            return Ok(Self { index, bank, note });
+            return Self::upgrade(disk, bank, journal, shutdown)?.ok_or(refusal);
         }
         Ok(Self { index: Index::create(disk, TABLES)?, bank, note: Note::default() })
+    }
+
+    /// Deletes the one in `folder`, which is damaged as `how` says, unless the journal cannot give it again.
+    pub fn discard(folder: &Path, how: String, journal: &JournalReader, shutdown: &Shutdown) -> Result<()> {
+        check_replaceable(how, journal, shutdown)?;
+        Ok(std::fs::remove_dir_all(folder)?)
+    }
+
+    /// Takes over one of the release that kept no checksums, if that is what `disk` holds. It is one load, so a crash changes nothing.
+    fn upgrade(
+        disk: Arc<RealDisk>,
+        bank: BankIndex,
+        journal: &JournalReader,
+        shutdown: &Shutdown,
+    ) -> Result<Option<Self>> {
+        let Ok(mut index) = Index::open(disk, TABLES_WITHOUT_CHECKSUMS) else { return Ok(None) };
+        let (place, booked_until): (Place, _) = decode(index.view().note())?;
+        if journal.ending_at(place)?.is_none() {
+            return Ok(None);
+        }
+        let mut note = Note { place, booked_until, ..Note::default() };
+        for entries in (0..place.entries).take_while(|_| !shutdown.is_triggered()) {
+            for fact in journal.read_unless_lost(entries)?.unwrap_or_default() {
+                if let Fact::Confirmed(Entry { format: Format::One, timestamp, .. }) = fact {
+                    note.old_until = note.old_until.max(Some(timestamp));
+                }
+            }
+        }
+        let mut checksums = Checksums::default();
+        each_line(
+            &index.view(),
+            None,
+            first_key_at(Timestamp::ZERO)..first_key_at(Timestamp(u64::MAX)),
+            |line| {
+                checksums.count(&line, place);
+                !shutdown.is_triggered()
+            },
+        )?;
+        if shutdown.is_triggered() {
+            return Err(Error::Stopping);
+        }
+        index.add_tables(TABLES - TABLES_WITHOUT_CHECKSUMS);
+        let mut load = index.load()?;
+        checksums.add_to(&mut load)?;
+        load.commit(&wire::encode(&note))?;
+        Ok(Some(Self { index, bank, note }))
     }
 
     /// No line can be added before this time.
@@ -229,11 +295,8 @@ impl Daybook {
         let accounts = lines().map(|(line, _)| line.parties().0.key);
         let changes = lines()
             .map(|(line, sign)| (line.parties().0.key, minute_of(line.booked_at), sign * line.change()));
-        let mut checksums = HashMap::<_, Checksum>::default();
-        for (line, _) in lines() {
-            let key = sum_key(WHOLE_BANK, minute_of(line.booked_at), note.place.entries);
-            *checksums.entry(key).or_default() ^= Checksum::of(line);
-        }
+        let mut checksums = Checksums::default();
+        lines().for_each(|(line, _)| checksums.count(line, note.place));
         let boundaries: HashMap<_, _> =
             boundaries.iter().map(|(time, sum)| (time.0.to_be_bytes(), Some(wire::encode(sum)))).collect();
         let mut sums = HashMap::<_, i128>::default();
@@ -248,11 +311,29 @@ impl Daybook {
             accounts.zip(&rows).map(|(account, (key, value))| (within(Some(account), key), value.as_ref()));
         add(&mut load, LINES_BY_ACCOUNT, by_account)?;
         add(&mut load, SUMS, sums.into_iter().map(|(key, sum)| (key, Some(sum.to_be_bytes()))))?;
-        add(&mut load, CHECKSUMS, checksums.into_iter().map(|(key, sum)| (key, Some(wire::encode(&sum)))))?;
+        checksums.add_to(&mut load)?;
         add(&mut load, UNCHECKED, boundaries.into_iter())?;
         load.commit(&wire::encode(&note))?;
         self.note = note;
         Ok(())
+    }
+}
+
+fn check_replaceable(how: String, journal: &JournalReader, shutdown: &Shutdown) -> Result<()> {
+    journal.check_whole(shutdown).map_err(|why| match why {
+        Error::Stopping => why,
+        _ => Error::IrreplaceableStatements(how, Box::new(why)),
+    })
+}
+
+impl Checksums {
+    fn count(&mut self, line: &Line, load: Place) {
+        *self.0.entry(sum_key(WHOLE_BANK, minute_of(line.booked_at), load.entries)).or_default() ^=
+            Checksum::of(line);
+    }
+
+    fn add_to(self, load: &mut Load) -> Result<(), TablesError> {
+        add(load, CHECKSUMS, self.0.into_iter().map(|(key, sum)| (key, Some(wire::encode(&sum)))))
     }
 }
 

@@ -79,7 +79,8 @@ impl Rig {
     fn statement(&mut self, account: Option<Account>, period: Period<u64>) -> (i128, Vec<Line>, i128) {
         let period = seconds(period);
         let journal = self.journal.reader();
-        let mut daybook = Daybook::open(&self.folder.path().join("daybook"), BANK, &journal).unwrap();
+        let mut daybook =
+            Daybook::open(&self.folder.path().join("daybook"), BANK, &journal, &Shutdown::new()).unwrap();
         let mut needs = vec![Fact::BookedUntil(period.end)];
         while !needs.is_empty() {
             self.journal.append(&needs).unwrap();

@@ -1,6 +1,7 @@
 //! The bank on a real disk and real sockets, with archives and a gateway that the test plays.
 
 mod behind;
+mod lost_record;
 mod orders;
 
 use std::collections::BTreeMap;

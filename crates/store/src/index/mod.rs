@@ -93,6 +93,16 @@ impl Index {
         Ok(Self::new(disk, manifest.version, view))
     }
 
+    /// Whether `disk` has any file of rows. If not, [make](Self::create) the index anew, since a crash may have left it half made.
+    pub fn has_rows(disk: &dyn Disk) -> Result<bool> {
+        Ok(disk.list()?.iter().any(|name| name.ends_with(pages::EXTENSION)))
+    }
+
+    /// Adds so many empty tables to an index that has just been opened. They become durable with the next load.
+    pub fn add_tables(&mut self, count: u8) {
+        Arc::make_mut(&mut self.0.view.write()).tables.extend((0..count).map(|_| Vec::new()));
+    }
+
     /// The tables as the last load left them.
     pub fn view(&self) -> Arc<View> {
         self.0.view.read().clone()

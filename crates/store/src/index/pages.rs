@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::error::damage;
 use crate::disk::{Disk, File};
 
+pub(super) const EXTENSION: &str = ".run";
 const PAGE_BYTES: usize = 2048;
 const SUM_BYTES: usize = 4;
 const CONTENT_BYTES: usize = PAGE_BYTES - SUM_BYTES;
@@ -55,7 +56,7 @@ fn checksum(id: u64, page: u64, content: &[u8]) -> [u8; SUM_BYTES] {
 
 impl Extent {
     pub fn name(self) -> String {
-        format!("{:016x}.run", self.id)
+        format!("{:016x}{EXTENSION}", self.id)
     }
 
     pub fn bytes(self) -> u64 {

@@ -1,0 +1,113 @@
+//! A bank whose journal has lost an old record, so that the index of its statements cannot be made again.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use serde_json::Value;
+use sha2::{Digest, Sha256};
+use tallyline_bank::books::{Entry, Order};
+use tallyline_store::{Direction, Index, TablesError};
+
+use super::*;
+
+const END: Timestamp = Timestamp(1_600_009_000_000_000);
+
+impl Rig {
+    /// Stopped. The lost record has a credit of 7, and the end of a statement.
+    async fn with_a_lost_record() -> Self {
+        let mut rig = Self::start().await;
+        rig.stop().await;
+        let (terms, timestamp) = (rig.sample.terms(1, 0, 0, 7), END - Duration::from_secs(600));
+        let credit = Fact::Confirmed(Entry {
+            id: terms.id(&rig.sample.network),
+            format: terms.format,
+            issued_at: timestamp,
+            timestamp,
+            payer: terms.payer,
+            payee: terms.payee,
+            range: terms.range(),
+            reference: terms.reference,
+            generation: tallyline_protocol::Generation(1),
+            by_bank: false,
+            is_repeat: false,
+        });
+        let copies = [rig.config.mirror.clone(), rig.config.data.join("orders")];
+        let journal = tallyline_bank::Journal::open(copies.clone(), (rig.sample.network.id(), BankIndex(0)));
+        journal.unwrap().append(&[credit, Fact::BookedUntil(END)]).unwrap();
+        // An entry with no facts closes the first file.
+        for copy in &copies {
+            let mut log =
+                Log::open(Arc::new(RealDisk::open(copy).unwrap()), Options { segment_bytes: 1 }).unwrap();
+            log.append(&[], &[&wire::encode(&([1u8; 16], Vec::<Fact>::new()))]).unwrap();
+            log.sync().unwrap();
+        }
+        rig.restart_without(&[]).await;
+        assert_eq!(rig.closing_balance(END).await.unwrap(), "7");
+        rig.stop().await;
+        copies.iter().for_each(|copy| flip(copy, |len| len - 1));
+        rig
+    }
+
+    async fn closing_balance(&self, end: Timestamp) -> Result<Value, CallError> {
+        let url = format!("http://{}/v1/statement?to={}&wait_s=50", self.config.http.listen, end.0);
+        Ok(call::<Value>(self.http.get(url).bearer_auth(TOKEN), PATIENCE).await?["closing_balance"].take())
+    }
+}
+
+fn disk(folder: &Path) -> Arc<RealDisk> {
+    Arc::new(RealDisk::open(folder).unwrap())
+}
+
+fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    paths.map(|path| (path.clone(), std::fs::read(path).unwrap())).collect()
+}
+
+#[tokio::test]
+async fn statements_that_cannot_be_rebuilt_outlast_damage_that_passes() {
+    let mut rig = Rig::with_a_lost_record().await;
+    let folder = rig.config.data.join("statements");
+    let whole = files(&folder);
+    whole.keys().for_each(|path| std::fs::write(path, [0; 8]).unwrap());
+    let damaged = files(&folder);
+    rig.restart_without(&[]).await;
+    assert!(matches!(rig.closing_balance(END).await, Err(CallError::Refused(it)) if it.code == "unreadable"));
+    assert_eq!(files(&folder), damaged);
+    whole.iter().for_each(|(path, bytes)| std::fs::write(path, bytes).unwrap());
+    assert_eq!(rig.closing_balance(END).await.unwrap(), "7");
+}
+
+#[tokio::test]
+async fn statements_that_cannot_be_rebuilt_are_taken_over_from_an_earlier_release() {
+    let mut rig = Rig::with_a_lost_record().await;
+    // That release had three of the tables, and two empty fields fewer in the note. It gave no orders for old statements.
+    let [folder, newer, books] = ["statements", "newer", "books"].map(|it| rig.config.data.join(it));
+    std::fs::rename(&folder, &newer).unwrap();
+    {
+        let (view, old) =
+            (Index::open(disk(&newer), 5).unwrap().view(), Index::create(disk(&folder), 3).unwrap());
+        let mut load = old.load().unwrap();
+        for table in 0..3 {
+            let rows = view.scan(table, &[][..]..=&[0xff; 99][..], Direction::Ascending);
+            load.add(table, rows.map(|row| row.map(|(key, value)| (key, Some(value))))).unwrap();
+        }
+        load.commit(view.note().strip_suffix(&[0, 0]).unwrap()).unwrap();
+
+        let opened = (1..=u8::MAX).find_map(|tables| Some((Index::open(disk(&books), tables).ok()?, tables)));
+        let ((books, tables), done) = (opened.unwrap(), &Sha256::digest("boundaries ordered")[..16]);
+        let table = (0..tables).find(|&table| books.view().get(table, done).unwrap().is_some());
+        let mut load = books.load().unwrap();
+        load.add(table.unwrap(), [Ok::<_, TablesError>((done, None::<[u8; 0]>))]).unwrap();
+        load.commit(books.view().note()).unwrap();
+    }
+    rig.restart_without(&[]).await;
+    let (started, notice) = (Instant::now(), Order::Unrecorded { until: END }.reference());
+    // The order for this end holds a checksum, which the index must give again.
+    assert_eq!(rig.closing_balance(END).await.unwrap(), "7");
+    while !rig.lines.lock().values().any(|it| it.terms.reference == notice) {
+        assert!(started.elapsed() < PATIENCE, "nothing tells a restored bank of the ends that are lost");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    rig.restart_without(&[]).await;
+    assert_eq!(rig.closing_balance(END + Duration::from_secs(600)).await.unwrap(), "7");
+}
