@@ -72,7 +72,7 @@ impl Bank {
         let Some((network, key, index)) = Self::identify(config, shutdown)? else { return Ok(None) };
         let term = config.term_in(&network, index, &key.public())?;
         config.check_apart()?;
-        DataFolder::Log.check(&config.mirror)?;
+        DataFolder::Mirror.check(&config.mirror)?;
         DataFolder::Bank.claim(&config.data)?;
         let (owner, directory) = ((network.id(), index), Arc::new(Directory::default()));
         let journal = Journal::open(config.journal_folders(), owner)?;

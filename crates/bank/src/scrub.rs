@@ -74,7 +74,7 @@ async fn scrub(bank: &Bank, mut scan: Scan) -> Result<Option<(Condition, Scan)>,
         return Ok(Some((Condition::Whole, scan)));
     }
     let condition = bank.with(move |writer| match writer.journal.repair(&pair) {
-        Err(MirrorError::Lost(record) | MirrorError::Unproven(record)) => Ok(Condition::Lost(record)),
+        Err(MirrorError::Lost(record) | MirrorError::Unproven { record, .. }) => Ok(Condition::Lost(record)),
         repaired => Ok(repaired.map(|()| Condition::Repaired)?),
     });
     Ok(Some((condition.await?, scan)))

@@ -33,6 +33,10 @@ pub trait Disk: Send + Sync {
     fn sync(&self) -> io::Result<()>;
     /// How much more could be written.
     fn free_bytes(&self) -> io::Result<u64>;
+    /// What to call the folder in a message.
+    fn name(&self) -> String {
+        "a simulated folder".to_owned()
+    }
     /// A number that no stranger can guess, for a new log's checksums.
     fn salt(&self) -> NonZeroU32 {
         tallyline_protocol::random::value()

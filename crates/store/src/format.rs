@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use crate::create_folder_durably;
 use crate::name::SegmentId;
 use crate::os_errors::{at, with_a_descriptor};
+use crate::role::Role;
 
 /// The format that this program reads and writes.
 pub const FORMAT: u64 = 2;
@@ -22,12 +23,16 @@ const PREFIX: &str = "FORMAT-";
 /// What a data folder is for, which says what counts as data in it. Other files, such as `lost+found` or a key, do not.
 #[derive(Clone, Copy, Debug)]
 pub enum DataFolder {
-    /// The files of one log or journal: a validator's or witness's folder, a bank's mirror, or a part of another folder.
+    /// The files of one log or journal, whoever keeps it.
     Log,
+    /// A validator's or a witness's.
+    Validator,
     /// An archive's.
     Archive,
     /// A bank's.
     Bank,
+    /// A bank's second copy of its journal.
+    Mirror,
     /// A wallet's.
     Wallet,
     /// A till's.
@@ -43,7 +48,7 @@ impl DataFolder {
     /// journal as damaged. It takes this file for the journal's last, seeks it in small letters, and stops.
     pub const STOP: &str = "FFFFFFFFFFFFFFFF.journal";
 
-    /// Makes the folder if need be, and gives it this program's number. If it is in another format, it fails with
+    /// Makes the folder if need be, and gives it this program's number. If it is in another format or is another role's, it fails with
     /// [`ErrorKind::Unsupported`] and changes nothing. Several processes may call it at once.
     pub fn claim(self, folder: &Path) -> io::Result<()> {
         self.check(folder).and_then(|()| Self::write_number(folder))
@@ -85,7 +90,7 @@ impl DataFolder {
     /// Fails as [`claim`](Self::claim) does, and never writes.
     pub fn check(self, folder: &Path) -> io::Result<()> {
         let Some(found) = self.formats(folder)?.into_iter().filter(|&it| it != FORMAT).max() else {
-            return Ok(());
+            return self.role().map_or(Ok(()), |role| role.check(folder));
         };
         let advice = if found > FORMAT {
             "use a newer Tallyline".to_owned()
@@ -98,6 +103,18 @@ impl DataFolder {
             "the folder is in format {found}, and this program reads format {FORMAT}, so it has changed nothing; {advice}"
         );
         Err(at(folder)(io::Error::new(ErrorKind::Unsupported, why)))
+    }
+
+    fn role(self) -> Option<Role> {
+        match self {
+            // Nobody chooses these folders' names.
+            Self::Log | Self::Till => None,
+            Self::Validator => Some(Role::Validator),
+            Self::Archive => Some(Role::Archive),
+            Self::Bank => Some(Role::Bank),
+            Self::Mirror => Some(Role::Mirror),
+            Self::Wallet | Self::Audit | Self::Devnet => Some(Role::Client),
+        }
     }
 
     /// None for a folder with no data, and several if one folder was copied over another.
@@ -122,7 +139,7 @@ impl DataFolder {
     pub fn is_data(self, name: &str) -> bool {
         let ends_in = |endings: &[&str]| endings.iter().any(|ending| name.ends_with(ending));
         match self {
-            Self::Log => {
+            Self::Log | Self::Validator | Self::Mirror => {
                 SegmentId::parse(name).is_some()
                     || ends_in(&[".owner", ".patches", ".journal"])
                     || name == "log"
@@ -150,7 +167,7 @@ pub(crate) fn number(name: &str) -> Option<u64> {
     name.strip_prefix(PREFIX)?.parse().ok()
 }
 
-fn names_in(folder: &Path) -> io::Result<Vec<String>> {
+pub(crate) fn names_in(folder: &Path) -> io::Result<Vec<String>> {
     let name = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into_owned());
     match with_a_descriptor(|| fs::read_dir(folder)) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),

@@ -45,6 +45,7 @@ mod reader;
 mod real_disk;
 mod record;
 mod recovery;
+mod role;
 mod scratch_disk;
 mod segment;
 mod start;

@@ -66,6 +66,10 @@ fn identity(file: io::Result<fs::Metadata>) -> io::Result<(u64, u64)> {
 }
 
 impl Disk for RealDisk {
+    fn name(&self) -> String {
+        self.path.display().to_string()
+    }
+
     fn list(&self) -> io::Result<Vec<String>> {
         let (path, mut names) = (self.checked_path()?, Vec::new());
         for entry in with_a_descriptor(|| fs::read_dir(path)).map_err(at(&self.path))? {

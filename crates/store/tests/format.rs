@@ -1,11 +1,11 @@
-//! Folders that are new, unnumbered, restored in part, or of another format.
+//! Folders that are new, unnumbered, restored in part, of another format, or another role's.
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
-use tallyline_store::{DataFolder, FORMAT, Log, Options, RealDisk};
+use tallyline_store::{DataFolder, FORMAT, Index, Log, Options, RealDisk};
 
 fn open(folder: &Path) -> Log {
     Log::open(Arc::new(RealDisk::open(folder).unwrap()), Options::default()).unwrap()
@@ -60,4 +60,27 @@ fn a_part_that_is_restored_alone_brings_its_number() {
     fs::rename(mark(&part, FORMAT), mark(&part, FORMAT + 1)).unwrap();
     assert_eq!(DataFolder::Archive.claim(folder.path()).unwrap_err().kind(), ErrorKind::Unsupported);
     assert!(!mark(folder.path(), FORMAT).exists());
+}
+
+#[test]
+fn a_folder_that_two_roles_have_shared_opens_for_those_two_alone() {
+    let folder = tempfile::tempdir().unwrap();
+    DataFolder::Archive.claim(folder.path()).unwrap();
+    fs::create_dir(folder.path().join("journal")).unwrap();
+    File::create(folder.path().join("journal/0000000000000000.journal")).unwrap();
+    let kinds = [DataFolder::Archive, DataFolder::Bank, DataFolder::Validator, DataFolder::Wallet];
+    assert_eq!(kinds.map(|kind| kind.check(folder.path()).is_ok()), [true, false, false, false]);
+    write_log(&folder.path().join("orders"));
+    assert_eq!(kinds.map(|kind| kind.check(folder.path()).is_ok()), [true, true, false, false]);
+}
+
+#[test]
+fn an_index_removes_no_file_but_its_own() {
+    let folder = tempfile::tempdir().unwrap();
+    let (statement, disk) =
+        (folder.path().join("statement-000000.json"), Arc::new(RealDisk::open(&folder).unwrap()));
+    fs::write(&statement, "{}").unwrap();
+    Index::create(disk.clone(), 1).unwrap();
+    Index::open(disk, 1).unwrap();
+    assert_eq!(fs::read(statement).unwrap(), b"{}");
 }

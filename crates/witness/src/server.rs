@@ -9,7 +9,7 @@ use tallyline_link::{AccessList, Listener, Sender};
 use tallyline_protocol::{Network, ValidatorIndex};
 use tallyline_service::amendments::Amendments;
 use tallyline_service::{ConfigError, Monitor, NodeKeys, Pulse, Shutdown, http, load_network};
-use tallyline_store::{Disk, Options, RealDisk};
+use tallyline_store::{DataFolder, Disk, Options, RealDisk};
 use tokio::task::JoinSet;
 
 use crate::acceptor::Acceptor;
@@ -41,15 +41,20 @@ pub enum Error {
 pub fn create_log(config: &Config) -> Result<(), Error> {
     let network = load_network(&config.network)?;
     let (index, _) = config.validator_in(&network)?;
-    Ok(open(config, Arc::new(RealDisk::open(&config.data)?), network, index)?.create()?)
+    Ok(open(config, disk_of(config)?, network, index)?.create()?)
 }
 
 const ASK_ARCHIVES_EVERY: Duration = Duration::from_secs(2);
 
 /// Serves the validator until `shutdown`, or until the disk fails.
 pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
-    let disk = Arc::new(RealDisk::open(&config.data)?);
+    let disk = disk_of(&config)?;
     run_on(config, disk, shutdown).await
+}
+
+fn disk_of(config: &Config) -> Result<Arc<dyn Disk>, Error> {
+    DataFolder::Validator.check(&config.data)?;
+    Ok(Arc::new(RealDisk::open(&config.data)?))
 }
 
 /// [`run`] with its log on this disk, which may be made to fail.

@@ -136,3 +136,29 @@ fn books_of_an_older_release_learn_from_the_journal_how_their_names_look() {
         [[true, true, false], [false, false, true]]
     );
 }
+
+#[test]
+fn books_of_an_older_release_learn_later_from_a_record_that_did_not_read_back() {
+    let (scratch, sample) = (scratch(), Sample::new(1, 6));
+    let (customer, copies) =
+        (sample.account(0).key, ["data", "mirror"].map(|name| scratch.path().join(name)));
+    let mut journal = super::Journal::open(copies.clone(), (NetworkId([3; 32]), BankIndex(0))).unwrap();
+    let mut rows = open(&scratch.path().join("books")).unwrap();
+    for name in ["Cash", "Wire"] {
+        rows.place =
+            journal.append(&[Fact::DepositedBefore(customer, name.to_owned(), Amount(5))]).unwrap().unwrap();
+    }
+    let mut books = Books::open(rows, sample.network.quorum(), BankIndex(0)).unwrap();
+    for is_whole in [false, true] {
+        for file in copies.iter().map(|copy| copy.join("000000-00000000000000000000.log")) {
+            let mut bytes = std::fs::read(&file).unwrap();
+            let at = bytes.windows(4).position(|it| it.eq_ignore_ascii_case(b"cash")).unwrap();
+            bytes[at] ^= b'c' ^ b'C';
+            std::fs::write(file, bytes).unwrap();
+        }
+        assert!(replay(&mut books, &journal, &Default::default(), &Shutdown::new()).unwrap());
+        let known =
+            ["cash", "wire"].map(|it| books.has_look_alike(&customer, Movement::Deposit, it).unwrap());
+        assert_eq!(known, [is_whole, true]);
+    }
+}

@@ -100,10 +100,10 @@ impl Daybook {
         Ok(Self { index: Index::create(disk, TABLES)?, bank, note: Note::default() })
     }
 
-    /// Deletes the one in `folder`, which is damaged as `how` says, unless the journal cannot give it again.
+    /// Empties the one in `folder`, which is damaged as `how` says, unless the journal cannot give it again.
     pub fn discard(folder: &Path, how: String, journal: &JournalReader, shutdown: &Shutdown) -> Result<()> {
         check_replaceable(how, journal, shutdown)?;
-        Ok(std::fs::remove_dir_all(folder)?)
+        Ok(Index::create(Arc::new(RealDisk::open(folder)?), TABLES).map(drop)?)
     }
 
     /// Takes over one of the release that kept no checksums, if that is what `disk` holds. It is one load, so a crash changes nothing.

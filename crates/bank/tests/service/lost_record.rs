@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use serde_json::Value;
 use sha2::{Digest, Sha256};
 use tallyline_bank::books::{Entry, Order};
-use tallyline_store::{Direction, Index, TablesError};
+use tallyline_store::{Direction, FolderLock, Index, TablesError};
 
 use super::*;
 
@@ -16,7 +16,7 @@ impl Rig {
     /// Stopped. The lost record has a credit of 7, and the end of a statement.
     async fn with_a_lost_record() -> Self {
         let mut rig = Self::start().await;
-        rig.stop().await;
+        rig.stop_wholly().await;
         let (terms, timestamp) = (rig.sample.terms(1, 0, 0, 7), END - Duration::from_secs(600));
         let credit = Fact::Confirmed(Entry {
             id: terms.id(&rig.sample.network),
@@ -43,9 +43,21 @@ impl Rig {
         }
         rig.restart_without(&[]).await;
         assert_eq!(rig.closing_balance(END).await.unwrap(), "7");
-        rig.stop().await;
+        rig.stop_wholly().await;
         copies.iter().for_each(|copy| flip(copy, |len| len - 1));
         rig
+    }
+
+    /// A read that the bank has begun can outlast it, and holds the folders. A real process would end that by exiting.
+    async fn stop_wholly(&mut self) {
+        self.stop().await;
+        let (started, data) = (Instant::now(), &self.config.data);
+        for folder in [self.config.mirror.clone(), data.join("orders"), data.join("statements")] {
+            while let Err(error) = FolderLock::acquire(&folder) {
+                assert!(started.elapsed() < PATIENCE, "{error}");
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        }
     }
 
     async fn closing_balance(&self, end: Timestamp) -> Result<Value, CallError> {
@@ -95,9 +107,10 @@ async fn statements_that_cannot_be_rebuilt_are_taken_over_from_an_earlier_releas
 
         let opened = (1..=u8::MAX).find_map(|tables| Some((Index::open(disk(&books), tables).ok()?, tables)));
         let ((books, tables), done) = (opened.unwrap(), &Sha256::digest("boundaries ordered")[..16]);
-        let table = (0..tables).find(|&table| books.view().get(table, done).unwrap().is_some());
         let mut load = books.load().unwrap();
-        load.add(table.unwrap(), [Ok::<_, TablesError>((done, None::<[u8; 0]>))]).unwrap();
+        for table in (0..tables).filter(|&table| books.view().get(table, done).unwrap().is_some()) {
+            load.add(table, [Ok::<_, TablesError>((done, None::<[u8; 0]>))]).unwrap();
+        }
         load.commit(books.view().note()).unwrap();
     }
     rig.restart_without(&[]).await;
@@ -108,6 +121,7 @@ async fn statements_that_cannot_be_rebuilt_are_taken_over_from_an_earlier_releas
         assert!(started.elapsed() < PATIENCE, "nothing tells a restored bank of the ends that are lost");
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
+    rig.stop_wholly().await;
     rig.restart_without(&[]).await;
     assert_eq!(rig.closing_balance(END + Duration::from_secs(600)).await.unwrap(), "7");
 }

@@ -85,3 +85,44 @@ fn a_folder_of_another_format_is_refused_and_left_alone() {
     rig.runtime.block_on(rig.processes.stop());
     assert_refused(&dir, || rig.run("devnet --dir .").expect(1).stderr);
 }
+
+#[test]
+fn a_folder_of_another_role_is_refused_and_left_alone() {
+    let mut rig = Rig::whole();
+    let dir = rig.devnet.dir().to_owned();
+    rig.run("pay --dir . --from alice --to bob --amount 5").expect(0);
+    rig.run("settle --network network.toml --statements office/books").expect(0);
+    let roles = [Validator, Witness, Archive, Bank];
+    roles.into_iter().for_each(|role| rig.kill(role, 0..1));
+    let [validator, witness, archive, bank] = roles.map(|role| rig.node(role.node(0)).data.clone());
+    let mirror = tallyline_bank::Config::load(&rig.node(Bank.node(0)).config).unwrap().mirror;
+    for (role, key, folder) in [
+        (Bank, "mirror", &validator),
+        (Bank, "mirror", &archive.join("journal")),
+        (Bank, "mirror", &archive.join("index")),
+        (Bank, "data", &witness),
+        (Bank, "data", &dir.join("office")),
+        (Archive, "data", &bank),
+        (Archive, "data", &rig.devnet.wallet("alice")),
+        (Validator, "data", &archive),
+        (Witness, "data", &bank),
+        (Witness, "data", &mirror),
+    ] {
+        let config = rig.node(role.node(0)).config.clone();
+        let (right, before) = (fs::read_to_string(&config).unwrap(), contents(folder));
+        let line = right.lines().find(|line| line.starts_with(&format!("{key} ="))).unwrap();
+        fs::write(&config, right.replace(line, &format!("{key} = {folder:?}"))).unwrap();
+        rig.restart(role, 0..1);
+        let said = rig.last_words(role.node(0));
+        assert!(contents(folder) == before, "{folder:?} was changed");
+        assert!(said.contains(&format!("{}: the folder holds", folder.display())), "{said}");
+        fs::write(&config, right).unwrap();
+    }
+    let before = contents(&validator);
+    let ran = rig.run(&format!("settle --network network.toml --statements {}", validator.display()));
+    assert!(ran.code != Some(0) && contents(&validator) == before, "{}", ran.stderr);
+
+    roles.into_iter().for_each(|role| rig.restart(role, 0..1));
+    rig.wait_ready();
+    rig.run("pay --dir . --from alice --to bob --amount 6").expect(0);
+}

@@ -11,7 +11,7 @@ use super::error::{Result, TablesError};
 use super::layer::Listing;
 use crate::disk::Disk;
 
-const EXTENSION: &str = ".manifest";
+pub(super) const EXTENSION: &str = ".manifest";
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Manifest {

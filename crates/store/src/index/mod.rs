@@ -66,9 +66,9 @@ struct Turn {
 }
 
 impl Index {
-    /// Makes an empty index with so many tables, in place of whatever `disk` holds.
+    /// Makes an empty index with so many tables, in place of any that `disk` holds. Other files are left alone.
     pub fn create(disk: Arc<dyn Disk>, tables: u8) -> Result<Self> {
-        disk.list()?.iter().try_for_each(|name| disk.remove(name))?;
+        files_on(&*disk)?.iter().try_for_each(|name| disk.remove(name))?;
         Manifest { version: 0, note: Vec::new(), tables: vec![Vec::new(); tables.into()] }
             .write(&*disk)??;
         Ok(Self::new(disk, 0, View { note: Arc::default(), tables: vec![Vec::new(); tables.into()] }))
@@ -89,7 +89,10 @@ impl Index {
         manifest.make_only(&*disk)?;
         let layers = view.tables.iter().flatten().map(|layer| layer.name());
         let listed: BTreeSet<_> = layers.chain([manifest.name()]).collect();
-        disk.list()?.iter().filter(|name| !listed.contains(*name)).try_for_each(|name| disk.remove(name))?;
+        files_on(&*disk)?
+            .iter()
+            .filter(|name| !listed.contains(*name))
+            .try_for_each(|name| disk.remove(name))?;
         Ok(Self::new(disk, manifest.version, view))
     }
 
@@ -277,6 +280,15 @@ impl Turn {
             Some(other) => Err(TablesError::Disk(other.to_string().into())),
         }
     }
+}
+
+pub(crate) fn is_an_index_file(name: &str) -> bool {
+    let number = name.strip_suffix(pages::EXTENSION).or(name.strip_suffix(manifest::EXTENSION));
+    number.is_some_and(|it| it.len() >= 16 && it.bytes().all(|digit| digit.is_ascii_hexdigit()))
+}
+
+fn files_on(disk: &dyn Disk) -> Result<Vec<String>> {
+    Ok(disk.list()?.into_iter().filter(|name| is_an_index_file(name)).collect())
 }
 
 /// Of layers with these sizes, oldest first, the first that those after it outweigh by half as much again. It is merged

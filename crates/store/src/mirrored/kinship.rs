@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{MirrorError, Result};
+use super::{MirrorError, Pair, Result};
 use crate::disk::SECTOR_BYTES;
 use crate::record::{HEADER_BYTES, Header};
 use crate::segment::{MAX_RECORDS, PAGE_BYTES, Segment};
@@ -37,9 +37,9 @@ impl Reading {
     }
 }
 
-/// Fails if the files have gone different ways, or if a read error may hide that. They should hold the records before `end`.
-pub(super) fn check(files: [&Segment; 2], end: u64) -> Result<()> {
-    let (id, readings) = (files[0].id, [Reading::of(files[0])?, Reading::of(files[1])?]);
+/// Fails if the pair's files have gone different ways, or if a read error may hide that.
+pub(super) fn check(&Pair { ref disks, id, end, .. }: &Pair, files: [&Segment; 2]) -> Result<()> {
+    let readings = [Reading::of(files[0])?, Reading::of(files[1])?];
     // For each file, the number and the start of each record after the last whose header it has itself.
     let mut unvouched = [Vec::new(), Vec::new()];
     let (mut start, mut link, mut needed_bytes) = (0, 0, usize::MAX);
@@ -62,7 +62,7 @@ pub(super) fn check(files: [&Segment; 2], end: u64) -> Result<()> {
             needed_bytes = start;
         }
     }
-    for (reading, unvouched) in readings.iter().zip(unvouched) {
+    for ((reading, unvouched), disk) in readings.iter().zip(unvouched).zip(disks) {
         let is_hidden = |&(_, start): &(u64, usize)| reading.hides_header_at(start);
         if !unvouched.iter().any(is_hidden) {
             continue;
@@ -73,7 +73,7 @@ pub(super) fn check(files: [&Segment; 2], end: u64) -> Result<()> {
             needed_bytes <= reading.bytes.len() && last - first < PAGE_BYTES as usize + HEADER_BYTES;
         let ends_alike = readings[0].bytes.len() == readings[1].bytes.len() || is_torn;
         if !(ends_alike && unvouched.iter().all(is_hidden)) {
-            return Err(MirrorError::Unproven(number));
+            return Err(MirrorError::Unproven { folder: disk.name(), record: number });
         }
     }
     Ok(())

@@ -30,13 +30,25 @@ pub enum MirrorError {
     #[error("the two copies have gone different ways at record {0}")]
     Diverged(u64),
     #[error(
-        "one copy cannot be read from record {0} on, and the other may not be of the same log, so neither file was changed; check the disks, and if a folder was put back from a backup, empty it"
+        "the copy in {folder} cannot be read from record {record} on, and the other may not be of the same log, so neither file was changed; check the disks, and if a folder was put back from a backup, empty it"
     )]
-    Unproven(u64),
+    Unproven { folder: String, record: u64 },
+    #[error(
+        "record {record} does not read back from {folder}; check that disk, and keep both copies until it is replaced"
+    )]
+    Unreadable { folder: String, record: u64 },
     #[error("a folder holds another's log")]
     Foreign,
     #[error(transparent)]
     Disk(#[from] Error),
+}
+
+impl MirrorError {
+    /// Names the disks that may have failed. A single log's advice, to empty its data folder, could cost the sound copy here.
+    fn on(self, disks: &[Arc<dyn Disk>]) -> Self {
+        let Self::Disk(Error::Corrupt { number: record }) = self else { return self };
+        Self::Unreadable { folder: Vec::from_iter(disks.iter().map(|it| it.name())).join(" or "), record }
+    }
 }
 
 impl From<std::io::Error> for MirrorError {
@@ -217,8 +229,31 @@ fn even_out(
 }
 
 /// Opening drops what follows a damaged header in the newest file, so that file must have been repaired first.
-fn open_logs([one, other]: &[Arc<dyn Disk>; 2], options: Options) -> Result<[Log; 2]> {
-    let logs = [Log::open(one.clone(), options)?, Log::open(other.clone(), options)?];
+fn open_logs(disks: &[Arc<dyn Disk>; 2], options: Options) -> Result<[Log; 2]> {
+    let open = |side: usize| {
+        Log::open(disks[side].clone(), options).map_err(|it| MirrorError::from(it).on(&disks[side..=side]))
+    };
+    let logs = [open(0)?, open(1)?];
     let (one, other) = (logs[0].next(), logs[1].next());
     if one == other { Ok(logs) } else { Err(MirrorError::Lost(one.min(other))) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{FaultyDisk, RealDisk};
+
+    #[test]
+    fn the_copy_that_does_not_read_back_is_named() {
+        let (folder, failing) = (tempfile::tempdir().unwrap(), FaultyDisk::new());
+        let mut disks: [Arc<dyn Disk>; 2] =
+            [Arc::new(RealDisk::open(&folder).unwrap()), Arc::new(failing.clone())];
+        MirroredLog::open(disks.clone(), Options::default(), b"ours").unwrap();
+        failing.lose_sector(&SegmentId::default().name(), 0);
+        for _ in 0..2 {
+            let said = open_logs(&disks, Options::default()).err().unwrap().to_string();
+            assert!(said.contains(&format!("from {};", failing.name())) && !said.contains("empty"), "{said}");
+            disks.reverse();
+        }
+    }
 }

@@ -42,8 +42,12 @@ impl Pair {
     ///
     /// In closed files it goes on past such a record, and returns the first, since all else in them still needs two copies.
     pub(super) fn repair(&self, repaired: &mut [u64; 2]) -> Result<Option<u64>> {
+        self.mend(repaired).map_err(|error| error.on(&self.disks))
+    }
+
+    fn mend(&self, repaired: &mut [u64; 2]) -> Result<Option<u64>> {
         if let [Half(Some(one)), Half(Some(other))] = self.halves()? {
-            kinship::check([&one, &other], self.end)?;
+            kinship::check(self, [&one, &other])?;
             repaired[0] += one.mend_pages_from(&other, self.end)?;
             repaired[1] += other.mend_pages_from(&one, self.end)?;
         }

@@ -10,7 +10,7 @@ use tallyline_protocol::wire::MAX_FRAME_BYTES;
 use tallyline_protocol::{Network, PublicKey, SecretKey};
 use tallyline_service::amendments::Amendments;
 use tallyline_service::{ConfigError, Monitor, Pulse, Shutdown, SystemClock, http};
-use tallyline_store::{Disk, Options, RealDisk};
+use tallyline_store::{DataFolder, Disk, Options, RealDisk};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
@@ -50,21 +50,26 @@ pub fn create_log(config: &Config) -> Result<(), Error> {
         )
         .into());
     }
-    open(Arc::new(RealDisk::open(&config.data)?), config.tuning.layout(), &identity)?.create()?;
+    open(disk_of(config)?, config.tuning.layout(), &identity)?.create()?;
     vouch_for_disks(config)
 }
 
 /// Lets a validator that waits for the archives, or that starts within an hour, sign without their answers. The caller answers
 /// for its disk or its witness's having all that it has signed.
 pub fn vouch_for_disks(config: &Config) -> Result<(), Error> {
+    DataFolder::Validator.check(&config.data)?;
     vouching::give(&config.data).map_err(|error| ConfigError::new(&config.data, error).into())
 }
 
 /// Runs a validator until `shutdown`, or until it must not go on.
 pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
-    let environment =
-        Environment { clock: Arc::new(SystemClock), disk: Arc::new(RealDisk::open(&config.data)?) };
+    let environment = Environment { clock: Arc::new(SystemClock), disk: disk_of(&config)? };
     run_in(config, environment, shutdown).await
+}
+
+fn disk_of(config: &Config) -> Result<Arc<dyn Disk>, Error> {
+    DataFolder::Validator.check(&config.data)?;
+    Ok(Arc::new(RealDisk::open(&config.data)?))
 }
 
 /// [`run`], on a given clock and disk.
