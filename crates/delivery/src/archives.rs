@@ -36,6 +36,7 @@ const FEW: usize = 256;
 
 struct Following<'a> {
     intake: &'a Intake,
+    rank: u32,
     head_start: Duration,
     /// Empty until the first answer.
     cursor: String,
@@ -46,25 +47,21 @@ struct Following<'a> {
 pub(crate) async fn follow(intake: Intake, archive: ServiceInfo, rank: u32) {
     let (head_start, (cursor, waiting)) =
         (HEAD_START + STAGGER * MOST_STAGGERS.min(rank), Default::default());
-    intake.keep_linked(&archive, Following { intake: &intake, head_start, cursor, waiting }).await;
+    intake.keep_linked(&archive, Following { intake: &intake, rank, head_start, cursor, waiting }).await;
 }
 
 impl Conversation for Following<'_> {
     async fn hold(&mut self, mut link: (Receiver, Sender)) -> Result<Infallible, Error> {
-        let (Intake { shelf, metrics, .. }, mut heard) = (self.intake, None);
+        let (Intake { metrics, .. }, mut heard) = (self.intake, None);
         loop {
             let question =
                 ToArchive::Confirmed { cursor: self.cursor.clone(), since: SystemClock.now() - RECENT };
-            let FromArchive::Confirmed { mut ids, issued_at, cursor, more } =
-                ask(&mut link, &question).await?
+            let FromArchive::Confirmed { ids, issued_at, cursor, more } = ask(&mut link, &question).await?
             else {
                 return Err(wrong_answer());
             };
             heard.get_or_insert_with(|| Counted::new(&metrics.archives));
-            ids.retain(|id| !shelf.holds(id));
-            if !ids.is_empty() && (ids.len() <= FEW || !self.may_have_forgotten(issued_at)) {
-                self.waiting.push_back((Instant::now() + self.head_start, ids));
-            }
+            self.handle_list(ids, issued_at);
             self.cursor = Some(cursor).filter(|it| it.len() <= MAX_CURSOR_BYTES).ok_or_else(wrong_answer)?;
             if self.waiting.iter().map(|(_, ids)| ids.len()).sum::<usize>() >= MAX_WAITING {
                 sleep(self.head_start).await;
@@ -81,6 +78,18 @@ impl Conversation for Following<'_> {
 }
 
 impl Following<'_> {
+    fn handle_list(&mut self, mut ids: Vec<PaymentId>, issued_at: Timestamp) {
+        let Intake { shelf, skips, .. } = self.intake;
+        ids.retain(|id| !shelf.holds(id));
+        let is_skipped = ids.len() > FEW && self.may_have_forgotten(issued_at);
+        if skips.lock().handle_list(Instant::now(), self.rank, is_skipped) {
+            shelf.leave_gap();
+        }
+        if !ids.is_empty() && !is_skipped {
+            self.waiting.push_back((Instant::now() + self.head_start, ids));
+        }
+    }
+
     /// Whether payments of this date may have left the shelf. An archive that is far behind names payments that the node has
     /// delivered and dropped. Fetching them all again would keep that archive behind for good.
     fn may_have_forgotten(&self, issued_at: Timestamp) -> bool {
@@ -119,4 +128,34 @@ async fn ask(
 
 fn wrong_answer() -> Error {
     Error::Malformed("the archive's answer does not fit the question".to_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tallyline_protocol::sample::Sample;
+    use tallyline_service::api::delivery::{Audience, Threads};
+
+    use super::*;
+    use crate::metrics::Metrics;
+    use crate::shelf::{Carries, MAX_AGE, Shelf};
+
+    #[tokio::test]
+    async fn a_list_is_either_fetched_or_shown_as_a_gap() {
+        let sample = Sample::new(1, 6);
+        for (count, age, is_fetched) in
+            [(FEW, 2 * MAX_AGE, true), (FEW + 1, Duration::ZERO, true), (FEW + 1, 2 * MAX_AGE, false)]
+        {
+            let (shelf, network) = (Arc::new(Shelf::new(1 << 20)), sample.network.clone().into());
+            let mut reading =
+                shelf.read(Audience::Account(sample.account(1)), None, Carries::Proofs, Instant::now());
+            let intake =
+                Intake::new(network, sample.wallet(0), shelf, Metrics::new().into(), Threads::Blocking);
+            let (head_start, cursor, waiting) = Default::default();
+            let mut following = Following { intake: &intake, rank: 0, head_start, cursor, waiting };
+            following.handle_list(vec![PaymentId([1; 32]); count], SystemClock.now() - age);
+            assert_eq!((!following.waiting.is_empty(), reading.page(None).0.gap), (is_fetched, !is_fetched));
+        }
+    }
 }

@@ -12,6 +12,7 @@ use tallyline_service::{Clock, SystemClock};
 
 use crate::metrics::Metrics;
 use crate::shelf::Shelf;
+use crate::skips::Skips;
 
 /// Verifies parcels, each with the time when it came, and shelves them. It says how many payments of each were new.
 type Shelving = Batches<(Parcel, Instant), Result<u64, ParcelError>>;
@@ -20,6 +21,7 @@ type Shelving = Batches<(Parcel, Instant), Result<u64, ParcelError>>;
 pub(crate) struct Intake {
     /// Held while an archive is asked for receipts, so that the others are not asked for the same.
     pub fetching: Arc<tokio::sync::Mutex<()>>,
+    pub skips: Arc<parking_lot::Mutex<Skips>>,
     shelving: Arc<Shelving>,
     pub identity: SecretKey,
     pub shelf: Arc<Shelf>,
@@ -54,7 +56,7 @@ impl Intake {
             };
             parcels.into_iter().zip(known.verify_each(&network, &lists)).map(shelve).collect()
         });
-        Self { fetching: Arc::default(), shelving, identity, shelf, metrics }
+        Self { fetching: Arc::default(), skips: Arc::default(), shelving, identity, shelf, metrics }
     }
 
     /// Holds the conversation on one link after another.

@@ -16,6 +16,7 @@ mod intake;
 mod keeper;
 mod metrics;
 mod shelf;
+mod skips;
 mod sources;
 
 use std::sync::Arc;

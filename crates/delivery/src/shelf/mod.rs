@@ -25,7 +25,7 @@ use tokio::sync::Notify;
 
 /// A stream with no cursor starts this far back. That covers a client's move from one node to another.
 pub(crate) const RECENT: Duration = Duration::from_secs(5);
-const MAX_AGE: Duration = Duration::from_secs(60);
+pub(crate) const MAX_AGE: Duration = Duration::from_secs(60);
 /// What a payment takes in the tables below, besides its encoding.
 const OVERHEAD_BYTES: usize = 330;
 /// The tables are split into so many shards that none is large enough for its growth to stall a stream.
@@ -40,6 +40,8 @@ pub(crate) struct Shelf {
     order: Mutex<Order>,
     /// Every payment below this number is in the tables. Streams read no further, so they see a parcel whole or not at all.
     end: AtomicU64,
+    /// The number after the last [gap](Self::leave_gap).
+    gap_to: AtomicU64,
     by_id: Sharded<PaymentId, Item>,
     lists: Sharded<Audience, List>,
 }
@@ -144,12 +146,13 @@ pub(crate) struct Reading {
 
 impl Shelf {
     pub fn new(max_bytes: usize) -> Self {
-        let (order, end) = Default::default();
+        let (order, end, gap_to) = Default::default();
         Self {
             run: tallyline_protocol::random::value(),
             max_bytes,
             order,
             end,
+            gap_to,
             by_id: Sharded::new(),
             lists: Sharded::new(),
         }
@@ -193,6 +196,14 @@ impl Shelf {
         drop(order);
         woken.iter().for_each(|bells| bells.news.notify_one());
         count
+    }
+
+    /// The node has passed over payments, and does not know whose. That takes a number, so each earlier cursor shows a gap.
+    pub fn leave_gap(&self) {
+        let _order = self.order.lock();
+        let end = self.end.load(Ordering::Relaxed) + 1;
+        self.gap_to.store(end, Ordering::Relaxed);
+        self.end.store(end, Ordering::Release);
     }
 
     /// Has the parcel with this payment sent to these tills.
@@ -359,7 +370,8 @@ impl Reading {
         let (page, left_over) =
             fill(items.range(first..).take_while(|item| item.number() < end), self.proofs_from);
         let heard = items.get(first).map(|item| item.0.heard);
-        let gap = std::mem::take(&mut self.has_gap) || *dropped_to > self.next;
+        let whole_from = self.shelf.gap_to.load(Ordering::Relaxed).max(*dropped_to);
+        let gap = std::mem::take(&mut self.has_gap) || whole_from > self.next;
         self.next = left_over.unwrap_or(end).max(*dropped_to);
         drop(lists);
         (Page { cursor: self.cursor(), more: left_over.is_some(), gap, ..page }, heard)

@@ -161,3 +161,18 @@ fn a_till_that_is_left_out_of_a_share_is_left_out_of_every_smaller_one() {
     assert!((700..900).contains(&most.len()) && (100..300).contains(&few.len()));
     assert!(few.iter().all(|till| most.contains(till)));
 }
+
+#[test]
+fn a_skip_shows_one_gap_to_each_stream_and_cursor_from_before_it() {
+    let scene = Scene::new(1 << 20);
+    scene.add([(2, 0)]);
+    let mut open = scene.read(scene.till(1), None);
+    let before = open.page(None).0.cursor;
+    scene.shelf.leave_gap();
+    let (ids, _) = scene.add([(1, 1)]);
+    for mut reading in [open, scene.read(scene.till(1), Some(&before))] {
+        let page = reading.page(None).0;
+        assert_eq!((page.gap, scene.proved(&page)), (true, ids.clone()));
+        assert!(!reading.page(None).0.gap && !scene.read(scene.till(1), Some(&page.cursor)).page(None).0.gap);
+    }
+}
