@@ -57,16 +57,21 @@ enum Kind {
     Statement,
 }
 
+impl Kind {
+    fn name(self) -> String {
+        self.to_possible_value().expect("none is hidden").get_name().to_owned()
+    }
+}
+
 impl Args {
     fn check_kind(&self, finding: &Explanation) -> Result<()> {
         let usual = [if self.previous.is_some() { Kind::Statement } else { Kind::Receipt }];
         let wanted = if self.kind.is_empty() { &usual[..] } else { &self.kind };
-        let name = |kind: &Kind| kind.to_possible_value().expect("none is hidden").get_name().to_owned();
         ensure!(
             wanted.contains(&finding.kind),
             "it is not a {}, and passes only with `--kind {}`. {}",
             if wanted == [Kind::Receipt] { "receipt of a payment" } else { "file of the kind asked for" },
-            name(&finding.kind),
+            finding.kind.name(),
             finding.text.lines().next().unwrap_or_default()
         );
         Ok(())
@@ -213,7 +218,7 @@ fn confirmed(network: &Network, receipt: &Receipt) -> Result<Explanation> {
         dates::readable(timestamp)
     );
     let json = json!({
-        "valid": true, "kind": "receipt", "id": id, "payer": payer, "payee": payee, "amount": amount,
+        "valid": true, "kind": kind.name(), "id": id, "payer": payer, "payee": payee, "amount": amount,
         "offset": terms.offset, "reference": terms.reference, "votes": votes,
         "timestamp": timestamp, "min": sway.min, "max": sway.max,
     });
@@ -282,4 +287,22 @@ Nobody signs a statement, so one with false figures can get this far. Compare th
         json: serde_json::to_string(&Summary { summary, positions })?,
         confirmed: None,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyline_protocol::Bundle;
+    use tallyline_protocol::sample::Sample;
+
+    use super::*;
+
+    #[test]
+    fn json_tells_a_cancel_from_a_receipt() {
+        let sample = Sample::new(1, 6);
+        for (payee, kind) in [(1, "receipt"), (0, "cancel")] {
+            let bundle = Bundle::new(&sample.network, vec![sample.payment(0, payee, 0, 1)]);
+            let said = confirmed(&sample.network, &sample.receipt(&bundle, 0)).unwrap().json;
+            assert_eq!(said.parse::<serde_json::Value>().unwrap()["kind"], kind);
+        }
+    }
 }

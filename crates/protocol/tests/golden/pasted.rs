@@ -75,6 +75,7 @@ fn proofs() -> Vec<Value> {
     let base64 = STANDARD.encode(&bytes);
     let texts = carried(&base64).into_iter().chain([
         ("base64", base64.clone()),
+        ("base64 with too much padding", format!("{base64}==")),
         ("base64 for URLs", URL_SAFE_NO_PAD.encode(&bytes)),
         ("hex", hex::encode(&bytes) + "\n"),
         ("hex in capitals", hex::encode_upper(&bytes)),

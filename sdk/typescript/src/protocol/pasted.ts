@@ -45,7 +45,12 @@ export function proofBytes(saved: Uint8Array | string): Uint8Array {
     const digits = pastedCode(answer.proof ?? answer.receipt ?? text);
     const decoded = /^[0-9a-f]*$/i.test(digits)
       ? hex.decode(digits.toLowerCase())
-      : base64nopad.decode(digits.replace(/==?$/, "").replaceAll("-", "+").replaceAll("_", "/"));
+      : base64nopad.decode(
+          digits
+            .replace(/([^=])=+$/, "$1")
+            .replaceAll("-", "+")
+            .replaceAll("_", "/"),
+        );
     return isProof(decoded) ? decoded : bytes;
   } catch {
     return bytes;
