@@ -32,5 +32,4 @@ Each bug's own entry has more.
 - One run of the lab ended with "BOOKS DIFFER", though banks and statements agreed. The lab's `onward.rs` is the suspect.
 - `local/hidden-votes` once failed B2, for a payment with a deadline of 12 ms. `local/amendments`, `wallets`, `backups` and `splits` were late on a very busy machine, and want a quiet one.
 - A program that asks a validator for amendments pins no link key, since the answer proves itself. D45's words do not allow for that.
-- By reading, a slow device may still wait long if the quick one's bills shrink after it has asked for a turn, and that request may tie up allowance while the bank is down.
 - Seen once: archives that each got a new disk in turn dropped a timely receipt, after its liar had logged a late vote. A cut-off may then change (`known_payment.rs`).

@@ -18,3 +18,15 @@ The test that had pinned the bug could not pass with any pause: it let the slow 
 **Numbers.** With 200 ms added to each request of the slow device, on a busy machine, the SDK's test took 13 s against one payment at a time, and 16 s against eight, set-up and reclaiming included.
 Without the fix, the first timed out after 120 s, and the second got through.
 With `tallyline pay` behind such a delay, against a loop of that command, the bill timed out after 32 s without the fix (one run). With it, it took 8.6 and 11.4 s, and the loop's slowest payments took 6.7 and 5.2 s. A third run says nothing, since the machine stalled the loop.
+
+## The points below a knock
+
+If the quick device stops before it reaches a knock, the points in between are cancelled, and only the bank gives them back ([Y5](../bugs/R2-Y5-knock-that-is-never-reached.md)).
+That is twice what the other spent during one try, and at most half of the allowance. It is still open. These were weighed, and none was built.
+
+| Option | Why not |
+|---|---|
+| Pay in the hole below the knock, and sweep only for a bill that does not fit. | Small bills could then use it all, which makes this the next thing to try. But a payment is one range, so a bill for nearly the whole allowance still fails. Every device and every reopened log would have to tell a knock from other settled points. |
+| Do not knock while the bank is silent. | The slow device is then shut out for the whole outage, and the bank may fail just after a knock. |
+| Knock just above `known`. | The quick device has always passed that point. |
+| Knock at the limit, and have every busy wallet look there. | It adds work to every busy wallet, and the point splits the line after the next deposit. |

@@ -6,7 +6,16 @@ import { request } from "node:http";
 import { after, before, describe, type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { base64 } from "@scure/base";
-import { type Account, accountOf, call, decode, Network, NotSigned, verifyFate } from "@tallyline/sdk";
+import {
+  type Account,
+  accountOf,
+  call,
+  decode,
+  Network,
+  NotSigned,
+  verifyFate,
+  type Wallet,
+} from "@tallyline/sdk";
 import { Proof, proofFile } from "../src/protocol/proof.js";
 import { Devnet, eventually, inMemory, PATIENCE_MS } from "./devnet.js";
 import { liar, says } from "./liar.js";
@@ -112,6 +121,42 @@ describe("a wallet that catches up", { timeout: 5 * PATIENCE_MS }, () => {
       await quick.reclaim();
       await eventually("no money is stuck", async () => (await quick.balance()) === funds - paid - 1n);
     });
+
+  test("heeds a signal, although its journal is slow to save what it reads", async () => {
+    const key = await devnet.customer();
+    const other = await devnet.wallet(key, { patienceMs: PATIENCE_MS });
+    for (let paid = 0; paid < 40; paid++) await other.pay(bill(""));
+    await devnet.archived((await other.pay(bill(""))).id);
+    const [lines, caller] = [[] as string[], new AbortController()];
+    const append = async (line: string) => {
+      await sleep(200);
+      if (lines.push(line) === 20) caller.abort(new DOMException("time is up", "TimeoutError"));
+    };
+    const wallet = await devnet.wallet(key, { journal: { ...inMemory(), append }, patienceMs: PATIENCE_MS });
+    await rejects(wallet.pay(bill("rent"), caller), { code: /unknown|timed_out/ });
+    ok(lines.length < 40, `it waited for ${lines.length - 20} more lines`);
+  });
+
+  test("gets a turn from a device that pays faster than it reads", async (t) => {
+    const key = await devnet.customer(1_000_000n);
+    const quick = await devnet.wallet(key, { patienceMs: PATIENCE_MS });
+    for (let paid = 0; paid < 3; paid++) await devnet.archived((await quick.pay(bill(""))).id);
+    // Until the wallet knocks, the other device pays once more for each receipt that it is given.
+    const outrun = await changing(t, async (page) => {
+      if (slow.payments.some(({ payment }) => payment.terms.reference[0] === 0xfb)) return page;
+      await quick
+        .pay(bill(""))
+        .then(({ id }) => devnet.archived(id))
+        .catch(() => {});
+      return { ...page, proofs: page.proofs.slice(0, 1), more: true };
+    });
+    const slow: Wallet = await devnet.wallet(key, {
+      journal: inMemory(),
+      archives: [outrun],
+      patienceMs: PATIENCE_MS,
+    });
+    equal((await slow.pay(bill("rent"), { signal: AbortSignal.timeout(PATIENCE_MS) })).verdict, "confirmed");
+  });
 
   test("saves the votes of a bundle once, and gives each of its receipts", async () => {
     const [{ key, wages }, lines] = [await afterWages(300), [] as string[]];

@@ -8,6 +8,7 @@ import { makeRequest } from "../src/protocol/request.js";
 import { areRivals } from "../src/protocol/rivals.js";
 import { added, type LedgerEntry } from "../src/wallet/ledger.js";
 import type { Task } from "../src/wallet/payer.js";
+import { Turns } from "../src/wallet/turns.js";
 import { ACCOUNT, ALLOWANCE, at, Device, death, OTHER, receipt, received, release } from "./device.js";
 import { network } from "./vectors.js";
 
@@ -413,4 +414,46 @@ test("the hour in which a bill is a repeat runs from its receipt, however slow t
   slow.payer.handleFate(at(0), { ...receipt(network, slow.ledger.get(id).payment), timestamp });
   const [phone, later] = [new Subject(slow.journal), at(HOUR_MS + 1000)];
   deepEqual(phone.bill({}, later).judge(later), { follow: id });
+});
+
+/** A device that has lost a run every so many milliseconds to another's bills of 100, until it has knocked. */
+function afterKnock(everyMs: number) {
+  const [quick, slow] = [new Subject(), new Subject()];
+  const rent = slow.bill({ reference: "rent" });
+  const knocks = () => [...slow.ledger.cancels].map(({ payment }) => payment.terms.offset);
+  const lap = (amount: bigint, ms: number) => {
+    const id = quick.pay({ amount });
+    quick.confirm(id);
+    slow.payer.handleSettlement(at(ms - everyMs), receipt(network, quick.payment(id)));
+    slow.list();
+    slow.payer.advance(at(ms), [rent]);
+  };
+  slow.sign(rent);
+  let losses = 0;
+  while (knocks().length === 0) lap(100n, everyMs * ++losses);
+  return { losses, knocks, lap: (amount: bigint) => lap(amount, everyMs * losses) };
+}
+
+test("a device knocks after four lost runs, or after two that took seconds", (t) => {
+  t.mock.method(Math, "random", () => 0);
+  deepEqual([afterKnock(100).losses, afterKnock(2000).losses], [4, 2]);
+});
+
+test("a device knocks again, nearer, if the other's bills shrink", (t) => {
+  t.mock.method(Math, "random", () => 0);
+  const { knocks, lap } = afterKnock(100);
+  lap(100n);
+  deepEqual(knocks(), [600n]);
+  lap(1n);
+  lap(1n);
+  deepEqual(knocks(), [600n, 503n]);
+});
+
+test("a device that reads at a hundredth of another's pace asks for a turn", { todo: "an open bug" }, () => {
+  const turns = new Turns();
+  const knocks = Array.from({ length: 100 }, (_, look) => {
+    const known = BigInt(look);
+    return turns.pollOutrun(300 * look, { known, spent: known }, 100n * (known + 1n), 1_000_000n);
+  });
+  ok(knocks.some(Boolean), "it is shut out");
 });

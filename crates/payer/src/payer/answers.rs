@@ -56,9 +56,7 @@ impl Payer {
         self.record(Entry::Confirmed(id), receipt.map(ProofFile::Receipt));
         if !is_adopted {
             self.signer.tries = 0;
-            if !payment.terms.is_self_payment() {
-                self.turns.handle_win();
-            }
+            self.turns.handle_confirmed(&payment.terms);
             // A later round suggests that a dead payment's yeses lie ahead. Look for them, or they would send each further
             // payment to round 1 as well.
             if confirmation.round() > Round::FIRST {

@@ -2,6 +2,7 @@
 
 mod answers;
 mod bank;
+mod claims;
 mod draft;
 mod filing;
 mod jobs;
@@ -137,6 +138,7 @@ impl Payer {
         }
         if self.jobs.want_a_turn() {
             self.handle_resume(now);
+            self.await_turn(now);
             if self.obstacle().is_none() {
                 self.end_recoveries(now);
                 self.sign_note(now);

@@ -24,6 +24,9 @@ impl Payer {
         if deadline <= plain.terms.issued_at {
             return self.answer(ticket, Err(Declined::TooLate));
         }
+        if !self.take_turn(now, plain.terms.range().end) {
+            return;
+        }
         let terms = Terms { reference, deadline: deadline.min(plain.terms.deadline), ..plain.terms };
         let id = terms.id(&self.network);
         self.record(Entry::Signed(Box::new(terms.sign(&self.network, &self.signer.key))), None);

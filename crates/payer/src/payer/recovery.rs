@@ -135,17 +135,21 @@ impl Payer {
         let is_recovery =
             |&ticket: &Ticket| matches!(self.jobs.get(ticket).task, Task::Reclaim | Task::Restore);
         for ticket in self.jobs.queued.iter().copied().filter(is_recovery).collect::<Vec<_>>() {
-            let job = self.jobs.get_mut(ticket);
-            if job.task == Task::Restore
-                && !job.recovery.probe.is_some_and(|it| covers(&self.line.released, it))
-            {
-                let end = Offset(known.0.saturating_add(1));
-                job.recovery.probe = Some(Range { start: known, end });
+            let (job, end) = (self.jobs.get(ticket), Offset(known.0.saturating_add(1)));
+            if job.recovery.probe.is_some_and(|it| covers(&self.line.released, it)) {
+                self.turns.handle_win();
+            } else if job.task == Task::Restore {
+                // Restores that wait together share a probe.
+                if self.line.goal() != end && !self.take_turn(now, end) {
+                    return;
+                }
+                self.jobs.get_mut(ticket).recovery.probe = Some(Range { start: known, end });
                 self.record(Entry::Top(end), None);
-            } else {
-                (job.recovery.released, job.short) = (Some(self.line.released.amount()), None);
-                self.consider(now, ticket);
+                continue;
             }
+            let job = self.jobs.get_mut(ticket);
+            (job.recovery.released, job.short) = (Some(self.line.released.amount()), None);
+            self.consider(now, ticket);
         }
     }
 

@@ -7,8 +7,8 @@ use foldhash::HashSet;
 use rayon::prelude::*;
 use sha2::{Digest, Sha256};
 use tallyline_protocol::{
-    MAX_LIFETIME, MAX_RUN_BILLS, Offset, PROMISED, Payment, PaymentId, Range, Reference, RequestReference,
-    Run, Salt, SecretKey, Terms, Timestamp,
+    MAX_LIFETIME, MAX_RUN_BILLS, Offset, PROMISED, Payment, PaymentId, Range, RequestReference, Run, Salt,
+    SecretKey, Terms, Timestamp,
 };
 
 use super::Payer;
@@ -131,11 +131,9 @@ impl Payer {
         self.signer.open_run = None;
         let plan = self.plan(now, self.line.known(), false);
         let Some((.., last)) = plan.drafts.last() else { return };
-        let (spent, room) = (self.line.spent(), self.line.limit().0 - last.end.0);
-        if let Some((lead, reference)) = self.turns.poll_knock(now.steady, spent, room) {
-            return self.knock(now, lead, reference);
+        if !self.take_turn(now, last.end) {
+            return;
         }
-        self.turns.handle_run(now.steady, spent);
         let run = if plan.bills.is_empty() {
             let run = Run(self.signer.draw());
             self.signer.open_run =
@@ -171,17 +169,6 @@ impl Payer {
             ..Terms::new(&self.network, self.account, self.account, range, date, allowance)
         };
         terms.check(&self.network).is_ok().then(|| terms.sign(&self.network, &self.signer.key))
-    }
-
-    /// See [`crate::turns`]. The next run waits until every point below the knock is settled.
-    fn knock(&mut self, now: Now, lead: u64, reference: Reference) {
-        let start = Offset(self.line.known().0 + lead);
-        let Some(plain) = self.sign_cancel(now, Range { start, end: Offset(start.0 + 1) }) else { return };
-        let knock = Terms { reference, ..plain.terms }.sign(&self.network, &self.signer.key);
-        self.record(Entry::Signed(Box::new(knock)), None);
-        self.pursue(now, knock.id(&self.network), Duration::ZERO);
-        self.turns.handle_knock(start, self.line.spent());
-        self.handle_doubt();
     }
 
     fn plan(&mut self, now: Now, mut start: Offset, is_joining: bool) -> Plan {

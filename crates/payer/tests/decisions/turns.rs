@@ -1,8 +1,9 @@
 //! A device that pays without a pause, and a slower one with the same key.
 
 use tallyline_payer::*;
+use tallyline_protocol::Reference;
 
-use crate::world::{Device, World};
+use crate::world::{Device, HOUR, SECOND, World};
 
 struct Race {
     world: World,
@@ -15,10 +16,14 @@ struct Race {
 
 impl Race {
     fn new(deposit: u64, rent: u64) -> Self {
+        Self::with_task(deposit, |world| Task::Pay(world.bill(rent, "rent")))
+    }
+
+    fn with_task(deposit: u64, task: impl Fn(&World) -> Task) -> Self {
         let mut world = World::new();
         world.deposit = deposit;
         let [quick, mut slow] = [(); 2].map(|()| world.device());
-        let rent = world.ask(&mut slow, Task::Pay(world.bill(rent, "rent")));
+        let rent = world.ask(&mut slow, task(&world));
         Self { world, quick, slow, bill: None, rent }
     }
 
@@ -31,6 +36,13 @@ impl Race {
             bill.take_if(|_| quick.answers.contains_key(&ticket));
         }
         world.step(slow);
+    }
+
+    fn run_until_knock(&mut self, amount: u64) {
+        while self.slow.cancels().is_empty() {
+            assert!(self.slow.answers.is_empty(), "it has not knocked");
+            self.lap(1, amount);
+        }
     }
 }
 
@@ -55,10 +67,7 @@ fn a_device_that_pays_without_a_pause_leaves_a_slower_one_a_turn() {
 fn a_knock_that_nobody_hears_leaves_its_bill_enough_with_no_bank() {
     let mut race = Race::new(100, 80);
     race.world.bank_is_up = false;
-    while race.slow.cancels().is_empty() {
-        assert!(race.slow.answers.is_empty(), "it has not knocked");
-        race.lap(1, 1);
-    }
+    race.run_until_knock(1);
     assert!(race.world.finish(&mut race.slow, race.rent).is_ok());
     race.world.assert_nothing_is_stuck(&mut race.quick);
 }
@@ -66,10 +75,7 @@ fn a_knock_that_nobody_hears_leaves_its_bill_enough_with_no_bank() {
 #[test]
 fn a_device_that_knocks_and_leaves_costs_the_other_one_pause() {
     let mut race = Race::new(1000, 1);
-    while race.slow.cancels().is_empty() {
-        assert!(race.slow.answers.is_empty(), "it has not knocked");
-        race.lap(1, 1);
-    }
+    race.run_until_knock(1);
     let Race { mut world, mut quick, slow, .. } = race;
     slow.sending.values().for_each(|&(knock, _)| world.stamp(knock, 0..6));
     let is_held_up = |_: &u32| {
@@ -83,4 +89,58 @@ fn a_device_that_knocks_and_leaves_costs_the_other_one_pause() {
     let (began, mut new) = (world.now, world.device());
     world.pay(&mut new, 1, "").unwrap();
     assert_eq!(world.now.since(began).as_secs(), 0, "a knock in the history holds nobody up");
+}
+
+#[test]
+fn a_restore_gets_a_turn() {
+    let mut race = Race::with_task(10_000, |_| Task::Restore);
+    (0..60).for_each(|_| race.lap(2, 1));
+    assert_eq!(race.slow.answers.get(&race.rent), Some(&Ok(None)));
+}
+
+#[test]
+fn a_note_gets_a_turn() {
+    let note = |world: &World| Task::Note(Reference::new(b"given up").unwrap(), world.now + HOUR);
+    let mut race = Race::with_task(10_000, note);
+    for _ in 0..60 {
+        race.lap(2, 1);
+        match race.slow.answers.get(&race.rent).map(|it| race.slow.state(it.clone().unwrap().unwrap())) {
+            Some(PaymentState::Confirmed) => return,
+            Some(PaymentState::Pending) | None => {}
+            Some(_) => race.rent = race.world.ask(&mut race.slow, note(&race.world)),
+        }
+    }
+    panic!("it is shut out");
+}
+
+#[test]
+fn a_device_knocks_again_if_the_others_bills_shrink() {
+    let mut race = Race::new(10_000_000, 1);
+    race.run_until_knock(2000);
+    (0..40).for_each(|_| race.lap(2, 1));
+    assert!(matches!(race.slow.answers.get(&race.rent), Some(Ok(_))));
+}
+
+#[test]
+fn a_device_whose_tries_take_seconds_knocks_after_two() {
+    let mut race = Race::new(10_000, 1);
+    race.world.advance(&mut race.slow);
+    while race.slow.cancels().is_empty() {
+        assert!(race.slow.answers.is_empty(), "it has not knocked");
+        race.world.now = race.world.now + 2 * SECOND;
+        race.lap(1, 1);
+    }
+    assert_eq!(race.slow.payer.payments().iter().filter(|it| it.state == PaymentState::Dead).count(), 2);
+}
+
+/// An open bug: the points below a knock are cancelled, and only the bank gives them back.
+#[test]
+#[should_panic = "it is tied up"]
+fn a_knock_that_nobody_reaches_leaves_the_allowance_spendable_with_no_bank() {
+    let mut race = Race::new(1_000_000, 1);
+    race.world.bank_is_up = false;
+    race.run_until_knock(2000);
+    race.world.finish(&mut race.slow, race.rent).unwrap();
+    let left = 1_000_000 - race.world.paid().iter().map(|it| it.amount.0).sum::<u64>();
+    assert!(race.world.pay(&mut race.slow, left - 100, "").is_ok(), "it is tied up");
 }

@@ -20,7 +20,7 @@ import { isCancel, paymentId } from "../protocol/payment.js";
 import { checkFate, type Fate, type Settlement } from "../protocol/proof.js";
 import { type Range, total } from "../protocol/range.js";
 import type { SecretKey } from "../protocol/signature.js";
-import { type HistoryReader, readHistory } from "./history.js";
+import { fetchHead, type HistoryReader, readHistory } from "./history.js";
 import { added, type Ledger, type LedgerEntry } from "./ledger.js";
 import { readMostOldReceipts } from "./old-history.js";
 import { heldBack } from "./old-line.js";
@@ -43,6 +43,8 @@ const OTHER_KEY =
 const OVERDUE_MS = 1000;
 /** The least time between two fillings of holes, since a liar may name holes as often as it likes. */
 const FILL_EVERY_MS = 200;
+/** How often a wallet that is catching up looks how far the account's other devices have got. */
+const HEAD_EVERY_MS = 300;
 /** How often a bank that lacks payments is asked again. That takes two or three seconds. */
 const RECOUNTS = 5;
 
@@ -71,7 +73,7 @@ interface Waiter {
   reject: (error: unknown) => void;
 }
 
-type Errand = "history" | "bank" | "news" | "pause";
+type Errand = "history" | "head" | "bank" | "news" | "pause";
 
 /** Other payments' receipts bring such a wait no nearer to its end. */
 const needsBank = (wait?: Wait) => wait?.for === "bank" || wait?.for === "release";
@@ -247,6 +249,7 @@ export class Driver {
       onListed: (id, payment) => payer.handleListed(now(), id, payment),
       onInherited: (id, payment, paid) => payer.handleInherited(now(), id, payment, paid),
       onLapsed: (id) => payer.handleLapsed(id),
+      saved: () => this.store.saved(),
     };
   }
 
@@ -480,7 +483,8 @@ export class Driver {
 
   #needs({ steadyMs }: Now): Set<Errand> {
     const [{ ledger }, needs] = [this, new Set<Errand>()];
-    for (const { wait } of this.#front()) {
+    for (const { task, wait } of this.#front()) {
+      if (task && this.payer.isCatchingUp(wait)) needs.add("head");
       if (needsBank(wait) || wait?.for === "allowance" || wait?.for === "turn") needs.add("bank");
       else if (wait?.for === "sweep" || (wait?.for === "history" && this.payer.doubtedTerm !== undefined))
         needs.add("history").add("bank");
@@ -502,6 +506,7 @@ export class Driver {
     this.#errands.add(errand);
     try {
       if (errand === "history") await this.readHistory(PATIENCE_MS);
+      if (errand === "head") await this.#readHead();
       if (errand === "bank") await this.#askBankForWaiters();
       if (errand === "news") await this.#readNews();
     } catch (error) {
@@ -513,6 +518,20 @@ export class Driver {
       await pause(backoffMs(errand === "pause" ? 0 : repeats - 2), signal);
     this.#errands.delete(errand);
     this.wake();
+  }
+
+  async #readHead(): Promise<void> {
+    await pause(HEAD_EVERY_MS, this.#open.signal);
+    if (!this.payer.isCatchingUp(this.payer.wait(now()))) return;
+    const patience = new Scope(this.#open.signal).endAfter(PATIENCE_MS);
+    const head = await fetchHead(this.archives, this.#reader(PATIENCE_MS), patience.signal).finally(
+      patience.end,
+    );
+    this.payer.handleHead(
+      now(),
+      head,
+      this.#front().flatMap(({ task }) => task ?? []),
+    );
   }
 
   /** A bill that waits for a payment, or for the history, may turn out to be paid, and so hears of no refusal yet. */

@@ -4,18 +4,21 @@
 import { callWhenFree, hasSkipped, hearMost, isMost } from "../client/archives.js";
 import { fetchSettled } from "../client/bank.js";
 import { cursorFrom, fromBase64 } from "../client/http.js";
-import { pause, Scope } from "../client/time.js";
+import { pause, Scope, until } from "../client/time.js";
 import { ensure } from "../error.js";
 import { verifyAllowance } from "../protocol/allowance.js";
 import { decode, type Hex } from "../protocol/codec.js";
-import { Payment, paymentId, verifyPayment } from "../protocol/payment.js";
+import { isTransfer, Payment, paymentId, rangeOf, verifyPayment } from "../protocol/payment.js";
 import type { Paid } from "../protocol/proof.js";
+import { greatest } from "../protocol/range.js";
 import type { Ledger } from "./ledger.js";
 import { judgeOldPayments, readOldLine } from "./old-history.js";
 import { type ProofReader, takeProofs } from "./settled.js";
 
 const PAGE = 500;
-/** The longest that one archive's page of proofs holds up another's. A liar's may be long and useless. */
+/** The newest transfer is sought among so many payments, since cancels may lie above it. */
+const HEAD_PAGE = 16;
+/** The longest that one archive's page of proofs holds up another's while it proves nothing. A liar's may be long and useless. */
 const PAGE_TURN_MS = 500;
 /** A bank revokes a key by cancels from here up, which no holder's limit reaches. */
 const REVOKING_FROM = 1n << 63n;
@@ -30,6 +33,8 @@ export interface HistoryReader extends ProofReader {
   onListed: (id: Hex, payment: Payment) => void;
   onInherited: (id: Hex, payment: Payment, paid?: Paid) => void;
   onLapsed: (id: Hex) => void;
+  /** Resolves once all that it has been given is durable. Whatever is signed or answered next waits for that, so no backlog may build up. */
+  saved: () => Promise<void>;
 }
 
 /**
@@ -49,13 +54,14 @@ export async function readHistory(
   // One page at a time, so that no proof is checked for two archives at once.
   let taking = Promise.resolve();
   const take = (from: bigint, { proofs, to }: Settled, signal: AbortSignal) => {
-    const taken = Promise.race([taking, pause(PAGE_TURN_MS, signal)]).then(async () => {
+    const taken = unlessStalled(taking, reader, signal).then(async () => {
       let { known } = reader.ledger;
       // Another archive has given the same page meanwhile.
       if (known > from && known >= BigInt(to)) return;
       for await (const _ of takeProofs(proofs, reader, signal)) {
         if (reader.ledger.known > known) onProgress();
         known = reader.ledger.known;
+        await until(reader.saved(), signal);
       }
     });
     taking = taken.catch(() => {});
@@ -76,6 +82,41 @@ export async function readHistory(
   }).finally(patience.end);
   await judgeOldPayments(archives, reader, signal);
   return { isHeard, isChecked: isMost(whole, archives) };
+}
+
+/** Waits for another archive's page for as long as that settles more points. */
+async function unlessStalled(
+  taking: Promise<void>,
+  { ledger }: HistoryReader,
+  signal: AbortSignal,
+): Promise<void> {
+  const taken = taking.then(() => true);
+  for (let known = -1n; known < ledger.known; ) {
+    known = ledger.known;
+    if (await Promise.race([taken, pause(PAGE_TURN_MS, signal)])) return;
+  }
+}
+
+/** Where the account's highest transfer ends, as far as most archives will say. */
+export async function fetchHead(
+  archives: readonly string[],
+  { network, account, ledger }: HistoryReader,
+  signal: AbortSignal,
+): Promise<bigint> {
+  let head = ledger.known;
+  const path = `/v1/accounts/${account}/payments?direction=outgoing&above=${head}&limit=${HEAD_PAGE}`;
+  await hearMost(archives, signal, async (archive, signal) => {
+    const page = await callWhenFree<Page>(archive, path, signal);
+    const payment = page.payments
+      .filter(({ votes }) => votes > 0)
+      .map((listed) => decode(Payment, fromBase64(listed.payment)))
+      .find(({ terms }) => terms.payer === account && terms.format === 2 && isTransfer(terms));
+    if (!payment) return;
+    verifyPayment(network, payment);
+    verifyAllowance(network, payment.terms);
+    head = greatest(head, rangeOf(payment.terms).end);
+  });
+  return head;
 }
 
 /** A skip's horizon never goes. It hides nothing of this account if all that the bank knows to be settled has been proved. */
@@ -150,6 +191,7 @@ async function readList(
       }
       reader.onListed(id, payment);
       onProgress();
+      await until(reader.saved(), signal);
     }
   }
   return { horizon, isFresh };

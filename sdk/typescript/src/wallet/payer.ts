@@ -118,8 +118,8 @@ export class Payer {
   #bank: { limit: bigint; released: bigint; dailyLimit?: bigint } | undefined;
   /** The tasks that the bank has answered since they began. */
   readonly #askedBank = new WeakSet<Task>();
-  /** When each task was last found to lack nothing but its turn. */
-  readonly #queuedAtMs = new WeakMap<Task, number>();
+  /** When each task was last found to lack nothing but its turn, and how much it would pay. */
+  readonly #queued = new WeakMap<Task, { atMs: number; amount: bigint }>();
   /** The run that payments with no reference may still join. It is never saved. */
   #randomRun: { run: Hex; end: bigint; sinceMs: number } | undefined;
   /** Counts whatever a run that is being signed must not overlook. */
@@ -207,6 +207,7 @@ export class Payer {
   /** The first half of `advance`. A task has no step if it is in the run, or must wait for it. */
   plan(machine: Now, tasks: Task[]): { steps: Map<Task, Step>; run?: Unsigned } {
     const [now, steps] = [this.corrected(machine), new Map<Task, Step>()];
+    if (tasks.length > 0) this.#awaitTurn(now);
     const obstacle = this.wait(now);
     if (obstacle?.for !== "payment" || now.steadyMs > (this.#randomRun?.sinceMs ?? 0) + RANDOM_RUN_MS)
       this.#randomRun = undefined;
@@ -224,7 +225,7 @@ export class Payer {
     }
     if (plan.drafts.size === 0) return { steps };
     const room = (this.ledger.allowance?.limit ?? 0n) - plan.end;
-    const knock = joining ? undefined : this.#turns.pollKnock(now.steadyMs, this.ledger.spent, room);
+    const knock = joining ? undefined : this.#turns.pollKnock(now.steadyMs, this.ledger, room);
     if (!knock) return { steps, run: this.#unsigned(now, plan, joining?.run) };
     this.#knock(now, knock);
     for (const task of plan.drafts.keys()) steps.set(task, { wait: { for: "history" } });
@@ -442,9 +443,23 @@ export class Payer {
 
   /** An archive has come to the end of a list that was asked for when there had been so many `doubts`. */
   handleListEnd(doubts: number): void {
-    const { isBehind, known, spent } = this.ledger;
-    if (isBehind && doubts === this.doubts && !this.#turns.pollApproach(known, spent))
+    if (this.ledger.isBehind && doubts === this.doubts && !this.#turns.pollApproach(this.ledger))
       this.record({ behind: false });
+  }
+
+  /** Whether this wait is for what another device has paid. */
+  isCatchingUp(wait: Wait | undefined): boolean {
+    return wait?.for === "history" || (wait?.for === "payment" && this.ledger.adopted.has(wait.id));
+  }
+
+  /** While these tasks wait for the history, an archive shows a valid transfer of the account's that ends at `head`. */
+  handleHead(machine: Now, head: bigint, tasks: Task[]): void {
+    const [now, { ledger }] = [this.corrected(machine), this];
+    const needed = tasks.reduce((sum, task) => sum + (this.#queued.get(task)?.amount ?? 0n), 0n);
+    if (needed === 0n || head <= ledger.known || !this.isCatchingUp(this.wait(now))) return;
+    const room = (ledger.allowance?.limit ?? 0n) - head - needed;
+    const knock = this.#turns.pollOutrun(now.steadyMs, ledger, head, room);
+    if (knock) this.#knock(now, knock);
   }
 
   /** The bank's verified answer to a question that was asked for `tasks`. */
@@ -523,9 +538,9 @@ export class Payer {
 
   /** Adds the task to the plan if it can. It gives no step for one that is in the plan, or must wait for the plan's payments. */
   #consider(now: Now, task: Task, plan: Plan): Step | undefined {
-    if (plan.obstacle && now.steadyMs < (this.#queuedAtMs.get(task) ?? -Infinity) + REJUDGE_MS)
+    if (plan.obstacle && now.steadyMs < (this.#queued.get(task)?.atMs ?? -Infinity) + REJUDGE_MS)
       return { wait: plan.obstacle };
-    this.#queuedAtMs.delete(task);
+    this.#queued.delete(task);
     const judgement = task.judge(now, plan.bySubject);
     const old = this.#oldPaymentOf(judgement);
     if (old && !this.#askedBank.has(task)) return { wait: { for: "bank" } };
@@ -543,7 +558,7 @@ export class Payer {
     if (obstacle && (!this.#randomRun || isFull || subject || task.isHeld || draft.amount > left)) {
       // Close the random run, or later payments could go on joining it, and this task would wait for ever.
       this.#randomRun = undefined;
-      this.#queuedAtMs.set(task, now.steadyMs);
+      this.#queued.set(task, { atMs: now.steadyMs, amount: draft.amount });
       return { wait: obstacle };
     }
     const [first] = drafts.keys();
@@ -612,15 +627,21 @@ export class Payer {
     };
   }
 
+  #awaitTurn(now: Now): void {
+    this.#turns.handleWant(now.steadyMs);
+    const knock = this.#turns.pollNearer(this.ledger.known);
+    if (knock) this.#knock(now, knock);
+  }
+
   /** See `turns.ts`. The next run waits until every point below the knock is settled. */
-  #knock(now: Now, { lead, reference }: Knock): void {
-    const start = this.ledger.known + lead;
+  #knock(now: Now, { point, reference }: Knock): void {
+    const range = { start: point, end: point + 1n };
+    if (covers(this.ledger.settled, range) || point < (this.ledger.allowance?.floor ?? 0n)) return;
     // A long pause of its own would use up the turn that it asks for.
     this.#fruitlessRuns = 0;
-    this.#turns.handleKnock(start, this.ledger.spent);
     this.handleDoubt();
-    this.record({ top: String(start + 1n) });
-    this.record({ signed: [encoded(this.#signCancel(now, { start, end: start + 1n }, reference))] });
+    this.record({ top: String(range.end) });
+    this.record({ signed: [encoded(this.#signCancel(now, range, reference))] });
   }
 
   #signCancel({ time }: Now, { start, end }: Range, reference: Uint8Array = new Uint8Array()): Payment {

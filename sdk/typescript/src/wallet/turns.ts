@@ -6,67 +6,138 @@
 
 import { isCancel, type Terms } from "../protocol/payment.js";
 import { least } from "../protocol/range.js";
+import type { Ledger } from "./ledger.js";
 
 /** A knock's reference is this byte, and the number of seconds that it asks for. */
 const KNOCK = 0xfb;
 const SHORTEST_TURN_S = 2;
 const LONGEST_TURN_S = 10;
-/** A device knocks once it has lost so many runs in a row, and then after every second one. */
+/** A device knocks once it has lost so many runs in a row. */
 const LOSSES = 4;
-/** A run that is older than this says nothing of who is paying now. */
+/** So many are enough after a knock, or if they have taken `SLOW_MS`. One loss shows only that the device was out of date. */
+const FEWEST_LOSSES = 2;
+const SLOW_MS = 3000;
+/** Once it has wanted no turn for so long, its losses say nothing of who is paying now. */
 const LATELY_MS = 30_000;
+/** A knock lies so many of the other device's strides ahead. */
+const STRIDES = 2n;
+/** A device that is still reading knocks only if it needs no longer than this to catch up. It must not hold the other up for hours. */
+const LONGEST_BACKLOG_MS = 60_000n;
 
+/** A point to cancel. */
 export interface Knock {
-  /** How far above the first unsettled point it goes. */
-  lead: bigint;
+  point: bigint;
   reference: Uint8Array;
 }
+
+/** The runs since its last win. */
+interface Streak {
+  runs: number;
+  /** From when `FEWEST_LOSSES` are enough. */
+  slowFromMs: number;
+  /** When it signed the last, and what the account had spent by then. */
+  atMs: number;
+  spent: bigint;
+}
+
+/** The other device is on its way to this one's knock. */
+interface Approach {
+  first: Knock;
+  /** The point of the newest knock, which is the first or lies below it. */
+  newest: bigint;
+  /** How many strides ahead a nearer knock would lie. */
+  strides: bigint;
+  /** What the account had spent at the last list, and how much of that since the list before. */
+  spent: bigint;
+  stride: bigint;
+}
+
+type Line = Pick<Ledger, "known" | "spent">;
 
 /** Times are steady. */
 export class Turns {
   /** Until when it leaves the line to a device that has knocked. */
   givenUntilMs = 0;
-  /** When it signed its last run, unless that was confirmed, and what the account had spent by then. */
-  #lastRun: { atMs: number; spent: bigint } | undefined;
-  /** How many runs in a row it had lost before that one. */
-  #losses = 0;
+  /** When it last wanted a turn. */
+  #wantedAtMs = 0;
+  #streak: Streak | undefined;
   /** Where the highest knock that it has seen or signed ends. */
   #heardTo = 0n;
-  /** Its own knock's point while the other device is on its way there, and what the account had spent at the last list. */
-  #approach: { point: bigint; spent: bigint } | undefined;
+  #approach: Approach | undefined;
+  /** Where the line ended, and how far it had been read, at the last few looks during this list. */
+  #heads: { atMs: number; head: bigint; known: bigint }[] = [];
 
-  handleRun(nowMs: number, spent: bigint): void {
-    this.#losses = this.#overtaken(nowMs, spent) ? this.#losses + 1 : 0;
-    this.#lastRun = { atMs: nowMs, spent };
+  /** Some task waits for its turn. */
+  handleWant(nowMs: number): void {
+    if (nowMs >= this.#wantedAtMs + LATELY_MS)
+      [this.#streak, this.#approach, this.#heads] = [undefined, undefined, []];
+    this.#wantedAtMs = nowMs;
+  }
+
+  handleRun(atMs: number, spent: bigint): void {
+    const { runs = 0, slowFromMs = atMs + SLOW_MS } = this.#lost(spent) ?? {};
+    this.#streak = { runs: runs + 1, slowFromMs, atMs, spent };
   }
 
   /** A transfer that was signed here is confirmed. */
   handleWin(): void {
-    this.#lastRun = undefined;
+    this.#streak = undefined;
+  }
+
+  /** The knock that is due in place of a run, if any. The allowance has `room` beyond that run. */
+  pollKnock(nowMs: number, { known, spent }: Line, room: bigint): Knock | undefined {
+    const lost = this.#lost(spent);
+    if (!lost || room <= 0n || lost.runs < (nowMs < lost.slowFromMs ? LOSSES : FEWEST_LOSSES))
+      return undefined;
+    // A turn must hold the end of a lost try, a sweep and a run.
+    const tookMs = Math.ceil(nowMs - lost.atMs);
+    const seconds = Math.floor((3 * tookMs) / 1000) + SHORTEST_TURN_S;
+    // A try that lasted through an outage counts only for its last part.
+    const stride = ((spent - lost.spent) * BigInt(LATELY_MS)) / BigInt(Math.max(tookMs, LATELY_MS));
+    return this.#knock(known + lead(stride, room), seconds, spent);
   }
 
   /**
-   * The knock that is due, if any. The points below it may have to be cancelled, so they take at most half of the `room` that the
-   * allowance has beyond the bills.
+   * While a list is being read, the account's transfers are seen to reach `head`. A device that reads too slowly ever to get there
+   * loses no run, so it knocks from behind. The allowance has `room` beyond `head`.
    */
-  pollKnock(nowMs: number, spent: bigint, room: bigint): Knock | undefined {
-    const overtaken = this.#overtaken(nowMs, spent);
-    if (!overtaken || this.#losses + 1 < LOSSES || room <= 0n) return undefined;
-    this.#losses = LOSSES - 3;
-    // A turn must hold the end of a lost try, a sweep and a run.
-    const seconds = Math.min(Math.floor((3 * overtaken.tookMs) / 1000) + SHORTEST_TURN_S, LONGEST_TURN_S);
-    return { lead: least(2n * overtaken.stride, room / 2n), reference: Uint8Array.of(KNOCK, seconds) };
-  }
-
-  handleKnock(point: bigint, spent: bigint): void {
-    [this.#approach, this.#heardTo] = [{ point, spent }, point + 1n];
+  pollOutrun(atMs: number, { known, spent }: Line, head: bigint, room: bigint): Knock | undefined {
+    const isMoving = head > (this.#heads.at(-1)?.head ?? head) && head > (this.#approach?.first.point ?? 0n);
+    this.#heads = [...(isMoving ? this.#heads.slice(-3) : []), { atMs, head, known }];
+    const [oldest, ...later] = this.#heads;
+    if (!oldest || later.length < (this.#approach ? 2 : 3) || room <= 0n) return undefined;
+    const [read, paid, tookMs] = [
+      known - oldest.known,
+      head - oldest.head,
+      BigInt(Math.ceil(atMs - oldest.atMs)),
+    ];
+    if (read >= 2n * paid || (head - known) * tookMs > read * LONGEST_BACKLOG_MS) return undefined;
+    return this.#knock(head + lead(paid / BigInt(later.length), room), LONGEST_TURN_S, spent);
   }
 
   /** After each list: whether the other device still nears this one's knock. A sweep would only lose to it. */
-  pollApproach(known: bigint, spent: bigint): boolean {
+  pollApproach({ known, spent }: Line): boolean {
     const last = this.#approach;
-    this.#approach = last && known < last.point && last.spent < spent ? { ...last, spent } : undefined;
-    return this.#approach !== undefined;
+    this.#heads = [];
+    this.#approach =
+      last && known < last.first.point ? { ...last, spent, stride: spent - last.spent } : undefined;
+    return (this.#approach?.stride ?? 0n) > 0n;
+  }
+
+  /** A nearer knock, if the other device has slowed so much that it would take long to reach those that there are. */
+  pollNearer(known: bigint): Knock | undefined {
+    const approach = this.#approach;
+    if (!approach) return undefined;
+    // A knock that the other device has passed came too late, so the next goes further ahead.
+    const [next, strides] =
+      known <= approach.newest
+        ? [approach.newest, approach.strides]
+        : [approach.first.point, 2n * approach.strides];
+    const ahead = approach.stride * strides;
+    approach.stride = 0n;
+    if (ahead <= 0n || ahead >= (next - known) / 8n) return undefined;
+    [approach.newest, approach.strides] = [known + ahead, strides];
+    return { ...approach.first, point: approach.newest };
   }
 
   /** An archive has shown this payment of the account's. */
@@ -79,10 +150,19 @@ export class Turns {
     this.givenUntilMs = nowMs + 1000 * Math.min(seconds, LONGEST_TURN_S);
   }
 
-  /** If others have paid since its last run: how long ago that run was, and how much they have spent. */
-  #overtaken(nowMs: number, spent: bigint): { tookMs: number; stride: bigint } | undefined {
-    const last = this.#lastRun;
-    if (!last || nowMs >= last.atMs + LATELY_MS || spent <= last.spent) return undefined;
-    return { tookMs: nowMs - last.atMs, stride: spent - last.spent };
+  /** Its streak, if others have paid since the last run of it. */
+  #lost(spent: bigint): Streak | undefined {
+    return this.#streak && this.#streak.spent < spent ? this.#streak : undefined;
+  }
+
+  #knock(point: bigint, seconds: number, spent: bigint): Knock {
+    const first = { point, reference: Uint8Array.of(KNOCK, Math.min(seconds, LONGEST_TURN_S)) };
+    this.#streak &&= { ...this.#streak, runs: 0, slowFromMs: 0 };
+    this.#approach = { first, newest: point, strides: STRIDES, spent, stride: 0n };
+    this.#heardTo = point + 1n;
+    return first;
   }
 }
+
+/** How far ahead a knock lies. The points below it may have to be cancelled, so they take at most half of the room. */
+const lead = (stride: bigint, room: bigint): bigint => least(STRIDES * stride, room / 2n);
