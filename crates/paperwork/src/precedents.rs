@@ -45,6 +45,10 @@ impl Likeness {
 /// Reads a payer's history once, in order, and keeps only what resembles a row.
 pub struct Precedents<'a> {
     rows: &'a [Transfer],
+    /// No spreadsheet saves a pain.001, and one that is cut short cannot be read.
+    is_a_sheet: bool,
+    /// So many rows from the first have been paid, in their order.
+    rows_paid: usize,
     /// Made once some payment needs it. None does while all references are plain.
     index: OnceCell<Index<'a>>,
     /// Of the rows that may have lost letters.
@@ -89,6 +93,8 @@ impl<'a> Precedents<'a> {
         let marked = Index::new(marked, |it| appearance(&outline(it)));
         Self {
             rows: &batch.transfers,
+            is_a_sheet: batch.origin.is_none(),
+            rows_paid: 0,
             index: OnceCell::new(),
             by_value: OnceCell::new(),
             marked,
@@ -99,6 +105,7 @@ impl<'a> Precedents<'a> {
 
     /// Takes the next payment of the history.
     pub fn handle(&mut self, payment: Earlier) {
+        let payment = Earlier { may_be_cut: payment.may_be_cut && self.is_a_sheet, ..payment };
         for row in [self.respelled_as(&payment), self.of_equal_value(&payment)].concat() {
             self.found.entry(row.row).or_default().push((payment.reference, Likeness::Respelled));
         }
@@ -108,6 +115,8 @@ impl<'a> Precedents<'a> {
                 self.found.entry(row.row).or_default().push((stump.reference, Likeness::Cut));
             }
         }
+        let is_paid = |row: &Transfer| (row.payee, row.reference) == (payment.payee, payment.reference);
+        self.rows_paid += usize::from(self.rows.get(self.rows_paid).is_some_and(is_paid));
         self.last = Some((payment, self.last.map(|(it, _)| it)));
     }
 
@@ -160,13 +169,23 @@ impl<'a> Precedents<'a> {
         };
         let rows = |value| self.by_value.get_or_init(index).get(&(payment.payee, value));
         let equal = values(text(&payment.reference)).into_iter().filter_map(rows).flatten();
-        equal.filter(|row| row.reference != payment.reference).copied().collect()
+        equal.filter(|row| self.is_a_sheet && row.reference != payment.reference).copied().collect()
     }
 
     /// The rows of which the last payment may be a stump.
     fn rows_of_the_last(&self) -> Vec<&'a Transfer> {
-        let rows = if self.last_follows_a_row() { self.rows } else { &self.rows[..1] };
-        rows.iter().filter(|row| self.ends_in(row)).collect()
+        let fits = |row: &&Transfer| self.ends_in(row);
+        match self.last_follows_a_row() {
+            true => self.rows.iter().filter(fits).collect(),
+            false => self.first_of_a_run().filter(fits).collect(),
+        }
+    }
+
+    /// The rows with which a run of this file can have begun: its first, and the first that a growing file had not had paid.
+    fn first_of_a_run(&self) -> impl Iterator<Item = &'a Transfer> {
+        let may_be_next = self.rows_paid > 0
+            && self.last.is_some_and(|(it, _)| it.may_be_cut && !self.has_row(it.payee, &it.reference));
+        self.rows.first().into_iter().chain(self.rows.get(self.rows_paid).filter(|_| may_be_next))
     }
 
     fn last_follows_a_row(&self) -> bool {
@@ -175,16 +194,18 @@ impl<'a> Precedents<'a> {
     }
 
     /// Whether the history so far ends as it would after a copy of this file that was cut in this row's reference. The stump then
-    /// follows another of the rows, or else is the first row's, and was signed alone.
+    /// follows another of the rows, or else began its run, and was signed alone.
     fn ends_in(&self, row: &Transfer) -> bool {
         let Some((last, before)) = &self.last else { return false };
-        let start = || appearance(text(&last.reference).trim_start_matches(['=', '"', '\'']));
+        let (whole, start) =
+            (text(&row.reference), text(&last.reference).trim_start_matches(['=', '"', '\'']));
         let is_alone = before.is_none_or(|it| it.issued_at != last.issued_at);
         last.may_be_cut
             && (last.payee, last.amount) == (row.payee, row.amount)
             && !text(&last.reference).is_empty()
-            && appearance(text(&row.reference)).starts_with(&start())
-            && ((is_alone && row.row == self.rows[0].row) || self.last_follows_a_row())
+            && last.reference != row.reference
+            && (whole.starts_with(start) || appearance(whole).starts_with(&appearance(start)))
+            && ((is_alone && self.first_of_a_run().any(|it| it.row == row.row)) || self.last_follows_a_row())
     }
 }
 

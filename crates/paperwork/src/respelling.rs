@@ -34,24 +34,49 @@ pub(crate) fn is_a_value(text: &str) -> bool {
 /// What stays of a number or a day, however a program pads and separates it, or adds a midnight or decimals of zero. Two references
 /// that have one of these in common may be the same.
 pub(crate) fn values(text: &str) -> Vec<String> {
-    let is_of_a_value = |it: char| it.is_ascii_digit() || "-+/:.,' \u{a0}\u{202f}TZ".contains(it);
-    let text = [" 12:00:00 AM", " 12:00 AM"].iter().find_map(|it| text.strip_suffix(it)).unwrap_or(text);
-    let day = |text| cell_dates::typed(text).map(|it| format!("{} {} {}", it.year(), it.month(), it.day()));
+    const GROUPING: [char; 7] = [',', '.', '\'', '’', ' ', '\u{a0}', '\u{202f}'];
+    let text = without_midnight(text);
+    let mut values = Vec::new();
+    let is_a_time = text.contains(':');
+    let is_of_a_value = |it: char| {
+        it.is_ascii_digit()
+            || GROUPING.contains(&it)
+            || "-+/:".contains(it)
+            || (is_a_time && "TZ".contains(it))
+    };
+    let parts = Vec::from_iter(text.split(|it: char| !it.is_alphanumeric()).filter(|it| !it.is_empty()));
+    let may_be_a_day = is_a_value(text) && !parts.iter().any(|it| it.len() == 3 && is_digits(it));
+    if let Some(day) = Some(text).filter(|_| may_be_a_day).and_then(cell_dates::typed) {
+        // A month becomes its first day, but is not the same as any three numbers that end in 1.
+        values.extend((day.day() == 1).then(|| format!("month {} {}", day.year(), day.month())));
+        values.extend((parts.len() != 2).then(|| format!("{} {} {}", day.year(), day.month(), day.day())));
+    }
     if !text.starts_with(|it: char| it.is_ascii_digit()) || !text.chars().all(is_of_a_value) {
-        return Vec::from_iter(Some(text).filter(|it| is_a_value(it)).and_then(day));
+        return values;
     }
     let numbers = |text: &str| {
         let runs = text.split(|it: char| !it.is_ascii_digit()).filter(|it| !it.is_empty());
-        Vec::from_iter(runs.map(|it| it.trim_start_matches('0'))).join(" ").trim_end().to_owned()
+        let joined = Vec::from_iter(runs.map(|it| it.trim_start_matches('0'))).join(" ");
+        let has_idle_zeros = is_a_time || text.trim_end_matches('0').ends_with(['.', ',']);
+        if has_idle_zeros { joined.trim_end().to_owned() } else { joined }
     };
     let whole = text.strip_suffix("00").and_then(|it| it.strip_suffix(['.', ','])).unwrap_or(text);
-    let groups = Vec::from_iter(whole.split([',', '.', '\'', ' ', '\u{a0}', '\u{202f}']));
+    let groups = Vec::from_iter(whole.split(GROUPING));
     let has_thousands =
         groups.len() > 1 && groups[0].len() <= 3 && groups[1..].iter().all(|it| it.len() == 3);
-    [Some(numbers(text)), has_thousands.then(|| numbers(&groups.concat())), day(text)]
-        .into_iter()
-        .flatten()
-        .collect()
+    values.push(numbers(text));
+    values.extend(has_thousands.then(|| numbers(&groups.concat())));
+    values
+}
+
+fn without_midnight(text: &str) -> &str {
+    let is_midnight = |time: &str| {
+        ["12:00:00 AM", "12:00 AM"].contains(&time)
+            || (time.contains(':') && time.chars().all(|it| "0:.+Z".contains(it)))
+    };
+    text.match_indices([' ', 'T'])
+        .find(|(at, _)| is_midnight(&text[at + 1..]))
+        .map_or(text, |(at, _)| &text[..at])
 }
 
 /// Fails if a spreadsheet has probably rewritten this reference, or could do so and leave no sign.

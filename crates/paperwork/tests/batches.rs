@@ -1,9 +1,9 @@
 //! Batches as offices really save them, and their reports.
 
 use tallyline_paperwork::report::{self, Status};
-use tallyline_paperwork::{Batch, Directory, MAX_TRANSFERS, amounts, dates, sheet};
+use tallyline_paperwork::{Batch, Directory, Earlier, MAX_TRANSFERS, Precedents, amounts, dates, sheet};
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{Account, Amount, Currency, PaymentId, Timestamp, pasted};
+use tallyline_protocol::{Account, Amount, Currency, PaymentId, Reference, Timestamp, pasted};
 
 /// A day in January 2027.
 const NOW: Timestamp = Timestamp(1_800_000_000_000_000);
@@ -585,4 +585,51 @@ fn a_reference_is_looked_up_without_its_accents_or_in_a_code_page_of_dos() {
 fn a_written_cell_is_quoted_if_any_delimiter_would_split_it() {
     let row = sheet::rows([["x;=1+1;y", "a\tb", "27\"", "", "plain"]]);
     assert_eq!(String::from_utf8(row).unwrap(), "\"x;=1+1;y\",\"a\tb\",\"27\"\"\",,plain\n");
+}
+
+/// Whether a row to Ann resembles one of these payments of 1,234.50 to her, which an earlier release made one by one.
+fn has_a_precedent(file: &str, history: &[&str]) -> bool {
+    let (batch, payee, amount) = (read(file).unwrap(), accounts()[1], Amount(123_450));
+    let mut precedents = Precedents::new(&batch);
+    for (time, text) in (0..).zip(history) {
+        let reference = Reference::new(text.as_bytes()).unwrap();
+        precedents.handle(Earlier { payee, amount, reference, issued_at: Timestamp(time), may_be_cut: true });
+    }
+    batch.transfers.iter().any(|row| precedents.of(row).next().is_some())
+}
+
+fn rows_to_ann(references: &[&str]) -> String {
+    references
+        .iter()
+        .fold("address,amount,reference\n".to_owned(), |file, it| format!("{file}ANN,123450,{it}\n"))
+}
+
+#[test]
+fn another_bill_with_the_same_digits_is_no_precedent() {
+    for (paid, new) in [("4711T", "4711Z"), ("1T45", "1Z45"), ("815-0", "815"), ("2026-11", "2026-11-001")] {
+        assert!(!has_a_precedent(&rows_to_ann(&[new]), &[paid]), "{new}");
+    }
+    for (paid, new) in [("2027-01", "46388"), ("2027-03", "2027-03/1"), ("rent 1", "rent 10")] {
+        assert!(!has_a_precedent(&pain001().replace("März", new), &[paid]), "{new}");
+    }
+    for (paid, again) in [
+        ("815.0", "815"),
+        ("2026-11", "2026-11-01 00:00:00"),
+        ("46392", "2027-01-05T00:00:00.000+00:00"),
+        ("9:30", "09:30:00"),
+        ("1234567", "1’234’567"),
+    ] {
+        assert!(has_a_precedent(&rows_to_ann(&[again]), &[paid]), "{again}");
+    }
+}
+
+#[test]
+fn a_stump_is_found_if_it_is_all_digits_or_its_file_has_grown() {
+    for (stump, whole) in [("01", "01/2027 wage"), ("0042", "0042-wage"), ("000", "00004711")] {
+        assert!(has_a_precedent(&rows_to_ann(&[whole]), &[stump]), "{whole}");
+    }
+    let grown = rows_to_ann(&["inv 1001", "inv 1002"]);
+    assert!(has_a_precedent(&grown, &["inv 1001", "coffee", "inv 100"]));
+    assert!(has_a_precedent(&grown, &["inv 1001", "coffee", "inv 100", "tea"]));
+    assert!(!has_a_precedent(&rows_to_ann(&["inv 1", "inv 11"]), &["inv 1"]));
 }
