@@ -606,7 +606,7 @@ fn rows_to_ann(references: &[&str]) -> String {
 
 #[test]
 fn another_bill_with_the_same_digits_is_no_precedent() {
-    for (paid, new) in [("4711T", "4711Z"), ("1T45", "1Z45"), ("815-0", "815"), ("2026-11", "2026-11-001")] {
+    for (paid, new) in [("4711T", "4711Z"), ("1T45", "1Z45"), ("815-0", "815"), ("2026-11-001", "2026-11")] {
         assert!(!has_a_precedent(&rows_to_ann(&[new]), &[paid]), "{new}");
     }
     for (paid, new) in [("2027-01", "46388"), ("2027-03", "2027-03/1"), ("rent 1", "rent 10")] {
