@@ -317,8 +317,9 @@ fn nothing_is_copied_after_a_trial_that_was_slow_or_whose_own_gateway_has_confir
             false => bench.confirm(0, bench.sample.payment(0, 1, 2, 1)),
         }
         bench.confirm(7, trial);
-        let own = |payment: &&Payment| payment.terms.offset.0 % 5 != 3;
-        assert_eq!(bench.sent().values().flatten().filter(own).count(), 0, "only other trials may be");
+        let copied = Vec::from_iter(bench.sent().values().flatten().map(|it| it.terms.offset.0));
+        let overtaken_trials: &[u64] = if is_slow { &[] } else { &[18, 23, 28, 33] };
+        assert_eq!(copied, overtaken_trials);
     }
 }
 

@@ -160,9 +160,13 @@ fn a_bank_is_added_suspended_and_resumed_while_others_pay() {
     // If Carol's wallet signed before it had heard of the suspension, it has cancelled that payment.
     let listed = rig.run("wallet list --network west/network.toml --wallet carol --json").expect(0).stdout;
     let rows = listed.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
-    let (cancels, transfers): (Vec<_>, Vec<_>) =
-        rows.filter(|it| it["state"] == "confirmed").partition(|it| it["payer"] == it["payee"]);
+    let (confirmed, others): (Vec<_>, Vec<_>) = rows.partition(|it| it["state"] == "confirmed");
+    let (cancels, transfers): (Vec<_>, Vec<_>) = confirmed.iter().partition(|it| it["payer"] == it["payee"]);
     assert_eq!(transfers.len(), 4);
+    for cancel in &cancels {
+        let mut barred = others.iter().filter(|it| it["payee"] == bob.to_string() && it["amount"] == 10);
+        assert!(cancel["amount"] == 10 && barred.any(|it| it["offset"] == cancel["offset"]), "{listed}");
+    }
     rig.assert_audit(load.join().unwrap() + 7 + cancels.len() as u64);
 
     // Whoever has heard of no amendment gets the same statement as one who has them all.

@@ -249,6 +249,19 @@ fn after_a_power_cut_a_dead_archive_can_be_started_on_an_empty_disk() {
 }
 
 #[test]
+fn after_a_power_cut_one_replaced_disk_is_no_sign_that_both_are_old() {
+    let mut rig = without_gateways();
+    rig.stamp_at(0..6, rig.payment(0, 1));
+    let nodes = [(Validator, 6), (Witness, 6), (Archive, 3)];
+    nodes.into_iter().for_each(|(role, all)| rig.kill(role, 0..all));
+    rig.wipe(Validator, 0..1);
+    rig.wipe(Witness, 1..2);
+    nodes.into_iter().rev().for_each(|(role, all)| rig.restart(role, 0..all));
+    rig.wait_ready();
+    rig.assert_taken(0, 1);
+}
+
+#[test]
 fn after_a_power_cut_waiting_validators_can_remove_a_dead_archive() {
     let rig = power_cut_that_an_archive_does_not_survive();
     enact(&rig, &format!("--remove {}", rig.devnet.network().file().archives[2].link_key)).expect(0);

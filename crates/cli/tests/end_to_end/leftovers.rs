@@ -82,10 +82,25 @@ fn an_abandoned_draft_lapses_by_itself() {
 
 #[test]
 fn signatures_that_are_collected_in_time_cannot_be_kept_for_later() {
-    let rig = Rig::without_banks();
+    assert_is_finished_after(|rig, draft| {
+        rig.runtime.block_on(collect_signatures(rig.devnet.network(), draft)).unwrap();
+    });
+}
+
+#[test]
+fn nor_can_those_that_are_one_short_of_a_quorum() {
+    assert_is_finished_after(|rig, draft| {
+        rig.kill(Validator, 4..6);
+        assert!(rig.runtime.block_on(collect_signatures(rig.devnet.network(), draft)).is_err());
+        rig.restart(Validator, 5..6);
+    });
+}
+
+fn assert_is_finished_after(collect: impl FnOnce(&mut Rig, &mut SignedDraft)) {
+    let mut rig = Rig::without_banks();
     let mut draft = abandon_a_resumption(&rig, "");
     assert_eq!(draft.supporters_at(SystemClock.now() + Duration::from_secs(7 * 86_400)), 0);
-    rig.runtime.block_on(collect_signatures(rig.devnet.network(), &mut draft)).unwrap();
+    collect(&mut rig, &mut draft);
     let file = rig.node(Validator.node(5)).data.join("amendments/bank-0.json");
     eventually("the signatures cannot be kept", || {
         let saved: SignedAmendment = serde_json::from_slice(&std::fs::read(&file).unwrap()).unwrap();

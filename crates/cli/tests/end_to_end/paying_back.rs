@@ -122,6 +122,10 @@ fn each_payment_is_credited_or_paid_back_exactly_once_under_load_through_crashes
         paid_to_bob + ROUNDS * PER_ROUND + returned.len() as u64,
         &[carol, nobody],
     );
+    let log = fs::read_to_string(rig.devnet.dir().join("audited.jsonl")).unwrap();
+    let entries = log.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let cancels = entries.filter(|it| it["kind"] == "cancel" && it["state"] == "confirmed").count() as u64;
+    assert!(cancels <= ROUNDS * PER_ROUND, "{cancels} cancels are more than one for each stray payment");
 }
 
 fn history(rig: &Rig, archive: usize, account: Account, direction: &str) -> Option<History> {

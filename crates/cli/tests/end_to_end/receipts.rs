@@ -5,13 +5,15 @@ use std::sync::mpsc;
 
 use serde_json::Value;
 use tallyline_devnet::Role;
-use tallyline_protocol::{Bundle, Endorsement, Part, ProofFile, Receipt, Terms};
+use tallyline_protocol::{Amount, Bundle, Endorsement, Part, ProofFile, Receipt, Reference, Terms};
 use tallyline_service::api::archive::Proof;
+use tallyline_service::api::text::Base64;
+use tallyline_wallet::{Route, Wallet, WalletOptions};
 use tokio::runtime::Runtime;
 
 use crate::client::payer;
 use crate::liar::Liar;
-use crate::program::{Background, command, eventually, finish};
+use crate::program::{Background, PATIENCE, command, eventually, finish};
 use crate::rig::Rig;
 
 /// Pays Bob 100 for each file, and writes the receipt there. Four honest validators vote, and the liar hides its own
@@ -42,6 +44,39 @@ fn pay_bob_unseen(rig: &mut Rig, files: &[&str]) -> Liar {
 fn bobs_gain(rig: &Rig) -> Option<u64> {
     let ran = rig.run("wallet balance --dir . --name bob --json");
     (ran.code == Some(0)).then(|| ran.json()["spendable"].as_u64().unwrap() - 1_000_000)
+}
+
+/// Gateways can get only four yeses, since one validator is away and the liar denies its own.
+#[test]
+fn a_payer_finds_a_receipt_of_round_0_that_only_the_archives_have() {
+    let mut rig = Rig::without_delivery();
+    let (network, bob) = (rig.devnet.network().clone(), rig.devnet.customers().unwrap()[1].account);
+    let (liar, runtime) = (Liar::start(&mut rig, &[], &[]), Runtime::new().unwrap());
+    let options = WalletOptions { routes: Route::gateways(&network), patience: PATIENCE, resume: true };
+    let wallet =
+        runtime.block_on(Wallet::open(rig.devnet.wallet("alice"), network.clone(), options)).unwrap();
+    eventually("it has its allowance", || {
+        runtime.block_on(wallet.refresh()).ok().filter(|it| it.spendable.0 > 0)
+    });
+
+    // Nobody may spread the payment while the votes are being arranged.
+    let spreaders = [(Role::Gateway, network.file().gateways.len()), (Role::Archive, 3)];
+    spreaders.into_iter().for_each(|(role, all)| rig.kill(role, 0..all));
+    rig.kill(Role::Validator, 4..5);
+    let id = runtime.block_on(wallet.begin(bob, Amount(100), Reference::EMPTY)).unwrap();
+    let payment = wallet.payment(id).unwrap().payment;
+    let bundle = Bundle::new(&network, vec![payment]);
+    let honest = (0..4).map(|validator| rig.offer(validator, &[payment]).unwrap().vote.unwrap());
+    let votes = honest.chain([liar.hidden_vote(&bundle)]).collect();
+    let receipt = Receipt(Endorsement { payment, parts: vec![Part { place: bundle.place(0), votes }] });
+    spreaders.into_iter().for_each(|(role, all)| rig.restart(role, 0..all));
+
+    let proof = Proof { proof: Base64(ProofFile::Receipt(receipt).encode(&network)) };
+    eventually("an archive takes the receipt", || {
+        let post = rig.http().post(format!("{}/v1/receipts", rig.node(Role::Archive.node(2)).http));
+        rig.runtime.block_on(async { post.json(&proof).send().await }).ok()?.error_for_status().ok()
+    });
+    assert_eq!(runtime.block_on(wallet.receipt_within(id, PATIENCE)).unwrap().confirmation.id(), id);
 }
 
 #[test]

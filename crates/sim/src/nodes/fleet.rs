@@ -145,12 +145,12 @@ impl Fleet {
             FromGateway::Alive | FromGateway::Deaths(_) => self.courier.handle_alive(route),
             FromGateway::Receipts(batch) => match batch.clone().verify(&context.scenario.network) {
                 Ok(batch) => self.courier.handle_receipts(context.steady(), route, &Arc::new(batch)),
-                // An edge passes on a forger's receipts until it has found that out. A wallet takes each for a refusal.
-                Err(_) if context.scenario.load().has_forging_gateway() => self.courier.handle_failures(
-                    context.steady(),
-                    route,
-                    batch.entries.iter().map(|it| (it.id, Failure::NoQuorum)).collect(),
-                ),
+                // An edge passes on a forger's receipts until it has found that out. A courier then ends its link to the edge.
+                Err(_) if context.scenario.load().has_forging_gateway() => {
+                    self.gateways.hang_up(context, route);
+                    self.replies.retain(|(its, _)| *its != route);
+                    self.courier.handle_disconnected(context.steady(), route);
+                }
                 Err(error) => context.judge().require(false, Promise::P1, || format!("bad receipt: {error}")),
             },
         }

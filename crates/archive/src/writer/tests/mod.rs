@@ -6,6 +6,7 @@ mod endings;
 mod greedy;
 mod hedging;
 mod incomplete;
+mod layout;
 mod rounds;
 mod salvage;
 mod searching;

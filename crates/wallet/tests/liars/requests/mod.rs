@@ -509,6 +509,21 @@ async fn of_two_right_payments_one_stays_though_a_snapshot_hears_them_in_the_oth
     assert_eq!(shop.state(&request).await, paid_by(&sale));
 }
 
+/// An open bug, so this is expected to fail: with no archive, a till takes a right receipt as the sale.
+#[tokio::test]
+#[should_panic(expected = "it names a payment that has gone back")]
+async fn a_snapshot_with_no_archive_does_not_call_a_returned_payment_the_sale() {
+    let shop = Shop::new().await;
+    let request = shop.open(LONG).await;
+    let (put_back, [sale, other]) = (shop.snapshot(), [1, 2].map(|payer| shop.pay(payer, &request, right)));
+    shop.take(&[&sale, &other]).await;
+    shop.assert_paid_back(&[&other]);
+    put_back();
+    let mut till = Till::open(&shop.folder, shop.network.clone(), shop.sample.account(0), 0).unwrap();
+    till.accept(&shop.file(&other)).await.unwrap();
+    assert_ne!(shop.state(&request).await, paid_by(&other), "it names a payment that has gone back");
+}
+
 #[tokio::test]
 async fn a_payment_that_was_saved_pays_its_request_however_late_that_is_asked_and_is_not_fetched_again() {
     let shop = Shop::new().await;
