@@ -133,7 +133,7 @@ async fn follow_parcels(State(node): State<Node>) -> Response {
 /// The receipts of some payments to an account. The body is up to 1,024 ids, end to end. Ask again for those that did not fit.
 #[utoipa::path(post, path = "/v1/accounts/{account}/receipts",
     params(("account" = String, Path, pattern = "^tl1[02-9ac-hj-np-z]{61}$")),
-    request_body(content = Binary, content_type = "application/octet-stream"),
+    request_body(content = Option<Binary>, content_type = "application/octet-stream"),
     responses((status = 200, body = Binary, content_type = "application/vnd.tallyline.pages"),
         (status = "default", body = Problem, content_type = "application/problem+json")))]
 async fn account_receipts(
@@ -146,7 +146,7 @@ async fn account_receipts(
 
 /// The same for payments from or to a bank's accounts.
 #[utoipa::path(post, path = "/v1/banks/{bank}/receipts", params(("bank" = u16, Path, maximum = 65535)),
-    request_body(content = Binary, content_type = "application/octet-stream"),
+    request_body(content = Option<Binary>, content_type = "application/octet-stream"),
     responses((status = 200, body = Binary, content_type = "application/vnd.tallyline.pages"),
         (status = "default", body = Problem, content_type = "application/problem+json")))]
 async fn bank_receipts(State(node): State<Node>, Path(bank): Path<u16>, ids: Bytes) -> Result<Page, Problem> {
