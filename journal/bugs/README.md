@@ -523,6 +523,57 @@ These were found at `5de9e3f4` or since. Each entry says what was fixed, what th
 |  | [An archive exited when one address stopped it twice](R2-second-rot-in-one-entry-ends-an-archive.md) |
 |  | [Validators connected to each other](R2-validators-talk-to-each-other.md) |
 | Q1, Q2 | [A passing read error destroyed a bank's only journal, or books that could not be rebuilt](R2-Q1-Q2-passing-read-errors-destroy-a-banks-data.md) |
-| Q5 | [A lost index and a read error change a cut-off (open)](R2-Q5-lost-index-and-a-read-error.md) |
+| Q5 | [A lost index and a read error changed a cut-off](R2-Q5-lost-index-and-a-read-error.md) |
+| G6 | [After a skip, statements count money that has gone back](R2-G6-statements-count-what-is-held.md) |
+| H13 | [One account's split votes ended late, and held up others](R2-H13-one-accounts-splits.md) |
+| J4 | [More rows that an earlier release had cut short were paid again](R2-J4-more-stumps.md) |
+| J5 | [Other bills were refused as respellings](R2-J5-other-bills-are-refused.md) |
+| KC14 | [Splits beyond an account's quota stay open](R2-KC14-an-accounts-later-votes.md) |
+| KL1 | [Snapshots of both disks, or of a witness's memory, made a validator fork](R2-KL1-snapshots-make-a-fork.md) |
+| KL3 | [An archive from a snapshot was ready without a receipt](R2-KL3-ready-on-a-snapshot.md) |
+| KS10 | [A liar lengthened a review by putting one payment in many bundles](R2-KS10-a-payment-in-many-bundles.md) |
+| KS11 | [One stranger behind a proxy could take the places of all its clients](R2-KS11-clients-behind-a-proxy-share-one-address.md) |
+| KS14 | [A dripping archive held up an audit](R2-KS14-dripping-archive-holds-up-an-audit.md) |
+| KT1 | [Thousands of splits at once ended late](R2-KT1-many-splits-at-once.md) |
+| KT13 | [Small gateways left part of the spare room unused](R2-KT13-small-gateways-leave-room-unused.md) |
+| KT14 | [Among stuttering validators p99 is 355 ms](R2-KT14-stuttering-validators.md) |
+| KT15 | [A quorum that suddenly took over 700 ms cost payments up to 12 s](R2-KT15-suddenly-slow-quorum.md) |
+| KT16 | [A wallet with one payment at a time never left a slow gateway](R2-KT16-lone-wallet-stays-with-a-slow-gateway.md) |
+| KT18 | [After a fork, a backlog died one payment at a time](R2-KT18-liars-break-up-lots.md) |
+| KT19 | [A validator on an empty disk copies the whole log before it votes](R2-KT19-long-refill-of-a-validator.md) |
+| KT21 | [With the gateways hung, a third archive was first asked after 4.7 s](R2-KT21-third-archive-is-asked-late.md) |
+| KT22 | [A payer at its limit of holes can miss its second (open)](R2-KT22-payer-at-its-limit-of-holes.md) |
+| KT6 | [New payments are late just after an outage (KT5, KT6, KT20, KF16 and KF17)](R2-KT6-late-just-after-an-outage.md) |
+| KT7 | [A lone payment whose gateway fails behind a queue is late (KT7 and KF3)](R2-KT7-lone-payment-behind-a-queue.md) |
+| O7 | [A cut-off left out a payment whose receipt was at archives that were down](R2-O7-cut-off-and-an-absent-archive.md) |
+| Q6 | [With every archive down, a validator never learned a bank's new key](R2-Q6-validator-never-learns-a-key.md) |
+| Q7 | [A validator called others about a bank's unknown key](R2-Q7-validator-calls-others-for-a-key.md) |
+| R1 | [A node took the folder of another role](R2-R1-folder-of-another-role.md) |
+| R2 | [One start with a validator's folder as `mirror` ruined both copies of a bank's journal](R2-R2-mirror-in-a-validators-folder.md) |
+| R3 | [A delivery node skipped payments and showed no gap](R2-R3-delivery-node-skips-without-a-gap.md) |
+| R4 | [An archive that missed a bank's new key went on taking a voided pass](R2-R4-voided-pass-under-an-unknown-key.md) |
+| R5 | [`follow --json` confirmed a payment twice](R2-R5-follow-confirms-twice.md) |
+| R6 | [`wallet serve` called a replaced key an internal error](R2-R6-replaced-key-is-an-internal-error.md) |
+| W1 | [After a skip, a closed account's money could not be put back](R2-W1-closed-account-after-a-skip.md) |
+| W2 | [An upgraded bank never started after a skip, if an old account had been closed](R2-W2-upgraded-bank-never-starts-after-a-skip.md) |
+| W3 | [A bank deleted a statements' index that it could not rebuild](R2-W3-statements-that-cannot-be-rebuilt.md) |
+| W4 | [After a skip, a customer lost as much as the bank had once paid back](R2-W4-skip-strands-money-behind-a-pay-back.md) |
+| W5 | [A passing read error let another journal overwrite the only good copy](R2-W5-read-error-mixes-two-journals.md) |
+| W6 | [One dead sector kept a whole file of a bank's journal unmirrored](R2-W6-dead-sector-keeps-a-file-unmirrored.md) |
+| W7 | [When its mirror failed, a bank said to empty its data folder](R2-W7-failed-mirror-says-to-empty-the-good-copy.md) |
+| W8 | [The manual had customers reclaim before a restore was complete](R2-W8-reclaim-comes-too-early.md) |
+| Y1 | [A restarted shop's report gave too little as received](R2-Y1-report-lacks-what-came-meanwhile.md) |
+| Y2 | [A row was paid twice when `01.2027` became `1.2027`](R2-Y2-values-written-otherwise.md) |
+| Y3 | [A busy device shut out giving up and restoring](R2-Y3-cancels-never-knock.md) |
+| Y4 | [An SDK wallet that was outrun never knocked, and outlived its signal](R2-Y4-sdk-never-reaches-a-knock.md) |
+| Y5 | [A knock that the quick device never reached](R2-Y5-knock-that-is-never-reached.md) |
+|  | [A crash while takings were mended left an empty till](R2-crash-while-takings-are-mended.md) |
+|  | [A wallet called lasting damage retryable](R2-lasting-damage-is-retryable.md) |
+|  | [A list lacked a payment from before its `caught_up_to`](R2-list-is-caught-up-too-soon.md) |
+|  | [Upgraded books never learnt from a record that a passing read error had hidden](R2-newer-rows-skip-an-unread-record.md) |
+|  | [Two small faults in the verdict on a proof](R2-proofs-two-small-verdicts.md) |
+|  | [Receipts stayed behind on a removed archive](R2-removed-archive-is-not-copied.md) |
+|  | [New disks in turn dropped a timely receipt](R2-timely-receipt-is-not-copied.md) |
+|  | [A cut-off archive took a voided pass for 10 s](R2-voided-pass-in-a-cut.md) |
 
 [Leads, and plans for open bugs](R2-leads-and-plans.md) are kept apart, and so is [the table of verdicts](verdicts.md) for the faults that were first only read.

@@ -7,19 +7,19 @@ A reviewer (a model) read each claim that no fix is possible. Where that only sh
 
 | | What happened | Verdict |
 |---|---|---|
-| [KL1](R2-U3-KL1-old-disks-are-vouched-for.md) | A validator on two old disks signs, though a slow archive has its newer seal. | Fixed for copied folders. **Open** for snapshots: `two-snapshots-make-a-validator-fork`. The known fix makes every power cut wait for every archive. |
+| [KL1](R2-KL1-snapshots-make-a-fork.md) | A validator on two old disks signs, though a slow archive has its newer seal. | Fixed, at [a cost](../validators/every-archive.md). |
 | [KL2](R2-KL2-rot-in-other-entries.md) | An archive does not mend rot in receipts, outcomes or loss notices. | Fixed, where another archive has them. |
-| [KL3](R2-KL3-ready-before-receipts.md) | A refilled archive is ready before it has the others' posted receipts. | Fixed for an empty disk. **Open** for a snapshot: `archive-from-a-snapshot-is-ready-without-a-receipt` |
-| [KL4](R2-KL4-pruning-on-a-stale-word.md) | Validators prune on an archive's stale word. | Fixed for a dead machine. **Open** for unnoticed rot in most archives at once, with no test. |
+| [KL3](R2-KL3-ready-before-receipts.md) | A refilled archive is ready before it has the others' posted receipts. | Fixed for an empty disk, and for receipts that could confirm a payment. **Open** for [the rest after a snapshot](R2-KL3-ready-on-a-snapshot.md): `an_archive_on_a_snapshot_waits…` |
+| [KL4](R2-KL4-pruning-on-a-stale-word.md) | Validators prune on an archive's stale word. | Fixed for a dead machine, and for entries that were saved wrongly. No fix is possible for later rot of one entry in most archives at once. |
 | [KL5](R2-KL5-skip-does-not-ask-the-gone.md) | A skip gives up what a validator still has. | Fixed |
 | [KL6](R2-KL6-ready-with-rot.md) | A validator or witness is ready with rot inside a file. | Fixed |
 | [KL7](R2-KL7-old-or-missing-record-of-drafts.md) | An old record of signed drafts replaces a damaged one. | Fixed |
-| [KL8](R2-KL8-lost-request-secret.md) | A shop that has lost its request secret forgets its sales. | Partly fixed. **Open:** `a_shop_that_has_lost_its_secret_finds…` and `lost-secret-never-pays-back-what-it-adopts` |
+| [KL8](R2-KL8-lost-request-secret.md) | A shop that has lost its request secret forgets its sales. | Fixed. No fix is possible for a payment whose code only the lost secret could explain: it is `doubtful`. |
 | [KL9](R2-KL9-requests-on-one-disk.md) | A till's open requests are on one disk. | Fixed for money. A lost request that is opened again gets a new code. |
 | [KL10](R2-KL10-replaced-key-pays-after-a-skip.md) | After a bank's skip, a replaced key pays, and a balance is too high. | The key is fixed. No fix is possible for the balance, since no copy of the payments exists. |
 | [KL11](R2-KL11-account-after-a-stolen-bank-key.md) | An account on which the thief of a bank's key has signed is unusable. | **Open:** `an_account_on_which_a_thief…` |
 | [KL12](R2-KL12-damage-after-a-power-cut.md) | Damage to an SDK journal passes for a torn write. | Fixed |
-| [KL13](R2-KL13-two-writers-with-no-lock.md) | Two machines open one SDK journal. | Fixed on one machine. **Open** on a network file system: "a line that another machine overwrites…" |
+| [KL13](R2-KL13-two-writers-with-no-lock.md) | Two machines open one SDK journal. | Fixed |
 | [KL14](R2-KL14-two-file-systems-on-one-disk.md) | A bank takes two file systems on one disk for two disks. | Fixed |
 | [KL15](R2-KL15-payments-that-never-go-back.md) | Some payments to no customer never go back. | **Open** for a treasury: `a_strangers_payment_to_the_treasury_goes_back` |
 | [KL16](R2-KL16-whose-journal.md) | A bank's folder no longer says whose it is. | Fixed |
@@ -56,16 +56,16 @@ A reviewer (a model) read each claim that no fix is possible. Where that only sh
 | [KC2](R2-H12-live-payments-die-behind-expired-ones.md) | Payments died though the quorum was back before their deadlines. | Fixed. It was not run again at full size. |
 | [KC3](R2-KC3-deaths-that-nobody-explained.md) | Two added archives exited. | **Open,** and not reproduced, so it has no test. |
 | [KC4](R2-KC4-quick-device-shuts-out-a-slow-one.md) | A quick device shuts out a slow one. | Fixed |
-| [KC5](R2-KW8-majority-of-the-old-list.md) | A running client never calls an added archive. | Fixed, but **open** for the library's reader: `a_running_reader_calls_an_added_archive` |
+| [KC5](R2-KW8-majority-of-the-old-list.md) | A running client never calls an added archive. | Fixed |
 | [KC6](R2-KW8-majority-of-the-old-list.md) | A bank never returns to a gateway that is listed again. | Fixed |
 | [KC7](R2-KC7-ended-key-needs-an-archive.md) | With no archive, a wallet cannot pay after its bank's key has ended. | Fixed |
 | [KC8](R2-KC8-second-pass-is-refused.md) | An SDK bill fails with `pass_needed`. | Fixed |
 | KC9 | A barred payment holds up later bills. | Gone: `a_payment_is_cancelled_unasked_for_a_verified_suspension…` passes. |
-| [KC10](R2-KC10-what-a-wallet-cannot-know.md) | A second device signs nothing while no archive answers. | No fix is possible: it cannot know what its key has paid. **Open** for a frozen account: `frozen-wallet-calls-a-refused-bill-unknown` |
+| [KC10](R2-KC10-what-a-wallet-cannot-know.md) | A second device signs nothing while no archive answers. | No fix is possible: it cannot know what its key has paid. A frozen account's `unknown` is fixed. |
 | [KC11](R2-U3-KL1-old-disks-are-vouched-for.md) | After a power cut, validators wait for most archives. | No fix is possible: old disks look the same. |
 | [KC12](R2-KC12-crashed-bank-needs-an-archive.md) | A bank does not start without a quorum, or after a crash without an archive. | The second is fixed. No fix is possible for the first. |
 | [KC13](R2-KC13-KS6-no-fix-is-possible.md) | One of two archives that stays down fills the validators' disks. | No fix is possible without pruning an only copy. |
-| [KC14](R2-archives-what-stays.md) | An account that has used up its later votes waits an hour. | **Open:** `split-votes-beyond-an-accounts-quota-stay-open` |
+| [KC14](R2-KC14-an-accounts-later-votes.md) | An account that has used up its later votes waits an hour. | **Open:** `split-votes-beyond-an-accounts-quota-stay-open` |
 | [KC15](R2-KC3-deaths-that-nobody-explained.md) | Four failures that were each seen once. | **Open,** and not reproduced, so they have no test. |
 | [KC16](R2-KC16-archive-exits-for-a-damaged-entry.md) | An archive exits for a damaged entry. | Fixed |
 | [KC17](R2-KC17-unreadable-sector-stops-a-salvage.md) | An unreadable sector stops a node or a salvage. | Fixed. No bank was run on one. |
@@ -82,20 +82,20 @@ A reviewer (a model) read each claim that no fix is possible. Where that only sh
 
 | | What happened | Verdict |
 |---|---|---|
-| [KS1](R2-KS1-removed-node-uses-passes.md) | A removed node uses the passes that it has seen. | **Open:** `removing_an_archive_voids_the_passes…` |
+| [KS1](R2-KS1-removed-node-uses-passes.md) | A removed node uses the passes that it has seen. | Fixed for passes that this release signs. |
 | [KS2](R2-KS2-retired-keys-count-for-good.md) | A retired key counts among the f for good. | No fix is possible for a verifier that is offline. One for the others is sketched, and not built. |
-| [KS3](R2-KS3-abandoned-draft-never-lapses.md) | An abandoned draft never lapses. | Fixed for drafts that this release signs, but **open** if a liar collects the signatures in time: `signatures_that_are_collected_in_time…` |
+| [KS3](R2-KS3-abandoned-draft-never-lapses.md) | An abandoned draft never lapses. | Fixed for drafts that this release signs. |
 | [KS4](R2-KS4-replaced-key-probes-its-line.md) | A replaced key learns how much of its line is spent. | **Open:** `a_replaced_key_cannot_tell…` |
 | [KS5](R2-KS5-forged-index-is-believed.md) | `settle` believes a forged index. | Fixed |
 | [KS6](R2-KC13-KS6-no-fix-is-possible.md) | 256 networks take a validator's places for unlisted clients. | No fix is possible: they cannot be told from honest ones. |
-| [KS7](R2-KS7-sum-of-quotas.md) | Thirty banks exhaust a validator, or one customer half of a bank's quota. | The first is fixed. The second is **open,** with no test. |
-| [KS8](R2-KS8-KS11-a-banks-disk-and-its-release-route.md) | A customer grows a bank's books, or a liar an archive, with no alert. | A bank now has an alert. **Open** at archives: `a_proven_forgers_bundles…` |
+| [KS7](R2-KS7-sum-of-quotas.md) | Thirty banks exhaust a validator, or one customer half of a bank's quota. | The first is fixed. The second is **open:** `one_customers_accounts_leave…` |
+| [KS8](R2-KS8-KS11-a-banks-disk-and-its-release-route.md) | A customer grows a bank's books, or a liar an archive, with no alert. | Both have an alert. The liar's room at archives is **open:** `a_proven_forgers_bundles…` |
 | [KS9](R2-KS9-lying-gateway-keeps-logs-behind.md) | A lying gateway keeps honest logs behind at readers. | **Open:** `a_lying_gateway_keeps_no_honest_log_behind` |
-| [KS10](R2-archives-what-stays.md) | Liars slow an archive's reviewing thread. | **Open:** `a_liar_cannot_lengthen_a_review…` |
-| [KS11](R2-KS11-one-address-takes-a-gateways-places.md) | Floods fill an archive's, a bank's or a gateway's queues. | Fixed for one address. No fix is possible for many networks. **Open** behind a proxy at gateways and archives, with no test. |
+| [KS10](R2-KS10-a-payment-in-many-bundles.md) | Liars slow an archive's reviewing thread. | Fixed for a payment's own review. **Open** for its rival's: `a_liar_cannot_lengthen_a_review_by_putting_a_rival…` |
+| [KS11](R2-KS11-one-address-takes-a-gateways-places.md) | Floods fill an archive's, a bank's or a gateway's queues. | Fixed for one address, and behind a proxy. No fix is possible for many networks. |
 | [KS12](R2-KS12-barred-payments-pass-for-a-flood.md) | A suspended bank's payments pass for a flood. | Fixed |
-| [KS13](R2-KS13-one-customer-delays-pay-backs.md) | One customer's wrong payments delay another's pay-back. | **Open:** `one_customers_wrong_payments…` |
-| [KS14](R2-archives-what-stays.md) | A lying or dripping archive holds up evidence or an audit. | **Open** for an audit: `a_log_does_not_wait_for_an_archives_slow_answer…`. For evidence, 503 is the true answer. |
+| [KS13](R2-KS13-one-customer-delays-pay-backs.md) | One customer's wrong payments delay another's pay-back. | Fixed |
+| [KS14](R2-KS14-dripping-archive-holds-up-an-audit.md) | A lying or dripping archive holds up evidence or an audit. | Fixed for an audit. For evidence, 503 is the true answer. |
 
 ## Lateness, weakened tests and limits of design
 

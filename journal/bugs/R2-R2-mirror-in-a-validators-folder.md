@@ -6,8 +6,8 @@
 
 **Cause.** The mirrored log checked the owner only in a first file with no salt, and then took every file of either folder for its own.
 
-**Fix.** V1's check refuses the folder. The mirrored log also refuses any file that is salted or of a later epoch, since it never makes one.
+**Fix.** R1's check refuses the folder. The mirrored log also refuses any file that is salted or of a later epoch, since it never makes one.
 
-**Tests.** V1's, and `a_log_whose_files_have_other_names_is_refused_and_not_copied` in `crates/store/tests/mirrored.rs`, which failed without the fix.
+**Tests.** R1's, and `a_log_whose_files_have_other_names_is_refused_and_not_copied` in `crates/store/tests/mirrored.rs`, which failed without the fix.
 
 **Cost.** None.

@@ -1,4 +1,4 @@
-# V3. A delivery node skipped payments and showed no gap
+# R3. A delivery node skipped payments and showed no gap
 
 Status: fixed
 
