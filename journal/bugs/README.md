@@ -446,7 +446,7 @@ These were found at `5de9e3f4` or since. Each entry says what was fixed, what th
 | KC7 | [Just after its bank's old key had ended, a wallet needed an archive to pay](R2-KC7-ended-key-needs-an-archive.md) |
 | KC8 | [A bill failed for good with `pass_needed` while its account was being changed](R2-KC8-second-pass-is-refused.md) |
 | KL10 | [A replaced key could pay while a bank was being restored](R2-KL10-replaced-key-pays-after-a-skip.md) |
-| KL11 | [An account on which a thief of the bank's key has signed may be unusable (open)](R2-KL11-account-after-a-stolen-bank-key.md) |
+| KL11 | [An account on which a thief of the bank's key has signed may be unusable](R2-KL11-account-after-a-stolen-bank-key.md) |
 | KL12 | [Damage to an SDK journal's last lines passed for a torn write after a power cut](R2-KL12-damage-after-a-power-cut.md) |
 | KL13 | [Two writers that no lock reaches spoiled an SDK journal](R2-KL13-two-writers-with-no-lock.md) |
 | KL14 | [A bank took two file systems on one disk for two disks](R2-KL14-two-file-systems-on-one-disk.md) |
@@ -457,7 +457,7 @@ These were found at `5de9e3f4` or since. Each entry says what was fixed, what th
 | KL5 | [A skip did not ask a validator that was named as gone, though it was up](R2-KL5-skip-does-not-ask-the-gone.md) |
 | KL6 | [A validator or witness said ready with rot inside a file](R2-KL6-ready-with-rot.md) |
 | KL7 | [An old or missing record of drafts let a validator sign a rival](R2-KL7-old-or-missing-record-of-drafts.md) |
-| KS1 | [A removed node can use the passes that it has seen (open)](R2-KS1-removed-node-uses-passes.md) |
+| KS1 | [A removed node can use the passes that it has seen](R2-KS1-removed-node-uses-passes.md) |
 | KS11 | [One address could take a gateway's places for copies, and all its inquiries](R2-KS11-one-address-takes-a-gateways-places.md) |
 | KS12 | [A suspended bank's payments passed for a flood](R2-KS12-barred-payments-pass-for-a-flood.md) |
 | KS13 | [KS13. One customer's wrong payments delay another's pay-back](R2-KS13-one-customer-delays-pay-backs.md) |
@@ -466,7 +466,7 @@ These were found at `5de9e3f4` or since. Each entry says what was fixed, what th
 | KS4 | [A replaced key can learn how much of its line is spent](R2-KS4-replaced-key-probes-its-line.md) |
 | KS7 | [Thirty banks at their quotas could exhaust every validator](R2-KS7-sum-of-quotas.md) |
 | KS8, KS11 | [A bank gave no sign of a filling disk, and a proxy's clients shared one turn](R2-KS8-KS11-a-banks-disk-and-its-release-route.md) |
-| KS9 | [A lying listed gateway keeps f honest logs behind at readers (open)](R2-KS9-lying-gateway-keeps-logs-behind.md) |
+| KS9 | [A lying listed gateway keeps f honest logs behind at readers](R2-KS9-lying-gateway-keeps-logs-behind.md) |
 | KW10 | [One archive made the SDK's balance a bare wrong figure](R2-KW10-one-archive-hides-a-horizon.md) |
 | KW15 | [An idle gateway said ready while its validators could not sign](R2-KW15-idle-gateway-says-ready.md) |
 | KW19 | [The explorer's "Lately stamped" could show a liar's stamp](R2-KW19-explorer-shows-a-liars-stamp.md) |
@@ -494,7 +494,7 @@ These were found at `5de9e3f4` or since. Each entry says what was fixed, what th
 |  | [A full disk reads as a refusal](R2-full-disk-reads-as-a-refusal.md) |
 |  | [The simulator's judge took any start for the gap after a clock's jump](R2-gap-judge-was-loose.md) |
 |  | [A row in another currency, or for a later day, was paid](R2-garbled-header-hides-currency-and-day.md) |
-|  | [The library's `Reader` keeps the archives that it started with (open)](R2-library-reader-keeps-its-archives.md) |
+|  | [The library's `Reader` keeps the archives that it started with](R2-library-reader-keeps-its-archives.md) |
 |  | [A shop that had lost its secret still sold orders twice](R2-lost-secret-still-sells-twice.md) |
 |  | [A mended till skipped a payment after a bare number](R2-mended-till-skips-after-a-bare-number.md) |
 |  | [An outage was called a failed disk](R2-outage-is-called-a-failed-disk.md) |
@@ -542,7 +542,7 @@ These were found at `5de9e3f4` or since. Each entry says what was fixed, what th
 | KT18 | [After a fork, a backlog died one payment at a time](R2-KT18-liars-break-up-lots.md) |
 | KT19 | [A validator on an empty disk copies the whole log before it votes](R2-KT19-long-refill-of-a-validator.md) |
 | KT21 | [With the gateways hung, a third archive was first asked after 4.7 s](R2-KT21-third-archive-is-asked-late.md) |
-| KT22 | [A payer at its limit of holes can miss its second (open)](R2-KT22-payer-at-its-limit-of-holes.md) |
+| KT22 | [A payer at its limit of holes can miss its second](R2-KT22-payer-at-its-limit-of-holes.md) |
 | KT6 | [New payments are late just after an outage (KT5, KT6, KT20, KF16 and KF17)](R2-KT6-late-just-after-an-outage.md) |
 | KT7 | [A lone payment whose gateway fails behind a queue is late (KT7 and KF3)](R2-KT7-lone-payment-behind-a-queue.md) |
 | O7 | [A cut-off left out a payment whose receipt was at archives that were down](R2-O7-cut-off-and-an-absent-archive.md) |
