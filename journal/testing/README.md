@@ -67,3 +67,4 @@ These entries record what was tried against the system, and what that found. [Th
 - [Couriers in a crowd, and a validator that is short of descriptors](couriers-in-a-crowd-and-open-files.md), with a bank that has lost its oldest file.
 - [Archives with a validator out, deposits and cancels](archives-with-a-validator-out.md): a deposit beyond the end of the line, and a refund that waits for no cancel.
 - [Slow motion](slow-motion.md): the whole network at the peak on one machine, and how far that can be believed. *Superseded.*
+- [Where the documents disagreed](contradictions.md), and which side won.

@@ -34,7 +34,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
 LAG is this machine's clock minus the timestamp of a validator's latest seal, so it shows skew too. WITNESS is the
 version of a validator's witness, or DOWN. Whatever a node did not say is shown as `?`.
-Exits with 1 if wallets cannot pay: too few validators are sealing, no gateway is ready, or no bank gives allowances.")]
+Exits with 1 if wallets cannot pay, since too few validators are sealing. It does so too if they cannot pay in the usual way:
+with no gateway only a few payments pass, and with no bank only those within the allowances that wallets hold.")]
 pub struct Args {
     /// The network file
     #[arg(long)]
@@ -127,7 +128,8 @@ pub async fn run(args: Args) -> Result<()> {
             println!("The customers of a bank that is down can spend only the allowances that they hold.");
         }
     }
-    ensure!(obstacles.is_empty(), "wallets cannot pay: {}", obstacles.join(", and "));
+    let how = if sealing < quorum { "" } else { " in the usual way" };
+    ensure!(obstacles.is_empty(), "wallets cannot pay{how}: {}", obstacles.join(", and "));
     Ok(())
 }
 

@@ -25,6 +25,7 @@ Exits with 0 if the file is the receipt of a payment, and 1 if it is not. Any ot
 With --payee, --amount or --reference, only a receipt that matches passes. A merchant gives all three, and a new
 reference for each order, since the same receipt passes every time that it is shown. Then run
 `tallyline wallet accept` on it, which sees it into the archives: until it is there, the bank may not credit it.
+It needs no connection, unless the proof is under a key that is newer than the network file. It then asks for amendments.
 A statement is checked only as far as it can be without the log. `tallyline settle --check` recomputes it.")]
 pub struct Args {
     /// The network file

@@ -33,7 +33,7 @@ fn status_fails_without_any_gateway_or_any_bank_and_not_for_less() {
         rig.kill(role, 0..1);
         rig.status_once(|status| status.code == Some(0));
         rig.kill(role, 1..2);
-        assert!(rig.run(STATUS).expect(1).stderr.contains(obstacle));
+        assert!(rig.run(STATUS).expect(1).stderr.contains(&format!("in the usual way: {obstacle}")));
         rig.restart(role, 0..2);
         rig.wait_ready();
     }
