@@ -24,6 +24,8 @@ pub(crate) struct Sheet<'a> {
     delimiter: u8,
     /// In lower case, with `_` between words.
     columns: Vec<String>,
+    /// Even an empty cell beyond these may have been pushed there by a stray delimiter.
+    most_cells: usize,
     /// How many lines end before `body`.
     lines: usize,
 }
@@ -99,7 +101,8 @@ impl<'a> Sheet<'a> {
                         return Some(Err(format!("the header: {HIDDEN_ROW}")));
                     }
                     let (head, body) = file.split_at(end_of_row(file, &reader));
-                    return Some(Ok(Self { titles, body, delimiter, columns, lines: line_ends(head) }));
+                    let (most_cells, lines) = (cells.len(), line_ends(head));
+                    return Some(Ok(Self { titles, body, delimiter, columns, most_cells, lines }));
                 }
             }
             None
@@ -120,6 +123,7 @@ impl<'a> Sheet<'a> {
             body: self.titles,
             delimiter: self.delimiter,
             columns: self.columns.clone(),
+            most_cells: usize::MAX,
             lines: 0,
         }
     }
@@ -169,10 +173,11 @@ impl<'a> Sheet<'a> {
                 Err("a quotation mark is not closed, so the file may have been cut short".to_owned())
             } else if hides_a_row(&cells, self.delimiter) {
                 Err(HIDDEN_ROW.to_owned())
-            } else if !is_blank(cells.iter().skip(self.columns.len())) {
+            } else if cells.len() > self.most_cells {
                 let delimiter = char::from(self.delimiter);
                 Err(format!(
-                    "it has more cells than the header; put a cell that holds {delimiter:?} in quotation marks"
+                    "it has more cells than the header; put a cell that holds {delimiter:?} in quotation marks, \
+                     and end a row with {delimiter:?} only if the header has a column there"
                 ))
             } else {
                 take(Row { number, cells: &cells, line: text, delimiter: self.delimiter })

@@ -78,7 +78,7 @@ impl fmt::Display for PaymentState {
         f.pad(match self {
             Self::Pending => "on its way; it may still go through, so do not pay the bill again",
             Self::Confirmed => "paid, and final",
-            Self::Dead => "not paid, and never will be; the bill can be paid again",
+            Self::Dead => "dead: this payment paid nobody and never will, but another may have paid its bill",
             Self::Released => "a cancel that has done its work; the bank gives the money back",
         })
     }

@@ -513,7 +513,8 @@ fn a_cancel_that_wins_without_a_quorum_is_counted_once() {
     rig.restart(Role::Archive, 0..3);
     rig.wait_ready();
 
-    rig.wallet("alice", &format!("cancel {id}"));
+    let said = rig.run(&format!("wallet cancel {id} --dir . --name alice")).expect(0).stdout;
+    assert!(said.contains("another may have paid its bill"), "{said}");
     assert!(rig.wallet("alice", "list").iter().map(|payment| &payment["state"]).eq(["dead", "released"]));
     rig.assert_release_proof(id, 400);
     rig.assert_spendable("alice", START);
