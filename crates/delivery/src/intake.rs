@@ -56,7 +56,8 @@ impl Intake {
             };
             parcels.into_iter().zip(known.verify_each(&network, &lists)).map(shelve).collect()
         });
-        Self { fetching: Arc::default(), skips: Arc::default(), shelving, identity, shelf, metrics }
+        let skips = Arc::new(Skips::new(Instant::now()).into());
+        Self { fetching: Arc::default(), skips, shelving, identity, shelf, metrics }
     }
 
     /// Holds the conversation on one link after another.

@@ -8,8 +8,8 @@ use std::time::Instant;
 
 use crate::shelf::{MAX_AGE, RECENT};
 
-#[derive(Default)]
 pub(crate) struct Skips {
+    started_at: Instant,
     /// By rank.
     archives: BTreeMap<u32, Followed>,
     /// When the last list was skipped, unless the streams have been told since.
@@ -22,11 +22,17 @@ struct Followed {
 }
 
 impl Skips {
+    pub fn new(now: Instant) -> Self {
+        Self { started_at: now, archives: BTreeMap::new(), untold: None }
+    }
+
     /// An archive has given a list. Returns whether the streams must now show a gap.
     pub fn handle_list(&mut self, now: Instant, rank: u32, is_skipped: bool) -> bool {
+        // An archive's first list has only what is recent.
+        let begins_late = !self.archives.contains_key(&rank) && now - self.started_at >= RECENT;
         let archive = self.archives.entry(rank).or_insert(Followed { heard_at: now, skipped_at: None });
         archive.heard_at = now;
-        if is_skipped {
+        if is_skipped || begins_late {
             (archive.skipped_at, self.untold) = (Some(now), Some(now));
         }
         let is_recent = |at: Instant| now - at < MAX_AGE;
@@ -41,9 +47,18 @@ mod tests {
     use super::*;
 
     fn following_three() -> (Skips, Instant) {
-        let (mut skips, now) = (Skips::default(), Instant::now());
+        let now = Instant::now();
+        let mut skips = Skips::new(now);
         assert_eq!([0, 1, 2].map(|rank| skips.handle_list(now, rank, false)), [false; 3]);
         (skips, now)
+    }
+
+    #[test]
+    fn an_archive_that_is_first_heard_late_leaves_a_gap_unless_others_were_followed() {
+        let (mut skips, now) = following_three();
+        assert!(Skips::new(now).handle_list(now + RECENT, 0, false));
+        assert_eq!([0, 1].map(|rank| skips.handle_list(now + RECENT / 2, rank, false)), [false; 2]);
+        assert!(!skips.handle_list(now + RECENT, 3, false));
     }
 
     #[test]

@@ -612,3 +612,21 @@ fn a_wallet_with_one_payment_at_a_time_leaves_a_slow_gateway_and_settles_on_the_
     assert_eq!(payments_by_route([450, 350, 400]), [1, 10, 1]);
     assert_eq!(payments_by_route([250, 100, 50]), [4, 4, 4]);
 }
+
+#[test]
+fn a_stall_does_not_turn_a_wallet_to_a_gateway_that_withholds() {
+    let (mut bench, mut firsts) = (Bench::new(2), Vec::new());
+    for (number, took_ms) in (0..).zip([25, 25, 1500, 25, 25, 25]) {
+        let payment = bench.sample.payment(0, 1, number, 1);
+        bench.dispatcher.handle_submission(bench.now, payment.id(&bench.sample.network), payment.into());
+        let first = bench.routes_used()[0];
+        firsts.push(first);
+        for _ in 0..(took_ms + if first == 0 { 0 } else { 500 }) / 25 {
+            (0..2).for_each(|route| bench.dispatcher.handle_alive(route));
+            bench.pass(25);
+        }
+        bench.confirm(0, payment);
+        bench.routes_used();
+    }
+    assert_eq!(firsts[2..], [0; 4]);
+}

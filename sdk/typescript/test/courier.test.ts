@@ -186,3 +186,14 @@ test("a wallet with one payment at a time leaves a slow gateway, and settles on 
   deepEqual(await times({ a: 450, b: 350, c: 400 }), [450, 350, 400, 350, 350]);
   deepEqual(await times({ a: 250, b: 100 }), [250, 250, 250, 250, 250]);
 });
+
+test("a stall does not turn a wallet to a gateway that hangs", async (t) => {
+  const timed = virtualTime(t);
+  const times = async (ownMs: number[]) => {
+    const [courier, tookMs] = [new Courier(network, { gateways: ["a", "b"], archives: [] }), [] as number[]];
+    for (const a of ownMs) tookMs.push(await timed(serversThatTake(t, { a })(courier)));
+    return tookMs;
+  };
+  deepEqual(await times([1500, 25, 25]), [1500, 25, 25]);
+  deepEqual(await times([900, 25, 25, 900, 25]), [900, 525, 25, 900, 25]);
+});

@@ -99,10 +99,16 @@ impl Routes {
         usable.or_else(|| self.spread(0, turn))
     }
 
-    /// A lone payment that went by this route first has its proof, and `took` so long.
-    pub fn handle_timed(&mut self, now: Timestamp, route: usize, took: Duration) {
-        let link = &mut self.links[route];
-        (link.late_by, link.timed_at) = (took.saturating_sub(PROMPT), now);
+    /// A lone payment that began at `first` has its proof from `route`, and `took` so long.
+    ///
+    /// A route that another has beaten is the slowest. One that no hedge has beaten in a whole second has met an outage, and is not slow.
+    pub fn handle_timed(&mut self, now: Timestamp, first: usize, route: usize, took: Duration) {
+        let own = if route == first && took < retry::PROMISED { took } else { Duration::ZERO };
+        for (route, took) in [(first, Duration::MAX), (route, own)] {
+            if let Some(link) = self.links.get_mut(route) {
+                (link.late_by, link.timed_at) = (took.saturating_sub(PROMPT), now);
+            }
+        }
     }
 
     /// The route for a lone payment: from the `first` on, the next that has not been slow, or else the quickest.

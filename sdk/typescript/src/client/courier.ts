@@ -251,7 +251,7 @@ export class Courier {
         try {
           resolve(await ask(gateway, attempt));
           // A run takes its time wherever it goes.
-          if (payments.length === 1) this.#lateness.note(first.gateway, age() - first.ageMs);
+          if (payments.length === 1) this.#lateness.note(first.gateway, gateway, age() - first.ageMs);
           this.#prefer(gateway);
           this.#prefer(this.#lateness.best(this.#gateways.slice(0, MAX_CONNECTED)) ?? gateway);
         } catch (error) {

@@ -1,5 +1,7 @@
 // Which gateways have been slow. A lone payment has nothing to compare its gateway with, so the next one makes the comparison, at no cost in copies.
 
+import { PROMISED_MS } from "./retry.js";
+
 /** A gateway that brings a proof within this time is as good as any. */
 const PROMPT_MS = 300;
 /** Long enough for a wallet to which every gateway is slow to settle on one, and keep its connection. */
@@ -8,9 +10,14 @@ const REMEMBERED_MS = 3_600_000;
 export class Lateness {
   readonly #last = new Map<string, { tookMs: number; atMs: number }>();
 
-  /** A payment that went to this gateway first had its proof after so long. */
-  note(gateway: string, tookMs: number): void {
-    this.#last.set(gateway, { tookMs, atMs: performance.now() });
+  /**
+   * A payment that began at `first` had its proof from `gateway` after so long. A gateway that another has beaten is the slowest.
+   * One that no hedge has beaten in a whole second has met an outage, and is not slow.
+   */
+  note(first: string, gateway: string, tookMs: number): void {
+    const atMs = performance.now();
+    this.#last.set(first, { tookMs: Number.MAX_SAFE_INTEGER, atMs });
+    this.#last.set(gateway, { tookMs: gateway === first && tookMs < PROMISED_MS ? tookMs : 0, atMs });
   }
 
   /** The first that has not been slow, or else the quickest. */
