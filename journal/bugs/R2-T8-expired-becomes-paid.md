@@ -1,6 +1,6 @@
 # T8. An expired sale became paid
 
-Status: fixed
+Status: fixed, but for a payment whose votes straddle the expiry
 
 **Found by.** A tester of the till (a model).
 
@@ -17,7 +17,7 @@ design](../wallets/one-judgement-of-a-sale.md) for the case in which two tills c
 
 A tester of the till's fixes (a model) signed another code's payment before the expiry, and let it through afterwards. A terminal said `expired`, lost its disk, and said `paid`.
 
-**Fix.** Such a payment counts only if its receipt had all its votes by the expiry. A till saves that time with each new payment. Orders that an earlier release saved have none, and are judged as they were.
+**Fix.** Such a payment counts only if its receipt has a vote that is no later than the expiry. (At first [all had to be](R2-J2-fast-clock-expires-a-paid-sale.md).) A till saves that time with each new payment. Orders that an earlier release saved have none, and are judged as they were.
 
 **Tests.** `a_till_that_lost_its_disk_does_not_call_a_request_paid_by_what_came_after_its_expiry`, and "a request stays expired…" in `several-tills.test.ts`.
 
@@ -37,5 +37,13 @@ time. The ending changes at some step, where two histories differ in one validat
 A all the same, and it contradicts a till that had heard the validator in one of the two histories. Agreeing would take a vote among the
 validators on each expiry, which a terminal cannot ask for.
 
-So two tills can still differ if one holds a receipt for P from just before E, and the other one from just after.
+Three rules have been built:
+
+| P pays A if this is no later than E | Tills can differ if |
+|---|---|
+| Its date | P is held up for any time, or its payer's clock is slow. |
+| Its date and its latest vote | One validator's clock is fast, though P was final in time. |
+| **Its date and its earliest vote** | Some validators voted for P by E, by their own clocks, but fewer than a quorum. |
+
+The first rule can fail wherever the last can, so the last is kept. `receipts_from_just_before_and_just_after_an_expiry_end_a_request_alike` is expected to fail.
 No money depends on it. P is `paid` in every till's events, and the shop keeps one payment.

@@ -23,4 +23,4 @@ In Rust any process may adopt, so a note in the till's folder changes before and
 
 **Tests.** `…finds_a_sale_that_the_archives_show_late`, `…pays_back_what_it_passed_before_the_label_was_opened` and `…keeps_one_payment_though_nobody_asks_about_the_request`, and the last two in `several-tills.test.ts` too.
 
-**Cost.** Such a till makes one more search for each sale, in the background, and goes through its takings again after each adoption. As with two tills, it may call the new payment `paid` and then return it.
+**Cost.** Such a till makes one more search for each sale, in the background, and goes through its takings again after each adoption. Which of two payments goes back was [changed later](R2-J3-made-up-nonce-displaces-a-sale.md).

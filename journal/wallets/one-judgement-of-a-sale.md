@@ -45,7 +45,7 @@ that it hears the sale, and calls the other `duplicate` only when it has the rec
 
 ## What cannot hold
 
-- **Rule 3, for two requests of one sale.** A payment for another request pays this one if it was issued by this one's expiry. It may still be on its way then. The till that said
+- **Rule 3, for two requests of one sale.** A payment for another request pays this one if it was issued and had a vote by this one's expiry. It may still lack its quorum then. The till that said
   `expired` goes on saying so, and one that has lost its disk says `paid`. Ruling that out would hold every expiry back for a payment's longest life, an hour.
 - **Rule 4, to the instant.** What another device has just refunded takes time to reach a till. `returned` is 0 only if that held within the last 2 s.
 - **Lost history.** If most archives have lost a request's lifetime, nobody can know whether it was paid. It ends as `unknown`, once all have answered. A decision that was lost with it is known only to the tills that saw it.

@@ -53,10 +53,16 @@ fn receipts_from_just_before_and_just_after_an_expiry_end_a_request_alike() {
         PaymentRequest::new(&[7; 32], sample.account(0), Amount(5), "tea", Timestamp(at), 9).unwrap()
     });
     let terms = Terms { reference: later.reference, issued_at: Timestamp(1), ..sample.terms(1, 0, 0, 5) };
-    let [one, other] = [999_999, 1_000_001].map(|held_at| {
+    let [one, other] = [999_999, 1_000_001].map(|time| {
         let mut order = tallyline_wallet::Order::default();
         order.open(&own, None).unwrap();
-        order.handle_payment(PaymentId([1; 32]), &terms, Fit::Right, Timestamp(held_at), 0);
+        order.handle_payment(
+            PaymentId([1; 32]),
+            &terms,
+            Fit::Right,
+            tallyline_wallet::VoteTimes::at(Timestamp(time)),
+            0,
+        );
         order.state(&own)
     });
     assert_eq!(one, other, "two tills differ");

@@ -78,6 +78,30 @@ describe("on a closed network", { timeout: 3 * PATIENCE_MS }, () => {
     await eventually("it has come back", async () => (await phone.returned(tea.id)) === 100n);
   });
 
+  test("a till that nobody reads shows its pass when it asks what to pay back", async (t) => {
+    const [wallet, phone] = [
+      await devnet.wallet(await devnet.customer()),
+      await devnet.wallet(await devnet.customer()),
+    ];
+    const till = await Till.open({
+      network: devnet.network,
+      account: wallet.account,
+      wallet,
+      journal: inMemory(),
+    });
+    t.after(() => till.close());
+    const request = await till.request({ amount: 100n, reference: "tea" });
+    const [real, statuses] = [fetch, new Set<number>()];
+    t.mock.method(globalThis, "fetch", async (url: string, init: RequestInit) => {
+      const response = await real(url, init);
+      if (url.includes("/v1/payments?")) statuses.add(response.status);
+      return response;
+    });
+    const { id } = await phone.pay({ ...request, amount: 1n });
+    await eventually("it has gone back", () => wallet.payBacksOf(id).length === 1);
+    deepEqual([statuses.has(200), statuses.has(401)], [true, false]);
+  });
+
   test("two devices pay in turn while every gateway is dead", async () => {
     const [key, payee] = [await devnet.customer(), accountOf(0, (await devnet.customer()).publicKey)];
     for (const index of devnet.network.gateways.keys())

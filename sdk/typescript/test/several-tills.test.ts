@@ -235,6 +235,14 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
     }
   });
 
+  test("a payment pays another request that expires before the latest time in its receipt", async (t) => {
+    const { terminal } = await shop();
+    const [first, second] = [await open(t, terminal), await open(t, terminal)];
+    const paid = await pay(first, (await second.request(TEA)).uri);
+    await first.request({ ...TEA, expiresAt: paid.timestamp });
+    equal((await first.outcome("tea", patiently())).state, "paid");
+  });
+
   /** A shop that has had two payments for one order, and has then lost its key and its secret. */
   async function bereft(t: TestContext) {
     const [{ terminal }, key] = [await shop(), SecretKey.generate()];
@@ -268,6 +276,19 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
     paid.push(await pay(till, (await till.request(TEA)).uri));
     outage.mock.restore();
     await eventually("two have gone back", keepsOne);
+  });
+
+  test("a made-up nonce does not displace the payment of a sale", async (t) => {
+    const { account, wallet } = await bereft(t);
+    const till = await open(t, { account, wallet });
+    const request = await till.request({ ...TEA, reference: "cake" });
+    const sale = await pay(till, request.uri);
+    const reference = request.reference.slice(0, -20) + "a".repeat(20);
+    const madeUp = await (await customer()).pay({ ...request, reference });
+    const goneBack = () => [sale.id, madeUp.id].filter((id) => wallet.payBacksOf(id).length > 0);
+    await eventually("one has gone back", () => goneBack().length > 0);
+    deepEqual(goneBack(), [madeUp.id]);
+    ok(JSON.stringify(await till.outcome("cake", patiently())).includes(sale.id));
   });
 
   test("one customer's wrong payments do not delay another's pay-back", async (t) => {

@@ -58,10 +58,10 @@ impl Judge {
             return;
         }
         ledger.note(format_args!("till {memory:x} calls {:?} {ending}", request.reference));
-        // The one exception: tills that share no memory may differ if another request's payment was on its way at the expiry.
+        // The one exception: tills that share no memory may differ if another request's payment had only some of its votes at the expiry.
         let was_on_its_way = |it: &Entry| {
             let is_anothers = is_right(it) && it.terms.reference != request.reference;
-            is_anothers && (it.terms.issued_at..=it.confirmed_at).contains(&request.expires_at)
+            is_anothers && (it.first_vote_at..=it.confirmed_at).contains(&request.expires_at)
         };
         for (earlier, its_memory) in endings.clone() {
             let is_excused = its_memory != memory

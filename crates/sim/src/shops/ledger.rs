@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{Account, Amount, PayBack, PaymentId, PaymentRequest, Reference, Terms, Timestamp};
-use tallyline_wallet::{Findings, Reach};
+use tallyline_wallet::{Findings, Reach, VoteTimes};
 
 use crate::dice::Dice;
 
@@ -16,6 +16,7 @@ static TO_THE_SHOP: LazyLock<Terms> = LazyLock::new(|| Sample::new(1, 1).terms(1
 pub(super) struct Entry {
     pub id: PaymentId,
     pub terms: Terms,
+    pub first_vote_at: Timestamp,
     pub confirmed_at: Timestamp,
 }
 
@@ -79,7 +80,7 @@ impl Ledger {
     pub fn submit(&mut self, terms: Terms, dice: &mut Dice) -> Option<Entry> {
         let longest = Duration::from_millis(dice.pick(&[300, 300, 8000]));
         let confirmed_at = self.now + Duration::from_micros(1) + dice.up_to(longest);
-        let entry = Some(Entry { id: PaymentId(dice.bytes()), terms, confirmed_at })
+        let entry = Some(Entry { id: PaymentId(dice.bytes()), terms, first_vote_at: self.now, confirmed_at })
             .filter(|_| confirmed_at <= terms.deadline)?;
         self.note(format_args!(
             "{:?} of {} for {:?} takes {:?}",
@@ -135,8 +136,9 @@ impl Ledger {
         let honest = answers.iter().filter(|it| !it.lies).map(|it| it.caught_up_to);
         let (least, most) = (honest.clone().min().filter(|_| answers.len() == 2), honest.max());
         let shown = self.entries.iter().filter(|it| Some(it.confirmed_at) < most);
-        let mut shown = Vec::from_iter(shown.map(|it| (it.id, it.terms, it.confirmed_at)));
-        shown.sort_by_key(|&(.., confirmed_at)| confirmed_at);
+        let votes = |it: &Entry| VoteTimes { first: it.first_vote_at, held_at: it.confirmed_at };
+        let mut shown = Vec::from_iter(shown.map(|it| (it.id, it.terms, votes(it))));
+        shown.sort_by_key(|(.., votes)| votes.held_at);
         let is_unpaid =
             |request: &PaymentRequest| !self.entries.iter().any(|it| request.is_paid_by(&it.terms));
         Findings {

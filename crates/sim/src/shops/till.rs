@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tallyline_protocol::{Fit, GiveUpStep, PayBack, PaymentId, PaymentRequest, Terms, Timestamp};
 use tallyline_wallet::sale::{Debt, Sight};
-use tallyline_wallet::{Findings, Learned, Opener, Order, RequestState};
+use tallyline_wallet::{Findings, Learned, Opener, Order, RequestState, VoteTimes};
 
 use super::ledger::Entry;
 use super::{SECRET, Town};
@@ -100,9 +100,11 @@ impl Till {
     }
 
     fn take(&mut self, entry: Entry) {
-        let Entry { id, terms, confirmed_at } = entry;
+        let Entry { id, terms, confirmed_at, .. } = entry;
         if self.disk.takings.iter().all(|it| it.id != id) {
-            self.disk.order.handle_payment(id, &terms, fit(&terms), confirmed_at, self.opener.run);
+            // This receipt has only the last votes, where an archive's has the first.
+            let votes = VoteTimes::at(confirmed_at);
+            self.disk.order.handle_payment(id, &terms, fit(&terms), votes, self.opener.run);
             self.disk.takings.push(entry);
         }
     }

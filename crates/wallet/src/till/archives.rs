@@ -24,8 +24,8 @@ use tallyline_service::{Clock, Passes, SystemClock};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::findings::{FRESH, Findings, Reach};
-use super::order::{Order, held_at};
-use super::secrets;
+use super::order::Order;
+use super::{VoteTimes, secrets};
 use crate::Paid;
 use crate::lazy_client::LazyClient;
 
@@ -195,8 +195,9 @@ impl Archives {
     fn findings(&self, shown: Shown, is_heard: AtomicBool, reach: Option<Reach>) -> Findings {
         let mut all = Vec::from_iter(shown.into_inner());
         all.sort_by_key(|(_, paid)| paid.confirmation.timestamp());
-        let shown =
-            all.iter().map(|(id, paid)| (*id, paid.receipt.payment().terms, held_at(&self.network, paid)));
+        let shown = all
+            .iter()
+            .map(|(id, paid)| (*id, paid.receipt.payment().terms, VoteTimes::of(&self.network, paid)));
         Findings { shown: shown.collect(), is_heard: is_heard.into_inner(), reach, ..Findings::default() }
     }
 

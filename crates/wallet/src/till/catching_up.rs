@@ -2,6 +2,9 @@
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tallyline_link::Backoff;
+use tallyline_protocol::Timestamp;
+use tallyline_service::api::archive::Status;
+use tallyline_service::api::client::call;
 use tallyline_service::api::delivery::{Audience, Source, StreamQuery};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -12,19 +15,26 @@ use crate::inquiry::PATIENCE;
 
 impl Takings {
     /// Waits until the till has every payment that a majority of the archives list now, or fails with [`Error::TillBehind`].
-    pub async fn catch_up(&self) -> Result<(), Error> {
+    /// Only archives that have lost no history from `since` on count. If too few are left, it waits for all, and returns their
+    /// horizon: the till may still lack payments that were issued by then.
+    pub async fn catch_up(&self, since: Timestamp) -> Result<Option<Timestamp>, Error> {
         let archives = self.requests.inquirer.archives();
         let mut visits = FuturesUnordered::from_iter(archives.iter().map(|it| self.draw_level(&it.http)));
         let majority = async {
-            for _ in 0..=archives.len() / 2 {
-                visits.next().await.ok_or(Error::NoArchive)??;
+            let (mut whole, mut latest) = (0, None);
+            while let Some(horizon) = visits.next().await.transpose()? {
+                whole += usize::from(horizon < Some(since));
+                if whole > archives.len() / 2 {
+                    return Ok(None);
+                }
+                latest = latest.max(horizon);
             }
-            Ok(())
+            latest.map(Some).ok_or(Error::NoArchive)
         };
         timeout(2 * PATIENCE, majority).await.unwrap_or(Err(Error::TillBehind))
     }
 
-    async fn draw_level(&self, archive: &str) -> Result<(), Error> {
+    async fn draw_level(&self, archive: &str) -> Result<Option<Timestamp>, Error> {
         let (mut cursor, mut backoff) = (held(&self.store)?.cursors()?.remove(archive), Backoff::new());
         loop {
             match self.read_list(archive, cursor.clone()).await {
@@ -35,8 +45,8 @@ impl Takings {
         }
     }
 
-    /// Reads an archive's ids to their end, and waits for the till to take each.
-    async fn read_list(&self, url: &str, cursor: Option<String>) -> Result<(), Error> {
+    /// Reads an archive's ids to their end, waits for the till to take each, and returns the archive's horizon.
+    async fn read_list(&self, url: &str, cursor: Option<String>) -> Result<Option<Timestamp>, Error> {
         let (inquirer, mut count) = (&self.requests.inquirer, self.count.clone());
         let (http, audience) =
             (inquirer.http().await.map_err(Error::Archive)?, Audience::Account(self.requests.account));
@@ -55,7 +65,8 @@ impl Takings {
                     .map_err(|_| Error::TillStopped)??;
             }
             if !page.more {
-                return Ok(());
+                let status = call::<Status>(http.get(format!("{url}/v1/status")), PATIENCE).await;
+                return Ok(status.map_err(Error::Archive)?.horizon);
             }
         }
     }

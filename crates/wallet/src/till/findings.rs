@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tallyline_protocol::{Fit, GiveUpStep, PaymentId, PaymentRequest, Reference, Terms, Timestamp};
 
+use super::VoteTimes;
 use super::order::{Order, Returned};
 use super::sale::{GivingUp, Lifetime, RequestState, Sight, Verdict};
 
@@ -14,8 +15,8 @@ pub(super) const FRESH: Duration = Duration::from_secs(2);
 /// The archives' answers to one question.
 #[derive(Clone, Debug, Default)]
 pub struct Findings {
-    /// Verified right payments, pay-backs and marks, the earliest first, each with the time at which it had all its votes.
-    pub shown: Vec<(PaymentId, Terms, Timestamp)>,
+    /// Verified right payments, pay-backs and marks, the earliest first.
+    pub shown: Vec<(PaymentId, Terms, VoteTimes)>,
     /// Whether any archive has answered in full.
     pub is_heard: bool,
     /// Present if enough have.
@@ -73,10 +74,10 @@ impl Findings {
 
     /// Adds them to the order of `request`, in this `run` of the till.
     pub fn teach(&self, order: &mut Order, request: &PaymentRequest, run: u128, fit: impl Fn(&Terms) -> Fit) {
-        for (id, terms, held_at) in self.shown.iter().filter(|(_, terms, _)| !terms.is_self_payment()) {
+        for (id, terms, votes) in self.shown.iter().filter(|(_, terms, _)| !terms.is_self_payment()) {
             match Returned::of(*id, terms) {
                 Some(returned) => order.handle_return(returned),
-                None => order.handle_payment(*id, terms, fit(terms), *held_at, run),
+                None => order.handle_payment(*id, terms, fit(terms), *votes, run),
             }
         }
         for reference in &self.searched {

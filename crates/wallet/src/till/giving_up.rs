@@ -10,7 +10,7 @@ use tallyline_service::{Clock, SystemClock};
 use tokio::time::timeout;
 
 use super::requests::key;
-use super::{Order, RequestState, Requests};
+use super::{Order, RequestState, Requests, VoteTimes};
 use crate::Error;
 
 /// How long a notice lasts. A payment that overtakes the decision waits so long at every till.
@@ -55,7 +55,7 @@ impl Requests {
             let mark = step.mark(&request.reference);
             self.wallet.with(move |wallet| async move { wallet.put_in_log(mark, deadline).await })
         };
-        let noticed_at = super::order::held_at(self.inquirer.network(), &sign(GiveUpStep::Notice).await?);
+        let noticed_at = VoteTimes::of(self.inquirer.network(), &sign(GiveUpStep::Notice).await?).held_at;
         if !self.learn(request, false, noticed_at, NOTICE).await?.allows_giving_up(noticed_at) {
             return Err(Error::MayBePaid);
         }

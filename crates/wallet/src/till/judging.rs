@@ -13,11 +13,11 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
 use super::findings::FRESH;
-use super::order::{Order, Returned, held_at};
+use super::order::{Order, Returned};
 use super::order_files::is_damage;
 use super::sale::{Awaits, Debt, Disposition, Ruling, Sight};
 use super::store::Saved;
-use super::{Requests, secrets};
+use super::{Requests, VoteTimes, secrets};
 use crate::retry::PROMISED;
 use crate::{Error, Paid, PaymentState, Wallet};
 
@@ -189,8 +189,8 @@ impl Requests {
     }
 
     async fn case_of(&self, paid: &Paid, order: Option<Order>) -> Result<Case, Error> {
-        let held_at = || Ok(held_at(self.inquirer.network(), paid));
-        self.case(paid.confirmation.id(), paid.receipt.payment().terms, order, held_at).await
+        let votes = || Ok(VoteTimes::of(self.inquirer.network(), paid));
+        self.case(paid.confirmation.id(), paid.receipt.payment().terms, order, votes).await
     }
 
     /// Finds a payment's order, unless that has just been read, and adds the payment if the order lacks it. It asks nobody.
@@ -199,7 +199,7 @@ impl Requests {
         id: PaymentId,
         terms: Terms,
         order: Option<Order>,
-        held_at: impl FnOnce() -> Result<Timestamp, Error>,
+        votes: impl FnOnce() -> Result<VoteTimes, Error>,
     ) -> Result<Case, Error> {
         let unrequested = Case { id, terms, fit: Fit::Unrelated, key: None, order: Order::default() };
         let is_ours = terms.payee == self.account && !terms.is_self_payment();
@@ -229,9 +229,9 @@ impl Requests {
             }
         }
         if order.fit(id, &terms, fit) == Fit::Right && !order.holds(id) {
-            let (held_at, run) = (held_at()?, self.run);
+            let (votes, run) = (votes()?, self.run);
             let add = move |order: &mut Order| {
-                order.handle_payment(id, &terms, fit, held_at, run);
+                order.handle_payment(id, &terms, fit, votes, run);
                 Ok(())
             };
             order = self.files.orders.update(&key, add).await?;
@@ -249,8 +249,8 @@ impl Requests {
                 && let Some(key) = Order::key_of(&terms.reference)
             {
                 changes.push((key, move |order: &mut Order| {
-                    let held_at = held_at(network, &proven.paid(network));
-                    order.handle_payment(proven.id(), terms, fit, held_at, self.run);
+                    let votes = VoteTimes::of(network, &proven.paid(network));
+                    order.handle_payment(proven.id(), terms, fit, votes, self.run);
                     Ok(())
                 }));
             }

@@ -30,6 +30,7 @@ mod takings;
 mod terminal;
 #[cfg(test)]
 mod tests;
+mod vote_times;
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
@@ -50,6 +51,7 @@ use tallyline_service::amendments::Amendments;
 pub use terminal::Terminal;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{JoinSet, spawn_blocking};
+pub use vote_times::VoteTimes;
 
 use crate::disk::{Stored, is_in_use};
 use crate::queue::{Forwarding, Owed, Source, WorkQueue};

@@ -5,15 +5,13 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
-    Amount, Fit, Kind, Network, PayBack, PaymentId, PaymentRequest, Reference, RequestReference, Terms,
-    Timestamp, wire,
+    Amount, Fit, Kind, PayBack, PaymentId, PaymentRequest, Reference, RequestReference, Terms, Timestamp,
+    wire,
 };
 
 use super::sale::{Asked, GivingUp, Lifetime, Received, RequestState, Ruling, Sale, Sight, Verdict};
-use crate::Paid;
+use super::vote_times::VoteTimes;
 
-/// How much later than the others a vote may be, and still be believed.
-const STRAGGLING: Duration = Duration::from_secs(2);
 /// Begins the key of an order of format 1. No label has this character.
 const OLD: char = char::REPLACEMENT_CHARACTER;
 
@@ -87,7 +85,7 @@ struct Revocable {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Annex {
     revocables: Vec<Revocable>,
-    /// The latest [`held_at`] of the right payments.
+    /// The latest [`VoteTimes::held_at`] of the right payments.
     paid_at: Timestamp,
     /// In a row with an old key: the stem of the order that has found its sale under that key.
     pub moved_to: Option<String>,
@@ -127,17 +125,9 @@ pub struct Order {
     /// The requests that [were saved as paid](Asked::was_paid). A row has them after its annex.
     #[serde(skip)]
     were_paid: Vec<Reference>,
-    /// The [`held_at`] of each right payment, but for those that an earlier release saved. A row has them last.
+    /// When each right payment [came](VoteTimes::came_at), but for those that an earlier release saved. A row has them last.
     #[serde(skip)]
-    held: Vec<(PaymentId, Timestamp)>,
-}
-
-/// When, by the validators' clocks, a receipt had all its votes. An archive that has caught up beyond that lists the payment.
-pub(super) fn held_at(network: &Network, paid: &Paid) -> Timestamp {
-    let votes = paid.receipt.0.parts.iter().flat_map(|part| &part.votes);
-    let mut times = Vec::from_iter(votes.map(|vote| vote.timestamp));
-    times.sort_unstable_by(|a, b| b.cmp(a));
-    times[0].min(times[network.quorum().byzantine()] + STRAGGLING)
+    came: Vec<(PaymentId, Timestamp)>,
 }
 
 impl Order {
@@ -153,13 +143,13 @@ impl Order {
 
     /// What is saved under `key`.
     pub(super) fn to_row(&self, key: &str) -> Vec<u8> {
-        wire::encode(&(key, self, &self.annex, &self.were_paid, &self.held)).into()
+        wire::encode(&(key, self, &self.annex, &self.were_paid, &self.came)).into()
     }
 
     /// The key and the order of a row that any release has saved.
     pub(super) fn from_row(row: &[u8]) -> Option<(String, Self)> {
-        if let Ok((key, order, annex, were_paid, held)) = wire::decode::<(_, Self, _, _, _)>(row) {
-            return Some((key, Self { annex, were_paid, held, ..order }));
+        if let Ok((key, order, annex, were_paid, came)) = wire::decode::<(_, Self, _, _, _)>(row) {
+            return Some((key, Self { annex, were_paid, came, ..order }));
         }
         if let Ok((key, order, annex)) = wire::decode::<(_, Self, _)>(row) {
             return Some((key, Self { annex, ..order }));
@@ -325,25 +315,15 @@ impl Order {
         PaymentRequest::named(self.payments.first()?.1.payee, self.amount_of(reference)?, *reference)
     }
 
-    /// This `run` of the till has verified a payment's receipt, which had all its votes at `held_at`.
-    pub fn handle_payment(&mut self, id: PaymentId, terms: &Terms, fit: Fit, held_at: Timestamp, run: u128) {
+    /// This `run` of the till has verified a payment's receipt.
+    pub fn handle_payment(&mut self, id: PaymentId, terms: &Terms, fit: Fit, votes: VoteTimes, run: u128) {
         if self.fit(id, terms, fit) == Fit::Right && !self.holds(id) {
             self.payments.push((id, *terms));
-            self.held.push((id, held_at));
-            self.annex.paid_at = self.annex.paid_at.max(held_at);
+            self.came.push((id, votes.came_at(terms)));
+            self.annex.paid_at = self.annex.paid_at.max(votes.held_at);
             self.note_revocable(terms.reference, None);
             self.rule_out(run, |_| true);
         }
-    }
-
-    /// These payments were made under an earlier key, and so before the others. One that may have been given up keeps its place, since
-    /// at the front it would open a paid request again.
-    pub(super) fn put_first(&mut self, adopted: &[Terms]) {
-        let mut payments = std::mem::take(&mut self.payments);
-        payments.sort_by_key(|(_, it)| {
-            !adopted.contains(it) || self.giving_up(&it.reference) == GivingUp::Possible
-        });
-        self.payments = payments;
     }
 
     /// A majority of the archives has shown these receipts, whose pay-backs have been handled. A payment among them with its
@@ -410,10 +390,9 @@ impl Order {
     }
 
     fn received(&self, id: PaymentId, terms: &Terms, fit: Fit, asked: Option<&Reference>) -> Received {
-        let held_at = self.held.iter().find(|it| it.0 == id).map(|it| it.1);
         Received {
             id,
-            issued_at: terms.issued_at.max(held_at.unwrap_or_default()),
+            issued_at: self.came.iter().find(|it| it.0 == id).map_or(terms.issued_at, |it| it.1),
             fit: self.fit(id, terms, fit),
             names_asked: asked == Some(&terms.reference),
             giving_up: self.giving_up(&terms.reference),

@@ -10,10 +10,9 @@ use tallyline_protocol::{PayBack, PaymentId, Terms};
 use tallyline_service::api::client::CallError;
 use tokio::time::{sleep, timeout};
 
-use super::Requests;
-use super::order::held_at;
 use super::order_files::OrderFiles;
 use super::sale::{Debt, Ruling, Sight};
+use super::{Requests, VoteTimes};
 use crate::disk::Proven;
 use crate::inquiry::PATIENCE;
 use crate::queue::WorkQueue;
@@ -94,11 +93,11 @@ impl PayBacks {
         receipt: impl Fn() -> Result<Proven, Error>,
     ) -> Result<(), Error> {
         let network = self.inquirer.network();
-        let held_at = || Ok(held_at(network, &receipt()?.paid(network)));
+        let votes = || Ok(VoteTimes::of(network, &receipt()?.paid(network)));
         let is_settled = |it: Ruling| it.debt == Debt::Nothing || it.returned >= Some(terms.amount);
         let mut returned = None;
         loop {
-            let mut case = self.requests.case(id, terms, None, held_at).await?;
+            let mut case = self.requests.case(id, terms, None, votes).await?;
             if is_settled(case.ruling(Sight::Disk)) {
                 return Ok(());
             }

@@ -138,7 +138,7 @@ pub struct Asked {
 pub struct Received {
     /// Its id.
     pub id: PaymentId,
-    /// Its own date, or the time at which its receipt had all its votes if the till has saved a later one.
+    /// Its own date, or the time of its receipt's earliest vote if the till has saved a later one.
     pub issued_at: Timestamp,
     /// How it stands to the request that it names.
     pub fit: Fit,

@@ -118,7 +118,8 @@ impl Requests {
         findings: &Findings,
         secrets: &[[u8; 32]],
     ) -> Result<Vec<Terms>, Error> {
-        let timely = findings.shown.iter().filter(|(.., held_at)| *held_at <= request.expires_at);
+        let timely =
+            findings.shown.iter().filter(|(_, terms, votes)| votes.came_at(terms) <= request.expires_at);
         let strays = Vec::from_iter(timely.map(|&(_, terms, _)| terms).filter(|terms| {
             RequestReference::parse(&terms.reference).is_some()
                 && fit(secrets, &self.account, terms) == Fit::Unrelated

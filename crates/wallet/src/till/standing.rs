@@ -174,13 +174,16 @@ impl Requests {
             } else {
                 Vec::new()
             };
-            let (taught, secrets, adopts) = (findings.clone(), secrets.clone(), !adopted.is_empty());
+            let (mut taught, secrets, adopts) = (findings.clone(), secrets.clone(), !adopted.is_empty());
+            // Anyone can make up a nonce, so it must displace no payment that some till may have called the sale.
+            taught
+                .shown
+                .sort_by_key(|(_, terms, _)| adopted.iter().any(|it| it.reference == terms.reference));
             let teach = move |order: &mut Order| {
                 taught.teach(order, &request, run, |terms| match adopted.contains(terms) {
                     true => Fit::Right,
                     false => secrets::fit(&secrets, &request.payee, terms),
                 });
-                order.put_first(&adopted);
                 Ok(())
             };
             self.point_to(key, &order, &findings).await?;

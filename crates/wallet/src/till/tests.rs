@@ -263,7 +263,7 @@ async fn a_request_that_was_saved_as_paid_by_a_later_code_stays_paid() {
     let terms = Terms { reference: later.reference, issued_at: later.expires_at, ..sample.terms(1, 0, 0, 5) };
     let mut order = Order::default();
     order.open(&own, None).unwrap();
-    order.handle_payment(id, &terms, Fit::Right, later.expires_at, 0);
+    order.handle_payment(id, &terms, Fit::Right, super::VoteTimes::at(later.expires_at), 0);
     assert_eq!(Order::from_row(&order.to_row("tea")).unwrap().1.state(&own), crate::RequestState::Open);
 
     let table = changed(scratch.path(), &["another"]).await;

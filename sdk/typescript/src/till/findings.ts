@@ -12,7 +12,7 @@ import { SignedExpiry, verifyExpiry } from "../protocol/expiry.js";
 import type { Network } from "../protocol/network.js";
 import type { Terms } from "../protocol/payment.js";
 import { type Paid, voidsIn } from "../protocol/proof.js";
-import { least } from "../protocol/range.js";
+import { greatest, least } from "../protocol/range.js";
 import { type PaymentRequest, parseReference } from "../protocol/request.js";
 
 /** How long an archive is asked to wait for a request to end. */
@@ -171,11 +171,24 @@ export class Inquiry {
   }
 }
 
-/** When, by the validators' clocks, a receipt had all its votes. An archive that has caught up beyond that lists the payment. */
-export function heldAt(network: Network, { proof }: Paid): bigint {
+/** The times of a receipt's votes, the latest first. */
+function voteTimes(network: Network, { proof }: Paid): bigint[] {
   const votes = voidsIn(network, proof).flatMap(({ endorsement }) =>
     endorsement.parts.flatMap((it) => it.votes),
   );
-  const times = votes.map(({ timestamp }) => timestamp).sort((a, b) => Number(b - a));
+  return votes.map(({ timestamp }) => timestamp).sort((a, b) => Number(b - a));
+}
+
+/** When, by the validators' clocks, a receipt had all its votes. An archive that has caught up beyond that lists the payment. */
+export function heldAt(network: Network, paid: Paid): bigint {
+  const times = voteTimes(network, paid);
   return least(times[0] as bigint, (times[network.quorum.byzantine] as bigint) + STRAGGLING);
+}
+
+/**
+ * The time that is compared with the expiry of a request which the payment does not name. Any two quorums share a validator,
+ * so if one voted in time, every receipt says that the payment came in time, whatever the other clocks show.
+ */
+export function cameAt(network: Network, paid: Paid): bigint {
+  return greatest(paid.payment.terms.issuedAt, voteTimes(network, paid).at(-1) as bigint);
 }

@@ -12,7 +12,7 @@ import { AUTOMATIC, payBackOf } from "../protocol/payback.js";
 import { isCancel, isTransfer, type Terms } from "../protocol/payment.js";
 import type { Paid } from "../protocol/proof.js";
 import { fitOfDates, type PaymentRequest, parseReference } from "../protocol/request.js";
-import { heldAt, type Inquirer, orderQuery } from "./findings.js";
+import { cameAt, type Inquirer, orderQuery } from "./findings.js";
 import type { Received } from "./order.js";
 
 export interface BankWord {
@@ -84,26 +84,33 @@ export async function findFormerSales(
  * payment must have come by the request's expiry: whoever makes one up gains nothing. The list is whole if most archives answer, and the bank if it is needed.
  */
 export async function findSalesOfLostSecrets(
-  { network, nodes: { archives } }: Pick<Inquirer, "network" | "nodes">,
+  till: Inquirer,
   saved: BankWord | undefined,
   request: PaymentRequest,
   isStray: (received: Received) => boolean,
   signal: AbortSignal,
 ): Promise<{ sales: Paid[]; isWhole: boolean }> {
+  const [{ network }, { archives }] = [till, till.nodes];
   const [{ payee, amount, expiresAt }, found] = [request, new Map<Hex, Paid>()];
   const stem = parseReference(utf8ToBytes(request.reference))?.stem;
   if (!stem) return { sales: [], isWhole: true };
+  let lacksOne = false;
   const isWanted = (id: Hex, terms: Terms): boolean => {
+    lacksOne ||= till.isWanted(id, terms);
     const name = parseReference(terms.reference);
     const isOfSale = isTransfer(terms) && terms.payee === payee && terms.amount === amount;
     return isOfSale && name?.stem === stem && fitOfDates(name, terms) === "right" && isStray({ id, terms });
   };
-  const onFound = (paid: Paid): unknown => heldAt(network, paid) <= expiresAt && found.set(paid.id, paid);
+  const onFound = (paid: Paid): unknown => cameAt(network, paid) <= expiresAt && found.set(paid.id, paid);
   const heard = await hearMost(archives, signal, (archive, signal) =>
     search(network, archive, { query: orderQuery(request), isWanted, onFound }, signal),
   );
   const isWhole = 2 * heard > archives.length;
   if (found.size === 0) return { sales: [], isWhole };
+  // The till first takes the payments that it can check, since another till may have called one of them the sale.
+  const checked = { query: orderQuery(request), isWanted: till.isWanted, onFound: till.onFound };
+  if (lacksOne)
+    await hearMost(archives, signal, (archive, signal) => search(network, archive, checked, signal));
   const word = saved?.hasLaterKey
     ? saved
     : await fetchBankWord(network, payee, signal).catch(() => undefined);

@@ -6,7 +6,6 @@ import { type PayBacks, returnedBy } from "../client/search.js";
 import { decode, encode, type Hex } from "../protocol/codec.js";
 import { AUTOMATIC, payBackOf } from "../protocol/payback.js";
 import { Terms } from "../protocol/payment.js";
-import { greatest } from "../protocol/range.js";
 import { referenceText } from "../protocol/reference.js";
 import {
   type Fit,
@@ -32,8 +31,8 @@ import {
 export interface Received {
   id: Hex;
   terms: Terms;
-  /** When its receipt had all its votes. Earlier releases did not save that. */
-  heldAt?: number;
+  /** When it came, by its receipt. Earlier releases did not save that. */
+  cameAt?: number;
 }
 
 /** All that a till knows of one label. */
@@ -63,8 +62,8 @@ export class OrderRecord {
       this.requests.push({ ...it, amount: BigInt(it.amount), expiresAt: BigInt(it.expiresAt) });
     for (const reference of expired) this.expired.add(reference);
     for (const reference of werePaid) this.werePaid.add(reference);
-    for (const [id, terms, number, heldAt] of payments)
-      this.payments.push({ id, number, heldAt, terms: decode(Terms, base64.decode(terms)) });
+    for (const [id, terms, number, cameAt] of payments)
+      this.payments.push({ id, number, cameAt, terms: decode(Terms, base64.decode(terms)) });
     this.old = old;
     this.former = former;
   }
@@ -78,11 +77,11 @@ export class OrderRecord {
       })),
       expired: [...this.expired],
       werePaid: [...this.werePaid],
-      payments: this.payments.map(({ id, terms, number, heldAt = 0 }) => [
+      payments: this.payments.map(({ id, terms, number, cameAt = 0 }) => [
         id,
         base64.encode(encode(Terms, terms)),
         number,
-        heldAt,
+        cameAt,
       ]),
       old: this.old,
       former: this.former,
@@ -107,9 +106,9 @@ export class OrderRecord {
   }
 
   /** Adds a right payment, unless it is there. */
-  add({ id, terms, heldAt }: Received, number: number): void {
+  add({ id, terms, cameAt }: Received, number: number): void {
     if (this.payments.some((it) => it.id === id)) return;
-    this.payments.push({ id, terms, heldAt, number });
+    this.payments.push({ id, terms, cameAt, number });
     this.payments.sort((a, b) => a.number - b.number);
   }
 
@@ -194,13 +193,13 @@ export class OrderRecord {
     };
   }
 
-  #describe({ id, terms, heldAt = 0 }: Received, fit: Fit, asked?: string): SalePayment {
+  #describe({ id, terms, cameAt }: Received, fit: Fit, asked?: string): SalePayment {
     const reference = referenceText(terms.reference) ?? "";
     // A bank too pays back unasked, and what names no request was turned down by no till.
     const namesOne = (parseReference(terms.reference) ?? parseOldStem(terms.reference)) !== undefined;
     return {
       id,
-      issuedAt: greatest(terms.issuedAt, BigInt(heldAt)),
+      issuedAt: cameAt ? BigInt(cameAt) : terms.issuedAt,
       fit,
       namesAsked: reference === asked,
       givingUp: this.givingUpOf(reference),

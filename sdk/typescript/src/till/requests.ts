@@ -29,7 +29,7 @@ import {
   requestUri,
   stemOf,
 } from "../protocol/request.js";
-import { type Holdup, heldAt, type Inquirer, Inquiry, UNLISTED } from "./findings.js";
+import { cameAt, type Holdup, type Inquirer, Inquiry, UNLISTED } from "./findings.js";
 import { type BankWord, findFormerSales, findSalesOfLostSecrets, oldExpiryMark } from "./former.js";
 import { OrderRecord, type Received } from "./order.js";
 import type { GivingUp, Ruling, Sight } from "./sale.js";
@@ -55,7 +55,7 @@ export type RequestEntry =
   | { request: string; amount: string; former?: string; old?: { expiresAt: string } & OrderRecord["old"] }
   | { expired: string }
   | { revocable: string; givingUp: GivingUp }
-  | { soldBefore: string; sale: Hex; terms: string; heldAt?: number; goesLast?: boolean };
+  | { soldBefore: string; sale: Hex; terms: string; cameAt?: number; goesLast?: boolean };
 
 /** How many of its latest requests a run remembers as its own. */
 const MAX_OWN = 1024;
@@ -91,7 +91,7 @@ export class Requests {
   /** Every secret that the till has had, by which it recognises the requests of the account's earlier keys too. */
   readonly secrets = new Set<Hex>();
   /** The payments that look like a request's, and that no secret had made when they came. */
-  readonly #strays: RowList<{ id: Hex; terms: string; heldAt?: number; number: number; isEarly: boolean }>;
+  readonly #strays: RowList<{ id: Hex; terms: string; cameAt?: number; number: number; isEarly: boolean }>;
   readonly #ofThisRun = new Set<string | undefined>();
 
   constructor(private readonly till: Surroundings) {
@@ -103,10 +103,10 @@ export class Requests {
     this.secrets.add(secret);
     let first = Infinity;
     for (let at = 0; at < this.#strays.length; at++) {
-      const { id, heldAt, number, isEarly, ...stray } = this.#strays.at(at);
+      const { id, cameAt, number, isEarly, ...stray } = this.#strays.at(at);
       const terms = decode(Terms, base64.decode(stray.terms));
       if (fitOf(secret, this.till.account, terms) === "unrelated") continue;
-      this.handlePayment({ id, terms, heldAt }, number, isEarly);
+      this.handlePayment({ id, terms, cameAt }, number, isEarly);
       first = Math.min(first, number);
     }
     return first;
@@ -127,9 +127,9 @@ export class Requests {
         const sale = {
           id: entry.sale,
           terms: decode(Terms, base64.decode(entry.terms)),
-          heldAt: entry.heldAt,
+          cameAt: entry.cameAt,
         };
-        return order.add(sale, entry.goesLast ? Number.MAX_SAFE_INTEGER : -1);
+        return order.add(sale, entry.goesLast ? (order.payments.at(-1)?.number ?? -1) : -1);
       }
       order.former ??= entry.former;
       const request = { payee: this.till.account, amount: BigInt(entry.amount), reference };
@@ -207,16 +207,16 @@ export class Requests {
    * release that saved requests and no secrets let any right payment pay every request of its order.
    */
   handlePayment(
-    { id, terms, heldAt }: Received,
+    { id, terms, cameAt }: Received,
     number: number,
     isEarly: boolean = this.secrets.size === 0,
   ): void {
     const fit = this.#fitOf({ id, terms });
     if (fit === "unrelated" && parseReference(terms.reference))
-      this.#strays.push({ id, terms: base64.encode(encode(Terms, terms)), heldAt, number, isEarly });
+      this.#strays.push({ id, terms: base64.encode(encode(Terms, terms)), cameAt, number, isEarly });
     if (fit !== "right") return;
     const order = this.#change(this.#keyOf(terms), (order) => {
-      order.add({ id, terms, heldAt }, number);
+      order.add({ id, terms, cameAt }, number);
       for (const { amount, reference } of order.requests)
         if (isEarly && amount === terms.amount) order.werePaid.add(reference);
     });
@@ -338,14 +338,13 @@ export class Requests {
   async #recallLostSecrets(request: PaymentRequest, signal: AbortSignal): Promise<boolean> {
     const isStray = (it: Received): boolean => this.#fitOf(it) === "unrelated";
     const { sales, isWhole } = await findSalesOfLostSecrets(
-      this.till,
+      this.seeking(request),
       this.till.bankSaid(),
       request,
       isStray,
       signal,
     );
-    const order = this.orderOf(utf8ToBytes(request.reference));
-    const { state, isClaimed } = order.verdict(request);
+    const { state } = this.orderOf(utf8ToBytes(request.reference)).verdict(request);
     if (sales.length === 0 || (state !== "open" && typeof state === "string")) return isWhole;
     if (signal.aborted) return false;
     this.till.onAdopting();
@@ -356,9 +355,9 @@ export class Requests {
         soldBefore: request.reference,
         sale: paid.id,
         terms: base64.encode(encode(Terms, terms)),
-        heldAt: Number(heldAt(this.till.network, paid)),
-        // At the front, one that may have been given up would open a paid request again.
-        goesLast: isClaimed && order.givingUpOf(referenceText(terms.reference) ?? "") === "possible",
+        cameAt: Number(cameAt(this.till.network, paid)),
+        // Anyone can make up a nonce, so it must displace no payment that the order has.
+        goesLast: true,
       });
     }
     await Promise.all(sales.map((sale) => this.till.onFound(sale)));

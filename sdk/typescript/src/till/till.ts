@@ -26,7 +26,7 @@ import { referenceText } from "../protocol/reference.js";
 import { type PaymentRequest, parseReference, requestUri } from "../protocol/request.js";
 import { noteWriters, requestSecrets, type Wallet } from "../wallet/wallet.js";
 import { Closure } from "./closure.js";
-import { type Holdup, heldAt } from "./findings.js";
+import { cameAt, type Holdup } from "./findings.js";
 import { type BankWord, fetchBankWord } from "./former.js";
 import { Judge, type Outcome, Patience } from "./judging.js";
 import { type Order, type RequestEntry, Requests } from "./requests.js";
@@ -81,7 +81,7 @@ export interface Taking extends Paid {
 type ReceiptEntry = SavedProof & {
   id: Hex;
   payment: string;
-  heldAt?: number;
+  cameAt?: number;
   cursors: Record<string, string>;
 };
 
@@ -224,9 +224,8 @@ export class Till {
         }),
       (archive) => this.#notes.get(archive),
     );
-    this.#payingBack = wallet
-      ? [queue(PAY_BACKS, (saved, signal) => this.#payBack(wallet, saved, signal))]
-      : [];
+    // The till's own signal carries its passes, and a queue's does not.
+    this.#payingBack = wallet ? [queue(PAY_BACKS, (saved) => this.#payBack(wallet, saved, signal))] : [];
     this.#announce();
   }
 
@@ -420,7 +419,7 @@ export class Till {
       id,
       ...encoded,
       handed,
-      heldAt: Number(heldAt(this.#options.network, paid)),
+      cameAt: Number(cameAt(this.#options.network, paid)),
       cursors: { ...this.#streams.cursors },
     };
     // The receipt may rest on a key that has just been learned.
@@ -510,7 +509,7 @@ export class Till {
 
   /** Takes in the journal's last entry. */
   #apply(entry: ReceiptEntry, { terms }: Payment): void {
-    const [{ id, heldAt }, number] = [entry, this.#takings.length];
+    const [{ id, cameAt }, number] = [entry, this.#takings.length];
     this.#writer.rows.set(`taken ${id}`, String(number));
     this.#takings.push({
       id,
@@ -520,7 +519,7 @@ export class Till {
       payer: terms.payer.slice(-6),
     });
     Object.assign(this.#cursors, entry.cursors);
-    this.#requests.handlePayment({ id, terms, heldAt }, number);
+    this.#requests.handlePayment({ id, terms, cameAt }, number);
   }
 
   #has(id: Hex): boolean {

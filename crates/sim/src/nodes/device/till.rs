@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tallyline_payer::{Fate, Refund, Return, Task};
 use tallyline_protocol::{Expired, Expiry, Fit, PayBack, PaymentId, PaymentRequest, Receipt, SignedExpiry};
 use tallyline_wallet::sale::{Debt, Sight};
-use tallyline_wallet::{Findings, Order, RequestState, Returned};
+use tallyline_wallet::{Findings, Order, RequestState, Returned, VoteTimes};
 
 use super::questions::Asker;
 use crate::context::Context;
@@ -37,9 +37,9 @@ impl Till {
             let takings = context
                 .dice()
                 .shuffled(takings.map(|(id, terms)| (id, terms, Fit::of(&secret, &shop.account, &terms))));
-            takings
-                .iter()
-                .for_each(|(id, terms, fit)| order.handle_payment(*id, terms, *fit, terms.issued_at, 0));
+            takings.iter().for_each(|(id, terms, fit)| {
+                order.handle_payment(*id, terms, *fit, VoteTimes::at(terms.issued_at), 0)
+            });
             all.filter_map(|(id, terms)| Returned::of(id, &terms))
                 .for_each(|returned| order.handle_return(returned));
 

@@ -37,6 +37,8 @@ struct Shown {
     is_cut_off: bool,
     /// Up to when it has lost history.
     horizon: Option<Timestamp>,
+    /// Whether it has a stream of takings, which then ends at once.
+    has_empty_stream: bool,
 }
 
 /// Wallet 0's till, with three archives that are down until they are told otherwise.
@@ -95,6 +97,29 @@ fn archive_routes(sample: &Sample, index: usize, shown: &Arc<Mutex<Shown>>) -> R
         let receipt = shown.receipts.iter().find(|it| it.payment().id(&network).to_string() == id);
         Json(Proof { proof: Base64(ProofFile::Receipt(receipt.unwrap().clone()).encode(&network)) })
     };
+    let own = shown.clone();
+    let status = async move || {
+        let (shown, now) = (own.lock(), SystemClock.now());
+        up(&shown).map(|()| {
+            Json(archive::Status {
+                ready: true,
+                now,
+                caught_up_to: now,
+                horizon: shown.horizon,
+                past_perfect: now,
+                confirmed: 0,
+                dead: 0,
+                payments_per_second: 0,
+                open_bundles: 0,
+                validators: Vec::new(),
+            })
+        })
+    };
+    let own = shown.clone();
+    let stream = async move || {
+        let page = tallyline_service::api::delivery::Page::default();
+        own.lock().has_empty_stream.then_some(page).ok_or(axum::http::StatusCode::NOT_FOUND)
+    };
     let (sample, shown) = (sample.clone(), shown.clone());
     let expiry = async move |Query(query): Parameters| {
         let delay = shown.lock().delay;
@@ -113,6 +138,8 @@ fn archive_routes(sample: &Sample, index: usize, shown: &Arc<Mutex<Shown>>) -> R
     Router::new()
         .route("/v1/amendments", get(async || "[]"))
         .route("/v1/accounts/{account}/payments", get(outgoing))
+        .route("/v1/accounts/{account}/receipts", get(stream))
+        .route("/v1/status", get(status))
         .route("/v1/expiry", get(expiry))
         .route("/v1/payments", get(list))
         .route("/v1/payments/{id}/receipt", get(receipt))
@@ -216,12 +243,17 @@ impl Shop {
     }
 
     /// The same payment, with votes of this moment.
-    fn just_confirmed(&self, Paid { mut receipt, .. }: Paid) -> Paid {
+    fn just_confirmed(&self, paid: Paid) -> Paid {
+        self.confirmed_at(paid, |_| SystemClock.now())
+    }
+
+    /// The same payment, with each validator's vote at the time of its `clock`.
+    fn confirmed_at(&self, Paid { mut receipt, .. }: Paid, clock: impl Fn(u16) -> Timestamp) -> Paid {
         let id = receipt.payment().id(&self.network);
         let part = &mut receipt.0.parts[0];
         let stamp = Stamp { bundle: part.place.bundle(&id).unwrap(), ballot: Default::default() };
         for vote in &mut part.votes {
-            *vote = self.sample.vote(vote.validator.0, 0, SystemClock.now(), &stamp);
+            *vote = self.sample.vote(vote.validator.0, 0, clock(vote.validator.0), &stamp);
         }
         Paid { confirmation: receipt.verify(&self.network).unwrap(), receipt }
     }

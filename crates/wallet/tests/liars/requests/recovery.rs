@@ -273,9 +273,32 @@ async fn a_shop_that_has_lost_its_secret_finds_a_sale_that_the_archives_show_lat
     let sale = shop.just_confirmed(shop.pay(1, &lost, right));
     replace_the_key(&mut shop).await;
     let request = shop.open(LONG).await;
-    shop.take(&[&shop.pay(2, &request, right)]).await;
+    let second = shop.pay(2, &request, right);
+    shop.take(&[&second]).await;
     shop.show(0..3, &[&sale]);
-    assert_eq!(shop.state(&request).await, paid_by(&sale), "the order is sold twice");
+    assert_eq!(shop.state(&request).await, paid_by(&second), "the ending has changed");
+    shop.take(&[&sale]).await;
+    shop.assert_paid_back(&[&sale]);
+}
+
+#[tokio::test]
+async fn a_made_up_nonce_does_not_displace_the_payment_of_a_sale() {
+    for has_heard in [true, false] {
+        let (mut shop, lane) = (Shop::new().await, tempfile::tempdir().unwrap());
+        let made_up = shop.terminal(lane.path(), [7; 32]).open(PRICE, "tea", LONG).await.unwrap();
+        replace_the_key(&mut shop).await;
+        let request = shop.open(LONG).await;
+        let sale = shop.just_confirmed(shop.pay(1, &request, right));
+        if has_heard {
+            shop.take(&[&sale]).await;
+        }
+        let strangers = shop.just_confirmed(shop.pay(2, &made_up, right));
+        shop.show(0..3, &[&strangers, &sale]);
+        until(async || shop.state(&request).await != RequestState::Open).await;
+        shop.take(&[&strangers, &sale]).await;
+        assert_eq!(shop.state(&request).await, paid_by(&sale));
+        shop.assert_paid_back(&[&strangers]);
+    }
 }
 
 #[tokio::test]
@@ -307,12 +330,44 @@ async fn a_shop_that_has_lost_its_secret_keeps_one_payment_though_nobody_asks_ab
         if is_sale_first {
             shop.take(&[&sale]).await;
         }
-        let second = shop.pay(2, &shop.open(LONG).await, right);
+        let request = shop.open(LONG).await;
+        let second = shop.pay(2, &request, right);
         shop.show(0..3, &[&sale]);
         shop.take(&[&second]).await;
         shop.take(&[&sale]).await;
         shop.take(&[]).await;
-        shop.assert_paid_back(&[&second]);
+        assert_eq!(shop.state(&request).await, paid_by(&second));
+        shop.assert_paid_back(&[&sale]);
+    }
+}
+
+#[tokio::test]
+async fn a_till_that_catches_up_learns_of_lost_history() {
+    let shop = Shop::new().await;
+    let till = shop.till();
+    let lost = Some(Timestamp(7));
+    for (holed, since, expected) in [(0, 7, None), (1, 7, None), (2, 7, lost), (3, 7, lost), (3, 8, None)] {
+        for (index, archive) in shop.archives.iter().enumerate() {
+            let horizon = lost.filter(|_| index < holed);
+            *archive.lock() = Shown { is_up: true, has_empty_stream: true, horizon, ..Shown::default() };
+        }
+        assert_eq!(till.takings().catch_up(Timestamp(since)).await.unwrap(), expected);
+    }
+}
+
+#[tokio::test]
+async fn a_payment_that_came_in_time_pays_another_request_whichever_fast_clocks_are_in_its_receipt() {
+    let (shop, lane) = (Shop::new().await, tempfile::tempdir().unwrap());
+    let later = shop.terminal(lane.path(), [7; 32]).open(PRICE, "tea", LONG).await.unwrap();
+    let expires_at = SystemClock.now() + Duration::from_millis(5);
+    for fast in 0..5 {
+        let clock = |validator| expires_at + Duration::from_secs(if validator < fast { 2 } else { 0 });
+        let sale = shop.confirmed_at(shop.pay(1, &later, right), clock);
+        shop.show(0..3, &[&sale]);
+        let disk = tempfile::tempdir().unwrap();
+        let terminal = shop.terminal(disk.path(), [7; 32]);
+        let request = terminal.open_until(PRICE, "tea", expires_at, LONG).await.unwrap();
+        assert_eq!(terminal.outcome(request.reference).await.unwrap(), paid_by(&sale), "{fast} are fast");
     }
 }
 

@@ -3,11 +3,12 @@
 use std::ops::Range;
 
 use axum::extract::State;
+use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use tallyline_paperwork::{amounts, dates, sheet};
-use tallyline_protocol::{Amount, Currency, Timestamp};
+use tallyline_protocol::{Amount, Currency, Retry, Timestamp};
 use tallyline_service::http::{Json, Query};
 use tallyline_service::{Clock, Problem, SystemClock};
 use tallyline_wallet::{Error, PaymentState};
@@ -38,6 +39,10 @@ enum Format {
 pub struct Report {
     day: String,
     currency: String,
+    /// Null unless the archives have lost history of this day. Otherwise payments issued at or before this time, in microseconds since
+    /// the Unix epoch, may be missing from the lists and the sums.
+    #[schema(value_type = Option<u64>)]
+    horizon: Option<Timestamp>,
     /// The sum of `incoming`.
     received: Minor,
     /// The sum of the refunds and pay-backs in `outgoing`.
@@ -53,7 +58,7 @@ pub struct Report {
 /// One day's final payments, in and out.
 #[utoipa::path(get, path = "/v1/report", operation_id = "report", params(Which), responses(
     (status = 200, description = "The report", content((Report = "application/json"), (String = "text/csv"))),
-    (status = "default", description = "`malformed`, or `unavailable` while too few archives answer", body = Problem, content_type = "application/problem+json"),
+    (status = "default", description = "`malformed`, `history_lost` for a sheet that may lack payments, or `unavailable` while too few archives answer", body = Problem, content_type = "application/problem+json"),
 ))]
 pub async fn day(
     State(shop): Shared,
@@ -64,9 +69,13 @@ pub async fn day(
     if let Some(wallet) = &shop.wallet {
         wallet.catch_up().await.map_err(|error| shop.problem(error))?;
     }
-    shop.takings.catch_up().await.map_err(|error| shop.problem(error))?;
+    let horizon = shop.takings.catch_up(period.start).await.map_err(|error| shop.problem(error))?;
+    if horizon.is_some() && matches!(format, Some(Format::Csv)) {
+        let why = "the archives have lost history of that day, and a sheet cannot show what may be missing; ask for JSON";
+        return Err(Problem::new(StatusCode::CONFLICT, "history_lost", Retry::No, why));
+    }
     let answer = move || {
-        let report = Report::read(&shop, period).map_err(|error| shop.problem(error))?;
+        let report = Report::read(&shop, period, horizon).map_err(|error| shop.problem(error))?;
         Ok(match format {
             Some(Format::Csv) => {
                 ([(CONTENT_TYPE, "text/csv; charset=utf-8")], report.csv(shop.network.currency()))
@@ -79,7 +88,7 @@ pub async fn day(
 }
 
 impl Report {
-    fn read(shop: &Shop, period: Range<Timestamp>) -> Result<Self, Error> {
+    fn read(shop: &Shop, period: Range<Timestamp>, horizon: Option<Timestamp>) -> Result<Self, Error> {
         let incoming: Vec<_> = shop
             .takings
             .issued_in(period.clone())?
@@ -97,6 +106,7 @@ impl Report {
         Ok(Self {
             day: dates::date(period.start),
             currency: shop.network.currency().code.clone(),
+            horizon,
             received: sum(incoming.iter()),
             paid_back: sum(outgoing.iter().filter(|it| it.pays_back.is_some())),
             paid: sum(outgoing.iter().filter(|it| it.pays_back.is_none())),
