@@ -224,6 +224,7 @@ mod tests {
             };
             assert!(wait(3).await.is_err());
             assert!(writer.store.why_not_whole().unwrap().contains("cannot read"));
+            assert!(writer.store.newest_seal(ValidatorIndex(0)).is_err());
             folder.disk.regain_sectors();
             wait(300).await.unwrap();
         }
@@ -256,6 +257,7 @@ mod tests {
             let pass = || {
                 let (writer, stalls) =
                     open(&Arc::new(sample.network.clone()), &config, &SalvagePlan::default()).unwrap();
+                assert_eq!(writer.store.newest_seal(ValidatorIndex(0)).is_ok(), stalls.is_empty());
                 let summary = writer.store.summary.read();
                 (
                     summary.validators[0].next().0 + summary.confirmed,

@@ -4,12 +4,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tallyline_protocol::{
-    CastVote, Choice, DeathProof, Fate, FirstVotes, Payment, PaymentId, Quorum, Receipt, Round, Standing,
-    Tally, Timestamp, ValidatorIndex, ValidatorSet,
+    CastVote, Choice, DeathProof, Fate, FirstVotes, Network, Payment, PaymentId, Quorum, Receipt, Round,
+    Standing, Tally, Timestamp, ValidatorIndex, ValidatorSet,
 };
 
 use crate::address::Location;
 use crate::tally::{BundleTally, HeldBallot};
+
+/// Where a receipt comes from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Origin {
+    Client,
+    /// Another archive, or a journal that is being salvaged.
+    Archive,
+}
 
 /// One copy of a payment.
 #[derive(Clone)]
@@ -111,15 +119,23 @@ impl KnownPayment {
         quorums.min_by_key(|yeses| last_of(yeses)).unwrap_or_default()
     }
 
-    /// Whether a receipt would confirm it, or show that it had a quorum earlier. That takes a voter whom no imported receipt has, or a
-    /// liar could fill the journal by dating its vote ever earlier.
-    pub fn is_advanced_by(&self, quorum: Quorum, receipt: &Receipt) -> bool {
+    /// Whether a receipt would confirm it, or show that it had a quorum earlier.
+    ///
+    /// A liar could fill the journal by dating its vote ever earlier, so a client's receipt needs a voter whom no imported one has. But
+    /// each archive may have been given another first, and they must come to agree. So a copy needs only to be within the number that
+    /// all of them together could have taken.
+    pub fn is_advanced_by(&self, network: &Network, receipt: &Receipt, origin: Origin) -> bool {
+        let quorum = network.quorum();
         if !self.is_confirmed(quorum) {
             return true;
         }
         let imported = self.votes_in(receipt.0.round(), Choice::Yes).filter(StoredVote::is_imported);
-        let imported: ValidatorSet = imported.map(|yes| yes.ballot.validator).collect();
-        receipt.0.votes().any(|vote| !imported.contains(vote.validator))
+        let imported = Vec::from_iter(imported.map(|yes| yes.ballot));
+        let voters: ValidatorSet = imported.iter().map(|ballot| ballot.validator).collect();
+        let most_receipts = network.file().archives.len() * network.validators().count();
+        let has_room = receipt.0.votes().any(|vote| !voters.contains(vote.validator))
+            || (origin == Origin::Archive && imported.len() < most_receipts * quorum.size());
+        has_room
             && receipt.0.votes().map(|vote| vote.timestamp).max() < last_of(&self.earliest_quorum(quorum))
     }
 

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 use crate::error::Error;
 use crate::frontend::{Frontend, Pool};
 use crate::query::missed::Receipts;
-use crate::store::Store;
+use crate::store::{NewestUnknown, Store};
 use crate::writer::Stall;
 
 /// The longest request is a list of roots, or of as many ids.
@@ -31,6 +31,8 @@ enum Hangup {
     Link(#[from] tallyline_link::Error),
     #[error(transparent)]
     Frontend(#[from] Problem),
+    #[error(transparent)]
+    Salvaging(#[from] NewestUnknown),
     #[error("only a listed delivery node may ask that")]
     NoDeliveryNode,
     #[error("the client is not reading")]
@@ -109,7 +111,7 @@ async fn converse(
 async fn answer(request: ToArchive, frontend: &Frontend, answers: &mut Answers<'_>) -> Result<(), Hangup> {
     let answer = match request {
         ToArchive::NewestSeal(validator) => {
-            FromArchive::NewestSeal(frontend.store.summary.read().head(validator).map(Box::new))
+            FromArchive::NewestSeal(frontend.store.newest_seal(validator)?.map(Box::new))
         }
         ToArchive::Heads => FromArchive::Heads(frontend.store.summary.read().heads()),
         ToArchive::Records(validator, from) => FromArchive::Records(

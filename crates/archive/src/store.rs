@@ -1,10 +1,10 @@
 //! All that an archive holds, as its one writer and its many readers share it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
-use tallyline_protocol::{Account, Network, Sequence, Timestamp};
+use tallyline_protocol::{Account, Network, Seal, Sequence, Term, Timestamp, ValidatorIndex, ValidatorSet};
 use tokio::sync::watch;
 
 use crate::address::Address;
@@ -23,6 +23,7 @@ pub(crate) struct Store {
     pub journal: Arc<Journal>,
     /// The damaged journals of which the disk could not read everything in the last pass.
     pub partly_read: Mutex<Vec<Arc<Journal>>>,
+    pub salvaged_seals: Mutex<SalvagedSeals>,
     pub index: Index,
     pub summary: RwLock<Summary>,
     /// How far it had caught up when it last announced the quorums in its logs. The summary's heads move a moment before that.
@@ -36,6 +37,32 @@ pub(crate) struct Store {
     /// By account tag. There is at most one entry for each open stream.
     subscribers: Mutex<HashMap<u64, watch::Sender<()>>>,
 }
+
+/// What the damaged journals have of each log, beyond what could be copied.
+#[derive(Default)]
+pub(crate) struct SalvagedSeals {
+    newest: BTreeMap<ValidatorIndex, Seal>,
+    /// The logs that may go on in a part that cannot be read, or under a key that is not known yet.
+    pub may_go_on: ValidatorSet,
+}
+
+impl SalvagedSeals {
+    /// Takes a genuine seal.
+    pub fn note(&mut self, seal: Seal) {
+        let newest = self.newest.entry(seal.header.validator).or_insert(seal);
+        *newest = std::cmp::max_by_key(*newest, seal, recency);
+    }
+}
+
+/// The key counts first, since a retired one may have leaked, and can sign any number.
+fn recency(seal: &Seal) -> (Term, Sequence) {
+    (seal.header.term, seal.header.sequence)
+}
+
+/// A damaged journal may have a newer seal than any that the archive can show.
+#[derive(Debug, thiserror::Error)]
+#[error("the newest seal may be in a part of a damaged journal that cannot be read or checked yet")]
+pub(crate) struct NewestUnknown;
 
 /// What validators must keep because of some damage.
 #[derive(Default)]
@@ -60,6 +87,7 @@ impl Store {
             network,
             journal,
             partly_read: Mutex::default(),
+            salvaged_seals: Mutex::default(),
             index,
             summary: RwLock::new(summary),
             recent: RwLock::default(),
@@ -75,6 +103,16 @@ impl Store {
     /// Whether something that it has acknowledged may lie in a part of a damaged journal that cannot be read.
     pub fn has_unread(&self) -> bool {
         !self.partly_read.lock().is_empty()
+    }
+
+    /// The newest seal of `validator` in any of its journals. The validator signs on from there, so an older one must not stand in.
+    pub fn newest_seal(&self, validator: ValidatorIndex) -> Result<Option<Seal>, NewestUnknown> {
+        let head = self.summary.read().head(validator);
+        let salvaged = self.salvaged_seals.lock();
+        if salvaged.may_go_on.iter().any(|it| it == validator) {
+            return Err(NewestUnknown);
+        }
+        Ok(salvaged.newest.get(&validator).copied().into_iter().chain(head).max_by_key(recency))
     }
 
     /// Why it may lack a receipt that it once had, and so must not be taken for a whole copy.

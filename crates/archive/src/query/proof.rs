@@ -14,7 +14,7 @@ use super::{Contents, QueryContext};
 use crate::address::Address;
 use crate::disk::Entry;
 use crate::error::{Error, Result};
-use crate::known_payment::{Judgement, KnownPayment, StoredVote};
+use crate::known_payment::{Judgement, KnownPayment, Origin, StoredVote};
 
 impl QueryContext<'_> {
     pub fn bundle(&mut self, address: Address) -> Result<Arc<Bundle>> {
@@ -127,7 +127,8 @@ impl QueryContext<'_> {
     /// Whether a verified receipt would confirm its payment, or do so earlier, or has a vote that should be compared with its log.
     pub fn adds_anything(&mut self, receipt: &Receipt) -> Result<bool> {
         let known = self.with_votes(*receipt.payment())?;
-        Ok(known.is_advanced_by(self.quorum, receipt) || !self.unlogged(&known, receipt)?.parts.is_empty())
+        Ok(known.is_advanced_by(&self.store.network, receipt, Origin::Client)
+            || !self.unlogged(&known, receipt)?.parts.is_empty())
     }
 
     /// The votes of a verified receipt that no log has shown, and that are not yet kept to be compared with one.

@@ -16,6 +16,7 @@ use tokio::time::sleep;
 
 use crate::cursor::Cursor;
 use crate::frontend::Frontend;
+use crate::known_payment::Origin;
 use crate::peer::{Peer, wrong_answer};
 use crate::query::QueryContext;
 use crate::writer::Input;
@@ -133,7 +134,7 @@ impl Copier<'_> {
             if self.lacks(&receipt)? {
                 receipt.verify(network)?;
                 let (reply, written) = oneshot::channel();
-                _ = self.frontend.writer.send(Input::Receipt(Box::new(receipt), reply));
+                _ = self.frontend.writer.send(Input::CopiedReceipt(Box::new(receipt), reply));
                 written.await?;
             }
             tokio::task::yield_now().await;
@@ -179,7 +180,8 @@ impl Copier<'_> {
     fn lacks(&self, receipt: &Receipt) -> Result<bool> {
         let mut context = QueryContext::new(&self.frontend.store);
         let known = context.find(receipt.payment().id(&self.frontend.store.network))?;
-        Ok(known.is_none_or(|known| known.is_advanced_by(context.quorum, receipt)))
+        Ok(known
+            .is_none_or(|known| known.is_advanced_by(&self.frontend.store.network, receipt, Origin::Archive)))
     }
 
     fn unconfirmed(&self, ids: &[PaymentId]) -> Result<Vec<PaymentId>> {

@@ -18,6 +18,7 @@ use super::reviewing::Due;
 use crate::address::Address;
 use crate::disk::Entry;
 use crate::error::{Error, Result};
+use crate::known_payment::Origin;
 use crate::query::QueryContext;
 
 /// Each vote, with the bundle that it was cast on. `None` if a path is impossible.
@@ -37,11 +38,20 @@ fn quote(payment: Payment, place: &Place, vote: &Vote) -> PaymentVote {
 impl Writer {
     /// Takes a verified receipt as votes. It waits for no bundle, since one may never come.
     pub fn import(&mut self, receipt: &Receipt) -> Result<()> {
+        self.import_from(Origin::Client, receipt)
+    }
+
+    /// The same for one that an archive has taken before.
+    pub fn import_copy(&mut self, receipt: &Receipt) -> Result<()> {
+        self.import_from(Origin::Archive, receipt)
+    }
+
+    fn import_from(&mut self, origin: Origin, receipt: &Receipt) -> Result<()> {
         let store = self.store.clone();
         let mut context = QueryContext::new(&store);
         let known = context.with_votes(*receipt.payment())?;
         let unlogged = context.unlogged(&known, receipt)?;
-        if !known.is_advanced_by(context.quorum, receipt) {
+        if !known.is_advanced_by(&store.network, receipt, origin) {
             return self.compare_or_keep(&unlogged);
         }
         // The receipt goes first, since other archives are given awaited votes only for a confirmed payment.

@@ -15,7 +15,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_protocol::{Bundle, BundleRoot, ProofError, Record, SealHeader, Sequence, ValidatorIndex};
+use tallyline_protocol::{
+    Bundle, BundleRoot, ProofError, Record, Seal, SealHeader, Sequence, ValidatorIndex,
+};
 use tallyline_reader::Followed;
 
 use super::Writer;
@@ -65,6 +67,8 @@ struct Strand {
     /// Whether nothing lies between the log's head and here. A hole or a broken link is then one that we had accepted.
     unbroken: bool,
     stall: Option<Stall>,
+    /// Where its last record so far ends.
+    end: Address,
 }
 
 impl Writer {
@@ -76,8 +80,10 @@ impl Writer {
     ) -> Result<Remainder> {
         let until = |validator| skip_until.get(&validator).copied().unwrap_or_default();
         let heads = self.store.summary.read().heads();
-        let mut strands: Vec<_> =
-            heads.iter().map(|head| Strand { unbroken: head.is_none(), stall: None }).collect();
+        let mut strands: Vec<_> = heads
+            .iter()
+            .map(|head| Strand { unbroken: head.is_none(), stall: None, end: Address(0) })
+            .collect();
         let (mut end, mut lacks_keys) = (Address(0), false);
         while let Some((address, entry, next)) = damaged.find_whole(end)? {
             if address != end {
@@ -89,6 +95,7 @@ impl Writer {
             match &entry {
                 Entry::Record(record) => {
                     if let Some(strand) = strands.get_mut(record.seal.header.validator.as_usize()) {
+                        strand.end = end;
                         self.salvage_record(record, strand, until(record.seal.header.validator))?;
                     }
                 }
@@ -98,6 +105,12 @@ impl Writer {
             self.checkpoint_if_due()?;
         }
         self.store.journal.sync()?;
+        let last_unread = damaged.unread().pop();
+        for ((validator, _), strand) in self.store.network.validators().zip(&strands) {
+            if last_unread >= Some(strand.end) {
+                self.store.salvaged_seals.lock().may_go_on.insert(validator);
+            }
+        }
         let stalls = strands.into_iter().filter_map(|strand| strand.stall);
         Ok(Remainder {
             stalls: stalls.filter(|stall| stall.last >= until(stall.validator)).collect(),
@@ -116,6 +129,7 @@ impl Writer {
             return Ok(());
         }
         let verdict = record.clone().verify(&self.store.network);
+        self.note_salvaged_seal(record.seal, verdict.as_ref().err());
         // Anyone can name an unknown key, so only a record that is next in its log makes that log wait.
         let awaits_key = matches!(verdict, Err(ProofError::UnknownTerm(_)))
             && sequence == strand.stall.as_ref().map_or(next, |stall| stall.last.next());
@@ -151,13 +165,22 @@ impl Writer {
         self.announce_quorums(Duration::ZERO)
     }
 
+    fn note_salvaged_seal(&self, seal: Seal, flaw: Option<&ProofError>) {
+        let mut salvaged = self.store.salvaged_seals.lock();
+        match flaw {
+            None => salvaged.note(seal),
+            Some(ProofError::UnknownTerm(_)) => _ = salvaged.may_go_on.insert(seal.header.validator),
+            Some(_) => {}
+        }
+    }
+
     fn salvage_unordered(&mut self, entry: &Entry) -> Result<()> {
         let network = &self.store.network;
         match entry {
             Entry::Bundle(body) if let Ok(bundle) = Bundle::decode(network, body.clone()) => {
                 self.take(&[Followed::Bundle(Arc::new(bundle))], Duration::ZERO)
             }
-            Entry::Receipt(receipt) if receipt.verify(network).is_ok() => self.import(receipt),
+            Entry::Receipt(receipt) if receipt.verify(network).is_ok() => self.import_copy(receipt),
             Entry::Lost(notice)
                 if let Ok(lost) = notice.verify(network)
                     && !self.store.index.losses.contains(lost.validator, lost.sequence, &lost.bundle)? =>

@@ -31,6 +31,8 @@ pub(crate) enum Input {
     Followed(Vec<Followed>),
     /// A verified receipt. The reply says that it has been written.
     Receipt(Box<Receipt>, oneshot::Sender<()>),
+    /// The same, from another archive.
+    CopiedReceipt(Box<Receipt>, oneshot::Sender<()>),
     /// A proof, and the release that it gives. The reply says that it has been written.
     Release(Box<(ReleaseProof, Release)>, oneshot::Sender<()>),
     /// A valid payment with no yes that somebody has asked about, and the votes against it.
@@ -104,6 +106,7 @@ impl Writer {
             match input {
                 Ok(Input::Followed(batch)) => self.take(&batch, started.elapsed())?,
                 Ok(Input::Receipt(receipt, reply)) => _ = reply.send(self.import(&receipt)?),
+                Ok(Input::CopiedReceipt(receipt, reply)) => _ = reply.send(self.import_copy(&receipt)?),
                 Ok(Input::Release(release, reply)) => {
                     _ = reply.send(self.import_release(&release.0, &release.1)?)
                 }

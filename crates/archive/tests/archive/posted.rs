@@ -94,6 +94,25 @@ async fn a_timely_receipt_outlives_each_disk_in_turn_after_its_liar_has_logged_a
 }
 
 #[tokio::test]
+async fn a_timely_receipt_is_copied_by_an_archive_that_has_a_late_one_of_the_same_voters() {
+    let rig = Rig::new().await;
+    let (archive, payment) = (rig.start(0).await, rig.payment(0, 1, 0, 70));
+    let timely = with_a_hidden_vote(&rig, payment);
+    post(&rig, &timely).await.unwrap();
+    archive.stop();
+
+    let (_other, mut late) = (rig.start(1).await, timely.clone());
+    let stamp = Stamp { bundle: rig.committee.bundle(vec![payment]).root(), ballot: Default::default() };
+    late.0.parts[0].votes[4] = rig.committee.sample.vote(4, 1 << 31, SystemClock.now(), &stamp);
+    let proof = Base64(ProofFile::Receipt(late).encode(rig.network()));
+    let request = rig.http.post(format!("{}/v1/receipts", rig.committee.url(1))).json(&Proof { proof });
+    request.send().await.unwrap().error_for_status().unwrap();
+    let _archive = rig.start(0).await;
+    has_copied(&rig, 1).await;
+    assert_eq!(last_vote(&receipt_at(&rig, 1, &payment, "").await.unwrap()), last_vote(&timely));
+}
+
+#[tokio::test]
 async fn a_receipt_for_a_cut_off_has_the_earliest_quorum() {
     let rig = Rig::new().await;
     let (_archive, payment) = (rig.start(0).await, rig.payment(0, 1, 0, 70));

@@ -5,7 +5,8 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use tallyline_protocol::{Bundle, Payment, wire};
+use tallyline_protocol::wire::{FromArchive, MAX_FRAME_BYTES, ToArchive};
+use tallyline_protocol::{Bundle, Payment, ValidatorIndex, wire};
 use tallyline_service::api::archive::{LogPage, PaymentStatus, State, Status};
 use tallyline_service::{Clock, SystemClock};
 use tallyline_store::DataFolder;
@@ -639,4 +640,26 @@ async fn an_archive_lets_no_validator_prune_a_record_that_it_knows_to_be_damaged
         damage(rig, 0, find(rig, 0, &record))
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_validator_is_shown_its_newest_seal_though_that_is_still_in_the_damaged_journal() {
+    let (rig, _, bundle) = only_copies().await;
+    rig.committee.logs.iter().for_each(|log| log.go_away());
+    let info = &rig.network().file().archives[0];
+    let newest = async || {
+        let _archive = rig.spawn(0);
+        eventually("it answers", async || {
+            let link = tallyline_link::connect(&info.address, &info.link_key, None, MAX_FRAME_BYTES).await;
+            let (mut answers, mut questions) = link.ok()?.split();
+            questions.send(&ToArchive::NewestSeal(ValidatorIndex(0))).await.ok()?;
+            answers.next::<FromArchive>().await.ok()
+        })
+        .await
+    };
+    let before = newest().await;
+    damage_stamps(&rig, 0, &bundle);
+    remove_index(&rig, 0);
+    assert_eq!(newest().await, before);
+    assert!(rig.data(0).join("damaged-1").exists());
 }
