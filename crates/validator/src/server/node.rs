@@ -131,18 +131,14 @@ impl Node {
         self.parts.acceptor.welcome();
         let mut housekeeping = tokio::time::interval(HOUSEKEEPING);
         housekeeping.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-        let mut next = self.parts.stamper.memory().next();
         loop {
-            if self.parts.pulse.take().1 {
-                self.continuity.handle_interruption(next);
-            }
+            self.check_pulse(self.parts.stamper.memory().next());
             if let Some((next, status)) = self.witnessed.take() {
-                self.continuity.handle_witnessed(next, status);
+                self.continuity.handle_witnessed(next, status, self.parts.clocks.now().wall);
             }
             if self.continuity.needs_archives() {
                 self.ask_archives().await?;
             }
-            next = self.parts.stamper.memory().next();
             self.act();
             let listens = !self.wakes_soon();
             let wake_at = self.parts.clocks.started + self.deadline();
@@ -155,6 +151,13 @@ impl Node {
                 () = tokio::time::sleep_until(wake_at.into()) => {}
             }
             self.take_events()?;
+        }
+    }
+
+    /// `next` is the first entry that was not made before the last call, and the witness has not been sent it.
+    fn check_pulse(&mut self, next: Sequence) {
+        if self.parts.pulse.take().1 {
+            self.continuity.handle_interruption(next);
         }
     }
 
@@ -186,6 +189,7 @@ impl Node {
         let now = self.parts.clocks.now();
         self.parts.stamper.handle_room(self.has_room());
         if let Some(entry) = self.parts.stamper.poll_entry(now) {
+            self.check_pulse(entry.sequence());
             self.made_at.push_back((entry.sequence(), Instant::now()));
             self.parts.writer.append(entry);
         }
