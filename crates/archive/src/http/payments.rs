@@ -140,7 +140,7 @@ pub(super) async fn status(
     let mut held = Held::new(parse("id", &id)?, Wait::new(query.wait_ms));
     loop {
         let began = Instant::now();
-        let found = find(&frontend, Pool::Status, &id, |context, known, judged| {
+        let found = find(&frontend, Pool::Status, &id, check_known, |context, known, judged| {
             let proof = match query.proof {
                 Some(true)
                     if !visitor.0.sees(&known.payment.terms) || !may_have_proof(visitor, known, judged) =>
@@ -173,7 +173,7 @@ pub(super) async fn votes(
     visitor: Visitor,
     Path(id): Path<String>,
 ) -> Answer<Json<ShownVotes>> {
-    let found = find(&frontend, Pool::Proofs, &id, |context, known, judged| {
+    let found = find(&frontend, Pool::Proofs, &id, check_known, |context, known, judged| {
         Ok(ShownVotes {
             status: Shown::to(visitor, context.status(known, judged)),
             votes: context.votes(known)?,
@@ -223,7 +223,8 @@ pub(super) async fn receipt(
         }
         Ok(Ok(Base64(ProofFile::Receipt(receipt).encode(&frontend.store.network))))
     };
-    proof(&frontend, &id, (visitor, &headers), (Fate::Confirmed, "not_confirmed"), build).await
+    let check = if query.before.is_some() { check_receipts_known } else { check_known };
+    proof(&frontend, &id, (visitor, &headers), (Fate::Confirmed, "not_confirmed"), check, build).await
 }
 
 /// A dead payment's proof of death.
@@ -237,9 +238,14 @@ pub(super) async fn death(
     visitor: Visitor,
     headers: HeaderMap,
 ) -> Answer<Response> {
-    proof(&frontend, &id, (visitor, &headers), (Fate::Dead, "not_dead"), |context, known, judged| {
-        context.death(known, judged).map(Ok)
-    })
+    proof(
+        &frontend,
+        &id,
+        (visitor, &headers),
+        (Fate::Dead, "not_dead"),
+        check_known,
+        |context, known, judged| context.death(known, judged).map(Ok),
+    )
     .await
 }
 
@@ -338,15 +344,30 @@ fn check_known(context: &QueryContext, known: &KnownPayment, judged: &Judgement)
     Ok(())
 }
 
+/// A statement reads the logs for itself, and asks only what receipt the archive holds. An unheard log does not change that.
+fn check_receipts_known(context: &QueryContext, known: &KnownPayment, judged: &Judgement) -> Answer<()> {
+    check_known(context, known, judged).map_err(|behind| {
+        if context.unheard.archives && context.may_be_unlisted(known) {
+            return behind;
+        }
+        let detail = "this archive has no receipt for the payment";
+        Problem::new(StatusCode::NOT_FOUND, "not_confirmed", Retry::Later, detail)
+    })
+}
+
+/// Whether the archive knows enough to say where a payment stands.
+type Check = fn(&QueryContext, &KnownPayment, &Judgement) -> Answer<()>;
+
 async fn proof(
     frontend: &Frontend,
     id: &str,
     (visitor, headers): (Visitor, &HeaderMap),
     (wanted, otherwise): (Fate, &'static str),
+    check: Check,
     build: impl Fn(&mut QueryContext, &KnownPayment, &Judgement) -> Result<Answer<Base64>>,
 ) -> Answer<Response> {
     visitor.require_a_pass()?;
-    let found = find(frontend, Pool::Proofs, id, |context, known, judged| {
+    let found = find(frontend, Pool::Proofs, id, check, |context, known, judged| {
         let is_wanted = judged.fate == wanted;
         if !visitor.0.sees(&known.payment.terms) || (is_wanted && !may_have_proof(visitor, known, judged)) {
             return Ok(Err(visitor.refusal()));
@@ -371,6 +392,7 @@ async fn find<T>(
     frontend: &Frontend,
     pool: Pool,
     id: &str,
+    check: Check,
     answer: impl Fn(&mut QueryContext, &KnownPayment, &Judgement) -> Result<T>,
 ) -> Answer<T> {
     let id = parse("id", id)?;
@@ -379,7 +401,7 @@ async fn find<T>(
             return Ok(Err(unseen(context)));
         };
         let judged = context.judge(&known)?;
-        match check_known(context, &known, &judged) {
+        match check(context, &known, &judged) {
             Ok(()) => answer(context, &known, &judged).map(|answer| Ok((judged.fate, answer))),
             Err(behind) => Ok(Err(behind)),
         }

@@ -509,3 +509,21 @@ async fn an_archive_that_has_confirmed_a_payment_by_a_late_vote_copies_an_earlie
     assert_eq!(last_vote(&given), last_vote(&posted));
     assert_eq!(positions().await, before, "it counts once");
 }
+
+#[tokio::test]
+async fn an_absent_validator_does_not_keep_an_archive_from_saying_that_it_has_no_receipt_for_a_cut_off() {
+    let rig = Rig::silent().await;
+    rig.start_heartbeats(0..5);
+    rig.committee.logs[5].go_away();
+    let payment = rig.payment(0, 1, 0, 70);
+    rig.stamp(&[payment], 0..4, &[]);
+    let path = format!("/v1/payments/{}/receipt", rig.id(&payment));
+    let for_cut_off = format!("{path}?before={}", SystemClock.now().0);
+    let _archive = rig.spawn(0);
+    rig.answers(0).await;
+    assert_eq!(rig.problem(&for_cut_off).await.status, 503, "it has yet to copy the other's receipts");
+
+    let _other = rig.spawn(1);
+    has_copied(&rig, 0).await;
+    assert_eq!([rig.problem(&path).await.status, rig.problem(&for_cut_off).await.status], [503, 404]);
+}
