@@ -114,7 +114,7 @@ impl<K: Copy + Ord> Proposer<K> {
         // Turns go by account, and a lot has many accounts. So it waits for the last archive's turn.
         let payer = &open.payment.terms.payer;
         let longest = (0..archives).map(|it| self.network.wait_for_turn(it, payer, round)).max();
-        let ask = match self.ask_in_turn(key, open, step, longest, votes, now) {
+        let ask = match self.ask_in_turn(open, step, longest, votes, now) {
             Ok(ask) if self.lanes.has_room(lane) => ask,
             Err(NotYet::Wait(wait)) => return Ok(Ok(Some(now + wait))),
             Ok(_) | Err(NotYet::Room) => {

@@ -46,7 +46,7 @@ pub struct Proposer<K> {
     quorum_since: Option<Duration>,
     lanes: Lanes<K>,
     lots: Lots<K>,
-    waits: Waits<K>,
+    waits: Waits,
     /// How many disputed payments of each account have been sent lately.
     disputed: BTreeMap<Account, usize>,
     /// The payments that have been sent lately. The lanes' pace bounds their number.
@@ -141,7 +141,7 @@ impl<K: Copy + Ord> Proposer<K> {
             let (step, patience) = Step::next(self.network.quorum(), self.logs, open, holes);
             let (payer, sponsors) = (open.payment.terms.payer, open.sponsors(self.network.quorum()));
             let lane = self.lane(step, &payer);
-            match self.ask(case.key, open, step, case.since + patience, votes, now) {
+            match self.ask(open, step, case.since + patience, votes, now) {
                 Err(NotYet::Wait(wait)) => waits.push(wait),
                 Err(NotYet::Room) => self.lanes.wait(lane, case.key, sponsors),
                 Ok(_) if !self.lanes.admit(lane, case.key, sponsors, now) => {}
@@ -257,7 +257,6 @@ impl<K: Copy + Ord> Proposer<K> {
     /// What to ask in this step.
     fn ask<'a>(
         &mut self,
-        case: K,
         open: &'a Open,
         step: Step,
         earliest: Duration,
@@ -273,13 +272,12 @@ impl<K: Copy + Ord> Proposer<K> {
             return Err(NotYet::Wait(last.next_look(now)));
         }
         let wait = self.me.map(|me| self.network.wait_for_turn(me, &open.payment.terms.payer, step.round));
-        self.ask_in_turn(case, open, step, wait, votes, now)
+        self.ask_in_turn(open, step, wait, votes, now)
     }
 
     /// The same, once the step is due. An archive that may not propose has no `wait` for its turn.
     fn ask_in_turn<'a>(
         &mut self,
-        case: K,
         open: &'a Open,
         step @ Step { round, .. }: Step,
         wait: Option<Duration>,
@@ -297,13 +295,13 @@ impl<K: Copy + Ord> Proposer<K> {
         if !wait.is_zero() {
             let mut times: Vec<_> = support.iter().flat_map(|&shown| votes.sealed_at(shown)).collect();
             let middle = times.len() / 2;
-            let waiter = (case, round, *times.select_nth_unstable(middle).1);
+            let by_logs = (*times.select_nth_unstable(middle).1 + wait).since(self.logs.time);
             let has_room = self.lanes.has_room(self.lane(step, &open.payment.terms.payer));
             // Archives share out what an outage has left by starting at different points of it.
-            let turn = if step.lane == Lane::Overdue && self.logs.time >= waiter.2 + wait {
+            let turn = if step.lane == Lane::Overdue && by_logs.is_zero() {
                 Turn::Come
             } else {
-                self.waits.turn(waiter, wait, has_room, self.logs.time, now).ok_or(NotYet::Room)?
+                self.waits.turn((open.id, round), wait, has_room, by_logs, now).ok_or(NotYet::Room)?
             };
             match turn {
                 // Look again soon: another archive's proposal may split this round, and the next may be this archive's.

@@ -10,15 +10,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tallyline_protocol::{Round, Timestamp};
+use tallyline_protocol::{PaymentId, Round};
 
 /// An archive that first considers a step within this time of its votes is not behind.
 const PROMPT: Duration = Duration::from_millis(500);
 /// Longer than any case goes without a review.
 const REMEMBERED: Duration = Duration::from_secs(60);
 
-/// A case, a round, and the median time of the support. Payments that share these wait together.
-pub(super) type Waiter<K> = (K, Round, Timestamp);
+/// Nothing in this may depend on the votes, or each late one would begin the wait again.
+type Waiter = (PaymentId, Round);
 
 pub(super) enum Turn {
     After(Duration),
@@ -30,26 +30,25 @@ pub(super) enum Turn {
 
 /// When each wait ends, and when it was last asked about.
 #[derive(Debug)]
-pub(super) struct Waits<K>(BTreeMap<Waiter<K>, (Duration, Duration)>);
+pub(super) struct Waits(BTreeMap<Waiter, (Duration, Duration)>);
 
-impl<K: Ord> Waits<K> {
+impl Waits {
     pub fn new() -> Self {
         Self(BTreeMap::new())
     }
 
-    /// `time` is the logs'. The wait begins only when there is room to propose.
+    /// `by_logs` is how much of the wait is left by the logs' time. The wait begins only when there is room to propose.
     pub fn turn(
         &mut self,
-        waiter: Waiter<K>,
+        waiter: Waiter,
         wait: Duration,
         has_room: bool,
-        time: Timestamp,
+        by_logs: Duration,
         now: Duration,
     ) -> Option<Turn> {
         if !has_room && !self.0.contains_key(&waiter) {
             return None;
         }
-        let by_logs = (waiter.2 + wait).since(time);
         let (ends_at, asked_at) = self.0.entry(waiter).or_insert((now + wait, now));
         *asked_at = now;
         let by_own_clock = ends_at.saturating_sub(now);

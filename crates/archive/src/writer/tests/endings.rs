@@ -720,6 +720,21 @@ fn clocks_that_are_four_seconds_apart_do_not_lengthen_the_wait_for_a_turn() {
 }
 
 #[test]
+fn late_votes_do_not_begin_the_wait_for_a_turn_again() {
+    let mut world = World::new(21);
+    let [first, second] = world.rivals(0);
+    let owner = world.owner(&first, 1);
+    (world.archives[owner], world.archives[(owner + 1) % 3]) = (None, None);
+    (0..).zip(&mut world.validators).for_each(|(index, it)| it.ahead = Duration::from_micros(index));
+    world.submit(0..9, &[first]);
+    world.submit(9..17, &[second]);
+    world.run_for(1900);
+    world.submit(17..21, &[first]);
+    world.run_for(1000);
+    world.assert_ended(1, 1);
+}
+
+#[test]
 fn archives_that_are_behind_do_not_all_propose_the_same_payments() {
     // They lack time for reviews, and then room in the lane.
     for (races, reviews_per_tick) in [(150, 5), (1000, usize::MAX)] {
