@@ -196,4 +196,8 @@ test("a stall does not turn a wallet to a gateway that hangs", async (t) => {
   };
   deepEqual(await times([1500, 25, 25]), [1500, 25, 25]);
   deepEqual(await times([900, 25, 25, 900, 25]), [900, 525, 25, 900, 25]);
+  const [courier, tookMs] = [new Courier(network, { gateways: ["a", "b"], archives: [] }), [] as number[]];
+  await timed(serversThatTake(t, { b: 1400 })(courier));
+  while (tookMs.length < 3) tookMs.push(await timed(serversThatTake(t, { a: 25, b: 450 })(courier)));
+  deepEqual(tookMs, [450, 25, 25], "nor to a slow one that was first to answer after it");
 });

@@ -101,10 +101,11 @@ impl Routes {
 
     /// A lone payment that began at `first` has its proof from `route`, and `took` so long.
     ///
-    /// A route that another has beaten is the slowest. One that no hedge has beaten in a whole second has met an outage, and is not slow.
+    /// A route that another has beaten is the slowest. But a copy that took a whole second has met an outage, which shows no route to be slow.
     pub fn handle_timed(&mut self, now: Timestamp, first: usize, route: usize, took: Duration) {
         let own = if route == first && took < retry::PROMISED { took } else { Duration::ZERO };
-        for (route, took) in [(first, Duration::MAX), (route, own)] {
+        let beaten = (took < retry::FIRST_DEADLINE + retry::PROMISED).then_some((first, Duration::MAX));
+        for (route, took) in beaten.into_iter().chain([(route, own)]) {
             if let Some(link) = self.links.get_mut(route) {
                 (link.late_by, link.timed_at) = (took.saturating_sub(PROMPT), now);
             }

@@ -1,6 +1,6 @@
 // Which gateways have been slow. A lone payment has nothing to compare its gateway with, so the next one makes the comparison, at no cost in copies.
 
-import { PROMISED_MS } from "./retry.js";
+import { FIRST_DEADLINE_MS, PROMISED_MS } from "./retry.js";
 
 /** A gateway that brings a proof within this time is as good as any. */
 const PROMPT_MS = 300;
@@ -12,11 +12,12 @@ export class Lateness {
 
   /**
    * A payment that began at `first` had its proof from `gateway` after so long. A gateway that another has beaten is the slowest.
-   * One that no hedge has beaten in a whole second has met an outage, and is not slow.
+   * But a copy that took a whole second has met an outage, which shows no gateway to be slow.
    */
   note(first: string, gateway: string, tookMs: number): void {
     const atMs = performance.now();
-    this.#last.set(first, { tookMs: Number.MAX_SAFE_INTEGER, atMs });
+    if (tookMs < FIRST_DEADLINE_MS + PROMISED_MS)
+      this.#last.set(first, { tookMs: Number.MAX_SAFE_INTEGER, atMs });
     this.#last.set(gateway, { tookMs: gateway === first && tookMs < PROMISED_MS ? tookMs : 0, atMs });
   }
 
