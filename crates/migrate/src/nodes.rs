@@ -11,7 +11,11 @@ use crate::folders::{list, lock, name};
 
 /// Upgrades a validator's or a witness's folder, and says whether it was of format 1.
 pub fn log(data: &Path) -> Result<bool> {
-    let is_old = DataFolder::Log.is_old(data)?;
+    mark(DataFolder::Validator, data)
+}
+
+fn mark(kind: DataFolder, data: &Path) -> Result<bool> {
+    let is_old = kind.is_old(data)?;
     if is_old {
         let _lock = lock(data)?;
         DataFolder::write_number(data)?;
@@ -27,7 +31,7 @@ pub fn archive(data: &Path) -> Result<bool> {
             let _lock = lock(journal)?;
             File::create(journal.join(DataFolder::STOP))?;
         }
-        was_old |= log(journal)?;
+        was_old |= mark(DataFolder::Log, journal)?;
     }
     Ok(was_old)
 }

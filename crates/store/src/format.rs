@@ -59,12 +59,13 @@ impl DataFolder {
         if self.formats(folder)?.is_empty() { Ok(()) } else { self.claim(folder) }
     }
 
-    /// Whether the folder has data of format 1. It fails as [`check`](Self::check) does if it has any of an unknown format.
+    /// Whether the folder has data of format 1. It fails as [`check`](Self::check) does if it has any of an unknown format, or another role's.
     pub fn is_old(self, folder: &Path) -> io::Result<bool> {
         let formats = self.formats(folder)?;
         if formats.iter().any(|format| ![UNNUMBERED, FORMAT].contains(format)) {
             self.check(folder)?;
         }
+        self.check_role(folder)?;
         Ok(formats.contains(&UNNUMBERED))
     }
 
@@ -90,7 +91,7 @@ impl DataFolder {
     /// Fails as [`claim`](Self::claim) does, and never writes.
     pub fn check(self, folder: &Path) -> io::Result<()> {
         let Some(found) = self.formats(folder)?.into_iter().filter(|&it| it != FORMAT).max() else {
-            return self.role().map_or(Ok(()), |role| role.check(folder));
+            return self.check_role(folder);
         };
         let advice = if found > FORMAT {
             "use a newer Tallyline".to_owned()
@@ -105,15 +106,15 @@ impl DataFolder {
         Err(at(folder)(io::Error::new(ErrorKind::Unsupported, why)))
     }
 
-    fn role(self) -> Option<Role> {
+    fn check_role(self, folder: &Path) -> io::Result<()> {
         match self {
             // Nobody chooses these folders' names.
-            Self::Log | Self::Till => None,
-            Self::Validator => Some(Role::Validator),
-            Self::Archive => Some(Role::Archive),
-            Self::Bank => Some(Role::Bank),
-            Self::Mirror => Some(Role::Mirror),
-            Self::Wallet | Self::Audit | Self::Devnet => Some(Role::Client),
+            Self::Log | Self::Till => Ok(()),
+            Self::Validator => Role::Validator.check(folder),
+            Self::Archive => Role::Archive.check(folder),
+            Self::Bank => Role::Bank.check(folder),
+            Self::Mirror => Role::Mirror.check(folder),
+            Self::Wallet | Self::Audit | Self::Devnet => Role::Client.check(folder),
         }
     }
 

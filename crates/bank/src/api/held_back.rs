@@ -10,7 +10,7 @@ use tallyline_service::api::archive::{PaymentStatus, State};
 use tallyline_service::api::client::CallError;
 
 use super::{Api, StatusCode, catching_up};
-use crate::books::{Movement, stands_for};
+use crate::books::{Movement, named_in};
 use crate::feed::Knowledge;
 use crate::teller::Request;
 
@@ -28,7 +28,7 @@ impl Api {
     ) -> Result<(), Problem> {
         let Request::Move(Movement::Deposit, name, _) = request else { return Ok(()) };
         let standing = self.bank.directory.standing(key).unwrap_or_default();
-        if standing.paid_before.is_some() && stands_for(name.as_bytes()).is_some() {
+        if standing.paid_before.is_some() && named_in(name.as_bytes()).is_some() {
             knowledge.check_current()?;
         }
         for (id, awaited) in standing.unsettled {

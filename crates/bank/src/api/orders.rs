@@ -71,6 +71,7 @@ impl From<Refused> for Problem {
             | Refused::LookAlike(Movement::Deposit)
             | Refused::OtherAmount(_)
             | Refused::BeforeUpgrade
+            | Refused::WentBackBeforeUpgrade
             | Refused::PaidBack => conflict("deposit_conflict", Retry::No),
             Refused::Conflict(Movement::Withdrawal, _) | Refused::LookAlike(Movement::Withdrawal) => {
                 conflict("withdrawal_conflict", Retry::No)

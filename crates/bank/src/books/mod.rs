@@ -21,7 +21,7 @@ pub use fact::{Entry, Fact, LostBefore, Sides};
 use foldhash::HashMap;
 pub use order::{Control, Order};
 pub use payments::{Made, Posting};
-pub(crate) use payments::{WENT_BACK, named_in, stands_for};
+pub(crate) use payments::{WENT_BACK, named_in};
 pub(crate) use rows::Table;
 pub use rows::{Key, Memory, Movement, Rows};
 use serde::de::DeserializeOwned;

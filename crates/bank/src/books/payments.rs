@@ -45,7 +45,7 @@ impl From<&Entry> for Made {
 }
 
 /// The payment that a deposit of this name stands for. An id has one spelling, or two deposits could stand for one payment.
-pub(crate) fn stands_for(name: &[u8]) -> Option<PaymentId> {
+fn stands_for(name: &[u8]) -> Option<PaymentId> {
     let name = str::from_utf8(name).ok()?;
     name.parse().ok().filter(|id: &PaymentId| id.to_string() == name)
 }

@@ -13,7 +13,7 @@ use super::desk::Errand;
 use super::spender::{Draft, Spender};
 use super::{Arrival, MAX_DEPOSIT, Phase, Refused, Request, Teller, Ticket};
 use crate::Result;
-use crate::books::{Entry, Fact, Movement, OPENING, Order, Rows, SKIP, Standing, Unclaimed};
+use crate::books::{Entry, Fact, Movement, OPENING, Order, Rows, SKIP, Standing, Unclaimed, WENT_BACK};
 
 /// Deposits stop here, so that the rest of the treasury's line is left for orders.
 const DEPOSITS_END: u64 = REVOKING_FROM.0 - (1 << 60);
@@ -354,6 +354,9 @@ impl<R: Rows> Teller<R> {
         let Some((id, paid)) = self.books.payment_named(&account, name)? else { return Ok(None) };
         if paid.amount != amount {
             return Ok(Some(Verdict::Refuse(Refused::OtherAmount(paid.amount))));
+        }
+        if paid.format == Format::One && name.starts_with(WENT_BACK) {
+            return Ok(Some(Verdict::Refuse(Refused::WentBackBeforeUpgrade)));
         }
         let is_old = self.books.standing(&account)?.paid_before.is_some();
         Ok(match self.books.left_out() {

@@ -380,6 +380,8 @@ fn a_deposit_under_the_id_of_a_payment_of_format_1_counts_only_if_the_upgrade_le
             world.order(&mut bank, CAROL, request).unwrap();
         }
         assert_eq!(world.order(&mut bank, CAROL, deposit(&counted.to_string(), 400)), answer);
+        let as_gone = deposit(&format!("went-back:{left_out}"), 7);
+        assert_eq!(world.order(&mut bank, CAROL, as_gone), Err(Refused::WentBackBeforeUpgrade));
         assert_eq!(world.standing(&bank, CAROL).balance(), 407);
     }
 }

@@ -126,3 +126,13 @@ fn a_folder_of_another_role_is_refused_and_left_alone() {
     rig.wait_ready();
     rig.run("pay --dir . --from alice --to bob --amount 6").expect(0);
 }
+
+#[test]
+fn an_old_mirror_is_not_upgraded_as_a_validators_log() {
+    let mirror = tempfile::tempdir().unwrap();
+    fs::write(mirror.path().join("000000-00000000000000000000.log"), "orders").unwrap();
+    let before = contents(mirror.path());
+    let refusal = tallyline_migrate::log(mirror.path()).unwrap_err().to_string();
+    assert!(refusal.contains("holds a copy of a bank's journal"), "{refusal}");
+    assert_eq!(contents(mirror.path()), before);
+}

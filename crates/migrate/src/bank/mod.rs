@@ -67,7 +67,7 @@ impl Bank {
     /// Whether either of its folders is of format 1.
     pub fn is_old(&self) -> Result<bool> {
         Ok(DataFolder::Bank.is_old(&self.data)?
-            | DataFolder::Log.is_old(&self.mirror)?
+            | DataFolder::Mirror.is_old(&self.mirror)?
             | self.is_overlaid()?)
     }
 
@@ -115,7 +115,7 @@ impl Bank {
         );
         owed::mark([&self.data, &self.mirror], &self.orders_file())
             .context("cannot mark the bank's folders")?;
-        for (folder, kind) in [(&self.data, DataFolder::Bank), (&self.mirror, DataFolder::Log)] {
+        for (folder, kind) in [(&self.data, DataFolder::Bank), (&self.mirror, DataFolder::Mirror)] {
             if kind.is_old(folder)? {
                 set_aside(folder, kind)?;
             }
