@@ -23,8 +23,9 @@ _PATIENT += [name for name in reversed(_TIMED) if name not in _BUSY + _LIGHT]
 # Each run of a stage has at least this many cores to itself, and is held to its times.
 STAGES = [(ALONE, 30), (_BUSY, 15), (_LIGHT, 10), (_PATIENT, 7)]
 
-# Of those that judge no time, these try promises that no other does. The rest that CI runs come last.
+# Of those that judge no time, these try what no other does. The rest that CI runs come last.
 _SOLE = _named("stories", "cores-book-each-payment-once a-batch-pays-each-row-once a-cut-off-gives-one-statement")
 _SOLE += _named("stories", "a-shops-server-is-safe-to-ask-again retired-keys-can-do-no-harm")
+_SOLE += [name for name in UNTIMED if "features-together" in name]
 RUNS = [BACKGROUND, *(name for names, _ in STAGES for name in names)]
 RUNS += sorted(UNTIMED, key=lambda name: (name not in _SOLE, name in IN_CI))

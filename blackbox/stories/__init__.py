@@ -21,6 +21,7 @@ from . import (  # noqa: F401 (their stories)
     offices,
     packets,
     tills,
+    together,
     validators,
 )
 from .registry import STORIES, Story  # noqa: F401
@@ -31,12 +32,12 @@ def run(story: Story, folder: Path, programs: Path) -> None:
     """Leaves the record in `folder`, with the nodes' own logs under `net`."""
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     folder.mkdir(parents=True)
-    if story.shapes_packets:
+    if story.shapes_packets and not story.start:
         prepare()
     with Rig(folder / "net", programs, Journal(folder / "faults.jsonl")) as rig:
         rig.journal.write("story")
         rig.journal.write("tries", promises=story.promises)
-        rig.start_devnet(story.validators, options=story.options)
+        story.start(rig) if story.start else rig.start_devnet(story.validators, options=story.options)
         try:
             rig.journal.write("told", held=True, said=asyncio.run(story.run(Stage(rig))))
         except Broken as failure:

@@ -217,7 +217,8 @@ async def several_tills_agree_with_the_money(stage: Stage) -> str:
     shutil.copytree(stage.wallet("bob")[1], stage.wallet("office")[1])
     tills = [Server(stage, name, life_s=8) for name in ("bob", "office", "lane")]
 
-    async def pay(uri: str) -> str:
+    async def pay(uri: str, after_s: float = 0) -> str:
+        await asyncio.sleep(after_s)
         async with purse:
             return str((await stage.command("pay", *stage.wallet("alice"), "--request", uri, "--timeout-s", 100))["id"])
 
@@ -227,7 +228,8 @@ async def several_tills_agree_with_the_money(stage: Stage) -> str:
         uris = [(await it.get("PUT", path, {"amount": "100", "expires_in_s": 900}))["uri"] for it in sellers]
         if len(uris) > 1:
             return [await pay(uri) for uri in uris], True
-        paying = asyncio.create_task(pay(uris[0]))
+        # Paying is quicker than giving up, so the last customers dawdle.
+        paying = asyncio.create_task(pay(uris[0], stage.chance.uniform(0, 5) if number >= 30 else 0))
         await asyncio.wait([paying], timeout=stage.chance.choice((0, 0.05, 0.2, 1, 3)))
         answer, id = await sellers[0].ask("DELETE", path), await paying
         verdict(answer.status == 200 or answer.body["code"] == "already_paid", f"giving up gets {answer}")
@@ -242,7 +244,7 @@ async def several_tills_agree_with_the_money(stage: Stage) -> str:
             till.token = token.read_text().strip()
         async with stage.upset("gateway", "archive", "bank", "delivery", "quorum"):
             sales = [
-                it for first in range(0, 30, 3) for it in await asyncio.gather(*map(sell, range(first, first + 3)))
+                it for first in range(0, 48, 3) for it in await asyncio.gather(*map(sell, range(first, first + 3)))
             ]
         for till in tills:
             till.is_killed_often = False
@@ -290,6 +292,7 @@ async def a_cut_off_gives_one_statement(stage: Stage) -> str:
     for until in cut_offs:
         verdict(await settle("later", until), "a past cut-off is not settled")
     await stage.command("settle", "--statements", "whole")
+    stage.session.learn_keys()
     export, settled = Export.load(stage.session.network, folder / "whole" / "log"), set[str]()
     for number, until in enumerate(cut_offs):
         lengths = [sum(record.seal.timestamp < until for record in log) for log in export.logs]

@@ -4,6 +4,7 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from functools import partial
 
+from ..rig import Rig
 from .stage import Stage
 
 
@@ -19,6 +20,8 @@ class Story:
     validators: int = 6
     # For `tallyline devnet`.
     options: tuple[str, ...] = ()
+    # Starts another network than a devnet, and lays its lines.
+    start: Callable[[Rig], None] | None = None
 
 
 Telling = Callable[..., Awaitable[str]]

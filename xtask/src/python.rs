@@ -60,6 +60,7 @@ const TYPED: &[&str] = &[
     "stories/nodes",
     "stories/offices",
     "stories/tills",
+    "stories/together",
     "stories/validators",
 ];
 const ISO_20022: [&str; 5] =
