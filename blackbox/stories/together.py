@@ -9,7 +9,6 @@ import copy
 import os
 import random
 from collections.abc import AsyncIterator, Awaitable, Callable
-from functools import partial
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
@@ -118,13 +117,14 @@ async def change_key(stage: Stage, node: Node) -> None:
 async def operate(stage: Stage, chance: random.Random) -> str:
     nodes = [node for index in range(6) for role in ("witness", "validator") for node in stage.named(role, index)]
     nodes += [node for role in UPGRADED_IN_TURN for node in stage.named(role)]
-    steps: list[Callable[[], Awaitable[None]]] = [partial(upgrade, stage, node) for node in nodes]
+    steps: list[tuple[Callable[[Stage, Node], Awaitable[None]], Node]] = [(upgrade, node) for node in nodes]
     renewed = [it for role in ("validator", "bank") for it in chance.sample(stage.named(role), chance.randint(1, 2))]
+    # Only once it has been upgraded: a bank of the last release exits if it starts with a new key while cut off.
     for node in renewed:
-        steps.insert(chance.randint(0, len(steps)), partial(change_key, stage, node))
-    for step in steps:
+        steps.insert(chance.randint(steps.index((upgrade, node)) + 1, len(steps)), (change_key, node))
+    for step, node in steps:
         await asyncio.sleep(chance.uniform(0, 1))
-        await step()
+        await step(stage, node)
     return f"every node was upgraded, and {', '.join(map(str, renewed))} got new keys"
 
 
