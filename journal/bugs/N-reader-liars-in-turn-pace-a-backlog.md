@@ -24,4 +24,6 @@ The lot depends on when the body was asked for, which the bundle's maker cannot 
 
 **Cost.** Archives get more requests from readers that are catching up. A second try may go to a distant validator when a near one would have answered.
 
-**What remains.** The first request still goes to the quickest, so liars cost a reader half a second for each 2,048 bundles. By arithmetic it stops gaining at about 4,000 bundles a second.
+**What remains.** The first request still goes to the quickest, so liars cost a reader half a second for each 2,048 bundles. In virtual time it stops gaining at 4,800 bundles a second, where the peak has 2,000.
+Halving that first wait gave 7,700 to 8,300. That only moves the number, and makes readers on slow lines ask twice sooner, so it was left out.
+`liars_do_not_keep_a_reader_behind_three_times_the_peaks_bundles` is expected to fail.

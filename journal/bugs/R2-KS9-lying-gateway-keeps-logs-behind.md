@@ -8,3 +8,5 @@
   - A reader counts votes beyond a body that it has not fetched, and holds back only the log's head. Archives store each log whole and in order, so their format would change.
 - **Test:** `a_lying_gateway_keeps_no_honest_log_behind`, which is expected to fail.
 - **Not tried:** strangers who give each of 150 validators other payments.
+- **Built and left out:** [a reader counts the votes with which a held-back validator answers its resent payments](R2-KS9-votes-from-answers.patch). In virtual time, a payment that needs two such logs was then confirmed within 2.5 s.
+  That still misses the second, and the logs stay behind, as do the archives. By reading, it also opens a door. A liar can have its own log held back at will, and its answers then count as a receipt's votes, which are exempt from the bound on a payment's copies.

@@ -12,6 +12,7 @@ use crate::stage::{VALIDATORS, at, stamp};
 
 /// That is a minute of each log.
 const RECORDS: u64 = 600;
+const PEAK_BUNDLES_PER_S: u64 = 2000;
 const FIRST_ARCHIVE: usize = VALIDATORS as usize;
 
 /// How long the backlog takes if `delay` says, by its link, how late each body comes. `None` is an archive that hangs up
@@ -85,9 +86,9 @@ fn a_backlog_that_waits_for_one_body_is_read_only_a_little_further() {
     }
 }
 
-/// Ten seconds of 150 logs, at the peak's 2,000 bundles a second. The 29 liars give bodies at once, and everyone else in 50 ms.
-/// But all the liars hold back the same one in 500. Returns how long that takes to read, up to twice its length.
-fn time_to_read_the_peak_among_liars(archives: &[Serves]) -> Duration {
+/// 20,000 bundles in 150 logs, which is ten seconds at the peak. The 29 liars give bodies at once, and everyone else in 50 ms.
+/// But all the liars hold back the same one in 500. Returns how long that takes to read, up to 20 s.
+fn time_to_read_among_liars(archives: &[Serves], bundles_per_s: u64) -> Duration {
     const RECORDS: u64 = 100;
     let options = Options { begin: Begin::After(Vec::new()), ..Options::default() };
     let mut rig = Rig::of(150, &options, Some(archives));
@@ -101,7 +102,7 @@ fn time_to_read_the_peak_among_liars(archives: &[Serves]) -> Duration {
             rig.bodies.insert(bundle.root(), bundle.body().clone());
             stamps.push(stamp(&bundle, &[]));
         }
-        rig.seal(0..150, at(0) + ms(100 * record), &stamps);
+        rig.seal(0..150, at(0) + ms(200_000 * record / bundles_per_s), &stamps);
     }
     rig.intercepted = Some(Vec::new());
     rig.connect();
@@ -132,12 +133,21 @@ fn time_to_read_the_peak_among_liars(archives: &[Serves]) -> Duration {
 
 #[test]
 fn liars_that_all_hold_back_the_same_bodies_do_not_keep_a_reader_behind_the_peak() {
-    let took = time_to_read_the_peak_among_liars(&[Serves::Honestly; 2]);
+    let took = time_to_read_among_liars(&[Serves::Honestly; 2], PEAK_BUNDLES_PER_S);
     assert!(took < ms(7500), "the reader hardly gains: {took:?}");
 }
 
 #[test]
 fn nor_do_they_when_no_archive_gives_those_bodies() {
-    let took = time_to_read_the_peak_among_liars(&[]);
+    let took = time_to_read_among_liars(&[], PEAK_BUNDLES_PER_S);
     assert!(took < ms(7500), "the reader hardly gains: {took:?}");
+}
+
+/// An open bug: they hold a reader to 4,800 bundles a second, whatever room it has.
+#[test]
+#[should_panic(expected = "the reader hardly gains")]
+fn liars_do_not_keep_a_reader_behind_three_times_the_peaks_bundles() {
+    let times =
+        [&[Serves::Honestly; 2][..], &[]].map(|it| time_to_read_among_liars(it, 3 * PEAK_BUNDLES_PER_S));
+    assert!(times.iter().all(|&took| took < ms(2500)), "the reader hardly gains: {times:?}");
 }
