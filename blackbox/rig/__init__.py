@@ -124,6 +124,8 @@ class Rig:
         self.hosts: list[subprocess.Popen] = []
         self.entrances: dict[str, list[str]] = {}
         self.has_ended = False
+        # Whether faults strike while the operators work, so that they may have to publish an amendment again.
+        self.may_lack_a_quorum = False
         self._children: list[subprocess.Popen] = []
         # By id, the processes that should run until the rig kills them, and their names.
         self._kept: dict[int, tuple[str, subprocess.Popen]] = {}

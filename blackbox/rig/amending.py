@@ -3,11 +3,12 @@
 import shutil
 import subprocess
 from collections.abc import Sequence
+from functools import partial
 from pathlib import Path
 
 from ..processes import Pid
 from ..protocol.network import AMENDED
-from . import Node, NotSetUp, Rig, faults, free_ports
+from . import Node, NotSetUp, Rig, faults, free_ports, wait_until
 
 
 def command(rig: Rig, *arguments: object, must_succeed: bool = True) -> subprocess.CompletedProcess[str]:
@@ -31,7 +32,9 @@ def sign(rig: Rig, draft: Path | str) -> None:
 
 def complete(rig: Rig, draft: Path | str) -> None:
     sign(rig, draft)
-    command(rig, "amendment", "publish", "--network", rig.network, draft)
+    publish = partial(command, rig, "amendment", "publish", "--network", rig.network, draft)
+    if not (rig.may_lack_a_quorum and wait_until(lambda: not publish(must_succeed=False).returncode)):
+        publish()
     fetch(rig)
 
 

@@ -83,6 +83,7 @@ def start_older_and_apart(rig: Rig) -> None:
     rig.tallyline, rig.lab = rig.older, rig.older.with_name(rig.lab.name)
     planned.start(rig, 6, planned.Shape(deliveries=2, is_apart=True))
     rig.tallyline, rig.lab = programs
+    rig.may_lack_a_quorum = True
     # So that an operator's commands find them from outside their namespaces.
     for validator in rig.named("validator"):
         config = Path(validator.argv[-1])
