@@ -36,7 +36,7 @@ pub enum Error {
     )]
     IrreplaceableBooks(String, Box<Error>),
     #[error(
-        "the `statements` folder cannot be used ({0}) or rebuilt, so it was left in place; check the disk, or put it back from a backup: {1}"
+        "the `statements` folder cannot be used ({0}) or rebuilt, so it was left in place; check the disk, or move it aside and put a backup in its place: {1}"
     )]
     IrreplaceableStatements(String, Box<Error>),
     #[error(

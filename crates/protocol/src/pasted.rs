@@ -9,7 +9,7 @@ use base64::engine::general_purpose::STANDARD_NO_PAD;
 use icu_normalizer::ComposingNormalizerBorrowed;
 use icu_properties::CodePointSetData;
 use icu_properties::props::DefaultIgnorableCodePoint;
-use serde::Deserialize;
+use serde_json::Value;
 
 /// What programs and mail put around a value.
 const BRACKETS: [(char, char); 5] = [('"', '"'), ('\'', '\''), ('`', '`'), ('<', '>'), ('“', '”')];
@@ -51,20 +51,14 @@ pub fn file(bytes: &[u8]) -> Cow<'_, [u8]> {
     }
 }
 
-/// An answer of the HTTP API that carries a proof.
-#[derive(Deserialize)]
-struct Answer {
-    proof: Option<String>,
-    receipt: Option<String>,
-}
-
 /// The bytes of a proof that was saved as hex, as base64 or as the API's JSON answer. Anything else comes back as it is.
 pub fn proof(saved: &[u8]) -> Cow<'_, [u8]> {
     let decoded = || {
         let text = file(saved);
         let text = trim(str::from_utf8(&text).ok()?);
-        let answer = serde_json::from_str(text).ok().and_then(|Answer { proof, receipt }| proof.or(receipt));
-        let digits = code(answer.as_deref().unwrap_or(text));
+        let answer: Value = serde_json::from_str(text).unwrap_or_default();
+        let member = [&answer["proof"], &answer["receipt"]].into_iter().find(|it| !it.is_null());
+        let digits = code(member.map_or(Some(text), Value::as_str)?);
         let base64 =
             || STANDARD_NO_PAD.decode(digits.trim_end_matches('=').replace('-', "+").replace('_', "/"));
         hex::decode(&*digits).ok().or_else(|| base64().ok())

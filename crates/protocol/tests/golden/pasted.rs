@@ -80,13 +80,21 @@ fn proofs() -> Vec<Value> {
         ("hex", hex::encode(&bytes) + "\n"),
         ("hex in capitals", hex::encode_upper(&bytes)),
         ("an archive's answer", json!({"state": "confirmed", "proof": base64}).to_string()),
+        ("a proof beside a number", json!({"proof": base64, "receipt": 17}).to_string()),
+        ("a repeated member", format!(r#"{{"proof": "", "proof": "{base64}"}}"#)),
         ("a gateway's answer", format!("\u{feff}{:#}\r\n", json!({"id": "ab", "receipt": base64}))),
     ]);
     let utf16 = format!("\u{feff}{base64}\r\n").encode_utf16().flat_map(u16::to_le_bytes).collect();
     let good = texts
         .map(|(name, text)| (name, text.into_bytes()))
         .chain([("UTF-16", utf16), ("binary", bytes.clone())]);
-    let other = [("other base64", "aGVsbG8="), ("other JSON", r#"{"number": 1}"#), ("nothing", "")];
+    let list = json!([base64, null]).to_string();
+    let other = [
+        ("a list", &*list),
+        ("other base64", "aGVsbG8="),
+        ("other JSON", r#"{"number": 1}"#),
+        ("nothing", ""),
+    ];
     let case = |(name, saved, expect): (&str, Vec<u8>, Vec<u8>)| {
         assert_eq!(pasted::proof(&saved), expect, "{name}");
         json!({"kind": "proof", "name": name, "saved": hex::encode(saved), "expect": {"bytes": hex::encode(expect)}})
