@@ -1,6 +1,7 @@
 //! Judging passes. An account's is void once the log shows a revoking cancel of a higher generation.
 
 use std::collections::HashMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -15,13 +16,11 @@ use tallyline_service::doors::{Keeper, Visitor};
 use tallyline_service::{Clock, SystemClock};
 
 use super::Answer;
-use crate::disk::{Direction, line_tag};
+use crate::disk::line_tag;
 use crate::error::Result;
 use crate::frontend::{Frontend, Pool, QUEUE_TIMEOUT};
 use crate::query::QueryContext;
 
-/// Far more than any account has orders and withdrawals.
-const MAX_REVOCATIONS: usize = 1 << 16;
 const MAX_REMEMBERED: usize = 1 << 18;
 
 pub(super) struct Revocations {
@@ -31,10 +30,10 @@ pub(super) struct Revocations {
     pub known: Mutex<HashMap<Account, Known>>,
 }
 
-/// The highest generation of an account's revoking cancels, when it had so many and so many keys were known.
+/// The highest generation of an account's revoking cancels, when their rows had this hash and so many keys were known.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Known {
-    cancels: usize,
+    rows: u64,
     keys: usize,
     generation: Generation,
 }
@@ -88,14 +87,19 @@ impl Revocations {
     fn generations(&self, mut context: QueryContext, account: &Account) -> Result<(Generation, Generation)> {
         let (tag, network) = (line_tag(account, Format::Two), self.network());
         let range = [tag, REVOKING_FROM.0 + 1, 0]..=[tag, u64::MAX, u64::MAX];
-        let rows = self.frontend.store.index.outgoing.scan(range, Direction::Ascending, MAX_REVOCATIONS)?;
+        let rows = || self.frontend.store.index.outgoing.walk(range.clone());
+        let (mut present, mut judged) = (DefaultHasher::new(), DefaultHasher::new());
+        rows().try_for_each(|row| row.map(|(key, _)| key.hash(&mut present)))?;
+        let has_none = present.finish() == judged.finish();
         let (known, keys) =
             (self.known.lock().get(account).copied().unwrap_or_default(), network.key_amendment_count());
         let (mut highest, mut unchecked, mut lacks_a_key) = (known.generation, Generation::default(), false);
-        if rows.is_empty() || (known.cancels, known.keys) == (rows.len(), keys) {
+        if has_none || (known.rows, known.keys) == (present.finish(), keys) {
             return Ok((highest, unchecked));
         }
-        for (_, listed) in &rows {
+        for row in rows() {
+            let (key, listed) = row?;
+            key.hash(&mut judged);
             let payment @ Payment { terms, .. } = context.payment(listed.location)?;
             let is_higher = terms.payer == *account && terms.allowance.generation > highest;
             if is_higher && terms.is_allowed_at(&network, SystemClock.now()) {
@@ -115,7 +119,7 @@ impl Revocations {
         if known.len() >= MAX_REMEMBERED {
             known.clear();
         }
-        known.insert(*account, Known { cancels: rows.len(), keys, generation: highest });
+        known.insert(*account, Known { rows: judged.finish(), keys, generation: highest });
         Ok((highest, unchecked))
     }
 }

@@ -4,8 +4,8 @@ use std::process::Command;
 
 use serde_json::{Value, json};
 use tallyline_protocol::{
-    Amendment, Amount, BankIndex, Generation, Grant, Holder, NodeRole, Pass, PaymentRequest, REVOKING_FROM,
-    Subject, Term, Timestamp, wire,
+    Amendment, Amount, BankIndex, Generation, Grant, Holder, NodeRole, Offset, Pass, PaymentRequest,
+    REVOKING_FROM, Subject, Term, Terms, Timestamp, wire,
 };
 use tallyline_service::api::archive::{Amended, Proof, Settled};
 use tallyline_service::api::delivery::Page;
@@ -198,6 +198,32 @@ async fn an_order_under_a_key_that_comes_later_voids_a_pass_and_a_liars_alone_ho
     let amendment = sample.signed(Amendment::of_key(rig.network(), subject, key.public()));
     rig.post::<Amended>("/v1/amendments", &amendment).await.unwrap();
     assert_eq!(status().await, 401);
+}
+
+#[tokio::test]
+async fn an_order_voids_a_pass_however_many_revoking_cancels_came_before() {
+    const EARLIER: u64 = 1 << 16;
+    let rig = closed_rig().await;
+    rig.start_heartbeats(0..6);
+    let (_archive, sample, account) = (rig.start(0).await, &rig.committee.sample, rig.account(0));
+    let (bank, signer) = (sample.bank_key(account.bank), sample.wallet(0));
+    let first = sample.terms(0, 0, REVOKING_FROM.0, 1);
+    let revoke = |generation, points: std::ops::Range<u64>| {
+        let grant = Grant { generation, ..Grant::up_to(Offset(REVOKING_FROM.0 + points.end)) };
+        let allowance = grant.sign(rig.network(), &bank, &account);
+        let cancel = |point| Terms { offset: Offset(REVOKING_FROM.0 + point), allowance, ..first };
+        rig.stamp(&Vec::from_iter(points.map(|it| cancel(it).sign(rig.network(), &signer))), 0..6, &[]);
+    };
+    for start in (0..EARLIER).step_by(1024) {
+        revoke(Generation(0), start..start + 1024);
+        rig.catch_up(0).await;
+    }
+    let path = format!("/v1/pass?pass={}", pass(&rig, Holder::Account(account, Generation(0))));
+    let verdict = async || Some(rig.request(&path).send().await.unwrap().status()).filter(|it| *it != 503);
+    assert_eq!(eventually("it is judged", verdict).await, 204);
+    revoke(Generation(1), EARLIER..EARLIER + 1);
+    rig.catch_up(0).await;
+    assert_eq!(eventually("it is judged", verdict).await, 401);
 }
 
 #[tokio::test]
