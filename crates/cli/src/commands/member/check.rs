@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use serde_json::json;
-use tallyline_protocol::{Network, PublicKey, ServiceInfo};
+use tallyline_protocol::{AuditorInfo, Network, PublicKey, ServiceInfo};
 use tallyline_service::{HttpConfig, NodeConfig, NodeKeys, config, load_network, read_private};
 
 use super::PUBLIC_PART;
@@ -64,6 +64,7 @@ pub fn run(args: Args) -> Result<()> {
         check("archive.toml", |check| check.archive()),
         check("delivery.toml", |check| check.delivery()),
         check("bank.toml", |check| check.bank()),
+        check("auditor.key", |check| check.auditor()),
         check(PUBLIC_PART, |check| check.public_part()),
     ];
     let verdicts: Vec<_> = verdicts.into_iter().flatten().collect();
@@ -119,6 +120,7 @@ impl FileCheck<'_> {
             }
             self.compare_ports(witness.listen, &config.witness.address);
         }
+        self.require_own(listed, |part| part.validators, |it| (it.key, &it.name))?;
         Ok(format!("validator {index}, at {}", listed.address))
     }
 
@@ -131,14 +133,28 @@ impl FileCheck<'_> {
     fn gateway(&mut self) -> Result<String> {
         let config = tallyline_gateway::Config::load(&self.path)?;
         let key = self.keys(&config.network, &config.keys, &config.http)?.link.public();
-        self.service("gateway", &self.network.file().gateways, key, config.listen, &config.http)
+        self.service(
+            "gateway",
+            &self.network.file().gateways,
+            |part| part.gateways,
+            key,
+            config.listen,
+            &config.http,
+        )
     }
 
     fn archive(&mut self) -> Result<String> {
         let config = tallyline_archive::Config::load(&self.path)?;
         let key = self.keys(&config.network, &config.keys, &config.http)?.link.public();
         config.check_gone(self.network)?;
-        self.service("archive", &self.network.file().archives, key, config.listen, &config.http)
+        self.service(
+            "archive",
+            &self.network.file().archives,
+            |part| part.archives,
+            key,
+            config.listen,
+            &config.http,
+        )
     }
 
     fn delivery(&mut self) -> Result<String> {
@@ -147,6 +163,7 @@ impl FileCheck<'_> {
         let (index, listed) =
             (self.network.file().delivery.iter().enumerate().find(|(_, node)| node.link_key == key))
                 .context("no delivery node in the network file has its link key")?;
+        self.require_own(listed, |part| part.delivery, |it| (it.link_key, &it.name))?;
         self.compare_ports(config.http.listen, &listed.http);
         Ok(format!("delivery node {index}, at {}", listed.http))
     }
@@ -157,6 +174,7 @@ impl FileCheck<'_> {
         let index = config.index_in(self.network, &key)?;
         config.term_in(self.network, index, &key)?;
         let listed = self.network.bank(index).expect("it has the key");
+        self.require_own(listed, |part| part.banks, |it| (it.key, &it.name))?;
         read_private(&config.operator_token)?;
         match config.check_apart() {
             Ok(()) if config.one_disk => {
@@ -176,6 +194,32 @@ impl FileCheck<'_> {
             self.warnings.push("its API has no TLS, and the operator's token travels in a header".into());
         }
         Ok(format!("bank {index}, at {url}"))
+    }
+
+    fn auditor(&mut self) -> Result<String> {
+        let link_key = NodeKeys::load(&self.path)?.link.public();
+        let listed = self.network.file().auditors.iter().find(|it| it.link_key == link_key);
+        let unlisted = AuditorInfo { name: "no listed auditor".into(), link_key };
+        let auditor = listed.unwrap_or(&unlisted);
+        self.require_own(auditor, |part| part.auditors, |it| (it.link_key, &it.name))?;
+        Ok(format!("the key of {}", auditor.name.escape_debug()))
+    }
+
+    /// Another member's key fits the network too. Only the public part, if it is here, says which entry is this member's.
+    fn require_own<T>(
+        &self,
+        entry: &T,
+        published: fn(PublicPart) -> Vec<T>,
+        identify: fn(&T) -> (PublicKey, &String),
+    ) -> Result<()> {
+        let own = config::load(self.args.dir.join(PUBLIC_PART)).map(published).unwrap_or_default();
+        let (key, name) = identify(entry);
+        ensure!(
+            own.is_empty() || own.iter().any(|it| identify(it).0 == key),
+            "it has the key of {}, and not the one in {PUBLIC_PART}",
+            name.escape_debug()
+        );
+        Ok(())
     }
 
     /// Addresses and link keys are outside the network id, so comparing ids would not show that one was changed.
@@ -210,12 +254,14 @@ impl FileCheck<'_> {
         &mut self,
         role: &str,
         listed: &[ServiceInfo],
+        published: fn(PublicPart) -> Vec<ServiceInfo>,
         key: PublicKey,
         listen: SocketAddr,
         http: &HttpConfig,
     ) -> Result<String> {
         let index = (listed.iter().position(|service| service.link_key == key))
             .with_context(|| format!("no {role} in the network file has its link key"))?;
+        self.require_own(&listed[index], published, |it| (it.link_key, &it.name))?;
         self.compare_ports(listen, &listed[index].address);
         self.compare_ports(http.listen, &listed[index].http);
         Ok(format!("{role} {index}, at {} and {}", listed[index].address, listed[index].http))
