@@ -1,11 +1,12 @@
 //! With no archive to ask, a validator still learns an amendment that it missed, and calls no other validator for it.
 
 use std::net::TcpListener;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_devnet::Role::{Gateway, Validator, Witness};
 use tallyline_protocol::wire::Refusal;
-use tallyline_protocol::{BankRefusal, Grant, Offset, Payment, SecretKey, Term, Terms};
+use tallyline_protocol::{BankIndex, BankRefusal, Grant, Network, Offset, Payment, SecretKey, Term, Terms};
 use tallyline_service::NodeKeys;
 use tallyline_service::amendments::latest;
 use tallyline_wallet::{Courier, CourierOptions, Outcome, Route};
@@ -24,8 +25,7 @@ fn under_the_next_key(rig: &Rig, key: &SecretKey) -> Payment {
 }
 
 /// Enacts `change` while validator 5 and its witness are off. No gateway is left running.
-fn missed_by_one(change: &str) -> Rig {
-    let mut rig = Rig::bare();
+fn missed_by_one(mut rig: Rig, change: &str) -> Rig {
     rig.kill(Gateway, 0..2);
     [Validator, Witness].into_iter().for_each(|role| rig.kill(role, 5..6));
     enact(&rig, change).expect(0);
@@ -55,7 +55,7 @@ fn a_validator_calls_no_other_for_an_unknown_key_of_a_bank() {
 
 #[test]
 fn a_validator_learns_a_suspension_from_a_gateway() {
-    let mut rig = missed_by_one("--suspend 0");
+    let mut rig = missed_by_one(Rig::bare(), "--suspend 0");
     rig.restart(Gateway, 0..1);
     let saved = rig.node(Validator.node(5)).data.join("amendments/bank-0.json");
     eventually("it has the suspension", || saved.exists().then_some(()));
@@ -65,16 +65,33 @@ fn a_validator_learns_a_suspension_from_a_gateway() {
 
 #[test]
 fn with_no_gateway_a_wallet_tells_a_validator_of_its_banks_key() {
-    let mut rig = missed_by_one("--bank-key 0 --new-keys new.key --overlap-s 0");
+    let rig = missed_by_one(Rig::bare(), "--bank-key 0 --new-keys new.key --overlap-s 0");
     let key = NodeKeys::load(rig.devnet.dir().join("new.key")).unwrap().signing;
     let network = eventually("the wallet has the key", || {
         Some(rig.runtime.block_on(latest(founding(&rig)))).filter(|it| it.later_bank_keys() == 1)
     });
+    let payment = under_the_next_key(&rig, &key);
+    confirm_with_the_last_five(rig, network, payment);
+}
+
+#[test]
+fn with_no_gateway_a_wallet_tells_a_validator_of_its_banks_resumption() {
+    let rig = Rig::bare();
+    enact(&rig, "--suspend 0").expect(0);
+    let rig = missed_by_one(rig, "--resume 0");
+    let network = eventually("the wallet has the resumption", || {
+        Some(rig.runtime.block_on(latest(founding(&rig)))).filter(|it| it.version_of(BankIndex(0)) == 2)
+    });
+    let payment = rig.payment(0, 1);
+    confirm_with_the_last_five(rig, network, payment);
+}
+
+fn confirm_with_the_last_five(mut rig: Rig, network: Arc<Network>, payment: Payment) {
     rig.kill(Validator, 0..1);
     let delivered = rig.runtime.block_on(async {
         let (courier, mut deliveries) =
             Courier::start(network.clone(), vec![Route::direct(network)], CourierOptions::default());
-        courier.submit([under_the_next_key(&rig, &key).into()]).unwrap();
+        courier.submit([payment.into()]).unwrap();
         timeout(PATIENCE, deliveries.next()).await.unwrap().unwrap()
     });
     assert!(matches!(delivered[0].outcome, Outcome::Confirmed(_)), "{:?}", delivered[0].outcome);

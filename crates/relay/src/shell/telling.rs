@@ -1,4 +1,4 @@
-//! Telling a validator of a bank's key that it has missed. Whoever brings it the payment may be all that it can hear from.
+//! Telling a validator of a bank's addition, resumption or key that it has missed. Whoever brings it the payment may be all that it can hear from.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -41,7 +41,12 @@ impl Telling {
     }
 
     pub fn handle_answer(&self, answer: &Answer) {
-        if answer.refusals.iter().any(|(_, why)| *why == Refusal::Bank(BankRefusal::UnknownKey)) {
+        use BankRefusal::{Suspended, UnknownBank, UnknownKey};
+        if answer
+            .refusals
+            .iter()
+            .any(|(_, why)| matches!(why, Refusal::Bank(UnknownBank | Suspended | UnknownKey)))
+        {
             self.is_needed.notify_one();
         }
     }
