@@ -58,6 +58,25 @@ fn an_open_network_s_wallet_and_till_learn_why_their_archives_are_gone() {
 }
 
 #[test]
+fn a_node_that_starts_learns_of_removals_that_most_archives_of_its_file_hide() {
+    let mut rig = Rig::without_banks();
+    let removed = rig.devnet.network().file().archives[..2].to_vec();
+    rig.kill(Gateway, 0..2);
+    for archive in &removed {
+        enact(&rig, &format!("--remove {}", archive.link_key)).expect(0);
+    }
+    rig.kill(Archive, 0..3);
+    let liars = tokio::runtime::Runtime::new().unwrap();
+    for archive in &removed {
+        let bind = tokio::net::TcpListener::bind(archive.http.strip_prefix("http://").unwrap());
+        let none = axum::Router::new().fallback(async || axum::Json([(); 0]));
+        liars.spawn(axum::serve(liars.block_on(bind).unwrap(), none).into_future());
+    }
+    rig.restart(Gateway, 0..1);
+    rig.await_page(&format!("{}/v1/amendments/node-{}", rig.node(Gateway.node(0)).http, removed[1].link_key));
+}
+
+#[test]
 fn an_added_auditor_follows_and_gets_a_pass() {
     let rig = Rig::start(&Plan { closed: true, ..Plan::default() });
     rig.run("member init --dir west --name west --auditor").expect(0);

@@ -20,6 +20,8 @@ const MAX_ANSWER_BYTES: usize = 2 << 20;
 const AT_ONCE: usize = 16;
 /// So many gateways, and as many validators, are asked in place of the archives, since one may be down or behind.
 const SUBSTITUTES: usize = 3;
+/// A follower asks a validator once in so many turns, whatever the archives say. Those that it knows may all have been removed, and hide it.
+const TURNS_PER_VALIDATOR: usize = 4;
 
 impl Amendments {
     /// Asks every archive at once, some validators unless most archives answer, and some gateways if none does. Returns whether any
@@ -64,7 +66,7 @@ impl Amendments {
         join_all(network.file().archives.iter().map(|archive| self.ask(&archive.http, patience))).await
     }
 
-    /// Asks one archive after another, for ever, and gives each what it lacks. Unless most of them answer, it asks validators too.
+    /// Asks one archive after another, for ever, and gives each what it lacks. It asks validators too: now and then, and at every turn unless most archives answer.
     pub async fn follow(&self) -> Infallible {
         let (mut turn, mut failing) = (0, BTreeSet::new());
         loop {
@@ -76,10 +78,10 @@ impl Amendments {
                     false => failing.insert(archive.link_key),
                 };
             }
-            turn += 1;
             let whole = archives.iter().filter(|it| !failing.contains(&it.link_key)).count();
-            let validators = self.ask_validators((2 * whole <= archives.len()).into());
-            tokio::join!(validators, tokio::time::sleep(INTERVAL));
+            let is_due = turn % TURNS_PER_VALIDATOR == 0 || 2 * whole <= archives.len();
+            tokio::join!(self.ask_validators(is_due.into()), tokio::time::sleep(INTERVAL));
+            turn += 1;
         }
     }
 
