@@ -8,4 +8,4 @@
 - **Rejected:** a pass for each node, which changes the bank's API and every saved pass. And a pass that signs each request, which `curl` and browsers cannot send.
 - **Tests:** `removing_an_archive_voids_the_passes_that_it_has_seen`, `a_wallet_whose_bank_knows_of_a_removal_learns_of_it_before_it_has_a_pass`, and the SDK's `removal.test.ts`.
 - **Cost:** at a removal every stream is opened again, and a till whose bank is down then waits for it. For the second until a bank has heard, requests may be told to retry. Passes that people have pasted must be replaced.
-- **What it does not reach:** passes that an earlier release signed, which run out in 28 days. And removals after the number has reached 999.
+- **What it does not reach:** passes that an earlier release signed, which run out in 28 days. And removals after the number has reached 998.

@@ -8,7 +8,7 @@ use futures_util::stream::FuturesUnordered;
 use tallyline_protocol::{Network, PROMISED, Pass, PassError, Viewer};
 use tallyline_service::Problem;
 use tallyline_service::amendments::Amendments;
-use tallyline_service::api::client::{self, CallError};
+use tallyline_service::api::client::CallError;
 use tallyline_service::doors::Keeper;
 use tokio::time::{Instant, timeout_at};
 
@@ -33,16 +33,18 @@ impl Keeper for AskingArchives {
     async fn judge(&self, pass: &Pass, viewer: Viewer) -> Result<Viewer, Problem> {
         let Viewer::Account(account) = viewer else { return Ok(viewer) };
         let unchecked = || Problem::unavailable("not_ready", "no archive says whether this pass still holds");
+        if !self.amendments.learn_removals(pass).await {
+            return Err(unchecked());
+        }
         let network = self.network();
         let archives = &network.file().archives;
         let majority = archives.len() / 2 + 1;
         let ask = |rank: usize| {
             let url = &archives[(usize::from(account.key.0[0]) + rank) % archives.len()].http;
-            let request =
-                self.http.get(format!("{url}/v1/pass")).bearer_auth(pass.to_text()).timeout(PROMISED);
+            let request = self.http.get(format!("{url}/v1/pass")).timeout(PROMISED);
             async move {
                 tokio::time::sleep(HEAD_START * u32::from(rank >= majority)).await;
-                client::open(request).await
+                self.amendments.show(pass, request).await
             }
         };
         let mut answers = FuturesUnordered::from_iter((0..archives.len()).map(ask));
@@ -73,6 +75,7 @@ mod tests {
     use axum::http::StatusCode;
     use tallyline_protocol::sample::Sample;
     use tallyline_protocol::{Generation, Holder};
+    use tallyline_service::api::client;
     use tallyline_service::doors::Visitor;
 
     use super::*;
@@ -105,5 +108,25 @@ mod tests {
             assert!(accepts(&[0, 1, 2].map(|it| it != odd)).await);
         }
         assert!(!accepts(&[true, false]).await);
+    }
+
+    #[tokio::test]
+    async fn a_pass_from_after_an_unknown_removal_goes_to_no_archive() {
+        let sample = Sample::new(1, 6).with_archives(1);
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut file = sample.network.file().clone();
+        file.archives[0].http = format!("http://{}", listener.local_addr().unwrap());
+        let (show, shown) = std::sync::mpsc::channel();
+        let note = axum::routing::get(async move || show.send(()).unwrap());
+        tokio::spawn(axum::serve(listener, axum::Router::new().route("/v1/pass", note)).into_future());
+        let (account, mut network) = (sample.account(0), Network::new(file).unwrap());
+        let amendments = Amendments::new(Arc::new(network.clone()));
+        network.amend(&sample.relisting(0, 1, None)).unwrap();
+        let holder = Holder::Account(account, Generation::default());
+        let pass = Pass::issue(&network, &sample.bank_key(account.bank), holder, Sample::EPOCH);
+        let keeper = AskingArchives { amendments, http: client::new().unwrap(), second_opinion: PROMISED };
+        let verdict = keeper.judge(&pass, Viewer::Account(account)).await;
+        assert_eq!(shown.try_iter().count(), 0);
+        assert_eq!(verdict.unwrap_err().code, "not_ready");
     }
 }

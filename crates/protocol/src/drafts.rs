@@ -18,7 +18,7 @@ use crate::units::{BankIndex, Term};
 
 /// How far ahead a version or a new index may be: room to pass those that rival drafts have split, but not to use
 /// them all up.
-const MAX_STEP: u16 = 16;
+pub(crate) const MAX_STEP: u16 = 16;
 
 /// The last amendment recorded for each topic and key, whether or not it found a quorum.
 ///
@@ -39,6 +39,8 @@ pub enum DraftError {
     Unfit(#[from] AmendmentError),
     #[error("this validator has signed or seen version {0}; propose one above that, by at most {MAX_STEP}")]
     Version(u32),
+    #[error("that would revive the passes which the node's removal has voided; propose version {0}")]
+    RevivesPasses(u32),
     #[error("this validator has signed another key for bank {0}; propose the new bank at another index")]
     RivalKey(BankIndex),
     #[error("the last bank is {0}; propose an index at most {MAX_STEP} above that")]
@@ -101,6 +103,10 @@ impl Drafts {
         let highest = network.version_of(topic).max(last_other);
         if draft.version <= highest || draft.version - highest > MAX_STEP.into() {
             return Err(DraftError::Version(highest));
+        }
+        let lowest = network.lowest_version_for(draft);
+        if draft.version < lowest {
+            return Err(DraftError::RevivesPasses(lowest));
         }
         self.insert(draft);
         Ok(())

@@ -4,7 +4,7 @@
 //! signs its own.
 //!
 //! A node that is removed may have seen any pass, so a removal voids them all. A pass says how many [`Network::removals`] its signer
-//! knew by the microseconds of its expiry, which leaves its bytes as every client reads them.
+//! knew by the microseconds that it outlasts a whole minute, which leaves its bytes as every client reads them.
 
 use std::cmp::Ordering;
 use std::fmt;
@@ -25,9 +25,10 @@ use crate::signature::{PublicKey, SecretKey, Signature, SignatureCheck};
 use crate::units::{BankIndex, Generation, Timestamp};
 
 const PREFIX: &str = "tlpass.";
-const MICROS_PER_S: u64 = 1_000_000;
-/// A pass that expires later than this in its second says nothing about removals, and none voids it.
-const MOST_REMOVALS: u64 = 999;
+const MICROS_PER_MINUTE: u64 = 60_000_000;
+/// A pass counts removals from 1 to 999 µs after the minute. Any other expiry, such as a round one, is from a signer that does not count
+/// them, and no removal voids that pass.
+const MOST_REMOVALS: u64 = 998;
 
 /// Whose pass it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -116,8 +117,8 @@ impl Holder {
 impl Pass {
     /// Signs a pass with a member's own link key, or else with the bank's key.
     pub fn issue(network: &Network, key: &SecretKey, holder: Holder, now: Timestamp) -> Self {
-        let second = (now + holder.lifetime()).0 / MICROS_PER_S;
-        let expires_at = Timestamp(second * MICROS_PER_S + network.removals().min(MOST_REMOVALS));
+        let minute = (now + holder.lifetime()).0 / MICROS_PER_MINUTE;
+        let expires_at = Timestamp(minute * MICROS_PER_MINUTE + 1 + network.removals().min(MOST_REMOVALS));
         Self { holder, expires_at, signature: key.sign(Domain::Pass, &holder.digest(network, expires_at)) }
     }
 
@@ -158,10 +159,10 @@ impl Pass {
         if self.compare_removals(network).is_lt() { Err(PassError::Revoked) } else { Ok(viewer) }
     }
 
-    /// Whether its signer knew fewer removals than `network`, so that it is void, or more, so that `network` lists a node which must not see it.
+    /// Whether its signer knew fewer removals than `network`, so that it is void, or more, so that `network` may list a node which must not see it.
     pub fn compare_removals(&self, network: &Network) -> Ordering {
-        match self.expires_at.0 % MICROS_PER_S {
-            known @ ..=MOST_REMOVALS => known.cmp(&network.removals().min(MOST_REMOVALS)),
+        match (self.expires_at.0 % MICROS_PER_MINUTE).checked_sub(1) {
+            Some(known @ ..=MOST_REMOVALS) => known.cmp(&network.removals().min(MOST_REMOVALS)),
             _ => Ordering::Equal,
         }
     }

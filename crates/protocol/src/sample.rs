@@ -129,6 +129,14 @@ impl Sample {
         }
     }
 
+    /// Lists an archive at `http`, or else removes it.
+    pub fn relisting(&self, archive: u64, version: u32, http: Option<&str>) -> SignedAmendment {
+        let subject =
+            Subject::Node { role: crate::NodeRole::Archive, address: http.map(|_| "archive:1".into()) };
+        let plain = Amendment::of_key(&self.network, subject, self.archive_key(archive).public());
+        self.signed(Amendment { version, suspended: http.is_none(), http: http.map(Into::into), ..plain })
+    }
+
     /// The amendment that gives a validator its next key, with every validator's signature, and that key.
     pub fn next_key(&self, validator: ValidatorIndex) -> (SignedAmendment, SecretKey) {
         let term = Term(self.network.terms_of(validator).count() as u16);

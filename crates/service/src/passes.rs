@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
-use reqwest::{Client, RequestBuilder, Response, StatusCode, Url};
+use reqwest::{Client, Request, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
@@ -43,6 +43,8 @@ struct Shared {
     network: Arc<Network>,
     issuer: Issuer,
     amendments: std::sync::OnceLock<Amendments>,
+    /// What it learns by itself, if it is given no `amendments`.
+    own_amendments: Amendments,
     /// Where the pass outlasts the process.
     file: Option<PathBuf>,
     held: Mutex<Option<Pass>>,
@@ -94,12 +96,16 @@ impl Passes {
     /// asks for new ones in the background when it first shows a node its pass, and at most hourly after that.
     #[must_use]
     pub fn shunning_removed(self, amendments: Amendments) -> Self {
-        self.0.as_ref().inspect(|shared| _ = shared.amendments.set(amendments));
+        if let Some(shared) = &self.0 {
+            amendments.note_nodes(&shared.network);
+            _ = shared.amendments.set(amendments);
+        }
         self
     }
 
     fn new(network: Arc<Network>, issuer: Issuer, file: Option<PathBuf>, held: Option<Pass>) -> Self {
         Self(Some(Arc::new(Shared {
+            own_amendments: Amendments::new(network.clone()),
             network,
             issuer,
             amendments: Default::default(),
@@ -124,20 +130,17 @@ impl Passes {
         let Some(shared) = &self.0 else { return client::open(request).await };
         let (http, request) = request.build_split();
         let request = request?;
-        let require_listed =
-            || if shared.is_removed(request.url()) { Err(CallError::Silent) } else { Ok(()) };
-        require_listed()?;
+        if shared.known().is_removed(request.url()) {
+            return Err(CallError::Silent);
+        }
         let to_canvass = shared.to_canvass(request.url());
         let send = |pass: Option<Pass>| {
             pass.and(to_canvass).inspect(|amendments| amendments.canvass(HOURLY));
-            let copy =
-                RequestBuilder::from_parts(http.clone(), request.try_clone().expect("no body is a stream"));
-            client::open(pass.iter().fold(copy, |copy, pass| copy.bearer_auth(pass.to_text())))
+            shared.send(&http, request.try_clone().expect("no body is a stream"), pass)
         };
         let mut pass = *shared.held.lock();
         if pass.is_some_and(|pass| pass.is_due(SystemClock.now())) {
             pass = Box::pin(shared.renew(&http, pass, (EARLY_PATIENCE, EARLY_PAUSE))).await.ok().or(pass);
-            require_listed()?;
         }
         match send(pass).await {
             Err(CallError::Refused(problem)) if problem.code == PASS_NEEDED => {
@@ -146,7 +149,6 @@ impl Passes {
                 if let Some(amendments) = pass.and(to_canvass) {
                     amendments.canvassed().await;
                 }
-                require_listed()?;
                 // An order about the account, or a removal, may have voided the new pass too.
                 send(Some(renewed)).await.map_err(|error| match error {
                     CallError::Refused(mut problem) if problem.code == PASS_NEEDED => {
@@ -172,7 +174,7 @@ impl Passes {
     /// asks for amendments as showing a pass does.
     pub fn vet(&self, node: &str) -> Result<(), CallError> {
         let Some(shared) = self.0.as_ref().filter(|shared| shared.network.is_closed()) else { return Ok(()) };
-        let url = Url::parse(&format!("{node}/")).ok().filter(|url| !shared.is_removed(url));
+        let url = Url::parse(&format!("{node}/")).ok().filter(|url| !shared.known().is_removed(url));
         shared.to_canvass(&url.ok_or(CallError::Silent)?).inspect(|amendments| amendments.canvass(HOURLY));
         Ok(())
     }
@@ -185,14 +187,21 @@ impl Passes {
     /// Starts from a pass that was handed over, unless it has a newer one.
     pub fn adopt(&self, pass: Pass) {
         if let Some(mut held) = self.0.as_ref().map(|shared| shared.held.lock()) {
-            *held = held.filter(|held| held.expires_at >= pass.expires_at).or(Some(pass));
+            // Passes of one minute may expire together.
+            let rank = |it: &Pass| match it.holder {
+                Holder::Account(_, generation) => (it.expires_at, Some(generation)),
+                _ => (it.expires_at, None),
+            };
+            *held = held.filter(|held| rank(held) >= rank(&pass)).or(Some(pass));
         }
     }
 
     /// A new pass, for a person to give to the explorer or to another program.
     pub async fn issue(&self, http: &Client) -> Result<Option<Pass>, CallError> {
         let Some(shared) = &self.0 else { return Ok(None) };
-        shared.obtain(http).await.map(Some)
+        let pass = shared.obtain(http).await?;
+        shared.known().learn_removals(&pass).await;
+        Ok(Some(pass))
     }
 }
 
@@ -202,25 +211,25 @@ impl std::fmt::Debug for Passes {
     }
 }
 
-/// Whether the URL is an archive's or a delivery node's.
-fn lists_node(network: &Network, url: &Url) -> bool {
-    let file = network.file();
-    let urls = file.archives.iter().map(|it| &it.http).chain(file.delivery.iter().map(|it| &it.http));
-    urls.filter_map(|base| Url::parse(&format!("{base}/")).ok())
-        .any(|base| url.as_str().starts_with(base.as_str()))
-}
-
 impl Shared {
-    fn is_removed(&self, url: &Url) -> bool {
-        let Some(now) = self.amendments.get().map(Amendments::network) else { return false };
-        !now.has_sources_of(&self.network) && lists_node(&self.network, url) && !lists_node(&now, url)
+    fn known(&self) -> &Amendments {
+        self.amendments.get().unwrap_or(&self.own_amendments)
+    }
+
+    async fn send(&self, http: &Client, request: Request, pass: Option<Pass>) -> Result<Response, CallError> {
+        let request = RequestBuilder::from_parts(http.clone(), request);
+        let Some(pass) = pass else { return client::open(request).await };
+        let answer = self.known().show(&pass, request).await;
+        if let Err(CallError::NoPass(_)) = answer {
+            // An earlier release's pass can seem to count removals by chance. The next one will not.
+            _ = Box::pin(self.renew(http, Some(pass), (PATIENCE, PAUSE))).await;
+        }
+        answer
     }
 
     /// The amendments to canvass when a pass goes to this URL. A member follows them anyway, and an account's bank is never removed.
     fn to_canvass(&self, url: &Url) -> Option<&Amendments> {
-        self.amendments
-            .get()
-            .filter(|_| matches!(self.issuer, Issuer::Bank(..)) && lists_node(&self.network, url))
+        self.amendments.get().filter(|known| matches!(self.issuer, Issuer::Bank(..)) && known.is_node(url))
     }
 
     /// On an open network, which needs no passes, nothing else makes a short command learn of new nodes.
@@ -271,11 +280,10 @@ impl Shared {
         let (network, now) = (&self.network, SystemClock.now());
         let (account, applicant) = match &self.issuer {
             Issuer::Oneself(holder, key) => {
-                let network = match self.amendments.get() {
-                    Some(followed) => followed.network(),
-                    None => latest(network.clone()).await,
-                };
-                return Ok(Pass::issue(&network, key, *holder, now));
+                if self.amendments.get().is_none() {
+                    self.own_amendments.catch_up().await;
+                }
+                return Ok(Pass::issue(&self.known().network(), key, *holder, now));
             }
             Issuer::Bank(account, applicant) => (*account, applicant().await.map_err(CallError::NoPass)?),
         };
@@ -307,17 +315,7 @@ impl Shared {
             latest(network.clone()).await;
         }
         let flaw = "its pass does not hold under any key that the bank is known to have";
-        let pass = pass.filter(holds).ok_or_else(|| CallError::Malformed(flaw.to_owned()))?;
-        let lacks_a_removal = |known: &&Amendments| pass.compare_removals(&known.network()).is_gt();
-        if let Some(amendments) = self.amendments.get().filter(lacks_a_removal) {
-            let is_learned = amendments.learn_until(|it| pass.compare_removals(it).is_le()).await;
-            if !is_learned {
-                return Err(CallError::NoPass(
-                    "a node has been removed, and nobody has yet said which".into(),
-                ));
-            }
-        }
-        Ok(pass)
+        pass.filter(holds).ok_or_else(|| CallError::Malformed(flaw.to_owned()))
     }
 }
 

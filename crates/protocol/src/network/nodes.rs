@@ -8,6 +8,22 @@ use crate::amendment::{Amendment, NodeRole, Subject};
 use crate::signature::PublicKey;
 use crate::topic::Topic;
 
+/// Only a topic's newest amendment is kept, so its version must show the earlier removals: the one after a removal skips to the next
+/// multiple of this.
+const VERSIONS_PER_REMOVAL: u32 = crate::drafts::MAX_STEP as u32;
+
+impl Amendment {
+    fn voids_passes(&self) -> bool {
+        self.suspended
+            && matches!(self.subject, Subject::Node { role: NodeRole::Archive | NodeRole::Delivery, .. })
+    }
+
+    fn removals(&self) -> u32 {
+        let Subject::Node { .. } = self.subject else { return 0 };
+        self.version / VERSIONS_PER_REMOVAL + u32::from(self.voids_passes())
+    }
+}
+
 impl NetworkFile {
     /// Every listed node's role and link key.
     pub fn nodes(&self) -> impl Iterator<Item = (NodeRole, &PublicKey)> {
@@ -31,11 +47,13 @@ impl Network {
 
     /// A number that rises whenever an archive or a delivery node is removed. Those are the nodes that are shown passes.
     pub fn removals(&self) -> u64 {
-        let sees_passes = |it: &&Amendment| {
-            matches!(it.subject, Subject::Node { role: NodeRole::Archive | NodeRole::Delivery, .. })
-        };
-        let amendments = self.amendments().iter().map(|signed| &signed.amendment).filter(sees_passes);
-        amendments.map(|it| u64::from(it.version) - u64::from(!it.suspended)).sum()
+        self.amendments().iter().map(|signed| u64::from(signed.amendment.removals())).sum()
+    }
+
+    /// The lowest version at which `draft` does not lower the [removals](Self::removals), and so revives no pass.
+    pub fn lowest_version_for(&self, draft: &Amendment) -> u32 {
+        let so_far = self.amendment(draft.topic()).map_or(0, |signed| signed.amendment.removals());
+        so_far.saturating_sub(draft.voids_passes().into()).saturating_mul(VERSIONS_PER_REMOVAL)
     }
 
     /// Lists or removes the node that `amendment` names. The caller has checked the amendment, and filed it.

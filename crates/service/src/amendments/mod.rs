@@ -11,6 +11,7 @@ mod canvass;
 pub mod drafts;
 mod finishing;
 mod learning;
+mod showing;
 mod validators;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -51,6 +52,8 @@ struct Shared {
     kept_keys: Mutex<usize>,
     /// The archives, by their addresses, that have given all that they had.
     heard: Mutex<BTreeSet<String>>,
+    /// The URL of each archive and delivery node that has been listed since the start, as written and as parsed.
+    ever_listed: Mutex<BTreeMap<String, reqwest::Url>>,
     /// The latest one.
     canvass: Mutex<Option<canvass::Canvass>>,
     http: OnceCell<reqwest::Client>,
@@ -125,15 +128,18 @@ impl Amendments {
         let kept_keys =
             network.key_amendment_count().saturating_sub(network.key_amendments_of_others().len());
         let network = watch::Sender::new(network);
-        Self(Arc::new(Shared {
+        let this = Self(Arc::new(Shared {
             network,
             folder,
             saved: Mutex::new(saved),
             kept_keys: Mutex::new(kept_keys),
             heard: Mutex::default(),
             canvass: Mutex::default(),
+            ever_listed: Mutex::default(),
             http: OnceCell::new(),
-        }))
+        }));
+        this.note_nodes(&this.network());
+        this
     }
 
     /// The network as it is known now.
@@ -207,6 +213,7 @@ impl Amendments {
         if network.amend(signed)? {
             let Amendment { subject, version, suspended, .. } = &signed.amendment;
             tracing::info!(?subject, version, suspended, "an amendment is in effect");
+            self.note_nodes(&network);
             self.0.network.send_replace(Arc::new(network));
         }
         Ok(())

@@ -9,7 +9,9 @@ import { requestSecretOf } from "./request.js";
 import { digest, SecretKey, signatureHolds } from "./signature.js";
 
 const PREFIX = "tlpass.";
-const MOST_REMOVALS = 999;
+const MICROS_PER_MINUTE = 60_000_000n;
+const MOST_REMOVALS = 998;
+const VERSIONS_PER_REMOVAL = 16;
 
 const Holder = variants({
   account: { account: Account, generation: u64 },
@@ -58,13 +60,14 @@ export function isPassOf(
   );
 }
 
-/** Whether a pass's signer knew of a removal that `network` lacks. The microseconds of its expiry count those. */
+/** Whether a pass's signer knew of a removal that `network` lacks. The microseconds that it outlasts a whole minute count those, from 1. */
 export function lacksARemoval(network: Network, { expiresAt }: Pass): boolean {
-  const theirs = Number(expiresAt % 1_000_000n);
-  const ours = network.amendments
-    .map(({ amendment }) => amendment)
-    .filter(({ node }) => node?.role === "archive" || node?.role === "delivery")
-    .reduce((sum, { version, suspended }) => sum + version - Number(!suspended), 0);
+  const theirs = Number(expiresAt % MICROS_PER_MINUTE) - 1;
+  const ours = network.amendments.reduce((sum, { amendment: { node, version, suspended } }) => {
+    if (!node) return sum;
+    const voidsPasses = suspended && (node.role === "archive" || node.role === "delivery");
+    return sum + Math.floor(version / VERSIONS_PER_REMOVAL) + Number(voidsPasses);
+  }, 0);
   return ours < theirs && theirs <= MOST_REMOVALS;
 }
 

@@ -100,7 +100,7 @@ impl DraftArgs {
             }
         };
         let version = self.version.unwrap_or(network.version_of(draft.topic()).saturating_add(1));
-        Ok(Amendment { version, ..draft })
+        Ok(Amendment { version: version.max(network.lowest_version_for(&draft)), ..draft })
     }
 
     fn add_bank(&self, network: &Network, path: &Path) -> Result<Amendment> {
