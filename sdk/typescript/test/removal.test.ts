@@ -55,12 +55,25 @@ test("short runs learn of a removal, and then show those nodes no pass, payment 
     ).length;
   };
   ok((await shownInASale()) > 0);
+  const [toBank, withPass] =
+    fetched.calls.find(
+      ({ arguments: [url, init] }) =>
+        String(url).startsWith(`${devnet.network.bank(0).http}/`) &&
+        new Headers(init?.headers).get("authorization")?.includes("tlpass."),
+    )?.arguments ?? [];
+  ok(toBank);
 
   await remove(devnet, removed);
   // Closing does not wait long for the answer, which a busy machine can miss.
   for (let tries = 1; (await shownInASale()) > 0; tries++) ok(tries < 5, "they have not learned of it");
   for (const _ of [1, 2, 3]) equal(await shownInASale(), 0);
 
+  // The sales have shown only that the shop's bank knows.
+  await eventually("the payer's bank knows of the removal", async () => {
+    const answer = await fetch(toBank, { headers: withPass?.headers });
+    await answer.arrayBuffer();
+    return answer.status === 401;
+  });
   // New devices know nothing of the removal until they get their passes.
   for (const journal of Object.values(lines)) journal.length = 0;
   await shownInASale();
