@@ -119,6 +119,11 @@ impl Pass {
     pub fn issue(network: &Network, key: &SecretKey, holder: Holder, now: Timestamp) -> Self {
         let minute = (now + holder.lifetime()).0 / MICROS_PER_MINUTE;
         let expires_at = Timestamp(minute * MICROS_PER_MINUTE + 1 + network.removals().min(MOST_REMOVALS));
+        Self::expiring_at(network, key, holder, expires_at)
+    }
+
+    /// The same with exactly this expiry, as a signer that counts no removals makes it.
+    pub fn expiring_at(network: &Network, key: &SecretKey, holder: Holder, expires_at: Timestamp) -> Self {
         Self { holder, expires_at, signature: key.sign(Domain::Pass, &holder.digest(network, expires_at)) }
     }
 

@@ -19,7 +19,8 @@ fn case(name: &str, text: &str, micros: u64, intended: &str) -> Value {
 
 #[test]
 fn passes() {
-    let issue = |key, holder| Pass::issue(network(), key, holder, at(0)).to_text();
+    let issue =
+        |key, holder: Holder| Pass::expiring_at(network(), key, holder, at(0) + holder.lifetime()).to_text();
     let (holder, wallet) = (Holder::Account(SAMPLE.account(0), Generation(1)), SAMPLE.wallet(0));
     let (good, link) = (issue(&SAMPLE.banks[0], holder), sample::key(1, "validator-link", 0));
     let cases = [
