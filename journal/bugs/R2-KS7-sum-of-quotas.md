@@ -8,5 +8,6 @@
 - **Test:** `many_banks_together_get_eight_quotas_and_then_a_small_share_each`.
 - **Cost:** a network with over 537 million accounts and holes must raise `ranges_a_bank`.
 - **Open:** one customer with 64 accounts can still use half of its bank's quota. A validator cannot tell those from 64 customers, and only the bank opens accounts. The other half is kept for accounts with few holes.
-  `one_customers_accounts_leave_a_neighbour_all_of_its_holes` is expected to fail. A limit that shrinks with the free room was weighed on paper: the same 34 million payments would then need some hundreds of accounts, and no more.
+  `one_customers_accounts_leave_a_neighbour_all_of_its_holes` is expected to fail. A limit equal to the free room was built, and passed it. But with that test's quota of 480, five accounts then left a neighbour 40 holes of 80,
+  and eight left it no room for its first payment. That is worse, so it was undone.
   A real fix has the bank put each account's share in its allowance, which is a new format.

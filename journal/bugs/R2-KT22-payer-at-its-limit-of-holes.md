@@ -1,8 +1,16 @@
-# A payer at its limit of holes can miss its second (open)
+# KT22. A payer at its limit of holes can miss its second
 
-- **Found by:** the author of [the limit](../validators/holes.md) (a model).
-- **How it shows:** a validator has missed 524,288 separate runs of one account's payments within an hour, and a quorum then needs it. It refuses the next payment until the wallet has filled some holes.
-- **Cause:** a hole takes memory, and only its payer can close it.
-- **Fix:** none. A validator that closed holes itself could strand payments, and one with no limit could be exhausted by one account.
-- **Liars** no longer crowd out a real hole, by a reading of the code: a gateway passes on 16 from each validator, up to 512, and the wallet cancels them all.
-- **Test:** `a_validator_that_has_missed_many_of_a_payers_payments_votes_for_the_next`, which is expected to fail.
+Status: open
+
+**Found by.** A model that listed what the project's own documents admit.
+
+**How it shows.** A validator that has missed many of one payer's payments refuses the next. If a quorum needs that validator, the payer must first [fill holes](../validators/holes.md).
+
+**Cause.** A validator remembers each hole until the floor passes it, and one account's ranges must fit in one entry of the log.
+
+**Tried.** At the limit, the validator closed its lowest hole and voted. The pinned test then passed. But a delayed payment in the closed hole got no vote at all, where one in an open hole got a no.
+The validator can no longer tell that it never voted yes there, and by the rules it can give no yes in a later round either. That trades a payer's time for a payment's ending, so it was undone.
+
+**A real fix** keeps old holes on disk, and splits an account's checkpoint over several entries. That is a new format of the log.
+
+**Test.** `a_validator_that_has_missed_many_of_a_payers_payments_votes_for_the_next` is expected to fail.

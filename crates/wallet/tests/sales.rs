@@ -67,3 +67,28 @@ fn receipts_from_just_before_and_just_after_an_expiry_end_a_request_alike() {
     });
     assert_eq!(one, other, "two tills differ");
 }
+
+#[test]
+fn a_request_that_its_opener_has_ended_gets_no_decision() {
+    use tallyline_protocol::{Amount, Fit, PaymentId, PaymentRequest, Terms, Timestamp};
+    use tallyline_wallet::{Findings, Opener, Order, RequestState, VoteTimes};
+    let sample = tallyline_protocol::sample::Sample::new(1, 1);
+    let request =
+        PaymentRequest::new(&[7; 32], sample.account(0), Amount(5), "tea", Timestamp(1_000_999), 9).unwrap();
+    let terms = Terms { reference: request.reference, ..sample.terms(1, 0, 0, 5) };
+    let id = PaymentId([1; 32]);
+    for (findings, state) in [
+        (Findings::default(), RequestState::Open),
+        (
+            Findings { shown: vec![(id, terms, VoteTimes::at(Timestamp(1)))], ..Findings::default() },
+            RequestState::Paid(id),
+        ),
+        (Findings { has_expired: true, ..Findings::default() }, RequestState::Expired),
+    ] {
+        let mut order = Order::default();
+        order.open(&request, Some(Opener { folder: 1, run: 1 })).unwrap();
+        findings.teach(&mut order, &request, 1, |_| Fit::Right);
+        assert_eq!(order.state(&request), state);
+        assert_eq!(order.begin_deciding(&request.reference), state == RequestState::Open, "{state:?}");
+    }
+}

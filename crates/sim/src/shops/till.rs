@@ -135,13 +135,16 @@ impl Till {
                 self.mark = None;
                 return self.disk.order.handle_given_up(&request.reference);
             }
-            Some(Mark { entry, .. }) if learned.allows_giving_up(entry.confirmed_at) => {
+            Some(Mark { entry, .. })
+                if learned.allows_giving_up(entry.confirmed_at)
+                    && self.disk.order.begin_deciding(&request.reference) =>
+            {
                 (GiveUpStep::Decision, entry.terms.deadline)
             }
             Some(_) => return self.mark = self.mark.filter(|it| now < it.entry.terms.deadline),
             None if town.dice.percent(15)
                 && learned.allows_giving_up(Timestamp::ZERO)
-                && self.disk.order.begin_giving_up(&request.reference, folder) =>
+                && self.disk.order.is_revocable_in(&request.reference, folder) =>
             {
                 (GiveUpStep::Notice, now + Duration::from_secs(10))
             }

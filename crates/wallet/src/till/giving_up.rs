@@ -32,17 +32,20 @@ impl Requests {
             return Ok(before.verdict.state);
         }
         let folder = self.files.orders.identity().filter(|_| self.wallet.open.get().is_some());
-        let begin = move |order: &mut Order| {
-            order.begin_giving_up(&reference, folder).then_some(()).ok_or(Error::NotRevocable)
-        };
-        if !before.verdict.is_claimed {
-            self.files.orders.update(&key(&reference)?, begin).await?;
+        if !before.verdict.is_claimed && !order.is_revocable_in(&reference, folder) {
+            return Err(Error::NotRevocable);
         }
         if !before.allows_giving_up(Timestamp::ZERO) {
             return Err(Error::MayBePaid);
         }
         let deadline = SystemClock.now().max(before.listed_to.unwrap_or_default()) + NOTICE;
-        timeout(NOTICE, self.decide(request, deadline)).await.unwrap_or(Err(Error::MayBePaid))?;
+        if let Err(error) =
+            timeout(NOTICE, self.decide(request, deadline)).await.unwrap_or(Err(Error::MayBePaid))
+        {
+            return Some(self.known_state(reference).await?)
+                .filter(|it| *it != RequestState::Open)
+                .ok_or(error);
+        }
         let done = move |order: &mut Order| {
             order.handle_given_up(&reference);
             Ok(())
@@ -59,6 +62,10 @@ impl Requests {
         if !self.learn(request, false, noticed_at, NOTICE).await?.allows_giving_up(noticed_at) {
             return Err(Error::MayBePaid);
         }
+        let begin = move |order: &mut Order| {
+            order.begin_deciding(&request.reference).then_some(()).ok_or(Error::MayBePaid)
+        };
+        self.files.orders.update(&key(&request.reference)?, begin).await?;
         sign(GiveUpStep::Decision).await.map(drop)
     }
 }

@@ -77,7 +77,7 @@ struct Revocable {
     reference: Reference,
     giving_up: GivingUp,
     folder: Option<u128>,
-    /// The run that opened it, until anyone begins to give it up.
+    /// The run that opened it, until anyone is about to sign the decision to give it up.
     run: Option<u128>,
 }
 
@@ -265,10 +265,18 @@ impl Order {
         self.annex.revocables.iter_mut().find(|it| it.reference == *reference)
     }
 
-    /// Says whether the till in `folder` may give this request up. If so, save the order before giving notice.
-    pub fn begin_giving_up(&mut self, reference: &Reference, folder: Option<u128>) -> bool {
-        let own = self.revocable(reference).filter(|it| folder.is_some() && it.folder == folder);
-        own.map(|it| it.run = None).is_some()
+    /// Whether the till in `folder` is the one that may give this request up.
+    pub fn is_revocable_in(&self, reference: &Reference, folder: Option<u128>) -> bool {
+        folder.is_some()
+            && self.annex.revocables.iter().any(|it| it.reference == *reference && it.folder == folder)
+    }
+
+    /// Says whether that till may still decide to. If so, save the order before signing the decision. Until then the run that opened
+    /// the request ends it without asking, so a notice that loses to a payment holds up none of its takings.
+    pub fn begin_deciding(&mut self, reference: &Reference) -> bool {
+        let has_expired = self.has_expired(reference);
+        let open = self.revocable(reference).filter(|it| it.giving_up == GivingUp::Possible && !has_expired);
+        open.map(|it| it.run = None).is_some()
     }
 
     /// The till has verified the receipt of the shop's decision.
@@ -376,8 +384,7 @@ impl Order {
 
     fn sale_of(&self, request: &PaymentRequest, lifetime: Lifetime, sight: Sight) -> Sale {
         let PaymentRequest { reference, amount, expires_at, .. } = *request;
-        let has_expired = self.requests.iter().any(|it| it.reference == reference && it.has_expired);
-        let lifetime = if has_expired { Lifetime::Unpaid } else { lifetime };
+        let lifetime = if self.has_expired(&reference) { Lifetime::Unpaid } else { lifetime };
         let was_paid = self.were_paid.contains(&reference);
         let asked = Some(Asked { expires_at, giving_up: self.giving_up(&reference), lifetime, was_paid });
         Sale { asked, ..self.sale(amount, Some(&reference), sight) }
@@ -442,6 +449,10 @@ impl Order {
     /// The right payments.
     pub(super) fn payments(&self) -> impl Iterator<Item = PaymentId> {
         self.payments.iter().map(|(id, _)| *id).chain(self.old_sale().filter(|&id| !self.holds(id)))
+    }
+
+    fn has_expired(&self, reference: &Reference) -> bool {
+        self.requests.iter().any(|it| it.reference == *reference && it.has_expired)
     }
 
     fn was_turned_down(&self, id: PaymentId) -> bool {

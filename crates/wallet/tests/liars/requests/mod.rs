@@ -39,6 +39,8 @@ struct Shown {
     horizon: Option<Timestamp>,
     /// Whether it has a stream of takings, which then ends at once.
     has_empty_stream: bool,
+    /// If present, it gives the receipts anew for each search.
+    source: Option<Arc<dyn Fn() -> Vec<Receipt> + Send + Sync>>,
 }
 
 /// Wallet 0's till, with three archives that are down until they are told otherwise.
@@ -57,7 +59,10 @@ fn archive_routes(sample: &Sample, index: usize, shown: &Arc<Mutex<Shown>>) -> R
     let up = |shown: &Shown| shown.is_up.then_some(()).ok_or(Problem::unavailable("catching_up", "later"));
     let (own, listed) = (sample.clone(), shown.clone());
     let list = async move |Query(query): Parameters| {
-        let (shown, at) = (listed.lock(), query.get("cursor").map_or(0, |it| it.parse().unwrap()));
+        let (mut shown, at) = (listed.lock(), query.get("cursor").map_or(0, |it| it.parse().unwrap()));
+        if let Some(source) = shown.source.clone() {
+            shown.receipts = source();
+        }
         let payments = Vec::from_iter(shown.receipts.get(at).map(|it| disks::status(&own, it.payment())));
         let next = (at + 1 < shown.receipts.len()).then(|| (at + 1).to_string());
         let caught_up_to = if shown.lags { Timestamp(0) } else { SystemClock.now() };

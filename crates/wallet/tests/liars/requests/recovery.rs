@@ -419,3 +419,38 @@ fn lasting_damage_is_not_worth_a_retry_and_a_full_disk_is() {
         assert_eq!(Error::from(error).retry(), Retry::Later);
     }
 }
+
+#[tokio::test]
+async fn a_notice_that_loses_to_a_payment_does_not_hold_up_the_till_that_gave_it() {
+    let shop = Shop::new().await;
+    let requests = shop.requests();
+    let request = requests.open_revocable(PRICE, "tea", LONG).await.unwrap();
+    let sale = shop.just_confirmed(shop.pay(1, &request, right));
+    let (wallet, sample, paid) = (shop.wallet.clone(), shop.sample.clone(), sale.receipt.clone());
+    let comes_with_the_notice = Arc::new(move || {
+        let own = wallet.payments().unwrap().into_iter().map(|it| receipt(&sample, it.payment, QUORUM));
+        own.flat_map(|notice| [notice, paid.clone()]).collect()
+    });
+    shop.show(0..3, &[]);
+    shop.archives.iter().for_each(|it| it.lock().source = Some(comes_with_the_notice.clone()));
+    let answer = requests.give_up(request.reference).await;
+    assert_eq!(requests.known_state(request.reference).await.unwrap(), paid_by(&sale));
+    assert_eq!(answer.unwrap(), paid_by(&sale));
+    assert_eq!(shop.wallet.payments().unwrap().len(), 1, "it signs a notice, and no decision");
+}
+
+#[tokio::test]
+async fn a_snapshot_that_is_handed_a_returned_payment_vouches_for_nothing_and_keeps_the_sale() {
+    let shop = Shop::new().await;
+    let request = shop.open(LONG).await;
+    let (put_back, [sale, other]) = (shop.snapshot(), [1, 2].map(|payer| shop.pay(payer, &request, right)));
+    shop.take(&[&sale, &other]).await;
+    put_back();
+    let mut till = Till::open(&shop.folder, shop.network.clone(), shop.sample.account(0), 0).unwrap();
+    till.accept(&shop.file(&other)).await.unwrap();
+    assert_eq!(shop.requests().standing(request.reference).await.unwrap().returned, None);
+    assert_eq!(shop.requests().disposition(&other).await.unwrap(), Disposition::Doubtful);
+    shop.show(0..3, &[&sale, &other]);
+    until(async || shop.state(&request).await == paid_by(&sale)).await;
+    shop.assert_paid_back(&[&other]);
+}
