@@ -109,3 +109,27 @@ pub(super) fn quote(store: &Store, copy: Key, cast: &Cast) -> PaymentVote {
         vote: cast.vote(),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tallyline_protocol::Bundle;
+    use tallyline_protocol::sample::Sample;
+
+    use super::*;
+    use crate::view::past::Past;
+
+    /// An open bug: the spans of a run all overlap, so one turn can go through most of a reader's memory while new payments wait.
+    #[test]
+    #[should_panic(expected = "it looks at 200 claims")]
+    fn a_dispute_costs_no_look_at_the_rest_of_its_run() {
+        let sample = Sample::new(1, 6);
+        let payments = (0..200).map(|offset| sample.run_payment(0, 1, offset, 1)).collect();
+        let mut store = Store::new(sample.network.quorum(), Past::new(std::env::temp_dir()));
+        let bundle = store.insert(&Arc::new(Bundle::new(&sample.network, payments)), None);
+        store[bundle].invalid = Some(Vec::new());
+        let (_, claims) = examine(&store, &[Key { bundle, position: 0 }]);
+        assert!(claims < 10, "it looks at {claims} claims");
+    }
+}
