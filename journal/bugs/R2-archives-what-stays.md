@@ -11,7 +11,7 @@
 
 ## Open
 
-- **KW14.** A stranger's reader cannot check a death that rivals' votes caused, since that needs both payments' terms. Archives would have to get noes logged for such payments too.
+- **KW14.** A stranger's reader cannot check a death that rivals' votes caused, since that needs both payments' terms. [Getting noes logged for them was tried, and undone.](R2-KW14-pending-to-a-stranger.md)
   `a_stranger_is_shown_something_of_a_proof_of_death` is expected to fail.
 - **KS8.** An archive keeps every bundle that a log stamps, even a proven forger's: 44 kB for each 500 forgeries. Audits need those bodies to read that log, so dropping them takes a new kind of loss notice. No fix was tried.
   `a_proven_forgers_bundles_take_no_lasting_room` is expected to fail. `ArchiveDiskFilling` warns a day ahead, and `an_archive_shows_the_room_on_its_disk` tests its metric. A bank's books grow with each real payment, which its statements need, and `BankDiskFilling` warns a day ahead.
