@@ -180,7 +180,7 @@ impl Driver {
 
     fn take(&mut self, validator: ValidatorIndex, event: Event) {
         if self.keepalives.handle_heard(validator) {
-            self.count_answering();
+            self.note_unheard();
         }
         match event {
             Event::Message(message) => return self.dispatcher.handle_message(self.now(), validator, message),
@@ -194,7 +194,7 @@ impl Driver {
             }
         }
         self.connected.send_replace(self.dispatcher.connected());
-        self.count_answering();
+        self.note_unheard();
     }
 
     /// The keepalive asks for no places, which a validator answers without its disk, and only while it can sign.
@@ -204,14 +204,23 @@ impl Driver {
         for validator in self.keepalives.handle_interval() {
             self.send(validator, keepalive.clone());
         }
+        self.note_unheard();
+    }
+
+    fn note_unheard(&mut self) {
+        let unheard = self.validators().filter(|&it| self.keepalives.is_silent(it));
+        self.dispatcher.handle_unheard(unheard.collect());
         self.count_answering();
     }
 
-    fn count_answering(&mut self) {
-        let (now, validators) = (self.now(), (0..self.outboxes.len() as u16).map(ValidatorIndex));
-        let unheard = validators.clone().filter(|&it| self.keepalives.is_silent(it));
-        self.dispatcher.handle_unheard(unheard.collect());
-        self.answering.send_replace(validators.filter(|&it| !self.dispatcher.is_silent(now, it)).count());
+    fn count_answering(&self) {
+        let now = self.now();
+        let answering = self.validators().filter(|&it| !self.dispatcher.is_silent(now, it)).count();
+        self.answering.send_if_modified(|told| std::mem::replace(told, answering) != answering);
+    }
+
+    fn validators(&self) -> impl Iterator<Item = ValidatorIndex> + use<> {
+        (0..self.outboxes.len() as u16).map(ValidatorIndex)
     }
 
     fn carry_out(&mut self) {
@@ -237,6 +246,8 @@ impl Driver {
     }
 
     fn pass_on_outputs(&mut self) {
+        // A validator falls silent with no event. Count before replying, so that whoever is refused for that can see why.
+        self.count_answering();
         let (mut sends, mut replying) = (Vec::new(), None);
         while let Some(output) = self.dispatcher.poll_output() {
             match output {

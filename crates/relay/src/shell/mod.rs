@@ -162,12 +162,12 @@ impl Relay {
         self.connected.clone()
     }
 
-    /// How many of those have not fallen silent. Only a relay with an identity finds that out, within a few seconds.
+    /// How many of those have not fallen silent. A relay with no identity finds that out only while it waits for their votes.
     pub fn watch_answering(&self) -> watch::Receiver<usize> {
         self.answering.clone()
     }
 
-    /// Whether a quorum is answering.
+    /// Whether a quorum is answering. It is never older than the last reply.
     pub fn has_quorum(&self) -> bool {
         *self.answering.borrow() >= self.doors.network.quorum().size()
     }
