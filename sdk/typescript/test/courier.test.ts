@@ -77,7 +77,7 @@ test("copies go to the archives as well only while no gateway gives a reason to 
   const hang = () => new Promise<Response>(() => {});
   const busy = async () => new Response('{"code":"busy"}', { status: 503 });
   deepEqual(await timesAtArchives(hang), [[600, 700], 2]);
-  deepEqual(await timesAtArchives(() => Promise.reject(new Error("refused"))), [[0, 500, 600, 700], 2]);
+  deepEqual(await timesAtArchives(() => Promise.reject(new Error("refused"))), [[0, 500, 600], 2]);
   deepEqual(await timesAtArchives((url) => (url.endsWith("first") ? hang() : busy())), [[], 0]);
   for (const code of ["no_quorum", "invalid_payment"]) {
     const refuse = async () => new Response(JSON.stringify({ code }), { status: 503 });

@@ -61,7 +61,7 @@ export function reliesOnGateways(ageMs: number, hasReasonToWait: boolean): boole
  */
 export function archivesToAsk(ageMs: number, copies: number, gateways: number, untried: number): number {
   if (copies < gateways && (copies === 0 || ageMs + EARLY_MS < LAST_RESORT_MS)) return 0;
-  return untilHedgeMs(ageMs) === undefined && ageMs < PROMISED_MS ? Math.max(untried, 1) : 1;
+  return untilHedgeMs(ageMs) === undefined && ageMs < PROMISED_MS ? Math.max(untried, 0) : 1;
 }
 
 /** How long to go on waiting for an earlier copy, if the newest is a hedge and a busy gateway has asked for this. It matters only after the last. */
