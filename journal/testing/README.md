@@ -68,3 +68,4 @@ These entries record what was tried against the system, and what that found. [Th
 - [Archives with a validator out, deposits and cancels](archives-with-a-validator-out.md): a deposit beyond the end of the line, and a refund that waits for no cancel.
 - [Slow motion](slow-motion.md): the whole network at the peak on one machine, and how far that can be believed. *Superseded.*
 - [Where the documents disagreed](contradictions.md), and which side won.
+- [Every promise against a record of requests](record-at-52014893.md), at `52014893`: seven finds, and no loss.
