@@ -8,7 +8,9 @@ from till_rig import use
 
 def close_the_first_file(bank, filler):
     while len(list(bank.mirror.glob("*.log"))) < 2:
-        lines = (json.dumps({"deposit": filler.account, "name": os.urandom(30).hex(), "amount": "1"}) for _ in range(5000))
+        lines = (
+            json.dumps({"deposit": filler.account, "name": os.urandom(30).hex(), "amount": "1"}) for _ in range(5000)
+        )
         link = http.client.HTTPConnection(bank.http.removeprefix("http://"), timeout=100)
         link.request("POST", "/v1/orders", "\n".join(lines), {"Authorization": f"Bearer {bank.token}"})
         link.getresponse().read()
