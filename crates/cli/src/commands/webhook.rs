@@ -2,6 +2,7 @@
 //!
 //! It is a process of its own, so a receiver that is slow or down costs the bank nothing. Each post is saved before it is sent, and
 //! the next is made only once it has been accepted. So after a kill it repeats at most the last, with the same id and body.
+//! Its halves have other ids, so a post is halved only if the receiver cannot have booked any copy of it.
 
 use std::convert::Infallible;
 use std::fs::{File, TryLockError};
@@ -41,7 +42,8 @@ const PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(1
       --secret webhook.secret --state webhook.json
 
 Each post is a page of the bank's GET /v1/events, with the headers webhook-id, webhook-timestamp and webhook-signature.
-It is repeated until the answer is 2xx, and no later one is sent meanwhile. After 413, posts are half as long.
+It is repeated until the answer is 2xx, and no later one is sent meanwhile. After 413, posts are half as long,
+but one that may have been booked stays whole.
 The command runs until Ctrl-C.")]
 pub struct Args {
     /// The bank's API
@@ -56,7 +58,7 @@ pub struct Args {
     /// The file with the secret that signs the posts. It is made if it is missing
     #[arg(long, value_name = "FILE")]
     secret: PathBuf,
-    /// The file that keeps the last post. Without one, everything is posted from the first event
+    /// The file that keeps how far it has got. Without one, everything is posted from the first event
     #[arg(long, value_name = "FILE")]
     state: PathBuf,
 }
@@ -86,6 +88,21 @@ impl Page {
     }
 }
 
+/// What the state file has between two copies. While a copy is on its way, or may have been booked, it has the bare post.
+#[derive(Deserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Settled {
+    /// The mark at which the last post ended.
+    Accepted(String),
+    /// A post of which every copy was refused.
+    Refused(String),
+}
+
+struct Post {
+    body: String,
+    may_be_booked: bool,
+}
+
 struct Forwarder {
     args: Args,
     http: Client,
@@ -105,33 +122,45 @@ pub async fn run(args: Args) -> Result<()> {
 impl Forwarder {
     async fn run(&self) -> Result<Infallible> {
         let (state, mut after, mut most) = (&self.args.state, None, MOST_EVENTS);
-        let mut saved = match std::fs::read(state) {
-            Err(error) if error.kind() == ErrorKind::NotFound => None,
-            saved => Some(saved.with_context(|| format!("cannot read {}", state.display()))?),
-        };
+        let mut next = None;
+        match std::fs::read_to_string(state) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            saved => {
+                let body = saved.with_context(|| format!("cannot read {}", state.display()))?;
+                match serde_json::from_str(&body) {
+                    Ok(Settled::Accepted(mark)) => after = Some(mark),
+                    Ok(Settled::Refused(body)) => next = Some(Post { body, may_be_booked: false }),
+                    Err(_) => next = Some(Post { body, may_be_booked: true }),
+                }
+            }
+        }
         loop {
-            let Some(body) = saved.take() else {
+            let Some(post) = next.take() else {
                 let (page, body) = self.fetch(after.as_deref(), most).await?;
-                saved = (!page.events.is_empty()).then(|| self.save(body)).transpose()?;
-                after = Some(page.next);
+                let post = Post { body: String::from_utf8(body)?, may_be_booked: false };
+                (next, after) = ((!page.events.is_empty()).then_some(post), Some(page.next));
                 continue;
             };
             let foreign =
                 |_| Usage(format!("{} is not this command's state; name another file", state.display()));
-            let page: Page = serde_json::from_slice(&body).map_err(foreign)?;
-            if self.post(&page, body).await? {
+            let page: Page = serde_json::from_str(&post.body).map_err(foreign)?;
+            if self.post(&page, post).await? {
+                self.settle(&Settled::Accepted(page.next.clone()))?;
                 after = Some(page.next);
             } else {
                 most = page.events.len() / 2;
-                saved = Some(self.save(serde_json::to_vec(&page.first(most))?)?);
+                next = Some(Post { body: serde_json::to_string(&page.first(most))?, may_be_booked: false });
             }
         }
     }
 
-    fn save(&self, body: Vec<u8>) -> Result<Vec<u8>> {
+    fn save(&self, text: &str) -> Result<()> {
         let state = &self.args.state;
-        write_private(state, &body).with_context(|| format!("cannot write {}", state.display()))?;
-        Ok(body)
+        write_private(state, text).with_context(|| format!("cannot write {}", state.display()))
+    }
+
+    fn settle(&self, settled: &Settled) -> Result<()> {
+        self.save(&serde_json::to_string(settled)?)
     }
 
     async fn fetch(&self, after: Option<&str>, most: usize) -> Result<(Page, Vec<u8>)> {
@@ -160,8 +189,12 @@ impl Forwarder {
     }
 
     /// No two posts end at the same mark, so that is their id. Returns false if the receiver wants fewer events.
-    async fn post(&self, Page { next: id, events, .. }: &Page, body: Vec<u8>) -> Result<bool> {
+    async fn post(&self, Page { next: id, events, .. }: &Page, post: Post) -> Result<bool> {
+        let Post { body, mut may_be_booked } = post;
         persist("a post was not accepted", async || {
+            if !may_be_booked {
+                self.save(&body)?;
+            }
             let time = (SystemClock.now().0 / 1_000_000).to_string();
             let signed = self.signer.clone().chain_update(format!("{id}.{time}.")).chain_update(&body);
             let request = (self.http.post(self.args.to.clone()).timeout(PATIENCE))
@@ -172,12 +205,23 @@ impl Forwarder {
                     "webhook-signature",
                     format!("v1,{}", STANDARD.encode(signed.finalize().into_bytes())),
                 );
-            Ok(match request.body(body.clone()).send().await {
-                Ok(answer) if answer.status().is_success() => Ok(true),
-                Ok(answer) if answer.status() == StatusCode::PAYLOAD_TOO_LARGE && events.len() > 1 => {
-                    Ok(false)
-                }
-                Ok(answer) => Err(format!("the receiver answered {}", answer.status())),
+            let answer = request.body(body.clone()).send().await.map(|answer| answer.status());
+            may_be_booked |= match &answer {
+                Ok(status) => !status.is_client_error(),
+                Err(error) => !error.is_connect(),
+            };
+            if !may_be_booked {
+                self.settle(&Settled::Refused(body.clone()))?;
+            }
+            Ok(match answer {
+                Ok(status) if status.is_success() => Ok(true),
+                Ok(StatusCode::PAYLOAD_TOO_LARGE) if may_be_booked => Err(format!(
+                    "the receiver answered 413, but may have booked an earlier copy, so the post stays whole; let it take {} bytes, or remove {} and start again to have every event posted anew",
+                    body.len(),
+                    self.args.state.display()
+                )),
+                Ok(StatusCode::PAYLOAD_TOO_LARGE) if events.len() > 1 => Ok(false),
+                Ok(status) => Err(format!("the receiver answered {status}")),
                 Err(error) => Err(format!("{:#}", anyhow::Error::from(error.without_url()))),
             })
         })
@@ -198,7 +242,7 @@ fn lock(state: &Path) -> Result<File> {
 }
 
 /// Tries again, ever more slowly, after an inner error. An outer one is final.
-async fn persist<T>(trouble: &str, attempt: impl AsyncFn() -> Result<Result<T, String>>) -> Result<T> {
+async fn persist<T>(trouble: &str, mut attempt: impl AsyncFnMut() -> Result<Result<T, String>>) -> Result<T> {
     let [mut pause, longest] = PAUSES;
     loop {
         match attempt().await? {

@@ -286,3 +286,47 @@ fn a_webhook_halves_a_post_that_is_too_large_and_keeps_a_second_sender_out() {
     assert!(rig.run(&line).expect(1).stderr.contains("another `tallyline webhook`"));
     assert_eq!(distinct_ids(&events.lock().unwrap()).len(), 41);
 }
+
+#[test]
+fn a_webhook_never_halves_a_post_that_may_have_been_booked() {
+    let rig = Rig::whole();
+    rig.write_wages(7, "");
+    rig.run(PAY).expect(0);
+    rig.follow_bank(&mut Vec::new(), 8);
+    // The receiver's answer to posts of several events, and the length of each post that it has had.
+    let receiver = Arc::new(Mutex::new((StatusCode::OK, Vec::new())));
+    let shared = receiver.clone();
+    let receive = move |axum::Json(page): axum::Json<Value>| async move {
+        let (length, mut receiver) = (page["events"].as_array().unwrap().len(), shared.lock().unwrap());
+        receiver.1.push(length);
+        if length > 1 { receiver.0 } else { StatusCode::OK }
+    };
+    let (_runtime, line) = rig.webhook_to(axum::Router::new().fallback(receive));
+    let start = |answer| {
+        *receiver.lock().unwrap() = (answer, Vec::new());
+        Background::start(rig.devnet.dir(), &line)
+    };
+    let posts = |count| eventually("it posts", || receiver.lock().unwrap().1.get(..count).map(<[_]>::to_vec));
+
+    let posting = start(StatusCode::BAD_GATEWAY);
+    posts(1);
+    *receiver.lock().unwrap() = (StatusCode::PAYLOAD_TOO_LARGE, Vec::new());
+    assert_eq!(posts(3), [8; 3], "after an answer that does not say");
+    drop(posting);
+    let posting = start(StatusCode::PAYLOAD_TOO_LARGE);
+    assert_eq!(posts(3), [8; 3], "after a kill");
+
+    receiver.lock().unwrap().0 = StatusCode::OK;
+    let state = rig.devnet.dir().join("hook.json");
+    let saved = |word: &str| {
+        eventually("the answer is saved", || {
+            fs::read_to_string(&state).ok()?[2..].starts_with(word).then_some(())
+        })
+    };
+    saved("accepted");
+    drop(posting);
+    let posting = start(StatusCode::PAYLOAD_TOO_LARGE);
+    rig.run("pay --dir . --from alice --to bob --amount 5").expect(0);
+    assert_eq!(posts(1), [1], "an accepted post is not sent again");
+    drop(posting);
+}
