@@ -129,7 +129,8 @@ impl Paying {
         anyhow!("payment {id} is dead: {}. {place}", Error::Dead(Box::new(proof)))
     }
 
-    async fn report_failure(&self, wallet: &Wallet, error: Error) -> anyhow::Error {
+    /// Prints the JSON for a bill that got no receipt, and gives its error.
+    pub async fn report_failure(&self, wallet: &Wallet, error: Error) -> anyhow::Error {
         if let Error::TimedOut { id, .. } | Error::Declined(Declined::Waiting(Wait::Payment(id))) = error
             && let Some(refusal) = wallet.bank_refusal(id).await
         {

@@ -6,7 +6,7 @@ use anyhow::Result;
 use tallyline_protocol::{Amount, PayBack, PaymentId, Reference};
 use tallyline_wallet::{Error, Paid, Pending, Refund, Requests, Wallet};
 
-use super::paying::{Paying, explain};
+use super::paying::Paying;
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -44,7 +44,10 @@ pub async fn run(args: Args) -> Result<()> {
         Refund { amount: args.amount.map(Amount), number: args.number },
     )
     .await;
-    args.paying.finish(&wallet, pending.map_err(|error| explain(&network, error))?.1, None, began, None).await
+    match pending {
+        Ok((_, pending)) => args.paying.finish(&wallet, pending, None, began, None).await,
+        Err(error) => Err(args.paying.report_failure(&wallet, error).await),
+    }
 }
 
 /// Starts a merchant's refund of the payment `id`, whose receipt it returns too.
@@ -54,14 +57,20 @@ pub async fn start(
     id: PaymentId,
     refund: Refund,
 ) -> Result<(Paid, Pending), Error> {
-    let original = wallet.fetch_receipt(id).await?;
+    // Until the wallet has the task, no failure says whether the refund has been made.
+    let unknown = |error| match error {
+        Error::NoReceipt(_) => error,
+        error => Error::Unknown { rival: None, cause: error.into() },
+    };
+    let original = wallet.fetch_receipt(id).await.map_err(unknown)?;
     let terms = original.receipt.payment().terms;
     let is_all = refund.amount.is_none_or(|amount| amount == terms.amount);
     // A refund that was made while the request was open keeps its number.
     let reference = refund.number.map(|number| PayBack { original: id, number }.reference());
-    let is_begun = !wallet.payments_for(terms.payer, reference.unwrap_or(Reference::EMPTY))?.is_empty();
+    let is_begun =
+        !wallet.payments_for(terms.payer, reference.unwrap_or(Reference::EMPTY)).map_err(unknown)?.is_empty();
     // Returning all of what a request has turned down is the till's own pay-back.
-    let pending = if requests.turns_down(&original).await? && is_all && !is_begun {
+    let pending = if requests.turns_down(&original).await.map_err(unknown)? && is_all && !is_begun {
         wallet.turn_down(&original, refund.amount, Vec::new()).await?
     } else {
         wallet.start_pay_back(&original, refund, Vec::new()).await?

@@ -146,3 +146,16 @@ fn a_command_with_no_reference_that_was_cut_short_after_its_receipt_does_not_pay
     }
     rig.assert_spendable("alice", START - 15);
 }
+
+#[test]
+fn a_final_refund_is_not_refused_while_the_archives_are_down() {
+    let mut rig = Rig::whole();
+    let sale = rig.run("pay --dir . --from alice --to bob --amount 100 --json").json();
+    rig.assert_spendable("bob", tallyline_devnet::OPENING_DEPOSIT.0 + 100);
+    let line =
+        format!("refund --dir . --name bob --json --number 1 --payment {}", sale["id"].as_str().unwrap());
+    rig.run(&line).expect(0);
+    rig.kill(Role::Archive, 0..3);
+    let ran = rig.run(&line).expect(1);
+    assert!(ran.stdout.contains(r#""error":"unknown""#), "{}", ran.stderr);
+}
