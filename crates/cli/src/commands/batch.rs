@@ -4,7 +4,8 @@
 //! killed at any moment and run again.
 
 use std::collections::VecDeque;
-use std::io::Read;
+use std::fs::File;
+use std::io::{ErrorKind, Read};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -48,6 +49,7 @@ struct Payroll<'a> {
 }
 
 pub async fn run(paying: &Paying, files: Files, within: Option<Duration>) -> Result<()> {
+    files.withdraw_report()?;
     let (began, network) = (Instant::now(), paying.location.network()?);
     let currency = network.currency();
     let directory = match &files.directory {
@@ -57,9 +59,10 @@ pub async fn run(paying: &Paying, files: Files, within: Option<Duration>) -> Res
     let payer = tallyline_wallet::Identity::load(&paying.location.folder())?.account();
     let batch = Batch::read(&read(&files.batch)?, currency, &directory, payer, SystemClock.now())
         .map_err(|faults| refusal(&files.batch, faults))?;
-    files.check_report()?;
 
     let wallet = paying.open(&network).await?;
+    // A run that had the wallet until now may have written one.
+    files.withdraw_report()?;
     let mut payroll = Payroll {
         wallet: &wallet,
         batch: &batch,
@@ -232,8 +235,24 @@ impl Payroll<'_> {
 }
 
 impl Files {
-    fn check_report(&self) -> Result<()> {
+    /// Removes an earlier run's report, which would pass for this one's if this is killed or refused. Any other file stays until
+    /// the report replaces it, since it may have been named by mistake.
+    fn withdraw_report(&self) -> Result<()> {
         let Some(path) = &self.report else { return Ok(()) };
+        let folder = std::path::absolute(path)?.parent().map(Path::to_owned).unwrap_or_default();
+        self.check_report(path, &folder)?;
+        let mut head = Vec::new();
+        let read = File::open(path).and_then(|file| file.take(report::HEAD_BYTES).read_to_end(&mut head));
+        if read.is_ok() && report::is_report(&head) {
+            match std::fs::remove_file(path).and_then(|()| File::open(folder)?.sync_all()) {
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                removed => removed.with_context(|| format!("cannot remove the old {}", path.display()))?,
+            }
+        }
+        Ok(())
+    }
+
+    fn check_report(&self, path: &Path, folder: &Path) -> Result<()> {
         let is_input =
             |input: &PathBuf| path.exists() && input.canonicalize().ok() == path.canonicalize().ok();
         let is_free =
@@ -242,7 +261,6 @@ impl Files {
             is_free,
             Usage(format!("the report cannot replace {}; give it a file of its own", path.display()))
         );
-        let folder = std::path::absolute(path)?.parent().map(Path::to_owned).unwrap_or_default();
         tempfile::tempfile_in(folder)
             .map_err(|error| Usage(format!("cannot write {}: {error}", path.display())))?;
         Ok(())
@@ -321,7 +339,7 @@ fn summarise(
 fn read(path: &Path) -> Result<Vec<u8>> {
     let too_long = || refusal(path, format!("it is longer than {} MiB; split it", MAX_BYTES >> 20).into());
     let unreadable = |error| Usage(format!("cannot read {}: {error}", path.display()));
-    let (file, mut bytes) = (std::fs::File::open(path).map_err(unreadable)?, Vec::new());
+    let (file, mut bytes) = (File::open(path).map_err(unreadable)?, Vec::new());
     ensure!(file.metadata().map_err(unreadable)?.len() <= MAX_BYTES, too_long());
     // A pipe has no length.
     ensure!(

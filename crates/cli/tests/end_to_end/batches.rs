@@ -211,3 +211,28 @@ fn a_day_is_not_read_in_a_time_zone_that_is_mistyped() {
         list_in(zone).expect(0);
     }
 }
+
+#[test]
+fn a_run_that_is_killed_or_refused_leaves_no_earlier_report() {
+    let mut rig = Rig::whole();
+    let folder = rig.devnet.dir().to_owned();
+    for name in ["paid.xml", "paid.csv"] {
+        let line = PAY.replace("paid.csv", name);
+        for wrong_row in ["BOB,1.50,late\n", "ALICE,1,mine\n"] {
+            rig.write_wages(3, "");
+            rig.run(&line).expect(0);
+            rig.write_wages(3, wrong_row);
+            rig.run(&line).expect(2);
+            assert!(!folder.join(name).exists(), "{name} is left after {wrong_row}");
+        }
+    }
+    rig.run("pay --dir . --from alice --batch paid.csv --report wages.csv").expect(2);
+    assert!(folder.join("wages.csv").exists(), "only a report is removed");
+
+    rig.write_wages(3, "");
+    rig.run(PAY).expect(0);
+    rig.write_wages(4, "");
+    rig.kill(Role::Validator, 0..2);
+    let _killed = Background::start(&folder, &format!("{PAY} --timeout-s 1000"));
+    eventually("the report is gone", || (!folder.join("paid.csv").exists()).then_some(()));
+}
