@@ -17,7 +17,7 @@ const LOSSES: u32 = 4;
 /// So many are enough after a knock, or if they have taken [`SLOW`]. One loss shows only that the device was out of date.
 const FEWEST_LOSSES: u32 = 2;
 const SLOW: Duration = Duration::from_secs(3);
-/// Once it has wanted no turn for so long, its losses say nothing of who is paying now.
+/// After so long with no turn wanted, its losses say nothing of who is paying now. Nor does a knock after so long with nothing paid.
 const LATELY: Duration = Duration::from_secs(30);
 /// A knock lies so many of the other device's strides ahead.
 const STRIDES: u64 = 2;
@@ -67,7 +67,7 @@ pub(crate) struct Knock {
 }
 
 /// The length of the turn that these terms ask for, if they are a knock's.
-fn seconds_asked(terms: &Terms) -> Option<u8> {
+pub(crate) fn seconds_asked(terms: &Terms) -> Option<u8> {
     let &[KNOCK, seconds] = terms.reference.as_bytes() else { return None };
     terms.is_self_payment().then_some(seconds)
 }
@@ -141,13 +141,15 @@ impl Turns {
         Some(Knock { point: it.newest, ..it.first })
     }
 
-    /// A gateway or an archive has shown this payment of the account's.
-    pub fn handle_seen(&mut self, now: Timestamp, terms: &Terms) {
+    /// A gateway or an archive has shown this payment of the account's. It and the newest transfer are at least `idle` old.
+    pub fn handle_seen(&mut self, now: Timestamp, terms: &Terms, idle: Duration) {
         if let Some(seconds) = seconds_asked(terms)
             && terms.offset >= self.heard_to
         {
             self.heard_to = terms.range().end;
-            self.given_until = Some(now + Duration::from_secs(seconds.min(LONGEST_TURN_S).into()));
+            if idle < LATELY {
+                self.given_until = Some(now + Duration::from_secs(seconds.min(LONGEST_TURN_S).into()));
+            }
         } else if !terms.is_self_payment() && terms.known >= self.heard_to {
             // Somebody has had the turn.
             self.given_until = None;

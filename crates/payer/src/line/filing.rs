@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use tallyline_protocol::{Allowance, Offset, PaymentId, Range, RangeSet};
 
 use super::{Line, OldLine};
+use crate::turns::seconds_asked;
 use crate::{Dossier, OutgoingPayment, PaymentState};
 
 /// What replaces the entries so far, together with the `ended` of every earlier checkpoint.
@@ -82,6 +83,13 @@ impl Line {
             released: snapshot.released,
             releases: snapshot.releases,
             top: snapshot.top,
+            knocks: (snapshot.payments.iter())
+                .filter(|it| {
+                    it.state.is_open() && !it.is_inherited() && seconds_asked(&it.payment.terms).is_some()
+                })
+                .map(|it| (it.payment.terms.range().end, it.id))
+                .collect(),
+            paid_at: Default::default(),
             is_behind: snapshot.is_behind,
             open: snapshot.open.into_iter().collect(),
             called_off: snapshot.called_off.into_iter().collect(),

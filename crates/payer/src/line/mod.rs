@@ -11,8 +11,10 @@ use old::OldLine;
 use smallvec::SmallVec;
 use tallyline_protocol::{
     Account, Allowance, Amount, Network, Offset, PayBack, Payment, PaymentId, Range, RangeSet, Terms,
+    Timestamp,
 };
 
+use crate::turns::seconds_asked;
 use crate::{Balance, Dossier, Entry, OutgoingPayment, PaymentState};
 
 /// The hashes by which a payment is found.
@@ -47,6 +49,10 @@ pub(crate) struct Line {
     pub releases: Vec<(u64, Range)>,
     /// See [`Entry::Top`].
     pub top: Offset,
+    /// The knocks that have not ended, by where they end. One that has died counts only if it is said to have a yes.
+    knocks: BTreeSet<(Offset, PaymentId)>,
+    /// The latest date of a confirmed transfer. It only ages knocks, so a snapshot leaves it out.
+    pub paid_at: Timestamp,
     /// See [`Entry::Behind`].
     pub is_behind: bool,
     /// The payments to others that have not ended, by where they start.
@@ -75,7 +81,8 @@ impl Line {
 
     /// How far `known` must reach before a run is signed.
     pub fn goal(&self) -> Offset {
-        self.top.max(self.settled.end()).max(self.floor())
+        let knocked = self.knocks.last().map_or(Offset(0), |&(end, _)| end);
+        self.top.max(knocked).max(self.settled.end()).max(self.floor())
     }
 
     /// How much of what is settled has gone to others.
@@ -195,6 +202,9 @@ impl Line {
             Entry::Confirmed(id) => {
                 let terms = self.end(*id, PaymentState::Confirmed, &mut ended);
                 self.settle(&[terms.range()], terms.is_self_payment(), &mut ended);
+                if !terms.is_self_payment() {
+                    self.paid_at = self.paid_at.max(terms.issued_at);
+                }
             }
             Entry::Dead(id) => {
                 let terms = self.end(*id, PaymentState::Dead, &mut ended);
@@ -215,6 +225,7 @@ impl Line {
         if let Entry::Adopted(payment) | Entry::Inherited(payment, _) = entry {
             self.learned.0 += u64::from(!payment.terms.is_self_payment());
         }
+        self.knocks.retain(|(_, id)| !ended.contains(id));
         self.entries += 1;
         ended
     }
@@ -234,7 +245,11 @@ impl Line {
         );
         if terms.is_self_payment() {
             // The next run must wait for this cancel, or a bill on its range would race it.
-            self.top = self.top.max(terms.range().end);
+            if seconds_asked(terms).is_some() {
+                self.knocks.insert((terms.range().end, id));
+            } else {
+                self.top = self.top.max(terms.range().end);
+            }
             self.void.insert((terms.range().end, id));
         } else {
             self.open.insert((terms.offset, id));

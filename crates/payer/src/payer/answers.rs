@@ -105,7 +105,7 @@ impl Payer {
                 if release.account() == self.account && points.end() <= REVOKING_FROM && !is_known {
                     self.signer.open_run = None;
                     for void in &proof.voids {
-                        self.turns.handle_seen(now.steady, &void.endorsement.payment.terms);
+                        self.handle_seen(now, &void.endorsement.payment.terms);
                     }
                     let deaths = self.deaths_by_release(points, &proof);
                     self.record(Entry::Released(points.clone()), Some(ProofFile::Release(proof)));
@@ -269,7 +269,7 @@ impl Payer {
                 self.handle_allowance(payment.terms.allowance);
             }
             self.record(Entry::Adopted(Box::new(*payment)), None);
-            self.turns.handle_seen(now.steady, &payment.terms);
+            self.handle_seen(now, &payment.terms);
             self.signer.open_run = None;
         }
         if self.line.is_awaited(id) {

@@ -24,6 +24,12 @@ impl Payer {
         }
     }
 
+    /// A gateway or an archive has shown this payment of the account's.
+    pub(super) fn handle_seen(&mut self, now: Now, terms: &Terms) {
+        let idle = self.clock.date(now).since(terms.issued_at.max(self.line.paid_at));
+        self.turns.handle_seen(now.steady, terms, idle);
+    }
+
     /// The next claim waits until every point below the knock is settled.
     fn knock(&mut self, now: Now, Knock { point, reference }: Knock) {
         let range = Some(Range { start: point, end: Offset(point.0 + 1) });

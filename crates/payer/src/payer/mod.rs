@@ -287,7 +287,8 @@ impl Payer {
     /// Works for the end of an open payment.
     fn pursue(&mut self, now: Now, id: PaymentId, age: Duration) {
         let payment = Box::new(*self.line.payment(id));
-        if !payment.terms.is_self_payment() {
+        // The list of what is settled brings a cancel's proof, but only if no point below it is unsettled.
+        if !payment.terms.is_self_payment() || payment.terms.offset > self.line.known() {
             self.tracker.watch(now.steady, id);
         }
         if self.line.called_off.contains(&id) {

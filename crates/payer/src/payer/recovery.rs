@@ -15,6 +15,9 @@ use crate::{Action, Declined, Entry, Now, PaymentState, Task, Ticket, Wait};
 /// A gateway may invent holes, so each route's are filled only this often, and only so many.
 const FILL_PAUSE: Duration = Duration::from_millis(200);
 const MAX_FILLS: usize = 4096;
+/// A bank clears what lies beyond the limit only while the line stands still. So cancelling in steps rests after so many, for so long.
+const STEPS: u32 = 16;
+const REST: Duration = Duration::from_secs(1);
 
 /// How far a [`Task::Reclaim`] or a [`Task::Restore`] has got.
 #[derive(Clone, Debug, Default)]
@@ -212,14 +215,20 @@ impl Payer {
         let (before, mut is_permitted) = (live.len(), true);
         let reach = Offset(self.line.limit().0.saturating_add(1));
         for mut piece in self.line.pieces(ranges) {
-            if piece.start < reach && reach < piece.end && !live.contains_key(&piece) {
+            let is_step = piece.start < reach && reach < piece.end && !live.contains_key(&piece);
+            if is_step {
                 (piece.end, is_permitted) = (reach, false);
             }
-            if !live.contains_key(&piece) && self.signer.paused_until.is_none() {
+            let is_resting = is_step && now.steady < self.signer.steps.1;
+            if !live.contains_key(&piece) && self.signer.paused_until.is_none() && !is_resting {
                 let Some(cancel) = self.sign_cancel(now, piece) else {
                     is_permitted = false;
                     continue;
                 };
+                if is_step {
+                    let steps = (self.signer.steps.0 + 1) % STEPS;
+                    self.signer.steps = (steps, if steps == 0 { now.steady + REST } else { now.steady });
+                }
                 live.insert(piece, cancel.id(&self.network));
                 self.record(Entry::Signed(Box::new(cancel)), None);
             }

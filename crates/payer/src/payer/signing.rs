@@ -37,6 +37,8 @@ pub(super) struct Signer {
     pub tries: u32,
     /// The steady time before which it signs nothing.
     pub paused_until: Option<Timestamp>,
+    /// How many cancels it has cut at the limit, and the steady time before which it cuts no more.
+    pub steps: (u32, Timestamp),
     /// For each route, when it may next name holes, and those that have yet to be filled.
     pub holes: BTreeMap<usize, (Timestamp, Vec<Range>)>,
     random: [u8; 32],
@@ -61,7 +63,15 @@ struct Plan {
 
 impl Signer {
     pub fn new(key: SecretKey) -> Self {
-        Self { key, open_run: None, tries: 0, paused_until: None, holes: BTreeMap::new(), random: [0; 32] }
+        Self {
+            key,
+            open_run: None,
+            tries: 0,
+            paused_until: None,
+            steps: Default::default(),
+            holes: BTreeMap::new(),
+            random: [0; 32],
+        }
     }
 
     pub fn stir(&mut self, fresh: [u8; 32]) {

@@ -92,6 +92,73 @@ fn a_device_that_knocks_and_leaves_costs_the_other_one_pause() {
 }
 
 #[test]
+fn an_old_knock_holds_up_only_an_account_that_is_being_paid_from() {
+    for is_idle in [true, false] {
+        let mut race = Race::new(1_000_000, 1);
+        race.run_until_knock(2000);
+        let Race { mut world, mut quick, slow, bill, .. } = race;
+        slow.sending.values().for_each(|&(knock, _)| world.stamp(knock, 0..6));
+        bill.inspect(|&bill| _ = world.finish(&mut quick, bill));
+        world.now = world.now + 60 * SECOND;
+        // The second bill runs into the knock.
+        let (began, mut device) = (world.now, if is_idle { world.device() } else { quick });
+        for amount in [1, 100_000] {
+            world.pay(&mut device, amount, "").unwrap();
+        }
+        assert_eq!(world.now.since(began) < 2 * SECOND, is_idle);
+    }
+}
+
+/// A device that has knocked far ahead, and whose bank then leaves it 100 to spend.
+fn limited_after_a_knock(is_confirmed: bool) -> (World, Device, Ticket) {
+    let mut race = Race::new(10_000_000, 1);
+    race.run_until_knock(100_000);
+    let Race { mut world, mut quick, slow, bill, rent } = race;
+    bill.inspect(|&bill| _ = world.finish(&mut quick, bill));
+    if is_confirmed {
+        slow.sending.values().for_each(|&(knock, _)| world.stamp(knock, 0..6));
+    }
+    let paid = world.paid().iter().map(|it| it.amount.0).sum::<u64>();
+    (world.withheld, world.generation.0) = (world.deposit - paid - 100, 7);
+    (world, slow, rent)
+}
+
+#[test]
+fn cancelling_in_steps_leaves_the_bank_time_to_clear_the_line() {
+    let (mut world, mut slow, _) = limited_after_a_knock(true);
+    let counts = [(); 20].map(|()| {
+        world.run(&mut slow, SECOND / 2);
+        slow.cancels().len()
+    });
+    assert!(counts.windows(2).any(|it| 5 < it[0] && it[0] == it[1] && it[1] < counts[19]), "{counts:?}");
+}
+
+#[test]
+fn a_knock_that_dies_with_no_yes_leaves_nothing_to_cancel() {
+    let (mut world, mut slow, rent) = limited_after_a_knock(false);
+    world.finish(&mut slow, rent).unwrap();
+}
+
+#[test]
+fn a_knock_that_validators_no_longer_answer_for_is_looked_up() {
+    let mut race = Race::new(1_000_000, 1);
+    race.run_until_knock(2000);
+    let Race { mut world, slow, .. } = race;
+    let (&id, &(knock, _)) = slow.sending.iter().find(|(_, it)| it.0.terms.is_self_payment()).unwrap();
+    world.stamp(knock, 0..6);
+    // A real archive's list of proofs ends at the first point that is not settled, so no list is given.
+    let mut slow = world.reopen(&slow.log);
+    slow.payer.handle_resume(world.now(&slow));
+    for _ in 0..3 {
+        world.advance(&mut slow);
+        slow.questions.retain(|it| !matches!(it, Action::List(_)));
+        world.answer_questions(&mut slow);
+        world.now = world.now + SECOND;
+    }
+    assert_eq!(slow.state(id), PaymentState::Confirmed);
+}
+
+#[test]
 fn a_restore_gets_a_turn() {
     let mut race = Race::with_task(10_000, |_| Task::Restore);
     (0..60).for_each(|_| race.lap(2, 1));
