@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Only runs counted their losses and knocked, and only by number.
 
-**Fix.** Runs, notes and probes all pass through `take_turn` (`crates/payer/src/payer/claims.rs`). Two losses are enough once they have taken 3 s, in the SDK too. The SDK has no notes or probes.
+**Fix.** Runs, notes and probes all pass through `take_turn` (`crates/payer/src/payer/claims.rs`). Two losses are enough once they have taken 3 s, in the SDK too. The SDK has no probes. Its notes were overlooked, and are [fixed separately](R2-X29-sdk-notes-never-knock.md).
 
 **Tests.** `a_restore_gets_a_turn`, `a_note_gets_a_turn` and `a_device_whose_tries_take_seconds_knocks_after_two` in `crates/payer/tests/decisions/turns.rs`, and the SDK's `payer.test.ts`.
 

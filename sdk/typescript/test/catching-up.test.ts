@@ -17,6 +17,7 @@ import {
   type Wallet,
 } from "@tallyline/sdk";
 import { Proof, proofFile } from "../src/protocol/proof.js";
+import { noteWriters } from "../src/wallet/wallet.js";
 import { Devnet, eventually, inMemory, PATIENCE_MS } from "./devnet.js";
 import { liar, says } from "./liar.js";
 
@@ -87,8 +88,14 @@ describe("a wallet that catches up", { timeout: 5 * PATIENCE_MS }, () => {
     await rejects(wallet.pay(bill("rent"), { signal: AbortSignal.timeout(PATIENCE_MS) }), { code: "dead" });
   });
 
-  for (const lanes of [1, 8])
-    test(`gets a turn from a quicker device that pays without a pause, ${lanes} at a time`, async (t) => {
+  const rent = (wallet: Wallet, signal: AbortSignal) => wallet.pay(bill("rent"), { signal });
+  const note = (wallet: Wallet, signal: AbortSignal) => noteWriters.get(wallet)?.(Uint8Array.of(1), signal);
+  for (const [lanes, claim] of [
+    [1, rent],
+    [8, rent],
+    [1, note],
+  ] as const)
+    test(`gets a turn for its ${claim.name} from a quicker device that pays without a pause, ${lanes} at a time`, async (t) => {
       const key = await devnet.customer(1_000_000n);
       const quick = await devnet.wallet(key, { patienceMs: PATIENCE_MS });
       const afar = (node: string) =>
@@ -113,13 +120,14 @@ describe("a wallet that catches up", { timeout: 5 * PATIENCE_MS }, () => {
         for (; !isOver; paid++) await quick.pay(bill(""));
       });
       try {
-        await slow.pay(bill("rent"), { signal: AbortSignal.timeout(PATIENCE_MS) });
+        await claim(slow, AbortSignal.timeout(PATIENCE_MS));
       } finally {
         isOver = true;
         await Promise.all(paying);
       }
       await quick.reclaim();
-      await eventually("no money is stuck", async () => (await quick.balance()) === funds - paid - 1n);
+      if (claim === rent) paid++;
+      await eventually("no money is stuck", async () => (await quick.balance()) === funds - paid);
     });
 
   test("heeds a signal, although its journal is slow to save what it reads", async () => {
@@ -135,6 +143,38 @@ describe("a wallet that catches up", { timeout: 5 * PATIENCE_MS }, () => {
     const wallet = await devnet.wallet(key, { journal: { ...inMemory(), append }, patienceMs: PATIENCE_MS });
     await rejects(wallet.pay(bill("rent"), caller), { code: /unknown|timed_out/ });
     ok(lines.length < 40, `it waited for ${lines.length - 20} more lines`);
+  });
+
+  test("does not blame the archives for the time that its journal takes", async () => {
+    const { key } = await afterWages(2);
+    let stall: Promise<void> | undefined;
+    const append = async (line: string) => {
+      if (line.includes('"adopted"')) stall ??= sleep(4000);
+      await stall;
+    };
+    const archives = [devnet.node("archive", 0).http];
+    const wallet = await devnet.wallet(key, { journal: { ...inMemory(), append }, archives });
+    equal(await wallet.balance(), 998n);
+  });
+
+  test("is not kept to the pace of an archive that shuffles its page", async (t) => {
+    const [{ key }, lines] = [await afterWages(300), [] as string[]];
+    // No receipt follows its neighbour, so each is checked and saved by itself, in two lines.
+    const shuffling = await changing(t, async (page) => ({
+      ...page,
+      proofs: page.proofs.map((proof, at) => page.proofs[at ^ 1] ?? proof),
+    }));
+    const later = await changing(t, async (page) => {
+      await eventually("the liar is first", async () => lines.some((it) => it.includes('"adopted"')));
+      return page;
+    });
+    const append = async (line: string) => void lines.push(await sleep(20, line));
+    const wallet = await devnet.wallet(key, {
+      journal: { ...inMemory(), append },
+      archives: [shuffling, later],
+    });
+    await eventually("it has read them", async () => (await wallet.balance().catch(() => {})) === 700n);
+    ok(lines.length < 300, `its journal has ${lines.length} lines`);
   });
 
   test("gets a turn from a device that pays faster than it reads", async (t) => {

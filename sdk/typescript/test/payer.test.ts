@@ -431,7 +431,7 @@ function afterKnock(everyMs: number) {
   slow.sign(rent);
   let losses = 0;
   while (knocks().length === 0) lap(100n, everyMs * ++losses);
-  return { losses, knocks, lap: (amount: bigint) => lap(amount, everyMs * losses) };
+  return { slow, losses, knocks, lap: (amount: bigint) => lap(amount, everyMs * losses) };
 }
 
 test("a device knocks after four lost runs, or after two that took seconds", (t) => {
@@ -447,6 +447,69 @@ test("a device knocks again, nearer, if the other's bills shrink", (t) => {
   lap(1n);
   lap(1n);
   deepEqual(knocks(), [600n, 503n]);
+});
+
+test("an old knock holds up only an account that is being paid from", (t) => {
+  t.mock.method(Math, "random", () => 0);
+  const [knock] = afterKnock(100).slow.ledger.cancels;
+  ok(knock);
+  const waitAt = (ms: number, paidMs: number) => {
+    const third = new Subject();
+    third.confirm(third.pay({}, { ...at(paidMs), steadyMs: 0 }));
+    const restarted = new Subject(third.journal);
+    restarted.payer.handleSettlement(at(ms), receipt(network, knock.payment));
+    return restarted.payer.wait(at(ms))?.for;
+  };
+  deepEqual([waitAt(1000, -60_000), waitAt(60_000, 59_000), waitAt(60_000, 0)], ["turn", "turn", "sweep"]);
+});
+
+test("a knock that dies with no yes leaves nothing to cancel", (t) => {
+  t.mock.method(Math, "random", () => 0);
+  const { slow } = afterKnock(100);
+  slow.list();
+  deepEqual(slow.payer.wait(at(1000)), { for: "sweep" });
+  for (const { id } of [...slow.ledger.cancels]) slow.kill(id);
+  slow.list();
+  equal(slow.payer.wait(at(1000)), undefined);
+});
+
+test("no nearer knock lies beyond a limit that has fallen", (t) => {
+  t.mock.method(Math, "random", () => 0);
+  const { slow, knocks, lap } = afterKnock(100);
+  lap(100n);
+  slow.payer.allow({ ...ALLOWANCE, generation: 7n, limit: 502n });
+  lap(1n);
+  deepEqual(knocks(), [600n]);
+});
+
+test("cancelling in steps leaves the bank time to clear the line", () => {
+  const wallet = new Subject();
+  wallet.payer.record({ top: "900" });
+  const stepsAt = (ms: number) => {
+    for (let steps = 0; ; steps++) {
+      wallet.payer.allow({ ...ALLOWANCE, generation: 7n, limit: wallet.ledger.known + 5n });
+      const [cancel] = wallet.sweep(at(ms));
+      if (!cancel) return steps;
+      wallet.confirm(cancel);
+    }
+  };
+  deepEqual([0, 999, 1000].map(stepsAt), [16, 0, 16]);
+});
+
+test("a device whose notes keep losing knocks", (t) => {
+  t.mock.method(Math, "random", () => 0);
+  const [quick, slow] = [new Subject(), new Subject()];
+  for (let losses = 0; losses < 4; losses++) {
+    ok(slow.payer.signNote(at(0), Uint8Array.of(1)));
+    const id = quick.pay();
+    quick.confirm(id);
+    slow.payer.handleSettlement(at(0), receipt(network, quick.payment(id)));
+  }
+  equal(slow.payer.signNote(at(0), Uint8Array.of(1)), undefined);
+  deepEqual(
+    [...slow.ledger.cancels].map(({ payment }) => payment.terms.reference[0]),
+    [0xfb],
+  );
 });
 
 test("a device that reads at a hundredth of another's pace asks for a turn", { todo: "an open bug" }, () => {

@@ -103,6 +103,18 @@ describe("a call that gets no receipt", { timeout: 5 * PATIENCE_MS }, () => {
       equal((await wallet.refund(sale, { number: 1 })).id, id);
   });
 
+  test("does not refuse a final refund while the archives are down", async (t) => {
+    const [key, lines] = [await devnet.customer(), [] as string[]];
+    const shop = await devnet.wallet(key, { journal: inMemory(lines) });
+    const customer = await devnet.wallet(await devnet.customer());
+    const sale = await customer.pay({ payee: shop.account, amount: 9n, reference: "sofa" });
+    await eventually("it is credited", async () => (await shop.balance()) > 1000n);
+    await shop.refund(sale, { number: 1 });
+    const archives = [await liar(t, says(502, ""))];
+    const cutOff = await devnet.wallet(key, { journal: inMemory([...lines]), archives });
+    await rejects(cutOff.refund(sale.id, { number: 1 }), { code: "unknown" });
+  });
+
   test("is not answered with an old receipt after a kill and `resume`", async () => {
     const [key, lines] = [await devnet.customer(), [] as string[]];
     const { id } = await (await devnet.wallet(key, { journal: inMemory(lines) })).pay(bill(5n));

@@ -78,6 +78,9 @@ type Errand = "history" | "head" | "bank" | "news" | "pause";
 /** Other payments' receipts bring such a wait no nearer to its end. */
 const needsBank = (wait?: Wait) => wait?.for === "bank" || wait?.for === "release";
 
+/** A note, a restore and a reclaim need a turn, and have no task. */
+const wantsBareTurn = ({ task, wantsTurn }: Waiter) => wantsTurn && !task;
+
 export class Driver {
   readonly ledger: Ledger;
   readonly payer: Payer;
@@ -372,6 +375,7 @@ export class Driver {
   #advance(): void {
     const [{ payer, ledger }, time] = [this, now()];
     const [front, waiting] = [this.#front(), this.#waiters.size];
+    if (front.some(wantsBareTurn)) payer.awaitTurn(time);
     const { steps, run } = payer.plan(
       time,
       front.flatMap(({ task }) => task ?? []),
@@ -483,8 +487,8 @@ export class Driver {
 
   #needs({ steadyMs }: Now): Set<Errand> {
     const [{ ledger }, needs] = [this, new Set<Errand>()];
-    for (const { task, wait } of this.#front()) {
-      if (task && this.payer.isCatchingUp(wait)) needs.add("head");
+    for (const { wantsTurn, wait } of this.#front()) {
+      if (wantsTurn && this.payer.isCatchingUp(wait)) needs.add("head");
       if (needsBank(wait) || wait?.for === "allowance" || wait?.for === "turn") needs.add("bank");
       else if (wait?.for === "sweep" || (wait?.for === "history" && this.payer.doubtedTerm !== undefined))
         needs.add("history").add("bank");
@@ -531,6 +535,7 @@ export class Driver {
       now(),
       head,
       this.#front().flatMap(({ task }) => task ?? []),
+      BigInt(this.#front().filter(wantsBareTurn).length),
     );
   }
 

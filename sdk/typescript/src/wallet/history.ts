@@ -4,7 +4,7 @@
 import { callWhenFree, hasSkipped, hearMost, isMost } from "../client/archives.js";
 import { fetchSettled } from "../client/bank.js";
 import { cursorFrom, fromBase64 } from "../client/http.js";
-import { pause, Scope, until } from "../client/time.js";
+import { until } from "../client/time.js";
 import { ensure } from "../error.js";
 import { verifyAllowance } from "../protocol/allowance.js";
 import { decode, type Hex } from "../protocol/codec.js";
@@ -13,12 +13,13 @@ import type { Paid } from "../protocol/proof.js";
 import { greatest } from "../protocol/range.js";
 import type { Ledger } from "./ledger.js";
 import { judgeOldPayments, readOldLine } from "./old-history.js";
+import { Patience } from "./patience.js";
 import { type ProofReader, takeProofs } from "./settled.js";
 
 const PAGE = 500;
 /** The newest transfer is sought among so many payments, since cancels may lie above it. */
 const HEAD_PAGE = 16;
-/** The longest that one archive's page of proofs holds up another's while it proves nothing. A liar's may be long and useless. */
+/** For how long one archive's page of proofs is taken in before another's has a turn. A liar's may be long and slow to check. */
 const PAGE_TURN_MS = 500;
 /** A bank revokes a key by cancels from here up, which no holder's limit reaches. */
 const REVOKING_FROM = 1n << 63n;
@@ -44,28 +45,36 @@ export interface HistoryReader extends ProofReader {
  */
 export async function readHistory(
   archives: readonly string[],
-  reader: HistoryReader,
+  wallet: HistoryReader,
   wantsFresh: boolean,
   signal: AbortSignal,
 ): Promise<{ isHeard: boolean; isChecked: boolean }> {
   // One timer serves all the archives, since checking the proofs of one keeps this thread from hearing the others.
-  const patience = new Scope(signal).endAfter(reader.patienceMs);
-  const onProgress = () => patience.signal.aborted || patience.endAfter(reader.patienceMs);
+  const patience = new Patience(signal, wallet.patienceMs);
+  const onProgress = patience.renew;
+  const reader = { ...wallet, saved: () => patience.excusing(wallet.saved()) };
   // One page at a time, so that no proof is checked for two archives at once.
-  let taking = Promise.resolve();
-  const take = (from: bigint, { proofs, to }: Settled, signal: AbortSignal) => {
-    const taken = unlessStalled(taking, reader, signal).then(async () => {
-      let { known } = reader.ledger;
-      // Another archive has given the same page meanwhile.
-      if (known > from && known >= BigInt(to)) return;
-      for await (const _ of takeProofs(proofs, reader, signal)) {
-        if (reader.ledger.known > known) onProgress();
-        known = reader.ledger.known;
+  let taking: Promise<unknown> = Promise.resolve();
+  const take = async (from: bigint, { proofs, to }: Settled, signal: AbortSignal) => {
+    const steps = takeProofs(proofs, reader, signal);
+    let lastKnown = from;
+    const takeTurn = async () => {
+      for (const endMs = performance.now() + PAGE_TURN_MS; performance.now() < endMs; ) {
+        const { known } = reader.ledger;
+        // Another archive has given the same page meanwhile.
+        const isOvertaken = known > lastKnown && known >= BigInt(to);
+        if (isOvertaken || (await steps.next()).done) return true;
+        lastKnown = reader.ledger.known;
+        if (lastKnown > known) onProgress();
         await until(reader.saved(), signal);
       }
-    });
-    taking = taken.catch(() => {});
-    return taken;
+      return false;
+    };
+    for (let isDone = false; !isDone; ) {
+      const turn = taking.then(takeTurn);
+      taking = turn.catch(() => {});
+      isDone = await turn;
+    }
   };
   let isHeard = false;
   const whole = await hearMost(archives, patience.signal, async (archive, signal) => {
@@ -82,19 +91,6 @@ export async function readHistory(
   }).finally(patience.end);
   await judgeOldPayments(archives, reader, signal);
   return { isHeard, isChecked: isMost(whole, archives) };
-}
-
-/** Waits for another archive's page for as long as that settles more points. */
-async function unlessStalled(
-  taking: Promise<void>,
-  { ledger }: HistoryReader,
-  signal: AbortSignal,
-): Promise<void> {
-  const taken = taking.then(() => true);
-  for (let known = -1n; known < ledger.known; ) {
-    known = ledger.known;
-    if (await Promise.race([taken, pause(PAGE_TURN_MS, signal)])) return;
-  }
 }
 
 /** Where the account's highest transfer ends, as far as most archives will say. */

@@ -70,6 +70,8 @@ export class Ledger {
   released: Range[] = [];
   /** The highest end of a payment that is said to have a yes. Validators refuse a new run below it. */
   top = 0n;
+  /** The latest date of a confirmed transfer. It only ages knocks, so a snapshot leaves it out. */
+  paidAt = 0n;
   /** There has been a sign that the account has payments which the wallet does not know, and no archive has listed them since. */
   isBehind = false;
   /** The newest so far, which a bank that is restored may not give again for a while. */
@@ -299,7 +301,8 @@ export class Ledger {
   #end(outgoing: OutgoingPayment, state: OutgoingPayment["state"], settledAtMs?: number): void {
     Object.assign(outgoing, { state, settledAtMs });
     this.old.handleEnd(outgoing);
-    this.transfers.delete(outgoing);
+    if (this.transfers.delete(outgoing) && state === "confirmed")
+      this.paidAt = greatest(this.paidAt, outgoing.payment.terms.issuedAt);
     this.cancels.delete(outgoing);
     this.held.delete(outgoing.id);
     if (state === "dead") this.unheard.delete(outgoing.id);

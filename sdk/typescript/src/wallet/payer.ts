@@ -39,7 +39,7 @@ import type { SecretKey } from "../protocol/signature.js";
 import { type Added, added, claimOf, type Ledger, type LedgerEntry, subjectOf } from "./ledger.js";
 import { heldBack, type Opening } from "./old-line.js";
 import type { OutgoingPayment } from "./outgoing.js";
-import { type Knock, Turns } from "./turns.js";
+import { isClaim, isKnock, type Knock, Turns } from "./turns.js";
 import type { Wait } from "./wait.js";
 
 /** The most bills in a run. The protocol allows 4,096, but these fit in one request, and hold this thread only briefly. */
@@ -59,6 +59,9 @@ const REJUDGE_MS = 500;
 const DOUBTED_MS = 300;
 /** How long the network's word on the time stays fresh. A steady clock stops while its machine sleeps. */
 const CHECKED_FOR = 10_000_000n;
+/** A bank clears what lies beyond the limit only while the line stands still. So cancelling in steps rests after so many, for so long. */
+const STEPS = 16;
+const REST_MS = 1000;
 
 export interface Now {
   /** Microseconds since the Unix epoch. It dates payments, and may be wrong. */
@@ -126,6 +129,9 @@ export class Payer {
   #upsets = 0;
   #fruitlessRuns = 0;
   #pausedUntilMs = 0;
+  /** How many cancels it has cut at the limit, and until when it cuts no more. */
+  #steps = 0;
+  #restingUntilMs = 0;
   readonly #turns = new Turns();
   /** The network's time at some moment, once the machine's has proved wrong. */
   #anchor: { machine: Now; time: bigint } | undefined;
@@ -185,6 +191,13 @@ export class Payer {
     return known < this.#reached ? { for: allowance ? "sweep" : "bank" } : undefined;
   }
 
+  /** Some claim waits for its turn. */
+  awaitTurn(machine: Now): void {
+    this.#turns.handleWant(machine.steadyMs);
+    const knock = this.#turns.pollNearer(this.ledger.known);
+    if (knock) this.#knock(this.corrected(machine), knock);
+  }
+
   /** Signs as one run the tasks whose turn has come, and says what each task is to do. */
   advance(machine: Now, tasks: Task[]): Map<Task, Step> {
     const { steps, run } = this.plan(machine, tasks);
@@ -207,7 +220,7 @@ export class Payer {
   /** The first half of `advance`. A task has no step if it is in the run, or must wait for it. */
   plan(machine: Now, tasks: Task[]): { steps: Map<Task, Step>; run?: Unsigned } {
     const [now, steps] = [this.corrected(machine), new Map<Task, Step>()];
-    if (tasks.length > 0) this.#awaitTurn(now);
+    if (tasks.length > 0) this.awaitTurn(machine);
     const obstacle = this.wait(now);
     if (obstacle?.for !== "payment" || now.steadyMs > (this.#randomRun?.sinceMs ?? 0) + RANDOM_RUN_MS)
       this.#randomRun = undefined;
@@ -224,10 +237,8 @@ export class Payer {
       }
     }
     if (plan.drafts.size === 0) return { steps };
-    const room = (this.ledger.allowance?.limit ?? 0n) - plan.end;
-    const knock = joining ? undefined : this.#turns.pollKnock(now.steadyMs, this.ledger, room);
-    if (!knock) return { steps, run: this.#unsigned(now, plan, joining?.run) };
-    this.#knock(now, knock);
+    if (joining || this.#takeTurn(now, plan.end))
+      return { steps, run: this.#unsigned(now, plan, joining?.run) };
     for (const task of plan.drafts.keys()) steps.set(task, { wait: { for: "history" } });
     return { steps };
   }
@@ -253,11 +264,14 @@ export class Payer {
       terms.issuedAt <= now.time + MAX_ISSUED_AHEAD &&
       now.time < terms.deadline;
     const live = [...cancels].filter(isLive).map(claimOf);
+    const isStep = ({ end }: Range) => end > allowance.limit && wanted.some((range) => range.end > end);
     const pieces = wanted
       .reduce<Range[]>(joined, [])
       .flatMap((range) => uncovered(this.#cancellable(range, allowance), settled))
       .flatMap((gap) => cutAtEdges(gap, [...ahead].map(claimOf)))
-      .filter(({ start, end }) => !live.some((it) => it.start === start && it.end === end));
+      .filter(({ start, end }) => !live.some((it) => it.start === start && it.end === end))
+      .filter((piece) => now.steadyMs >= this.#restingUntilMs || !isStep(piece));
+    if (pieces.some(isStep) && ++this.#steps % STEPS === 0) this.#restingUntilMs = now.steadyMs + REST_MS;
     if (pieces.length > 0)
       this.record({ signed: pieces.map((piece) => encoded(this.#signCancel(now, piece))) });
   }
@@ -265,7 +279,8 @@ export class Payer {
   /** Signs a cancel only for its reference, if it is the wallet's turn. It takes the first free point, so it hurts no payment. */
   signNote(machine: Now, reference: Uint8Array): Hex | undefined {
     const [now, start] = [this.corrected(machine), this.ledger.known];
-    if (this.wait(now)) return undefined;
+    if (this.wait(now) || !this.#takeTurn(now, start + 1n)) return undefined;
+    this.#turns.handleRun(now.steadyMs, this.ledger.spent);
     const cancel = this.#signCancel(now, { start, end: start + 1n }, reference);
     this.record({ top: String(start + 1n) });
     this.record({ signed: [encoded(cancel)] });
@@ -421,13 +436,13 @@ export class Payer {
       this.#recordFate(now, deathBy(this.network, payment, settlement));
     if (settlement.verdict === "released") {
       for (const { endorsement } of voidsIn(this.network, settlement.proof))
-        this.#turns.handleSeen(now.steadyMs, endorsement.payment.terms);
+        this.#handleSeen(now, endorsement.payment.terms);
       const released = points.map(({ start, end }): [string, string] => [String(start), String(end)]);
       this.record({ released, atMs: Number(now.time / 1000n), proof: base64.encode(settlement.proof) });
       return;
     }
     this.#adopt(now, settlement.id, settlement.payment);
-    if (!ledger.adopted.has(settlement.id) && !isCancel(settlement.payment.terms)) this.#handleWin();
+    if (!ledger.adopted.has(settlement.id) && isClaim(settlement.payment.terms)) this.#handleWin();
     this.#recordFate(now, settlement);
   }
 
@@ -452,10 +467,10 @@ export class Payer {
     return wait?.for === "history" || (wait?.for === "payment" && this.ledger.adopted.has(wait.id));
   }
 
-  /** While these tasks wait for the history, an archive shows a valid transfer of the account's that ends at `head`. */
-  handleHead(machine: Now, head: bigint, tasks: Task[]): void {
+  /** While these tasks, and claims of so many more `points`, wait for the history, an archive shows a valid transfer of the account's that ends at `head`. */
+  handleHead(machine: Now, head: bigint, tasks: Task[], points = 0n): void {
     const [now, { ledger }] = [this.corrected(machine), this];
-    const needed = tasks.reduce((sum, task) => sum + (this.#queued.get(task)?.amount ?? 0n), 0n);
+    const needed = tasks.reduce((sum, task) => sum + (this.#queued.get(task)?.amount ?? 0n), points);
     if (needed === 0n || head <= ledger.known || !this.isCatchingUp(this.wait(now))) return;
     const room = (ledger.allowance?.limit ?? 0n) - head - needed;
     const knock = this.#turns.pollOutrun(now.steadyMs, ledger, head, room);
@@ -531,9 +546,11 @@ export class Payer {
     this.save(entry);
   }
 
-  /** Every point below this must be settled before the next run. */
+  /** Every point below this must be settled before the next run. A knock that has died counts only if it is said to have a yes. */
   get #reached(): bigint {
-    return greatest(this.ledger.top, this.ledger.settled.at(-1)?.end ?? 0n);
+    const { top, settled, cancels } = this.ledger;
+    const knocks = [...cancels].filter(({ payment }) => isKnock(payment.terms)).map(claimOf);
+    return [...knocks, ...settled.slice(-1)].reduce((reached, { end }) => greatest(reached, end), top);
   }
 
   /** Adds the task to the plan if it can. It gives no step for one that is in the plan, or must wait for the plan's payments. */
@@ -627,20 +644,22 @@ export class Payer {
     };
   }
 
-  #awaitTurn(now: Now): void {
-    this.#turns.handleWant(now.steadyMs);
-    const knock = this.#turns.pollNearer(this.ledger.known);
+  /** Whether to claim the points from `known` to `end` now. If too many claims have lost, it knocks instead. */
+  #takeTurn(now: Now, end: bigint): boolean {
+    const room = (this.ledger.allowance?.limit ?? 0n) - end;
+    const knock = this.#turns.pollKnock(now.steadyMs, this.ledger, room);
     if (knock) this.#knock(now, knock);
+    return !knock;
   }
 
   /** See `turns.ts`. The next run waits until every point below the knock is settled. */
   #knock(now: Now, { point, reference }: Knock): void {
     const range = { start: point, end: point + 1n };
-    if (covers(this.ledger.settled, range) || point < (this.ledger.allowance?.floor ?? 0n)) return;
+    const { settled, allowance } = this.ledger;
+    if (!allowance || point < allowance.floor || point > allowance.limit || covers(settled, range)) return;
     // A long pause of its own would use up the turn that it asks for.
     this.#fruitlessRuns = 0;
     this.handleDoubt();
-    this.record({ top: String(range.end) });
     this.record({ signed: [encoded(this.#signCancel(now, range, reference))] });
   }
 
@@ -691,8 +710,13 @@ export class Payer {
     this.#handleAdopted(now, payment);
   }
 
-  #handleAdopted({ steadyMs }: Now, payment: Payment): void {
-    this.#turns.handleSeen(steadyMs, payment.terms);
+  #handleSeen(machine: Now, terms: Terms): void {
+    const idle = this.corrected(machine).time - greatest(terms.issuedAt, this.ledger.paidAt);
+    this.#turns.handleSeen(machine.steadyMs, terms, Number(idle / 1000n));
+  }
+
+  #handleAdopted(now: Now, payment: Payment): void {
+    this.#handleSeen(now, payment.terms);
     this.#randomRun = undefined;
     // Take the payment's allowance only if we have one already. The first must come from the bank, with its word on format 1.
     if (this.ledger.allowance) this.allow(payment.terms.allowance);

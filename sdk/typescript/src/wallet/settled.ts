@@ -30,7 +30,7 @@ export interface ProofReader {
 /** A proof, unverified, and its content if it is the receipt of a transfer. */
 type Unchecked = { proof: Uint8Array; transfer?: Endorsement };
 
-/** Verifies the proofs that are news, in order. It yields each time that it has given the reader any. */
+/** Verifies the proofs that are news, in order. It yields each time that it has given the reader any, and after a slice with no news. */
 export async function* takeProofs(proofs: string[], reader: ProofReader, signal: AbortSignal) {
   let [alike, bytes] = [[] as Unchecked[], 0];
   for (const proof of proofs) {
@@ -40,7 +40,9 @@ export async function* takeProofs(proofs: string[], reader: ProofReader, signal:
       yield await take(alike.splice(0), reader, signal);
     if (next) alike.push(next);
     bytes += proof.length;
-    if (bytes >= SLICE_BYTES) bytes = await nextTurn().then(() => 0);
+    if (bytes < SLICE_BYTES) continue;
+    bytes = await nextTurn().then(() => 0);
+    if (alike.length === 0) yield;
   }
   if (alike.length > 0) yield await take(alike, reader, signal);
 }

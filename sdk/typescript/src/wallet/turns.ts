@@ -17,7 +17,7 @@ const LOSSES = 4;
 /** So many are enough after a knock, or if they have taken `SLOW_MS`. One loss shows only that the device was out of date. */
 const FEWEST_LOSSES = 2;
 const SLOW_MS = 3000;
-/** Once it has wanted no turn for so long, its losses say nothing of who is paying now. */
+/** After so long with no turn wanted, its losses say nothing of who is paying now. Nor does a knock after so long with nothing paid. */
 const LATELY_MS = 30_000;
 /** A knock lies so many of the other device's strides ahead. */
 const STRIDES = 2n;
@@ -30,7 +30,7 @@ export interface Knock {
   reference: Uint8Array;
 }
 
-/** The runs since its last win. */
+/** The runs since its last win. A note counts as one. */
 interface Streak {
   runs: number;
   /** From when `FEWEST_LOSSES` are enough. */
@@ -53,6 +53,13 @@ interface Approach {
 }
 
 type Line = Pick<Ledger, "known" | "spent">;
+
+export const isKnock = (terms: Terms): boolean =>
+  isCancel(terms) && terms.reference.length === 2 && terms.reference[0] === KNOCK;
+
+/** A transfer or a note, as against a sweep or a knock. */
+export const isClaim = (terms: Terms): boolean =>
+  !isCancel(terms) || (terms.reference.length > 0 && !isKnock(terms));
 
 /** Times are steady. */
 export class Turns {
@@ -79,7 +86,7 @@ export class Turns {
     this.#streak = { runs: runs + 1, slowFromMs, atMs, spent };
   }
 
-  /** A transfer that was signed here is confirmed. */
+  /** A claim that was signed here is confirmed. */
   handleWin(): void {
     this.#streak = undefined;
   }
@@ -140,14 +147,14 @@ export class Turns {
     return { ...approach.first, point: approach.newest };
   }
 
-  /** An archive has shown this payment of the account's. */
-  handleSeen(nowMs: number, terms: Terms): void {
+  /** An archive has shown this payment of the account's. It and the newest transfer are at least `idleMs` old. */
+  handleSeen(nowMs: number, terms: Terms, idleMs: number): void {
     // Somebody has had the turn.
     if (!isCancel(terms) && terms.known >= this.#heardTo) this.givenUntilMs = 0;
-    const [tag, seconds = 0] = terms.reference.length === 2 ? terms.reference : [];
-    if (tag !== KNOCK || !isCancel(terms) || terms.offset < this.#heardTo) return;
+    if (!isKnock(terms) || terms.offset < this.#heardTo) return;
     this.#heardTo = terms.offset + terms.amount;
-    this.givenUntilMs = nowMs + 1000 * Math.min(seconds, LONGEST_TURN_S);
+    if (idleMs < LATELY_MS)
+      this.givenUntilMs = nowMs + 1000 * Math.min(terms.reference[1] ?? 0, LONGEST_TURN_S);
   }
 
   /** Its streak, if others have paid since the last run of it. */

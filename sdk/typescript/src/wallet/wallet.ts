@@ -176,7 +176,9 @@ export class Wallet {
     const original =
       typeof payment === "string"
         ? await soon(() => this.#fetch(parseId(payment), signal), signal).catch((error) => {
-            throw notSignedIfLate(error, signal) === error ? error : new Unknown(noArchive());
+            // Without the original, nothing can be said of its refunds.
+            const isUnanswered = error?.code === "no_archive" || notSignedIfLate(error, signal) !== error;
+            throw isUnanswered ? new Unknown(noArchive()) : error;
           })
         : payment;
     const {
@@ -316,10 +318,14 @@ export class Wallet {
   async #putInLog(reference: Uint8Array, signal: AbortSignal): Promise<void> {
     const [driver, { payer, ledger }] = [this.#driver, this.#driver];
     if (!ledger.allowance) await driver.askBank(signal);
+    const unlessLost = (error: TallylineError) => {
+      if (error.code !== "released") throw error;
+      return undefined;
+    };
     for (;;) {
       await driver.clear(() => payer.wait(now()), true, signal);
       const id = payer.signNote(now(), reference);
-      if (id && (await until(driver.fate(id), signal)).verdict === "confirmed") return;
+      if (id && (await until(driver.fate(id).catch(unlessLost), signal))?.verdict === "confirmed") return;
     }
   }
 

@@ -1,0 +1,15 @@
+# X29. A busy device shut out the SDK's notes
+
+Status: fixed
+
+**Found by.** A tester of the clients (a model) gave the lead, and the fixer (a model) showed it.
+
+**How it showed.** Beside a device that paid without a pause, the note by which a till gives up a sale failed as `released`. Once that was retried, it waited for two minutes behind the other device's payments.
+
+**Cause.** The SDK counted losses, and watched the other device, only for bills. A note whose point had been taken ended without a proof, which was thrown and not retried.
+
+**Fix.** Notes and runs both pass through `#takeTurn`, and a lost note is signed again. Every caller that wants a turn may knock from behind, which includes `restore` and `reclaim`.
+
+**Tests.** "a device whose notes keep losing knocks" in `payer.test.ts`, and "gets a turn for its note…" in `catching-up.test.ts`.
+
+**Cost.** The busy device pauses for these too.
