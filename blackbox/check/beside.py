@@ -429,7 +429,7 @@ def tried(h: Sample) -> list[str]:
         "B1 B2 B3 B4 B5 B8 B11 B14 D1 D2 D3 D5 D6 D7 D12 D24 D32 D43 E1": True,
         "B6": h.timed,
         "B7 D40": h.outages(),
-        "B12": _at_the_peak(h),
+        "B12": any(report["scenario"].get("payers", 0) >= 14_000_000 for report in _at_the_peak(h)),
         "D25 D27 D29 E2": h.events["emptying"],
         "B9": h.validators_in("equivocate"),
         "B10 B18 D13": validators.absences(h),

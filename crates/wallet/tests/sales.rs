@@ -43,7 +43,7 @@ fn giving_up_has_its_marks_and_is_ruled_out_in_time() {
     }
 }
 
-/// An open bug with no possible fix, as journal/bugs/R2-T8-expired-becomes-paid.md argues.
+/// An open bug. journal/bugs/R2-T8-expired-becomes-paid.md says what a fix would cost.
 #[test]
 #[should_panic(expected = "two tills differ")]
 fn receipts_from_just_before_and_just_after_an_expiry_end_a_request_alike() {

@@ -1,6 +1,6 @@
 // What a till says agrees with the shop's money, whatever other tills, keys and clocks there are.
 
-import { deepEqual, equal, ok, rejects } from "node:assert/strict";
+import { deepEqual, equal, ok, rejects, throws } from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
@@ -220,6 +220,15 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
     equal(await here(), "expired");
     await payLate();
     equal(await elsewhere(), "expired");
+  });
+
+  // An open bug: only a wallet can put the expiry in the log.
+  test("expected to fail: nor is one that has expired at a till with no wallet", async (t) => {
+    const { payLate, here, elsewhere } = await lapsed(t);
+    equal(await here(), "expired");
+    await payLate();
+    const state = await elsewhere();
+    throws(() => equal(state, "expired"), /paid/);
   });
 
   test("a request stays expired at a till that has lost its disk, though another's payment was on its way", async (t) => {

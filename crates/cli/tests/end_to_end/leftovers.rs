@@ -108,6 +108,24 @@ fn assert_is_finished_after(collect: impl FnOnce(&mut Rig, &mut SignedDraft)) {
     });
 }
 
+/// An open bug: only archives finish a draft, and validators remember one that they have signed only until they restart.
+#[test]
+#[should_panic(expected = "the signatures can be kept")]
+fn signatures_cannot_be_kept_though_the_signers_restart_while_the_archives_are_down() {
+    let mut rig = Rig::without_banks();
+    let mut draft = abandon_a_resumption(&rig, "");
+    rig.kill(Archive, 0..3);
+    rig.runtime.block_on(collect_signatures(rig.devnet.network(), &mut draft)).unwrap();
+    rig.kill(Validator, 0..6);
+    rig.restart(Validator, 0..6);
+    rig.restart(Archive, 0..3);
+    rig.wait_ready();
+    std::thread::sleep(Duration::from_secs(20));
+    let file = rig.node(Validator.node(5)).data.join("amendments/bank-0.json");
+    let saved: SignedAmendment = serde_json::from_slice(&std::fs::read(file).unwrap()).unwrap();
+    assert!(saved.amendment == draft.amendment, "the signatures can be kept");
+}
+
 #[test]
 fn validators_call_no_other_for_an_unfinished_draft_or_for_want_of_archives() {
     let mut rig = Rig::bare();

@@ -266,6 +266,24 @@ fn a_new_key_voids_the_old_passes_and_their_streams_and_no_pass_is_logged() {
     }
 }
 
+/// An open bug: a delivery node ends a stream only on an archive's word, so it goes on showing receipts to the old key.
+#[test]
+#[should_panic(expected = "the stream is still open")]
+fn a_new_key_ends_a_delivery_nodes_stream_though_the_archives_are_down() {
+    let mut scene = Scene::new();
+    let (bob, http) = (scene.bob, reqwest::Client::builder().no_proxy().build().unwrap());
+    let url = format!("{}/v1/accounts/{bob}/receipts", scene.rig.node(Role::Delivery.node(0)).http);
+    let stream = eventually("it is open", || {
+        let request = http.get(&url).bearer_auth(scene.pass_of("bob"));
+        scene.rig.runtime.block_on(async { request.send().await }).ok()?.error_for_status().ok()
+    });
+    scene.rig.kill(Role::Archive, 0..3);
+    scene.order(bob, "/signer", json!({"key": SecretKey::generate().public()}));
+    let promised = std::time::Duration::from_secs(30);
+    let ended = scene.rig.runtime.block_on(async { tokio::time::timeout(promised, stream.bytes()).await });
+    assert!(ended.is_ok(), "the stream is still open");
+}
+
 #[test]
 fn a_wallet_renews_a_void_pass_and_a_terminal_works_while_its_bank_is_down() {
     let mut scene = Scene::new();
