@@ -14,5 +14,5 @@
 - **Rejected:** reading it back before the word. That would drop the newest entries from the cache, and see only the rot of the first second.
 - **Test:** `rot_in_a_new_entry_stops_the_pruning_before_a_scan_comes_to_it`.
 - **Cost:** each entry is read once more, at a low priority. That was not measured at the peak.
-- **What no rule can do:** a copy can rot just after any check, and a validator with a full disk prunes before this one. History is lost only if the same entry rots in every archive that has it, which is a majority,
-  before a scrubber mends one. Only never pruning would cover that.
+- **What is left:** a copy can rot just after any check, and a validator with a full disk prunes before this one. History is lost only if the same entry rots in every archive that has it, which is a majority,
+  before a scrubber mends one. Only never pruning would cover that, so it is a matter of cost. Waiting for every archive, and for the second reading, would narrow it.

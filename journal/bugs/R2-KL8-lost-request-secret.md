@@ -10,8 +10,7 @@ Status: fixed
 
 **Fix.** When a till asks about a request that is still open, it also takes a payment of that label and amount whose nonce it cannot check. The payment's dates
 must fit its own reference, and it must have come by the request's expiry. The bank must say that the account has another key than its first, and that it does
-not pay that payment back. So whoever makes a nonce up has paid the full price in time. The order then knows that reference, and returns any later payment for
-it.
+not pay that payment back. So whoever makes a nonce up has paid the full price in time. The order then knows that reference, and [keeps just one payment](R2-J3-made-up-nonce-displaces-a-sale.md).
 
 This was once rejected, because another till called such a payment `unrequested`, and the shop would have delivered twice. That till [now says
 `doubtful`](R2-new-lane-delivers-a-given-up-sale.md). The log cannot keep the secret, since every member could read it. The bank could, but that would not help
@@ -22,5 +21,6 @@ a shop that has lost it already.
 **Cost.** A request with such a payment stays open until the bank answers, which it does not for a frozen or closed account. The SDK makes one more search for
 each request.
 
-**Why the rest has no fix.** A payment for a lost secret's code is `doubtful` until its label is opened again, and so is one of the wrong amount for a code that nobody paid rightly.
+**What is left.** A payment for a lost secret's code is `doubtful` until its label is opened again, and so is one of the wrong amount for a code that nobody paid rightly.
 Only the secret says what such a code asked for. Those stay until the merchant refunds them.
+No fix is possible once the secret is lost. A copy at the bank would prevent that, and is not built.

@@ -6,4 +6,4 @@
   A proxy elsewhere must be listed, since a stranger would otherwise name any address.
 - **Test:** `a_proxy_s_clients_are_told_apart_and_nobody_else_can_name_an_address`. `crates/gateway/src/tests.rs` shows that one address then gives way to another.
 - **Cost:** a local proxy that passes its clients' own header on, as nginx does by default, lets them name any address. They could take every place before, too. The manual has the line that sets it.
-- **What no fix can reach:** clients behind a carrier's NAT, or behind a proxy that names nobody, have one address.
+- **What is left:** clients behind a carrier's NAT, or behind a proxy that names nobody, have one address. Telling them apart would take a credential, which is not built.

@@ -6,4 +6,4 @@
 - **Fix:** a wallet remembers for an hour by how much each gateway's last lone payment missed 300 ms. The next begins at one that has not, or else at the quickest. An earlier hedge was not tried, since it would double the load of a slow network.
 - **Tests:** `a_wallet_with_one_payment_at_a_time_leaves_a_slow_gateway…`, in `crates/wallet` and in the SDK.
 - **Cost:** no copies. If every gateway is slow, the SDK opens connections to three others before it settles.
-- **What no fix can reach:** a wallet's first payment cannot know. It still has its hedge, and so its second. Each run of `pay` begins at a random gateway.
+- **What is left:** a wallet's first payment cannot know. It still has its hedge, and so its second. Each run of `pay` begins at a random gateway, since a wallet does not save what it has learned.

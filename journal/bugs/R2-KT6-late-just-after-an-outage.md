@@ -2,7 +2,7 @@
 
 Status: open for stand-alone wallets, and worse than at `5de9e3f4`. Open after a long outage.
 
-**Found by** the check before the release (a model). Its scripts chose their own load. They now have a fixed one, which `$RATE` changes.
+**Found by** the check before the release (a model). Its scripts chose their own load. They now have the one at which they failed, and the runs below lowered it with `$RATE`.
 
 These runs had six cores of their own, on a machine whose other cores were overloaded. The six confirm 15,000 payments a second over links, and 8,000 over HTTP.
 

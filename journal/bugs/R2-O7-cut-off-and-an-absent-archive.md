@@ -16,4 +16,5 @@ Such a transfer is asked about at every cut-off. A cancel, a payment of format 1
 
 **What no fix can reach.** A vote that is cast or handed in between two runs, with a date before the cut-off or one that has leapt, makes them differ. The signed matter is the same as if it had been cast in time and hidden.
 Refusing would mean refusing for ever every cut-off at which a payment lacked one vote. Ignoring such receipts would keep a final payment out of every cut-off. It is still in just one statement of each chain.
-A payment that had waited under a second is not asked about, so a hidden vote puts it into the next statement. Otherwise every cut-off under load would need every archive.
+
+**What is left for its cost.** A payment that had waited under a second is not asked about, so a hidden vote puts it into the next statement, against D55. Otherwise every cut-off under load would need every archive.

@@ -23,7 +23,7 @@ A tester of the till's fixes (a model) signed another code's payment before the 
 
 **Cost.** About 40 bytes for each sale. An earlier release cannot read the new orders.
 
-## Why the last instant has no fix
+## Why the last instant is not fixed
 
 Request A expires at E. A payment P for request B of the same sale has a later deadline. A terminal signs nothing, so a till that has lost its
 disk cannot learn what it said. It must work A's ending out again from the log. We need three things:
@@ -46,4 +46,5 @@ Three rules have been built:
 | **Its date and its earliest vote** | Some validators voted for P by E, by their own clocks, but fewer than a quorum. |
 
 The first rule can fail wherever the last can, so the last is kept. `receipts_from_just_before_and_just_after_an_expiry_end_a_request_alike` is expected to fail.
+A review found that this shows a fix to be costly, and not impossible. Going by P's date alone, and giving up the second need, would make all tills agree. Every unpaid request would then end an hour late.
 No money depends on it. P is `paid` in every till's events, and the shop keeps one payment.

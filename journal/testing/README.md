@@ -67,5 +67,6 @@ These entries record what was tried against the system, and what that found. [Th
 - [Couriers in a crowd, and a validator that is short of descriptors](couriers-in-a-crowd-and-open-files.md), with a bank that has lost its oldest file.
 - [Archives with a validator out, deposits and cancels](archives-with-a-validator-out.md): a deposit beyond the end of the line, and a refund that waits for no cancel.
 - [Slow motion](slow-motion.md): the whole network at the peak on one machine, and how far that can be believed. *Superseded.*
+- [Tests that had been eased](eased-tests.md): a verdict on each of 22.
 - [Where the documents disagreed](contradictions.md), and which side won.
 - [Every promise against a record of requests](record-at-52014893.md), at `52014893`: seven finds, and no loss.

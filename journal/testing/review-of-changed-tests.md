@@ -162,4 +162,54 @@ No test among the wallet's liars noticed if `is_returned` ignored `fresh`. `only
 | The SDK's test of giving up repeats the request's lifetime | That is part of the request. The assertions are the same. |
 | `sale-that-was-turned-down`; rigs that quote dead nodes; the lanes of CI; new signatures | Mechanical. |
 
-`so_it_is_at_the_liar_s_next_seal…` later failed once with evidence of a fork in place of a broken link, and now takes either. The test of consents lost the ten minutes that were undone. Nobody has reviewed those two changes, or others after `6f7376dd`.
+`so_it_is_at_the_liar_s_next_seal…` later failed once with evidence of a fork in place of a broken link, and now takes either. The test of consents lost the ten minutes that were undone.
+
+## The changes from `6f7376dd` to `775937c6`
+
+A reviewer (a model), who wrote none of them, read each diff that removes or alters a line of a test, a judge or a rig. Deleted scripts were matched with their successors by their descriptions, and not all successors were read.
+
+### Weaker, and now restored or pinned
+
+| Test | What was lost | Now |
+|---|---|---|
+| `overload/outage-rebound`, `stand-alone-rebound` and `courier-timers-starve` | They had failed at 26,679, 5,517 and 24,000 payments a second, and were given 5,000, 4,000 and 2,500. Two then passed. | The failing loads are the defaults. A machine that cannot carry one gives no verdict. They were not run again. |
+| `signatures_that_are_collected_in_time…` | It was expected to fail, and passes on a network that was given archives. | `signatures_cannot_be_kept_though_the_signers_restart…` pins what happens without them. |
+| The SDK's "a request of format 1 that has expired…" | It was expected to fail, and passes at a till that was given a wallet. | The old case is pinned again. |
+| The API fuzzer's lists of waits | Nothing, but they had not been run, and failed. | [Fixed waits](eased-tests.md), which are not zero. |
+
+That run also failed because a closed account's deposit can be read, which the fuzzer took for a deleted resource. The API means that, so the reviewer turned that one check off below `/v1/accounts/{account}`.
+
+### Still weaker
+
+| Deleted script | What its successors leave out |
+|---|---|
+| `lost-index-and-a-read-error-change-a-cut-off` | They check that the archive is not ready. None checks its answers, or the statement. |
+| `one-accounts-split-votes-end-late` | They count work and turns. None holds real processes to 5 s under that load. |
+
+### Overtaken by a fix
+
+| Change | Verdict |
+|---|---|
+| `amnesia.rs`: an archive that hangs now keeps a validator down, and two tests of refilled archives are gone | They asserted that a majority is enough, which was the bug. Every archive must now answer, and both ways out have tests. The case of one replaced disk was dropped, and is back. |
+| `a_shop_that_has_lost_its_secret_finds_a_sale…` | It wanted the older payment to be the sale, which [let a stranger displace one](../bugs/R2-J3-made-up-nonce-displaces-a-sale.md). It now demands that the ending stays, and that exactly the other payment goes back. |
+| `a_paid_order_that_a_backup_lacks…` dates its votes by the clock | Votes' times now decide whether a payment came in time. The assertions are the same. |
+| `a_reader_that_has_lost_most_of_its_archives…`; the vector of a known refund; the frozen account's bill | Each asserted the bug. |
+| The test of consents | Its ten minutes went and came back. It is exact to the second. |
+| A simulated lone wallet asks the archives at the first `overlaps` | Real ones do. The wait counts in its time, and the limit is the same. |
+| The simulated gateway's threshold for a light load is divided by the scale | Otherwise a scaled peak would pass for a light load. |
+| The SDK's times of copies to a lone archive | The second copy was the bug. The times are still exact. |
+| The lab marks a copy for an archive once it has a socket | Marking an old copy as new was wrong. **But real wallets wait for no socket,** so more of their copies come as new than the lab's now do. |
+| The archive's rig lets an archive with no wait propose at any time | That is the validator's own rule. |
+
+### As strict, or stricter
+
+| Change | Why |
+|---|---|
+| Other tests that were expected to fail | They pass with the same cases. `any` became `all` for accents. |
+| The shops' judge; the SDK's test of turns; the slow quorum; the story of several tills; `status`; a cancel's message | A narrower excuse, more cases, or more assertions. |
+| Judges take `narrowed` wherever they judged a repeated `confirmed` | The same ranges are judged. Where only `confirmed` counts, it is now demanded. |
+| `so_it_is_at_the_liar_s_next_seal…` takes a fork or a broken link | The liar has committed both, and exactly one piece of evidence is still demanded. |
+| `an_archive_that_hangs_up…` | Links are numbered from one less. Five failures are still borne, and six are not. |
+| A batch's split amount | The old row is still refused, for its extra cell, and a new row has the old reason. |
+| The black box repeats `amendment publish` | Only in one new story, which takes the quorum away. |
+| Passes in rigs and vectors; `missed_by_one`; the simulated till's giving up | They follow the product, and no assertion changed. |
