@@ -25,6 +25,28 @@ Entries that waited in its socket must not make it current again, so it takes mo
 **A validator's memory.** A running validator that has stood still is in the same doubt. A witness with no break settles it by taking the next entry. Otherwise the validator asks every archive before it signs again.
 To a pair that was only paused, that costs a round trip, or the wait for an archive that is down.
 
+**One dead archive and two pauses stop a network of six.** That is this rule's price, and it stays. Archive C is down, and a validator and its witness stand still from T for 3 s. Again there are two histories:
+
+1. They were only paused.
+2. Both were snapshotted at T, and cut off from all but C, which came up and heard a vote. C went down again, and the snapshots were resumed.
+
+Everyone who is up holds the same bytes in both. So a rule that goes on in the first must assume something that rules out the second:
+
+| Go on after a pause if | It assumes |
+|---|---|
+| **Every archive has answered** (kept) | That some honest archive heard a newer seal and still has it. Nothing about which. |
+| A majority has, or all that were connected before the pause | That one of those is honest, and was not cut off meanwhile. A restore is often tried behind just such a cut. |
+| Its links from before the pause still work | That nothing was signed behind a cut that was shorter than a link's time-out. |
+| The gateways or the other validators know of nothing newer | The same of them. Validators would also have to follow each other's logs. |
+| The pause was short | That no snapshot is put back so soon. That only moves the 2 s, and a migration can take longer than a restore. |
+| An archive is only served what the others have already | Nothing, but it forks as often: it takes the proof from C, and a payer still has the vote. |
+| The hypervisor reports no restore | That every way to restore reports itself. That is the operator's knowledge, which `--vouch-for-disks` takes. |
+| A second witness, at another site, has saved each entry | That not all three go back. It is sound, but each vote waits for that site, and it is one more machine that stops the validator. |
+
+**What the promises assume of archives.** For safety, one honest archive with a newer seal is enough, whatever the others say. For progress, F6 allows any minority to lie or be silent. Both cannot hold for a pair that has stood still, so progress gives way.
+`a_validator_that_was_paused_with_its_witness_goes_on_beside_a_dead_archive` is expected to fail. The three tests that begin with `after_a_pause` in `amnesia.rs` show that the archive is named, and that each way on works.
+An empty disk and a removal both give up what only that archive knew.
+
 **What no rule here can do.**
 
 - A newer seal that no archive holds is shown only if a client that has it greets the validator in time.

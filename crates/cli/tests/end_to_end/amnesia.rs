@@ -1,12 +1,13 @@
 //! A validator that could contradict itself stops first: a second copy of it, or one whose disks both went back.
 
 use std::fs;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use tallyline_chain::{EntryHash, Extent, ToWitness};
+use tallyline_chain::{EntryHash, Extent, MAX_UNSIGNED, ToWitness};
 use tallyline_devnet::Role::{Archive, Gateway, Validator, Witness};
-use tallyline_devnet::{Node, Role};
+use tallyline_devnet::{Node, Probe, Role};
 use tallyline_link::Listener;
 use tallyline_protocol::wire::{self, FromArchive, ToArchive};
 use tallyline_protocol::{Seal, SealHash, SealHeader, Sequence, Term, Timestamp, ValidatorIndex};
@@ -111,8 +112,7 @@ fn roll_back(rig: &mut Rig, meanwhile: impl FnOnce(&mut Rig)) {
         copy_folder(&data, &backup);
     }
     // These disks are still the newest, and an archive may be off.
-    let config = rig.node(Validator.node(0)).config.display();
-    rig.run(&format!("validator --config {config} --vouch-for-disks")).expect(0);
+    vouch_for(rig, 0);
     [Witness, Validator].into_iter().for_each(|role| rig.restart(role, 0..1));
     rig.wait_ready();
     meanwhile(rig);
@@ -228,15 +228,19 @@ fn power_cut_that_an_archive_does_not_survive() -> Rig {
     let mut rig = without_gateways();
     [(Validator, 6), (Witness, 6), (Archive, 3)].into_iter().for_each(|(role, all)| rig.kill(role, 0..all));
     [(Archive, 2), (Witness, 6), (Validator, 6)].into_iter().for_each(|(role, up)| rig.restart(role, 0..up));
+    assert_wait_for_the_last_archive(&rig, 0..6);
+    rig
+}
+
+fn assert_wait_for_the_last_archive(rig: &Rig, validators: Range<usize>) {
     let named = format!("waits for archives: {}. ", rig.devnet.network().file().archives[2].name);
-    for validator in 0..6 {
+    for validator in validators {
         eventually("it names the archive", || {
             let reason =
                 rig.readiness(rig.node(Validator.node(validator))).expect_err("its disks may be old");
             reason.contains(&named).then_some(())
         });
     }
-    rig
 }
 
 #[test]
@@ -269,6 +273,76 @@ fn after_a_power_cut_waiting_validators_can_remove_a_dead_archive() {
         eventually("it is ready", || rig.readiness(rig.node(Validator.node(validator))).ok());
     }
     rig.stamp_at(0..6, rig.payment(0, 1));
+}
+
+fn vouch_for(rig: &Rig, validator: usize) {
+    let config = rig.node(Validator.node(validator)).config.display();
+    rig.run(&format!("validator --config {config} --vouch-for-disks")).expect(0);
+}
+
+/// Pauses a validator together with its witness. Returns whether it then votes, and does not wait for the archives.
+fn votes_after_a_pause(rig: &mut Rig, validator: usize) -> bool {
+    let pair = [Witness, Validator].map(|role| role.node(validator));
+    pair.into_iter().for_each(|id| rig.processes.pause(id).unwrap());
+    std::thread::sleep(Duration::from_secs(3));
+    pair.into_iter().for_each(|id| rig.processes.resume(id).unwrap());
+    let sealed = || {
+        let text = rig.runtime.block_on(Probe::new().metrics(&rig.node(pair[1]).http)).ok()?;
+        text.lines()
+            .find_map(|line| line.strip_prefix("tallyline_validator_seals_total ")?.parse::<u64>().ok())
+    };
+    let before = eventually("it shows its seals", sealed);
+    eventually("it waits or seals", || match rig.readiness(rig.node(pair[1])) {
+        Err(reason) if reason.contains("waits for archives") => Some(false),
+        _ => (sealed()? > before + MAX_UNSIGNED).then_some(true),
+    })
+}
+
+/// With the last archive down, two members stand still in turn. Both then wait for that one.
+fn pauses_beside_a_dead_archive() -> Rig {
+    let mut rig = without_gateways();
+    rig.kill(Archive, 2..3);
+    (0..2).for_each(|validator| assert!(!votes_after_a_pause(&mut rig, validator)));
+    assert_wait_for_the_last_archive(&rig, 0..2);
+    rig
+}
+
+/// An open bug. To everyone who is up, the pause looks just like snapshots of both that were put back after only the dead archive had heard more.
+#[test]
+#[should_panic(expected = "a dead archive holds up a validator that was only paused")]
+fn a_validator_that_was_paused_with_its_witness_goes_on_beside_a_dead_archive() {
+    let mut rig = without_gateways();
+    rig.kill(Archive, 2..3);
+    assert!(votes_after_a_pause(&mut rig, 0), "a dead archive holds up a validator that was only paused");
+}
+
+#[test]
+fn after_a_pause_status_names_the_dead_archive_and_an_empty_disk_for_it_ends_the_wait() {
+    let mut rig = pauses_beside_a_dead_archive();
+    let said = rig.run("status --network network.toml").expect(1).stdout;
+    assert_eq!(said.matches("waits for archives: archive-2. ").count(), 2, "{said}");
+    rig.wipe(Archive, 2..3);
+    rig.restart(Archive, 2..3);
+    rig.wait_ready();
+    rig.stamp_at(0..6, rig.payment(0, 1));
+}
+
+#[test]
+fn after_a_pause_waiting_validators_can_remove_a_dead_archive() {
+    let mut rig = pauses_beside_a_dead_archive();
+    enact(&rig, &format!("--remove {}", rig.devnet.network().file().archives[2].link_key)).expect(0);
+    rig.wait_ready();
+    rig.stamp_at(0..6, rig.payment(0, 1));
+}
+
+#[test]
+fn after_a_pause_the_operators_word_counts_but_not_one_from_before_it() {
+    let mut rig = pauses_beside_a_dead_archive();
+    (0..2).for_each(|validator| vouch_for(&rig, validator));
+    rig.wait_ready();
+    rig.stamp_at(0..6, rig.payment(0, 1));
+    vouch_for(&rig, 0);
+    assert!(!votes_after_a_pause(&mut rig, 0), "a snapshot would have that word too");
 }
 
 /// A paused witness stands for a snapshot of its memory. Copies of validator 0 and its witness play the time after that, and vote.
@@ -473,8 +547,7 @@ fn the_operators_word_stands_in_for_the_archives_once() {
         [Validator, Witness].into_iter().for_each(|role| rig.kill(role, 0..1));
         [Witness, Validator].into_iter().for_each(|role| rig.restart(role, 0..1));
         assert_waits(&rig);
-        let config = rig.node(Validator.node(0)).config.display();
-        rig.run(&format!("validator --config {config} --vouch-for-disks")).expect(0);
+        vouch_for(&rig, 0);
         eventually("it is ready", || rig.readiness(rig.node(Validator.node(0))).ok());
     }
 }

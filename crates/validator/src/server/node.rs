@@ -166,6 +166,8 @@ impl Node {
         let (Parts { served_log, dialer, amendments, metrics, data, .. }, (events, mut failures)) =
             (&self.parts, mpsc::channel(1));
         dialer.health.set_can_sign(false);
+        // A word that was given before the interruption would be in the snapshot too.
+        vouching::use_up(data)?;
         let asking = Asking::start(served_log, &dialer.link_key, &events, &amendments.in_effect);
         tokio::select! {
             biased;
