@@ -92,6 +92,10 @@ pub enum Error {
         "{archive} has given no answer about payment {id}, and may have the only receipt that makes it final before the cut-off"
     )]
     UnheardAtCutOff { archive: String, id: PaymentId },
+    #[error(
+        "{archive} has not saved the receipt that makes payment {id} final before the cut-off, and a majority of the archives must, so that every bank finds it"
+    )]
+    UnsavedAtCutOff { archive: String, id: PaymentId },
     #[error("statement {number} is wrong: `{field}` is not what recomputing it gives")]
     WrongStatement { number: u64, field: &'static str },
     #[error("statement {number} is wrong: {reason}")]

@@ -177,6 +177,7 @@ pub fn add(
         let inquiry = &mut |ids: &[PaymentId]| runtime.block_on(overdue.ask(ids));
         let settlement = books.draw_up_until(cut_off, (cut, receipts), &export, progress, Some(inquiry))?;
         overdue.check_all_have_answered(&settlement.left_over().near)?;
+        runtime.block_on(overdue.spread_receipts())?;
         overdue.warn(settlement.left_over());
         Ok(settlement)
     };
@@ -189,7 +190,11 @@ pub fn add(
         outcome => outcome,
     };
     let settlement = match outcome {
-        Err(error @ (Error::OpenAtCutOff { .. } | Error::UnheardAtCutOff { .. })) => {
+        Err(
+            error @ (Error::OpenAtCutOff { .. }
+            | Error::UnheardAtCutOff { .. }
+            | Error::UnsavedAtCutOff { .. }),
+        ) => {
             let when = match error {
                 Error::OpenAtCutOff { .. } => "that validator is back",
                 _ => "that archive is ready, with no --from that leaves it out",

@@ -3,12 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
+use serde::de::IgnoredAny;
 use tallyline_audit::{Error, LeftOver};
 use tallyline_protocol::{Death, Network, PaymentId, ProofFile, Receipt, SecretKey, ServiceInfo, Timestamp};
 use tallyline_service::Passes;
 use tallyline_service::api::archive::{Proof, ReceiptQuery};
 use tallyline_service::api::client::{self, CallError};
+use tallyline_service::api::text::Base64;
 use tallyline_wallet::Fate;
 use tokio::time::timeout_at;
 
@@ -29,6 +32,8 @@ pub struct ArchiveLookups<'a> {
     cut_off: Option<Timestamp>,
     /// For each payment that is neither dead nor final in time, the archives that have not said what receipt they have.
     unheard: BTreeMap<PaymentId, Vec<&'a ServiceInfo>>,
+    /// The receipts that show a payment to have been final in time.
+    timely: BTreeMap<PaymentId, ProofFile>,
     stuck: usize,
     named: Vec<String>,
 }
@@ -41,6 +46,7 @@ impl<'a> ArchiveLookups<'a> {
             passes: Passes::default(),
             cut_off: None,
             unheard: BTreeMap::new(),
+            timely: BTreeMap::new(),
             stuck: 0,
             named: Vec::new(),
         }
@@ -110,6 +116,10 @@ impl<'a> ArchiveLookups<'a> {
         });
         if cut_off.is_some() {
             self.unheard.append(&mut unheard);
+            let is_timely = |proof: &&ProofFile| matches!(proof, ProofFile::Receipt(_)) && !is_late(proof);
+            self.timely.extend(
+                found.iter().filter_map(|(&id, all)| Some((id, all.iter().find(is_timely)?.clone()))),
+            );
         }
         self.stuck += missing.len();
         self.named.extend(missing.iter().take(MAX_NAMED - self.named.len()).map(PaymentId::to_string));
@@ -121,6 +131,33 @@ impl<'a> ArchiveLookups<'a> {
         let silent = ids.iter().find_map(|&id| Some((id, self.unheard.get(&id)?.first()?)));
         silent
             .map_or(Ok(()), |(id, archive)| Err(Error::UnheardAtCutOff { archive: archive.name.clone(), id }))
+    }
+
+    /// Hands each timely receipt to every archive, and fails unless a majority has saved it. The one that gave it may be the only one to
+    /// have it. If that were then removed, or lost its disk, the next bank would settle the same cut-off without the payment.
+    pub async fn spread_receipts(&self) -> Result<(), Error> {
+        let archives = &self.network.file().archives;
+        let outcomes = join_all(archives.iter().map(|archive| self.hand_over(archive))).await;
+        let is_enough = 2 * outcomes.iter().flatten().count() > archives.len();
+        if is_enough { Ok(()) } else { outcomes.into_iter().collect() }
+    }
+
+    async fn hand_over(&self, archive: &ServiceInfo) -> Result<(), Error> {
+        let (http, mut deadline) = (client::new().ok(), Instant::now() + REQUEST_TIMEOUT);
+        let post = async |receipt: &ProofFile| {
+            let request = http.as_ref()?.post(format!("{}/v1/receipts", archive.http));
+            let request = request.json(&Proof { proof: Base64(receipt.encode(self.network)) });
+            self.passes.call::<IgnoredAny>(request, REQUEST_TIMEOUT).await.ok()
+        };
+        let mut answers =
+            stream::iter(self.timely.values()).map(|receipt| post(receipt)).buffered(ASKED_AT_ONCE);
+        for &id in self.timely.keys() {
+            let Ok(Some(Some(_))) = timeout_at(deadline.into(), answers.next()).await else {
+                return Err(Error::UnsavedAtCutOff { archive: archive.name.clone(), id });
+            };
+            deadline += TIME_PER_ANSWER;
+        }
+        Ok(())
     }
 
     /// Names the payments for which nothing was found, and those that a statement has left over.

@@ -5,9 +5,15 @@ use std::time::Instant;
 
 use serde_json::{Value, json};
 use tallyline_devnet::Role;
-use tallyline_protocol::Bundle;
+use tallyline_protocol::{
+    Bundle, Endorsement, Part, ProofFile, Receipt, Sequence, Stamp, ValidatorIndex, Vote,
+};
+use tallyline_service::api::archive::Proof;
+use tallyline_service::api::client;
+use tallyline_service::api::text::Base64;
 use tallyline_service::{Clock, SystemClock};
 
+use crate::amending::enact;
 use crate::liar::Liar;
 use crate::program::{Background, Ran, eventually};
 use crate::rig::Rig;
@@ -139,6 +145,45 @@ fn a_cut_off_waits_for_an_absent_archive_just_while_a_receipt_that_only_it_has_c
     rig.wait_ready();
     assert!(settle(&rig, &format!("{second} --from archive-0")).expect(1).stderr.contains("archive-1"));
     assert_eq!(settle(&rig, &second).json()["payments"], 0);
+}
+
+#[test]
+fn removing_the_archive_that_gave_a_timely_receipt_changes_no_cut_off() {
+    let mut rig = Rig::without_banks();
+    rig.kill(Role::Archive, 1..3);
+    let receipt = ProofFile::Receipt(with_a_hidden_vote(&mut rig)).encode(rig.devnet.network());
+    let url = format!("{}/v1/receipts", rig.node(Role::Archive.node(0)).http);
+    let request = rig.http().post(url).json(&Proof { proof: Base64(receipt) });
+    rig.runtime.block_on(client::open(request)).unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    let until = format!("--until {}", SystemClock.now());
+    rig.restart(Role::Validator, 4..6);
+    rig.wait_ready();
+    assert!(settle(&rig, &until).expect(1).stderr.contains("archive-1 has not saved the receipt"));
+
+    rig.restart(Role::Archive, 1..2);
+    let settled =
+        |rig: &Rig| eventually("it settles", || Some(settle(rig, &until)).filter(|it| it.code == Some(0)));
+    assert_eq!(settled(&rig).json()["payments"], 1);
+    rig.kill(Role::Archive, 0..1);
+    rig.restart(Role::Archive, 2..3);
+    enact(&rig, &format!("--remove {}", rig.devnet.network().file().archives[0].link_key)).expect(0);
+    std::fs::remove_dir_all(rig.devnet.dir().join("books")).unwrap();
+    assert_eq!(settled(&rig).json()["payments"], 1);
+}
+
+/// Validators 0 to 3 log a yes, validator 4 gives one that it does not log, and it and validator 5 are left down.
+fn with_a_hidden_vote(rig: &mut Rig) -> Receipt {
+    rig.kill(Role::Validator, 4..6);
+    let (payment, network) = (rig.payment(0, 1), rig.devnet.network());
+    let bundle = Bundle::new(network, vec![payment]);
+    let mut votes = Vec::from_iter((0..4).map(|voter| rig.offer(voter, &[payment]).unwrap().vote.unwrap()));
+    let (key, stamp) = (
+        rig.devnet.keys(Role::Validator.node(4)).unwrap().signing,
+        Stamp { bundle: bundle.root(), ballot: Default::default() },
+    );
+    votes.push(Vote::sign(network, &key, (ValidatorIndex(4), Sequence(1 << 30), SystemClock.now()), &stamp));
+    Receipt(Endorsement { payment, parts: vec![Part { place: bundle.place(0), votes }] })
 }
 
 #[test]
