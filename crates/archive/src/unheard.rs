@@ -21,7 +21,7 @@ pub(crate) struct Recall {
     pub has_quorum: bool,
     /// Whether the archive may call itself ready.
     pub may_answer: bool,
-    /// Whether a receipt that it has yet to be given could confirm some payment, or one that it was given is not durable yet.
+    /// Whether it is still copying receipts, or an absent archive's could confirm some payment, or one that it was given is not durable yet.
     pub awaits_a_receipt: bool,
     /// For each list that may lack a payment, by the tag of its payee or search or the number of its bank, when the
     /// latest such was issued.

@@ -32,7 +32,7 @@ pub(super) struct Report {
     pub has_given_receipts: bool,
     /// Whether this archive also holds every log as far as the other did when it was first reached, and knows of any fork between them.
     pub is_copied: bool,
-    /// Whether the last attempt failed.
+    /// Whether an attempt has failed since it last gave a page of its receipts.
     pub has_failed: bool,
 }
 
@@ -69,7 +69,6 @@ impl Copier<'_> {
     async fn session(&self, open: &mut Vec<PaymentId>) -> Result<std::convert::Infallible> {
         let (store, mut peer) = (&self.frontend.store, Peer::connect(self.info, self.identity).await?);
         let FromArchive::Heads(heads) = peer.ask(&ToArchive::Heads).await? else { Err(wrong_answer())? };
-        self.report.update(|report| Report { has_failed: false, ..report });
         loop {
             self.copy_imported(&mut peer).await?;
             self.ask_about(&mut peer, open).await?;
@@ -95,6 +94,7 @@ impl Copier<'_> {
                 Err(wrong_answer())?
             };
             let next = cursor.parse::<Cursor>()?;
+            self.report.update(|report| Report { has_failed: false, ..report });
             if next == from.parse().unwrap_or_default() {
                 if from != saved {
                     _ = self.frontend.writer.send(Input::Copied(self.info.name.clone(), from));

@@ -140,7 +140,10 @@ async fn watch(
         let may_lack_receipts = store.has_unread() || reports.iter().any(|report| !report.has_given_receipts);
         store.recall.write().unheard.archives = may_lack_receipts;
         update_horizons(store, &mut open)?;
-        let (awaited, awaits) = (store.recall.read().awaits_a_receipt, may_lack_receipts && !open.is_empty());
+        // An archive that is in reach may be the next to get a new disk, so no time-out ends the wait for its receipts.
+        let is_copying = reports.iter().any(|report| !report.has_given_receipts && !report.has_failed);
+        let awaits = is_copying || (may_lack_receipts && !open.is_empty());
+        let awaited = store.recall.read().awaits_a_receipt;
         if awaited && !awaits {
             store.journal.sync()?;
         }

@@ -1,11 +1,14 @@
 //! A posted receipt may be at only one archive. The others copy it, and are not ready while they may lack it.
 
+use tallyline_archive::Config;
+use tallyline_link::Listener;
+use tallyline_protocol::wire::{FromArchive, MAX_FRAME_BYTES, ToArchive};
 use tallyline_protocol::{
     Amendment, Endorsement, NodeRole, Part, Payment, ProofFile, Receipt, Stamp, Subject, Timestamp,
 };
 use tallyline_service::api::archive::{Amended, PaymentStatus, Proof};
 use tallyline_service::api::text::Base64;
-use tallyline_service::{Clock, Problem, SystemClock};
+use tallyline_service::{Clock, NodeKeys, Problem, SystemClock};
 
 use crate::faults::pay;
 use crate::recall::has_copied;
@@ -76,6 +79,45 @@ async fn a_restarted_archive_waits_for_an_absent_one_just_while_its_receipt_coul
     let _archive = rig.start(0).await;
     assert!(!is_ready(&rig).await, "it is ready, though the other may have the only receipt");
     let _other = rig.spawn(1);
+    becomes_ready(&rig).await;
+}
+
+/// The other is played here, and has page after page until it is told to end.
+#[tokio::test]
+async fn a_restarted_archive_is_not_ready_while_it_is_copying_anothers_receipts() {
+    let rig = Rig::new().await;
+    let [archive, other] = [rig.start(0).await, rig.start(1).await];
+    becomes_ready(&rig).await;
+    [archive, other].into_iter().for_each(|process| process.stop());
+    let config: Config = tallyline_service::config::load(&rig.committee.configs[1]).unwrap();
+    let key = NodeKeys::load(&config.keys).unwrap().link;
+    let listener = Listener::bind(config.listen, &key, MAX_FRAME_BYTES).await.unwrap();
+    let (last_page, has_ended) = tokio::sync::watch::channel(false);
+    tokio::spawn(async move {
+        loop {
+            let ((mut questions, mut answers), has_ended) =
+                (listener.accept().await.split(), has_ended.clone());
+            tokio::spawn(async move {
+                for page in 1_u64.. {
+                    let answer = match questions.next().await {
+                        Ok(ToArchive::Heads) => FromArchive::Heads(Vec::new()),
+                        Ok(ToArchive::Imported(from)) => {
+                            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+                            let cursor = if *has_ended.borrow() { from } else { format!("1-{page:x}") };
+                            let (receipts, awaited, evidence, proofs) = Default::default();
+                            FromArchive::Imported { receipts, awaited, evidence, proofs, cursor }
+                        }
+                        _ => break,
+                    };
+                    _ = answers.send(&answer).await;
+                }
+            });
+        }
+    });
+    let _archive = rig.spawn(0);
+    rig.answers(0).await;
+    assert!(!is_ready(&rig).await, "it is ready in the middle of the other's receipts");
+    last_page.send_replace(true);
     becomes_ready(&rig).await;
 }
 
