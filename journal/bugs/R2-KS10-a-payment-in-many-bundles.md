@@ -1,7 +1,5 @@
 # KS10. A liar lengthened a review by putting one payment in many bundles
 
-Status: fixed for the payment's own review, and open for a rival's
-
 **Found by** reading the project's own documents (a model).
 
 **How it showed.** One review read all of 2,000 copies, and the writer did nothing else meanwhile.
@@ -14,5 +12,6 @@ Status: fixed for the payment's own review, and open for a rival's
 
 **Cost.** Such a payment takes a review for each 256 copies.
 
-**What remains.** Until the copies are set aside, a review of the payment's rival reads them all. `a_liar_cannot_lengthen_a_review_by_putting_a_rival_in_many_bundles` is expected to fail.
-Calling that a long search would not help, since the writer reads the rivals again with the result. The rival's review would have to set them aside, which was not tried.
+**A rival's review** also read them all: 4,008 rows for 2,000 copies. Calling that a long search would not help, since the writer reads the rivals again with the result.
+So a review that meets a rival with 256 copies gathers that rival in the same way, and leaves its own payment to the next review.
+The tests are `a_liar_cannot_lengthen_a_review_by_putting_a_rival_in_many_bundles` and `a_payments_own_reviews_end_it_though_its_rival_is_in_many_bundles`.

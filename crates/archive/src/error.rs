@@ -39,6 +39,9 @@ pub enum Error {
     #[error("a search needs more time than it was given")]
     #[doc(hidden)]
     LongSearch,
+    #[error("a payment has more copies than may be read at once")]
+    #[doc(hidden)]
+    ManyCopies(u64),
     #[error("the data folder belongs to another network, {0}")]
     WrongNetwork(NetworkId),
 }

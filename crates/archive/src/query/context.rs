@@ -42,6 +42,8 @@ pub(crate) struct QueryContext<'a> {
     pub read_up_to: Address,
     /// The longest search for rivals that may be made here.
     pub max_rows: usize,
+    /// [`Self::find`] fails with [`Error::ManyCopies`], and the location of one, for a payment that has this many.
+    pub max_copies: usize,
     /// How much has been read so far, in rows. Whoever has many payments to go through stops early by this.
     pub work: usize,
     contents: Cache<Contents>,
@@ -127,6 +129,7 @@ impl<'a> QueryContext<'a> {
             unheard,
             read_up_to: Address(0),
             max_rows: usize::MAX,
+            max_copies: usize::MAX,
             work: 0,
             contents: Cache(BTreeMap::new()),
             tallies: Cache(BTreeMap::new()),
@@ -165,7 +168,10 @@ impl<'a> QueryContext<'a> {
     /// `None` unless a valid payment with this id has been seen. Liars can log invalid ones.
     pub fn find(&mut self, id: PaymentId) -> Result<Option<KnownPayment>> {
         let network = &self.store.network;
-        let copies = self.copies(id, usize::MAX, |terms| terms.id(network) == id)?;
+        let copies = self.copies(id, self.max_copies, |terms| terms.id(network) == id)?;
+        if copies.len() == self.max_copies {
+            return Err(Error::ManyCopies(copies[0].location.0));
+        }
         let voted: Vec<_> = copies.iter().map(|copy| Ok(copy.location)).collect();
         for location in voted.into_iter().chain(self.store.index.unvoted(&id)) {
             let location = location?;

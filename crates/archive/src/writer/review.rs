@@ -151,16 +151,15 @@ impl<'a, 'b> Review<'a, 'b> {
             if !seen.insert(contents.id(index, &self.store().network)) {
                 continue;
             }
-            let Some(known) = self.gather(contents.payments()[index], is_suspect)? else {
+            let Some(known) = self.gather(contents.payments()[index], is_suspect)?.map(Arc::new) else {
                 self.findings.unfinished.insert(index);
                 continue;
             };
             // Even if this copy has been set aside, its vote has put the payment back in searches.
             if is_valid {
-                self.decide(index, Arc::new(known))?;
-            } else if self.context().recorded_death(&known)?.is_some_and(|it| it.fate == Fate::Dead) {
-                // Rule out this copy here, since no other copy of the dead payment will be reviewed.
-                self.findings.ruled_out.insert(index);
+                self.unless_a_rival_repeats(index, |review| review.decide(index, known.clone()))?;
+            } else {
+                self.unless_a_rival_repeats(index, |review| review.rule_out_if_dead(index, &known))?;
             }
         }
         let Findings { outcome, unfinished, .. } = &mut self.findings;
@@ -168,6 +167,32 @@ impl<'a, 'b> Review<'a, 'b> {
             *done = without(done, unfinished);
         }
         Ok(())
+    }
+
+    /// For an invalid copy, since no other copy of the dead payment will be reviewed.
+    fn rule_out_if_dead(&mut self, index: usize, known: &KnownPayment) -> Result<()> {
+        if self.context().recorded_death(known)?.is_some_and(|it| it.fate == Fate::Dead) {
+            self.findings.ruled_out.insert(index);
+        }
+        Ok(())
+    }
+
+    /// Takes a step that reads a payment's rivals. If one of those has too many repeats, it sets some aside instead, and leaves the payment
+    /// to the next review. The step may be begun again, so it must find nothing but evidence before it has read them.
+    fn unless_a_rival_repeats(&mut self, index: usize, step: impl Fn(&mut Self) -> Result<()>) -> Result<()> {
+        let mut most = COPIES_AT_ONCE;
+        loop {
+            self.context().max_copies = most;
+            let taken = step(self);
+            self.context().max_copies = usize::MAX;
+            let Err(Error::ManyCopies(copy)) = taken else { return taken };
+            let rival = self.context().payment(Location(copy))?;
+            if self.gather(rival, false)?.is_none() {
+                self.findings.unfinished.insert(index);
+                return Ok(());
+            }
+            most *= 2;
+        }
     }
 
     /// Whether nothing can be told of a payment until a search that is under way has ended.
@@ -213,11 +238,14 @@ impl<'a, 'b> Review<'a, 'b> {
             } else if self.context().work >= MAX_WORK && !is_imported {
                 self.findings.unfinished.insert(index);
             } else if is_imported || self.is_completing {
-                match self.missing_from_logs(location, forkers)? {
-                    Some(open) if self.findings.open.iter().any(|other| other.id == open.id) => {}
-                    Some(open) => self.findings.open.push(open),
-                    None => self.findings.logged.insert(index),
-                }
+                self.unless_a_rival_repeats(index, |review| {
+                    match review.missing_from_logs(location, forkers)? {
+                        Some(open) if review.findings.open.iter().any(|other| other.id == open.id) => {}
+                        Some(open) => review.findings.open.push(open),
+                        None => review.findings.logged.insert(index),
+                    }
+                    Ok(())
+                })?;
             }
         }
         Ok(())
@@ -313,22 +341,22 @@ impl<'a, 'b> Review<'a, 'b> {
             }
             return self.mark_copies(&known);
         }
-        self.report_if_void(index, &known, &judged);
         if judged.fate == Fate::Pending && known.tally.has_a_yes() && known.payment.terms.kind() != Kind::Old
         {
             self.note_doubt(&known, &judged);
             let rivals = (!self.findings.unsearched.contains(index)).then_some(&judged.rivals[..]);
-            self.findings.open.push(self.votes.open(known, rivals, ValidatorSet::default()));
-        } else if let Some(open) = self.dead_by_forkers(known, judged)? {
+            self.findings.open.push(self.votes.open(known.clone(), rivals, ValidatorSet::default()));
+        } else if let Some(open) = self.dead_by_forkers(known.clone(), &judged)? {
             self.findings.open.push(open);
         } else {
             self.findings.ruled_out.insert(index);
         }
+        self.report_if_void(index, &known, &judged);
         Ok(())
     }
 
     /// A dead transfer too stays open until logs that never forked show its end.
-    fn dead_by_forkers(&mut self, known: Arc<KnownPayment>, judged: Judgement) -> Result<Option<Open>> {
+    fn dead_by_forkers(&mut self, known: Arc<KnownPayment>, judged: &Judgement) -> Result<Option<Open>> {
         let (quorum, forkers) = (self.context().quorum, self.store().summary.read().forkers());
         if !(1..=quorum.validators() - quorum.size()).contains(&forkers.len())
             || known.payment.terms.kind() != Kind::Transfer
@@ -339,7 +367,7 @@ impl<'a, 'b> Review<'a, 'b> {
         }
         // The record of its death names only the rivals that it had then.
         let rivals = match judged.is_recorded.then(|| self.context().search(&known)) {
-            None | Some(Err(Error::LongSearch)) => judged.rivals,
+            None | Some(Err(Error::LongSearch)) => judged.rivals.clone(),
             Some(found) => found?.rivals,
         };
         let open = self.votes.open(known, Some(&rivals), forkers);

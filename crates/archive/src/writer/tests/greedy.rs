@@ -14,6 +14,7 @@ use super::incomplete::Stage;
 use crate::known_payment::KnownPayment;
 use crate::query::QueryContext;
 use crate::writer::review::Review;
+use crate::writer::searches::Found;
 
 #[test]
 fn copies_without_a_vote_cost_nothing() {
@@ -395,9 +396,7 @@ fn a_liar_cannot_lengthen_a_review_by_putting_a_payment_in_many_bundles() {
     assert!(many <= 2 * few, "one review takes {many} of 2,000 copies, and {few} of 500");
 }
 
-/// An open bug: until the payment's own reviews have set a liar's copies aside, a rival's review reads them all.
 #[test]
-#[should_panic(expected = "a rival's review reads")]
 fn a_liar_cannot_lengthen_a_review_by_putting_a_rival_in_many_bundles() {
     let work = |bundles: u64| {
         let mut stage = Stage::new();
@@ -413,6 +412,27 @@ fn a_liar_cannot_lengthen_a_review_by_putting_a_rival_in_many_bundles() {
     };
     let (few, many) = (work(500), work(2000));
     assert!(many <= 2 * few, "a rival's review reads {many} rows for 2,000 copies, and {few} for 500");
+}
+
+#[test]
+fn a_payments_own_reviews_end_it_though_its_rival_is_in_many_bundles() {
+    let mut stage = Stage::new();
+    let [own, rival] = [1, 2].map(|payee| stage.sample.payment(0, payee, 0, 1));
+    stage.stamp([0], &[own]);
+    for filler in 0..1000 {
+        stage.stamp_but([5], &[stage.sample.payment(2, 1, filler, 1), rival], 0..1);
+    }
+    stage.stamp(1..5, &[rival]);
+    let root = Bundle::new(&stage.sample.network, vec![own]).root();
+    let bundle = stage.writer.store.index.bundle(&root).unwrap().unwrap();
+    for _ in 0..5 {
+        let found = Found::search(&stage.writer.store, &[bundle.location(0)]).unwrap().remove(0);
+        stage.writer.handle_found(found).unwrap();
+    }
+    assert_eq!(stage.writer.store.summary.read().dead, 1);
+    stage.wait();
+    let summary = stage.writer.store.summary.read();
+    assert_eq!((summary.confirmed, summary.dead), (1, 1));
 }
 
 /// An open bug: nothing is ever pruned, so a liar fills the disk at the rate at which its log is read.
