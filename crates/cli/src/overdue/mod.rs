@@ -149,8 +149,7 @@ impl<'a> ArchiveLookups<'a> {
             let request = request.json(&Proof { proof: Base64(receipt.encode(self.network)) });
             self.passes.call::<IgnoredAny>(request, REQUEST_TIMEOUT).await.ok()
         };
-        let mut answers =
-            stream::iter(self.timely.values()).map(|receipt| post(receipt)).buffered(ASKED_AT_ONCE);
+        let mut answers = stream::iter(self.timely.values()).map(&post).buffered(ASKED_AT_ONCE);
         for &id in self.timely.keys() {
             let Ok(Some(Some(_))) = timeout_at(deadline.into(), answers.next()).await else {
                 return Err(Error::UnsavedAtCutOff { archive: archive.name.clone(), id });
