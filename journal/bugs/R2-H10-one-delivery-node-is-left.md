@@ -22,3 +22,6 @@ remove. Asking about a sale does not wait, since that searches the archives.
 
 Visiting the archives every 2 s while a sale is open was weighed later, and not built. It would pass the script, whose margin is 3 s, and still miss the promised 300 ms. A busy shop always has a sale open, so by arithmetic
 60,000 tills would ask each archive 30,000 times a second, where they now ask 1,000 times. That would risk every till's time with no fault, to help against two liars.
+
+Keeping the archives' streams open at all times was then built, in Rust. The script passed, with 0.3 s. It was undone, since every archive would hold 60,000 streams with no fault at all, and
+[that load](../wallets/delivery.md) has never been carried. It was not measured again.

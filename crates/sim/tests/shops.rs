@@ -12,3 +12,10 @@ fn every_tills_word_agrees_with_the_money() {
     }
     assert!(counts.len() == 6 && counts.values().all(|&seeds| seeds >= 100), "{counts:?}");
 }
+
+#[test]
+fn of_two_payments_that_were_both_refunded_in_part_one_goes_back() {
+    for seed in [7_100_394_659, 7_100_399_148] {
+        tallyline_sim::shops::run(seed, false).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
+    }
+}

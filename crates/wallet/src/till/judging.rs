@@ -161,7 +161,7 @@ impl Requests {
     pub(super) async fn inquire(&self, case: &mut Case, patience: Duration) -> Result<Sight, Error> {
         let (Terms { payee, amount, reference, .. }, asked_at) = (case.terms, SystemClock.now());
         let Ruling { disposition, debt, .. } = case.ruling(Sight::Whole);
-        let needs_all = disposition.is_err() || matches!(debt, Debt::Displaces(_));
+        let needs_all = disposition.is_err() || matches!(debt, Debt::Displaces(_) | Debt::Unknown);
         if let Some(key) = case.key.as_ref().filter(|_| needs_all) {
             // The request's own state is not wanted, so its expiry plays no part.
             let request = PaymentRequest { payee, amount, reference, expires_at: Timestamp::ZERO };

@@ -256,9 +256,13 @@ impl Sale {
         }
     }
 
-    fn displaced_by(&self, kept: PaymentId) -> Option<PaymentId> {
-        let mut earlier = self.candidates().take_while(|it| it.id != kept);
-        earlier.find(|it| it.giving_up == GivingUp::RuledOut && it.returned < self.amount).map(|it| it.id)
+    /// What is owed because of a payment that was heard before the kept one. One that may have been given up may also turn out to
+    /// be the sale, so the kept one must not be passed as owing nothing.
+    fn displaced_by(&self, kept: PaymentId) -> Option<Debt> {
+        let rivals =
+            || self.candidates().take_while(|it| it.id != kept).filter(|it| it.returned < self.amount);
+        let displaced = rivals().find(|it| it.giving_up == GivingUp::RuledOut);
+        displaced.map(|it| Debt::Displaces(it.id)).or(rivals().next().map(|_| Debt::Unknown))
     }
 
     fn state(&self, asked: &Asked, kept: Result<Option<PaymentId>, Awaits>) -> RequestState {
@@ -297,7 +301,7 @@ impl Sale {
             // An old disk may have forgotten that this one went back as a duplicate.
             (.., Ok(Some(id))) if id == payment.id => (
                 (self.sight > Sight::Disk).then_some(Disposition::Paid).ok_or(Awaits::Archives),
-                self.displaced_by(id).map_or(Debt::Nothing, Debt::Displaces),
+                self.displaced_by(id).unwrap_or(Debt::Nothing),
             ),
             _ if self.fixed.is_some() => back(Disposition::Duplicate),
             _ if payment.returned >= self.amount => (Ok(Disposition::Duplicate), Debt::Nothing),

@@ -185,10 +185,10 @@ function rulingOn(sale: Sale, payment: SalePayment, kept: Kept): Omit<Ruling, "r
   // An old disk may have forgotten that this one went back as a duplicate.
   if (kept.id === payment.id) {
     const candidates = candidatesOf(sale);
-    const displaced = candidates
-      .slice(0, candidates.indexOf(payment))
-      .find((it) => it.givingUp === "ruled_out" && it.returned < sale.amount);
-    const debt = displaced ? { displaces: displaced.id } : "nothing";
+    const rivals = candidates.slice(0, candidates.indexOf(payment)).filter((it) => it.returned < sale.amount);
+    const displaced = rivals.find((it) => it.givingUp === "ruled_out");
+    // One that may have been given up may also turn out to be the sale, so this one must not be passed as owing nothing.
+    const debt = displaced ? { displaces: displaced.id } : rivals.length > 0 ? "unknown" : "nothing";
     return sale.sight === "disk" ? { awaits: "archives", debt } : { disposition: "paid", debt };
   }
   if (sale.fixed) return back("duplicate");
