@@ -21,7 +21,7 @@ Each figure is one run at 1,500 a second.
 | | Slowest new payment, ms |
 |---|---|
 | `5de9e3f4` | 704 |
-| `3a10d131`, and the present code | 4,528 and 11,734 |
+| `3a10d131`, and a later commit | 4,528 and 11,734 |
 | No copy goes to an archive | 777 |
 | The archive has other cores | 869 |
 | The wallets have other cores | 8,195 |
@@ -31,4 +31,34 @@ Each figure is one run at 1,500 a second.
 
 The last change was in every run from the third row on. None was kept. Leaving the archives out would bring back the worse bug, in which payments stop for good.
 
-**Next to try:** an archive with no quorum refuses before it takes a place or troubles its relay, and its last resort gets a bounded share of its threads.
+## Three causes that were removed
+
+They were found with each thread's CPU time and a trace of each late payment's copies, on ten cores.
+
+1. **A relay that had no quorum said that it had one.** Validators fall silent with no event, and the count of those that answer was renewed only by keepalives, which an archive's relay does not send.
+   So the archive took each `no_quorum` for a payment that validators had forgotten, and asked itself for the proof. A gateway's count could be a second old, both ways.
+   The count is now renewed before each reply. The test is `a_relay_that_has_refused_a_payment_for_want_of_a_quorum…`.
+2. **A lone archive got each payment at 600 ms and again at 700.** The last hedge now goes only to archives that have had none, in Rust and in the SDK.
+   The tests are `every_archive_is_asked_within_the_second` and "copies go to the archives as well…".
+3. **The lab marked a copy before it waited for a socket.** So copies that were seconds old reached the archive as new payments, which no real wallet's do. This was the load generator's fault, and it has no test of its own.
+
+The table has the slowest new payment in ms, with one run for each figure. The machine's other cores were busy, and more so in some runs than in others.
+
+| Payments a second | 1,500 | 2,500 | 4,000 |
+|---|---|---|---|
+| `5de9e3f4` | | 632 | 689, and 1,869 with other work on its cores |
+| Before | 667 | 852 | 8,634 and 8,890 |
+| Without the first cause | | | 1,831 and 14,609 |
+| Without all three | 554 | 545 | **1,610**, **1,051** and 911 |
+| The same, and with no quorum a gateway refuses retries before its relay, and an archive everything | | 892 | 5,687 |
+
+The last row showed no gain, and was not kept. Nor was giving the lab's copies for archives the sockets of new payments, for which those then waited 400 to 800 ms.
+Figures of many seconds are partly the lab's: a payment that misses its second queues for a socket behind the whole backlog.
+
+## What stays open
+
+`overload/outage-rebound` then passed three times in a row, with 282 to 316 ms. `heavy/long-outage` was not run again.
+`overload/stand-alone-rebound` still missed in two runs of three at its 4,000 a second, which `5de9e3f4` can carry. Each copy of the backlog still goes to an archive as well as to a gateway.
+That takes 0.4 to 0.6 of the three cores that they share, against 0.1 to 0.2 before, and those are full in the second after the return.
+
+**Next to try:** an archive's own `no_quorum` shows that the outage is real, so a wallet could then leave the archives out of some later copies. That needs a bound, since an archive can lie or be cut off too.
