@@ -42,46 +42,7 @@ class Members(Net):
     """Net, with any number of members, archives and gateways."""
 
     def __init__(self, members=6, archives=3, gateways=2, banks=1):
-        counts, ports = (
-            {"witness": members, "validator": members, "archive": archives, "gateway": gateways, "bank": banks},
-            iter(range(BASE, BASE + 80, 2)),
-        )
-        self.file, self.all = DIR / "network.toml", []
-        for port in range(BASE, BASE + 100):  # So that no node dials another program.
-            socket.create_server(("127.0.0.1", port)).close()
-        for index in range(members):
-            home, roles = DIR / f"m{index:02}", [role for role in counts if index < counts[role]]
-            options = [word for role in roles for word in (f"--{role}", f"127.0.0.1:{next(ports)}")]
-            must(
-                "member",
-                "init",
-                "--dir",
-                home,
-                "--name",
-                home.name,
-                "--data",
-                "data",
-                *options,
-                *["--one-disk"] * ("bank" in roles),
-            )
-            self.all += [Node(role, index, home) for role in roles]
-        must(
-            "network",
-            "assemble",
-            "--name",
-            "check",
-            "--currency",
-            "EUR",
-            "--out",
-            self.file,
-            *(DIR / f"m{i:02}/public.toml" for i in range(members)),
-        )
-        for index in range(members):
-            shutil.copy(self.file, DIR / f"m{index:02}")
-        self.witnesses, self.validators, self.archives, self.gateways, self.banks = (
-            [it for it in self.all if it.role == role] for role in counts
-        )
-        self.entries = tomllib.loads(self.file.read_text())
+        self.form(iter(range(BASE, BASE + 80, 2)), members=members, archive=archives, gateway=gateways, bank=banks)
 
 
 def amend(net, draft, signers=None):

@@ -70,51 +70,10 @@ class Scheme(Net):
     If it is `lean`, only the lines to validators and witnesses are relayed, which takes under 100 ports."""
 
     def __init__(self, n=6, banks=2, gateways=2, clients=3, options=(), relayed=CALLS, lean=False):
-        counts, self.ports = (
-            {"witness": n, "validator": n, "archive": 3, "gateway": gateways, "delivery": 2, "bank": banks},
-            itertools.count(BASE),
-        )
-        self.file, self.all, self.links, self.rules, self.lock = DIR / "network.toml", [], [], [], threading.Lock()
-        self.lean = lean
-        for index in range(n):
-            home, roles = DIR / f"m{index:02}", [role for role in counts if index < counts[role]]
-            words = [
-                word for role in roles for word in (f"--{role}", f"127.0.0.1:{(next(self.ports), next(self.ports))[0]}")
-            ]
-            must(
-                "member",
-                "init",
-                "--dir",
-                home,
-                "--name",
-                home.name,
-                "--data",
-                "data",
-                *words,
-                *["--one-disk"] * ("bank" in roles),
-            )
-            self.all += [Node(role, index, home) for role in roles]
-        must(
-            "network",
-            "assemble",
-            "--name",
-            "check",
-            "--currency",
-            "EUR",
-            "--out",
-            self.file,
-            *options,
-            *sorted(DIR.glob("m??/public.toml")),
-        )
-        [shutil.copy(self.file, it) for it in DIR.glob("m??")]
-        self.witnesses, self.validators, self.archives, self.gateways, self.deliveries, self.banks = (
-            [it for it in self.all if it.role == role] for role in counts
-        )
-        self.entries, self.wire, self.auditor = (
-            tomllib.loads(self.file.read_text()),
-            wire.Network(self.file),
-            DIR / "m00/auditor.key",
-        )
+        self.ports, self.links, self.rules, self.lock, self.lean = itertools.count(BASE), [], [], threading.Lock(), lean
+        pairs = (port for port, _ in zip(self.ports, self.ports))
+        self.form(pairs, *options, members=n, gateway=gateways, delivery=2, bank=banks)
+        self.wire, self.auditor = wire.Network(self.file), DIR / "m0/auditor.key"
         for node in self.all:
             node.role in relayed and node.set(network=str(self.view(node.name)))
             node.config.write_text(node.config.read_text().replace("[http]\n", "[http]\nrequests_per_second = 0\n"))

@@ -194,14 +194,14 @@ class Net:
     """Six members, formed as docs/operations.md says: 6 validators, 6 witnesses, 3 archives, 2 gateways and the banks."""
 
     def __init__(self, banks=2):
+        self.form(iter(range(BASE, BASE + 60, 2)), bank=banks)
+
+    def form(self, ports, *assembling, members=6, archive=3, gateway=2, delivery=0, bank=2):
         for port in range(BASE, BASE + 60):  # Or the nodes would dial whatever holds a port.
             socket.create_server(("127.0.0.1", port)).close()
-        counts, ports = (
-            {"witness": 6, "validator": 6, "archive": 3, "gateway": 2, "bank": banks},
-            iter(range(BASE, BASE + 60, 2)),
-        )
+        counts = dict(witness=members, validator=members, archive=archive, gateway=gateway, delivery=delivery, bank=bank)
         self.file, self.all = DIR / "network.toml", []
-        for index in range(6):
+        for index in range(members):
             home, roles = DIR / f"m{index}", [role for role in counts if index < counts[role]]
             options = [word for role in roles for word in (f"--{role}", f"127.0.0.1:{next(ports)}")]
             must(
@@ -226,11 +226,12 @@ class Net:
             "EUR",
             "--out",
             self.file,
-            *(DIR / f"m{i}/public.toml" for i in range(6)),
+            *assembling,
+            *(DIR / f"m{i}/public.toml" for i in range(members)),
         )
-        for index in range(6):
+        for index in range(members):
             shutil.copy(self.file, DIR / f"m{index}")
-        self.witnesses, self.validators, self.archives, self.gateways, self.banks = (
+        self.witnesses, self.validators, self.archives, self.gateways, self.deliveries, self.banks = (
             [it for it in self.all if it.role == role] for role in counts
         )
         self.entries = tomllib.loads(self.file.read_text())

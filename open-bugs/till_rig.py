@@ -12,41 +12,7 @@ class ShopNet(Net):
     """Six members, formed as docs/operations.md says: 6 validators, 6 witnesses, 3 archives, 2 gateways, 2 delivery nodes and 2 banks."""
 
     def __init__(self, delivery=2, archives=3):
-        counts = {"witness": 6, "validator": 6, "archive": archives, "gateway": 2, "delivery": delivery, "bank": 2}
-        self.file, self.all, ports = DIR / "network.toml", [], iter(range(BASE, BASE + 60, 2))
-        for index in range(6):
-            home, roles = DIR / f"m{index}", [role for role in counts if index < counts[role]]
-            options = [word for role in roles for word in (f"--{role}", f"127.0.0.1:{next(ports)}")]
-            must(
-                "member",
-                "init",
-                "--dir",
-                home,
-                "--name",
-                home.name,
-                "--data",
-                "data",
-                *options,
-                *["--one-disk"] * ("bank" in roles),
-            )
-            self.all += [Node(role, index, home) for role in roles]
-        must(
-            "network",
-            "assemble",
-            "--name",
-            "check",
-            "--currency",
-            "EUR",
-            "--out",
-            self.file,
-            *(DIR / f"m{i}/public.toml" for i in range(6)),
-        )
-        for index in range(6):
-            shutil.copy(self.file, DIR / f"m{index}")
-        self.witnesses, self.validators, self.archives, self.gateways, self.delivery, self.banks = (
-            [it for it in self.all if it.role == role] for role in counts
-        )
-        self.entries = tomllib.loads(self.file.read_text())
+        self.form(iter(range(BASE, BASE + 60, 2)), archive=archives, delivery=delivery)
 
 
 class Shop:
