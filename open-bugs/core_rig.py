@@ -38,87 +38,12 @@ def network_id(net):
     return H("tl/network", len(it["name"]), it["name"].encode(), it["byzantine"], it["omission"], *keys)
 
 
-class Members(Net):
-    """Net, with any number of members, archives and gateways."""
-
-    def __init__(self, members=6, archives=3, gateways=2, banks=1):
-        self.form(iter(range(BASE, BASE + 80, 2)), members=members, archive=archives, gateway=gateways, bank=banks)
-
-
 def amend(net, draft, signers=None):
     """Has the validators sign a draft, and publishes it."""
     copies = [draft.with_name(f"{draft.stem}-{it.index}.json") for it in signers or net.validators]
     for node, copy in zip(signers or net.validators, copies):
         must("amendment", "sign", "--config", node.config, draft, "--out", copy)
     return must("amendment", "publish", "--network", net.file, *copies)
-
-
-def publish_new_key(net, node):
-    """The first line of "Changing keys" in docs/operations.md."""
-    must("amendment", "new-key", "--config", node.config, "--out", draft := DIR / f"key-{node.index}-{now()}.json")
-    return amend(net, draft, [it for it in net.validators if it is not node])
-
-
-def move_new_key(node):
-    (node.home / "validator.key.next").rename(node.home / "validator.key")
-
-
-def library(name, source):
-    (DIR / f"{name}.c").write_text(source)
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", DIR / f"{name}.so", DIR / f"{name}.c", "-ldl"], check=True)
-    return DIR / f"{name}.so"
-
-
-CLOCK = """#define _GNU_SOURCE
-#include <fcntl.h>
-#include <stdlib.h>
-#include <sys/mman.h>
-#include <sys/syscall.h>
-#include <time.h>
-#include <unistd.h>
-static volatile long *by;
-__attribute__((constructor)) static void start(void) { by = mmap(0, 16, PROT_READ, MAP_SHARED, open(getenv("CLOCK_SHIFT"), O_RDONLY), 0); }
-int clock_gettime(clockid_t c, struct timespec *t) {
-  if (!by || (c != CLOCK_REALTIME && c != CLOCK_MONOTONIC)) return syscall(SYS_clock_gettime, c, t);
-  long shift; /* Read again if the shift changed meanwhile, so that a pause just here cannot turn the uptime back. */
-  do { shift = by[c == CLOCK_MONOTONIC]; syscall(SYS_clock_gettime, c, t); } while (shift != by[c == CLOCK_MONOTONIC]);
-  t->tv_sec += shift;
-  return 0;
-}
-"""
-
-
-class Clock:
-    """A wall clock and an uptime that can be shifted. `node.start(clock.prefix)` runs a node on it."""
-
-    def __init__(self, name, seconds=0):
-        self.file = DIR / f"clock-{name}"
-        self.file.touch(), self.set(seconds)
-        self.prefix = [
-            "env",
-            f"LD_PRELOAD={DIR / 'clock.so' if (DIR / 'clock.so').exists() else library('clock', CLOCK)}",
-            f"CLOCK_SHIFT={self.file}",
-        ]
-
-    def set(self, seconds, uptime=0):
-        with self.file.open("r+b") as file:
-            file.write(b"".join(it.to_bytes(8, sys.byteorder, signed=True) for it in (seconds, uptime)))
-
-
-def metric(node, name):
-    lines = call(node.http + "/metrics")[1].get("text", "").splitlines()
-    return next((float(it.split()[-1]) for it in lines if it.startswith(f"tallyline_{name}")), None)
-
-
-def records(path):
-    """Each record of a log's file: its number, how far the log was synced before it, where it starts, and the sizes of its three parts."""
-    data, at, out = path.read_bytes(), 0, []
-    while at + 48 <= len(data):
-        number = lambda start, size: int.from_bytes(data[at + start : at + start + size], "little")
-        sizes = [number(20 + 8 * i, 4) for i in range(3)]
-        out.append((number(0, 8), number(8, 8), at, sizes))
-        at += 48 + sum(sizes)
-    return out
 
 
 class Payer:

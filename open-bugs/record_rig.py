@@ -47,13 +47,6 @@ http.createServer(async(q,a)=>{let s='',out;for await(const d of q)s+=d;try{out=
  catch(e){a.statusCode=typeof e.code=='string'?409:500;out={code:e.code,retry:e.retry,id:e.id,proof:b64(e.proof),detail:typeof e.code=='string'?e.message:e.stack}}
  a.end(JSON.stringify(out,(_,v)=>typeof v=='bigint'?''+v:v))}).listen(+port,'127.0.0.1')"""
 
-CLOCK = """#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <stdlib.h>
-#include <time.h>
-int clock_gettime(clockid_t c, struct timespec *t) { static int (*real)(clockid_t, struct timespec *); static long by;
-  if (!real) { by = atol(getenv("SKEW")); real = dlsym(RTLD_NEXT, "clock_gettime"); }
-  int r = real(c, t); if (!r && c == CLOCK_REALTIME) t->tv_sec += by; return r; }"""
 
 CALLS = {
     "validator": ["archive"],

@@ -68,7 +68,6 @@ def account(text):
     return int.from_bytes(raw[:2]), raw[2:]
 
 
-treasury = lambda bank: address(bank, b"tallyline treasury".ljust(32, b"\0"))
 orders = lambda bank: address(bank, b"tallyline orders".ljust(32, b"\0"))
 
 
@@ -160,11 +159,7 @@ class In:
 Allowance = namedtuple("Allowance", "limit floor signer generation term signature")
 Ballot = namedtuple("Ballot", "round exclusions noes first_yes raw")
 Vote = namedtuple("Vote", "validator sequence timestamp ballot label rest signature")
-Seal = namedtuple("Seal", "sequence timestamp previous gap stamps hash holds")
 gap_bytes = lambda gap: enc(1, *gap) if gap else b"\0"
-first_yes = lambda ballot, position, timestamp: (
-    [timestamp] + [time for at, time in ballot.first_yes if at <= position]
-)[-1]
 
 
 class Payment(
@@ -206,9 +201,6 @@ class Payment(
 
     def id(p, net):
         return H("tl/payment", p.issued_at, H("tl/terms", net.id, p.terms(net)))
-
-    def signed(p, net, seed):
-        return p._replace(signature=Ed25519PrivateKey.from_private_bytes(seed).sign(label("tl/payment", p.id(net))))
 
     def is_valid(p, net, signatures=True):
         a, (bank, key) = p.allowance, account(p.payer)
@@ -317,30 +309,6 @@ def verify(net, file):
     require(len({v.ballot.round for v, _ in votes}) == 1, "wrong_round")
     require(len({v.validator for v, _ in votes}) >= net.quorum, "too_few_votes")
     return "dead" if kind == 1 else "confirmed", payment, votes
-
-
-def frames(path):
-    data, at = path.read_bytes(), 0
-    while at < len(data):
-        size = int.from_bytes(data[at : at + 4])
-        yield data[at + 4 : (at := at + 4 + size)]
-
-
-def seal(net, frame):
-    r = In(frame)
-    who, sequence, timestamp, previous, top, gap = r.int(), r.int(), r.int(), r.take(32), r.take(32), r.gap()
-    digest = H("tl/seal", net.id, frame[: r.at])
-    signature, stamps = r.take(64), r.many(lambda r: (r.take(32), r.ballot()))
-    return Seal(
-        sequence,
-        timestamp,
-        previous,
-        gap,
-        stamps,
-        digest,
-        holds.__wrapped__(net.keys[who], "tl/seal", digest, signature)
-        and top == root([H("tl/leaf/stamp", b, it.raw) for b, it in stamps]),
-    )
 
 
 def body(data):

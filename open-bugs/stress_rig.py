@@ -6,38 +6,6 @@ from core_rig import *
 from record_wire import account, address
 
 
-class Load:
-    """`tallyline-lab load`, whose payers use the wallet's own courier. The banks are stopped, since they have not opened its accounts."""
-
-    def __init__(self, net, *options, lead=4):
-        (keys := DIR / "keys").mkdir(exist_ok=True)
-        for bank in net.banks:
-            shutil.copy(bank.home / "bank.key", keys / f"{bank.name}.key"), bank.lives() and bank.stop()
-        shutil.copy(net.banks[0].home / "auditor.key", keys)
-        self.start, self.history = int(time.time() + lead), DIR / f"history-{now()}"
-        words = ["load", "--network", net.file, "--start-at", self.start, "--history", self.history, "--json", *options]
-        self.kid = spawn(
-            [T + "-lab", *words], stdout=open(f"{self.history}.json", "w"), stderr=open(f"{self.history}.log", "w")
-        )
-
-    def at(self, second):
-        time.sleep(max(0, self.start + second - time.time()))
-
-    def payments(self):
-        """Each has `due`, `deadline`, and if it ended `end` (receipt or death) and `at`, in seconds of the load."""
-        self.kid.wait(200)
-        found, second = collections.defaultdict(dict), lambda us: us / 1e6 - self.start
-        for it in (json.loads(line) for file in self.history.glob("*.jsonl") for line in file.open()):
-            if it["event"] == "sent":
-                found[it["id"]].update(due=second(it["due_us"]), deadline=second(it["deadline_us"]), kind=it["kind"])
-            elif it["event"] in ("receipt", "death"):
-                found[it["id"]].update(end=it["event"], at=second(it["at_us"]), voted=second(it["timestamp"]))
-        return need(
-            [it for it in found.values() if "due" in it],
-            "no history: " + Path(f"{self.history}.log").read_text()[-500:],
-        )
-
-
 class Customer(Payer):
     """Signs many payments under one allowance. Each is its id and its encoding."""
 
@@ -111,8 +79,3 @@ def post(gateway, payments):
 def split(net, pairs):
     """On a network that is `spread`: each town's gateway gets one payment of each pair, so the vote goes four to two."""
     return [beside(post, gateway, side) for gateway, side in zip(net.gateways, zip(*pairs))]
-
-
-def memory(node):
-    """MiB, without mapped files."""
-    return next(int(it.split()[1]) / 1024 for it in open(f"/proc/{node.kid.pid}/status") if it.startswith("RssAnon"))
