@@ -1,7 +1,7 @@
 """A bank of 5de9e3f4 has lost the journal's record of the deposit `Wire-17`, and is upgraded. It then takes `wire-17` as a new deposit,
 though it refuses such a name for every other deposit (D27). --control: the record is not lost."""
 
-from bank_rig import ask, insist
+from bank_rig import insist
 from ops_rig import *
 from till_rig import use
 
