@@ -11,4 +11,4 @@ So the pulse is now also taken as each entry is made, before the witness is sent
 
 **Test.** `a_witness_whose_clock_lags_after_an_interruption_vouches_for_nothing`.
 
-**Cost.** Two more readings of the clock for each seal. A validator that is paused again before its witness has answered may ask the archives needlessly.
+**Cost.** Two more readings of the clock for each seal. It also caused [N24](R2-N24-paused-twice.md).

@@ -36,6 +36,7 @@ pub(crate) fn is_a_value(text: &str) -> bool {
 pub(crate) fn values(text: &str) -> Vec<String> {
     const GROUPING: [char; 7] = [',', '.', '\'', '’', ' ', '\u{a0}', '\u{202f}'];
     let text = without_midnight(text);
+    let text = text.strip_suffix('Z').filter(|it| it.split('-').count() == 3).unwrap_or(text);
     let mut values = Vec::new();
     let is_a_time = text.contains(':');
     let is_of_a_value = |it: char| {
@@ -47,12 +48,15 @@ pub(crate) fn values(text: &str) -> Vec<String> {
     let parts = Vec::from_iter(text.split(|it: char| !it.is_alphanumeric()).filter(|it| !it.is_empty()));
     let may_be_a_day = is_a_value(text) && !parts.iter().any(|it| it.len() == 3 && is_digits(it));
     if let Some(day) = Some(text).filter(|_| may_be_a_day).and_then(cell_dates::typed) {
-        // A month becomes its first day, but is not the same as any three numbers that end in 1.
+        // A month becomes its first day, but is not the same as its invoice 001.
         values.extend((day.day() == 1).then(|| format!("month {} {}", day.year(), day.month())));
         values.extend((parts.len() != 2).then(|| format!("{} {} {}", day.year(), day.month(), day.day())));
     }
     if !text.starts_with(|it: char| it.is_ascii_digit()) || !text.chars().all(is_of_a_value) {
         return values;
+    }
+    if let [year, month, "1" | "01"] = parts[..] {
+        values.push(format!("month {year} {}", month.trim_start_matches('0')));
     }
     let numbers = |text: &str| {
         let runs = text.split(|it: char| !it.is_ascii_digit()).filter(|it| !it.is_empty());

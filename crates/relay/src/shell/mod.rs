@@ -22,7 +22,7 @@ use tallyline_protocol::{DeathBatch, Network, Payment, ProofFile, ReceiptBatch, 
 use tokio::runtime::Handle;
 use tokio::sync::{broadcast, mpsc, watch};
 
-use crate::timing::TIMEOUT;
+use crate::timing::{LATE, OUTAGE, TIMEOUT};
 use crate::{Certified, Client, Dispatcher, Measure, Origin, Stage, bundlers_of};
 
 /// Submissions are taken in microseconds, so this only has to cover a hiccup.
@@ -142,7 +142,16 @@ impl Relay {
         let (submitter, mut replies) = self.session_from(Some(origin));
         submitter.submit(attempt, vec![payment]).await;
         let mut unanswered = Unanswered(&submitter, Some(&payment));
-        let reply = tokio::time::timeout(TIMEOUT, replies.next()).await.map_err(|_| Failure::NoQuorum)?;
+        // One that has left waits little longer for a silent quorum than one that is parked.
+        let silence = async {
+            tokio::time::sleep(OUTAGE + LATE).await;
+            _ = self.watch_answering().wait_for(|&it| it < self.doors.network.quorum().size()).await;
+        };
+        let reply = tokio::select! {
+            biased;
+            reply = replies.next() => reply,
+            _ = tokio::time::timeout(TIMEOUT, silence) => return Err(Failure::NoQuorum),
+        };
         unanswered.1.take();
         match reply {
             Some(FromGateway::Receipts(batch)) => Ok(Ending::Confirmed(batch)),

@@ -11,24 +11,24 @@ use super::is_vouched_for;
 /// What has happened since the validator's memory was last known to be the newest.
 #[derive(Debug, Default)]
 pub struct Continuity {
-    /// The first entries that may have been made after the earliest interruption, and after the latest. Acknowledgements of earlier ones
-    /// may be as old as the snapshot, so neither they nor their clocks prove anything.
-    unproven: Option<(Sequence, Sequence)>,
+    /// For each interruption, the first entry that may have been made after it, and when it was noticed. Acknowledgements of earlier
+    /// entries may be as old as the snapshot, so neither they nor their clocks prove anything.
+    unproven: Vec<(Sequence, Timestamp)>,
     needs_archives: bool,
 }
 
 impl Continuity {
     /// The process has stood still, at some time after it made the entry before `next`.
-    pub fn handle_interruption(&mut self, next: Sequence) {
-        self.unproven.get_or_insert((next, next)).1 = next;
+    pub fn handle_interruption(&mut self, next: Sequence, now: Timestamp) {
+        self.unproven.push((next, now));
     }
 
-    /// The witness holds all entries before `next`.
-    pub fn handle_witnessed(&mut self, next: Sequence, witness: WitnessStatus, now: Timestamp) {
-        let Some((earliest, latest)) = self.unproven else { return };
-        let is_trusted = if earliest < next { is_vouched_for(witness, now) } else { witness.is_current };
-        self.needs_archives |= !is_trusted;
-        self.unproven.take_if(|_| latest < next);
+    /// The witness holds all entries before `next`. Its word may have waited in the socket since, so its clock is not compared with the present.
+    pub fn handle_witnessed(&mut self, next: Sequence, witness: WitnessStatus) {
+        self.needs_archives |= !self.unproven.is_empty() && !witness.is_current;
+        for (_, noticed_at) in self.unproven.extract_if(.., |(first, _)| *first < next) {
+            self.needs_archives |= !is_vouched_for(witness, noticed_at);
+        }
     }
 
     /// Whether nothing may be signed until every archive has answered.
@@ -43,20 +43,30 @@ mod tests {
 
     use super::*;
 
+    /// Each pair is an entry's number, and a time in seconds.
+    fn needs_archives(interruptions: &[(u64, u64)], acknowledgements: &[(u64, u64)]) -> bool {
+        let (mut continuity, at) = (Continuity::default(), |it| Timestamp::ZERO + Duration::from_secs(it));
+        for &(next, time) in interruptions {
+            continuity.handle_interruption(Sequence(next), at(time));
+        }
+        for &(next, time) in acknowledgements {
+            let status = WitnessStatus { clock: at(time), short_of_room: false, is_current: true };
+            continuity.handle_witnessed(Sequence(next), status);
+        }
+        continuity.needs_archives()
+    }
+
     #[test]
     fn a_witness_whose_clock_lags_after_an_interruption_vouches_for_nothing() {
-        let needs_archives = |acknowledgements: &[(u64, u64)]| {
-            let mut continuity = Continuity::default();
-            continuity.handle_interruption(Sequence(7));
-            for &(next, lag) in acknowledgements {
-                let status = WitnessStatus { clock: Timestamp::ZERO, short_of_room: false, is_current: true };
-                continuity.handle_witnessed(Sequence(next), status, status.clock + Duration::from_secs(lag));
-            }
-            continuity.needs_archives()
-        };
-        assert!(needs_archives(&[(8, 60)]));
-        assert!(needs_archives(&[(7, 0), (8, 60)]));
+        assert!(needs_archives(&[(7, 60)], &[(8, 0)]));
+        assert!(needs_archives(&[(7, 60)], &[(7, 60), (8, 0)]));
         // The first has only waited in the socket of a paused validator.
-        assert!(!needs_archives(&[(7, 60), (8, 0), (9, 60)]));
+        assert!(!needs_archives(&[(7, 60)], &[(7, 0), (8, 60), (9, 0)]));
+    }
+
+    #[test]
+    fn an_acknowledgement_that_waits_through_a_second_pause_is_no_lagging_clock() {
+        assert!(!needs_archives(&[(7, 3), (8, 9)], &[(8, 3), (9, 9)]));
+        assert!(needs_archives(&[(7, 3), (8, 9)], &[(8, 3), (9, 3)]));
     }
 }

@@ -134,7 +134,7 @@ impl Node {
         loop {
             self.check_pulse(self.parts.stamper.memory().next());
             if let Some((next, status)) = self.witnessed.take() {
-                self.continuity.handle_witnessed(next, status, self.parts.clocks.now().wall);
+                self.continuity.handle_witnessed(next, status);
             }
             if self.continuity.needs_archives() {
                 self.ask_archives().await?;
@@ -157,7 +157,7 @@ impl Node {
     /// `next` is the first entry that was not made before the last call, and the witness has not been sent it.
     fn check_pulse(&mut self, next: Sequence) {
         if self.parts.pulse.take().1 {
-            self.continuity.handle_interruption(next);
+            self.continuity.handle_interruption(next, self.parts.clocks.now().wall);
         }
     }
 
