@@ -164,7 +164,7 @@ No test among the wallet's liars noticed if `is_returned` ignored `fresh`. `only
 
 `so_it_is_at_the_liar_s_next_seal…` later failed once with evidence of a fork in place of a broken link, and now takes either. The test of consents lost the ten minutes that were undone.
 
-## The changes from `6f7376dd` to `775937c6`
+## The changes from `6f7376dd` to `b5ebbbcd`
 
 A reviewer (a model), who wrote none of them, read each diff that removes or alters a line of a test, a judge or a rig. Deleted scripts were matched with their successors by their descriptions, and not all successors were read.
 
@@ -212,4 +212,4 @@ That run also failed because a closed account's deposit can be read, which the f
 | `an_archive_that_hangs_up…` | Links are numbered from one less. Five failures are still borne, and six are not. |
 | A batch's split amount | The old row is still refused, for its extra cell, and a new row has the old reason. |
 | The black box repeats `amendment publish` | Only in one new story, which takes the quorum away. |
-| Passes in rigs and vectors; `missed_by_one`; the simulated till's giving up | They follow the product, and no assertion changed. |
+| Passes in rigs and vectors; `missed_by_one`; `vouch_for`; the simulated till's giving up | They follow the product, and no assertion changed. |
