@@ -4,7 +4,7 @@ Status: fixed
 
 **Found by.** A tester of the clients (a model) gave the lead, and the fixer (a model) showed it.
 
-**How it showed.** Beside a device that paid without a pause, the note by which a till gives up a sale failed as `released`. Once that was retried, it waited for two minutes behind the other device's payments.
+**How it showed.** Beside a device that paid without a pause, a till's note failed as `released`. Once that was retried, it waited for two minutes behind the other device's payments.
 
 **Cause.** The SDK counted losses, and watched the other device, only for bills. A note whose point had been taken ended without a proof, which was thrown and not retried.
 

@@ -71,7 +71,7 @@ pub async fn run(paying: &Paying, files: Files, within: Option<Duration>) -> Res
         statuses: Vec::new(),
         checked_with: wallet.learned(),
     };
-    payroll.check(&files.batch).await?;
+    payroll.check(&files).await?;
     payroll.pay(paying.sending.patience_beyond(within.unwrap_or_default())).await;
     let statuses = payroll.statuses;
     let written = files.write_report(&batch, &statuses, currency);
@@ -86,8 +86,8 @@ pub async fn run(paying: &Paying, files: Files, within: Option<Duration>) -> Res
 }
 
 impl Payroll<'_> {
-    /// Fails unless the wallet can pay every bill that it has not paid.
-    async fn check(&mut self, path: &Path) -> Result<()> {
+    /// Fails unless the wallet can pay every bill that it has not paid. A sound batch that was begun earlier then still gets its report.
+    async fn check(&mut self, files: &Files) -> Result<()> {
         let (wallet, batch, currency) = (self.wallet, self.batch, self.wallet.network().currency());
         // A bank that is down stops no batch that the saved allowance covers.
         let refreshed = wallet.refresh().await;
@@ -119,8 +119,10 @@ impl Payroll<'_> {
         }
         let available = u128::from(balance.spendable.0) + u128::from(balance.returning.0);
         let is_checked = refreshed.as_ref().is_ok_and(|it| !it.unchecked);
-        let error = match (faults.check(), wallet.refusal_by_bank()) {
-            (Err(faults), _) => refusal(path, faults).into(),
+        let faults = faults.check();
+        let is_sound = faults.is_ok();
+        let error = match (faults, wallet.refusal_by_bank()) {
+            (Err(faults), _) => refusal(&files.batch, faults).into(),
             (_, Some(refusal)) if due > 0 => refusal.into(),
             _ if due > available => {
                 refreshed?;
@@ -132,6 +134,9 @@ impl Payroll<'_> {
         };
         let begun = self.statuses.iter().filter(|it| !matches!(it, Status::Unknown(_))).count();
         let earlier = if begun > 0 {
+            if is_sound && let Err(error) = files.write_report(batch, &self.statuses, currency) {
+                eprintln!("{error:#}");
+            }
             format!("{begun} of the batch's payments are final or on their way")
         } else if is_checked || (wallet.look().await? && !wallet.is_behind()) {
             return Err(error);

@@ -5,6 +5,7 @@
 //! Its halves have other ids, so a post is halved only if the receiver cannot have booked any copy of it.
 
 use std::convert::Infallible;
+use std::error::Error as _;
 use std::fs::{File, TryLockError};
 use std::io::ErrorKind;
 use std::net::IpAddr;
@@ -208,7 +209,7 @@ impl Forwarder {
             let answer = request.body(body.clone()).send().await.map(|answer| answer.status());
             may_be_booked |= match &answer {
                 Ok(status) => !status.is_client_error(),
-                Err(error) => !error.is_connect(),
+                Err(error) => !error.is_connect() && !was_left_unread(error),
             };
             if !may_be_booked {
                 self.settle(&Settled::Refused(body.clone()))?;
@@ -239,6 +240,13 @@ fn lock(state: &Path) -> Result<File> {
         }
         locked => locked.map(|()| file).with_context(|| format!("cannot lock {}", path.display())),
     }
+}
+
+/// A receiver that hangs up with part of a post unread resets the connection, which can destroy its 413. One that has read it all does not.
+fn was_left_unread(error: &reqwest::Error) -> bool {
+    std::iter::successors(error.source(), |&it| it.source())
+        .filter_map(|it| it.downcast_ref::<std::io::Error>())
+        .any(|it| matches!(it.kind(), ErrorKind::ConnectionReset | ErrorKind::BrokenPipe))
 }
 
 /// Tries again, ever more slowly, after an inner error. An outer one is final.

@@ -231,6 +231,11 @@ fn a_run_that_is_killed_or_refused_leaves_no_earlier_report() {
 
     rig.write_wages(3, "");
     rig.run(PAY).expect(0);
+    rig.write_wages(3, "BOB,99999999999,bonus\n");
+    rig.run(PAY).expect(1);
+    let report = std::fs::read_to_string(folder.join("paid.csv"))
+        .expect("a begun batch that lacks money has a report");
+    assert_eq!([",confirmed,", ",pending,"].map(|it| report.matches(it).count()), [3, 1]);
     rig.write_wages(4, "");
     rig.kill(Role::Validator, 0..2);
     let _killed = Background::start(&folder, &format!("{PAY} --timeout-s 1000"));

@@ -36,13 +36,17 @@ impl Rig {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
-        let line = format!(
+        let line = self.webhook_line(&listener);
+        runtime.spawn(async { axum::serve(listener, receiver).await });
+        (runtime, line)
+    }
+
+    fn webhook_line(&self, listener: &tokio::net::TcpListener) -> String {
+        format!(
             "webhook --bank {} --token keys/bank-1.token --to http://{} --secret hook.secret --state hook.json",
             self.node(Bank.node(1)).http,
             listener.local_addr().unwrap()
-        );
-        runtime.spawn(async { axum::serve(listener, receiver).await });
-        (runtime, line)
+        )
     }
 
     /// Adds pages of events until there are so many.
@@ -329,4 +333,28 @@ fn a_webhook_never_halves_a_post_that_may_have_been_booked() {
     rig.run("pay --dir . --from alice --to bob --amount 5").expect(0);
     assert_eq!(posts(1), [1], "an accepted post is not sent again");
     drop(posting);
+}
+
+#[test]
+fn a_webhook_halves_a_post_on_which_its_receiver_has_hung_up_unread() {
+    let rig = Rig::whole();
+    rig.write_wages(7, "");
+    rig.run(PAY).expect(0);
+    rig.follow_bank(&mut Vec::new(), 8);
+    let listener = rig.runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let _posting = Background::start(rig.devnet.dir(), &rig.webhook_line(&listener));
+    let (tell, mut told) = tokio::sync::mpsc::unbounded_channel();
+    let refuse = move |axum::Json(page): axum::Json<Value>| async move {
+        _ = tell.send(page["events"].as_array().unwrap().len());
+        StatusCode::PAYLOAD_TOO_LARGE
+    };
+    let lengths = async {
+        listener.accept().await.unwrap().0.peek(&mut [0]).await.unwrap();
+        tokio::spawn(async { axum::serve(listener, axum::Router::new().fallback(refuse)).await });
+        [told.recv().await, told.recv().await]
+    };
+    assert_eq!(
+        rig.runtime.block_on(async { tokio::time::timeout(PATIENCE, lengths).await }),
+        Ok([Some(8), Some(4)])
+    );
 }
