@@ -575,5 +575,52 @@ These were found at `5de9e3f4` or since. Each entry says what was fixed, what th
 |  | [Receipts stayed behind on a removed archive](R2-removed-archive-is-not-copied.md) |
 |  | [New disks in turn dropped a timely receipt](R2-timely-receipt-is-not-copied.md) |
 |  | [A cut-off archive took a voided pass for 10 s](R2-voided-pass-in-a-cut.md) |
+| G5 | [A salvaging archive let a validator fork](R2-G5-salvaging-archive-lets-a-validator-fork.md) |
+| I1 | [A witness with its old clock vouched for a validator that was put back with its memory](R2-I1-witness-with-its-old-clock-vouches.md) |
+| I2 | [With one validator down, a contested cancel stopped every cut-off](R2-I2-lost-cancel-stops-every-cut-off.md) |
+| I3 | [A late receipt kept the timely one from being copied](R2-I3-late-receipt-keeps-the-timely-one-out.md) |
+| I4 | [Late votes began an archive's wait for its turn again](R2-I4-late-votes-begin-the-wait-again.md) |
+| J1 | [The SDK's queue of pay-backs showed no pass](R2-J1-pay-back-queue-shows-no-pass.md) |
+| J2 | [With one fast clock, one till said paid and another expired](R2-J2-fast-clock-expires-a-paid-sale.md) |
+| J3 | [A stranger's payment displaced a sale that was already paid](R2-J3-made-up-nonce-displaces-a-sale.md) |
+| J6 | [A shop's report hid that history was lost](R2-J6-report-hides-lost-history.md) |
+| KT8 | [Reviews of double spends stall a reader as its memory fills (open)](R2-KT8-reviews-stall-a-reader.md) |
+| KW14 | [To a stranger, a payment that a rival killed stays pending (open)](R2-KW14-pending-to-a-stranger.md) |
+| N24 | [A validator that was paused twice waited for every archive](R2-N24-paused-twice.md) |
+| P21 | [A receiver that hung up after its 413 stopped a webhook](R2-P21-receiver-that-hangs-up.md) |
+| P22 | [A half-paid batch that lacked money lost its report](R2-P22-half-paid-batch-loses-its-report.md) |
+| P23 | [A month was paid again when it was saved as `2027.01.01`](R2-P23-month-saved-with-dots.md) |
+| U21 | [A deposit for a payment that format 1 had paid back made money](R2-U21-went-back-for-format-1.md) |
+| U22 | [`migrate` marked another role's folder as upgraded](R2-U22-migrate-takes-another-roles-folder.md) |
+| U23 | [A backup that was copied over damaged books was ignored](R2-U23-backup-over-damaged-books.md) |
+| U24 | [An upgraded bank takes a look-alike of a deposit whose record is lost](R2-U24-look-alike-of-a-lost-record.md) |
+| X21 | [A row with a stray comma was paid with its neighbour's amount](R2-X21-shifted-row-is-paid.md) |
+| X22 | [A paid bill was called unpaid beside its dead payment](R2-X22-dead-payment-speaks-for-its-bill.md) |
+| X23 | [After a knock, a new daily limit shut a paying wallet out](R2-X23-knock-beyond-a-daily-limit.md) |
+| X24 | [Webhook events came twice, under different ids](R2-X24-webhook-events-under-two-ids.md) |
+| X25 | [The repeat of a final refund was refused while the archives were down](R2-X25-final-refund-refused-with-no-archive.md) |
+| X26 | [A knock of any age paused each device that first read it](R2-X26-old-knock-pauses-an-idle-account.md) |
+| X27 | [The SDK blamed the archives for the time that its journal took](R2-X27-sdk-blames-archives-for-its-journal.md) |
+| X28 | [A killed or refused batch left an earlier run's report](R2-X28-stale-batch-report.md) |
+| X29 | [A busy device shut out the SDK's notes](R2-X29-sdk-notes-never-knock.md) |
+| X30 | [A lying archive could set the pace of the SDK's reading](R2-X30-lying-archive-sets-the-pace.md) |
+| Z1 | [After one stall, a wallet began every payment at a hung gateway](R2-Z1-stall-turns-a-wallet-to-a-hung-gateway.md) |
+| Z2 | [A delivery node that first heard the archives late showed no gap](R2-Z2-first-list-skips-without-a-gap.md) |
+| Z3 | [Beside one slow validator, the start of another's pause costs over a second (Z3)](R2-Z3-a-pause-beside-a-slow-validator.md) |
+| Z4 | [`wallet resume` never ended a knock that the validators had forgotten](R2-Z4-resume-never-ends-a-forgotten-knock.md) |
+| Z5 | [A give-up that lost to its payment held every later event for 10 s](R2-Z5-lost-give-up-holds-events.md) |
+| Z6 | [Rust and the SDK differed on three JSON wrappers of a true proof](R2-Z6-wrapped-proofs.md) |
+| Z7 | [A payment in an outage waited 5 s for its answer](R2-Z7-answer-after-five-seconds.md) |
+|  | [`member check` passed a corrupt auditor's key, and another member's keys](R2-member-check-passes-wrong-keys.md) |
+|  | [Moving an archive voided every pass, and removing one twice revived them](R2-moves-void-passes-and-a-second-removal-revives-them.md) |
+|  | [A delivery node or a terminal showed a removed archive a good pass](R2-new-pass-reaches-a-removed-archive.md) |
+|  | [After 65,536 revoking cancels, no order voided an account's passes](R2-no-pass-is-voided-after-65536-cancels.md) |
+|  | [A plain expiry was taken for a count of removals](R2-plain-expiry-taken-for-a-count.md) |
+|  | [Removed archives hid their removal from a node that started](R2-removed-archives-hide-their-removal.md) |
+|  | [Removing an archive that was down changed a cut-off](R2-removing-an-archive-changes-a-cut-off.md) |
+|  | [With no archive, a till names a payment that has gone back](R2-till-names-a-returned-payment.md) |
+|  | [Two payments of one sale, each refunded in part, both stayed](R2-two-refunded-payments-both-stay.md) |
+|  | [With no archive or gateway, a validator never learned a resumption](R2-validator-never-learns-a-resumption.md) |
+|  | [An operator's word from before a pause vouched for the time after it](R2-word-from-before-a-pause.md) |
 
 [Leads, and plans for open bugs](R2-leads-and-plans.md) are kept apart, and so is [the table of verdicts](verdicts.md) for the faults that were first only read.
