@@ -24,7 +24,7 @@ pub enum Error {
     },
     /// A record that was once durable no longer reads back.
     #[error(
-        "record {number} is damaged; if the log's other copy is whole, empty this data folder and start again to be refilled from it"
+        "record {number} is damaged; if the log's other copy is whole, move this data folder aside and start again to be refilled from it"
     )]
     Corrupt {
         /// The record asked for.

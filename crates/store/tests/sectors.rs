@@ -220,3 +220,49 @@ fn a_backup_gets_all_of_a_closed_file_but_its_dead_sector() {
         assert!(disks.map(|disk| disk.snapshot()[&name].to_vec()) == [readable, whole], "at {at}");
     }
 }
+
+#[test]
+fn damage_that_hides_a_fork_lets_neither_log_be_written_over_the_other() {
+    for (fork, ours, theirs) in
+        [(1, 20, 4), (1, 20, 30), (9, 20, 10), (9, 20, 30), (9, 20, 100), (9, 100, 20)]
+    {
+        for (zeros, side) in [(0, 0), (0, 1), (SECTOR_BYTES, 0), (SECTOR_BYTES, 1)] {
+            let other = |number| record(if number < fork { number } else { number + 8 });
+            let mut disks = [one_copy_of((1..ours).map(record)), one_copy_of((1..theirs).map(other))];
+            let name = sectors(&disks[0]).remove(0).0;
+            let at = one_copy_of((1..fork).map(record)).snapshot()[&name].len();
+            let damage = if zeros > 0 { vec![0; zeros] } else { vec![disks[0].snapshot()[&name][at] ^ 1] };
+            disks[0].open(&name).unwrap().write_at(at as u64, &damage).unwrap();
+            disks.swap(0, side);
+            let before = disks.each_ref().map(FaultyDisk::snapshot);
+            let case = format!("{ours} and {theirs} records, with {zeros} zeros at record {fork}");
+            let (opened, after) = (open_mirrored(&disks), disks.each_ref().map(FaultyDisk::snapshot));
+            if zeros > 0 && theirs == fork + 1 {
+                // The other log ends within the zeros, so nothing contradicts it.
+                let rest = [&before, &after].map(|disks| &disks[side][&name][at + zeros..]);
+                assert!(opened.is_err() && rest[0] == rest[1], "{case}");
+            } else {
+                assert!(matches!(opened, Err(MirrorError::Diverged(_))) && after == before, "{case}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_payload_that_looks_like_another_log_does_not_keep_its_header_from_being_mended() {
+    let other = one_copy_of((5..9).map(record));
+    let name = sectors(&other).remove(0).0;
+    let last = Record { payload: other.snapshot()[&name].to_vec().into(), ..record(3) };
+    let disks = [(); 2].map(|()| one_copy_of((1..3).map(record).chain([last.clone()])));
+    let at = one_copy_of((1..3).map(record)).snapshot()[&name].len();
+    disks[0].open(&name).unwrap().write_at(at as u64, b"rot").unwrap();
+    assert_eq!(open_mirrored(&disks).unwrap().repaired(), [1, 0]);
+}
+
+#[test]
+fn no_refusal_advises_destroying_a_copy() {
+    let unproven = MirrorError::Unproven { folder: "mirror".to_owned(), record: 1 };
+    for said in [unproven.to_string(), Error::Corrupt { number: 1 }.to_string()] {
+        assert!(said.contains("aside") && !said.contains("empty"), "{said}");
+    }
+}

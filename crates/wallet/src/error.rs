@@ -126,7 +126,7 @@ pub enum Error {
 impl From<tallyline_store::Error> for Error {
     fn from(error: tallyline_store::Error) -> Self {
         match error {
-            // The log's own advice is to empty the folder, which here holds the key.
+            // The log's own advice is to start without the folder, which here holds the key.
             tallyline_store::Error::Corrupt { number } => Self::DamagedLog(number),
             // A wallet prunes nothing, so it has lost a file.
             tallyline_store::Error::Pruned { number, .. } => Self::DamagedLog(number),

@@ -2,16 +2,25 @@
 //!
 //! A log that was begun anew, or put back from a backup, has files of the same names, and every record in them matches its own
 //! checksums. But a header links to the one before it. So a header that a file has itself vouches for all that comes before,
-//! whichever file that is read from.
+//! whichever file that is read from. Damage can hide the header at which two logs part, so all that follows a file's last such header
+//! is searched for one that contradicts the other file.
 
 use std::collections::BTreeSet;
 
 use super::{MirrorError, Pair, Result};
 use crate::disk::SECTOR_BYTES;
+use crate::name::SegmentId;
 use crate::record::{HEADER_BYTES, Header};
 use crate::segment::{MAX_RECORDS, PAGE_BYTES, Segment};
 
 const SECTOR: usize = SECTOR_BYTES as usize;
+
+/// Where a record starts, and what its header must link to.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Edge {
+    start: usize,
+    link: u32,
+}
 
 /// A file as one reading gave it.
 struct Reading {
@@ -35,6 +44,28 @@ impl Reading {
     fn hides_header_at(&self, start: usize) -> bool {
         [start, start + HEADER_BYTES - 1].iter().any(|at| self.unread_sectors.contains(&(at / SECTOR)))
     }
+
+    /// The whole headers from an offset on, with their starts. Those that `other` has in the same place are left out: they tell no
+    /// two logs apart, and may be a record's contents.
+    fn own_headers(&self, other: &Self, id: SegmentId, from: usize) -> impl Iterator<Item = (usize, Header)> {
+        self.bytes.array_windows().enumerate().skip(from).filter_map(move |(start, bytes)| {
+            let number = Header::claimed_number(bytes);
+            let fits = number.checked_sub(id.first)? < MAX_RECORDS
+                && other.bytes.get(start..start + HEADER_BYTES) != Some(bytes);
+            Some((start, fits.then(|| Header::decode(bytes, id, number))??))
+        })
+    }
+}
+
+/// Whether a header at `start` cannot be of the log whose first records lie between these edges.
+fn contradicts(edges: &[Edge], id: SegmentId, start: usize, header: &Header) -> bool {
+    match edges.get((header.number - id.first) as usize..) {
+        Some([own, later @ ..]) => {
+            *own != Edge { start, link: header.link }
+                || later.first().is_some_and(|next| next.link != header.checksum(id))
+        }
+        _ => edges.last().is_some_and(|last| start <= last.start),
+    }
 }
 
 /// Fails if the pair's files have gone different ways, or if a read error may hide that.
@@ -43,6 +74,7 @@ pub(super) fn check(&Pair { ref disks, id, end, .. }: &Pair, files: [&Segment; 2
     // For each file, the number and the start of each record after the last whose header it has itself.
     let mut unvouched = [Vec::new(), Vec::new()];
     let (mut start, mut link, mut needed_bytes) = (0, 0, usize::MAX);
+    let mut edges = vec![Edge::default()];
     for number in id.first..id.first.saturating_add(MAX_RECORDS) {
         let headers = readings.each_ref().map(|Reading { bytes, .. }| {
             let header = Header::decode(bytes.get(start..)?.first_chunk()?, id, number)?;
@@ -58,22 +90,29 @@ pub(super) fn check(&Pair { ref disks, id, end, .. }: &Pair, files: [&Segment; 2
             }
         }
         start += header.record_bytes() as usize;
+        edges.push(Edge { start, link });
         if number + 1 == end {
             needed_bytes = start;
         }
     }
-    for ((reading, unvouched), disk) in readings.iter().zip(unvouched).zip(disks) {
+    for (side, (reading, unvouched)) in readings.iter().zip(unvouched).enumerate() {
+        let (Some(&(number, first)), Some(&(_, last))) = (unvouched.first(), unvouched.last()) else {
+            continue;
+        };
+        let mut later = reading.own_headers(&readings[1 - side], id, first);
+        if let Some((_, header)) = later.find(|(start, header)| contradicts(&edges, id, *start, header)) {
+            return Err(MirrorError::Diverged(header.number));
+        }
         let is_hidden = |&(_, start): &(u64, usize)| reading.hides_header_at(start);
         if !unvouched.iter().any(is_hidden) {
             continue;
         }
         // No header follows a file's last, so there its length has to do. A crash can leave one copy longer, and tear its page.
-        let ((number, first), (_, last)) = (unvouched[0], unvouched[unvouched.len() - 1]);
         let is_torn =
             needed_bytes <= reading.bytes.len() && last - first < PAGE_BYTES as usize + HEADER_BYTES;
         let ends_alike = readings[0].bytes.len() == readings[1].bytes.len() || is_torn;
         if !(ends_alike && unvouched.iter().all(is_hidden)) {
-            return Err(MirrorError::Unproven { folder: disk.name(), record: number });
+            return Err(MirrorError::Unproven { folder: disks[side].name(), record: number });
         }
     }
     Ok(())

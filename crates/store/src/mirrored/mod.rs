@@ -30,7 +30,7 @@ pub enum MirrorError {
     #[error("the two copies have gone different ways at record {0}")]
     Diverged(u64),
     #[error(
-        "the copy in {folder} cannot be read from record {record} on, and the other may not be of the same log, so neither file was changed; check the disks, and if a folder was put back from a backup, empty it"
+        "the copy in {folder} cannot be read from record {record} on, and the other may not be of the same log, so neither file was changed; check that disk, and keep both copies, since each may hold records that the other lacks; to start from one alone, move the other aside"
     )]
     Unproven { folder: String, record: u64 },
     #[error(
@@ -44,7 +44,7 @@ pub enum MirrorError {
 }
 
 impl MirrorError {
-    /// Names the disks that may have failed. A single log's advice, to empty its data folder, could cost the sound copy here.
+    /// Names the disks that may have failed. A single log's advice, to move its data folder aside, could mean the sound copy here.
     fn on(self, disks: &[Arc<dyn Disk>]) -> Self {
         let Self::Disk(Error::Corrupt { number: record }) = self else { return self };
         Self::Unreadable { folder: Vec::from_iter(disks.iter().map(|it| it.name())).join(" or "), record }
