@@ -39,7 +39,9 @@ pub enum DraftError {
     Unfit(#[from] AmendmentError),
     #[error("this validator has signed or seen version {0}; propose one above that, by at most {MAX_STEP}")]
     Version(u32),
-    #[error("that would revive the passes which the node's removal has voided; propose version {0}")]
+    #[error(
+        "that would revive the passes voided by a removal of the node, which this validator has signed or seen; propose version {0}"
+    )]
     RevivesPasses(u32),
     #[error("this validator has signed another key for bank {0}; propose the new bank at another index")]
     RivalKey(BankIndex),
@@ -104,7 +106,10 @@ impl Drafts {
         if draft.version <= highest || draft.version - highest > MAX_STEP.into() {
             return Err(DraftError::Version(highest));
         }
-        let lowest = network.lowest_version_for(draft);
+        // A draft that it has signed may be published yet, or have been without its knowing.
+        let lowest = others()
+            .map(|own| draft.lowest_version_after(own))
+            .fold(network.lowest_version_for(draft), u32::max);
         if draft.version < lowest {
             return Err(DraftError::RevivesPasses(lowest));
         }

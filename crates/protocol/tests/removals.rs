@@ -56,6 +56,19 @@ fn a_validator_signs_no_draft_that_would_revive_a_pass() {
     }
 }
 
+#[test]
+fn nor_if_it_has_signed_the_removal_and_that_is_not_published_yet() {
+    let sample = Sample::new(1, 6).with_archives(3);
+    for (removed_at, lowest) in [(1, 16), (14, 16), (16, 32)] {
+        let mut drafts = Drafts::default();
+        let mut sign =
+            |version, http| drafts.record(&sample.network, &sample.relisting(0, version, http).amendment);
+        assert_eq!(sign(removed_at, None), Ok(()));
+        assert_eq!(sign(removed_at + 1, URL), Err(DraftError::RevivesPasses(lowest)));
+        assert_eq!(sign(lowest, URL), Ok(()));
+    }
+}
+
 /// An open bug: a node's sixteenth version looks like its return.
 #[test]
 #[should_panic = "the move voids it"]

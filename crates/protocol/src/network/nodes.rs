@@ -22,6 +22,11 @@ impl Amendment {
         let Subject::Node { .. } = self.subject else { return 0 };
         self.version / VERSIONS_PER_REMOVAL + u32::from(self.voids_passes())
     }
+
+    /// The lowest version at which this counts no fewer removals than `earlier`.
+    pub(crate) fn lowest_version_after(&self, earlier: &Self) -> u32 {
+        earlier.removals().saturating_sub(self.voids_passes().into()).saturating_mul(VERSIONS_PER_REMOVAL)
+    }
 }
 
 impl NetworkFile {
@@ -52,8 +57,7 @@ impl Network {
 
     /// The lowest version at which `draft` does not lower the [removals](Self::removals), and so revives no pass.
     pub fn lowest_version_for(&self, draft: &Amendment) -> u32 {
-        let so_far = self.amendment(draft.topic()).map_or(0, |signed| signed.amendment.removals());
-        so_far.saturating_sub(draft.voids_passes().into()).saturating_mul(VERSIONS_PER_REMOVAL)
+        self.amendment(draft.topic()).map_or(0, |signed| draft.lowest_version_after(&signed.amendment))
     }
 
     /// Lists or removes the node that `amendment` names. The caller has checked the amendment, and filed it.
