@@ -8,7 +8,7 @@ use tallyline_devnet::Role::{Gateway, Validator, Witness};
 use tallyline_protocol::wire::Refusal;
 use tallyline_protocol::{BankIndex, BankRefusal, Grant, Network, Offset, Payment, SecretKey, Term, Terms};
 use tallyline_service::NodeKeys;
-use tallyline_service::amendments::latest;
+use tallyline_service::amendments::{Amendments, latest};
 use tallyline_wallet::{Courier, CourierOptions, Outcome, Route};
 use tokio::time::timeout;
 
@@ -84,6 +84,40 @@ fn with_no_gateway_a_wallet_tells_a_validator_of_its_banks_resumption() {
     });
     let payment = rig.payment(0, 1);
     confirm_with_the_last_five(rig, network, payment);
+}
+
+#[test]
+fn a_wallet_that_stays_open_tells_a_validator_of_a_resumption() {
+    for is_direct in [true, false] {
+        let rig = Rig::bare();
+        let network = founding(&rig);
+        let amendments = Amendments::new(network.clone());
+        let (courier, mut deliveries) = rig.runtime.block_on(async {
+            // With the gateways down, the other way is the last resort.
+            let routes =
+                if is_direct { vec![Route::direct(network.clone())] } else { Route::gateways(&network) };
+            Courier::start(network, routes, CourierOptions::default())
+        });
+        courier.shun_removed(amendments.clone());
+        enact(&rig, "--suspend 0").expect(0);
+        let mut rig = missed_by_one(rig, "--resume 0");
+        eventually("the wallet has the resumption", || {
+            rig.runtime.block_on(amendments.catch_up());
+            (amendments.network().version_of(BankIndex(0)) == 2).then_some(())
+        });
+        rig.kill(Validator, 0..1);
+        courier.submit([rig.payment(0, 1).into()]).unwrap();
+        let confirmed = async {
+            while !deliveries
+                .next()
+                .await
+                .unwrap()
+                .iter()
+                .any(|it| matches!(it.outcome, Outcome::Confirmed(_)))
+            {}
+        };
+        rig.runtime.block_on(async { timeout(PATIENCE, confirmed).await }).expect("it is confirmed");
+    }
 }
 
 fn confirm_with_the_last_five(mut rig: Rig, network: Arc<Network>, payment: Payment) {

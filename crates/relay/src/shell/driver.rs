@@ -96,7 +96,8 @@ impl Driver {
         let (identity, writers) = gateway.map_or((None, None), |it| (Some(it.identity), it.writers));
         self.paid_until = identity.is_some().then_some(self.epoch);
         for (validator, _) in network.validators() {
-            let mut link = ValidatorLink::new(network.clone(), validator, identity.clone(), report.clone());
+            let mut link =
+                ValidatorLink::new(self.network.clone(), validator, identity.clone(), report.clone());
             (link.writers, link.reassures) = (writers.clone(), !self.dispatcher.is_edge());
             link.submits = !is_standing_by;
             links.spawn(link.run(self.connected.subscribe()));

@@ -56,12 +56,24 @@ pub struct Relay {
     certified: broadcast::Sender<Arc<Certified>>,
     connected: watch::Receiver<usize>,
     answering: watch::Receiver<usize>,
+    /// The network as it knows it, unless it was started on another's.
+    own_network: Option<watch::Sender<Arc<Network>>>,
 }
 
 impl Relay {
     /// Starts connecting to every validator, as a `gateway` if given. Needs a Tokio runtime.
     pub fn start(network: Arc<Network>, gateway: Option<Listed>) -> Self {
-        Self::start_measured(watch::channel(network).1, gateway, |_| {})
+        let (own_network, amended) = watch::channel(network);
+        Self { own_network: Some(own_network), ..Self::start_measured(amended, gateway, |_| {}) }
+    }
+
+    /// Gives a relay from [`Self::start`] the amendments of `known` that it lacks.
+    pub fn learn(&self, known: &Network) {
+        let Some(own_network) = &self.own_network else { return };
+        own_network.send_if_modified(|network| {
+            let lacking = known.amendments_beyond(network.versions());
+            lacking.filter(|signed| Arc::make_mut(network).amend(signed) == Ok(true)).count() > 0
+        });
     }
 
     /// [`Self::start`], with each [`Measure`] passed to `measured`, which must be quick. It follows the network's amendments.
@@ -112,6 +124,7 @@ impl Relay {
             certified,
             connected,
             answering,
+            own_network: None,
         }
     }
 

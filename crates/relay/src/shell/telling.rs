@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tallyline_link::{Backoff, Error, connect};
 use tallyline_protocol::wire::{Answer, MAX_FRAME_BYTES, Refusal, ToValidator};
 use tallyline_protocol::{BankRefusal, Network, SignedAmendment, ValidatorIndex};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -17,19 +17,20 @@ pub(super) struct Telling {
 }
 
 impl Telling {
-    pub fn start(network: Arc<Network>, validator: ValidatorIndex) -> Self {
+    pub fn start(amended: watch::Receiver<Arc<Network>>, validator: ValidatorIndex) -> Self {
         let (is_needed, mut task) = (Arc::new(Notify::new()), JoinSet::new());
         let need = is_needed.clone();
         task.spawn(async move {
             let mut told = BTreeSet::new();
             loop {
                 need.notified().await;
+                let network = amended.borrow().clone();
                 // The newest is the likeliest to be missing. If it rests on another that is, it is taken the next time.
                 for signed in network.amendments().iter().chain(&network.key_amendments_of_others()).rev() {
-                    let topic = signed.amendment.topic();
-                    if !told.contains(&topic) {
+                    let version = (signed.amendment.topic(), signed.amendment.version);
+                    if !told.contains(&version) {
                         match timeout(Backoff::LONGEST * 10, tell(&network, validator, signed)).await {
-                            Ok(Ok(is_taken)) => told.extend(is_taken.then_some(topic)),
+                            Ok(Ok(is_taken)) => told.extend(is_taken.then_some(version)),
                             _ => break,
                         }
                     }

@@ -44,7 +44,7 @@ pub(super) enum Event {
 }
 
 pub(super) struct ValidatorLink {
-    network: Arc<Network>,
+    network: watch::Receiver<Arc<Network>>,
     validator: ValidatorIndex,
     identity: Option<SecretKey>,
     /// The runtime that writes to the link, if not the thread that reads it.
@@ -62,12 +62,12 @@ pub(super) struct ValidatorLink {
 
 impl ValidatorLink {
     pub fn new(
-        network: Arc<Network>,
+        network: watch::Receiver<Arc<Network>>,
         validator: ValidatorIndex,
         identity: Option<SecretKey>,
         events: mpsc::Sender<(ValidatorIndex, Event)>,
     ) -> Self {
-        let rate = SharedRate::new(LIARS_BYTES_PER_S / network.quorum().byzantine().max(1) as u32);
+        let rate = SharedRate::new(LIARS_BYTES_PER_S / network.borrow().quorum().byzantine().max(1) as u32);
         Self {
             network,
             validator,
@@ -100,21 +100,22 @@ impl ValidatorLink {
     fn wait_after(&self, ended: &Result<(), Error>, connected: usize, backoff: &mut Backoff) -> Duration {
         let is_refused =
             matches!(ended, Err(Error::Io(error)) if error.kind() == ErrorKind::ConnectionRefused);
-        let is_urgent = is_refused && self.identity.is_some() && connected < self.network.quorum().size();
+        let is_urgent =
+            is_refused && self.identity.is_some() && connected < self.network.borrow().quorum().size();
         // Half the usual wait, since any validator may be needed before the door's patience ends.
         if is_urgent { SLACK / 2 } else { backoff.next_delay() / 2 }
     }
 
     async fn connect_and_serve(&mut self, backoff: &mut Backoff) -> Result<(), Error> {
-        let info =
-            self.network.validator(self.validator).expect("links are made for the network's validators");
+        let network = self.network.borrow().clone();
+        let info = network.validator(self.validator).expect("links are made for the network's validators");
         let link = connect(&info.address, &info.link_key, self.identity.as_ref(), MAX_FRAME_BYTES).await?;
         let link = if self.reassures { link } else { link.probing_seldom() };
         self.rate.spend(BYTES_PER_HANDSHAKE).await;
         let (stranded, (mut receiver, mut sender)) = (link.stranded(), link.split());
         let newest_vote = self.newest_vote.clone();
         let greeting =
-            Greeting { network: self.network.id(), newest_seal: None, newest_vote, submits: self.submits };
+            Greeting { network: network.id(), newest_seal: None, newest_vote, submits: self.submits };
         sender.send(&ToValidator::Greeting(Box::new(greeting))).await?;
         if !matches!(self.next(&mut receiver).await?, FromValidator::Welcome { .. }) {
             return Err(Error::Malformed("a validator must begin with its welcome".to_owned()));

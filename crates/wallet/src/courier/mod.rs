@@ -104,7 +104,8 @@ impl Courier {
         (Self { shared, max_in_flight, _tasks: Arc::new(tasks) }, deliveries)
     }
 
-    /// On a closed network, a gateway that these amendments remove is sent nothing more. The last resort adds new keys to them.
+    /// On a closed network, a gateway that these amendments remove is sent nothing more. The last resort adds new keys to them,
+    /// and its relays tell them to validators that have missed them.
     pub fn shun_removed(&self, amendments: Amendments) {
         let _the_first_stay = self.shared.amendments.set(amendments);
     }

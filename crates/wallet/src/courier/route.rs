@@ -133,7 +133,11 @@ async fn through_relay(relay: Relay, index: usize, mut queue: Queue, shared: &Sh
                 submitter.submit(attempt, payments).await;
             }
         };
-        tokio::select! { () = send => {}, () = take_replies(replies, index, shared) => {} }
+        tokio::select! {
+            () = send => {},
+            () = take_replies(replies, index, shared) => {},
+            () = pass_on_amendments(&relay, shared) => {},
+        }
         shared.set_connected(index, false);
         backoff.wait().await;
     }
@@ -159,7 +163,22 @@ pub(super) async fn as_last_resort(index: usize, mut queue: Queue, shared: Arc<S
             shared.amendments.wait().await.catch_up().await;
             std::future::pending().await
         };
-        tokio::select! { () = send => {}, () = take_replies(replies, index, &shared) => {}, () = learn => {} }
+        tokio::select! {
+            () = send => {},
+            () = take_replies(replies, index, &shared) => {},
+            () = learn => {},
+            () = pass_on_amendments(&relay, &shared) => {},
+        }
+    }
+}
+
+/// Never ends. The relay may be all that a validator which has missed an amendment can hear from.
+async fn pass_on_amendments(relay: &Relay, shared: &Shared) {
+    let mut amended = shared.amendments.wait().await.watch();
+    loop {
+        let known = amended.borrow_and_update().clone();
+        relay.learn(&known);
+        amended.changed().await.expect("`shared` has the sender");
     }
 }
 

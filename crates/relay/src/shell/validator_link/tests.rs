@@ -25,8 +25,13 @@ async fn link_to_liar(refusals: Vec<(u16, Refusal)>) -> (mpsc::Receiver<(Validat
     });
     let (events, reported) = mpsc::channel(1);
     tokio::spawn(
-        ValidatorLink::new(Arc::new(Network::new(file).unwrap()), ValidatorIndex(0), None, events)
-            .run(watch::channel(0).1),
+        ValidatorLink::new(
+            watch::channel(Arc::new(Network::new(file).unwrap())).1,
+            ValidatorIndex(0),
+            None,
+            events,
+        )
+        .run(watch::channel(0).1),
     );
     (reported, bytes)
 }
@@ -60,7 +65,12 @@ async fn only_a_gateway_with_no_quorum_hurries_to_dial_where_nothing_listens() {
     let mut backoff = Backoff::new();
     (0..10).for_each(|_| _ = backoff.next_delay());
     for (identity, links, hurries) in [(gateway.clone(), 4, true), (gateway, 5, false), (None, 4, false)] {
-        let mut link = ValidatorLink::new(network.clone(), ValidatorIndex(0), identity, mpsc::channel(1).0);
+        let mut link = ValidatorLink::new(
+            watch::channel(network.clone()).1,
+            ValidatorIndex(0),
+            identity,
+            mpsc::channel(1).0,
+        );
         let refused = link.connect_and_serve(&mut backoff).await;
         assert_eq!(link.wait_after(&refused, links, &mut backoff) == SLACK / 2, hurries);
         assert!(link.wait_after(&Err(Error::NoSlot), links, &mut backoff) > SLACK / 2);
