@@ -237,7 +237,7 @@ fn damage_that_hides_a_fork_lets_neither_log_be_written_over_the_other() {
             let before = disks.each_ref().map(FaultyDisk::snapshot);
             let case = format!("{ours} and {theirs} records, with {zeros} zeros at record {fork}");
             let (opened, after) = (open_mirrored(&disks), disks.each_ref().map(FaultyDisk::snapshot));
-            if zeros > 0 && theirs == fork + 1 {
+            if before[1 - side][&name].len() <= at + zeros {
                 // The other log ends within the zeros, so nothing contradicts it.
                 let rest = [&before, &after].map(|disks| &disks[side][&name][at + zeros..]);
                 assert!(opened.is_err() && rest[0] == rest[1], "{case}");

@@ -96,7 +96,11 @@ fn a_wallet_that_stays_open_tells_a_validator_of_a_resumption() {
             // With the gateways down, the other way is the last resort.
             let routes =
                 if is_direct { vec![Route::direct(network.clone())] } else { Route::gateways(&network) };
-            Courier::start(network, routes, CourierOptions::default())
+            Courier::start(
+                network,
+                routes,
+                CourierOptions { last_resort: !is_direct, ..CourierOptions::default() },
+            )
         });
         courier.shun_removed(amendments.clone());
         enact(&rig, "--suspend 0").expect(0);
