@@ -133,6 +133,12 @@ impl Completeness {
         self.state.lock().held_up_to(PROMISED, now) >= logs_that_see_all(self.quorum)
     }
 
+    /// Whether too few validators are connected for it to see every payment.
+    pub fn lacks_validators(&self) -> bool {
+        self.state.lock().logs.iter().filter(|log| log.told.is_some()).count()
+            < logs_that_see_all(self.quorum)
+    }
+
     /// Whether it is still one of the network's archives.
     pub fn check_listed(&self) -> Result<(), Problem> {
         self.state.lock().check_listed().map_err(|reason| Problem::unavailable("catching_up", reason))

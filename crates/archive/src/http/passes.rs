@@ -73,14 +73,16 @@ impl Revocations {
     /// Returns once it would have seen a revocation. While the logs flow, that takes no question.
     async fn catch_up(&self) -> Answer<()> {
         let Frontend { store, metrics, roll_call, .. } = &self.frontend;
-        metrics.completeness.check_seen(Instant::now())?;
+        let with_its_cause = |problem: Problem| match metrics.completeness.lacks_validators() {
+            true => problem.with("waits_for", "validators"),
+            false => problem,
+        };
+        metrics.completeness.check_seen(Instant::now()).map_err(with_its_cause)?;
         if metrics.completeness.is_abreast(Instant::now()) || roll_call.catch_up(store, QUEUE_TIMEOUT).await {
             return Ok(());
         }
-        Err(Problem::unavailable(
-            "catching_up",
-            "this archive is behind, and may lack an order that voids the pass",
-        ))
+        let detail = "this archive is behind, and may lack an order that voids the pass";
+        Err(with_its_cause(Problem::unavailable("catching_up", detail)))
     }
 
     /// The highest that a sound order has, and the highest that an honest validator has voted for under a key which is not known here.

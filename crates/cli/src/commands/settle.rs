@@ -50,7 +50,7 @@ pub struct Args {
     /// Settle only what was final before this cut-off, such as "2027-01-31 16:00", 2027-01-31T15:00Z, or 2027-01-31 for that day's end
     #[arg(long, visible_alias = "cut-off", value_name = "TIME", conflicts_with = "cut", value_parser = cut_off)]
     until: Option<Timestamp>,
-    /// Also settle this payment, whose votes may lie outside the cut. May be repeated
+    /// Also settle this payment, whose votes may lie outside the cut or after the cut-off. May be repeated
     #[arg(long, value_name = "FILE")]
     receipt: Vec<PathBuf>,
     /// Print the newest statement's figures as JSON

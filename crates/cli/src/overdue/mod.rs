@@ -85,10 +85,7 @@ impl<'a> ArchiveLookups<'a> {
     async fn ask_for(&mut self, kinds: &[&str], ids: &[PaymentId]) -> Vec<ProofFile> {
         let (mut found, mut missing) = (BTreeMap::new(), ids.to_vec());
         let cut_off = self.cut_off;
-        let is_late = |proof: &ProofFile| match (proof, cut_off) {
-            (ProofFile::Receipt(receipt), Some(time)) => receipt.0.votes().any(|vote| vote.timestamp >= time),
-            _ => false,
-        };
+        let is_late = |proof: &ProofFile| is_late(proof, cut_off);
         let all = Vec::from_iter(&self.network.file().archives);
         let mut unheard = BTreeMap::from_iter(ids.iter().map(|&id| (id, all.clone())));
         for &kind in kinds {
@@ -144,12 +141,17 @@ impl<'a> ArchiveLookups<'a> {
 
     async fn hand_over(&self, archive: &ServiceInfo) -> Result<(), Error> {
         let (http, mut deadline) = (client::new().ok(), Instant::now() + REQUEST_TIMEOUT);
-        let post = async |receipt: &ProofFile| {
+        let post = async |(&id, receipt): (&PaymentId, &ProofFile)| {
             let request = http.as_ref()?.post(format!("{}/v1/receipts", archive.http));
             let request = request.json(&Proof { proof: Base64(receipt.encode(self.network)) });
-            self.passes.call::<IgnoredAny>(request, REQUEST_TIMEOUT).await.ok()
+            self.passes.call::<IgnoredAny>(request, REQUEST_TIMEOUT).await.ok()?;
+            // That answer says only that it has some receipt.
+            let mut given = None;
+            let question = (archive, "receipt", self.cut_off);
+            ask((self.network, &self.passes), question, &[id], |_, proof| given = proof).await.ok()?;
+            given.filter(|it| !is_late(it, self.cut_off)).map(drop)
         };
-        let mut answers = stream::iter(self.timely.values()).map(&post).buffered(ASKED_AT_ONCE);
+        let mut answers = stream::iter(&self.timely).map(&post).buffered(ASKED_AT_ONCE);
         for &id in self.timely.keys() {
             let Ok(Some(Some(_))) = timeout_at(deadline.into(), answers.next()).await else {
                 return Err(Error::UnsavedAtCutOff { archive: archive.name.clone(), id });
@@ -182,6 +184,13 @@ impl<'a> ArchiveLookups<'a> {
                 self.named.join("\n  ")
             );
         }
+    }
+}
+
+fn is_late(proof: &ProofFile, cut_off: Option<Timestamp>) -> bool {
+    match (proof, cut_off) {
+        (ProofFile::Receipt(receipt), Some(time)) => receipt.0.votes().any(|vote| vote.timestamp >= time),
+        _ => false,
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Instant;
 use serde_json::{Value, json};
 use tallyline_devnet::Role;
 use tallyline_protocol::{
-    Bundle, Endorsement, Part, ProofFile, Receipt, Sequence, Stamp, ValidatorIndex, Vote,
+    Bundle, Endorsement, Part, Payment, ProofFile, Receipt, Sequence, Stamp, ValidatorIndex, Vote,
 };
 use tallyline_service::api::archive::Proof;
 use tallyline_service::api::client;
@@ -151,10 +151,8 @@ fn a_cut_off_waits_for_an_absent_archive_just_while_a_receipt_that_only_it_has_c
 fn removing_the_archive_that_gave_a_timely_receipt_changes_no_cut_off() {
     let mut rig = Rig::without_banks();
     rig.kill(Role::Archive, 1..3);
-    let receipt = ProofFile::Receipt(with_a_hidden_vote(&mut rig)).encode(rig.devnet.network());
-    let url = format!("{}/v1/receipts", rig.node(Role::Archive.node(0)).http);
-    let request = rig.http().post(url).json(&Proof { proof: Base64(receipt) });
-    rig.runtime.block_on(client::open(request)).unwrap();
+    let receipt = with_a_hidden_vote(&mut rig);
+    post_to_the_first_archive(&rig, receipt);
     std::thread::sleep(std::time::Duration::from_secs(3));
     let until = format!("--until {}", SystemClock.now());
     rig.restart(Role::Validator, 4..6);
@@ -172,17 +170,48 @@ fn removing_the_archive_that_gave_a_timely_receipt_changes_no_cut_off() {
     assert_eq!(settled(&rig).json()["payments"], 1);
 }
 
+#[test]
+fn an_archive_that_acknowledges_a_timely_receipt_and_keeps_a_late_one_has_not_saved_it() {
+    let mut rig = Rig::without_banks();
+    rig.kill(Role::Archive, 1..3);
+    let mut receipt = with_a_hidden_vote(&mut rig);
+    post_to_the_first_archive(&rig, receipt.clone());
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    let until = format!("--until {}", SystemClock.now());
+    rig.restart(Role::Validator, 4..6);
+    rig.wait_ready();
+
+    receipt.0.parts[0].votes[4] = hidden_vote(&rig, receipt.0.payment);
+    let late = serde_json::json!({"proof": Base64(ProofFile::Receipt(receipt).encode(rig.devnet.network()))});
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    for archive in 1..3 {
+        let address = rig.node(Role::Archive.node(archive)).http.replace("http://", "");
+        let listener = runtime.block_on(tokio::net::TcpListener::bind(address)).unwrap();
+        let routes = axum::Router::new().fallback(axum::Json(late.clone()));
+        runtime.spawn(async { axum::serve(listener, routes).await });
+    }
+    assert!(settle(&rig, &until).expect(1).stderr.contains("archive-1 has not saved the receipt"));
+}
+
+fn post_to_the_first_archive(rig: &Rig, receipt: Receipt) {
+    let proof = Base64(ProofFile::Receipt(receipt).encode(rig.devnet.network()));
+    let url = format!("{}/v1/receipts", rig.node(Role::Archive.node(0)).http);
+    rig.runtime.block_on(client::open(rig.http().post(url).json(&Proof { proof }))).unwrap();
+}
+
+fn hidden_vote(rig: &Rig, payment: Payment) -> Vote {
+    let (network, key) = (rig.devnet.network(), rig.devnet.keys(Role::Validator.node(4)).unwrap().signing);
+    let stamp = Stamp { bundle: Bundle::new(network, vec![payment]).root(), ballot: Default::default() };
+    Vote::sign(network, &key, (ValidatorIndex(4), Sequence(1 << 30), SystemClock.now()), &stamp)
+}
+
 /// Validators 0 to 3 log a yes, validator 4 gives one that it does not log, and it and validator 5 are left down.
 fn with_a_hidden_vote(rig: &mut Rig) -> Receipt {
     rig.kill(Role::Validator, 4..6);
     let (payment, network) = (rig.payment(0, 1), rig.devnet.network());
     let bundle = Bundle::new(network, vec![payment]);
     let mut votes = Vec::from_iter((0..4).map(|voter| rig.offer(voter, &[payment]).unwrap().vote.unwrap()));
-    let (key, stamp) = (
-        rig.devnet.keys(Role::Validator.node(4)).unwrap().signing,
-        Stamp { bundle: bundle.root(), ballot: Default::default() },
-    );
-    votes.push(Vote::sign(network, &key, (ValidatorIndex(4), Sequence(1 << 30), SystemClock.now()), &stamp));
+    votes.push(hidden_vote(rig, payment));
     Receipt(Endorsement { payment, parts: vec![Part { place: bundle.place(0), votes }] })
 }
 

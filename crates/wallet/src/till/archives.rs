@@ -160,7 +160,14 @@ impl Archives {
         // No archive signs for a request of format 1. Its word will do, since whatever is confirmed after all is unrequested.
         let is_old = order.old_expiry().is_some();
         let answer = async |visit: Visit<'_>| {
-            let statement = if is_over && !is_old { visit.expiry(request).await? } else { Ok(None) };
+            let statement = if is_over && !is_old { visit.expiry(request).await } else { Ok(Ok(None)) };
+            // With very few validators, an archive of a closed network cannot even judge the pass.
+            if let Err(CallError::Refused(problem)) = &statement
+                && problem.extensions.get("waits_for").is_some_and(|it| it == "validators")
+            {
+                reasons.lock().push(Holdup::Validators);
+            }
+            let statement = statement?;
             // Search only after getting the statement, so that no payment can be confirmed unseen between the two.
             let mut reach = visit.search(question, &is_heard).await?;
             if is_over && !is_old {

@@ -116,7 +116,8 @@ export class Inquiry {
       for (let asked = 0; !scope.signal.aborted; await pause(backoffMs(asked++), scope.signal)) {
         const awaited = await this.#ask(archive, scope.signal).catch((error) => {
           if (!scope.signal.aborted) this.till.onSetback?.(archive, error);
-          return "archives";
+          // With very few validators, an archive of a closed network cannot even judge the pass.
+          return error?.members?.waits_for === "validators" ? "validators" : "archives";
         });
         if (isProved()) scope.end();
         if (scope.signal.aborted) return;
