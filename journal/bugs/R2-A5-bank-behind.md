@@ -14,3 +14,4 @@ An account cannot be described without a `Knowledge`, and `Knowledge::deny` give
 
 **Cost.** A bank notices a cut only after 10 s, and takes the archives' word for their past-perfect times. It gives no events until a quorum has told it the time.
 It is not ready while the past-perfect time stands still.
+`open-bugs/bank-just-cut-off-gives-an-old-balance.py` shows the old balance of those 10 s.

@@ -18,3 +18,4 @@ Such a transfer is asked about at every cut-off. A cancel, a payment of format 1
 Refusing would mean refusing for ever every cut-off at which a payment lacked one vote. Ignoring such receipts would keep a final payment out of every cut-off. It is still in just one statement of each chain.
 
 **What is left for its cost.** A payment that had waited under a second is not asked about, so a hidden vote puts it into the next statement, against D55. Otherwise every cut-off under load would need every archive.
+`open-bugs/cut-off-misses-a-receipt-of-its-last-second.py` shows it.
