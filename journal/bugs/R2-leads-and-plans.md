@@ -18,6 +18,7 @@ Each bug's own entry has more.
 - **Passes of `5de9e3f4`** are voided by no removal, and one in 60,000 gets 503 at a delivery node until it is renewed.
 - **`member check`** knows another member's key only where `public.toml` is in the folder.
 - **A pain.001** is not compared with rows that a CSV file paid cut short, or under another form of a number.
+- **If damage covers every header after a fork,** a bank still mends those records from its other journal.
 - **One refused connection** can keep a wallet from its nearest gateway for an hour.
 
 ## Leads
@@ -32,3 +33,6 @@ Each bug's own entry has more.
 - On shared cores, an SDK till's events ran 3 to 8 s behind among double payments, `local/closed-splits-and-liars` had a median of 4.6 s, and `heavy/deadlines` had 87 late proofs.
 - A skip is recorded only in a bank's journal, so one that loses both disks again needs another.
 - A reference that loses a letter outright, as `März` to `Mrz`, may be paid again. An SDK till may throw a bare `ENOSPC`.
+- With every archive down, a second device that has missed a payment signs, and stays `pending`. Seen twice.
+- By reading, one reset link lets a restored archive say ready for a moment, and an edge that reaches only its bundler may answer `no_quorum` after 2.5 s.
+- At a load of 500 on 16 cores, three recordings of the black box's self-test never finished, and a till logged that a source lied about a validator's new key. They passed on a quieter machine.

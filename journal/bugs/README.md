@@ -622,5 +622,12 @@ These were found at `5de9e3f4` or since. Each entry says what was fixed, what th
 |  | [Two payments of one sale, each refunded in part, both stayed](R2-two-refunded-payments-both-stay.md) |
 |  | [With no archive or gateway, a validator never learned a resumption](R2-validator-never-learns-a-resumption.md) |
 |  | [An operator's word from before a pause vouched for the time after it](R2-word-from-before-a-pause.md) |
+| L23 | [`settle --until` counted archives that would not give the timely receipt](R2-L23-acknowledged-but-not-kept.md) |
+| N21 | [One flipped bit let another journal overwrite the only good copy](R2-N21-one-flipped-bit-mixes-two-journals.md) |
+| N22 | [A return that was signed before the removal was published revived passes](R2-N22-return-signed-early-revives-passes.md) |
+| N23 | [A wallet that stayed open never told a validator of a resumption](R2-N23-open-wallet-never-tells-of-a-resumption.md) |
+| O8 | [A cut-off takes the word of an archive of the last release](R2-O8-cut-off-trusts-an-old-archive.md) |
+| O9 | [An archive acknowledges an earlier receipt, and does not keep it as one](R2-O9-earlier-receipt-is-dropped.md) |
+|  | [On a closed network with few validators, a till blamed the archives](R2-closed-till-blames-the-archives.md) |
 
 [Leads, and plans for open bugs](R2-leads-and-plans.md) are kept apart, and so is [the table of verdicts](verdicts.md) for the faults that were first only read.

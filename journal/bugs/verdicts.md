@@ -14,7 +14,7 @@ A reviewer (a model) read each claim that no fix is possible. Where that only sh
 | [KL5](R2-KL5-skip-does-not-ask-the-gone.md) | A skip gives up what a validator still has. | Fixed |
 | [KL6](R2-KL6-ready-with-rot.md) | A validator or witness is ready with rot inside a file. | Fixed |
 | [KL7](R2-KL7-old-or-missing-record-of-drafts.md) | An old record of signed drafts replaces a damaged one. | Fixed |
-| [KL8](R2-KL8-lost-request-secret.md) | A shop that has lost its request secret forgets its sales. | Fixed, but **open** for a payment whose code only the lost secret could explain. |
+| [KL8](R2-KL8-lost-request-secret.md) | A shop that has lost its request secret forgets its sales. | Fixed, but **open** for a code that only the lost secret could explain: `lost-secret-keeps-a-payment-of-the-wrong-amount` |
 | [KL9](R2-KL9-requests-on-one-disk.md) | A till's open requests are on one disk. | Fixed for money. A lost request that is opened again gets a new code. |
 | [KL10](R2-KL10-replaced-key-pays-after-a-skip.md) | After a bank's skip, a replaced key pays, and a balance is too high. | The key is fixed. No fix is possible for the balance, since no copy of the payments exists. |
 | [KL11](R2-KL11-account-after-a-stolen-bank-key.md) | An account on which the thief of a bank's key has signed is unusable. | **Open:** `an_account_on_which_a_thief…` |
@@ -61,7 +61,7 @@ A reviewer (a model) read each claim that no fix is possible. Where that only sh
 | [KC7](R2-KC7-ended-key-needs-an-archive.md) | With no archive, a wallet cannot pay after its bank's key has ended. | Fixed |
 | [KC8](R2-KC8-second-pass-is-refused.md) | An SDK bill fails with `pass_needed`. | Fixed |
 | KC9 | A barred payment holds up later bills. | Gone: `a_payment_is_cancelled_unasked_for_a_verified_suspension…` passes. |
-| [KC10](R2-KC10-what-a-wallet-cannot-know.md) | A second device signs nothing while no archive answers. | A frozen account's `unknown` is fixed. The rest is **open.** |
+| [KC10](R2-KC10-what-a-wallet-cannot-know.md) | A second device signs nothing while no archive answers. | A frozen account's `unknown` is fixed. The rest is **open:** `second-device-signs-nothing-while-archives-are-down` |
 | [KC11](R2-U3-KL1-old-disks-are-vouched-for.md) | After a power cut, validators wait for most archives. | **Open,** and now for every archive: `a_validator_that_was_paused_with_its_witness…`. [No rule that was weighed](../validators/every-archive.md) is as safe. |
 | [KC12](R2-KC12-crashed-bank-needs-an-archive.md) | A bank does not start without a quorum, or after a crash without an archive. | The second is fixed. No fix is possible for the first. |
 | [KC13](R2-KC13-KS6-no-fix-is-possible.md) | One of two archives that stays down fills the validators' disks. | No fix is possible without pruning an only copy. |
