@@ -197,7 +197,7 @@ impl Part {
 
     /// Replaces `path` in one step, so that whoever copies it never gets half a file.
     pub fn save(&self, path: &Path) -> Result<()> {
-        let draft = path.with_extension("draft");
+        let draft = path.with_added_extension("draft");
         std::fs::write(&draft, serde_json::to_vec(self)?)
             .and_then(|()| std::fs::rename(&draft, path))
             .with_context(|| format!("cannot write {}", path.display()))
