@@ -388,3 +388,20 @@ impl Heard {
         other.waits.iter().for_each(|(second, waits)| self.waits.entry(*second).or_default().absorb(waits));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hosts_whose_files_differ_only_after_a_dot_can_save_at_once() {
+        let folder = tempfile::tempdir().unwrap();
+        std::thread::scope(|scope| {
+            for path in ["127.0.0.1", "127.0.0.2"].map(|host| folder.path().join(host)) {
+                scope.spawn(move || {
+                    (0..300).for_each(|_| Part::Hosted(Default::default()).save(&path).unwrap())
+                });
+            }
+        });
+    }
+}
