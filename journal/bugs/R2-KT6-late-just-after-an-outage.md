@@ -62,3 +62,25 @@ Figures of many seconds are partly the lab's: a payment that misses its second q
 That takes 0.4 to 0.6 of the three cores that they share, against 0.1 to 0.2 before, and those are full in the second after the return.
 
 **Next to try:** an archive's own `no_quorum` shows that the outage is real, so a wallet could then leave the archives out of some later copies. That needs a bound, since an archive can lie or be cut off too.
+
+## A lead for the gateway
+
+A second attempt held an old payment's copy for an archive back until its gateway had failed it, or had kept it for some time. None of it was kept.
+The table has the slowest new payment in ms, on ten cores, with one run for each figure. The machine's other cores were busy, most of all in the runs at 5,517.
+
+| Payments a second | 4,000 | 5,517 |
+|---|---|---|
+| `5de9e3f4` | 547 and 480 | 663, 1,128, 757, 1,154 and 692 |
+| No change | 1,097 and 1,011 | 801, 1,032, 10,972 and 7,643 |
+| A lead of 500 ms | | 7,428 and 1,690 |
+| A lead of 2.2 s, and no copy after `busy` | 679 and 591 | 1,985 |
+| The same, and the lab has 1,500 more sockets for first-second copies to archives | 1,371 and 956 | 7,674 |
+| A lead of 2.2 s once an archive has been tried, and `busy` is not believed twice running | 1,005, 703 and 1,022 | 1,594 |
+
+The fourth row passes at 4,000, but lets lying gateways keep an old payment from the archives for good. The last is its safe form, and showed no clear gain.
+Every row from the third on also had the [trial for Z3](R2-Z3-a-pause-beside-a-slow-validator.md). Five runs in which payments never ended are left out: see [the lab's race](R2-lab-hosts-shared-a-draft.md).
+
+Copies to archives may not be the whole cause. With nearly none, a run at 5,517 under a profiler still took 5,670 ms. Two leads are left:
+
+- The gateways refuse up to 40,000 copies a second in the outage, so their cores are nearly full before it ends. In the next second the archives take about half of those cores, against a third at `5de9e3f4`.
+- By reading, the lab queues a payment's three first-second copies for the archives behind the backlog, so many arrive after the return. A real wallet's do not.

@@ -6,3 +6,6 @@ Status: open. `nor_does_one_that_has_long_been_slow_when_another_stops` in `crat
 - **How it showed:** at 300 payments a second, one validator of six answered 600 to 750 ms late throughout. Payments made just as another paused took up to 1.33 s.
 - **Likely cause,** read and not traced: the slow one is spared while the quorum can do without it, and is sent what it skipped only at its next answer or probe (`relay/src/fanout.rs`).
 - **Not tried,** for lack of time: sparing nobody who answers while the load is light. A bundler's share of the peak nearly counts as light, so a validator that is short of cores would have to be told from one that is far away.
+- **Why it stays spared,** by reading: probes leave 300 ms or more apart, so a longer link never empties, and its delay is never taken for its path (`relay/src/link.rs`).
+- **Tried, and not kept:** taking the delay for the path when two bundles that left 300 ms apart took equally long. All 73 of the simulator's load tests passed, the pinned case among them.
+  On real processes, 713 of 5,100 payments were late with it and 53 without. Each is one run on a shared machine, the first also had [another trial](R2-KT6-late-just-after-an-outage.md#a-lead-for-the-gateway), and the difference was not explained.
