@@ -103,12 +103,17 @@ fn a_wallet_that_stays_open_tells_a_validator_of_a_resumption() {
             )
         });
         courier.shun_removed(amendments.clone());
+        let learn = |rig: &Rig, version| {
+            eventually("the wallet has the amendment", || {
+                rig.runtime.block_on(amendments.catch_up());
+                (amendments.network().version_of(BankIndex(0)) == version).then_some(())
+            })
+        };
         enact(&rig, "--suspend 0").expect(0);
+        // A topic's first amendment reaches the relay anyway, through the shared keyring.
+        learn(&rig, 1);
         let mut rig = missed_by_one(rig, "--resume 0");
-        eventually("the wallet has the resumption", || {
-            rig.runtime.block_on(amendments.catch_up());
-            (amendments.network().version_of(BankIndex(0)) == 2).then_some(())
-        });
+        learn(&rig, 2);
         rig.kill(Validator, 0..1);
         courier.submit([rig.payment(0, 1).into()]).unwrap();
         let confirmed = async {
