@@ -84,3 +84,5 @@ Copies to archives may not be the whole cause. With nearly none, a run at 5,517 
 
 - The gateways refuse up to 40,000 copies a second in the outage, so their cores are nearly full before it ends. In the next second the archives take about half of those cores, against a third at `5de9e3f4`.
 - By reading, the lab queues a payment's three first-second copies for the archives behind the backlog, so many arrive after the return. A real wallet's do not.
+
+The code of the last attempt, and of Z3's, is [a patch](R2-KT6-Z3-failed-attempts.patch) against `7384b8c1`.

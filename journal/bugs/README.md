@@ -629,5 +629,7 @@ These were found at `5de9e3f4` or since. Each entry says what was fixed, what th
 | O8 | [A cut-off takes the word of an archive of the last release](R2-O8-cut-off-trusts-an-old-archive.md) |
 | O9 | [An archive acknowledges an earlier receipt, and does not keep it as one](R2-O9-earlier-receipt-is-dropped.md) |
 |  | [On a closed network with few validators, a till blamed the archives](R2-closed-till-blames-the-archives.md) |
+| L22 | [A restarted archive stays unready while another keeps getting receipts](R2-L22-copying-never-ends.md) |
+|  | [Two of the lab's hosts shared a draft file](R2-lab-hosts-shared-a-draft.md) |
 
 [Leads, and plans for open bugs](R2-leads-and-plans.md) are kept apart, and so is [the table of verdicts](verdicts.md) for the faults that were first only read.

@@ -22,3 +22,16 @@ and validators take 2% more CPU. None of that was won back. At `b9ad56cb`, befor
 
 The lab's payers and tills keep no journals, so this does not show what a real wallet or till now spends on asking the archives, or the SDK's second sync for each line. A few more fixes followed `4f7d6415`.
 The larger costs are in availability, and each [bug's entry](../bugs/README.md#rows-of-the-open-bugs) has its own.
+
+## Again at `a1ce3dad`
+
+The command was the same, but the machine's host was short of cores in all but the first pair of runs.
+
+| Case | Figure | `5de9e3f4` | `a1ce3dad` |
+|---|---|---|---|
+| Both | Seconds that cores waited for the host | 0.5, 59, 340 | 0.8, 591, 79 |
+| 60,000 a second | Payer's p99, ms | 174, 111, 10,945 | 108, 12,452, 115 |
+| | Validator, µs a payment | 45.2, 46.5, 46.4 | 46.5, 49.2, 45.2 |
+| The whole scheme | Payer's p99, ms | 39.2, 187, 101 | 37.9, 179, 73.2 |
+
+The lab counted no violation. Each release was overloaded in its one starved run. The others show no difference, but are too noisy to rule out the 27% above.
