@@ -1,6 +1,6 @@
 # X29. A busy device shut out the SDK's notes
 
-Status: fixed
+Status: a lost note is retried, but the long wait is open
 
 **Found by.** A tester of the clients (a model) gave the lead, and the fixer (a model) showed it.
 
@@ -13,3 +13,5 @@ Status: fixed
 **Tests.** "a device whose notes keep losing knocks" in `payer.test.ts`, and "gets a turn for its note…" in `catching-up.test.ts`.
 
 **Cost.** The busy device pauses for these too.
+
+**What stays open.** In one of two full runs, "gets a turn for its note…" still waited two minutes for the history, and signed nothing. The cause has not been sought. That case keeps its load and limit, and is marked as an open bug.
