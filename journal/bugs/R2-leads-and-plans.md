@@ -36,3 +36,4 @@ Each bug's own entry has more.
 - With every archive down, a second device that has missed a payment signs, and stays `pending`. Seen twice.
 - By reading, one reset link lets a restored archive say ready for a moment, and an edge that reaches only its bundler may answer `no_quorum` after 2.5 s.
 - At a load of 500 on 16 cores, three recordings of the black box's self-test never finished, and a till logged that a source lied about a validator's new key. They passed on a quieter machine.
+- Once in three tries, on crowded cores, an SDK request had no outcome 40 s after five validators had been restarted, paused for 16 s and resumed. A node may have been stuck. Look first at `continuity.rs`.
