@@ -43,7 +43,7 @@ impl Account {
         Self { bank, key: key_that_spells("tallyline treasury") }
     }
 
-    /// The account to which a bank's treasury pays its orders. Nothing is ever spent from it.
+    /// The account to which a bank's treasury pays its orders. It makes no payments but pay-backs.
     pub const fn orders(bank: BankIndex) -> Self {
         Self { bank, key: key_that_spells("tallyline orders") }
     }
@@ -56,6 +56,12 @@ impl Account {
     /// Whether this is one of the two accounts that are the bank's own.
     pub fn is_the_banks(&self) -> bool {
         self.is_treasury() || *self == Self::orders(self.bank)
+    }
+
+    /// The account from which payments to this one go back. A treasury's do not use its own line, where a stranger's payments, or
+    /// one that a suspension bars, would hold up the bank's orders.
+    pub fn pays_back_from(&self) -> Self {
+        if self.is_treasury() { Self::orders(self.bank) } else { *self }
     }
 }
 

@@ -195,16 +195,16 @@ impl Inquirer {
 
     /// Whether verified receipts show that its payee has paid a payment back in full. A no needs a majority of the archives.
     pub(crate) async fn is_returned(&self, original: &Terms) -> Option<bool> {
-        let id = original.id(self.network());
+        let (id, way_back) = (original.id(self.network()), (original.payee.pays_back_from(), original.payer));
         let shows = async |archive: &str| {
             let url = format!("{archive}/v1/payments?pays_back={id}&limit={PAGE}&fresh=true");
             let http = self.http().await.ok()?;
             let found: History = page(&self.passes, || http.get(&url)).await.ok()?;
             let mut amounts = HashMap::new();
             let confirmed = found.payments.iter().filter(|it| it.state == State::Confirmed);
-            for status in confirmed.filter(|it| (it.payer, it.payee) == (original.payee, original.payer)) {
+            for status in confirmed.filter(|it| (it.payer, it.payee) == way_back) {
                 let terms = self.receipt(status.id).await.ok()??.receipt.payment().terms;
-                let is_back = (terms.payer, terms.payee) == (original.payee, original.payer);
+                let is_back = (terms.payer, terms.payee) == way_back;
                 (is_back && PayBack::from_reference(&terms.reference)?.original == id).then_some(())?;
                 amounts.insert(status.id, u128::from(terms.amount.0)).is_none().then_some(())?;
             }

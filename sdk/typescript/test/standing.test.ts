@@ -17,6 +17,7 @@ import {
   type Wallet,
 } from "@tallyline/sdk";
 import { fetchTotals } from "../src/client/bank.js";
+import { treasuryOf } from "../src/protocol/account.js";
 import { encode } from "../src/protocol/codec.js";
 import { Payment, paymentId, signPayment, type Terms } from "../src/protocol/payment.js";
 import { Driver } from "../src/wallet/driver.js";
@@ -64,6 +65,12 @@ describe("a call that gets no receipt", { timeout: 5 * PATIENCE_MS }, () => {
       equal(await wallet.returned(id), null);
       await rejects(wallet.pay(bill(10n ** 12n, "yacht")), { code: "unknown" });
     }
+  });
+
+  test("counts what a bank pays back for its treasury", async () => {
+    const wallet = await devnet.wallet(await devnet.customer());
+    const { id } = await wallet.pay({ payee: treasuryOf(wallet.account), amount: 6n, reference: "slip" });
+    await eventually("it has gone back", async () => (await wallet.returned(id)) === 6n);
   });
 
   test("does not say that a wrong amount was kept, unless the archives do", async (t) => {

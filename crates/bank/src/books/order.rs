@@ -66,6 +66,10 @@ pub struct Control {
 }
 
 impl Order {
+    /// From this check's date on, what others pay to the bank's own accounts goes back. Earlier payments stay, since releases that
+    /// never give it let the bank keep them.
+    pub const RETURNING: Self = Self::Check { paid_back_until: Some(Timestamp::ZERO) };
+
     /// The reference that says this.
     pub fn reference(&self) -> Reference {
         Reference::new(&wire::encode(&(TAG, self))).expect("an order has at most 89 bytes")

@@ -1,6 +1,7 @@
 //! What a confirmed payment does to the books: to its payer, to its payee, and, if it is an order, to the account that it names.
 
 use serde::{Deserialize, Serialize};
+use tallyline_paperwork::Category;
 use tallyline_protocol::{
     Account, Amount, Format, Generation, Offset, PayBack, PaymentId, PublicKey, REVOKING_FROM, Reference,
     Timestamp, ValidatorSet,
@@ -248,7 +249,8 @@ impl<R: Rows> Books<R> {
     }
 
     fn credit(&mut self, entry: &Entry, posting: &Posting) -> Result<()> {
-        let account = &entry.payee.key;
+        let is_a_withdrawal = Category::of(entry.payer, entry.payee, entry.by_bank) == Category::Withdrawal;
+        let account = &if is_a_withdrawal { entry.payee } else { entry.payee.pays_back_from() }.key;
         self.note_date(entry);
         if self.standing_mut(account)?.has_stand_ins && self.stand_ins(account, &entry.id)? > 0 {
             self.has_met_a_repeat = true;
@@ -259,7 +261,7 @@ impl<R: Rows> Books<R> {
         // Feeds may bring a payment after its account's opening, though it came before and has an order to go back.
         let standing = self.standing_mut(account)?;
         let is_claimed = standing.was_opened && Some(entry.issued_at) > standing.paid_back_until;
-        if is_claimed { Ok(()) } else { self.note_unclaimed(entry) }
+        if is_claimed || is_a_withdrawal { Ok(()) } else { self.note_unclaimed(entry) }
     }
 
     /// A name comes twice only if history that was given up as lost turns up again.
@@ -305,6 +307,7 @@ impl<R: Rows> Books<R> {
         let unknown =
             crate::Error::Inconsistent("its treasury has given an order that this version cannot read");
         match Order::from_reference(&entry.reference).ok_or(unknown)? {
+            Order::RETURNING => self.note_returning(entry.issued_at)?,
             Order::Check { paid_back_until } => {
                 self.overview.paid_back_until = self.overview.paid_back_until.max(paid_back_until);
                 if let Some(time) = paid_back_until.filter(|_| self.overview.restore.is_some()) {

@@ -8,6 +8,7 @@ use tallyline_protocol::{Account, Amount, BankIndex, PayBack, PaymentId, PublicK
 use super::{Books, Entry, Key, Rows, Table};
 use crate::Result;
 
+const RETURNING_SINCE: &str = "returning since";
 const LOWEST: PaymentId = PaymentId([0; 32]);
 const HIGHEST: PaymentId = PaymentId([0xff; 32]);
 
@@ -18,6 +19,7 @@ pub struct Unclaimed {
     pub id: PaymentId,
     pub issued_at: Timestamp,
     pub payer: Account,
+    /// The account from which it goes back.
     pub payee: PublicKey,
     pub amount: Amount,
 }
@@ -88,6 +90,25 @@ impl<R: Rows> Books<R> {
         Ok(found)
     }
 
+    /// The date of the first [`Order::RETURNING`](super::Order::RETURNING).
+    pub fn returning_since(&self) -> Result<Option<Timestamp>> {
+        self.read(&Key::note(RETURNING_SINCE))
+    }
+
+    /// Whether a payment is to one of the bank's own accounts, and was confirmed before those went back.
+    pub fn is_the_banks_to_keep(&self, unclaimed: &Unclaimed) -> Result<bool> {
+        let since = self.returning_since()?;
+        let posting = self.posting(unclaimed.issued_at, &unclaimed.id)?;
+        Ok(posting
+            .is_some_and(|it| it.payee.is_the_banks() && since.is_none_or(|since| it.timestamp < since)))
+    }
+
+    pub(super) fn note_returning(&mut self, date: Timestamp) -> Result<()> {
+        let since = self.returning_since()?.map_or(date, |since| since.min(date));
+        self.write(Key::note(RETURNING_SINCE), &since);
+        Ok(())
+    }
+
     /// Stops listing a payment that will never go back. It stays part of its account's balance.
     pub fn keep(&mut self, unclaimed: &Unclaimed) {
         self.rows.set(Key::unclaimed(&unclaimed.payer, &unclaimed.id), None);
@@ -95,12 +116,14 @@ impl<R: Rows> Books<R> {
 
     pub(super) fn note_unclaimed(&mut self, entry: &Entry) -> Result<()> {
         let &Entry { id, issued_at, payer, payee, .. } = entry;
-        if PayBack::from_reference(&entry.reference).is_none()
-            && !payee.is_the_banks()
-            && !self.is_returned(&id)?
-        {
-            let unclaimed =
-                Unclaimed { id, issued_at, payer, payee: payee.key, amount: entry.range.amount() };
+        if PayBack::from_reference(&entry.reference).is_none() && !self.is_returned(&id)? {
+            let unclaimed = Unclaimed {
+                id,
+                issued_at,
+                payer,
+                payee: payee.pays_back_from().key,
+                amount: entry.range.amount(),
+            };
             self.write(Key::unclaimed(&payer, &id), &unclaimed);
             self.overview.unclaimed += 1;
         }

@@ -217,7 +217,7 @@ impl<R: Rows> Teller<R> {
 
     /// Shows the validators an account's floor, since its holder may be idle. The treasury's next run shows its own.
     pub fn carry_floor(&mut self, account: PublicKey) {
-        if !self.address(account).is_the_banks() {
+        if !self.address(account).is_treasury() {
             self.desk(account).must_revoke = true;
         }
     }
@@ -231,6 +231,7 @@ impl<R: Rows> Teller<R> {
     pub fn handle_complete(&mut self, now: Now, restore: Option<Offset>) -> Result<bool> {
         if self.phase() == Phase::Started && restore == self.books.overview().restore {
             self.books.handle_fact(Fact::Complete(self.calendar().date(now) + MAX_ISSUED_AHEAD))?;
+            self.treasury.wants_a_check |= self.books.returning_since()?.is_none();
         }
         Ok(self.books.overview().restore.is_none())
     }

@@ -1,4 +1,4 @@
-//! Choosing which payments go back. Only one to an account that has never been open is ordered to.
+//! Choosing which payments go back. Only one to an account that has never been open is ordered to. That includes the bank's own two.
 //!
 //! A pay-back needs a confirmed [`Order::Check`](crate::books::Order::Check) that covers the payment's date. Every later opening
 //! repeats that date as the account's `paid_back_until`, so its till knows which payments to ask the bank about.
@@ -88,6 +88,7 @@ impl<R: Rows> Teller<R> {
                 let is_due = self.books.is_due_back(&owed.payee, &owed.id)?;
                 if (standing.was_opened && !is_due)
                     || is_absurd
+                    || (!is_due && self.books.is_the_banks_to_keep(&owed)?)
                     || (self.books.lost_before().accounts.contains(&LostBefore::name_of(&owed.payee))
                         && !is_due)
                     || Some(owed.issued_at) <= self.books.overview().kept_until

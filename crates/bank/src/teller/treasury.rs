@@ -210,8 +210,12 @@ impl<R: Rows> Teller<R> {
         self.order_pay_backs(pay_backs, &mut plan)?;
         let paid_back_until = self.paid_back_until();
         let needs_a_run = std::mem::take(&mut self.treasury.wants_a_check) || is_starting;
-        if (needs_a_run && plan.drafts.is_empty()) || paid_back_until > self.books.overview().paid_back_until
+        let allows_more = paid_back_until > self.books.overview().paid_back_until;
+        // A run has one check at most, since the receipt of either would start the process.
+        if !allows_more && self.books.overview().restore.is_none() && self.books.returning_since()?.is_none()
         {
+            plan.drafts.push(self.draft(Order::RETURNING));
+        } else if allows_more || (needs_a_run && plan.drafts.is_empty()) {
             plan.drafts.push(self.draft(Order::Check { paid_back_until }));
         }
         if !plan.drafts.is_empty() {

@@ -402,12 +402,62 @@ fn a_second_process_takes_over_from_one_that_is_never_idle() {
     assert_eq!(phase, Phase::Started, "it has not taken over");
 }
 
-/// Expected to fail: only a customer's line can make a pay-back.
+/// Confirms a holder's payment to one of the bank's own accounts.
+fn pay_the_bank(world: &mut World, payer: u64, payee: fn(BankIndex) -> Account, offset: u64, amount: u64) {
+    let terms = world.sample.terms(payer, 1, offset, amount).dated(world.now.wall);
+    world.log.push(Terms { payee: payee(BankIndex(0)), ..terms });
+}
+
 #[test]
-#[should_panic = "it stays with the bank"]
-fn a_strangers_payment_to_the_treasury_goes_back() {
+fn a_strangers_payment_to_the_treasury_goes_back_once_whatever_is_restored() {
+    for (payee, loses_its_disks) in
+        [Account::treasury, Account::orders].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let (mut world, mut bank) = start();
+        let backup = bank.clone();
+        pay_the_bank(&mut world, 1, payee, 0, 40);
+        if loses_its_disks {
+            bank = world.start(None);
+        }
+        for disks in [Some(&backup), None, None] {
+            world.run(&mut bank, 10);
+            assert_eq!(world.paid_to(1), [40]);
+            bank = world.start(disks);
+        }
+    }
+}
+
+#[test]
+fn a_customers_payment_to_the_treasury_goes_back_and_a_withdrawal_does_not() {
     let (mut world, mut bank) = start();
-    world.log.push(Terms { payee: Account::treasury(BankIndex(0)), ..world.sample.terms(1, CAROL, 0, 40) });
+    pay_the_bank(&mut world, CAROL, Account::treasury, 0, 40);
+    world.order(&mut bank, CAROL, withdraw("fee", 7)).unwrap();
     world.run(&mut bank, 10);
-    assert_eq!(world.paid_to(1), [40], "it stays with the bank");
+    assert_eq!((world.paid_to(CAROL), world.standing(&bank, CAROL).balance()), (vec![100, 40], 93));
+}
+
+#[test]
+fn what_the_treasury_was_paid_under_an_earlier_release_stays() {
+    let mut world = World::new();
+    pay_the_bank(&mut world, 1, Account::treasury, 0, 40);
+    for _ in 0..2 {
+        let mut bank = world.start(None);
+        world.run(&mut bank, 10);
+    }
+    assert!(world.paid_to(1).is_empty());
+}
+
+#[test]
+fn a_pay_back_for_the_treasury_that_validators_refuse_holds_up_no_order() {
+    let (mut world, mut bank) = start();
+    world.is_ignored = |it| it.payer.bank != it.payee.bank;
+    pay_the_bank(&mut world, 1, Account::treasury, 0, 40);
+    world.until(&mut bank, |it| it.sending.iter().any(|(_, it)| it.payer.bank != it.payee.bank));
+    let ticket = world.ask(&mut bank, CAROL, deposit("meanwhile", 1));
+    world.run(&mut bank, 1);
+    assert_eq!(bank.answers[&ticket], Ok(()));
+    world.run(&mut bank, 30);
+    world.is_ignored = |_| false;
+    world.run(&mut bank, 10);
+    assert_eq!(world.paid_to(1), [40]);
 }

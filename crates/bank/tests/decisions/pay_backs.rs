@@ -64,13 +64,13 @@ fn nothing_goes_back_until_the_opening_orders_are_carried_out() {
 }
 
 #[test]
-fn neither_a_pay_back_nor_a_payment_to_the_bank_itself_goes_back() {
+fn a_pay_back_does_not_go_back_and_the_banks_own_accounts_cannot_be_opened() {
     let mut world = World::new();
     let mut bank = world.start(None);
     let reference = PayBack { original: world.pay(2, 1, 1).1, number: 0 }.reference();
     world.log.push(Terms { reference, ..world.sample.terms(1, CAROL, 0, 7) });
     for (offset, payee) in [(7, Account::treasury(BankIndex(0))), (8, Account::orders(BankIndex(0)))] {
-        world.log.push(Terms { payee, ..world.sample.terms(1, CAROL, offset, 1) });
+        world.log.push(Terms { payee, reference, ..world.sample.terms(1, CAROL, offset, 1) });
         let ticket = bank.teller.handle_request(world.now, payee.key, Request::OPEN).unwrap();
         world.run(&mut bank, 2);
         assert_eq!(bank.answers[&ticket], Err(Refused::NotOpen));

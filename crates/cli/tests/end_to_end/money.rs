@@ -9,7 +9,9 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use serde_json::Value;
 use tallyline_devnet::{OPENING_DEPOSIT, Plan, Role};
-use tallyline_protocol::{Amount, Grant, Offset, PayBack, Payment, PaymentId, Reference, Run, Terms, wire};
+use tallyline_protocol::{
+    Account, Amount, BankIndex, Grant, Offset, PayBack, Payment, PaymentId, Reference, Run, Terms, wire,
+};
 use tallyline_service::api::archive::History;
 use tallyline_service::api::bank::{AccountState, Sum};
 use tallyline_service::api::client::{self, call};
@@ -276,6 +278,22 @@ fn a_payment_to_an_account_that_is_not_open_is_paid_back_once_across_crashes_and
         PayBack::from_reference(&reference).unwrap().original.to_string()
     });
     assert_eq!(named.collect::<BTreeSet<_>>(), originals);
+}
+
+#[test]
+fn a_payment_to_a_treasury_goes_back_though_its_bank_has_lost_both_disks() {
+    let mut rig = Rig::exactly(&Plan::default());
+    let treasuries = [0, 1].map(|bank| Account::treasury(BankIndex(bank)));
+    let pay = |to, amount| format!("pay --dir . --from alice --to {to} --amount {amount} --reference slip");
+    treasuries.iter().for_each(|to| _ = rig.run(&pay(to, 7)).expect(0));
+    rig.assert_spendable("alice", START);
+
+    // The wallet takes another amount for a bill only once it has seen the pay-back.
+    rig.kill(Role::Bank, 0..2);
+    treasuries.iter().for_each(|to| _ = rig.run(&pay(to, 9)).expect(0));
+    rig.wipe(Role::Bank, 0..2);
+    rig.restart(Role::Bank, 0..2);
+    rig.assert_spendable("alice", START);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 // Searching the archives for confirmed payments. Anyone can use any reference, so only receipts are believed.
 
 import { ensure, TallylineError } from "../error.js";
+import { paysBackFrom } from "../protocol/account.js";
 import { decode, type Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import { payBackOf } from "../protocol/payback.js";
@@ -107,7 +108,7 @@ export function payBacksSearch(original: { id: Hex; terms: Terms }, found: PayBa
     query: { pays_back: original.id },
     isWanted: (id, terms) =>
       !found.has(id) &&
-      terms.payer === payee &&
+      terms.payer === paysBackFrom(payee) &&
       terms.payee === payer &&
       payBackOf(terms)?.original === original.id,
     onFound: ({ id, payment }) => found.set(id, payment.terms),

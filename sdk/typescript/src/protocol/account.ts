@@ -49,13 +49,17 @@ export function parseAddress(address: string): Account {
   return accountOf(bank, key);
 }
 
-/** The account from which this account's bank pays deposits. */
-export function treasuryOf(account: Account): Account {
-  return accountOf(
-    parseAccount(account).bank,
-    hex.encode(new TextEncoder().encode("tallyline treasury")).padEnd(64, "0"),
-  );
+/** The account at the same bank whose key spells `text`. */
+function spelling(text: string, account: Account): Account {
+  return accountOf(parseAccount(account).bank, hex.encode(new TextEncoder().encode(text)).padEnd(64, "0"));
 }
+
+/** The account from which this account's bank pays deposits. */
+export const treasuryOf = (account: Account): Account => spelling("tallyline treasury", account);
+
+/** The account from which payments to this one go back. A treasury's come from its bank's second account. */
+export const paysBackFrom = (account: Account): Account =>
+  account === treasuryOf(account) ? spelling("tallyline orders", account) : account;
 
 export const Account = mapped(
   struct({ bank: u16, key: hash }),
