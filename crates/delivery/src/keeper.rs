@@ -1,4 +1,4 @@
-//! Judging passes on a closed network. A node stores nothing, so it asks the archives whether one has been revoked.
+//! Judging passes on a closed network. A node stores nothing, so it asks the archives whether one has been revoked, or else its bank.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,10 +29,11 @@ impl Keeper for AskingArchives {
     }
 
     /// Goes by a majority of the archives, since one may be stale or lie. If too few answer, it goes by most of those, and a tie
-    /// refuses the pass.
+    /// refuses the pass. If none answers, it goes by the account's bank.
     async fn judge(&self, pass: &Pass, viewer: Viewer) -> Result<Viewer, Problem> {
         let Viewer::Account(account) = viewer else { return Ok(viewer) };
-        let unchecked = || Problem::unavailable("not_ready", "no archive says whether this pass still holds");
+        let unchecked =
+            || Problem::unavailable("not_ready", "no archive or bank says whether this pass still holds");
         if !self.amendments.learn_removals(pass).await {
             return Err(unchecked());
         }
@@ -44,7 +45,7 @@ impl Keeper for AskingArchives {
             let request = self.http.get(format!("{url}/v1/pass")).timeout(PROMISED);
             async move {
                 tokio::time::sleep(HEAD_START * u32::from(rank >= majority)).await;
-                self.amendments.show(pass, request).await
+                self.holds(pass, request).await
             }
         };
         let mut answers = FuturesUnordered::from_iter((0..archives.len()).map(ask));
@@ -53,20 +54,33 @@ impl Keeper for AskingArchives {
             && let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await
         {
             match answer {
-                Ok(_) => holds += 1,
-                Err(CallError::Refused(problem))
-                    if problem.extensions.get("reason").is_some_and(|it| it == "revoked") =>
-                {
-                    revoked += 1;
-                }
-                Err(_) => continue,
+                Some(true) => holds += 1,
+                Some(false) => revoked += 1,
+                None => continue,
             }
             deadline = deadline.min(Instant::now() + self.second_opinion);
         }
-        if holds + revoked == 0 {
-            return Err(unchecked());
+        let is_good = if holds + revoked > 0 {
+            holds > revoked
+        } else {
+            let url = network.bank(account.bank).and_then(|it| it.http.as_ref()).ok_or_else(unchecked)?;
+            let request = self.http.get(format!("{url}/v1/accounts/{account}")).timeout(PROMISED);
+            self.holds(pass, request).await.ok_or_else(unchecked)?
+        };
+        Ok(if is_good { viewer } else { Viewer::Stranger(PassError::Revoked) })
+    }
+}
+
+impl AskingArchives {
+    /// What a server says of a pass that is shown with this request, if anything.
+    async fn holds(&self, pass: &Pass, request: reqwest::RequestBuilder) -> Option<bool> {
+        match self.amendments.show(pass, request).await {
+            Ok(_) => Some(true),
+            Err(CallError::Refused(problem)) => {
+                (problem.extensions.get("reason")? == "revoked").then_some(false)
+            }
+            Err(_) => None,
         }
-        Ok(if holds > revoked { viewer } else { Viewer::Stranger(PassError::Revoked) })
     }
 }
 

@@ -25,6 +25,7 @@ use parking_lot::Mutex;
 use serde::Deserialize;
 pub use table::{ARCHIVE, Access, BANK, COMMON, DELIVERY, GATEWAY, Table};
 use tallyline_protocol::{Account, BankIndex, Network, Pass, PassError, PublicKey, Retry, Viewer};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::http::is_stream;
@@ -39,8 +40,11 @@ const ADVICE: &str = "This network is closed. An account's bank gives its signer
                       /v1/accounts/{account}/pass), to be sent as `Authorization: Bearer` or as `?pass=`";
 /// How often the pass of an open stream is checked against the network and the clock.
 const REVERIFY: Duration = Duration::from_secs(2);
-/// The pause before the keeper judges it again. With two slow judgements, that stays under 30 s.
+/// The pause before the keeper judges it again, and before it tries again if it cannot.
 const REJUDGE: Duration = Duration::from_secs(18);
+const RETRY: Duration = Duration::from_secs(3);
+/// A stream ends this long after the last question to which the keeper answered that its pass holds. The promise is 30 s.
+const GOOD_FOR: Duration = Duration::from_secs(28);
 /// About 30 MB of passes whose signatures need no second check.
 const MAX_REMEMBERED: usize = 200_000;
 
@@ -101,6 +105,7 @@ async fn enter<K: Keeper>(
     let (mut parts, body) = request.into_parts();
     let access = doors.access(&parts)?;
     let pass = if access == Access::Anyone { Err(PassError::Missing) } else { shown_pass(&parts) };
+    let asked_at = Instant::now();
     let visitor = Visitor(doors.viewer(pass).await?);
     visitor.require(match access {
         Access::Anyone | Access::ByPayment => true,
@@ -117,23 +122,30 @@ async fn enter<K: Keeper>(
         return Ok(response);
     }
     // The watch has a task of its own, since nothing polls a body that its client does not read.
-    let watch = AbortOnDropHandle::new(tokio::spawn(async move { doors.lapse(pass, visitor.0).await }));
+    let watch =
+        AbortOnDropHandle::new(tokio::spawn(async move { doors.lapse(pass, visitor.0, asked_at).await }));
     Ok(response.map(|body| Body::from_stream(body.into_data_stream().take_until(watch))))
 }
 
 impl<K: Keeper> Doors<K> {
-    /// Returns once a pass no longer shows `viewer`. One that cannot be judged just now has not lapsed.
-    async fn lapse(&self, pass: Result<Pass, PassError>, viewer: Viewer) {
+    /// Returns once a pass no longer shows `viewer`, as it did at `asked_at`, or the keeper has long been unable to tell.
+    async fn lapse(&self, pass: Result<Pass, PassError>, viewer: Viewer, mut asked_at: Instant) {
         let unverified = async {
             while pass.and_then(|pass| self.verify(pass)).unwrap_or_else(Viewer::Stranger) == viewer {
-                tokio::time::sleep(REVERIFY).await;
+                sleep(REVERIFY).await;
             }
         };
         let revoked = async {
+            let mut due_at = asked_at + REJUDGE;
             loop {
-                tokio::time::sleep(REJUDGE).await;
-                if self.viewer(pass).await.is_ok_and(|now| now != viewer) {
-                    return;
+                let question = async {
+                    sleep_until(due_at).await;
+                    (Instant::now(), self.viewer(pass).await)
+                };
+                match timeout_at(asked_at + GOOD_FOR, question).await {
+                    Ok((at, Ok(shown))) if shown == viewer => (asked_at, due_at) = (at, at + REJUDGE),
+                    Ok((_, Err(_))) => due_at = Instant::now() + RETRY,
+                    _ => return,
                 }
             }
         };

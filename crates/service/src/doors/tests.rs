@@ -12,6 +12,8 @@ use super::*;
 struct Fickle {
     network: Mutex<Arc<Network>>,
     has_revoked: AtomicBool,
+    /// It cannot answer a question that comes before this.
+    back_at: Mutex<Instant>,
 }
 
 impl Keeper for Arc<Fickle> {
@@ -21,6 +23,9 @@ impl Keeper for Arc<Fickle> {
 
     /// It takes as long as a delivery node may wait for the archives.
     async fn judge(&self, _: &Pass, viewer: Viewer) -> Result<Viewer, Problem> {
+        if Instant::now() < *self.back_at.lock() {
+            return Err(Problem::unavailable("not_ready", "nobody answers"));
+        }
         let has_revoked = self.has_revoked.load(SeqCst);
         tokio::time::sleep(Duration::from_secs(5)).await;
         Ok(if has_revoked { Viewer::Stranger(PassError::Revoked) } else { viewer })
@@ -30,8 +35,11 @@ impl Keeper for Arc<Fickle> {
 /// Whether an endless stream gives anything after a change, during which its client has read nothing for so many seconds.
 async fn goes_on(change: impl FnOnce(&Sample, &Fickle), seconds: u64) -> bool {
     let sample = Sample::new(1, 6).with_archives(2).closed();
-    let keeper =
-        Arc::new(Fickle { network: Arc::new(sample.network.clone()).into(), has_revoked: false.into() });
+    let keeper = Arc::new(Fickle {
+        network: Arc::new(sample.network.clone()).into(),
+        has_revoked: false.into(),
+        back_at: Instant::now().into(),
+    });
     let endless = async || {
         let events = futures_util::stream::repeat(Ok::<_, Infallible>("data: a payment\n\n"));
         ([("content-type", "text/event-stream")], Body::from_stream(events))
@@ -54,6 +62,14 @@ async fn goes_on(change: impl FnOnce(&Sample, &Fickle), seconds: u64) -> bool {
 async fn a_stream_that_is_not_read_ends_with_its_pass() {
     assert!(goes_on(|_, _| {}, 100).await);
     assert!(!goes_on(|_, keeper| keeper.has_revoked.store(true, SeqCst), 30).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_outlasts_only_a_short_time_in_which_its_pass_cannot_be_judged() {
+    for (away_s, seconds, lasts) in [(20, 100, true), (100, 30, false)] {
+        let leave = |_: &Sample, keeper: &Fickle| *keeper.back_at.lock() += Duration::from_secs(away_s);
+        assert_eq!(goes_on(leave, seconds).await, lasts);
+    }
 }
 
 #[tokio::test(start_paused = true)]

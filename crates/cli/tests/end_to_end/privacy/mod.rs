@@ -266,10 +266,8 @@ fn a_new_key_voids_the_old_passes_and_their_streams_and_no_pass_is_logged() {
     }
 }
 
-/// An open bug: a delivery node ends a stream only on an archive's word, so it goes on showing receipts to the old key.
-#[test]
-#[should_panic(expected = "the stream is still open")]
-fn a_new_key_ends_a_delivery_nodes_stream_though_the_archives_are_down() {
+/// Whether Bob's stream from a delivery node ends in the promised time, if every archive dies and `change` follows.
+fn ends_with_no_archive(change: impl FnOnce(&mut Scene)) -> bool {
     let mut scene = Scene::new();
     let (bob, http) = (scene.bob, reqwest::Client::builder().no_proxy().build().unwrap());
     let url = format!("{}/v1/accounts/{bob}/receipts", scene.rig.node(Role::Delivery.node(0)).http);
@@ -278,10 +276,31 @@ fn a_new_key_ends_a_delivery_nodes_stream_though_the_archives_are_down() {
         scene.rig.runtime.block_on(async { request.send().await }).ok()?.error_for_status().ok()
     });
     scene.rig.kill(Role::Archive, 0..3);
-    scene.order(bob, "/signer", json!({"key": SecretKey::generate().public()}));
+    change(&mut scene);
     let promised = std::time::Duration::from_secs(30);
-    let ended = scene.rig.runtime.block_on(async { tokio::time::timeout(promised, stream.bytes()).await });
-    assert!(ended.is_ok(), "the stream is still open");
+    scene.rig.runtime.block_on(async { tokio::time::timeout(promised, stream.bytes()).await }).is_ok()
+}
+
+fn give_bob_a_new_key(scene: &mut Scene) {
+    scene.order(scene.bob, "/signer", json!({"key": SecretKey::generate().public()}));
+}
+
+#[test]
+fn a_new_key_ends_a_delivery_nodes_stream_though_the_archives_are_down() {
+    assert!(ends_with_no_archive(give_bob_a_new_key));
+}
+
+#[test]
+fn a_new_key_ends_a_delivery_nodes_stream_though_the_bank_dies_too() {
+    assert!(ends_with_no_archive(|scene| {
+        give_bob_a_new_key(scene);
+        scene.rig.kill(Role::Bank, 1..2);
+    }));
+}
+
+#[test]
+fn a_good_pass_keeps_a_delivery_nodes_stream_though_the_archives_are_down() {
+    assert!(!ends_with_no_archive(|_| {}));
 }
 
 #[test]
