@@ -12,6 +12,7 @@
 
 mod calendar;
 mod desk;
+mod knocks;
 mod outbox;
 mod pay_backs;
 mod request;
@@ -173,9 +174,12 @@ impl<R: Rows> Teller<R> {
         {
             self.stirred.insert(payer.key);
         }
-        let is_old = matches!(fact, Fact::Confirmed(Entry { format: Format::One, .. }));
+        let entry = if let Fact::Confirmed(entry) = fact { Some(entry) } else { None };
         let is_new = self.books.handle_fact(fact)?;
-        self.is_upgraded |= is_old && is_new;
+        if is_new && let Some(entry) = &entry {
+            self.is_upgraded |= entry.format == Format::One;
+            self.make_way_for(now, entry);
+        }
         Ok(is_new)
     }
 

@@ -55,6 +55,16 @@ impl Spender {
         !self.run.is_empty() || !self.cancels.is_empty()
     }
 
+    /// How many runs it has signed since its last receipt.
+    pub fn tries(&self) -> u32 {
+        self.tries
+    }
+
+    /// Signs no run before this steady time.
+    pub fn pause_until(&mut self, time: Timestamp) {
+        self.paused_until = self.paused_until.max(time);
+    }
+
     /// A payment of its run has a receipt.
     pub fn handle_receipt(&mut self) {
         self.tries = 0;
@@ -75,7 +85,7 @@ impl Spender {
         if known >= self.end && !self.run.is_empty() {
             self.run.drain(..).for_each(|id| _ = outbox.withdraw(id));
             if self.tries > 1 {
-                self.paused_until = now.steady + self.pause(outbox);
+                self.pause_until(now.steady + self.pause(outbox));
             }
         }
         if known >= goal {

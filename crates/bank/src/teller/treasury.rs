@@ -38,6 +38,8 @@ pub(super) struct Treasury {
     pub to_order_back: BTreeMap<Ticket, Unclaimed>,
     /// The accounts that the last run opened, or would have but for their pay-backs.
     pub opening: BTreeSet<PublicKey>,
+    /// Its last [knock](super::knocks).
+    pub knock: Option<PaymentId>,
     /// Changes come first, so that no bulk of openings and deposits holds up a freeze.
     jobs: BTreeMap<(bool, Ticket), Job>,
     /// The payment whose noes will tell the time.
@@ -89,6 +91,7 @@ impl Treasury {
             wanted_until: None,
             to_order_back: BTreeMap::new(),
             opening: BTreeSet::new(),
+            knock: None,
             jobs: BTreeMap::new(),
             probe: None,
             has_resumed: false,
@@ -221,6 +224,7 @@ impl<R: Rows> Teller<R> {
         if !plan.drafts.is_empty() {
             self.treasury.runs += 1;
             self.treasury.spender.sign(now, &standing, plan.drafts, &mut self.outbox);
+            self.knock_if_shut_out(now);
         }
         Ok(())
     }

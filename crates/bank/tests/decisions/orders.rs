@@ -386,9 +386,7 @@ fn a_deposit_under_the_id_of_a_payment_of_format_1_counts_only_if_the_upgrade_le
     }
 }
 
-/// Expected to fail: its first payment must follow the last of the other's, which has always signed one more by then.
 #[test]
-#[should_panic = "it has not taken over"]
 fn a_second_process_takes_over_from_one_that_is_never_idle() {
     let (mut world, mut first) = start();
     let mut second = world.boot(None);
@@ -400,6 +398,23 @@ fn a_second_process_takes_over_from_one_that_is_never_idle() {
     let phase = second.teller.phase();
     world.until(&mut second, |it| it.teller.phase() == Phase::Started);
     assert_eq!(phase, Phase::Started, "it has not taken over");
+}
+
+#[test]
+fn a_process_that_knocks_and_never_starts_makes_no_order_fail() {
+    let (mut world, mut first) = start();
+    let mut second = world.boot(None);
+    for name in 0..600 {
+        world.ask(&mut first, CAROL, deposit(&format!("wire {name}"), 1));
+        [&mut first, &mut second].into_iter().for_each(|it| world.think(it));
+        second.sending.retain(|(_, it)| it.is_self_payment());
+        [&mut first, &mut second].into_iter().for_each(|it| world.deliver(it));
+    }
+    world.run(&mut first, 5);
+    let knocks = world.log.iter().filter(|it| it.payer.is_treasury() && it.is_self_payment()).count();
+    assert!((1..=6).contains(&knocks), "{knocks}");
+    assert!(first.answers.values().all(Result::is_ok));
+    assert_eq!(world.standing(&first, CAROL).balance(), 700);
 }
 
 /// Confirms a holder's payment to one of the bank's own accounts.

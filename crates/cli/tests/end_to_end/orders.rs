@@ -216,11 +216,7 @@ fn a_new_key_spends_the_same_address_and_pays_no_old_bill_again_and_the_old_key_
 #[test]
 fn a_bank_stops_for_good_once_another_process_has_started_with_its_key() {
     let mut rig = Rig::whole();
-    let mut config = tallyline_bank::Config::load(&rig.node(Bank.node(1)).config).unwrap();
-    [config.data, config.mirror] = ["second", "second-mirror"].map(|name| rig.devnet.dir().join(name));
-    config.http.listen.set_port(0);
-    fs::write(rig.devnet.dir().join("second.toml"), toml::to_string(&config).unwrap()).unwrap();
-    let second = Background::start(rig.devnet.dir(), "bank --config second.toml");
+    let second = start_a_second_process(&rig);
     for _ in 0..2 {
         assert!(rig.last_words(Bank.node(1)).contains("another process has started"));
         rig.restart(Bank, 1..2);
@@ -230,4 +226,36 @@ fn a_bank_stops_for_good_once_another_process_has_started_with_its_key() {
     fs::remove_file(rig.node(Bank.node(1)).data.join("superseded")).unwrap();
     rig.restart(Bank, 1..2);
     Thief::new(&rig);
+}
+
+#[test]
+fn a_bank_that_is_never_idle_stops_too() {
+    let mut rig = Rig::whole();
+    let bob = rig.devnet.customers().unwrap()[1].account;
+    for clerk in 0..8 {
+        let request = rig.as_operator(1, Method::POST, "orders");
+        rig.runtime.spawn(async move {
+            for number in 0_u64.. {
+                let order = json!({"deposit": bob, "name": format!("wire {clerk}-{number}"), "amount": "1"});
+                let answer = request.try_clone().unwrap().body(format!("{order}\n")).send().await;
+                let Ok(answer) = answer else { break };
+                _ = answer.text().await;
+            }
+        });
+    }
+    eventually("it is busy", || {
+        let state = rig.order(Method::GET, bob, "", json!({})).unwrap();
+        (state.balance > (OPENING_DEPOSIT.0 + 100).into()).then_some(())
+    });
+    let _second = start_a_second_process(&rig);
+    assert!(rig.last_words(Bank.node(1)).contains("another process has started"));
+}
+
+/// Another process of bank 1, on empty disks.
+fn start_a_second_process(rig: &Rig) -> Background {
+    let mut config = tallyline_bank::Config::load(&rig.node(Bank.node(1)).config).unwrap();
+    [config.data, config.mirror] = ["second", "second-mirror"].map(|name| rig.devnet.dir().join(name));
+    config.http.listen.set_port(0);
+    fs::write(rig.devnet.dir().join("second.toml"), toml::to_string(&config).unwrap()).unwrap();
+    Background::start(rig.devnet.dir(), "bank --config second.toml")
 }
