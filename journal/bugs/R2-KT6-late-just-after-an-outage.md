@@ -86,3 +86,31 @@ Copies to archives may not be the whole cause. With nearly none, a run at 5,517 
 - By reading, the lab queues a payment's three first-second copies for the archives behind the backlog, so many arrive after the return. A real wallet's do not.
 
 The code of the last attempt, and of Z3's, is [a patch](R2-KT6-Z3-failed-attempts.patch) against `7384b8c1`.
+
+## Where the late payments wait
+
+A third attempt traced every copy and profiled the nodes. It found no fix. It had eight cores, on a machine with a load average of 35 to 124.
+At 4,000 a second the unchanged code took 851, 866, 1,008, 1,273, 1,388 and 8,490 ms, and `5de9e3f4` took 557 and 1,965. Some of those runs were profiled, and the earliest may have shared their cores.
+In one run each, the new nodes with the old lab took 755 ms, and the old nodes with the new lab 686. So mixing the programs blamed neither alone.
+
+- **They wait mostly for a gateway's HTTP threads,** in the first second after the return. Validators answered new bundles within about 200 ms. A finished reply then waited up to 400 ms for those threads.
+- **The rig's three archives take those threads' cores.** In the first half second the gateways got 1.2 to 1.3 cores and the archives 1.3 to 1.6. At `5de9e3f4` they got 1.5 to 1.9, and 0.7 to 0.9.
+  In 2.5 s the archives' HTTP threads had 778 samples, against 12. Most of their answers were refusals.
+- **The lab moves that work to after the return.** A payment of the outage owes each archive a copy in its first second. Those queue for the backlog's sockets, and leave seconds late.
+  By reading, a payment that misses its second queues behind them, which would explain the figures of many seconds.
+
+| Trial at 4,500 a second. In all but the first, a refused request searches no places. | Slowest new payment, ms |
+|---|---|
+| `5de9e3f4` | 787 |
+| Nothing else | 4,553 and 1,219 |
+| Archives park four times as many | 1,398, and the backlog did not drain in time |
+| A: with no quorum, a gateway refuses retries before its relay | 549, 1,064 and 907 |
+| B: A, Tokio's shared queue gets every second turn, and the probe of the lag passes both queues | 941 and 709 |
+| B, and wallets spare the archives after a refusal | One had no receipt when the shortened run ended |
+| C: A, and an archive with no quorum refuses everything at once | 4,407 |
+| C, and the lab sends first-second copies to archives on time | 1,247 |
+| C, and the backlog spares archives for 8 s after a refusal | 1,236 |
+| C with both, and archives bound their first attempts | 906 and 1,356 |
+| C, that bound, and gateways refuse the backlog at once too, with or without sparing | 795 to 1,699 in six runs |
+
+The noise is as large as any gain. `heavy/long-outage` was not run.
