@@ -95,9 +95,7 @@ describe("a wallet that catches up", { timeout: 5 * PATIENCE_MS }, () => {
     [8, rent],
     [1, note],
   ] as const)
-    test(`gets a turn for its ${claim.name} from a quicker device that pays without a pause, ${lanes} at a time`, {
-      todo: claim === note && "an open bug, which shows now and then",
-    }, async (t) => {
+    test(`gets a turn for its ${claim.name} from a quicker device that pays without a pause, ${lanes} at a time`, async (t) => {
       const key = await devnet.customer(1_000_000n);
       const quick = await devnet.wallet(key, { patienceMs: PATIENCE_MS });
       const afar = (node: string) =>

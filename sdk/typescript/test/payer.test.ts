@@ -4,6 +4,7 @@ import { deepEqual, equal, match, notEqual, ok, throws } from "node:assert/stric
 import { test } from "node:test";
 import { accountOf, type Bill, NotSigned } from "@tallyline/sdk";
 import { paymentId, rangeOf } from "../src/protocol/payment.js";
+import type { Range } from "../src/protocol/range.js";
 import { makeRequest } from "../src/protocol/request.js";
 import { areRivals } from "../src/protocol/rivals.js";
 import { added, type LedgerEntry } from "../src/wallet/ledger.js";
@@ -512,11 +513,41 @@ test("a device whose notes keep losing knocks", (t) => {
   );
 });
 
+test("a knock lies twice as far ahead after one that came too late, until a turn is won", () => {
+  const turns = new Turns();
+  const line = { known: 0n, spent: 0n, released: [] as Range[] };
+  /** Each lost run shows one payment, though the other device makes twenty while a knock is on its way. */
+  const nextLead = (room = 1000n) => {
+    for (; ; line.known++, line.spent++) {
+      const point = turns.pollKnock(0, line, room)?.point;
+      if (point === undefined) turns.handleRun(0, line.spent);
+      else {
+        const lead = point - line.known;
+        if (lead > 20n) line.released.push({ start: point, end: point + 1n });
+        [line.known, line.spent] = [line.known + 100n, line.spent + 99n];
+        return lead;
+      }
+    }
+  };
+  deepEqual(
+    Array.from({ length: 7 }, () => nextLead()),
+    [2n, 4n, 8n, 16n, 32n, 2n, 4n],
+  );
+  equal(nextLead(10n), 5n);
+  turns.handleWin();
+  equal(nextLead(), 2n);
+});
+
 test("a device that reads at a hundredth of another's pace asks for a turn", { todo: "an open bug" }, () => {
   const turns = new Turns();
   const knocks = Array.from({ length: 100 }, (_, look) => {
     const known = BigInt(look);
-    return turns.pollOutrun(300 * look, { known, spent: known }, 100n * (known + 1n), 1_000_000n);
+    return turns.pollOutrun(
+      300 * look,
+      { known, spent: known, released: [] },
+      100n * (known + 1n),
+      1_000_000n,
+    );
   });
   ok(knocks.some(Boolean), "it is shut out");
 });

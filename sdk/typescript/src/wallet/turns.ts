@@ -5,7 +5,7 @@
 // winner has yet to reach, and the winner pauses when it gets there. Nothing here bears on safety, and none of it is saved.
 
 import { isCancel, type Terms } from "../protocol/payment.js";
-import { least } from "../protocol/range.js";
+import { covers, greatest, least } from "../protocol/range.js";
 import type { Ledger } from "./ledger.js";
 
 /** A knock's reference is this byte, and the number of seconds that it asks for. */
@@ -52,7 +52,7 @@ interface Approach {
   stride: bigint;
 }
 
-type Line = Pick<Ledger, "known" | "spent">;
+type Line = Pick<Ledger, "known" | "spent" | "released">;
 
 export const isKnock = (terms: Terms): boolean =>
   isCancel(terms) && terms.reference.length === 2 && terms.reference[0] === KNOCK;
@@ -71,13 +71,15 @@ export class Turns {
   /** Where the highest knock that it has seen or signed ends. */
   #heardTo = 0n;
   #approach: Approach | undefined;
+  /** Where its last knock since a win lay, and how far ahead that seemed. */
+  #aim: { point: bigint; lead: bigint } | undefined;
   /** Where the line ended, and how far it had been read, at the last few looks during this list. */
   #heads: { atMs: number; head: bigint; known: bigint }[] = [];
 
   /** Some task waits for its turn. */
   handleWant(nowMs: number): void {
     if (nowMs >= this.#wantedAtMs + LATELY_MS)
-      [this.#streak, this.#approach, this.#heads] = [undefined, undefined, []];
+      [this.#streak, this.#approach, this.#aim, this.#heads] = [undefined, undefined, undefined, []];
     this.#wantedAtMs = nowMs;
   }
 
@@ -88,11 +90,12 @@ export class Turns {
 
   /** A claim that was signed here is confirmed. */
   handleWin(): void {
-    this.#streak = undefined;
+    [this.#streak, this.#aim] = [undefined, undefined];
   }
 
   /** The knock that is due in place of a run, if any. The allowance has `room` beyond that run. */
-  pollKnock(nowMs: number, { known, spent }: Line, room: bigint): Knock | undefined {
+  pollKnock(nowMs: number, line: Line, room: bigint): Knock | undefined {
+    const { known, spent } = line;
     const lost = this.#lost(spent);
     if (!lost || room <= 0n || lost.runs < (nowMs < lost.slowFromMs ? LOSSES : FEWEST_LOSSES))
       return undefined;
@@ -101,14 +104,15 @@ export class Turns {
     const seconds = Math.floor((3 * tookMs) / 1000) + SHORTEST_TURN_S;
     // A try that lasted through an outage counts only for its last part.
     const stride = ((spent - lost.spent) * BigInt(LATELY_MS)) / BigInt(Math.max(tookMs, LATELY_MS));
-    return this.#knock(known + lead(stride, room), seconds, spent);
+    return this.#knock(this.#aimBeyond(known, stride, room, line), seconds, spent);
   }
 
   /**
    * While a list is being read, the account's transfers are seen to reach `head`. A device that reads too slowly ever to get there
    * loses no run, so it knocks from behind. The allowance has `room` beyond `head`.
    */
-  pollOutrun(atMs: number, { known, spent }: Line, head: bigint, room: bigint): Knock | undefined {
+  pollOutrun(atMs: number, line: Line, head: bigint, room: bigint): Knock | undefined {
+    const { known, spent } = line;
     const isMoving = head > (this.#heads.at(-1)?.head ?? head) && head > (this.#approach?.first.point ?? 0n);
     this.#heads = [...(isMoving ? this.#heads.slice(-3) : []), { atMs, head, known }];
     const [oldest, ...later] = this.#heads;
@@ -119,7 +123,8 @@ export class Turns {
       BigInt(Math.ceil(atMs - oldest.atMs)),
     ];
     if (read >= 2n * paid || (head - known) * tookMs > read * LONGEST_BACKLOG_MS) return undefined;
-    return this.#knock(head + lead(paid / BigInt(later.length), room), LONGEST_TURN_S, spent);
+    const point = this.#aimBeyond(head, paid / BigInt(later.length), room, line);
+    return this.#knock(point, LONGEST_TURN_S, spent);
   }
 
   /** After each list: whether the other device still nears this one's knock. A sweep would only lose to it. */
@@ -162,6 +167,20 @@ export class Turns {
     return this.#streak && this.#streak.spent < spent ? this.#streak : undefined;
   }
 
+  /**
+   * Where to knock. A lost run may show only the one payment that beat it, so a `stride` can be far too short. If the other device
+   * spent the last knock's point first, this one lies twice as far ahead. The points below it may have to be cancelled, so they take at
+   * most half of the room.
+   */
+  #aimBeyond(from: bigint, stride: bigint, room: bigint, { known, released }: Line): bigint {
+    const last = this.#aim;
+    const wasLate =
+      last && last.point < known && !covers(released, { start: last.point, end: last.point + 1n });
+    const lead = least(greatest(STRIDES * stride, wasLate ? 2n * last.lead : 0n), room / 2n);
+    this.#aim = { point: from + lead, lead };
+    return this.#aim.point;
+  }
+
   #knock(point: bigint, seconds: number, spent: bigint): Knock {
     const first = { point, reference: Uint8Array.of(KNOCK, Math.min(seconds, LONGEST_TURN_S)) };
     this.#streak &&= { ...this.#streak, runs: 0, slowFromMs: 0 };
@@ -170,6 +189,3 @@ export class Turns {
     return first;
   }
 }
-
-/** How far ahead a knock lies. The points below it may have to be cancelled, so they take at most half of the room. */
-const lead = (stride: bigint, room: bigint): bigint => least(STRIDES * stride, room / 2n);
