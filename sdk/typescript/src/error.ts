@@ -63,14 +63,10 @@ export class Unknown extends TallylineError {
   }
 }
 
-/** The journal's own error, such as a full disk's, has stopped the wallet. */
+/** The journal's own error, such as a full disk's, has stopped a wallet or a till. */
 export class NotSaved extends TallylineError {
   constructor(override readonly cause: unknown) {
-    super(
-      "not_saved",
-      `the journal cannot be written (${cause}); mend that, and open the wallet again`,
-      true,
-    );
+    super("not_saved", `the journal cannot be written (${cause}); mend that, and open it again`, true);
   }
 }
 

@@ -350,6 +350,15 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
     await eventually("the second has gone back", () => wallet.payBacksOf(second.id).length === 1);
   });
 
+  test("a till whose disk is full says so with a code of its own", async (t) => {
+    const [{ terminal }, journal] = [await shop(), inMemory()];
+    const cause = Object.assign(new Error("no space"), { code: "ENOSPC" });
+    const till = await open(t, { ...terminal, journal });
+    t.mock.method(journal, "append", () => Promise.reject(cause));
+    await rejects(till.request(TEA), { code: "not_saved", cause });
+    await rejects(till.next(patiently()), { code: "not_saved", cause });
+  });
+
   test("a payment for a request of an unknown secret is doubtful", async (t) => {
     const { terminal } = await shop();
     const { uri } = await (await open(t, { ...terminal, requestSecret: "07".repeat(32) })).request(TEA);

@@ -1,6 +1,6 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
-import { ensure, TallylineError } from "../error.js";
+import { ensure, NotSaved, TallylineError } from "../error.js";
 import { type JournalIndex, Rows } from "./rows.js";
 
 /**
@@ -127,7 +127,11 @@ export class JournalWriter<Entry> {
     this.#lines += 1;
     const json = JSON.stringify(entry);
     const line = this.#chain(json) + json;
-    this.#last = this.#last.then(() => this.journal.append(line));
+    this.#last = this.#last
+      .then(() => this.journal.append(line))
+      .catch((error: unknown) => {
+        throw error instanceof TallylineError ? error : new NotSaved(error);
+      });
     this.#unfiled += line.length;
     this.#fileAfter(MAX_UNFILED);
     return this.#last;

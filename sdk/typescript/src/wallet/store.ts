@@ -7,7 +7,7 @@ import { ArchiveQueues, type Nodes } from "../client/nodes.js";
 import { type PassEntry, Passes } from "../client/passes.js";
 import { type Progress, WorkQueue } from "../client/queue.js";
 import { Scope } from "../client/time.js";
-import { NotSaved, TallylineError } from "../error.js";
+import type { TallylineError } from "../error.js";
 import { fromOldWallet } from "../journal/format1.js";
 import { type Journal, JournalWriter } from "../journal/journal.js";
 import { RowList } from "../journal/rows.js";
@@ -163,8 +163,8 @@ export class Store {
     return written.catch(this.#fail);
   }
 
-  readonly #fail = (error: unknown): never => {
-    this.failure ??= error instanceof TallylineError ? error : new NotSaved(error);
+  readonly #fail = (error: TallylineError): never => {
+    this.failure ??= error;
     throw this.failure;
   };
 
