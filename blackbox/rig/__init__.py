@@ -5,6 +5,7 @@ import json
 import os
 import random
 import re
+import re
 import shutil
 import signal
 import socket
@@ -12,6 +13,7 @@ import subprocess
 import sys
 import time
 import tomllib
+import urllib.error
 import urllib.request
 from dataclasses import dataclass
 from pathlib import Path
@@ -23,6 +25,7 @@ from ..record.auditor import become_auditor
 
 PATIENCE_S = 60
 BACK_WITHIN_S = 30
+AWAITS_RECEIPTS = re.compile("it answers questions, but has yet to copy the receipts of ([^;]+);")
 QUOTED_LINES = 20
 PROGRAMS = Path(os.environ.get("PROGRAMS", "target/release")).resolve()
 
@@ -51,6 +54,19 @@ class Node:
 
     def is_ready(self) -> bool:
         return self.role == "reader" or is_ready(self.http)
+
+    def awaited_archives(self) -> list[str]:
+        """The archives that it names, if it answers questions and lacks only their receipts."""
+        try:
+            with urllib.request.urlopen(f"{self.http}/ready", timeout=1):
+                return []
+        except urllib.error.HTTPError as refusal:
+            with refusal, contextlib.suppress(OSError):
+                if named := AWAITS_RECEIPTS.search(refusal.read().decode()):
+                    return named[1].split(", ")
+        except OSError:
+            pass
+        return []
 
     def _states(self) -> set[str]:
         threads = list(Path(f"/proc/{self.pid}/task").iterdir())
@@ -188,6 +204,13 @@ class Rig:
     def last_words(self, name: str) -> str:
         return ((self.folder / "logs" / f"{name}.log").read_text(errors="replace").splitlines() or [""])[-1][-300:]
 
+    def is_back(self, node: Node) -> bool:
+        """It is ready, or it is an archive that answers questions and waits only for archives that are dead or frozen."""
+        if node.is_ready():
+            return True
+        awaited = [self.nodes.get(name) for name in node.awaited_archives()] if node.role == "archive" else []
+        return bool(awaited) and all(it and (not it.is_alive() or it.is_frozen()) for it in awaited)
+
     def not_ready(self) -> list[str]:
         return [name for name, node in self.nodes.items() if not node.is_ready()]
 
@@ -238,7 +261,7 @@ class Rig:
 
     def _await_return(self, nodes: list[Node], kind: str, allowed_s: float) -> None:
         def missing() -> list[str]:
-            return [str(node) for node in nodes if str(node) not in self.retired and not node.is_ready()]
+            return [str(node) for node in nodes if str(node) not in self.retired and not self.is_back(node)]
 
         due = now() + int(allowed_s * SECOND)
         if not (awaited := missing()):

@@ -37,7 +37,7 @@ def keep_away(rig: Rig, most: list[Node], rest: list[Node], seconds: float) -> N
         with rig.fault("kill", rest):
             rig.kill(rest)
             rig.start(most)
-            caught_up = wait_until(lambda: all(archive.is_ready() for archive in most), 10)
+            caught_up = wait_until(lambda: all(rig.is_back(archive) for archive in most), 10)
             rig.start(rest)
     wait_until(lambda: all(first > next for first, next in zip(_each_validators(rig, "first_sequence"), lacks)), 10)
     afterwards = _each_validators(rig, "first_sequence")

@@ -97,7 +97,7 @@ class Schedule:
         deadline, offset_ms = returned + 90 * SECOND, fault.more.get("offset_ms", 0)
         while nodes and not rig.has_ended:
             for node in list(nodes):
-                if kind not in ABSENT or node.is_ready() or now() > deadline:
+                if kind not in ABSENT or rig.is_back(node) or now() > deadline:
                     nodes.remove(node)
                     # The host keeps to the schedule, however long the rig has taken over its own nodes' disks.
                     back = returned if node in own or kind == "loss" else int(start + fault.for_s * SECOND)

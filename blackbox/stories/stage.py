@@ -125,7 +125,7 @@ class Stage:
 
     async def ready(self, *nodes: Node) -> None:
         for node in nodes or self.rig.nodes.values():
-            await expect(lambda: asyncio.to_thread(node.is_ready), f"{node} is ready")
+            await expect(lambda: asyncio.to_thread(self.rig.is_back, node), f"{node} is ready")
 
     def hears(self, node: Node, words: str) -> Callable[[], bool]:
         """Whether it logs them from now on."""

@@ -22,6 +22,13 @@ pub(crate) struct Cursor {
     location: Location,
 }
 
+impl Cursor {
+    /// Whether it is at or after `other`. Cursors of different runs say nothing about each other.
+    pub fn reaches(self, other: Self) -> bool {
+        self.run == other.run && self.location >= other.location
+    }
+}
+
 /// The latest runs, each with the address at which it began.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Runs(VecDeque<(u64, Address)>);

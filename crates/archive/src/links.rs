@@ -136,6 +136,7 @@ async fn answer(request: ToArchive, frontend: &Frontend, answers: &mut Answers<'
             let cursor = cursor.parse().unwrap_or_default();
             frontend.read_votes(Pool::Bulk, |context| context.imported(cursor)).await?.held()
         }
+        ToArchive::End => FromArchive::End(frontend.store.newest_cursor().to_string()),
         ToArchive::Branches(validator, cursor) => frontend
             .read(Pool::Bulk, |held| held.branches(validator, cursor.parse().unwrap_or_default()))
             .await?

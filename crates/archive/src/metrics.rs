@@ -110,7 +110,7 @@ impl Metrics {
         loop {
             let now = Instant::now();
             self.sample(store, SystemClock.now(), sampled.replace(now).map(|before| now - before));
-            self.completeness.publish(store.why_not_whole(), Instant::now());
+            self.completeness.publish(store.why_not_whole().as_deref(), Instant::now());
             tokio::time::sleep(SAMPLE_INTERVAL).await;
         }
     }

@@ -116,17 +116,22 @@ impl Store {
     }
 
     /// Why it may lack a receipt that it once had, and so must not be taken for a whole copy.
-    pub fn why_not_whole(&self) -> Option<&'static str> {
+    pub fn why_not_whole(&self) -> Option<String> {
+        const ADVICE: &str = "replace no other disk (if that archive is gone for good, take it out of the network file, or \
+                              remove it by amendment)";
+        let awaited = self.recall.read().awaited_archives.clone();
         if self.has_unread() {
             Some(
                 "it answers questions, but cannot read part of a damaged journal; replace no other disk (if that part is \
-                 lost for good, stop the archive and move its `damaged-` folder away)",
+                 lost for good, stop the archive and move its `damaged-` folder away)".to_owned(),
             )
-        } else if self.journal.is_refilling() || self.recall.read().awaits_a_receipt {
-            Some(
-                "refilling: it answers questions, but has yet to copy another archive; replace no other disk (if that \
-                 archive is gone for good, take it out of the network file, or remove it by amendment)",
-            )
+        } else if self.journal.is_refilling() {
+            Some(format!("refilling: it answers questions, but has yet to copy another archive; {ADVICE}"))
+        } else if !awaited.is_empty() {
+            Some(format!(
+                "it answers questions, but has yet to copy the receipts of {}; {ADVICE}",
+                awaited.join(", ")
+            ))
         } else {
             None
         }

@@ -21,8 +21,8 @@ pub(crate) struct Recall {
     pub has_quorum: bool,
     /// Whether the archive may call itself ready.
     pub may_answer: bool,
-    /// Whether it is still copying receipts, or an absent archive's could confirm some payment, or one that it was given is not durable yet.
-    pub awaits_a_receipt: bool,
+    /// The names of the archives whose receipts it has yet to copy and make durable.
+    pub awaited_archives: Vec<String>,
     /// For each list that may lack a payment, by the tag of its payee or search or the number of its bank, when the
     /// latest such was issued.
     pub horizons: HashMap<u64, Timestamp>,

@@ -11,12 +11,12 @@ use tallyline_protocol::{
     Account, Allowance, BankIndex, BankRefusal, Network, Payment, PaymentId, ProofFile, Receipt, ServiceInfo,
     Timestamp, VoidVotes, wire,
 };
-use tallyline_service::Passes;
 use tallyline_service::amendments::{Amendments, once_learned};
 use tallyline_service::api::archive::{Filed, PaymentStatus, Proof, State, Status, VeiledStatus};
 use tallyline_service::api::bank::{AccountState, Release};
 use tallyline_service::api::client::{self, CallError, call};
 use tallyline_service::api::text::Base64;
+use tallyline_service::{Passes, Problem};
 use tokio::time::Instant;
 
 use crate::lazy_client::LazyClient;
@@ -179,11 +179,13 @@ impl Inquirer {
         times.into_iter().max()
     }
 
-    /// Fails unless some archive is ready.
+    /// Fails unless some archive has caught up, and so answers questions.
     pub async fn reach_an_archive(&self) -> Result<(), Error> {
         let http = self.http().await.map_err(Error::Archive)?;
         let ask = |archive: &ServiceInfo| {
-            Box::pin(client::open(http.get(format!("{}/ready", archive.http)).timeout(PATIENCE)))
+            let status = call::<Status>(http.get(format!("{}/v1/status", archive.http)), PATIENCE);
+            let behind = || CallError::Refused(Problem::unavailable("catching_up", "it has not caught up"));
+            Box::pin(async move { status.await?.ready.then_some(()).ok_or_else(behind) })
         };
         let archives = self.archives();
         if archives.is_empty() {

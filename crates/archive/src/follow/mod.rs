@@ -266,7 +266,7 @@ impl Following {
         let completeness = &self.metrics.completeness;
         completeness.handle_logs(&Vec::from_iter(logs), now);
         completeness.handle_start(self.check_start());
-        completeness.publish(self.store.why_not_whole(), now);
+        completeness.publish(self.store.why_not_whole().as_deref(), now);
     }
 
     /// Whether it holds all that it may have held before the start, or else what it waits for.

@@ -83,29 +83,44 @@ impl Copier<'_> {
         }
     }
 
-    /// Reads on to the end of its imported receipts.
+    /// Reads on until it has all the receipts that the other had imported when this was called. More may keep coming.
     async fn copy_imported(&self, peer: &mut Peer) -> Result<()> {
         let saved =
             self.frontend.store.summary.read().copied.get(&self.info.name).cloned().unwrap_or_default();
-        let mut from = saved.clone();
-        loop {
-            let answer = peer.ask(&ToArchive::Imported(from.clone())).await?;
-            let FromArchive::Imported { receipts, awaited, evidence, proofs, cursor } = answer else {
-                Err(wrong_answer())?
-            };
-            let next = cursor.parse::<Cursor>()?;
-            self.report.update(|report| Report { has_failed: false, ..report });
-            if next == from.parse().unwrap_or_default() {
-                if from != saved {
-                    _ = self.frontend.writer.send(Input::Copied(self.info.name.clone(), from));
-                }
-                return Ok(());
-            }
-            self.import(receipts).await?;
-            self.import_releases(proofs).await?;
-            self.keep(awaited, evidence).await?;
-            from = next.to_string();
+        let Some(mut cursor) = self.copy_page(peer, saved).await? else { return Ok(()) };
+        let end = self.end_of(peer).await?;
+        while !end.is_some_and(|end| cursor.reaches(end)) {
+            let Some(next) = self.copy_page(peer, cursor.to_string()).await? else { break };
+            cursor = next;
         }
+        _ = self.frontend.writer.send(Input::Copied(self.info.name.clone(), cursor.to_string()));
+        Ok(())
+    }
+
+    /// Returns the cursor after the page, unless the page is empty.
+    async fn copy_page(&self, peer: &mut Peer, from: String) -> Result<Option<Cursor>> {
+        let answer = peer.ask(&ToArchive::Imported(from.clone())).await?;
+        let FromArchive::Imported { receipts, awaited, evidence, proofs, cursor } = answer else {
+            Err(wrong_answer())?
+        };
+        let next = cursor.parse::<Cursor>()?;
+        self.report.update(|report| Report { has_failed: false, ..report });
+        if next == from.parse().unwrap_or_default() {
+            return Ok(None);
+        }
+        self.import(receipts).await?;
+        self.import_releases(proofs).await?;
+        self.keep(awaited, evidence).await?;
+        Ok(Some(next))
+    }
+
+    /// Where the other's journal ends, if it says. An archive of an earlier release hangs up instead, and is called again.
+    async fn end_of(&self, peer: &mut Peer) -> Result<Option<Cursor>> {
+        if let Ok(FromArchive::End(cursor)) = peer.ask(&ToArchive::End).await {
+            return Ok(Some(cursor.parse()?));
+        }
+        *peer = Peer::connect(self.info, self.identity).await?;
+        Ok(None)
     }
 
     /// Takes each payment off the list once it is confirmed here, or the other archive has no receipt for it.

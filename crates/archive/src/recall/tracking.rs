@@ -64,7 +64,8 @@ pub(crate) async fn run(frontend: Frontend, identity: SecretKey) -> Result<()> {
             (boundary, !others.is_empty() || store.has_unread());
         recall.deaths_horizon = Some(recall.unheard.issued_by);
     }
-    if !has_a_past(store, boundary)? {
+    let has_past = has_a_past(store, boundary)?;
+    if !has_past {
         store.journal.end_refill()?;
     }
     let awaited = |info| Source { info, is_awaited: true, report: Cell::default(), forks: Cell::default() };
@@ -90,7 +91,7 @@ pub(crate) async fn run(frontend: Frontend, identity: SecretKey) -> Result<()> {
                 std::future::pending().await
             };
             tokio::select! {
-                ended = watch(frontend, open.clone(), &sources, began, deadline) => return ended,
+                ended = watch(frontend, open.clone(), &sources, has_past, began, deadline) => return ended,
                 never = copying => return never,
                 _ = listing.changed() => {}
             }
@@ -125,6 +126,7 @@ async fn watch(
     frontend: &Frontend,
     mut open: Vec<PaymentId>,
     sources: &[Source],
+    has_past: bool,
     started: Instant,
     deadline: Instant,
 ) -> Result<()> {
@@ -140,14 +142,17 @@ async fn watch(
         let may_lack_receipts = store.has_unread() || reports.iter().any(|report| !report.has_given_receipts);
         store.recall.write().unheard.archives = may_lack_receipts;
         update_horizons(store, &mut open)?;
-        // An archive that is in reach may be the next to get a new disk, so no time-out ends the wait for its receipts.
-        let is_copying = reports.iter().any(|report| !report.has_given_receipts && !report.has_failed);
-        let awaits = is_copying || (may_lack_receipts && !open.is_empty());
-        let awaited = store.recall.read().awaits_a_receipt;
-        if awaited && !awaits {
+        // Any archive may have the only copy of a receipt that this one has lost, and be the next to get a new disk. So neither a
+        // time-out nor its absence ends the wait, unless the network is new.
+        let is_awaited = |source: &&Source| {
+            let Report { has_given_receipts, has_failed, .. } = source.report.get();
+            source.is_awaited && !has_given_receipts && (has_past || !open.is_empty() || !has_failed)
+        };
+        let awaited = Vec::from_iter(sources.iter().filter(is_awaited).map(|it| it.info.name.clone()));
+        if awaited.is_empty() && !store.recall.read().awaited_archives.is_empty() {
             store.journal.sync()?;
         }
-        store.recall.write().awaits_a_receipt = awaits;
+        store.recall.write().awaited_archives = awaited;
         let not_copied = reports.iter().filter(|report| !report.is_copied);
         if not_copied.clone().next().is_none() {
             store.journal.end_refill()?;

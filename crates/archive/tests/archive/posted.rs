@@ -65,14 +65,17 @@ async fn is_ready(rig: &Rig) -> bool {
 
 /// Nothing tells a disk that was only stopped from one that a snapshot has put back.
 #[tokio::test]
-async fn a_restarted_archive_waits_for_an_absent_one_just_while_its_receipt_could_confirm_a_payment() {
+async fn a_restarted_archive_answers_but_is_not_ready_until_it_has_heard_an_absent_one() {
     let rig = Rig::new().await;
     let [archive, other] = [rig.start(0).await, rig.start(1).await];
     pay(&rig, 0);
     has_copied(&rig, 0).await;
     [archive, other].into_iter().for_each(|process| process.stop());
-    let archive = rig.spawn(0);
-    becomes_ready(&rig).await;
+    let archive = rig.start(0).await;
+    rig.waits_because(&format!("the receipts of {};", rig.network().file().archives[1].name)).await;
+    let payment = rig.payment(78, 1, 0, 1);
+    rig.stamp(&[payment], 0..6, &[]);
+    eventually("it gives a receipt", async || receipt_at(&rig, 0, &payment, "").await).await;
 
     archive.stop();
     with_a_hidden_vote(&rig, rig.payment(77, 1, 0, 1));
@@ -82,12 +85,11 @@ async fn a_restarted_archive_waits_for_an_absent_one_just_while_its_receipt_coul
     becomes_ready(&rig).await;
 }
 
-/// The other is played here, and has page after page until it is told to end.
-#[tokio::test]
-async fn a_restarted_archive_is_not_ready_while_it_is_copying_anothers_receipts() {
-    let rig = Rig::new().await;
+/// Stops both archives and plays the second, which has page after page until it is told to end. If it has no `end` to name, it hangs
+/// up on that question, as an earlier release does.
+async fn play_a_busy_archive(rig: &Rig, end: Option<&'static str>) -> tokio::sync::watch::Sender<bool> {
     let [archive, other] = [rig.start(0).await, rig.start(1).await];
-    becomes_ready(&rig).await;
+    becomes_ready(rig).await;
     [archive, other].into_iter().for_each(|process| process.stop());
     let config: Config = tallyline_service::config::load(&rig.committee.configs[1]).unwrap();
     let key = NodeKeys::load(&config.keys).unwrap().link;
@@ -101,6 +103,7 @@ async fn a_restarted_archive_is_not_ready_while_it_is_copying_anothers_receipts(
                 for page in 1_u64.. {
                     let answer = match questions.next().await {
                         Ok(ToArchive::Heads) => FromArchive::Heads(Vec::new()),
+                        Ok(ToArchive::End) if let Some(end) = end => FromArchive::End(end.to_owned()),
                         Ok(ToArchive::Imported(from)) => {
                             tokio::time::sleep(std::time::Duration::from_millis(100)).await;
                             let cursor = if *has_ended.borrow() { from } else { format!("1-{page:x}") };
@@ -114,6 +117,30 @@ async fn a_restarted_archive_is_not_ready_while_it_is_copying_anothers_receipts(
             });
         }
     });
+    last_page
+}
+
+#[tokio::test]
+async fn a_restarted_archive_becomes_ready_though_another_keeps_getting_receipts() {
+    let rig = Rig::new().await;
+    let _never_ends = play_a_busy_archive(&rig, Some("1-8")).await;
+    let _archive = rig.spawn(0);
+    becomes_ready(&rig).await;
+    has_copied(&rig, 0).await;
+}
+
+#[tokio::test]
+async fn a_restarted_archive_is_not_ready_before_the_end_that_another_has_named() {
+    let rig = Rig::new().await;
+    let _never_ends = play_a_busy_archive(&rig, Some("1-ffffff")).await;
+    let _archive = rig.start(0).await;
+    assert!(!is_ready(&rig).await, "it is ready in the middle of the other's receipts");
+}
+
+#[tokio::test]
+async fn a_restarted_archive_is_not_ready_while_it_is_copying_anothers_receipts() {
+    let rig = Rig::new().await;
+    let last_page = play_a_busy_archive(&rig, None).await;
     let _archive = rig.spawn(0);
     rig.answers(0).await;
     assert!(!is_ready(&rig).await, "it is ready in the middle of the other's receipts");
@@ -187,21 +214,24 @@ async fn a_removed_archive_is_still_copied_and_acknowledges_nothing_once_it_know
     assert_eq!(answer(&rig, "/ready").await.0, 503);
 }
 
-/// An open bug. The first archive stands for one that is down, and has the only copy. The second may have had it before a snapshot.
+/// The first archive stands for one that is down, and has the only copy. The second may have had it before a snapshot.
 #[tokio::test]
-#[should_panic(expected = "it is ready without the earlier receipt")]
 async fn an_archive_on_a_snapshot_waits_for_an_earlier_receipt() {
     let rig = Rig::new().await;
     let ([archive, other], payment) = ([rig.start(0).await, rig.start(1).await], rig.payment(0, 1, 0, 70));
     has_copied(&rig, 1).await;
     other.stop();
-    post(&rig, &with_a_hidden_vote(&rig, payment)).await.unwrap();
+    let timely = with_a_hidden_vote(&rig, payment);
+    post(&rig, &timely).await.unwrap();
     archive.stop();
     rig.stamp(&[payment], [5], &[]);
     let _other = rig.start(1).await;
+    let ask = async || rig.http.get(format!("{}/ready", rig.committee.url(1))).send().await.unwrap();
     for _ in 0..600 {
-        let said = rig.http.get(format!("{}/ready", rig.committee.url(1))).send().await.unwrap();
-        assert!(!said.status().is_success(), "it is ready without the earlier receipt");
+        assert!(!ask().await.status().is_success(), "it is ready without the earlier receipt");
         tokio::time::sleep(std::time::Duration::from_millis(100)).await;
     }
+    let _archive = rig.spawn(0);
+    eventually("it is ready", async || ask().await.error_for_status().ok()).await;
+    assert_eq!(last_vote(&receipt_at(&rig, 1, &payment, "").await.unwrap()), last_vote(&timely));
 }

@@ -51,7 +51,7 @@ struct Row {
     index: usize,
     name: String,
     ready: bool,
-    /// A node that is not ready, and votes or gives allowances all the same.
+    /// A node that is not ready, and votes, answers questions or gives allowances all the same.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     serving: bool,
     version: Option<String>,
@@ -73,17 +73,17 @@ pub async fn run(args: Args) -> Result<()> {
     amendments.catch_up().await;
     let (network, probe) = (&*amendments.network(), &Probe::new());
     let file = network.file();
-    let services = |role, all: &'_ [ServiceInfo]| {
-        join_all(all.iter().cloned().enumerate().map(move |(index, info)| service(probe, role, index, info)))
-    };
+    let gateways =
+        file.gateways.iter().enumerate().map(|(index, info)| service(probe, "gateway", index, info));
+    let archives = file.archives.iter().enumerate().map(|(index, info)| archive(probe, index, info));
     let banks =
         network.banks().filter_map(|(index, info)| Some(bank(probe, index, info, info.http.as_ref()?)));
     let delivery = (file.delivery.iter().enumerate())
         .map(|(index, node)| own_word(probe, Row::new("delivery", index, &node.name), &node.http));
     let rows: [Vec<Row>; 5] = tokio::join!(
         join_all(network.validators().map(|(index, info)| validator(network, probe, index, info))),
-        services("gateway", &file.gateways),
-        services("archive", &file.archives),
+        join_all(gateways),
+        join_all(archives),
         join_all(banks),
         join_all(delivery),
     )
@@ -193,7 +193,7 @@ async fn ask_validator(
 }
 
 /// Some wallets use a gateway's links and others its HTTP, so both must answer. The same goes for an archive.
-async fn service(probe: &Probe, role: &'static str, index: usize, info: ServiceInfo) -> Row {
+async fn service(probe: &Probe, role: &'static str, index: usize, info: &ServiceInfo) -> Row {
     let link = async {
         let link = timeout(PROBE_TIMEOUT, connect(&info.address, &info.link_key, None, MAX_FRAME_BYTES));
         anyhow::Ok(link.await.context("no answer")??)
@@ -203,6 +203,16 @@ async fn service(probe: &Probe, role: &'static str, index: usize, info: ServiceI
         (row.ready, row.reason) = (false, Some(format!("no link to {}: {error}", info.address)));
     }
     row
+}
+
+/// An archive that has yet to copy another is not ready, but serves wallets, tills and banks.
+async fn archive(probe: &Probe, index: usize, info: &ServiceInfo) -> Row {
+    let ask = async {
+        let request = client::new()?.get(format!("{}/v1/status", info.http));
+        client::call::<tallyline_service::api::archive::Status>(request, PROBE_TIMEOUT).await
+    };
+    let (row, status) = tokio::join!(service(probe, "archive", index, info), ask);
+    Row { serving: !row.ready && status.is_ok_and(|it| it.ready), ..row }
 }
 
 /// A bank that has stopped crediting is not ready, but its customers can pay. One that is being restored may be ready, and

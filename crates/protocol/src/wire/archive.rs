@@ -59,6 +59,8 @@ pub enum ToArchive {
     Parcels(Vec<PaymentId>),
     /// Asks for the next page of this validator's records, of whatever branch of its log. An empty cursor is the start.
     Branches(ValidatorIndex, String),
+    /// Asks for one [`FromArchive::End`].
+    End,
 }
 
 /// From an archive, which may lie.
@@ -122,4 +124,6 @@ pub enum FromArchive {
         /// Whether the next page is ready now.
         more: bool,
     },
+    /// The cursor at which its journal ends now. Pages of [`Self::Imported`] that reach it have given all that the archive holds now.
+    End(String),
 }

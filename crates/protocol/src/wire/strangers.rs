@@ -43,7 +43,11 @@ impl FromArchive {
             | Self::FirstHeld(_)
             | Self::Branches { .. }
             | Self::VeiledReceipts(..) => Some(self),
-            Self::Imported { .. } | Self::Deaths(..) | Self::Confirmed { .. } | Self::Parcels(_) => None,
+            Self::Imported { .. }
+            | Self::Deaths(..)
+            | Self::Confirmed { .. }
+            | Self::Parcels(_)
+            | Self::End(_) => None,
         }
     }
 }

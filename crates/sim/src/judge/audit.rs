@@ -114,6 +114,7 @@ impl Judge {
             // Only another archive asks these.
             ToArchive::Imported(_)
             | ToArchive::Branches(..)
+            | ToArchive::End
             | ToArchive::FirstHeld(_)
             | ToArchive::Confirmed { .. }
             | ToArchive::Parcels(_) => return Vec::new(),

@@ -79,6 +79,7 @@ fn no_link_shows_a_payment_to_an_unlisted_key() {
         ToArchive::Confirmed { cursor: String::new(), since: Timestamp::ZERO },
         ToArchive::Parcels(ids),
         ToArchive::Branches(first, String::new()),
+        ToArchive::End,
     ];
     let variants = Vec::from_iter((0..100).filter(|&number| has_variant::<ToArchive>(number)));
     assert_eq!(
@@ -94,6 +95,7 @@ fn no_link_shows_a_payment_to_an_unlisted_key() {
                 | ToArchive::Deaths(_)
                 | ToArchive::Confirmed { .. }
                 | ToArchive::Parcels(_)
+                | ToArchive::End
         );
         assert_eq!(
             (answer.is_none(), answer.and_then(|it| scene.leak_in(&it))),
