@@ -26,10 +26,18 @@
 
 **Cost.** A lying archive that gives pages for ever keeps a restarted one from saying ready, until it is removed. That one answers meanwhile.
 
-## What remains
+## An archive that is out of reach
 
-A snapshot or a backup leaves no sign. While another archive is down, or so slow that no link opens, and no payment is undecided, the archive is ready without that one's evidence, releases, and earlier receipts for payments that the logs have confirmed since.
-With 2.5 s of delay, the story above still loses the receipt. `an_archive_on_a_snapshot_waits_for_an_earlier_receipt` is expected to fail.
+**How it showed.** With 2.5 s of delay no link opened, and the story above still lost the receipt. So it did with the other archive down, once the logs had confirmed the payment late.
 
-- Waiting for every archive at every start would end that. But the black box demands that a restarted archive be ready while another is down, in `an_archive_is_away` and `pruning_waits_while_most_archives_are_away`, and the two starts look the same.
-- An archive could leave its journal's cursor with the validators every second, and compare at a start. That would notice most snapshots. It needs new messages, and misses one if the validators have restarted since. It was not built.
+**Cause.** A failed attempt to reach an archive ended the wait for it, unless some payment was undecided.
+
+**Fix.** The rule that was rejected above: after any start, `/ready` waits for every listed archive's receipts, and names those that it lacks. Only a network in which nothing had been stamped does not wait.
+Serving does not depend on that. `status` counts such an archive as serving, and the warning of `request` goes by `ready` in `/v1/status`.
+
+**Not built.** An archive could leave its journal's cursor with the validators, and wait only if that is ahead of its disk. That misses a snapshot if the validators have restarted since, and a receipt taken after the last note.
+
+**Tests.** `an_archive_on_a_snapshot_waits_for_an_earlier_receipt`, which had been expected to fail. Others demanded `/ready` of a restarted archive while another was down, which is this bug, since the two starts look the same.
+The first test in `posted.rs` and the black box's `Rig.is_back` now demand that it answers questions, and names only archives that are really down. Their time limits are as before.
+
+**Cost.** While one archive is down, another that restarts stays unready, and raises `NodeNotReady`. A load balancer must go by `/v1/status`, or it would take out archives that serve.

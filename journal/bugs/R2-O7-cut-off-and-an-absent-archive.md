@@ -17,5 +17,16 @@ Such a transfer is asked about at every cut-off. A cancel, a payment of format 1
 **What no fix can reach.** A vote that is cast or handed in between two runs, with a date before the cut-off or one that has leapt, makes them differ. The signed matter is the same as if it had been cast in time and hidden.
 Refusing would mean refusing for ever every cut-off at which a payment lacked one vote. Ignoring such receipts would keep a final payment out of every cut-off. It is still in just one statement of each chain.
 
-**What is left for its cost.** A payment that had waited under a second is not asked about, so a hidden vote puts it into the next statement, against D55. Otherwise every cut-off under load would need every archive.
-`open-bugs/cut-off-misses-a-receipt-of-its-last-second.py` shows it.
+## A payment of the last second
+
+**How it showed.** A payment became final with a hidden vote under a second before the cut-off. `settle` had it while the sixth validator was down, and left it out afterwards.
+
+**Cause.** To spare cut-offs the need for every archive, a payment that had waited under a second was not asked about.
+
+**Fix.** Every payment within β votes of a quorum is asked about, whatever its age.
+
+**Rejected.** Asking about young payments, but going on without an absent archive. That passes the story, and is the first bug again.
+
+**Test.** `a_payment_that_a_hidden_vote_made_final_in_the_last_second_is_asked_about`.
+
+**Cost.** A busy network nearly always has such a payment. So there, `settle --until` needs every archive, and refuses a `--from` that leaves one out. Payments, `settle` without a cut-off, and `--cut` do not.

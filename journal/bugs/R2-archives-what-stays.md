@@ -16,5 +16,6 @@
 - **KS8.** An archive keeps every bundle that a log stamps, even a proven forger's: 44 kB for each 500 forgeries. Audits need those bodies to read that log, so dropping them takes a new kind of loss notice. No fix was tried.
   `a_proven_forgers_bundles_take_no_lasting_room` is expected to fail. `ArchiveDiskFilling` warns a day ahead, and `an_archive_shows_the_room_on_its_disk` tests its metric. A bank's books grow with each real payment, which its statements need, and `BankDiskFilling` warns a day ahead.
 - **KS10** has [an entry of its own](R2-KS10-a-payment-in-many-bundles.md). The row's other ways did not show: from 10 to 500 forged copies cost a walk of two steps, and an old bundle that was stamped again cost no review.
-- **KC24.** Behind a body that it withholds, one liar had a reader with 1 MiB of memory fetch 5 MB of payments. Each log may look 32 stamps ahead whatever the memory, and fewer would slow a small reader's catching up. No fix was tried.
+- **KC24.** Behind a body that it withholds, one liar had a reader with 1 MiB of memory fetch 5 MB of payments. Each log may look 32 stamps ahead whatever the memory, but lowering that would not help: the test's bodies are all in one record, which is taken only with every body in hand.
+  Fetching them in order would pass the test, and fail as soon as the liar withheld the last one. A fix must hand over a record in parts, or keep bodies on disk. Neither was built.
   `the_bodies_behind_one_that_a_liar_withholds_fit_in_the_readers_memory` is expected to fail.

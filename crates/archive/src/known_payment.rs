@@ -11,6 +11,9 @@ use tallyline_protocol::{
 use crate::address::Location;
 use crate::tally::{BundleTally, HeldBallot};
 
+/// How many receipts for one payment and round are taken from clients, even if they have no new voter.
+const RECEIPTS_OF_ANY_VOTERS: usize = 4;
+
 /// Where a receipt comes from.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Origin {
@@ -121,9 +124,9 @@ impl KnownPayment {
 
     /// Whether a receipt would confirm it, or show that it had a quorum earlier.
     ///
-    /// A liar could fill the journal by dating its vote ever earlier, so a client's receipt needs a voter whom no imported one has. But
-    /// each archive may have been given another first, and they must come to agree. So a copy needs only to be within the number that
-    /// all of them together could have taken.
+    /// A liar could fill the journal by dating its vote ever earlier, so beyond the first few, a client's receipt needs a voter whom no
+    /// imported one has. But each archive may have been given another first, and they must come to agree. So a copy needs only
+    /// to be within the number that all of them together could have taken.
     pub fn is_advanced_by(&self, network: &Network, receipt: &Receipt, origin: Origin) -> bool {
         let quorum = network.quorum();
         if !self.is_confirmed(quorum) {
@@ -132,11 +135,20 @@ impl KnownPayment {
         let imported = self.votes_in(receipt.0.round(), Choice::Yes).filter(StoredVote::is_imported);
         let imported = Vec::from_iter(imported.map(|yes| yes.ballot));
         let voters: ValidatorSet = imported.iter().map(|ballot| ballot.validator).collect();
-        let most_receipts = network.file().archives.len() * network.validators().count();
+        let most_receipts = match origin {
+            // With those that bring a new voter, that makes at most one for each validator.
+            Origin::Client => RECEIPTS_OF_ANY_VOTERS.min(quorum.size()),
+            Origin::Archive => network.file().archives.len() * network.validators().count(),
+        };
         let has_room = receipt.0.votes().any(|vote| !voters.contains(vote.validator))
-            || (origin == Origin::Archive && imported.len() < most_receipts * quorum.size());
-        has_room
-            && receipt.0.votes().map(|vote| vote.timestamp).max() < last_of(&self.earliest_quorum(quorum))
+            || imported.len() < most_receipts * quorum.size();
+        has_room && !self.is_final_as_early_as(quorum, receipt)
+    }
+
+    /// Whether the votes that are held make a quorum no later than a receipt's do, so that no cut-off needs that receipt.
+    pub fn is_final_as_early_as(&self, quorum: Quorum, receipt: &Receipt) -> bool {
+        last_of(&self.earliest_quorum(quorum))
+            .is_some_and(|held| receipt.0.votes().any(|vote| vote.timestamp >= held))
     }
 
     /// The votes that logs show, but for those of some validators.

@@ -14,7 +14,7 @@ use tallyline_protocol::{
 use tallyline_service::amendments::{Amendments, once_learned};
 use tallyline_service::api::archive::{Filed, PaymentStatus, Proof, State, Status, VeiledStatus};
 use tallyline_service::api::bank::{AccountState, Release};
-use tallyline_service::api::client::{self, CallError, call};
+use tallyline_service::api::client::{CallError, call};
 use tallyline_service::api::text::Base64;
 use tallyline_service::{Passes, Problem};
 use tokio::time::Instant;

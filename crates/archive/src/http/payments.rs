@@ -12,8 +12,8 @@ use tallyline_protocol::{Fate, Payment, ProofFile, Reference, Retry, Viewer, wir
 use tallyline_service::Problem;
 use tallyline_service::amendments::Amendments;
 use tallyline_service::api::archive::{
-    Endorsed, History, Lookup, PaymentStatus, Proof, ReceiptQuery, SearchQuery, StatusQuery, VeiledStatus,
-    VoteEntry, Votes, WaitQuery,
+    Endorsed, GivenProof, History, Lookup, PaymentStatus, Proof, ReceiptQuery, SearchQuery, StatusQuery,
+    VeiledStatus, VoteEntry, Votes, WaitQuery,
 };
 use tallyline_service::api::text::Base64;
 use tallyline_service::doors::Visitor;
@@ -205,7 +205,7 @@ pub(super) async fn endorsement(
 /// A confirmed payment's receipt.
 #[utoipa::path(get, path = "/v1/payments/{id}/receipt",
     params(("id" = String, Path, pattern = "^[0-9a-fA-F]{64}$"), ReceiptQuery),
-    responses((status = 200, content((Proof = "application/json"), ("application/octet-stream"))),
+    responses((status = 200, content((GivenProof = "application/json"), ("application/octet-stream"))),
         (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn receipt(
     Shared(frontend): Shared<Frontend>,
@@ -215,13 +215,18 @@ pub(super) async fn receipt(
     headers: HeaderMap,
 ) -> Answer<Response> {
     let build = |context: &mut QueryContext, known: &KnownPayment, _: &Judgement| {
-        let Some(cut_off) = query.before else { return context.receipt_as(known, query.packed).map(Ok) };
+        let Some(cut_off) = query.before else {
+            return context
+                .receipt_as(known, query.packed)
+                .map(|proof| Ok(GivenProof { proof, earliest: false }));
+        };
         let receipt = context.earliest_receipt_held(known)?;
         if frontend.store.has_unread() && receipt.0.votes().any(|vote| vote.timestamp >= cut_off) {
             let detail = "a part of the journal that this archive cannot read may have an earlier receipt";
             return Ok(Err(Problem::unavailable("catching_up", detail)));
         }
-        Ok(Ok(Base64(ProofFile::Receipt(receipt).encode(&frontend.store.network))))
+        let proof = Base64(ProofFile::Receipt(receipt).encode(&frontend.store.network));
+        Ok(Ok(GivenProof { proof, earliest: true }))
     };
     let check = if query.before.is_some() { check_receipts_known } else { check_known };
     proof(&frontend, &id, (visitor, &headers), (Fate::Confirmed, "not_confirmed"), check, build).await
@@ -244,7 +249,9 @@ pub(super) async fn death(
         (visitor, &headers),
         (Fate::Dead, "not_dead"),
         check_known,
-        |context, known, judged| context.death(known, judged).map(Ok),
+        |context, known, judged| {
+            context.death(known, judged).map(|proof| Ok(GivenProof { proof, earliest: false }))
+        },
     )
     .await
 }
@@ -280,7 +287,8 @@ pub(super) async fn lookup(
 }
 
 /// Takes a receipt as votes. It confirms a payment here even if liars hide their votes from this archive. Success
-/// means that the votes are durable.
+/// means that the votes are durable, or those of a quorum that was complete no later. A liar can date its vote ever earlier, so after
+/// a few such receipts for one payment the answer is `too_many_receipts`. Keep that one for `settle --receipt`.
 #[utoipa::path(post, path = "/v1/receipts", operation_id = "import_receipt", request_body = Proof,
     responses((status = 200, body = PaymentStatus), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn import(
@@ -301,7 +309,15 @@ pub(super) async fn import(
     let payment = *receipt.payment();
     // Nearly always the logs have shown every vote, and the writer need not be troubled.
     if frontend.read(Pool::Proofs, |store| QueryContext::new(store).adds_anything(&receipt)).await?.held() {
-        frontend.write(|reply| Input::Receipt(Box::new(receipt), reply)).await?;
+        frontend.write(|reply| Input::Receipt(Box::new(receipt.clone()), reply)).await?;
+    }
+    let is_dropped = frontend.read_votes(Pool::Proofs, |context| {
+        let known = context.with_votes(payment)?;
+        Ok(known.is_confirmed(context.quorum) && !known.is_final_as_early_as(context.quorum, &receipt))
+    });
+    if is_dropped.await?.held() {
+        let detail = "the payment is confirmed, but this archive takes no more receipts that only date it earlier; keep this one";
+        return Err(Problem::new(StatusCode::CONFLICT, "too_many_receipts", Retry::No, detail));
     }
     frontend.acknowledge().await?;
     look_up(&frontend, visitor, payment).await.map(Json)
@@ -364,7 +380,7 @@ async fn proof(
     (visitor, headers): (Visitor, &HeaderMap),
     (wanted, otherwise): (Fate, &'static str),
     check: Check,
-    build: impl Fn(&mut QueryContext, &KnownPayment, &Judgement) -> Result<Answer<Base64>>,
+    build: impl Fn(&mut QueryContext, &KnownPayment, &Judgement) -> Result<Answer<GivenProof>>,
 ) -> Answer<Response> {
     visitor.require_a_pass()?;
     let found = find(frontend, Pool::Proofs, id, check, |context, known, judged| {
@@ -376,10 +392,10 @@ async fn proof(
         Ok(proof.transpose().map(|proof| (judged.fate, proof)))
     });
     match found.await?? {
-        (_, Some(Base64(file))) if headers.get(ACCEPT).is_some_and(|accept| accept == OCTET_STREAM) => {
-            Ok(([(CONTENT_TYPE, OCTET_STREAM)], file).into_response())
+        (_, Some(given)) if headers.get(ACCEPT).is_some_and(|accept| accept == OCTET_STREAM) => {
+            Ok(([(CONTENT_TYPE, OCTET_STREAM)], given.proof.0).into_response())
         }
-        (_, Some(proof)) => Ok(Json(Proof { proof }).into_response()),
+        (_, Some(given)) => Ok(Json(given).into_response()),
         (state, None) => {
             let retry = if state.is_final() { Retry::No } else { Retry::Later };
             let detail = format!("the payment is {state:?}").to_lowercase();

@@ -182,6 +182,24 @@ async fn a_timely_receipt_is_copied_by_an_archive_that_has_a_late_one_of_the_sam
 }
 
 #[tokio::test]
+async fn an_earlier_receipt_of_the_same_voters_is_acknowledged_just_if_it_is_kept() {
+    let rig = Rig::new().await;
+    let (_archive, payment) = (rig.start(0).await, rig.payment(0, 1, 0, 70));
+    let (mut receipt, now) = (with_a_hidden_vote(&rig, payment), SystemClock.now());
+    let stamp = Stamp { bundle: rig.committee.bundle(vec![payment]).root(), ballot: Default::default() };
+    let mut answers = Vec::new();
+    for step in (1..=5).rev() {
+        let date = now + std::time::Duration::from_secs(step);
+        receipt.0.parts[0].votes[4] = rig.committee.sample.vote(4, (1 << 30) + step, date, &stamp);
+        let answer = post(&rig, &receipt).await.map(drop).map_err(|problem| problem.status);
+        let held = receipt_at(&rig, 0, &payment, &format!("before={}", now.0)).await.unwrap();
+        assert_eq!(answer.is_ok(), last_vote(&held) == Some(date));
+        answers.push(answer);
+    }
+    assert_eq!(answers, [Ok(()), Ok(()), Ok(()), Ok(()), Err(409)]);
+}
+
+#[tokio::test]
 async fn a_receipt_for_a_cut_off_has_the_earliest_quorum() {
     let rig = Rig::new().await;
     let (_archive, payment) = (rig.start(0).await, rig.payment(0, 1, 0, 70));

@@ -57,12 +57,13 @@ pub(super) struct Draft {
 
 /// The payments that the logs do not decide.
 pub(super) struct Undecided {
+    /// Those to ask the archives about.
     pub overdue: Sorted<Watch>,
     /// Those of them that may have been final before the cut-off, by votes that no source has.
     pub open: Sorted<PaymentId>,
     /// The cancels among those.
     pub cancels: Vec<OpenCancel>,
-    /// The overdue ones that a receipt could show to have been final before the cut-off.
+    /// Those that a receipt could show to have been final before the cut-off.
     pub near: Sorted<PaymentId>,
 }
 
@@ -245,7 +246,8 @@ impl Count<'_> {
         };
         let is_overdue =
             is_lost || !matches!(votes, Votes::Short(votes) if waited(&votes.first_yeses) < OVERDUE_AFTER);
-        if is_near && is_overdue {
+        // However briefly it has waited, it may have had a receipt by the cut-off.
+        if is_near {
             self.near.push(watch.id)?;
         }
         match votes {
@@ -261,7 +263,7 @@ impl Count<'_> {
                 }
                 self.open.push(watch.id).and_then(|()| self.overdue.push(watch))
             }
-            _ if is_overdue && (is_near || watch.due <= self.register.next_number()) => {
+            _ if is_near || (is_overdue && watch.due <= self.register.next_number()) => {
                 self.overdue.push(watch)
             }
             _ => Ok(()),

@@ -69,6 +69,21 @@ fn postdated(leapt: u16, ahead: Duration) -> (Transcript, Bundle) {
 }
 
 #[test]
+fn a_payment_that_a_hidden_vote_made_final_in_the_last_second_is_asked_about() {
+    let mut transcript = Transcript::new(6);
+    let bundle = transcript.submit(&[transcript.sample.payment(0, 1, 0, 777)], 0..5);
+    let archived = [receipt(&transcript, &bundle)];
+    transcript.logs[4].pop();
+    let time = transcript.clock + Duration::from_millis(100);
+    pass_time(&mut transcript, 0..6);
+    for (archived, expected) in [(&archived[..], (1, 0)), (&[], (0, 1))] {
+        let mut books = Books::temporary(transcript.network());
+        let (payments, left_over) = settle(&mut books, &transcript, time, archived).unwrap();
+        assert_eq!((payments, left_over.near.len()), expected);
+    }
+}
+
+#[test]
 fn a_vote_that_is_dated_next_year_keeps_no_payment_out_of_its_statement() {
     for leapt in [1, 2] {
         let (mut transcript, bundle) = postdated(leapt, 365 * 24 * 60 * MINUTE);

@@ -197,7 +197,7 @@ pub fn add(
         ) => {
             let when = match error {
                 Error::OpenAtCutOff { .. } => "that validator is back",
-                _ => "that archive is ready, with no --from that leaves it out",
+                _ => "that archive is ready and of this release, with no --from that leaves it out",
             };
             let file = folder.proposed_cut();
             json::write(&file, cut)?;

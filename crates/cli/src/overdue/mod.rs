@@ -9,7 +9,7 @@ use serde::de::IgnoredAny;
 use tallyline_audit::{Error, LeftOver};
 use tallyline_protocol::{Death, Network, PaymentId, ProofFile, Receipt, SecretKey, ServiceInfo, Timestamp};
 use tallyline_service::Passes;
-use tallyline_service::api::archive::{Proof, ReceiptQuery};
+use tallyline_service::api::archive::{GivenProof, Proof, ReceiptQuery};
 use tallyline_service::api::client::{self, CallError};
 use tallyline_service::api::text::Base64;
 use tallyline_wallet::Fate;
@@ -91,9 +91,9 @@ impl<'a> ArchiveLookups<'a> {
         for &kind in kinds {
             let before = cut_off.filter(|_| kind == "receipt");
             for archive in std::mem::take(&mut self.archives) {
-                let answered = |id, proof: Option<ProofFile>| {
+                let answered = |id, Said { proof, has_no_earlier }| {
                     proof.into_iter().for_each(|proof| found.entry(id).or_insert_with(Vec::new).push(proof));
-                    if before.is_some() {
+                    if before.is_some() && has_no_earlier {
                         unheard.entry(id).or_default().retain(|&it| it != archive);
                     }
                 };
@@ -148,7 +148,7 @@ impl<'a> ArchiveLookups<'a> {
             // That answer says only that it has some receipt.
             let mut given = None;
             let question = (archive, "receipt", self.cut_off);
-            ask((self.network, &self.passes), question, &[id], |_, proof| given = proof).await.ok()?;
+            ask((self.network, &self.passes), question, &[id], |_, said| given = said.proof).await.ok()?;
             given.filter(|it| !is_late(it, self.cut_off)).map(drop)
         };
         let mut answers = stream::iter(&self.timely).map(&post).buffered(ASKED_AT_ONCE);
@@ -194,25 +194,32 @@ fn is_late(proof: &ProofFile, cut_off: Option<Timestamp>) -> bool {
     }
 }
 
+/// An archive's answer about one payment.
+struct Said {
+    proof: Option<ProofFile>,
+    /// An archive of an earlier release ignores the cut-off, so its late receipt does not show that it has no timely one.
+    has_no_earlier: bool,
+}
+
 async fn ask(
     (network, passes): (&Network, &Passes),
     (archive, kind, before): (&ServiceInfo, &str, Option<Timestamp>),
     ids: &[PaymentId],
-    mut answered: impl FnMut(PaymentId, Option<ProofFile>),
+    mut answered: impl FnMut(PaymentId, Said),
 ) -> Result<(), CallError> {
     let http = client::new()?;
     let ask = |id| {
         let request = http.get(format!("{}/v1/payments/{id}/{kind}", archive.http));
-        passes.call::<Proof>(request.query(&ReceiptQuery { before, packed: None }), REQUEST_TIMEOUT)
+        passes.call::<GivenProof>(request.query(&ReceiptQuery { before, packed: None }), REQUEST_TIMEOUT)
     };
     let mut answers = stream::iter(ids).map(ask).buffered(ASKED_AT_ONCE).zip(stream::iter(ids));
     let (mut outcome, mut deadline) = (Ok(()), Instant::now() + REQUEST_TIMEOUT);
     let too_slow = |_| CallError::Malformed("it answers too slowly".into());
     while let Some((answer, &id)) = timeout_at(deadline.into(), answers.next()).await.map_err(too_slow)? {
         deadline += TIME_PER_ANSWER;
-        let proof = match answer {
+        let GivenProof { proof, earliest } = match answer {
             Err(CallError::Refused(problem)) if problem.status == NOT_FOUND => {
-                answered(id, None);
+                answered(id, Said { proof: None, has_no_earlier: true });
                 continue;
             }
             // An archive that is catching up refuses to speak of a stuck payment, and still has the others' receipts.
@@ -220,12 +227,12 @@ async fn ask(
                 outcome = Err(refusal);
                 continue;
             }
-            answer => answer?.proof,
+            answer => answer?,
         };
         let fate =
             ProofFile::decode(network, &proof.0).ok().and_then(|proof| Fate::verify(network, id, proof));
         let fate = fate.ok_or_else(|| CallError::Malformed(format!("its {kind} for {id} proves nothing")))?;
-        answered(id, Some(fate.proof()));
+        answered(id, Said { proof: Some(fate.proof()), has_no_earlier: earliest });
     }
     outcome
 }

@@ -9,9 +9,9 @@ use axum::extract::Path;
 use axum::routing::get;
 use axum::{Json, Router};
 use tallyline_protocol::sample::{Sample, archive_at};
-use tallyline_protocol::{Bundle, PaymentId, ProofFile, Receipt, ServiceInfo, Stamp};
+use tallyline_protocol::{Bundle, Network, PaymentId, ProofFile, Receipt, ServiceInfo, Stamp};
 use tallyline_service::Problem;
-use tallyline_service::api::archive::Proof;
+use tallyline_service::api::archive::{GivenProof, Proof};
 use tallyline_service::api::text::Base64;
 
 use super::ArchiveLookups;
@@ -94,4 +94,20 @@ async fn a_receipt_from_after_the_cut_off_does_not_end_the_search() {
     }
     let found = ArchiveLookups::new(&sample.network, &archives).until(Some(at(3))).ask(&[id]).await;
     assert_eq!(found, [late, timely].map(ProofFile::Receipt));
+}
+
+#[tokio::test]
+async fn a_late_receipt_shows_that_there_is_no_timely_one_only_if_it_is_called_the_earliest() {
+    for earliest in [false, true] {
+        let sample = Sample::new(1, 6);
+        let (id, late) = receipt(&sample, 1, 5);
+        let cut_off = late.0.votes().map(|vote| vote.timestamp).max();
+        let given = GivenProof { proof: Base64(ProofFile::Receipt(late).encode(&sample.network)), earliest };
+        let mut file = sample.network.file().clone();
+        file.archives = vec![serve(Router::new().fallback(async move || Json(given))).await];
+        let network = Network::new(file).unwrap();
+        let mut lookups = ArchiveLookups::new(&network, &network.file().archives).until(cut_off);
+        assert_eq!(lookups.ask(&[id]).await.len(), 1);
+        assert_eq!(lookups.check_all_have_answered(&[id].into()).is_ok(), earliest);
+    }
 }

@@ -5,11 +5,11 @@
 //! | `GET /v1/status` | [`Status`] |
 //! | `GET /v1/payments` | [`SearchQuery`] → [`History`] |
 //! | `GET /v1/payments/{id}` | [`StatusQuery`] → [`PaymentStatus`]; 404 `unknown_payment` |
-//! | `GET /v1/payments/{id}/receipt`, `…/death` | [`ReceiptQuery`] → [`Proof`]; 404 `unknown_payment`, `not_confirmed`, `not_dead` |
+//! | `GET /v1/payments/{id}/receipt`, `…/death` | [`ReceiptQuery`] → [`GivenProof`]; 404 `unknown_payment`, `not_confirmed`, `not_dead` |
 //! | `GET /v1/payments/{id}/votes` | [`Votes`] |
 //! | `GET /v1/payments/{id}/endorsement` | [`Endorsed`]; 404 `unknown_payment` |
 //! | `POST /v1/payments/lookup` | [`WaitQuery`], [`Lookup`] → [`PaymentStatus`] with its proof, even if nobody stamped it |
-//! | `POST /v1/receipts` | [`Proof`] → [`PaymentStatus`]; the archive takes the receipt as votes, and answers once they are durable |
+//! | `POST /v1/receipts` | [`Proof`] → [`PaymentStatus`]; the archive takes the receipt as votes, and answers once they are durable; 409 `too_many_receipts` |
 //! | `GET /v1/accounts/{account}/payments` | [`HistoryQuery`] → [`History`] |
 //! | `GET /v1/accounts/{account}/settled` | [`SettledQuery`] → [`Settled`] |
 //! | `POST /v1/releases` | [`Proof`] → [`Filed`], once it is durable |
@@ -44,8 +44,8 @@ pub use expiry::{Awaited, ExpiryQuery, RequestState};
 pub use feed::{Feed, FeedError, FeedPage, FeedQuery, MAX_FEED_PAGE_BYTES};
 pub use logs::{Accusation, BundleBody, LogPage, LogQuery};
 pub use payments::{
-    Endorsed, Lookup, PaymentStatus, Proof, ReceiptQuery, State, StatusQuery, VeiledStatus, VoteEntry, Votes,
-    WaitQuery,
+    Endorsed, GivenProof, Lookup, PaymentStatus, Proof, ReceiptQuery, State, StatusQuery, VeiledStatus,
+    VoteEntry, Votes, WaitQuery,
 };
 pub use positions::{Position, Positions};
 pub use settled::{Filed, OldReceiptsQuery, Settled, SettledQuery, Settlement};

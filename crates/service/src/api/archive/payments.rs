@@ -158,6 +158,16 @@ pub struct Proof {
     pub proof: Base64,
 }
 
+/// The proof that was asked for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct GivenProof {
+    /// A proof file, as `tallyline verify` reads it.
+    pub proof: Base64,
+    /// Whether the archive has heeded `before`, and so holds no earlier receipt.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub earliest: bool,
+}
+
 /// A payment's votes in a form that can be verified, however few they are.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Endorsed {
