@@ -5,7 +5,6 @@ import json
 import os
 import random
 import re
-import re
 import shutil
 import signal
 import socket
@@ -205,7 +204,7 @@ class Rig:
         return ((self.folder / "logs" / f"{name}.log").read_text(errors="replace").splitlines() or [""])[-1][-300:]
 
     def is_back(self, node: Node) -> bool:
-        """It is ready, or it is an archive that answers questions and waits only for archives that are dead or frozen."""
+        """It is ready, or is an archive that answers questions and waits only for dead or frozen archives."""
         if node.is_ready():
             return True
         awaited = [self.nodes.get(name) for name in node.awaited_archives()] if node.role == "archive" else []
