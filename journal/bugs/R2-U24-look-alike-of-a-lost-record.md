@@ -1,9 +1,12 @@
-# An upgraded bank takes a look-alike of a deposit whose record is lost
+# An upgraded bank took a look-alike of a deposit whose record was lost
 
-Status: open
+Status: fixed
 
 - **Found by:** a tester of the bank (a model).
-- **How it shows:** a bank of `5de9e3f4` loses the record of `Wire-17` in both copies, and is upgraded. `wire-17` is then credited, as it always was by that release. The exact name counts once.
+- **How it showed:** a bank of `5de9e3f4` lost the record of `Wire-17` in both copies, and was upgraded. `wire-17` was then credited.
 - **Cause:** the books keep only a name's hash. How it looks is worked out from the journal at the upgrade.
-- **Why it is open:** refusing every new name would stop that bank's deposits for good. It could fetch the lost deposits from the archives, which was not built.
-- **Test:** `look-alike-of-a-lost-record-is-taken` is expected to fail.
+- **Fix:** such a bank lists the names in its books that no readable record has. It seeks each at the archives, by its payment's id, or in its opening orders, and the hash proves the answer.
+  Until then a new name for the same account and amount gets 503. The dates of lost payments of format 1, which stop a deposit under such an id, now come from the books too.
+- **Weighed:** reading every feed again is less code, but keeps the bank down for as long as a restore, and would not notice a name that the archives have lost too.
+- **Test:** `older_books_take_no_look_alike_of_a_name_that_only_a_lost_record_had`.
+- **Cost:** at that bank's first start, one more reading of its journal and books. If the archives have lost the payment too, that amount can be moved for that account only in parts.

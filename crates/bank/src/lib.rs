@@ -20,6 +20,7 @@ mod feed;
 mod floor_schedule;
 mod floors;
 mod last_run;
+mod older_books;
 mod openings;
 pub mod owed;
 mod scrub;
@@ -158,6 +159,7 @@ async fn serve(config: Config, shutdown: Shutdown) -> Result<()> {
             match amendments.follow().await {}
         });
         tasks.spawn(disk::watch_room([config.data.clone(), config.mirror.clone()], monitor.clone()));
+        tasks.spawn(older_books::spell_names(bank.clone(), http.clone(), config.opening_orders.clone()));
         tasks.spawn(openings::run(bank.clone(), config));
         tasks.spawn(floors::run(bank.clone(), http.clone(), monitor.clone()));
         tasks.spawn(scrub::run(bank.clone(), monitor.clone()));

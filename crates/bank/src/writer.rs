@@ -12,14 +12,15 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::Histogram;
 use tallyline_payer::Now;
-use tallyline_protocol::{PayBack, Timestamp, random, wire};
+use tallyline_protocol::{PayBack, Timestamp, random};
 use tallyline_service::api::bank::{PARTLY_RESTORED, Recovery};
 use tallyline_service::{Clock, Monitor, Shutdown, SystemClock};
 use tokio::sync::{oneshot, watch};
 
-use crate::books::{Books, Fact, Key, Rows, decode};
+use crate::books::{Books, Fact};
 use crate::directory::Directory;
 use crate::disk::{Database, Journal};
+use crate::older_books::add_newer_rows;
 use crate::teller::{Action, Calendar, Phase, Refused, Teller, Ticket};
 use crate::{Error, Result};
 
@@ -82,7 +83,7 @@ pub fn replay(
     if !journal.has(books.rows().place)? {
         return Err(Error::BooksAhead);
     }
-    if !add_newer_rows(books, journal, shutdown)? {
+    if !add_newer_rows(books, &journal.reader(), shutdown)? {
         return Ok(false);
     }
     while !journal.ends_at(books.rows().place) && !shutdown.is_triggered() {
@@ -94,30 +95,6 @@ pub fn replay(
         books.rows().checkpoint_if_due()?;
     }
     Ok(journal.ends_at(books.rows().place))
-}
-
-/// Adds, once, what books of an older release lack. Says whether it came to the end.
-fn add_newer_rows(books: &mut Books<Database>, journal: &Journal, shutdown: &Shutdown) -> Result<bool> {
-    let (done, put_off) = (Key::note("appearances and old dates"), Key::note("entries without newer rows"));
-    let (all, earlier): (_, Vec<u64>) = match books.rows().get(&done)? {
-        Some(_) => (0..0, books.rows().get(&put_off)?.map_or(Ok(Vec::new()), |it| decode(&it))?),
-        None => (0..books.rows().place.entries, Vec::new()),
-    };
-    let (journal, mut unread) = (journal.reader(), Vec::new());
-    for entries in all.chain(earlier) {
-        if shutdown.is_triggered() {
-            return Ok(false);
-        }
-        match journal.read_unless_lost(entries)? {
-            // A bank goes on from its books without such a record, and the scrubber raises the alarm. Each start tries it again.
-            None => unread.push(entries),
-            Some(facts) => facts.iter().for_each(|fact| books.add_newer_rows(fact)),
-        }
-        books.rows().checkpoint_if_due()?;
-    }
-    books.rows().set(put_off, Some(&wire::encode(&unread)));
-    books.rows().set(done, Some(&[1]));
-    Ok(true)
 }
 
 impl Status {

@@ -64,7 +64,7 @@ impl From<Refused> for Problem {
     fn from(refused: Refused) -> Self {
         let conflict = |code, retry| Self::new(StatusCode::CONFLICT, code, retry, refused);
         match refused {
-            Refused::Undecided => Self::unavailable("catching_up", refused),
+            Refused::Undecided | Refused::Unspelled(_) => Self::unavailable("catching_up", refused),
             Refused::NotOpen => Self::not_found("unknown_account", refused),
             Refused::Closed => conflict("account_closed", Retry::No),
             Refused::Conflict(Movement::Deposit, _)

@@ -6,6 +6,7 @@
 
 mod fact;
 mod holds;
+mod names;
 mod order;
 mod payments;
 mod releases;
@@ -48,6 +49,7 @@ pub struct Books<R> {
     lost_before: LostBefore,
     left_out: Option<Sides>,
     old_until: Option<Timestamp>,
+    unspelled: names::Unspelled,
     /// The accounts that have changed since [`Self::handle_saved`].
     changed: HashMap<PublicKey, Standing>,
     unsaved: Vec<Fact>,
@@ -90,6 +92,7 @@ impl<R: Rows> Books<R> {
         let old_until = rows.get(&Key::note(OLD_UNTIL))?.map(|it| decode(&it)).transpose()?;
         let treasury = Account::treasury(bank);
         Ok(Self {
+            unspelled: names::saved_unspelled(&rows)?,
             rows,
             quorum,
             treasury,

@@ -39,6 +39,12 @@ impl std::fmt::Display for Movement {
     }
 }
 
+impl From<&Entry> for Posting {
+    fn from(&Entry { format, timestamp, payer, payee, range, .. }: &Entry) -> Self {
+        Self { format, timestamp, payer, payee, amount: range.amount() }
+    }
+}
+
 impl From<&Entry> for Made {
     fn from(entry: &Entry) -> Self {
         Self { amount: entry.range.amount(), payment: Some((entry.id, entry.timestamp)) }
@@ -70,29 +76,18 @@ impl<R: Rows> Books<R> {
         self.read(&Key::named(account, movement, name.as_bytes()))
     }
 
-    /// Whether one has a name that a person could take for this one.
-    pub fn has_look_alike(&self, account: &PublicKey, movement: Movement, name: &str) -> Result<bool> {
-        let key =
-            Key::appearance(account, movement, &Reference::new(name.as_bytes()).expect("a name is short"));
-        Ok(self.rows.get(&key)?.is_some())
-    }
-
-    /// Adds the rows that an older release did not write when it took this fact: how its name looks, or the date of a payment of format 1.
-    pub(crate) fn add_newer_rows(&mut self, fact: &Fact) {
-        let (account, movement, name) = match fact {
-            Fact::DepositedBefore(account, name, _) => (*account, Movement::Deposit, name.as_bytes()),
-            Fact::Confirmed(it) if it.format == Format::One => return self.note_date(it),
-            Fact::Confirmed(it) if it.payer == self.treasury && !it.payee.is_the_banks() => {
-                (it.payee.key, Movement::Deposit, it.reference.as_bytes())
+    /// Adds the rows that an older release did not write when it took these facts: how names look, and the dates of payments of format 1.
+    pub(crate) fn add_newer_rows(&mut self, facts: &[Fact]) {
+        let mut names = Vec::new();
+        for fact in facts {
+            if let Fact::Confirmed(entry @ Entry { format: Format::One, .. }) = fact {
+                self.note_date(entry.issued_at, &entry.id, &entry.into());
+            } else if let Some((account, movement, name, amount)) = self.movement_in(fact) {
+                self.note_look(&account, movement, &name);
+                names.push((account, amount, name));
             }
-            Fact::Confirmed(it)
-                if it.by_bank && it.payee == self.treasury && it.payer.bank == it.payee.bank =>
-            {
-                (it.payer.key, Movement::Withdrawal, it.reference.as_bytes())
-            }
-            _ => return,
-        };
-        Reference::new(name).inspect(|name| self.write(Key::appearance(&account, movement, name), &()));
+        }
+        self.handle_spellings(&names);
     }
 
     /// The end of an account's highest revoking cancel that has a receipt.
@@ -153,16 +148,16 @@ impl<R: Rows> Books<R> {
 
     /// Says whether the payment is new, and concerns this bank.
     pub(super) fn post(&mut self, entry: &Entry) -> Result<bool> {
-        let &Entry { format, timestamp, payer, payee, .. } = entry;
+        let &Entry { format, payer, payee, .. } = entry;
         let (bank, key) = (self.treasury.bank, Key::posting(entry.issued_at, &entry.id));
         if (payer.bank != bank && payee.bank != bank) || self.rows.get(&key)?.is_some() {
             return Ok(false);
         }
-        let posting = Posting { format, timestamp, payer, payee, amount: entry.range.amount() };
+        let posting = Posting::from(entry);
         self.write(key, &posting);
         // An account's opening covers all that it did in format 1.
         if format == Format::One {
-            self.note_date(entry);
+            self.note_date(entry.issued_at, &entry.id, &posting);
             return Ok(true);
         }
         if payer == payee {
@@ -192,17 +187,17 @@ impl<R: Rows> Books<R> {
         let is_free = self.rows.get(&key)?.is_none();
         if is_free {
             self.write(key, &made);
-            Reference::new(name).inspect(|name| self.write(Key::appearance(account, movement, name), &()));
+            Reference::new(name).inspect(|name| self.note_look(account, movement, name));
         }
         Ok(is_free)
     }
 
-    fn note_date(&mut self, entry: &Entry) {
-        if entry.payee.bank == self.treasury.bank && entry.payer != entry.payee {
-            self.write(Key::date(&entry.id), &entry.issued_at);
-            if entry.format == Format::One && self.old_until < Some(entry.issued_at) {
-                self.old_until = Some(entry.issued_at);
-                self.write(Key::note(OLD_UNTIL), &entry.issued_at);
+    pub(crate) fn note_date(&mut self, issued_at: Timestamp, id: &PaymentId, posting: &Posting) {
+        if posting.payee.bank == self.treasury.bank && posting.payer != posting.payee {
+            self.write(Key::date(id), &issued_at);
+            if posting.format == Format::One && self.old_until < Some(issued_at) {
+                self.old_until = Some(issued_at);
+                self.write(Key::note(OLD_UNTIL), &issued_at);
             }
         }
     }
@@ -251,7 +246,7 @@ impl<R: Rows> Books<R> {
     fn credit(&mut self, entry: &Entry, posting: &Posting) -> Result<()> {
         let is_a_withdrawal = Category::of(entry.payer, entry.payee, entry.by_bank) == Category::Withdrawal;
         let account = &if is_a_withdrawal { entry.payee } else { entry.payee.pays_back_from() }.key;
-        self.note_date(entry);
+        self.note_date(entry.issued_at, &entry.id, posting);
         if self.standing_mut(account)?.has_stand_ins && self.stand_ins(account, &entry.id)? > 0 {
             self.has_met_a_repeat = true;
             return Ok(());

@@ -148,7 +148,7 @@ impl Key {
     }
 
     /// What [`Self::posting`] was given.
-    pub(super) fn date_and_id(&self) -> (Timestamp, PaymentId) {
+    pub(crate) fn date_and_id(&self) -> (Timestamp, PaymentId) {
         assert_eq!(self.table, Table::Postings);
         (Timestamp(self.words[0]), PaymentId(*self.bytes()[8..].first_chunk().expect("a key has 48 bytes")))
     }
@@ -157,9 +157,16 @@ impl Key {
         Table::Dates.key(&[&id.0[..SHORT]])
     }
 
-    pub(super) fn named(account: &PublicKey, movement: Movement, name: &[u8]) -> Self {
+    pub(crate) fn named(account: &PublicKey, movement: Movement, name: &[u8]) -> Self {
         let hash = Sha256::new().chain_update([movement as u8]).chain_update(name).finalize();
         Table::Named.key(&[&account.0, &hash[..SHORT]])
+    }
+
+    /// The account that [`Self::named`] was given, and the hash of the rest.
+    pub(super) fn account_and_hash(&self) -> (PublicKey, [u8; SHORT]) {
+        assert_eq!(self.table, Table::Named);
+        let bytes = self.bytes();
+        (PublicKey(bytes.as_chunks().0[0]), bytes.as_chunks().0[2])
     }
 
     /// No name has the byte that begins this one.

@@ -47,6 +47,17 @@ struct Layer {
     others: HashMap<Key, Option<Box<[u8]>>>,
 }
 
+/// The rows at one moment.
+pub struct Snapshot(Arc<View>);
+
+impl Snapshot {
+    /// All of one table, even one that is not otherwise read in order.
+    pub fn rows(&self, table: Table) -> impl Iterator<Item = Result<(Key, Vec<u8>)>> {
+        let rows = self.0.scan(table as u8, &[][..]..=&[0xff; 64][..], Direction::Ascending);
+        rows.map(move |row| Ok(row.map(|(key, value)| (table.key(&[&key]), value))?))
+    }
+}
+
 impl Layer {
     fn len(&self) -> usize {
         self.scanned.0.len() + self.others.len()
@@ -101,6 +112,11 @@ impl Database {
     /// Makes every row durable, so that the next start replays nothing.
     pub fn checkpoint(&mut self) -> Result<()> {
         self.begin_checkpoint().and_then(|()| self.finish_checkpoint())
+    }
+
+    /// Every row as it is now. It makes them durable.
+    pub fn snapshot(&mut self) -> Result<Snapshot> {
+        self.checkpoint().map(|()| Snapshot(self.index.view()))
     }
 
     fn begin_checkpoint(&mut self) -> Result<()> {

@@ -60,6 +60,10 @@ pub enum Refused {
         "an earlier {0} has a name that differs only in spaces, case, leading zeros or characters that look alike; if this is the same {0}, it is in effect, and if it is another, give it a name that differs more"
     )]
     LookAlike(Movement),
+    #[error(
+        "the journal has lost the name under which this account once moved the same amount, so the bank cannot tell whether this {0} repeats that one; it is asking the archives, and if they have lost that history too, make a new {0} in two parts"
+    )]
+    Unspelled(Movement),
     #[error("a deposit to this account can be at most {0}")]
     TooLarge(Amount),
     #[error("the name is the id of a payment that went back to its payer, or may have")]

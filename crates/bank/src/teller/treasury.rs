@@ -390,6 +390,9 @@ impl<R: Rows> Teller<R> {
         if made.is_none() && self.books.has_look_alike(account, movement, name)? {
             return Ok(Some(Err(Refused::LookAlike(movement))));
         }
+        if made.is_none() && self.books.has_unspelled(account, amount) {
+            return Ok(Some(Err(Refused::Unspelled(movement))));
+        }
         Ok(made
             .map(|it| if it.amount == amount { Ok(()) } else { Err(Refused::Conflict(movement, it.amount)) }))
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
 use tallyline_bank::books::{Entry, Order};
 use tallyline_store::{Direction, FolderLock, Index, TablesError};
@@ -34,13 +34,7 @@ impl Rig {
         let copies = [rig.config.mirror.clone(), rig.config.data.join("orders")];
         let journal = tallyline_bank::Journal::open(copies.clone(), (rig.sample.network.id(), BankIndex(0)));
         journal.unwrap().append(&[credit, Fact::BookedUntil(END)]).unwrap();
-        // An entry with no facts closes the first file.
-        for copy in &copies {
-            let mut log =
-                Log::open(Arc::new(RealDisk::open(copy).unwrap()), Options { segment_bytes: 1 }).unwrap();
-            log.append(&[], &[&wire::encode(&([1u8; 16], Vec::<Fact>::new()))]).unwrap();
-            log.sync().unwrap();
-        }
+        copies.iter().for_each(|copy| close_the_first_file(copy));
         rig.restart_without(&[]).await;
         assert_eq!(rig.closing_balance(END).await.unwrap(), "7");
         rig.stop_wholly().await;
@@ -64,6 +58,13 @@ impl Rig {
         let url = format!("http://{}/v1/statement?to={}&wait_s=50", self.config.http.listen, end.0);
         Ok(call::<Value>(self.http.get(url).bearer_auth(TOKEN), PATIENCE).await?["closing_balance"].take())
     }
+}
+
+/// An entry with no facts begins the next.
+fn close_the_first_file(copy: &Path) {
+    let mut log = Log::open(disk(copy), Options { segment_bytes: 1 }).unwrap();
+    log.append(&[], &[&wire::encode(&([1u8; 16], Vec::<Fact>::new()))]).unwrap();
+    log.sync().unwrap();
 }
 
 fn disk(folder: &Path) -> Arc<RealDisk> {
@@ -124,4 +125,63 @@ async fn statements_that_cannot_be_rebuilt_are_taken_over_from_an_earlier_releas
     rig.stop_wholly().await;
     rig.restart_without(&[]).await;
     assert_eq!(rig.closing_balance(END + Duration::from_secs(600)).await.unwrap(), "7");
+}
+
+#[tokio::test]
+async fn older_books_take_no_look_alike_of_a_name_that_only_a_lost_record_had() {
+    const NOTES: u8 = 0;
+    const NAMED: u8 = 4;
+    let mut rig = Rig::start().await;
+    let orders = rig.config.keys.with_extension("jsonl");
+    let oldest = json!({"deposited_before": rig.sample.account(0), "name": "Cash-1", "amount": "9"});
+    std::fs::write(&orders, oldest.to_string()).unwrap();
+    rig.config.opening_orders = Some(orders);
+    rig.restart_without(&[]).await;
+    for (name, amount) in [("Wire-17", 500), ("Wire-18", 30)] {
+        rig.deposit(0, name, amount, TOKEN).await.unwrap();
+    }
+    rig.stop_wholly().await;
+    let copies = [rig.config.mirror.clone(), rig.config.data.join("orders")];
+    copies.iter().for_each(|copy| close_the_first_file(copy));
+    rig.restart_without(&[]).await;
+    rig.stop_wholly().await;
+    for (path, mut bytes) in copies.iter().flat_map(|copy| files(copy)) {
+        for name in [&b"Wire-17"[..], b"Cash-1"] {
+            bytes.windows(name.len()).position(|it| it == name).inspect(|&at| bytes[at] = 0);
+        }
+        std::fs::write(path, bytes).unwrap();
+    }
+    {
+        // That release had no rows for how names look. Those are the ones with no value.
+        let folder = rig.config.data.join("books");
+        let books = (1..=u8::MAX).find_map(|tables| Index::open(disk(&folder), tables).ok()).unwrap();
+        let (view, mut load) = (books.view(), books.load().unwrap());
+        let gone = |key: Vec<u8>| Ok::<_, TablesError>((key, None::<[u8; 0]>));
+        let names = view.scan(NAMED, &[][..]..=&[0xff; 99][..], Direction::Ascending).map(Result::unwrap);
+        load.add(NOTES, [gone(Sha256::digest("appearances and old dates")[..16].to_vec())]).unwrap();
+        load.add(NAMED, names.filter(|(_, value)| value.is_empty()).map(|(key, _)| gone(key))).unwrap();
+        load.commit(view.note()).unwrap();
+    }
+    for _ in 0..2 {
+        rig.stop_wholly().await;
+        rig.restart_without(&[]).await;
+        assert_eq!(code(rig.deposit(0, "wire-17", 500, TOKEN).await), "catching_up");
+        assert_eq!(rig.deposit(0, "Wire-19", 30, TOKEN).await.unwrap().balance, 1560);
+        assert_eq!(rig.deposit(0, "Wire-17", 500, TOKEN).await.unwrap().balance, 1560);
+    }
+
+    let paid = *rig.lines.lock().values().find(|it| it.terms.reference.as_bytes() == b"Wire-17").unwrap();
+    rig.archives[1].lock().status = Some(json!({
+        "id": paid.id(&rig.sample.network), "state": "confirmed", "payment": Base64(wire::encode(&paid)),
+        "payer": paid.terms.payer, "payee": paid.terms.payee, "offset": "0", "amount": "500",
+        "votes": 5, "min": 0, "caught_up_to": 0,
+    }));
+    let started = Instant::now();
+    for (name, amount) in [("wire-17", 500), ("cash-1", 9)] {
+        while code(rig.deposit(0, name, amount, TOKEN).await) != "deposit_conflict" {
+            assert!(started.elapsed() < PATIENCE, "it never learns how {name} looks");
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
+    assert_eq!(rig.deposit(0, "Wire-20", 500, TOKEN).await.unwrap().balance, 2060);
 }

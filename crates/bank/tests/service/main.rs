@@ -41,6 +41,8 @@ type Archive = Arc<Mutex<Holdings>>;
 struct Holdings {
     proofs: Vec<Base64>,
     horizon: Option<Timestamp>,
+    /// What it says of any payment.
+    status: Option<serde_json::Value>,
     /// Its answers are no pages.
     is_broken: bool,
     /// Its logs stop before the bank started.
@@ -70,7 +72,10 @@ fn archives_time(began: Instant) -> Timestamp {
 async fn serve_archive(index: usize, archive: Archive) -> ServiceInfo {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let http = format!("http://{}", listener.local_addr().unwrap());
-    let began = Instant::now();
+    let (began, holdings) = (Instant::now(), archive.clone());
+    let status = async move || {
+        holdings.lock().status.clone().map(Json).ok_or_else(|| Problem::not_found("unknown_payment", ""))
+    };
     let feed = async move |axum::extract::Path(route): axum::extract::Path<String>| {
         tokio::time::sleep(Duration::from_millis(200 * index as u64)).await;
         let mut holdings = archive.lock().clone();
@@ -90,9 +95,8 @@ async fn serve_archive(index: usize, archive: Archive) -> ServiceInfo {
             void: Vec::new(),
         }))
     };
-    let unknown = async || tallyline_service::Problem::not_found("unknown_payment", "");
     let routes =
-        axum::Router::new().route("/v1/banks/0/{route}", get(feed)).route("/v1/payments/{id}", get(unknown));
+        axum::Router::new().route("/v1/banks/0/{route}", get(feed)).route("/v1/payments/{id}", get(status));
     tokio::spawn(async { axum::serve(listener, routes).await });
     let link_key = key(1, "archive", index as u64).public();
     ServiceInfo { name: format!("archive-{index}"), link_key, address: String::new(), http }
