@@ -13,7 +13,7 @@ use tallyline_protocol::{Account, BankIndex, Format};
 use utoipa::ToSchema;
 
 use crate::Result;
-use crate::books::{Entry, Fact};
+use crate::books::{Effect, Entry, Fact};
 use crate::disk::{JournalReader, Place};
 
 /// A page ends after so many of the journal's entries, even if none was a payment.
@@ -28,6 +28,8 @@ pub struct Event {
     /// Whether the payee is.
     pub to_customer: bool,
     pub uncounted: Option<Uncounted>,
+    /// Whether the payee had this money already.
+    pub is_repeat: bool,
 }
 
 /// Why a payment does not change a customer's balance.
@@ -38,6 +40,8 @@ pub enum Uncounted {
     BeforeUpgrade,
     /// The payee has had this money already, as a deposit under the payment's id or as that payment.
     Repeat,
+    /// It is a deposit which says that a payment went back by a pay-back that is lost, or it is that pay-back.
+    WentBack,
 }
 
 /// A place in the stream: so many facts into the journal's entry that ends at `entry`.
@@ -65,21 +69,32 @@ impl Event {
             payment: Particulars { id, kind, payer, payee, amount, reference, issued_at, timestamp },
             from_customer: is_customer(payer),
             to_customer: is_customer(payee),
+            is_repeat: entry.effect.is_repeat(),
             uncounted: match entry.format {
                 Format::One => Some(Uncounted::BeforeUpgrade),
-                Format::Two => entry.is_repeat.then_some(Uncounted::Repeat),
+                Format::Two => match entry.effect {
+                    Effect::Plain => None,
+                    Effect::Repeat => Some(Uncounted::Repeat),
+                    Effect::WriteOff { .. } => Some(Uncounted::WentBack),
+                },
             },
         })
     }
 
     /// Whether it takes its amount from a balance at this bank.
     pub fn debits(&self) -> bool {
-        self.from_customer && self.uncounted != Some(Uncounted::BeforeUpgrade)
+        self.from_customer && matches!(self.uncounted, None | Some(Uncounted::Repeat))
     }
 
     /// Whether it adds its amount to one.
     pub fn credits(&self) -> bool {
-        self.to_customer && self.uncounted.is_none()
+        let is_old = self.uncounted == Some(Uncounted::BeforeUpgrade);
+        self.to_customer && !is_old && !self.is_repeat && !self.writes_off()
+    }
+
+    /// Whether it is a deposit that stands for a lost pay-back.
+    pub fn writes_off(&self) -> bool {
+        self.uncounted == Some(Uncounted::WentBack) && self.payment.kind == Category::Deposit
     }
 }
 

@@ -99,8 +99,35 @@ pub struct Entry {
     pub generation: Generation,
     /// Whether the payer's bank signed it.
     pub by_bank: bool,
-    /// Whether the payee had this money already, under the same name or id. The books set this, for the bank's core system.
-    pub is_repeat: bool,
+    /// The books set this, for the events and the statements.
+    pub effect: Effect,
+}
+
+/// What the books found when they took a payment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Effect {
+    /// It moves its amount from its payer to its payee.
+    #[default]
+    Plain,
+    /// The payee had this money already, under the same name or id.
+    Repeat,
+    /// It is a deposit that writes off a payment whose pay-back is lost, or it is that pay-back, which has turned up since.
+    WriteOff {
+        /// Whether it is a [`Self::Repeat`] too.
+        is_repeat: bool,
+    },
+}
+
+impl Effect {
+    /// Whether the payee had this money already.
+    pub fn is_repeat(self) -> bool {
+        matches!(self, Self::Repeat | Self::WriteOff { is_repeat: true })
+    }
+
+    pub(super) fn add_repeat(&mut self) {
+        *self =
+            if let Self::WriteOff { .. } = self { Self::WriteOff { is_repeat: true } } else { Self::Repeat };
+    }
 }
 
 impl Entry {
@@ -118,7 +145,7 @@ impl Entry {
             reference,
             generation: terms.allowance.generation,
             by_bank: terms.is_signed_by_bank(network),
-            is_repeat: false,
+            effect: Effect::Plain,
         }
     }
 }

@@ -3,8 +3,10 @@
 //! Such a payment is *held*: it is neither credited nor part of the balance, until the operator deposits it under its id or its
 //! pay-back turns up. It stays in the limit, since a pay-back has used up as many points of the line as the payment added.
 //! So if the payment is lost too, a deposit named [`WENT_BACK`] and its id takes its place, and is held.
+//!
+//! Such a deposit is also the operator's word that the pay-back was made. Until that turns up, the payment is *written off*.
 
-use tallyline_protocol::{Format, PaymentId, PublicKey, Timestamp};
+use tallyline_protocol::{Amount, Format, Offset, PaymentId, PublicKey, Range, Timestamp};
 
 use super::payments::WENT_BACK;
 use super::{Books, Key, Made, Movement, Posting, Rows, decode};
@@ -63,6 +65,33 @@ impl<R: Rows> Books<R> {
         let has_ended =
             self.is_returned(id)? || self.made(account, Movement::Deposit, &id.to_string())?.is_some();
         Ok(self.deposited_as_gone(account, id)?.filter(|_| !has_ended))
+    }
+
+    /// Whether a payment is out of the balance because a deposit says that it went back.
+    pub(super) fn is_written_off(&self, account: &PublicKey, id: &PaymentId) -> Result<bool> {
+        Ok(self.held_as_gone(account, id)?.is_some()
+            && self
+                .posting_to(account, id)?
+                .map_or(Ok(true), |(issued_at, it)| self.is_held(issued_at, id, &it))?)
+    }
+
+    /// Adds a pay-back to its account's total. Pay-backs lie below all else that an account has paid, so nothing else can be confirmed
+    /// below that total. Once any is lost, nobody can prove those points, and only a floor lets the line go on.
+    pub(super) fn count_paid_back(
+        &mut self,
+        account: &PublicKey,
+        amount: Amount,
+        is_lost: bool,
+    ) -> Result<()> {
+        let (total, was_any_lost): (u64, bool) = self.read(&Key::paid_back(account))?.unwrap_or_default();
+        let (total, is_any_lost) = (total.saturating_add(amount.0), was_any_lost || is_lost);
+        self.write(Key::paid_back(account), &(total, is_any_lost));
+        if is_any_lost && self.overview.lost_until.is_some() {
+            let standing = self.standing_mut(account)?;
+            standing.settled.insert(Range::below(Offset(total)));
+            standing.floor = standing.floor.max(Offset(total));
+        }
+        Ok(())
     }
 
     /// Whether a deposit of this name would say that a payment went back, which the books have credited.

@@ -18,7 +18,7 @@ mod unclaimed;
 use std::collections::hash_map;
 use std::ops::RangeInclusive;
 
-pub use fact::{Entry, Fact, LostBefore, Sides};
+pub use fact::{Effect, Entry, Fact, LostBefore, Sides};
 use foldhash::HashMap;
 pub use order::{Control, Order};
 pub use payments::{Made, Posting};
@@ -53,8 +53,8 @@ pub struct Books<R> {
     /// The accounts that have changed since [`Self::handle_saved`].
     changed: HashMap<PublicKey, Standing>,
     unsaved: Vec<Fact>,
-    /// See [`Entry::is_repeat`]. It is about the payment that is being posted.
-    has_met_a_repeat: bool,
+    /// That of the payment which is being posted.
+    effect: Effect,
 }
 
 /// What the books know of the bank as a whole.
@@ -102,7 +102,7 @@ impl<R: Rows> Books<R> {
             old_until,
             changed: HashMap::default(),
             unsaved: Vec::new(),
-            has_met_a_repeat: false,
+            effect: Effect::Plain,
         })
     }
 
@@ -146,7 +146,7 @@ impl<R: Rows> Books<R> {
             }
         };
         if let Fact::Confirmed(entry) = &mut fact {
-            entry.is_repeat = std::mem::take(&mut self.has_met_a_repeat);
+            entry.effect = std::mem::take(&mut self.effect);
         }
         self.unsaved.extend(is_new.then_some(fact));
         Ok(is_new)

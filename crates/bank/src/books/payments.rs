@@ -8,7 +8,7 @@ use tallyline_protocol::{
 };
 
 use super::{
-    Books, Entry, Fact, Key, LostBefore, Movement, OLD_UNTIL, OPENING, Order, Rows, Standing, Table,
+    Books, Effect, Entry, Fact, Key, LostBefore, Movement, OLD_UNTIL, OPENING, Order, Rows, Standing, Table,
 };
 use crate::Result;
 use crate::statements::Checksum;
@@ -237,6 +237,11 @@ impl<R: Rows> Books<R> {
         } else if !entry.by_bank {
             standing.count_for_the_day(entry.timestamp, amount);
         } else if let Some(PayBack { original, .. }) = PayBack::from_reference(&entry.reference) {
+            if self.is_written_off(&entry.payer.key, &original)? {
+                self.effect = Effect::WriteOff { is_repeat: false };
+            } else {
+                self.count_paid_back(&entry.payer.key, entry.range.amount(), false)?;
+            }
             self.end_hold(&entry.payer.key, &original)?;
             self.note_returned(&entry.payee, &original);
         }
@@ -248,7 +253,7 @@ impl<R: Rows> Books<R> {
         let account = &if is_a_withdrawal { entry.payee } else { entry.payee.pays_back_from() }.key;
         self.note_date(entry.issued_at, &entry.id, posting);
         if self.standing_mut(account)?.has_stand_ins && self.stand_ins(account, &entry.id)? > 0 {
-            self.has_met_a_repeat = true;
+            self.effect.add_repeat();
             return Ok(());
         }
         self.raise_limit(account, |it| it.received += u128::from(entry.range.amount().0))?;
@@ -262,11 +267,13 @@ impl<R: Rows> Books<R> {
     /// A name comes twice only if history that was given up as lost turns up again.
     fn deposit(&mut self, entry: &Entry) -> Result<()> {
         let (account, name) = (&entry.payee.key, entry.reference.as_bytes());
+        let mut undoes_a_write_off = false;
         if let Some(id) = stands_for(name) {
+            undoes_a_write_off = self.is_written_off(account, &id)?;
             self.end_hold(account, &id)?;
         }
         if !self.name(account, Movement::Deposit, name, entry.into())? {
-            self.has_met_a_repeat = true;
+            self.effect.add_repeat();
             return Ok(());
         }
         for awaited in self.standing_mut(account)?.unsettled.values_mut() {
@@ -275,11 +282,17 @@ impl<R: Rows> Books<R> {
         let amount = u128::from(entry.range.amount().0);
         if let Some(id) = named_in(name) {
             self.standing_mut(account)?.has_stand_ins = true;
+            if self.is_written_off(account, &id)? {
+                self.effect = Effect::WriteOff { is_repeat: false };
+                self.count_paid_back(account, entry.range.amount(), true)?;
+            }
             // One for a payment of format 1 is made only if the opening lacks that.
             if self.posting_to(account, &id)?.is_some_and(|(_, it)| it.format == Format::Two)
                 || self.stand_ins(account, &id)? > 1
             {
-                self.has_met_a_repeat = true;
+                if !undoes_a_write_off {
+                    self.effect.add_repeat();
+                }
                 return Ok(());
             }
             // What is held is a part of what has been received.

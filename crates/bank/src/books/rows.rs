@@ -139,6 +139,10 @@ impl Key {
         Self::note(&format!("revoked {account}"))
     }
 
+    pub(super) fn paid_back(account: &PublicKey) -> Self {
+        Self::note(&format!("paid back {account}"))
+    }
+
     pub(super) fn account(account: &PublicKey) -> Self {
         Table::Accounts.key(&[&account.0])
     }

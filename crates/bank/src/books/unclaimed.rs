@@ -46,10 +46,10 @@ impl<R: Rows> Books<R> {
             || self.deposited_as_gone(account, id)?.is_some())
     }
 
-    /// Whether a payment's order still stands. The account's first spending ends it. So does an opening, unless its
+    /// Whether a payment's order still stands. A write-off or the account's first spending ends it. So does an opening, unless its
     /// `paid_back_until` covers the payment, since a till asks the bank about no other.
     pub fn is_due_back(&self, account: &PublicKey, id: &PaymentId) -> Result<bool> {
-        if !self.is_ordered_back(id)? {
+        if !self.is_ordered_back(id)? || self.is_written_off(account, id)? {
             return Ok(false);
         }
         let (standing, issued_at) = (self.standing(account)?, self.read::<Timestamp>(&Key::date(id))?);

@@ -117,7 +117,7 @@ fn books_of_an_older_release_learn_from_the_journal_how_their_names_look() {
             reference: Reference::new(name.as_bytes()).unwrap(),
             generation: OPENING,
             by_bank: true,
-            is_repeat: false,
+            effect: Default::default(),
         })
     };
     let copies = ["data", "mirror"].map(|name| scratch.path().join(name));

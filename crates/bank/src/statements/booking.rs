@@ -110,6 +110,11 @@ impl Bookings {
             && is_old(&payment.payee.key, payment.id)
         {
             self.carried_in.push((payment.payee.key, payment.amount.0.into()));
+        } else if event.writes_off() {
+            let (payer, payee) = (payment.payee, payment.payer);
+            let pay_back = Particulars { kind: Category::PayBack, payer, payee, ..payment };
+            self.lines.extend((!event.is_repeat).then(|| line(false)));
+            self.lines.push(Line { payment: pay_back, ..line(true) });
         } else {
             self.lines.extend(event.debits().then(|| line(true)));
             self.lines.extend(event.credits().then(|| line(false)));

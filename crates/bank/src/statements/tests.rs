@@ -7,7 +7,8 @@ use proptest::prelude::*;
 use tallyline_paperwork::statement::Line;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{
-    Account, BankIndex, Format, Generation, Offset, PaymentId, PublicKey, Range, Reference, Timestamp,
+    Account, BankIndex, Format, Generation, Offset, PayBack, PaymentId, PublicKey, Range, Reference,
+    Timestamp,
 };
 use tallyline_service::Shutdown;
 use tempfile::TempDir;
@@ -48,7 +49,7 @@ fn payment(number: u8, payer: Account, payee: Account, amount: u64, seconds: u64
         reference: Reference::new(reference.as_bytes()).unwrap(),
         generation: Generation(1),
         by_bank: payer.is_treasury() || payee.is_treasury(),
-        is_repeat: false,
+        effect: Default::default(),
     }
 }
 
@@ -248,6 +249,36 @@ fn a_restored_bank_takes_a_payment_for_the_deposit_that_stood_for_it_only_if_the
         restored.take_boundaries_of(&old);
         assert_eq!(statements(&mut restored) == given, agrees);
         assert_eq!(restored.boundaries == old.boundaries, agrees);
+    }
+}
+
+#[test]
+fn a_payment_that_went_back_in_lost_history_is_in_no_balance_whatever_turns_up_and_when() {
+    let (treasury, paid) = (Account::treasury(BANK), payment(1, ELSEWHERE, BEN, 400, 10, ""));
+    let reference = PayBack { original: paid.id, number: PayBack::AUTOMATIC }.reference();
+    let pay_back = Entry { reference, by_bank: true, ..payment(2, BEN, ELSEWHERE, 400, 11, "") };
+    let reference = Order::Check { paid_back_until: Some(Timestamp(50 * SECOND)) }.reference();
+    let check = Entry { reference, ..payment(3, treasury, Account::orders(BANK), 1, 20, "") };
+    let deposit = payment(4, treasury, BEN, 400, 60, &format!("went-back:{}", paid.id));
+    for steps in ["d", "dp", "db", "pd", "bd", "dpb", "dbp", "pdb", "pbd", "bdp", "bpd"] {
+        let mut rig = Rig::new();
+        rig.books.handle_fact(Fact::Skipped(Offset(1))).unwrap();
+        rig.take([check, payment(5, treasury, BEN, 1000, 30, "first")]);
+        let mut given = Vec::new();
+        for (step, end) in steps.chars().zip([100, 200, 300]) {
+            rig.take([[paid, pay_back, deposit]["pbd".find(step).unwrap()]]);
+            given.push((end, rig.changes(BEN, 0..end)));
+        }
+        assert_eq!(rig.books.standing(&BEN.key).unwrap().balance(), 1000, "{steps}");
+        assert_eq!(rig.changes(BEN, 300..400), (1000, vec![], 1000), "{steps}");
+        std::fs::remove_dir_all(rig.folder.path().join("daybook")).unwrap();
+        assert!(given.into_iter().all(|(end, it)| rig.changes(BEN, 0..end) == it), "{steps}");
+        // No event takes back a credit, since the core system may have booked the pay-back before it was lost.
+        let events = rig.events(Mark::default(), 9).unwrap().into_iter().map(|(_, it)| it);
+        let sum: i64 = events
+            .map(|it| it.payment.amount.0 as i64 * (i64::from(it.credits()) - i64::from(it.debits())))
+            .sum();
+        assert_eq!(sum, if steps.starts_with("pd") { 1400 } else { 1000 }, "{steps}");
     }
 }
 

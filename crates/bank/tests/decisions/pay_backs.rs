@@ -482,6 +482,10 @@ fn a_lost_payment_that_went_back_funds_just_its_pay_back_whatever_turns_up_and_w
         let held = if steps.contains('b') { 30 } else { 430 };
         assert_eq!((standing.limit().0, standing.balance(), standing.held), (1430, 1000, held), "{steps}");
         assert_eq!((standing.deposited, standing.received), (1000, 430), "{steps}");
+        let floor = if steps.find('b').is_some_and(|at| Some(at) < steps.find('d')) { 0 } else { 400 };
+        assert_eq!(standing.floor.0, floor, "{steps}");
+        let all = Request::Move(Movement::Withdrawal, "all".to_owned(), Amount(1000));
+        assert_eq!(world.order(&mut bank, CAROL, all), Ok(()), "{steps}");
         assert!(!is_carols(&world, &bank, paid));
     }
 }

@@ -54,7 +54,7 @@ pub fn entry(sample: &Sample, terms: &Terms) -> Entry {
         reference,
         generation,
         by_bank,
-        is_repeat: false,
+        effect: Default::default(),
     }
 }
 

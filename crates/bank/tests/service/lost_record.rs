@@ -29,7 +29,7 @@ impl Rig {
             reference: terms.reference,
             generation: tallyline_protocol::Generation(1),
             by_bank: false,
-            is_repeat: false,
+            effect: Default::default(),
         });
         let copies = [rig.config.mirror.clone(), rig.config.data.join("orders")];
         let journal = tallyline_bank::Journal::open(copies.clone(), (rig.sample.network.id(), BankIndex(0)));

@@ -257,7 +257,7 @@ async fn only_a_restored_bank_refuses_an_end_that_an_earlier_release_may_have_gi
             reference: terms.reference,
             generation: tallyline_protocol::Generation(1),
             by_bank: false,
-            is_repeat: false,
+            effect: Default::default(),
         })
     };
     let journal = |rig: &Rig, facts: &[Fact]| {

@@ -144,7 +144,7 @@ async fn prepare(devnet: &Devnet, file: &std::path::Path, args: &Args) -> Result
                 .reference(),
             generation: Generation(0),
             by_bank: true,
-            is_repeat: false,
+            effect: Default::default(),
         })
     };
     let folders = [config.mirror, config.data.join("orders")];
