@@ -36,6 +36,7 @@ use crate::{Error, Result};
 
 const OVERVIEW: &str = "head";
 const OLD_UNTIL: &str = "old until";
+const FIRST_ORDER: &str = "first order";
 const LEFT_OUT: &str = "left out";
 const LOST_BEFORE: &str = "lost before";
 
@@ -49,6 +50,7 @@ pub struct Books<R> {
     lost_before: LostBefore,
     left_out: Option<Sides>,
     old_until: Option<Timestamp>,
+    first_order: Option<Timestamp>,
     unspelled: names::Unspelled,
     /// The accounts that have changed since [`Self::handle_saved`].
     changed: HashMap<PublicKey, Standing>,
@@ -90,6 +92,7 @@ impl<R: Rows> Books<R> {
             rows.get(&Key::note(LOST_BEFORE))?.map_or(Ok(LostBefore::default()), |it| decode(&it))?;
         let left_out = rows.get(&Key::note(LEFT_OUT))?.map(|it| decode(&it)).transpose()?;
         let old_until = rows.get(&Key::note(OLD_UNTIL))?.map(|it| decode(&it)).transpose()?;
+        let first_order = rows.get(&Key::note(FIRST_ORDER))?.map(|it| decode(&it)).transpose()?;
         let treasury = Account::treasury(bank);
         Ok(Self {
             unspelled: names::saved_unspelled(&rows)?,
@@ -100,6 +103,7 @@ impl<R: Rows> Books<R> {
             lost_before,
             left_out,
             old_until,
+            first_order,
             changed: HashMap::default(),
             unsaved: Vec::new(),
             effect: Effect::Plain,
@@ -208,6 +212,11 @@ impl<R: Rows> Books<R> {
     /// The latest date of any payment of format 1 to the bank.
     pub fn old_until(&self) -> Option<Timestamp> {
         self.old_until
+    }
+
+    /// The earliest date of any of the treasury's payments. Format 1 had ended by then.
+    pub fn first_order(&self) -> Option<Timestamp> {
+        self.first_order
     }
 
     /// Whether their earliest payment is of format 1.

@@ -8,7 +8,8 @@ use tallyline_protocol::{
 };
 
 use super::{
-    Books, Effect, Entry, Fact, Key, LostBefore, Movement, OLD_UNTIL, OPENING, Order, Rows, Standing, Table,
+    Books, Effect, Entry, FIRST_ORDER, Fact, Key, LostBefore, Movement, OLD_UNTIL, OPENING, Order, Rows,
+    Standing, Table,
 };
 use crate::Result;
 use crate::statements::Checksum;
@@ -80,6 +81,9 @@ impl<R: Rows> Books<R> {
     pub(crate) fn add_newer_rows(&mut self, facts: &[Fact]) {
         let mut names = Vec::new();
         for fact in facts {
+            if let Fact::Confirmed(entry) = fact {
+                self.note_order(entry);
+            }
             if let Fact::Confirmed(entry @ Entry { format: Format::One, .. }) = fact {
                 self.note_date(entry.issued_at, &entry.id, &entry.into());
             } else if let Some((account, movement, name, amount)) = self.movement_in(fact) {
@@ -155,6 +159,7 @@ impl<R: Rows> Books<R> {
         }
         let posting = Posting::from(entry);
         self.write(key, &posting);
+        self.note_order(entry);
         // An account's opening covers all that it did in format 1.
         if format == Format::One {
             self.note_date(entry.issued_at, &entry.id, &posting);
@@ -199,6 +204,14 @@ impl<R: Rows> Books<R> {
                 self.old_until = Some(issued_at);
                 self.write(Key::note(OLD_UNTIL), &issued_at);
             }
+        }
+    }
+
+    fn note_order(&mut self, &Entry { format, payer, issued_at, .. }: &Entry) {
+        if format == Format::Two && payer == self.treasury && self.first_order.is_none_or(|it| issued_at < it)
+        {
+            self.first_order = Some(issued_at);
+            self.write(Key::note(FIRST_ORDER), &issued_at);
         }
     }
 

@@ -46,8 +46,6 @@ pub(super) struct Treasury {
     probe: Option<PaymentId>,
     /// Whether it has taken up the revocations that earlier processes left unfinished.
     has_resumed: bool,
-    /// Every payment of format 1 to the bank was issued by this time, if it has had any.
-    upgraded_by: Option<Timestamp>,
 }
 
 #[derive(Clone, Debug)]
@@ -95,7 +93,6 @@ impl Treasury {
             jobs: BTreeMap::new(),
             probe: None,
             has_resumed: false,
-            upgraded_by: None,
         }
     }
 
@@ -192,9 +189,6 @@ impl<R: Rows> Teller<R> {
         if is_starting && self.books.overview().restore.is_some() {
             // A check that is lost may have allowed any payment so far to go back.
             self.treasury.wanted_until = Some(self.calendar().date(now) + MAX_ISSUED_AHEAD);
-        }
-        if self.is_upgraded && self.treasury.upgraded_by.is_none() {
-            self.treasury.upgraded_by = Some(self.calendar().date(now) + MAX_ISSUED_AHEAD);
         }
         self.treasury.opening.clear();
         let (mut plan, mut waiting) = (Plan::default(), Vec::new());
@@ -296,7 +290,9 @@ impl<R: Rows> Teller<R> {
             Request::Unrecorded(until) => Verdict::Order(Order::Unrecorded { until }),
             Request::Open { paid_before, paid_back_until } if !standing.was_opened => {
                 // A new account owns nothing that format 1 paid to its address, so its till must ask about all of that.
-                let unowned_until = self.treasury.upgraded_by.filter(|_| paid_before.is_none());
+                let upgraded_by =
+                    self.books.first_order().filter(|_| self.is_upgraded && paid_before.is_none());
+                let unowned_until = upgraded_by.map(|time| time + MAX_ISSUED_AHEAD);
                 let paid_back_until = paid_back_until.max(self.paid_back_until()).max(unowned_until);
                 Verdict::Order(Order::Open { account, paid_before, paid_back_until })
             }

@@ -476,3 +476,17 @@ fn a_pay_back_for_the_treasury_that_validators_refuse_holds_up_no_order() {
     world.run(&mut bank, 10);
     assert_eq!(world.paid_to(1), [40]);
 }
+
+#[test]
+fn a_restart_of_an_upgraded_bank_puts_no_new_payment_in_doubt() {
+    let mut world = World::new();
+    let mut first = world.start(None);
+    first.teller.handle_fact(world.now, Fact::Opened([1; 32])).unwrap();
+    let upgraded_at = world.now.wall;
+    world.wait(Duration::from_secs(3600));
+    let mut bank = world.boot(Some(&first));
+    bank.teller.handle_upgraded().unwrap();
+    world.order(&mut bank, CAROL, Request::OPEN).unwrap();
+    let until = world.standing(&bank, CAROL).paid_back_until.unwrap();
+    assert!(upgraded_at < until && until < world.now.wall);
+}
