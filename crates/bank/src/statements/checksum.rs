@@ -3,6 +3,7 @@
 //! It is the exclusive or of the lines' hashes. So the difference of two checksums is that of the lines which only one set has,
 //! and Gaussian elimination picks those out of a few hundred candidates.
 
+use std::collections::HashMap;
 use std::ops::BitXorAssign;
 
 use serde::{Deserialize, Serialize};
@@ -14,10 +15,14 @@ use crate::books::named_in;
 
 const BITS: usize = 512;
 /// With so many, the chance that a wrong set of them fits is 2⁻⁶⁴.
-pub const MAX_CANDIDATES: usize = BITS - 64;
+const MAX_CANDIDATES: usize = BITS - 64;
+/// Up to two more are sought among so many, such as payments that were stuck.
+pub const MAX_STRAYS: usize = 1 << 14;
+/// Pairs of those use up as much of the checksum as this many candidates.
+const STRAY_BITS: usize = 2 * MAX_STRAYS.ilog2() as usize;
 
 /// Stands for a set of lines, whatever their times.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Checksum([[u8; 32]; 2]);
 
 impl Checksum {
@@ -34,9 +39,15 @@ impl Checksum {
         sum
     }
 
-    /// Those of the `candidates` that together have this checksum, if any do.
-    pub(super) fn lines_among(self, candidates: &[Line]) -> Option<Vec<Line>> {
-        assert!(candidates.len() <= MAX_CANDIDATES);
+    /// Those of these lines, the likeliest first, that together have this checksum, if it can tell.
+    pub(super) fn lines_among(self, lines: &[Line]) -> Option<Vec<Line>> {
+        assert!(lines.len() <= MAX_STRAYS);
+        let (candidates, strays) = lines.split_at(lines.len().min(MAX_CANDIDATES - STRAY_BITS));
+        self.solve(&lines[..lines.len().min(MAX_CANDIDATES)], &[]).or_else(|| self.solve(candidates, strays))
+    }
+
+    /// Any of the `candidates`, and up to two `strays`, that together have this checksum.
+    fn solve(self, candidates: &[Line], strays: &[Line]) -> Option<Vec<Line>> {
         // Each row has a bit that no later row has, a checksum, and a bit for each candidate that is part of that.
         let reduce = |rows: &[(usize, Self, Self)], mut sum: Self, mut parts: Self| {
             for &(bit, row_sum, row_parts) in rows {
@@ -54,9 +65,21 @@ impl Checksum {
             let (sum, parts) = reduce(&rows, Self::of(line), itself);
             rows.extend((0..BITS).find(|&bit| sum.has(bit)).map(|bit| (bit, sum, parts)));
         }
-        let (rest, parts) = reduce(&rows, self, Self::default());
-        let chosen = candidates.iter().enumerate().filter(|&(number, _)| parts.has(number));
-        (rest == Self::default()).then(|| chosen.map(|(_, line)| *line).collect())
+        let (wanted, mut parts) = reduce(&rows, self, Self::default());
+        // Each stray so far, under what the candidates cannot explain of its hash.
+        let mut seen = HashMap::new();
+        for stray in [None].into_iter().chain(strays.iter().map(Some)) {
+            let (mut rest, own) = reduce(&rows, stray.map(Self::of).unwrap_or_default(), Self::default());
+            seen.entry(rest).or_insert((stray, own));
+            rest ^= wanted;
+            if let Some(&(other, others)) = seen.get(&rest) {
+                parts ^= own;
+                parts ^= others;
+                let chosen = candidates.iter().enumerate().filter(|&(number, _)| parts.has(number));
+                return Some(chosen.map(|(_, line)| line).chain(stray).chain(other).copied().collect());
+            }
+        }
+        None
     }
 
     fn has(&self, bit: usize) -> bool {

@@ -15,7 +15,7 @@ use tallyline_service::Shutdown;
 use tallyline_store::{Direction, Index, Load, RealDisk, TablesError, View};
 
 use super::booking::{Bookings, Rebooking};
-use super::checksum::{Checksum, MAX_CANDIDATES};
+use super::checksum::{Checksum, MAX_STRAYS};
 use crate::books::{Entry, Fact, decode};
 use crate::disk::{JournalReader, Place};
 use crate::{Error, Result};
@@ -219,7 +219,7 @@ impl Daybook {
             time.since(line.booked_at).max(line.booked_at.since(time)) <= MAX_LIFETIME + MAX_ISSUED_AHEAD
         };
         Ok(self.note.unrecorded.is_some_and(|(from, until)| from < time && time < until)
-            && self.lines_near(time)?.iter().any(is_near))
+            && self.lines_near(time, 1)?.iter().any(is_near))
     }
 
     /// What the journal needs next for a statement up to `end` to agree with all that have been given. Ask until that is nothing.
@@ -237,7 +237,7 @@ impl Daybook {
         for (time, mut difference) in unchecked {
             difference ^= self.checksum(time)?;
             if difference != Checksum::default()
-                && let Some(lines) = difference.lines_among(&self.lines_near(time)?)
+                && let Some(lines) = difference.lines_among(&self.lines_near(time, MAX_STRAYS)?)
                 && !self.may_be_unlisted(&lines, time)?
             {
                 moves.extend(lines.into_iter().map(|line| Fact::Rebooked(Rebooking::across(time, line))));
@@ -270,19 +270,19 @@ impl Daybook {
         Ok(has_twin)
     }
 
-    fn lines_near(&self, time: Timestamp) -> Result<Vec<Line>> {
+    fn lines_near(&self, time: Timestamp, most: usize) -> Result<Vec<Line>> {
         let [first, middle, last] = [Timestamp::ZERO, time, Timestamp(u64::MAX)].map(first_key_at);
         let (view, mut lines) = (self.index.view(), Vec::new());
         for (from, to, direction) in
             [(first, middle, Direction::Descending), (middle, last, Direction::Ascending)]
         {
-            for row in view.scan(LINES, &from[..]..=&to[..], direction).take(MAX_CANDIDATES) {
+            for row in view.scan(LINES, &from[..]..=&to[..], direction).take(most) {
                 let (key, value) = row?;
                 lines.push(line_of(&key, &value)?);
             }
         }
         lines.sort_by_key(|line| line.booked_at.0.abs_diff(time.0));
-        lines.truncate(MAX_CANDIDATES);
+        lines.truncate(most);
         Ok(lines)
     }
 

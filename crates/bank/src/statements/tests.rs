@@ -207,22 +207,37 @@ fn a_bank_that_has_lost_its_journal_books_each_line_in_its_old_period_whatever_i
     }
 }
 
-/// Expected to fail: a checksum can place only the 448 lines that are nearest to its boundary.
+/// Whether a statement is given again if 20 lines beside its end have changed sides, and so many that lie beyond 500 others.
+fn is_given_again_after_a_rush(strays: u8) -> bool {
+    let payments = |near, far| {
+        let rush = (0..500u64).map(|number| {
+            let mut entry = payment(0, ELSEWHERE, BEN, 1, 58, "");
+            entry.id.0[..8].copy_from_slice(&number.to_be_bytes());
+            entry
+        });
+        rush.chain(
+            (1..=20 + strays)
+                .map(move |it| payment(it, ELSEWHERE, BEN, 5, if it > 20 { far } else { near }, "")),
+        )
+    };
+    let (mut old, mut restored) = (Rig::new(), Rig::new());
+    old.take(payments(60, 60));
+    let given = old.statement(None, 0..60);
+    restored.take(payments(59, 57));
+    restored.take_boundaries_of(&old);
+    restored.statement(None, 0..60) == given && restored.boundaries == old.boundaries
+}
+
+#[test]
+fn a_restored_bank_places_two_payments_that_were_stuck_in_a_rush() {
+    assert_eq!([0, 1, 2].map(is_given_again_after_a_rush), [true; 3]);
+}
+
+/// Expected to fail: a checksum can place only two lines that are not among those nearest to its boundary.
 #[test]
 #[should_panic = "the boundary is refused"]
 fn a_restored_bank_gives_a_statement_again_that_ended_in_a_rush() {
-    let rush = (0..500u64).map(|number| {
-        let mut entry = payment(0, ELSEWHERE, BEN, 1, 59, "");
-        entry.id.0[..8].copy_from_slice(&number.to_be_bytes());
-        entry
-    });
-    let (mut old, mut restored) = (Rig::new(), Rig::new());
-    old.take(rush.clone().chain([payment(1, ELSEWHERE, BEN, 5, 60, "")]));
-    old.statement(None, 0..60);
-    restored.take(rush.chain([payment(1, ELSEWHERE, BEN, 5, 58, "")]));
-    restored.take_boundaries_of(&old);
-    restored.statement(None, 0..60);
-    assert_eq!(restored.boundaries, old.boundaries, "the boundary is refused");
+    assert!(is_given_again_after_a_rush(3), "the boundary is refused");
 }
 
 #[test]
