@@ -1,11 +1,17 @@
-# After a skip, statements count money that has gone back
+# After a skip, statements counted money that had gone back
 
 **Found by** a tester of [W4's fix](R2-W4-skip-strands-money-behind-a-pay-back.md) (a model).
 
-**How it shows.** An account has a `balance` of 1,000, and 400 `held`. Its later statements say 1,400, and its events add up to that.
+**How it showed.** An account had a `balance` of 1,000, and 400 `held`. Its later statements said 1,400, and its events added up to that.
 
-**Cause.** The payment, or the deposit that stands for it, is booked as a credit. The debit of its pay-back is in the lost history. A payment that had survived was always booked so. One that was lost too used to be left out, which made the statement right and cost the customer that much.
+**Cause.** The payment, or the deposit that stands for it, was booked as a credit. The debit of its pay-back was in the lost history.
 
-**Why it is open.** Taking `held` off would change a statement whenever a hold ends. Refusing would leave such an account with no statement for good. It needs a line for the lost debit, which an order of a new kind could carry. That was not built.
+**Fix.** The `went-back:` deposit is already the operator's word that the pay-back was made, so it needs no new kind of order. The books mark it as a write-off, and the statements give it a debit line.
+A pay-back that turns up later is marked too, and has no line. The mark is in the journal, so no statement changes.
 
-**Test.** `statements-count-money-that-went-back` is expected to fail.
+**Weighed.** Taking `held` off would change a statement whenever a hold ends. An event for the debit would be booked twice by a core system that had the real pay-back.
+So where the payment itself survived, a reader of the events alone still has its credit, and the deposit's `uncounted: went_back` tells it what to do.
+
+**Test.** `a_payment_that_went_back_in_lost_history_is_in_no_balance_whatever_turns_up_and_when`.
+
+**Cost.** Older programs cannot read a journal with such a mark.

@@ -7,4 +7,4 @@
 **Why the bank cannot take it.** A skip means that no copy of those orders is left. The bank sees the same two requests whether they were two deposits, or one that a file has respelled.
 Taking both would make money in the second case, and refusing loses none in the first. Allowing like names only during a restore would switch the check off just when whole files are sent again.
 
-**What changed.** The refusal now says what to do in either case. Under another name, the deposit counts.
+**What changed.** The refusal and step 2 of the manual now say what to do. Under another name, the deposit counts.

@@ -11,5 +11,12 @@ A first version counted it under `deposited`, and the real bank then failed to s
 
 **Test.** `a_lost_payment_that_went_back_funds_just_its_pay_back…` in `crates/bank`.
 
-**Still open.** A wallet that never heard of the pay-back cannot sign above its points: `lost-pay-back-blocks-a-wallet-that-never-saw-it`. The operator must move the money to a new account.
-The bank could raise the floor over those points, but only on its operator's word, where a floor now needs receipts. That was not built.
+**What that left.** Nobody could prove the pay-back's points. So a wallet that had never heard of it could not pay, and the bank could withdraw nothing.
+
+**Fix.** Pay-backs lie below all else that an account pays. So once one is written off, the bank takes the points below the sum of them all as settled, and makes that the floor. The deposit funds just those points,
+so a mistake of the operator's costs the holder none of its own. A written-off payment is no longer due back, or the bank would pay it again from above the floor.
+The holder then runs `wallet restore --skip-lost-history`, as for any floor with no proofs. The same test now withdraws all the money.
+
+Settling "the lowest unsettled points" would also have covered pay-backs that died, but takes the holder's points if a receipt turns up between two write-offs.
+
+**What stays.** If an attempt at the pay-back had died, the real one lies higher than the sum, and the account must still be moved.
