@@ -34,15 +34,16 @@ struct Source {
     forks: Cell<ValidatorSet>,
 }
 
-/// The sources for a new list. An added archive is awaited only in place of a removed one that had not been copied.
-fn relist(sources: Vec<Source>, listed: Vec<ServiceInfo>) -> Vec<Source> {
+/// The sources for a new list. An added archive is awaited in place of a removed one that had not been copied, and while
+/// a new disk is filled, since it may have been added long before this one heard of it.
+fn relist(sources: Vec<Source>, listed: Vec<ServiceInfo>, is_refilling: bool) -> Vec<Source> {
     let lacks_one =
         sources.iter().any(|it| it.is_awaited && !it.report.get().is_copied && !listed.contains(&it.info));
     let source = |info| {
         let before = sources.iter().find(|it| it.info == info);
         let (was_awaited, report, forks) =
             before.map(|it| (it.is_awaited, it.report.clone(), it.forks.clone())).unwrap_or_default();
-        Source { info, is_awaited: was_awaited || lacks_one, report, forks }
+        Source { info, is_awaited: was_awaited || lacks_one || is_refilling, report, forks }
     };
     listed.into_iter().map(source).collect()
 }
@@ -77,7 +78,7 @@ pub(crate) async fn run(frontend: Frontend, identity: SecretKey) -> Result<()> {
             let listed = peer::others(store, identity);
             removed.extend(sources.iter().map(|it| it.info.clone()));
             removed.retain(|info| listed.iter().all(|it| it.link_key != info.link_key));
-            sources = relist(sources, listed);
+            sources = relist(sources, listed, store.journal.is_refilling());
             let report = &Cell::default();
             let drains = removed.iter().map(|info| Copier { frontend, identity, info, report }.drain());
             let copiers = sources.iter().map(|Source { info, report, forks: copied, .. }| {
@@ -196,4 +197,17 @@ fn update_horizons(store: &Store, open: &mut Vec<PaymentId>) -> Result<()> {
     }
     store.recall.write().horizons = horizons;
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_archive_that_is_first_heard_of_during_a_refill_is_awaited() {
+        let link_key = SecretKey::generate().public();
+        let east = ServiceInfo { name: "east".into(), address: String::new(), http: String::new(), link_key };
+        assert!(relist(Vec::new(), vec![east.clone()], true)[0].is_awaited);
+        assert!(!relist(Vec::new(), vec![east], false)[0].is_awaited);
+    }
 }
