@@ -15,3 +15,8 @@ An account cannot be described without a `Knowledge`, and `Knowledge::deny` give
 **Cost.** A bank notices a cut only after 10 s, and takes the archives' word for their past-perfect times. It gives no events until a quorum has told it the time.
 It is not ready while the past-perfect time stands still.
 `open-bugs/bank-just-cut-off-gives-an-old-balance.py` shows the old balance of those 10 s.
+
+## An attempt at the first 10 s
+
+[A patch](R2-A5-first-seconds.patch) has an idle bank ask each archive five times a second, and give a `horizon` within a second of a cut. The script and its control passed with it.
+But `every_route_of_a_bank_that_is_cut_off…` then failed, since `/pass` denied a signer with no horizon, and six assertions had to wait for the bank to be in touch. It is not applied.

@@ -114,3 +114,5 @@ In one run each, the new nodes with the old lab took 755 ms, and the old nodes w
 | C, that bound, and gateways refuse the backlog at once too, with or without sparing | 795 to 1,699 in six runs |
 
 The noise is as large as any gain. `heavy/long-outage` was not run.
+
+[The patch that makes refusals cheaper](R2-KT6-cheaper-refusals.patch) is not applied, and its tests have not been run.

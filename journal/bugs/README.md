@@ -631,5 +631,16 @@ These were found at `5de9e3f4` or since. Each entry says what was fixed, what th
 |  | [On a closed network with few validators, a till blamed the archives](R2-closed-till-blames-the-archives.md) |
 | L22 | [A restarted archive stays unready while another keeps getting receipts](R2-L22-copying-never-ends.md) |
 |  | [Two of the lab's hosts shared a draft file](R2-lab-hosts-shared-a-draft.md) |
+| AB1 | [A batch pays `01/2027` or `März 2027` again once it is saved as a day or a serial number](R2-AB1-month-is-paid-again.md) |
+| AB2 | [A wage that was paid back in full is reported as paid by a later run, and is not paid](R2-AB2-bounced-wage-stays-paid.md) |
+| AB3 | [A respelled row is paid again if the file also has the row in its first spelling](R2-AB3-two-spellings-in-one-file.md) |
+| AB4 | [A till does not pay back a payment that is larger than the shop's daily limit](R2-AB4-pay-back-above-the-daily-limit.md) |
+| AB5 | [A till folder from the account's first key does not learn of later keys, and keeps a duplicate](R2-AB5-old-till-folder-keeps-a-duplicate.md) |
+| AC1 | [A removed archive that restarts acknowledges receipts that nobody copies](R2-AC1-removed-archive-acknowledges-after-a-restart.md) |
+| AC2 | [An archive on an empty disk is ready without copying an added archive](R2-AC2-refill-does-not-await-an-added-archive.md) |
+| D64 | [With no archive, a voided pass kept its stream](R2-D64-voided-pass-keeps-its-stream.md) |
+|  | [After any restart of an upgraded bank, a new account's payments were doubtful](R2-restart-puts-new-payments-in-doubt.md) |
+|  | [A till calls a payment of the right amount `wrong_amount`](R2-returned-payment-is-called-wrong-amount.md) |
+|  | [An SDK till threw a bare ENOSPC](R2-sdk-till-bare-enospc.md) |
 
 [Leads, and plans for open bugs](R2-leads-and-plans.md) are kept apart, and so is [the table of verdicts](verdicts.md) for the faults that were first only read.

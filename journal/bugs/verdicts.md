@@ -9,7 +9,7 @@ A reviewer (a model) read each claim that no fix is possible. Where that only sh
 |---|---|---|
 | [KL1](R2-KL1-snapshots-make-a-fork.md) | A validator on two old disks signs, though a slow archive has its newer seal. | Fixed, at [a cost](../validators/every-archive.md). |
 | [KL2](R2-KL2-rot-in-other-entries.md) | An archive does not mend rot in receipts, outcomes or loss notices. | Fixed, where another archive has them. |
-| [KL3](R2-KL3-ready-before-receipts.md) | A refilled archive is ready before it has the others' posted receipts. | Fixed for an empty disk, and for archives in reach. **Open** [after a snapshot](R2-KL3-ready-on-a-snapshot.md), for one that is not: `an_archive_on_a_snapshot_waits…` |
+| [KL3](R2-KL3-ready-before-receipts.md) | A refilled archive is ready before it has the others' posted receipts. | Fixed, [after a snapshot too](R2-KL3-ready-on-a-snapshot.md). |
 | [KL4](R2-KL4-pruning-on-a-stale-word.md) | Validators prune on an archive's stale word. | Fixed for a dead machine, and for entries that were saved wrongly. Later rot of one entry in most archives can be made rarer by pruning later, but not ruled out. |
 | [KL5](R2-KL5-skip-does-not-ask-the-gone.md) | A skip gives up what a validator still has. | Fixed |
 | [KL6](R2-KL6-ready-with-rot.md) | A validator or witness is ready with rot inside a file. | Fixed |
@@ -21,7 +21,7 @@ A reviewer (a model) read each claim that no fix is possible. Where that only sh
 | [KL12](R2-KL12-damage-after-a-power-cut.md) | Damage to an SDK journal passes for a torn write. | Fixed |
 | [KL13](R2-KL13-two-writers-with-no-lock.md) | Two machines open one SDK journal. | Fixed |
 | [KL14](R2-KL14-two-file-systems-on-one-disk.md) | A bank takes two file systems on one disk for two disks. | Fixed |
-| [KL15](R2-KL15-payments-that-never-go-back.md) | Some payments to no customer never go back. | **Open** for a treasury: `a_strangers_payment_to_the_treasury_goes_back` |
+| [KL15](R2-KL15-payments-that-never-go-back.md) | Some payments to no customer never go back. | Fixed. What a treasury was paid before its bank's upgrade stays. |
 | [KL16](R2-KL16-whose-journal.md) | A bank's folder no longer says whose it is. | Fixed |
 
 ## Wrong answer
