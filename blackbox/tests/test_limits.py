@@ -51,7 +51,8 @@ class Overdue(unittest.TestCase):
     def test_a_node_that_returns_late_is_overdue(self):
         for allowed_s, expected in ((2, []), (0, ["overdue"])):
             node = Fake(is_ready=iter([False, True]).__next__)
-            Rig._await_return(Fake(journal=self.journal, retired=()), [node], "kill", allowed_s)
+            rig = Fake(journal=self.journal, retired=(), is_back=lambda it: it.is_ready())
+            Rig._await_return(rig, [node], "kill", allowed_s)
             self.assertEqual(self.events(), expected)
 
     def test_a_refund_that_only_a_further_shop_makes_is_overdue(self):

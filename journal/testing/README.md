@@ -70,5 +70,5 @@ These entries record what was tried against the system, and what that found. [Th
 - [Tests that had been eased](eased-tests.md): a verdict on each of 22.
 - [Where the documents disagreed](contradictions.md), and which side won.
 - [Every promise against a record of requests](record-at-52014893.md), at `52014893`: seven finds, and no loss.
-- [Every promise against a record of requests](record-at-d0e2f22f.md), at `d0e2f22f`: seven finds, and no loss.
+- [Every promise against a record of requests](record-at-d0e2f22f.md), at `d0e2f22f`: one find, and no loss.
 - [Features together](features-together.md): five stories at once, through an upgrade, new keys and cuts.
