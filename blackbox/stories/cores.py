@@ -291,7 +291,7 @@ async def cores_book_each_payment_once(stage: Stage) -> str:
 async def final_rows(stage: Stage, trade: Trade) -> list[Row]:
     """An audit's, once it has all that the customers had confirmed, and every pay-back."""
     file, paid, rows = stage.session.folder / "rows.jsonl", stage.session.confirmed, []
-    opened = {it.account for it in trade.payers + trade.shops} | {Account(bank, TREASURY) for bank in range(2)}
+    opened = {it.account for it in trade.payers + trade.shops}
     strays = sum(it.payee not in opened and not it.pays_back for it in paid)
 
     async def is_whole() -> bool:
