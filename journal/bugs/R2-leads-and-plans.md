@@ -43,3 +43,4 @@ Each bug's own entry has more.
 - By reading, `request --wait` exits with 0 for a sale that was refunded in full.
 - One `pay` took 10.7 s while two of 11 validators, a gateway, a bank and all archives were down or recovering.
 - A suspended bank's wallet once said both that its payment was saved and that nothing was signed.
+- `false_histories` in `local/chance` ignores a restore that fails with `catching_up`, and then blames the wallet under D35 and D36.

@@ -631,6 +631,7 @@ These were found at `5de9e3f4` or since. Each entry says what was fixed, what th
 |  | [On a closed network with few validators, a till blamed the archives](R2-closed-till-blames-the-archives.md) |
 | L22 | [A restarted archive stays unready while another keeps getting receipts](R2-L22-copying-never-ends.md) |
 |  | [Two of the lab's hosts shared a draft file](R2-lab-hosts-shared-a-draft.md) |
+| AD1 | [After a skip, a payment to a treasury does not go back](R2-AD1-treasury-keeps-a-payment-after-a-skip.md) |
 | AB1 | [A batch pays `01/2027` or `März 2027` again once it is saved as a day or a serial number](R2-AB1-month-is-paid-again.md) |
 | AB2 | [A wage that was paid back in full is reported as paid by a later run, and is not paid](R2-AB2-bounced-wage-stays-paid.md) |
 | AB3 | [A respelled row is paid again if the file also has the row in its first spelling](R2-AB3-two-spellings-in-one-file.md) |
