@@ -15,13 +15,27 @@ class Pid(int):
     def __init__(self, _):
         self._born = self._birth()
 
+    def _stat(self) -> list[str]:
+        return Path(f"/proc/{self}/stat").read_text().rpartition(")")[2].split()
+
     def _birth(self) -> str | None:
         with contextlib.suppress(OSError, IndexError):
-            return Path(f"/proc/{self}/stat").read_text().rpartition(")")[2].split()[19]
+            return self._stat()[19]
 
     def is_current(self) -> bool:
         """Whether it still names that process."""
         return self._born is not None and self._birth() == self._born
+
+    def is_alive(self) -> bool:
+        """Whether any thread is left, and so may hold its ports and locks.
+
+        This goes by their count, since a list of threads can leave some out while others end.
+        """
+        with contextlib.suppress(OSError, IndexError):
+            stat = self._stat()
+            state, threads, birth = stat[0], int(stat[17]), stat[19]
+            return birth == self._born and (state not in ("Z", "X") or threads > 1)
+        return False
 
     def signal(self, number: int) -> None:
         with contextlib.suppress(ProcessLookupError):

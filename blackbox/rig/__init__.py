@@ -77,12 +77,7 @@ class Node:
         return False
 
     def is_alive(self) -> bool:
-        if not self.pid.is_current():
-            return False
-        try:
-            return bool(self._states() - {"Z", "X"})
-        except OSError:
-            return Path(f"/proc/{self.pid}").exists()
+        return self.pid.is_alive()
 
 
 def is_ready(url: str) -> bool:
