@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::Seek;
+use std::path::PathBuf;
 use std::process::{Command, ExitCode};
 use std::time::{Duration, Instant};
 
@@ -25,6 +26,7 @@ pub fn run(steps: &[Step]) -> ExitCode {
         timed(name, step)
     };
     let mut outcomes: Vec<_> = first.into_iter().map(here).collect();
+    let compiled = outcomes.len();
     let mut lanes = vec![Vec::new(); LANES.len() + 1];
     for step in tests {
         lanes[LANES.iter().position(|lane| lane.contains(&step.0)).unwrap_or(LANES.len())].push(step);
@@ -37,6 +39,9 @@ pub fn run(steps: &[Step]) -> ExitCode {
             lanes.into_iter().flat_map(|lane| lane.join().expect("running a command does not panic")),
         );
     });
+    for (name, ..) in outcomes[compiled..].iter().filter(|(_, outcome, _)| outcome.is_err()) {
+        repeat_failures(name);
+    }
     eprintln!();
     for (name, outcome, took) in &outcomes {
         let verdict =
@@ -53,7 +58,7 @@ fn timed(name: &'static str, step: impl FnOnce() -> Result<()>) -> Outcome {
 
 /// Runs one step in a process of its own, and prints its output in one piece when it ends.
 fn apart(name: &str) -> Result<()> {
-    let path = crate::shell::target().join(format!("{name}.log"));
+    let path = log_of(name);
     let mut log = File::options().read(true).write(true).create(true).truncate(true).open(&path)?;
     eprintln!("{name} has begun, and writes to {}", path.display());
     let mut step = Command::new(std::env::args_os().next().expect("a program has a name"));
@@ -62,4 +67,18 @@ fn apart(name: &str) -> Result<()> {
     std::io::copy(&mut log, &mut std::io::stderr().lock())?;
     ensure!(status.success(), "see its output above, or {}", path.display());
     Ok(())
+}
+
+fn log_of(name: &str) -> PathBuf {
+    crate::shell::target().join(format!("{name}.log"))
+}
+
+/// Prints a failed step's panics and last lines again, for whoever sees only the end of a run.
+fn repeat_failures(name: &str) {
+    let log = std::fs::read(log_of(name)).unwrap_or_default();
+    let log = String::from_utf8_lossy(&log);
+    let lines: Vec<_> = log.lines().collect();
+    eprintln!("\n=== {name} has failed");
+    let panics = lines.windows(4).filter(|it| it[0].contains("panicked at")).take(5).flatten();
+    panics.chain(&lines[lines.len().saturating_sub(30)..]).for_each(|line| eprintln!("{line:.300}"));
 }
