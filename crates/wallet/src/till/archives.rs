@@ -322,14 +322,13 @@ impl Visit<'_> {
                     .await?;
             is_heard.store(true, Ordering::Relaxed);
             let has_passed = |extent: Extent, time| time == Timestamp::ZERO || extent.caught_up_to > time;
-            if has_passed(own, beyond) && has_passed(marks, order.paid_at()) {
-                let (payments, is_whole) =
-                    (own.and(former).caught_up_to, own.and(marks).since(since).is_whole);
+            let payments = own.and(former);
+            if has_passed(payments, beyond) && has_passed(marks, order.paid_at()) {
                 return Ok(Reach {
-                    payments,
+                    payments: payments.caught_up_to,
                     marks: marks.caught_up_to,
-                    is_whole,
-                    is_fresh: own.and(former).is_fresh,
+                    is_whole: own.and(marks).since(since).is_whole,
+                    is_fresh: payments.is_fresh,
                 });
             }
             backoff.wait().await;

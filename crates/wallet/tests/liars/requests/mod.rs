@@ -33,6 +33,8 @@ struct Shown {
     fetched: usize,
     /// Whether its lists end before any till started.
     lags: bool,
+    /// How much older its answers to a search by reference are than those to a search by label.
+    references_trail: Duration,
     /// Whether it cannot reach the validators, though its lists look recent by a till's clock.
     is_cut_off: bool,
     /// Up to when it has lost history.
@@ -65,7 +67,8 @@ fn archive_routes(sample: &Sample, index: usize, shown: &Arc<Mutex<Shown>>) -> R
         }
         let payments = Vec::from_iter(shown.receipts.get(at).map(|it| disks::status(&own, it.payment())));
         let next = (at + 1 < shown.receipts.len()).then(|| (at + 1).to_string());
-        let caught_up_to = if shown.lags { Timestamp(0) } else { SystemClock.now() };
+        let age = if query.contains_key("reference") { shown.references_trail } else { Duration::ZERO };
+        let caught_up_to = if shown.lags { Timestamp(0) } else { SystemClock.now() - age };
         up(&shown).map(|()| {
             Json(History {
                 unconfirmed_horizon: None,
@@ -472,6 +475,17 @@ async fn a_snapshot_gives_up_no_sale_that_was_paid() {
     shop.assert_paid_back(&[]);
     shop.archives.iter().for_each(|it| it.lock().is_up = false);
     assert_eq!(give_up(&unpaid).await.unwrap(), RequestState::GivenUp);
+}
+
+/// A till makes its searches side by side, so an archive may have come further when it answers one than another.
+#[tokio::test]
+async fn a_sale_is_given_up_at_the_first_try_though_one_search_trails_the_other() {
+    let shop = Shop::new().await;
+    let requests = shop.requests();
+    let request = requests.open_revocable(PRICE, "tea", LONG).await.unwrap();
+    shop.show(0..3, &[]);
+    shop.archives.iter().for_each(|it| it.lock().references_trail = Duration::from_millis(500));
+    assert_eq!(requests.give_up(request.reference).await.unwrap(), RequestState::GivenUp);
 }
 
 #[tokio::test]
