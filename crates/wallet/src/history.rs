@@ -6,6 +6,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use futures_util::StreamExt;
+use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
 use reqwest::RequestBuilder;
 use serde::de::DeserializeOwned;
@@ -160,6 +161,29 @@ impl Inquirer {
         }
         self.judge_old_payments(reader).await;
         lists
+    }
+
+    /// Takes every proof of the line that any archive has, and fails unless each has answered. One honest archive may be the
+    /// only one with a proof, so no majority will do.
+    pub(crate) async fn exhaust_line(&self, account: Account, reader: &impl LineReader) -> Result<(), Error> {
+        let archives = self.archives();
+        let read = async |archive: &str| {
+            if reader.wants_old().0 {
+                self.read_old_receipts(archive, account, reader).await?;
+            }
+            self.read_settled(archive, account, reader).await?;
+            // An archive that is still catching up refuses this.
+            self.read_list(archive, account, reader.known(), false).await
+        };
+        loop {
+            let known = reader.known();
+            let lists = try_join_all(Vec::from_iter(archives.iter().map(|it| read(&it.http)))).await;
+            lists.map_err(Error::NotEveryArchive)?.first().ok_or(Error::NoArchive)?;
+            // Otherwise one may have filled the hole at which another stopped.
+            if reader.known() == known {
+                return Ok(());
+            }
+        }
     }
 
     /// Whether an archive's horizon hides nothing of an account: it comes from a skip of lost history, and so will never go, and

@@ -96,7 +96,7 @@ impl Inquirer {
         Ok(status.state)
     }
 
-    async fn read_old_receipts(
+    pub(crate) async fn read_old_receipts(
         &self,
         archive: &str,
         account: Account,

@@ -222,13 +222,11 @@ impl Wallet {
     }
 
     /// Gives up the part of the line below the bank's floor that no archive can prove, and returns it. The wallet can then pay
-    /// again, **even a bill that was paid there**. It fails unless some archive answers.
+    /// again, **even a bill that was paid there**. It fails unless every archive answers.
     pub async fn skip_lost_history(&self) -> Result<Option<Range>, Error> {
         self.refresh().await?;
-        let lost = self.shared.tell(|state, _| match state.list_failure.take() {
-            Some(failure) => Err(failure),
-            None => Ok(state.payer.handle_history_lost()),
-        })?;
+        self.shared.inquirer.exhaust_line(self.shared.account, &*self.shared).await?;
+        let lost = self.shared.tell(|state, _| state.payer.handle_history_lost());
         self.save().await.map(|()| lost)
     }
 
