@@ -8,7 +8,7 @@ The first guess was the 10 s limit of a notice, which would have blamed the test
 **Cause.** After its notice, a till searches each archive by label and by the reference of format 1, side by side. It asked again until the first search had passed the notice,
 but then reported the older of the two. If the archive moved on between the answers, that was too old to decide on.
 
-**Fix.** It waits for the time that it reports. In 400 further runs none failed, and a probe counted the race in several. The SDK gives up no sale.
+**Fix.** It waits for the time that it reports. In 400 further runs none failed, and a probe counted the race in three. The SDK gives up no sale.
 
 **Test.** `a_sale_is_given_up_at_the_first_try_though_one_search_trails_the_other` in `crates/wallet`.
 `cargo xtask test` now also prints a failed step's panics again at its end.
