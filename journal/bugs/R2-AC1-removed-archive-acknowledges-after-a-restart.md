@@ -11,4 +11,8 @@ Found by a tester (a model), at d0e2f22f.
 
 **Cause.** crates/archive/src/node.rs:213 counts it as removed only if it was a member at the start of this process. It should look for a removal under its own link key. The journal's KW7 notes that it may be ready, but not that it acknowledges receipts.
 
-**Open.** No fix has been tried. The test that is expected to fail is `open-bugs/removed-archive-acknowledges-after-a-restart.py`.
+**Fix.** An archive is removed just if the newest amendment about its link key says so. That is looked up before it serves anything.
+
+**Test.** `a_removed_archive_acknowledges_nothing_after_a_restart`.
+
+**Cost.** A removed archive cannot go on as an unlisted follower under its old key. One that was never listed still can, and what is posted to such a follower is on its disk alone.

@@ -11,6 +11,17 @@ Found by a tester (a model), at d0e2f22f.
 
 **Cause.** crates/archive/src/recall/tracking.rs:53 takes the awaited list before any amendment is learned. `relist` (line 45) awaits a later one only in place of a removed one. While the journal is refilling, every listed archive should be awaited. This is the empty-disk half of KL3, which is said to be fixed.
 
-**Fix.** While the journal is refilling, every archive that the list gains is awaited. An archive on a snapshot that learns of an added one as late is not covered.
+**First fix.** While the journal is refilling, every archive that the list gains is awaited. That left out an archive on a snapshot, and its test called only `relist`.
 
-**Test.** `an_archive_that_is_first_heard_of_during_a_refill_is_awaited`.
+**Fix.** Every archive that the list gains is awaited until this one is first ready. And it does not become ready before it has asked for amendments again, once a quorum of logs is level.
+The validators are up by then, which they may not have been at the start of the process.
+
+**Rejected.** Awaiting every added archive at any time. A new archive is started after its amendment, so each addition would make all the others unready.
+An amendment has no date, so an old one cannot be told from a new one.
+
+**Tests.** `an_archive_on_a_snapshot_waits_for_one_that_it_hears_of_late`, and the same on an empty disk.
+
+**Cost.** A node that hangs can put off an archive's first answers by a second or two. An archive that is added while another is not ready keeps that one unready until it has been started.
+
+**What is left.** Each node has a second to give its amendments. If every archive and validator that is asked takes longer, and every known archive then gives its receipts, the added one is not awaited.
+The manual's `amendment fetch` on each node's file rules that out.

@@ -10,4 +10,4 @@
 
 **Tests.** `an_archive_that_has_been_removed_is_not_ready`.
 
-**Cost.** None. It still serves its logs to a successor. On an open network, one that is started again after its removal is an unlisted follower, and may be ready.
+**Cost.** None. It still serves its logs to a successor. On an open network, one that was started again after its removal could still be ready, which was [AC1](R2-AC1-removed-archive-acknowledges-after-a-restart.md).

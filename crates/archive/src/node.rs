@@ -11,7 +11,7 @@ use futures_util::FutureExt;
 use parking_lot::Mutex;
 use tallyline_gateway::LastResort;
 use tallyline_link::{AccessList, Listener};
-use tallyline_protocol::{MAX_PROOF_BYTES_PER_VOTE, Network, SecretKey, wire};
+use tallyline_protocol::{MAX_PROOF_BYTES_PER_VOTE, Network, SecretKey, Topic, wire};
 use tallyline_service::amendments::{Amendments, latest};
 use tallyline_service::http::Server;
 use tallyline_service::{NodeKeys, Shutdown, load_network};
@@ -24,6 +24,7 @@ use crate::folder::SalvagePlan;
 use crate::follow::{Following, Leave};
 use crate::frontend::Frontend;
 use crate::metrics::Metrics;
+use crate::store::Store;
 use crate::writer::{Stall, Writer};
 use crate::{Config, folder, http, links, peer, recall, scrubber};
 
@@ -115,8 +116,8 @@ impl Node {
 
     async fn work(&self, mut writer: Writer, stalls: Vec<Stall>, server: Server) -> Result<()> {
         writer.link_key = Some(self.identity.public());
-        writer.store.listing.send_replace(self.amendments.network());
         let (stop, metrics) = (self.shutdown.child(), Arc::new(Metrics::new(&self.network)));
+        self.show_listing(&writer.store, &metrics);
         let ((inputs, inbox), (transmits, outbox)) =
             (std::sync::mpsc::sync_channel(QUEUED_BATCHES), mpsc::channel(QUEUED_TRANSMITS));
         scrubber::show_alarm(&writer.store, &metrics);
@@ -178,6 +179,7 @@ impl Node {
                 stop.trigger();
             }),
             stop.until(self.watch_listing(&frontend)),
+            stop.until(self.recall_listing(&frontend)),
             stop.until(metrics.keep_sampling(&frontend.store)),
             stop.until(links::serve(&self.listener, frontend.clone(), &self.amendments)),
             stop.until(self.amendments.finish_drafts()),
@@ -205,15 +207,32 @@ impl Node {
         _ = self.amendments.watch().wait_for(|network| network.key_amendment_count() > known).await;
     }
 
-    /// Validators keep nothing for an archive that has been removed, and on a closed network they show it nothing.
+    /// Validators keep nothing for an archive that has been removed, and other archives stop copying from it. One that was never
+    /// listed is a follower, and is not removed.
+    fn show_listing(&self, store: &Store, metrics: &Metrics) {
+        let network = self.amendments.network();
+        let own = network.amendment(Topic::Node(self.identity.public()));
+        metrics.completeness.handle_listing(own.is_some_and(|signed| signed.amendment.suspended));
+        store.listing.send_replace(network);
+    }
+
     async fn watch_listing(&self, Frontend { store, metrics, .. }: &Frontend) {
-        let (key, mut changes) = (self.identity.public(), self.amendments.watch());
+        let mut changes = self.amendments.watch();
         loop {
-            let network = changes.borrow_and_update().clone();
-            metrics.completeness.handle_listing(self.network.is_member(&key) && !network.is_member(&key));
-            store.listing.send_replace(network);
+            self.show_listing(store, metrics);
             changes.changed().await.expect("the amendments outlive this");
         }
+    }
+
+    /// The disk may be older than an added archive, and at the start nobody may have been up to say so. So it asks again once a
+    /// quorum of validators is.
+    async fn recall_listing(&self, Frontend { store, metrics, .. }: &Frontend) {
+        recall::until_quorum(store).await;
+        self.amendments.catch_up().await;
+        if !Arc::ptr_eq(&store.listing.borrow(), &self.amendments.network()) {
+            self.show_listing(store, metrics);
+        }
+        store.recall.write().has_asked_for_amendments = true;
     }
 
     /// Going on without the entry could leave a payment out of an answer, and every start may need it before the scrubber

@@ -19,6 +19,8 @@ pub(crate) struct Recall {
     pub arriving: ValidatorSet,
     /// Whether a quorum of the logs is level.
     pub has_quorum: bool,
+    /// Whether it has since asked the other nodes for amendments, which may list more archives.
+    pub has_asked_for_amendments: bool,
     /// Whether the archive may call itself ready.
     pub may_answer: bool,
     /// The names of the archives whose receipts it has yet to copy and make durable.

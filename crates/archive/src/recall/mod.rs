@@ -24,6 +24,6 @@ mod tracking;
 
 use std::time::Duration;
 
-pub(crate) use tracking::run;
+pub(crate) use tracking::{run, until_quorum};
 
 const POLL: Duration = Duration::from_millis(20);

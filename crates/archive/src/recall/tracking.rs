@@ -34,18 +34,25 @@ struct Source {
     forks: Cell<ValidatorSet>,
 }
 
-/// The sources for a new list. An added archive is awaited in place of a removed one that had not been copied, and while
-/// a new disk is filled, since it may have been added long before this one heard of it.
-fn relist(sources: Vec<Source>, listed: Vec<ServiceInfo>, is_refilling: bool) -> Vec<Source> {
+/// The sources for a new list. An added archive is awaited in place of a removed one that had not been copied, and until
+/// this one is first ready, since it may have been added long before this one heard of it.
+fn relist(sources: Vec<Source>, listed: Vec<ServiceInfo>, is_starting: bool) -> Vec<Source> {
     let lacks_one =
         sources.iter().any(|it| it.is_awaited && !it.report.get().is_copied && !listed.contains(&it.info));
     let source = |info| {
         let before = sources.iter().find(|it| it.info == info);
         let (was_awaited, report, forks) =
             before.map(|it| (it.is_awaited, it.report.clone(), it.forks.clone())).unwrap_or_default();
-        Source { info, is_awaited: was_awaited || lacks_one || is_refilling, report, forks }
+        Source { info, is_awaited: was_awaited || lacks_one || is_starting, report, forks }
     };
     listed.into_iter().map(source).collect()
+}
+
+/// Returns once a quorum of the logs is level.
+pub(crate) async fn until_quorum(store: &Store) {
+    while !store.recall.read().has_quorum {
+        sleep(POLL).await;
+    }
 }
 
 /// Runs until the writer stops. It reads the disk, so it needs a thread of its own.
@@ -54,9 +61,7 @@ pub(crate) async fn run(frontend: Frontend, identity: SecretKey) -> Result<()> {
     let others = peer::others(store, &identity);
     frontend.metrics.peers_not_copied.set(others.len() as i64);
     store.recall.write().unheard.copies = !others.is_empty();
-    while !store.recall.read().has_quorum {
-        sleep(POLL).await;
-    }
+    until_quorum(store).await;
     let deadline = Instant::now() + began.elapsed() + PATIENCE;
     let Some((boundary, open)) = nearly_confirmed(&frontend).await? else { return Ok(()) };
     {
@@ -78,7 +83,8 @@ pub(crate) async fn run(frontend: Frontend, identity: SecretKey) -> Result<()> {
             let listed = peer::others(store, identity);
             removed.extend(sources.iter().map(|it| it.info.clone()));
             removed.retain(|info| listed.iter().all(|it| it.link_key != info.link_key));
-            sources = relist(sources, listed, store.journal.is_refilling());
+            let may_answer = store.recall.read().may_answer;
+            sources = relist(sources, listed, !may_answer || store.why_not_whole().is_some());
             let report = &Cell::default();
             let drains = removed.iter().map(|info| Copier { frontend, identity, info, report }.drain());
             let copiers = sources.iter().map(|Source { info, report, forks: copied, .. }| {
@@ -92,7 +98,7 @@ pub(crate) async fn run(frontend: Frontend, identity: SecretKey) -> Result<()> {
                 std::future::pending().await
             };
             tokio::select! {
-                ended = watch(frontend, open.clone(), &sources, has_past, began, deadline) => return ended,
+                ended = watch(frontend, identity, open.clone(), &sources, has_past, began, deadline) => return ended,
                 never = copying => return never,
                 _ = listing.changed() => {}
             }
@@ -125,6 +131,7 @@ async fn nearly_confirmed(frontend: &Frontend) -> Result<Option<(Address, Vec<Pa
 
 async fn watch(
     frontend: &Frontend,
+    identity: &SecretKey,
     mut open: Vec<PaymentId>,
     sources: &[Source],
     has_past: bool,
@@ -160,6 +167,9 @@ async fn watch(
         }
         frontend.metrics.peers_not_copied.set(not_copied.clone().count() as i64);
         frontend.metrics.unrecalled_payments.set(open.len() as i64);
+        // In this order, since the list is brought up to date before the asking counts as done.
+        let has_asked = store.recall.read().has_asked_for_amendments;
+        let knows_sources = has_asked && sources.iter().map(|it| &it.info).eq(&peer::others(store, identity));
         let wait_ends = {
             let mut recall = store.recall.write();
             recall.unheard.copies = not_copied.clone().next().is_some();
@@ -167,7 +177,7 @@ async fn watch(
             let logs = if began < started + PATIENCE { recall.unheard.logs } else { recall.arriving };
             let is_waiting =
                 !open.is_empty() || !logs.is_empty() || not_copied.clone().any(|report| !report.has_failed);
-            !recall.may_answer && (!is_waiting || began >= deadline)
+            !recall.may_answer && knows_sources && (!is_waiting || began >= deadline)
         };
         // However many payments a cheat has left undecided, they get a tenth of a core.
         let rest = POLL.max(10 * began.elapsed());
@@ -204,7 +214,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_archive_that_is_first_heard_of_during_a_refill_is_awaited() {
+    fn an_archive_that_is_first_heard_of_during_a_start_is_awaited() {
         let link_key = SecretKey::generate().public();
         let east = ServiceInfo { name: "east".into(), address: String::new(), http: String::new(), link_key };
         assert!(relist(Vec::new(), vec![east.clone()], true)[0].is_awaited);

@@ -90,7 +90,7 @@ fn configure(folder: &Path, index: usize, checkpoint_kib: u64) -> (PathBuf, Serv
 
 /// Below the range from which the system picks, so that nothing takes it while its archive is down, and on a loopback
 /// address of this process's own, so that no two tests share one.
-fn free_port() -> SocketAddr {
+pub fn free_port() -> SocketAddr {
     static NEXT: LazyLock<AtomicU16> =
         LazyLock::new(|| AtomicU16::new(tallyline_protocol::random::within(10_000..30_000)));
     let [_, high, middle, low] = std::process::id().to_be_bytes();

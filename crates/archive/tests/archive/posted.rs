@@ -4,7 +4,7 @@ use tallyline_archive::Config;
 use tallyline_link::Listener;
 use tallyline_protocol::wire::{FromArchive, MAX_FRAME_BYTES, ToArchive};
 use tallyline_protocol::{
-    Amendment, Endorsement, NodeRole, Part, Payment, ProofFile, Receipt, Stamp, Subject, Timestamp,
+    Amendment, Endorsement, NodeRole, Part, Payment, ProofFile, Receipt, SecretKey, Stamp, Subject, Timestamp,
 };
 use tallyline_service::api::archive::{Amended, PaymentStatus, Proof};
 use tallyline_service::api::text::Base64;
@@ -230,6 +230,58 @@ async fn a_removed_archive_is_still_copied_and_acknowledges_nothing_once_it_know
     rig.waits_because("removed").await;
     assert_eq!(post(&rig, &late).await.map_err(|problem| problem.status), Err(503));
     assert_eq!(answer(&rig, "/ready").await.0, 503);
+}
+
+#[tokio::test]
+async fn a_removed_archive_acknowledges_nothing_after_a_restart() {
+    let rig = Rig::new().await;
+    let archive = rig.start(0).await;
+    remove_the_first(&rig, 0).await;
+    archive.stop();
+    let _archive = rig.spawn(0);
+    rig.waits_because("removed").await;
+    let receipt = with_a_hidden_vote(&rig, rig.payment(0, 1, 0, 70));
+    assert_eq!(post(&rig, &receipt).await.map_err(|problem| problem.status), Err(503));
+}
+
+/// Starts the first archive while the second is down, and only then tells it of a third, which stays down.
+async fn waits_for_an_archive_that_it_hears_of_late(has_lost_its_disk: bool) {
+    let rig = Rig::new().await;
+    let archives = [rig.start(0).await, rig.start(1).await];
+    pay(&rig, 0);
+    rig.catch_up(0).await;
+    archives.into_iter().for_each(|process| process.stop());
+    if has_lost_its_disk {
+        std::fs::remove_dir_all(rig.data(0)).unwrap();
+    }
+    let _archive = rig.start(0).await;
+    let nowhere = crate::committee::free_port();
+    let subject = Subject::Node { role: NodeRole::Archive, address: Some(nowhere.to_string()) };
+    let listing = Amendment::of_key(rig.network(), subject, SecretKey::generate().public());
+    let listing = Amendment { name: "east".into(), http: Some(format!("http://{nowhere}")), ..listing };
+    rig.post::<Amended>("/v1/amendments", &rig.committee.sample.signed(listing)).await.unwrap();
+    lacks_archives(&rig, 2).await;
+    let _other = rig.start(1).await;
+    lacks_archives(&rig, 1).await;
+    assert!(!is_ready(&rig).await, "it is ready, though the added archive may have the only receipt");
+}
+
+async fn lacks_archives(rig: &Rig, count: usize) {
+    let line = format!("archive_peers_not_copied {count}\n");
+    eventually("it lacks so many archives", async || {
+        rig.request("/metrics").send().await.ok()?.text().await.ok()?.contains(&line).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn an_archive_on_a_snapshot_waits_for_one_that_it_hears_of_late() {
+    waits_for_an_archive_that_it_hears_of_late(false).await;
+}
+
+#[tokio::test]
+async fn an_archive_on_an_empty_disk_waits_for_one_that_it_hears_of_late() {
+    waits_for_an_archive_that_it_hears_of_late(true).await;
 }
 
 /// The first archive stands for one that is down, and has the only copy. The second may have had it before a snapshot.
