@@ -12,4 +12,10 @@
 
 **How often.** 2 of 2 runs; the control passed 1 of 1. Found by a tester (a model).
 
-**Open.** No fix has been tried. The test that is expected to fail is `open-bugs/two-spellings-in-one-file.py`.
+**Fix.** A row is compared with the file's other rows by the same function as with earlier payments (`Precedents::resembling`). A new row is refused if it resembles one with its payee and amount, paid or not. So a file that passes once also passes when it is half paid.
+
+**Rejected.** Dropping the excuse alone would still pay both rows of a first file, and would refuse a sound file halfway through, after a kill. Comparing rows of different amounts would refuse `2027-02` beside `2027-02-01`, though no respelling changes an amount.
+
+**Tests.** `a_file_with_both_spellings_of_a_row_pays_it_once`. Two older tests had such twins in one file, and changed with this: `4179975002813177` with `4179975002813170`, and `01.2027` with `2027.01`.
+
+**Cost.** A CSV file with two equal bills to one payee, numbered with 16 digits, is refused if one number is the other rounded. Rows that share a payee and an amount are looked up once more.

@@ -62,7 +62,7 @@ impl Batch {
     pub fn other_spellings(&self, transfer: &Transfer) -> Vec<Reference> {
         let Some(text) = transfer.reference.as_text() else { return Vec::new() };
         let mut spellings = garbling::encoded_otherwise(text);
-        // No spreadsheet saves a pain.001.
+        // No spreadsheet saves a pain.001. `Precedents` compares it with what a spreadsheet may have paid.
         if self.origin.is_none() {
             spellings.extend(respelling::marked_otherwise(text));
             spellings.extend(cell_dates::spellings(respelling::unmarked(text)));

@@ -63,6 +63,15 @@ pub(crate) fn typed(text: &str) -> Option<Date> {
     TYPED_DAYS.iter().find_map(|format| parse(format, text)).or_else(|| TYPED_MONTHS.iter().find_map(month))
 }
 
+/// The one month whose name begins with this word, of three letters or more.
+pub(crate) fn month(word: &str) -> Option<i8> {
+    let word = Some(word.to_lowercase()).filter(|it| it.len() >= 3 && !it.contains(char::is_numeric))?;
+    let begins = |name: &str| name.get(..word.len()).is_some_and(|it| it.eq_ignore_ascii_case(&word));
+    let all = MONTH_NAMES.iter().flat_map(|names| names.split(' ').zip(1..));
+    let mut months = all.filter(|(name, _)| begins(name)).map(|(_, month)| month);
+    months.next().filter(|&first| months.all(|other| other == first))
+}
+
 /// A year of two digits must not pass for one in antiquity, nor for one of the last century.
 fn parse(format: &str, text: &str) -> Option<Date> {
     Date::strptime(format, text).ok().filter(|day| (2000..2100).contains(&day.year()))

@@ -16,6 +16,7 @@ pub mod report;
 mod respelling;
 pub mod sheet;
 pub mod statement;
+mod traces;
 mod transfer;
 pub mod xml;
 

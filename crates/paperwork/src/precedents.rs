@@ -3,12 +3,16 @@
 //! Nothing in `Lukasz` or `M?rz` says what it once was. So each earlier payment is garbled instead, and sought among the rows.
 
 use std::cell::OnceCell;
+use std::hash::BuildHasher;
 
 use foldhash::HashMap;
+use foldhash::quality::FixedState;
 use tallyline_protocol::{Account, Amount, Reference, Timestamp, appearance};
 
+use crate::amounts::is_digits;
 use crate::garbling::{encoded_otherwise, fills_in, may_have_lost_letters, outline, outlines, swaps_letters};
 use crate::respelling::{unmarked, values};
+use crate::traces::{Role, traces};
 use crate::{Batch, Transfer};
 
 /// A payment that the batch's payer has made to another account.
@@ -31,6 +35,8 @@ pub enum Likeness {
     Respelled,
     /// The same, but the reference counts only letter for letter. What merely looks like it may be another word.
     Swapped,
+    /// It has the payment's amount, and differs only in what programs change.
+    Alike,
     /// A copy of the file ended within it.
     Cut,
 }
@@ -55,6 +61,12 @@ pub struct Precedents<'a> {
     marked: Index<'a>,
     /// The rows by their [`values`]. It too is made only if it is needed.
     by_value: OnceCell<HashMap<(Account, String), Vec<&'a Transfer>>>,
+    /// How many rows have each payee and amount.
+    counts: OnceCell<HashMap<(Account, Amount), usize>>,
+    /// The rows in the order of the [`key`] of each of their [`traces`].
+    by_trace: OnceCell<Vec<(u64, &'a Transfer)>>,
+    /// See [`Self::twin`].
+    twins: OnceCell<HashMap<usize, &'a Transfer>>,
     /// The last payment so far, and the one before it.
     last: Option<(Earlier, Option<Earlier>)>,
     found: HashMap<usize, Vec<(Reference, Likeness)>>,
@@ -97,6 +109,9 @@ impl<'a> Precedents<'a> {
             rows_paid: 0,
             index: OnceCell::new(),
             by_value: OnceCell::new(),
+            counts: OnceCell::new(),
+            by_trace: OnceCell::new(),
+            twins: OnceCell::new(),
             marked,
             last: None,
             found: HashMap::default(),
@@ -106,8 +121,9 @@ impl<'a> Precedents<'a> {
     /// Takes the next payment of the history.
     pub fn handle(&mut self, payment: Earlier) {
         let payment = Earlier { may_be_cut: payment.may_be_cut && self.is_a_sheet, ..payment };
-        for row in [self.respelled_as(&payment), self.of_equal_value(&payment)].concat() {
-            self.found.entry(row.row).or_default().push((payment.reference, Likeness::Respelled));
+        let Earlier { payee, amount, reference, .. } = payment;
+        for (row, likeness) in self.resembling(&Transfer { row: 0, payee, amount, reference }) {
+            self.found.entry(row.row).or_default().push((reference, likeness));
         }
         // A row that was cut was the last of its file, so none was signed together with it and after it.
         if let Some((stump, _)) = self.last.filter(|(it, _)| it.issued_at != payment.issued_at) {
@@ -126,6 +142,25 @@ impl<'a> Precedents<'a> {
         self.found.get(&row.row).into_iter().flatten().copied().chain(stump)
     }
 
+    /// Another row that may be this one in another spelling, as in a file that was merged from two copies. No respelling changes
+    /// an amount, so two rows that differ in theirs are two bills.
+    pub fn twin(&self, row: &Transfer) -> Option<&'a Transfer> {
+        let twins = || {
+            let mut twins = HashMap::default();
+            for one in self.rows.iter().filter(|it| self.count(it) > 1) {
+                // A program numbers a pain.001's transactions in sequence, and rounds none of them.
+                let is_numbered = |it: &Transfer| !self.is_a_sheet && is_digits(text(&it.reference));
+                for (other, _) in self.resembling(one) {
+                    if other.amount == one.amount && !(is_numbered(one) && is_numbered(other)) {
+                        twins.extend([(one.row, other), (other.row, one)]);
+                    }
+                }
+            }
+            twins
+        };
+        self.twins.get_or_init(twins).get(&row.row).copied()
+    }
+
     /// Whether the batch has a row for this very bill.
     pub fn has_row(&self, payee: Account, reference: &Reference) -> bool {
         self.index().named(payee, text(reference)).iter().any(|it| it.reference == *reference)
@@ -135,13 +170,53 @@ impl<'a> Precedents<'a> {
         self.index.get_or_init(|| Index::new(self.rows.iter(), appearance))
     }
 
-    fn respelled_as(&self, &Earlier { payee, ref reference, .. }: &Earlier) -> Vec<&'a Transfer> {
+    fn count(&self, bill: &Transfer) -> usize {
+        let counts = || {
+            let mut counts = HashMap::default();
+            self.rows.iter().for_each(|it| *counts.entry((it.payee, it.amount)).or_default() += 1);
+            counts
+        };
+        self.counts.get_or_init(counts).get(&(bill.payee, bill.amount)).copied().unwrap_or(0)
+    }
+
+    /// The rows that may be this bill under another reference. It is a payment, or another row.
+    fn resembling(&self, bill: &Transfer) -> Vec<(&'a Transfer, Likeness)> {
+        let respelled = self.respelled_as(bill).into_iter().chain(self.of_equal_value(bill));
+        let alike = self.with_a_trace_of(bill).into_iter().map(|row| (row, Likeness::Alike));
+        let all = respelled.map(|row| (row, Likeness::Respelled)).chain(alike);
+        all.filter(|(row, _)| row.reference != bill.reference).collect()
+    }
+
+    fn with_a_trace_of(&self, bill: &Transfer) -> Vec<&'a Transfer> {
+        let mut rows = Vec::new();
+        if self.count(bill) == 0 {
+            return rows;
+        }
+        let index = self.by_trace.get_or_init(|| {
+            let mut index = Vec::new();
+            for row in self.rows {
+                index
+                    .extend(traces(text(&row.reference)).iter().map(|(role, it)| (key(row, *role, it), row)));
+            }
+            index.sort_by_key(|&(key, _)| key);
+            index
+        });
+        for (role, trace) in traces(text(&bill.reference)) {
+            for wanted in role.counterparts().iter().map(|&role| key(bill, role, &trace)) {
+                let from = index.partition_point(|&(key, _)| key < wanted);
+                rows.extend(index[from..].iter().take_while(|(key, _)| *key == wanted).map(|&(_, row)| row));
+            }
+        }
+        rows.retain(|row| (row.payee, row.amount) == (bill.payee, bill.amount));
+        rows
+    }
+
+    fn respelled_as(&self, &Transfer { payee, ref reference, .. }: &Transfer) -> Vec<&'a Transfer> {
         let (paid, mut rows) = (text(reference), Vec::new());
         let is_plain = paid.is_ascii() && !may_have_lost_letters(paid);
         let index = if is_plain { &self.marked } else { self.index() };
         if index.by_name.is_empty()
-            || index.with_digits(payee, paid).is_empty()
-            || self.has_row(payee, reference)
+            || index.with_digits(payee, paid).iter().all(|it| it.reference == *reference)
         {
             return rows;
         }
@@ -157,7 +232,7 @@ impl<'a> Precedents<'a> {
         rows
     }
 
-    fn of_equal_value(&self, payment: &Earlier) -> Vec<&'a Transfer> {
+    fn of_equal_value(&self, payment: &Transfer) -> Vec<&'a Transfer> {
         let index = || {
             let mut index = HashMap::<_, Vec<_>>::default();
             for row in self.rows {
@@ -169,7 +244,8 @@ impl<'a> Precedents<'a> {
         };
         let rows = |value| self.by_value.get_or_init(index).get(&(payment.payee, value));
         let equal = values(text(&payment.reference)).into_iter().filter_map(rows).flatten();
-        equal.filter(|row| self.is_a_sheet && row.reference != payment.reference).copied().collect()
+        // A pain.001 is not respelled, but a spreadsheet may have paid the same bill.
+        equal.filter(|row| self.is_a_sheet || row.amount == payment.amount).copied().collect()
     }
 
     /// The rows of which the last payment may be a stump.
@@ -207,6 +283,11 @@ impl<'a> Precedents<'a> {
             && (whole.starts_with(start) || appearance(whole).starts_with(&appearance(start)))
             && ((is_alone && self.first_of_a_run().any(|it| it.row == row.row)) || self.last_follows_a_row())
     }
+}
+
+/// A hash stands in for the trace, since a million rows' would take hundreds of megabytes. A collision could only refuse a row.
+fn key(bill: &Transfer, role: Role, trace: &str) -> u64 {
+    FixedState::default().hash_one((bill.payee, bill.amount, role, trace))
 }
 
 fn text(reference: &Reference) -> &str {

@@ -73,7 +73,7 @@ pub(crate) fn values(text: &str) -> Vec<String> {
     values
 }
 
-fn without_midnight(text: &str) -> &str {
+pub(crate) fn without_midnight(text: &str) -> &str {
     let is_midnight = |time: &str| {
         ["12:00:00 AM", "12:00 AM"].contains(&time)
             || (time.contains(':') && time.chars().all(|it| "0:.+Z".contains(it)))
@@ -132,6 +132,16 @@ pub(crate) fn before_lost_digits(text: &str) -> impl Iterator<Item = String> {
     (number - unit / 2..=number + (unit - 1))
         .filter(move |&it| it != number)
         .map(move |it| format!("{it:0width$}"))
+}
+
+/// The reverse: what a spreadsheet makes of a number, as it cuts those digits off or rounds them away.
+pub(crate) fn after_lost_digits(text: &str) -> Vec<String> {
+    let lost = text.trim_start_matches('0').len().saturating_sub(15);
+    let Some(number) = text.parse::<u64>().ok().filter(|_| (1..=MOST_DIGITS_TRIED).contains(&lost)) else {
+        return Vec::new();
+    };
+    let unit = 10u64.pow(lost as u32);
+    [number, number + unit / 2].map(|it| (it / unit * unit).to_string()).into()
 }
 
 /// Such as `31/01/2027`, `1/31/27 9:00`, `Okt 27` or `2-Jan`. ISO's `2027-01-31` is the spelling that they come from.

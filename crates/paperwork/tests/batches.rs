@@ -614,7 +614,9 @@ fn another_bill_with_the_same_digits_is_no_precedent() {
         assert!(!has_a_precedent(&rows_to_ann(&[new]), &[paid]), "{new}");
     }
     for (paid, new) in [("2027-01", "46388"), ("2027-03", "2027-03/1"), ("rent 1", "rent 10")] {
-        assert!(!has_a_precedent(&pain001().replace("März", new), &[paid]), "{new}");
+        let message = pain001().replace("März", new);
+        assert_eq!(has_a_precedent(&message, &[paid]), paid != "rent 1", "{new}");
+        assert!(!has_a_precedent(&message.replace("1234.5", "1233.5"), &[paid]), "{new}");
     }
     for (paid, again) in [
         ("815.0", "815"),
@@ -629,6 +631,82 @@ fn another_bill_with_the_same_digits_is_no_precedent() {
     ] {
         assert!(has_a_precedent(&rows_to_ann(&[again]), &[paid]), "{again}");
     }
+}
+
+fn has_twins(file: &str) -> bool {
+    let batch = read(file).unwrap();
+    let precedents = Precedents::new(&batch);
+    batch.transfers.iter().any(|row| precedents.twin(row).is_some())
+}
+
+#[test]
+fn a_bill_is_known_by_what_no_program_changes_in_either_order_and_kind_of_file() {
+    for pair in [
+        ["46388", "01/2027"],
+        ["46447", "März 2027"],
+        ["46388", "styczeń 2027"],
+        ["46661", "Okt 2027"],
+        ["46692", "11 2027"],
+        ["2027-07-08", "July 08 2027"],
+        ["2027-03-01 00:00:00.000", "März 2027"],
+        ["2027-01-01", "январь 2027 г."],
+        ["46392", "5 tammikuuta 2027"],
+        ["46392", "2027年1月5日"],
+        ["January 2027", "enero de 2027"],
+        ["01.2027", "1.2027"],
+        ["12E3", "12000"],
+        ["50%", "0.5"],
+        ["(123)", "-123"],
+        ["R+D 7", "R/D #7"],
+        ["Lohn März", "Lohn Mrz"],
+        ["Lohn M?rz", "Lohn Marz"],
+        ["4179975002813177", "4179975002813180"],
+    ] {
+        for [paid, again] in [pair, [pair[1], pair[0]]] {
+            assert!(has_a_precedent(&rows_to_ann(&[again]), &[paid, "tea"]), "{again} after {paid}");
+            assert!(has_a_precedent(&pain001().replace("März", again), &[paid]), "{again} after {paid}");
+            let both = rows_to_ann(&[paid, again]);
+            assert!(has_twins(&both) && !has_twins(&both.replacen("123450", "7", 1)), "{paid} with {again}");
+        }
+    }
+    for paid in ["'0042", "=\"0042\""] {
+        assert!(has_a_precedent(&pain001().replace("März", "42"), &[paid]), "{paid}");
+    }
+    assert!(has_twins(&rows_to_ann(&["Marz", "März"])));
+    let numbered = pain001().replace("März", "2027011500000010").replace("a &amp; b", "2027011500000011");
+    assert!(!has_twins(
+        &numbered.replace("DE02", "DE012345").replace("0.07", "1234.5").replace("1234.57", "2469")
+    ));
+}
+
+#[test]
+fn a_year_of_equal_wages_has_no_repeats() {
+    let numbers = "01 02 03 04 05 06 07 08 09 10 11 12";
+    let names = [
+        "January February March April May June July August September October November December",
+        "Jänner Feber März April Mai Juni Juli August September Oktober November Dezember",
+        "januari februari mars april maj juni juli augusti september oktober november december",
+        "leden únor březen duben květen červen červenec srpen září říjen listopad prosinec",
+        "январь февраль март апрель май июнь июль август сентябрь октябрь ноябрь декабрь",
+        "一月 二月 三月 四月 五月 六月 七月 八月 九月 十月 十一月 十二月",
+    ];
+    let by_number =
+        ["2027-@", "@/2027", "2027-@-01", "2027-@-11", "wage @/2027", "2027年@月", "100@", "463@"];
+    let by_name =
+        names.iter().flat_map(|&names| ["@", "@ 2027", "'1 @ 2027", "wage @"].map(|it| (it, names)));
+    for (form, months) in by_number.map(|it| (it, numbers)).into_iter().chain(by_name) {
+        let year = Vec::from_iter(months.split(' ').map(|month| form.replace('@', month)));
+        assert!(!has_twins(&rows_to_ann(&Vec::from_iter(year.iter().map(String::as_str)))), "{year:?}");
+    }
+    assert!(!has_twins(&rows_to_ann(&[
+        "inv 1-11",
+        "inv 11-1",
+        "inv 111",
+        "Müller",
+        "Möller",
+        "1001",
+        "счёт 1001"
+    ])));
 }
 
 #[test]

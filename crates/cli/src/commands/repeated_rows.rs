@@ -60,10 +60,16 @@ impl<'a> RepeatedRows<'a> {
                     Err(Declined::LookAlike { .. }) => likeness != Likeness::Swapped,
                     _ => true,
                 };
-                // A payment that belongs to another row of the file is not this row's.
+                // A payment that belongs to another row of the file is this row's only if the two are twins.
                 if is_paid && !self.precedents.lock().await.0.has_row(transfers[at].payee, &other) {
                     repeats.entry(at).or_insert_with(|| why(transfers[at].reference, other, likeness));
                 }
+            }
+        }
+        let (precedents, _) = &*self.precedents.lock().await;
+        for at in new {
+            if let Some(twin) = precedents.twin(&transfers[at]) {
+                repeats.entry(at).or_insert_with(|| why_twin(&transfers[at], twin, self.batch));
             }
         }
         Ok((foreseen, repeats))
@@ -101,9 +107,21 @@ fn why(text: Reference, other: Reference, likeness: Likeness) -> String {
             "the reference \"{text}\" has a payment as \"{other}\", if that came from a copy of this file that was cut short; put that back, or if it is new, put a word before it"
         );
     }
+    if likeness == Likeness::Alike {
+        return format!(
+            "the reference \"{text}\" may be another spelling of \"{other}\", which has a payment of this amount; put that back, or if it is new, put a word before it"
+        );
+    }
     let what = if text.as_bytes().iter().all(u8::is_ascii_digit) { "number" } else { "spelling" };
     format!(
         "the reference \"{text}\" is a spreadsheet's {what} for \"{other}\", which has a payment; put that back, or if it is new, add a word"
+    )
+}
+
+fn why_twin(row: &Transfer, twin: &Transfer, batch: &Batch) -> String {
+    let (text, other, place) = (row.reference, twin.reference, batch.place(twin));
+    format!(
+        "the reference \"{text}\" may be another spelling of \"{other}\" in {place}, which has the same payee and amount; remove one, or if it is another bill, put a word before it"
     )
 }
 

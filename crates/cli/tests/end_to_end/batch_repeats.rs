@@ -99,7 +99,7 @@ fn a_number_or_a_day_is_paid_once_however_it_is_written() {
         ["2027-1-7", "2027-01-07"],
         ["2027-01-08 12:00:00 AM", "46395"],
         ["1234567", "1,234,567"],
-        ["2027.01", "2027,01"],
+        ["2027.03", "2027,03"],
     ];
     rig.pay_rows(&pairs.map(|[first, _]| row(first)).concat(), 0);
     for [_, again] in pairs {
@@ -176,6 +176,38 @@ fn a_long_number_that_ends_in_zero_is_refused_only_if_it_has_lost_a_digit() {
     for shortened in ["4179975002813170", "4179975002813180", "417997500281318000"] {
         assert!(rig.pay_rows(&format!("BOB,1,{shortened}\n"), 2).contains("which has a payment"));
     }
-    rig.pay_rows("BOB,1,4179975002813177\nBOB,1,4179975002813170\n", 0);
-    rig.assert_spendable("alice", START - 4);
+    assert!(rig.pay_rows("BOB,1,4179975002813177\nBOB,1,4179975002813170\n", 2).contains("in row 2"));
+    rig.pay_rows("BOB,1,4179975002813177\nBOB,2,4179975002813170\n", 0);
+    rig.assert_spendable("alice", START - 5);
+}
+
+#[test]
+fn a_file_with_both_spellings_of_a_row_pays_it_once() {
+    let rig = Rig::whole();
+    let pairs = [
+        ["Lohn März", "Lohn MÃ¤rz"],
+        ["Bonus März", "Bonus M?rz"],
+        ["2027-01-05", "46392"],
+        ["01.2027", "1.2027"],
+    ];
+    let rows = |references: &[&str]| String::from_iter(references.iter().map(|it| format!("BOB,1,{it}\n")));
+    for pair in pairs {
+        for _ in ["before the first is paid", "after it"] {
+            assert!(rig.pay_rows(&rows(&pair), 2).contains("row 3: the reference"), "{pair:?}");
+            rig.pay_rows(&rows(&pair[..1]), 0);
+        }
+    }
+    rig.pay_rows("BOB,1,Lohn März\nBOB,1,more Lohn MÃ¤rz\nBOB,2,2027-02-01\nBOB,3,2027-02\n", 0);
+    rig.assert_spendable("alice", START - 10);
+}
+
+#[test]
+fn a_row_of_the_same_amount_is_not_paid_again_in_a_spelling_that_no_list_has() {
+    let rig = Rig::whole();
+    rig.pay_rows("BOB,1,46388\nBOB,1,12E3\nBOB,1,(123)\nBOB,1,R&D\nBOB,1,März\n", 0);
+    for again in ["01/2027", "styczeń 2027", "12000", "-123", "R+D", "Mrz"] {
+        assert!(rig.pay_rows(&format!("BOB,1,{again}\n"), 2).contains("which has a payment"), "{again}");
+    }
+    rig.pay_rows("BOB,1,02/2027\nBOB,1,wage 01/2027\nBOB,2,R+D\n", 0);
+    rig.assert_spendable("alice", START - 9);
 }
