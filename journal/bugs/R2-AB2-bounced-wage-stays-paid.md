@@ -12,4 +12,12 @@
 
 **How often.** 2 of 2 runs; the control passed 1 of 1. Found by a tester (a model).
 
-**Open.** No fix has been tried. The test that is expected to fail is `open-bugs/bounced-wage-stays-paid.py`.
+**Fix.** The payer's rule stays, and the report changes. Before it reports, a batch reads the account's incoming list back to its earliest earlier payment, and verifies the receipts of the pay-backs that it finds there (`Wallet::returned`). A row that went back in full is `failed`, and the command exits with 1. A new reference pays it.
+
+**Rejected.** Paying the row anew: a retry would then undo a refund that was meant, or repeat a wage that has since been paid another way. Asking the archives about each row: a file may have a million. Failing when too few archives answer: the payment is final, and a pay-back can come after any answer. The command says that it could not check.
+
+**Test.** `a_wage_that_went_back_in_full_is_not_reported_as_paid_nor_paid_again`, which also has a partial refund and a second device.
+
+**Cost.** A run with rows that were paid before reads the wallet's log back to the first of them, and the archives' list of all that has come in since. A first run does neither.
+
+**What stays.** `pay --reference`, the wallet's server and the SDK still answer a repeated bill with its first payment, whatever came back. An incoming list is never `fresh`, so a pay-back of the last moment shows only in the next run.

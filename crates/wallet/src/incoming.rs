@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{StreamExt, TryStreamExt};
-use tallyline_protocol::{Account, MAX_ISSUED_AHEAD, PROMISED, Payment, PaymentId, Terms, Timestamp, wire};
+use tallyline_protocol::{
+    Account, MAX_ISSUED_AHEAD, PROMISED, PayBack, Payment, PaymentId, Terms, Timestamp, wire,
+};
 use tallyline_service::api::archive::{History, State};
 use tallyline_service::api::client::CallError;
 use tokio::time::timeout;
@@ -17,6 +19,15 @@ const AT_ONCE: usize = 16;
 /// An archive's list is given up after so many pages that add nothing.
 const MAX_IDLE_PAGES: usize = 100;
 
+/// A payment that an archive lists. Nothing about it has been verified.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Listing {
+    issued_at: Timestamp,
+    id: PaymentId,
+    /// The payment that its reference says it pays back.
+    pub pays_back: Option<PaymentId>,
+}
+
 impl Inquirer {
     /// The latest `most` payments to `account` from others that were issued at `since` or later, oldest first. The receipt of
     /// each has been verified. It also says whether a majority of the archives answered; otherwise some may be missing.
@@ -26,6 +37,23 @@ impl Inquirer {
         since: Timestamp,
         most: usize,
     ) -> Result<(Vec<(PaymentId, Terms)>, bool), Error> {
+        let (listed, is_whole) = self.listed_incoming(account, since, most).await;
+        let verify = async |Listing { id, .. }| {
+            Ok::<_, Error>(self.receipt(id).await?.map(|paid| (id, paid.receipt.payment().terms)))
+        };
+        let verified = stream::iter(listed.into_iter().rev()).map(verify).buffered(AT_ONCE);
+        let mut found: Vec<_> = verified.try_filter_map(async |it| Ok(it)).take(most).try_collect().await?;
+        found.reverse();
+        Ok((found, is_whole))
+    }
+
+    /// The same as the archives list them.
+    pub(crate) async fn listed_incoming(
+        &self,
+        account: Account,
+        since: Timestamp,
+        most: usize,
+    ) -> (BTreeSet<Listing>, bool) {
         let archives = self.archives();
         let mut lists: FuturesUnordered<_> =
             archives.iter().map(|archive| self.list_incoming(&archive.http, account, since, most)).collect();
@@ -37,13 +65,7 @@ impl Inquirer {
             heard += usize::from(list.is_ok());
             listed.extend(list.unwrap_or_default());
         }
-        let verify = async |(_, id)| {
-            Ok::<_, Error>(self.receipt(id).await?.map(|paid| (id, paid.receipt.payment().terms)))
-        };
-        let verified = stream::iter(listed.into_iter().rev()).map(verify).buffered(AT_ONCE);
-        let mut found: Vec<_> = verified.try_filter_map(async |it| Ok(it)).take(most).try_collect().await?;
-        found.reverse();
-        Ok((found, 2 * heard > archives.len()))
+        (listed, 2 * heard > archives.len())
     }
 
     /// An archive lists the payment that it saw last first.
@@ -53,7 +75,7 @@ impl Inquirer {
         account: Account,
         since: Timestamp,
         most: usize,
-    ) -> Result<BTreeSet<(Timestamp, PaymentId)>, CallError> {
+    ) -> Result<BTreeSet<Listing>, CallError> {
         let url = format!(
             "{archive}/v1/accounts/{account}/payments?direction=incoming&limit={}",
             most.min(PAGE as usize)
@@ -66,7 +88,12 @@ impl Inquirer {
             let confirmed = list.payments.iter().filter(|it| it.state == State::Confirmed);
             for Payment { terms, .. } in confirmed.filter_map(|it| wire::decode(&it.payment.0).ok()) {
                 if terms.payee == account && !terms.is_self_payment() && terms.issued_at >= since {
-                    found.insert((terms.issued_at, terms.id(self.network())));
+                    let pays_back = PayBack::from_reference(&terms.reference).map(|it| it.original);
+                    found.insert(Listing {
+                        issued_at: terms.issued_at,
+                        id: terms.id(self.network()),
+                        pays_back,
+                    });
                 }
             }
             let is_past = list

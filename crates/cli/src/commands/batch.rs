@@ -3,7 +3,7 @@
 //! Nothing here remembers how far a batch has got. The wallet knows each bill by its payee and reference, so the command can be
 //! killed at any moment and run again.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::fs::File;
 use std::io::{ErrorKind, Read};
 use std::path::{Path, PathBuf};
@@ -72,7 +72,11 @@ pub async fn run(paying: &Paying, files: Files, within: Option<Duration>) -> Res
         checked_with: wallet.learned(),
     };
     payroll.check(&files).await?;
+    let was_signed = Vec::from_iter(payroll.statuses.iter().map(|it| !matches!(it, Status::Unknown(_))));
     payroll.pay(paying.sending.patience_beyond(within.unwrap_or_default())).await;
+    // A wallet from a backup finds an earlier run's payments only while it pays.
+    let has_learned = wallet.learned() != payroll.checked_with;
+    payroll.fail_what_went_back(|at| was_signed[at] || has_learned).await;
     let statuses = payroll.statuses;
     let written = files.write_report(&batch, &statuses, currency);
     let outcome = summarise(paying.json, &batch, &statuses, currency, began);
@@ -117,6 +121,7 @@ impl Payroll<'_> {
                 });
             }
         }
+        drop(parts);
         let available = u128::from(balance.spendable.0) + u128::from(balance.returning.0);
         let is_checked = refreshed.as_ref().is_ok_and(|it| !it.unchecked);
         let faults = faults.check();
@@ -134,8 +139,11 @@ impl Payroll<'_> {
         };
         let begun = self.statuses.iter().filter(|it| !matches!(it, Status::Unknown(_))).count();
         let earlier = if begun > 0 {
-            if is_sound && let Err(error) = files.write_report(batch, &self.statuses, currency) {
-                eprintln!("{error:#}");
+            if is_sound {
+                self.fail_what_went_back(|_| true).await;
+                if let Err(error) = files.write_report(batch, &self.statuses, currency) {
+                    eprintln!("{error:#}");
+                }
             }
             format!("{begun} of the batch's payments are final or on their way")
         } else if is_checked || (wallet.look().await? && !wallet.is_behind()) {
@@ -144,6 +152,33 @@ impl Payroll<'_> {
             "too few archives have shown whether an earlier run paid this batch".to_owned()
         };
         Err(error.context(format!("{earlier}, so do not pay it another way. In this run")))
+    }
+
+    /// A row whose payment has gone back is not paid. Nor is it paid anew, since its payee may have been paid another way, or may
+    /// have refunded it on purpose. Only the rows that an earlier run may have paid are asked about.
+    async fn fail_what_went_back(&mut self, may_be_earlier: impl Fn(usize) -> bool) {
+        let paid =
+            Vec::from_iter(self.statuses.iter().enumerate().filter_map(|(at, status)| match *status {
+                Status::Paid(id) | Status::PaidBefore(id) if may_be_earlier(at) => Some((at, id)),
+                _ => None,
+            }));
+        let ids = BTreeSet::from_iter(paid.iter().map(|&(_, id)| id));
+        let doubt = match self.wallet.returned(&ids).await {
+            Ok((returned, is_whole)) => {
+                for &(at, id) in paid.iter().filter(|(_, id)| returned.contains(id)) {
+                    self.statuses[at] = Status::Failed(format!(
+                        "it was paid back in full; if it is due, and has not been paid since, put a word before its reference. Its payment was {id}"
+                    ));
+                }
+                (!is_whole).then(|| "too few archives answered".to_owned())
+            }
+            Err(error) => Some(error.to_string()),
+        };
+        if let Some(why) = doubt {
+            eprintln!(
+                "It is not known whether a payee has paid an earlier payment of this batch back: {why}."
+            );
+        }
     }
 
     /// Once a run has been waited for in vain, no more are started.

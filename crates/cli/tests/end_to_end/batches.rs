@@ -198,6 +198,32 @@ fn a_wage_that_was_paid_back_can_be_corrected_by_a_batch_and_from_any_device() {
 }
 
 #[test]
+fn a_wage_that_went_back_in_full_is_not_reported_as_paid_nor_paid_again() {
+    let rig = Rig::whole();
+    rig.add_device("laptop");
+    rig.write_wages(3, "");
+    rig.run(PAY).expect(0);
+    let report = || fs::read_to_string(rig.devnet.dir().join("paid.csv")).unwrap();
+    for (row, amount) in report().lines().skip(1).zip([1, 2]) {
+        let id = row.split(',').nth(5).unwrap();
+        let refund = format!("refund --dir . --name bob --number 1 --amount {amount} --payment {id}");
+        eventually("it goes back", || (rig.run(&refund).code == Some(0)).then_some(()));
+    }
+    for from in ["alice", "laptop"] {
+        eventually("the archives list the pay-back", || {
+            let code = rig.run(&PAY.replace("alice", from)).code;
+            (code == Some(1) && report().contains("wage-1,2,failed,,\"it was paid back in full"))
+                .then_some(())
+        });
+        assert_eq!(rig.reported("confirmed"), 2);
+    }
+    rig.assert_spendable("alice", START - 3);
+    rig.write_wages(1, "BOB,2,again wage-1\n");
+    rig.run(PAY).expect(0);
+    rig.assert_spendable("alice", START - 5);
+}
+
+#[test]
 fn a_day_is_not_read_in_a_time_zone_that_is_mistyped() {
     let rig = Rig::whole();
     let list_in = |zone| {

@@ -5,6 +5,7 @@ mod history;
 mod paying;
 mod pending;
 mod progress;
+mod returns;
 mod shared;
 mod sieve;
 mod standing;
