@@ -68,24 +68,29 @@ async def edges_lose_their_bundlers(stage: Stage) -> str:
 
 @story("D57 D43", is_timed=True)
 async def a_parked_payment_is_answered(stage: Stage) -> str:
-    """The quorum falls silent, briefly and then for long. What comes over half a second into that cannot pass."""
+    """The quorum falls silent, briefly and then for long. What comes over half a second into that cannot pass.
+
+    A gateway with no quorum says so. Only a backlog that is wider than its window gets `busy`.
+    """
     (payer, shop), silent, answers = await stage.customers(), stage.named("validator", 0, 1), []
 
-    async def post() -> tuple[Payment, str, float]:
+    async def post(attempt: str = "first") -> tuple[Payment, str, float]:
         payment, began = payer.sign(shop.account, payer.claim(1), 1), time.monotonic()
-        answer = await stage.session.submit(payment, 0)
+        answer = await stage.session.submit(payment, 0, attempt)
         verdict(answer.status == 200 or answer.body.get("retry", False), f"a good payment gets {answer}")
         return payment, answer.body.get("code", "confirmed"), time.monotonic() - began
 
-    for seconds in (1, 5):
+    for seconds, backlog in ((1, 0), (5, 100)):
         await (await steadily(2, post))
         stage.rig.signal(silent, signal.SIGSTOP)
-        passed, parked = await steadily(0.5, post), await steadily(seconds, post)
+        passed = await steadily(0.5, post)
+        crowd = asyncio.gather(*(post("backlog") for _ in range(backlog)))
+        parked = await steadily(seconds, post)
         stage.rig.signal(silent, signal.SIGCONT)
         await passed
-        answers += await parked
+        answers += await parked + await crowd
     codes, slowest = Counter(code for _, code, _ in answers), max(took for *_, took in answers)
-    await need(lambda: codes["busy"] and codes["confirmed"], f"some are refused and some pass: {codes}", 0)
+    await need(lambda: codes.keys() >= {"busy", "no_quorum", "confirmed"}, f"each answer is given: {codes}", 0)
     await asyncio.sleep(2)
     paid = {it.id for it in await stage.paid_by(str(payer.account), {(await stage.pay(payer, shop)).id})}
     verdict(not any(it.id in paid for it, code, _ in answers if code == "busy"), "one that got `busy` has been paid")
