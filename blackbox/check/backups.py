@@ -1,5 +1,6 @@
 """Wallets and tills that are wrong about their own past. That no bill is paid twice is for the wallets' checks."""
 
+from ..journal import indexes
 from .history import History
 from .registry import STUCK, check
 
@@ -34,9 +35,13 @@ def a_wallet_signs_nothing_as_a_lone_copy_or_on_a_false_allowance(h: History):
 def a_misled_wallet_knows_its_payments_and_pays_again(h: History):
     """One honest archive is enough to restore it. The liars must have been asked, or this would show nothing."""
     heard = {(event["account"], event["by"]) for event in h.events["lied to"]}
+    needed = [fault for fault in h.faults if indexes(fault.nodes, "archive", "bank")]
     for command in h.events["command"]:
-        name = command["arguments"][-1]
-        if unknown := set(command.get("knows", [])) - {line.get("id") for line in command["lines"]}:
+        name, failed = command["arguments"][-1], command.get("restore_failed")
+        # That restore was repeated, and the list after the repeat is judged.
+        is_excused = failed and any(fault.start < failed[1] and failed[0] < fault.end for fault in needed)
+        unknown = set(command.get("knows", [])) - {line.get("id") for line in command["lines"]}
+        if unknown and not is_excused:
             yield f"{name} was restored without {sorted(unknown)}"
         if command.get("misled") and command["code"]:
             yield f"{name} could not pay {command['reference']}: {command['error']}"

@@ -6,12 +6,14 @@ Each story has a new account, which has paid an earlier bill. It ends by asking 
 import asyncio
 import itertools
 import shutil
+from pathlib import Path
 
+from ..journal import OVERTIME_S, SECOND, now
 from ..protocol.payment import Payment
 from .customer import Customer
 from .impostors.accounts import false_bank, false_history, forged
 from .purse import FUNDS, Purse
-from .session import Session
+from .session import RETRY_AFTER_S, Session
 
 BILLS = {"one bill": 30, "another bill": 100}
 ARCHIVES_HEAR_S = 1
@@ -109,5 +111,16 @@ class Misled:
             archives = [{}] * len(session.network.archives)
             archives[-(turn % 2)] = await false_history(session, purse.owner, *lie)
             network = session.network_with(f"{purse.name}-history", archives=archives)
-            await purse.wallet("restore", network=network, deceived_by="archive")
-            await purse.wallet("list", knows=[payment.id for payment in paid])
+            await self._restore(purse, network, [payment.id for payment in paid])
+
+    async def _restore(self, purse: Purse, network: Path, ids: list[str]) -> None:
+        """Repeats a restore that fails without these payments. Only a fault excuses that, and not for ever."""
+        deadline = now() + OVERTIME_S * SECOND
+        while True:
+            asked = now()
+            restore = await purse.wallet("restore", network=network, deceived_by="archive")
+            notes = {"restore_failed": [asked, now()]} if restore["code"] and now() < deadline else {}
+            listed = await purse.wallet("list", knows=ids, **notes)
+            if not notes or set(ids) <= {line.get("id") for line in listed["lines"]}:
+                return
+            await asyncio.sleep(RETRY_AFTER_S)

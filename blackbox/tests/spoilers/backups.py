@@ -1,6 +1,7 @@
 """Spoilers of what was seen of mirrors, old copies, hole fills, hidden votes and strangers' links."""
 
 from ...check import CHECKS, History
+from ...check.history import Fault
 from ...protocol.proof import Endorsement
 from .operations import passing
 from .registry import caught_by
@@ -87,6 +88,12 @@ def a_wallet_believes_a_false_limit(h):
 @caught_by(MISLED := "a_misled_wallet_knows_its_payments_and_pays_again")
 def a_lying_archive_hides_a_payment_from_a_restore(h):
     command(h, MISLED, knows=["a"], lines=[{"id": "a"}])["lines"] = []
+
+
+@caught_by(MISLED)
+def a_restore_fails_after_a_banks_fault_is_over(h):
+    h.faults.append(Fault("kill", ["bank-0"], 10, 20))
+    command(h, MISLED, knows=["a"], lines=[], restore_failed=[19, 30])["restore_failed"][0] = 21
 
 
 @caught_by(HIDDEN := "a_payee_confirms_though_a_vote_is_hidden_from_it")
