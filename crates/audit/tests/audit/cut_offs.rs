@@ -71,6 +71,8 @@ fn postdated(leapt: u16, ahead: Duration) -> (Transcript, Bundle) {
 #[test]
 fn a_payment_that_a_hidden_vote_made_final_in_the_last_second_is_asked_about() {
     let mut transcript = Transcript::new(6);
+    // With no recent record in the logs that lack its vote, it would count as overdue anyway.
+    pass_time(&mut transcript, 0..6);
     let bundle = transcript.submit(&[transcript.sample.payment(0, 1, 0, 777)], 0..5);
     let archived = [receipt(&transcript, &bundle)];
     transcript.logs[4].pop();

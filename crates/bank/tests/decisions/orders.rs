@@ -483,9 +483,13 @@ fn a_restart_of_an_upgraded_bank_puts_no_new_payment_in_doubt() {
     let mut first = world.start(None);
     first.teller.handle_fact(world.now, Fact::Opened([1; 32])).unwrap();
     let upgraded_at = world.now.wall;
-    world.wait(Duration::from_secs(3600));
     let mut bank = world.boot(Some(&first));
     bank.teller.handle_upgraded().unwrap();
+    // The noes that set its calendar always bear the same date here, so the hour must pass after those.
+    world.think(&mut bank);
+    world.deliver(&mut bank);
+    world.wait(Duration::from_secs(3600));
+    assert!(bank.teller.calendar().date(world.now) > upgraded_at + Duration::from_secs(3000));
     world.order(&mut bank, CAROL, Request::OPEN).unwrap();
     let until = world.standing(&bank, CAROL).paid_back_until.unwrap();
     assert!(upgraded_at < until && until < world.now.wall);
