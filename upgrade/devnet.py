@@ -15,6 +15,8 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, TypeVar
 
+from blackbox.processes import Pid
+
 Json = dict[str, Any]
 T = TypeVar("T")
 PATIENCE_S = 120
@@ -97,9 +99,11 @@ class Devnet:
         self.restart(nodes)
 
     def kill(self, nodes: list[Json]) -> None:
-        for node in nodes:
-            os.kill(node["pid"], signal.SIGKILL)
-        until("the nodes are gone", lambda: not any(ask(f"{node['http']}/metrics") for node in nodes))
+        """Returns once they have freed their ports and locks, which may be after they have stopped answering."""
+        pids = [Pid(node["pid"]) for node in nodes]
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+        until("the nodes are gone", lambda: not any(pid.is_alive() for pid in pids))
 
     def terminate(self, node: Json) -> None:
         """Stops a node that `start_nodes` or `restart` began."""

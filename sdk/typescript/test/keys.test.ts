@@ -3,7 +3,7 @@
 import { equal, ok } from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { readFileSync, renameSync } from "node:fs";
+import { existsSync, readFileSync, renameSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { promisify } from "node:util";
@@ -35,7 +35,8 @@ test("they learn a validator's and a bank's new keys, and keep them", {
         () => 0,
       );
     process.kill(pid, "SIGKILL");
-    await eventually("it has stopped", async () => (await status()) === 0);
+    // It may hold its other port and its lock after it has stopped answering.
+    await eventually("it has ended", async () => (await status()) === 0 && !existsSync(`/proc/${pid}`));
     renameSync(`${keys}.next`, keys);
     const child = spawn(TALLYLINE, argv.slice(1), { stdio: "ignore" });
     stops.push(() => child.kill() && once(child, "exit"));
