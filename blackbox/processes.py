@@ -12,7 +12,7 @@ from pathlib import Path
 class Pid(int):
     """The id of the process that has it now. Make it while that process is known to run."""
 
-    def __init__(self, _):
+    def __init__(self, _: int) -> None:
         self._born = self._birth()
 
     def _stat(self) -> list[str]:

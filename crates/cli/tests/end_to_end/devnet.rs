@@ -33,7 +33,9 @@ fn a_devnet_leaves_a_dead_node_to_its_argv_and_resumes_after_a_stop() {
 
     let gateway = nodes.iter().find(|node| node.id.role == Role::Gateway).unwrap();
     signal(gateway.pid, Signal::KILL);
-    eventually("the gateway is gone", || (!listens(gateway)).then_some(()));
+    // It may hold its other port after it has closed this one.
+    let is_there = || listens(gateway) || Path::new(&format!("/proc/{}", gateway.pid)).exists();
+    eventually("the gateway is gone", || (!is_there()).then_some(()));
     let mut by_hand = Background(Command::new(&gateway.argv[0]).args(&gateway.argv[1..]).spawn().unwrap());
     run(dir, "pay --dir net --from alice --to bob --amount 1000000").expect(0);
     eventually("the gateway is back", || listens(gateway).then_some(()));
