@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import shutil
 import sys
+import traceback
 from pathlib import Path
 
 from ..journal import SECOND, now
@@ -110,6 +111,9 @@ class Recording:
             if "holes" in self.extras:
                 await holes.run(session)
             session.journal.write("probed")
+        except Exception:
+            traceback.print_exc()  # At once, since the clients that are left may never let the process end.
+            raise
         finally:
             await observers.stop()
 

@@ -14,4 +14,4 @@
 
 **Fix.** `cell_dates::spellings` also gives numeric months, month-first days, and the months' names in six languages. So a row that is a serial number or an ISO day is refused if one of those has a payment. Other languages, and the reverse order, took [another rule](R2-spellings-that-no-list-has.md).
 
-**Test.** `a_saved_date_may_have_been_typed_as_a_month_or_in_another_language`.
+**Test.** `a_saved_date_may_have_been_typed_as_a_month_or_in_another_language`. It was later seen to fail with the fix taken out.

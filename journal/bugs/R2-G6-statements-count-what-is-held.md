@@ -12,6 +12,6 @@ A pay-back that turns up later is marked too, and has no line. The mark is in th
 **Weighed.** Taking `held` off would change a statement whenever a hold ends. An event for the debit would be booked twice by a core system that had the real pay-back.
 So where the payment itself survived, a reader of the events alone still has its credit, and the deposit's `uncounted: went_back` tells it what to do.
 
-**Test.** `a_payment_that_went_back_in_lost_history_is_in_no_balance_whatever_turns_up_and_when`.
+**Test.** `a_payment_that_went_back_in_lost_history_is_in_no_balance_whatever_turns_up_and_when`. It was later seen to fail with the fix taken out.
 
 **Cost.** Older programs cannot read a journal with such a mark.

@@ -37,7 +37,7 @@ Serving does not depend on that. `status` counts such an archive as serving, and
 
 **Not built.** An archive could leave its journal's cursor with the validators, and wait only if that is ahead of its disk. That misses a snapshot if the validators have restarted since, and a receipt taken after the last note.
 
-**Tests.** `an_archive_on_a_snapshot_waits_for_an_earlier_receipt`, which had been expected to fail. Others demanded `/ready` of a restarted archive while another was down, which is this bug, since the two starts look the same.
+**Tests.** `an_archive_on_a_snapshot_waits_for_an_earlier_receipt`, which had been expected to fail. Others demanded `/ready` of a restarted archive while another was down, which is this bug, since the two starts look the same. With the fix taken out, the test of a snapshot and `a_restarted_archive_answers_but_is_not_ready_until_it_has_heard_an_absent_one` were later seen to fail.
 The first test in `posted.rs` and the black box's `Rig.is_back` now demand that it answers questions, and names only archives that are really down. Their time limits are as before.
 
 **Cost.** While one archive is down, another that restarts stays unready, and raises `NodeNotReady`. A load balancer must go by `/v1/status`, or it would take out archives that serve.

@@ -6,4 +6,4 @@
 - **Why that fix stays:** the time-out lost a receipt, which is worse.
 - **Fix:** a short page proves no end, since pages are also cut by size. So after a page that is not empty, the copier asks with the new message `End` where the other's journal ends, and stops there.
   An archive of an earlier release hangs up on that, and is read to an empty page.
-- **Tests:** `a_restarted_archive_becomes_ready_though_another_keeps_getting_receipts`, and the two after it. In the story that showed it, at 117 payments a second, the archive was ready after 13.6 s.
+- **Tests:** `a_restarted_archive_becomes_ready_though_another_keeps_getting_receipts`, and the two after it. In the story that showed it, at 117 payments a second, the archive was ready after 13.6 s. The first test was later seen to fail if the named end is ignored, and the second if any page counts as reaching it.

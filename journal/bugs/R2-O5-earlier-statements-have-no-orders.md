@@ -13,5 +13,5 @@
 **Cost.** One reading of the journal, and one order for each such time. That release journaled only an end that was later than all before it, so nothing can show its other boundaries.
 
 **KW16's refusal.** A restored bank refused a boundary if even one line beyond the nearest 448 had changed sides, as a payment that was stuck at a busy bank has.
-It now also finds two such lines among 16,384, by what the nearest 420 cannot explain of each hash. That keeps 64 bits as a check. `a_restored_bank_places_two_payments_that_were_stuck_in_a_rush` tests it.
+It now also finds two such lines among 16,384, by what the nearest 420 cannot explain of each hash. That keeps 64 bits as a check. `a_restored_bank_places_two_payments_that_were_stuck_in_a_rush` tests it. It was later seen to fail with the fix taken out.
 With three it still refuses, and that stays pinned. 512 bits cannot place every set of lines, so a whole fix needs several orders for each boundary, which was not built.

@@ -27,6 +27,6 @@ Refusing would mean refusing for ever every cut-off at which a payment lacked on
 
 **Rejected.** Asking about young payments, but going on without an absent archive. That passes the story, and is the first bug again.
 
-**Test.** `a_payment_that_a_hidden_vote_made_final_in_the_last_second_is_asked_about`.
+**Test.** `a_payment_that_a_hidden_vote_made_final_in_the_last_second_is_asked_about`. As first written it passed without the fix: two logs had no record before the cut-off, so the payment counted as overdue anyway. Now they have one, and it fails without the fix.
 
 **Cost.** A busy network nearly always has such a payment. So there, `settle --until` needs every archive, and refuses a `--from` that leaves one out. Payments, `settle` without a cut-off, and `--cut` do not.

@@ -8,6 +8,6 @@
 
 **Fix.** An archive that has heeded `before` says `earliest` with its receipt. A late receipt without that is no answer, so `settle` refuses and names the archive. A timely receipt, or the word that there is none at all, counts from any release.
 
-**Test.** `a_late_receipt_shows_that_there_is_no_timely_one_only_if_it_is_called_the_earliest`. In the story above the second run now exits with 1, and with upgraded archives both owe 777.
+**Test.** `a_late_receipt_shows_that_there_is_no_timely_one_only_if_it_is_called_the_earliest`. In the story above the second run now exits with 1, and with upgraded archives both owe 777. The test was later seen to fail with the fix taken out.
 
 **Cost.** On a busy network, cut-offs wait until every archive is upgraded. The banks can still agree on a cut.

@@ -11,6 +11,6 @@ Beyond those it answers 409 `too_many_receipts`, so that the client keeps the re
 
 **Rejected.** Taking every earlier receipt. Each question about a payment reads all of them, and a liar has a date for every microsecond.
 
-**Test.** `an_earlier_receipt_of_the_same_voters_is_acknowledged_just_if_it_is_kept`.
+**Test.** `an_earlier_receipt_of_the_same_voters_is_acknowledged_just_if_it_is_kept`. It was later seen to fail with either half of the fix taken out.
 
 **Cost.** A liar can have three more receipts stored for a payment. A wallet or till goes on offering a refused one, behind its newer ones.

@@ -8,4 +8,4 @@
 
 **Fix.** The books keep the date of the treasury's first payment, which is what the first process used.
 
-**Test.** `a_restart_of_an_upgraded_bank_puts_no_new_payment_in_doubt` in `crates/bank`.
+**Test.** `a_restart_of_an_upgraded_bank_puts_no_new_payment_in_doubt` in `crates/bank`. As first written it passed without the fix, since the played validators' noes set the restarted bank's calendar back to the upgrade. Now the hour passes after those, and it fails without the fix.

@@ -12,3 +12,9 @@ With a small threaded server on busy cores, the list showed only a zombie, and t
 **Fix.** `Pid.is_alive` reads the state and the count of threads from one line of `/proc/PID/stat`. Every story and fault goes through it.
 
 **Test.** `blackbox/tests/test_processes.py`.
+
+**Another wrong guess** was that two rigs had picked the same port. The devnet held its claim to that block throughout, and the bank had been down for under 60 ms.
+A second program, which polled without a pause, found the port still held after 22 of 5,319 kills by the list, and after none of 4,161 by the count.
+
+**The same mistake elsewhere.** `upgrade/devnet.py`, the SDK's `keys.test.ts` and the end-to-end test of `devnet` started a node again once its HTTP port was closed, though it has another port and a lock.
+They now wait for the process. None of them had been seen to fail.

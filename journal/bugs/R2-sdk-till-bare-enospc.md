@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** `JournalWriter` does that, for wallets and tills alike.
 
-**Test.** "a till whose disk is full…" in `several-tills.test.ts`.
+**Test.** "a till whose disk is full…" in `several-tills.test.ts`. It was later seen to fail with the fix taken out.
