@@ -18,6 +18,6 @@
 
 **Test.** `a_wage_that_went_back_in_full_is_not_reported_as_paid_nor_paid_again`, which also has a partial refund and a second device.
 
-**Cost.** A run with rows that were paid before reads the wallet's log back to the first of them, and the archives' list of all that has come in since. A first run does neither.
+**Cost.** A run with rows that were paid before reads the wallet's log back to the first of them, and the archives' list of all that has come in since. A first run does neither. Running 20,000 paid rows again took 0.6, 0.6 and 0.6 s, against 0.4, 0.4 and 0.5 s before, run alternately in a development build on three cores of a busy machine. With all archives paused it took 6.6 s against 3.4 s, in one run each.
 
 **What stays.** `pay --reference`, the wallet's server and the SDK still answer a repeated bill with its first payment, whatever came back. An incoming list is never `fresh`, so a pay-back of the last moment shows only in the next run.

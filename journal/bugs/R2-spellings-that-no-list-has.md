@@ -30,6 +30,6 @@ Both sides get the same treatment, so the order no longer matters, nor the kind 
 
 **Tests.** `a_bill_is_known_by_what_no_program_changes_in_either_order_and_kind_of_file` and `a_row_of_the_same_amount_is_not_paid_again_in_a_spelling_that_no_list_has`. `a_year_of_equal_wages_has_no_repeats` guards plain use. `another_bill_with_the_same_digits_is_no_precedent` now wants `46388` in a pain.001 refused after `2027-01` in the same amount.
 
-**Cost.** Some other bills of the same amount are refused, with the reason: `grade A-` after `grade A+`, `bonus 2027` after `2027-03-01`, and a number of 16 digits after its own rounding. A batch indexes its rows once more if an earlier payment or another row has the payee and amount of one.
+**Cost.** Some other bills of the same amount are refused, with the reason: `grade A-` after `grade A+`, `bonus 2027` after `2027-03-01`, and a number of 16 digits after its own rounding. A batch indexes its rows once more if an earlier payment or another row has the payee and amount of one. Checking 200,000 new rows with one payee and one amount took 5.2, 5.6 and 5.1 s, against 3.3, 3.4 and 3.3 s before, run alternately in a development build on three cores of a busy machine.
 
 **What stays.** A reference that a person rewords or translates is a new bill, and so is a month's name in a seventh language after the same in digits without a day, such as `01/2027`.

@@ -212,10 +212,10 @@ fn a_wage_that_went_back_in_full_is_not_reported_as_paid_nor_paid_again() {
     for from in ["alice", "laptop"] {
         eventually("the archives list the pay-back", || {
             let code = rig.run(&PAY.replace("alice", from)).code;
-            (code == Some(1) && report().contains("wage-1,2,failed,,\"it was paid back in full"))
-                .then_some(())
+            let is_reported =
+                code == Some(1) && report().contains("wage-1,2,failed,,\"it was paid back in full");
+            (is_reported && rig.reported("confirmed") == 2).then_some(())
         });
-        assert_eq!(rig.reported("confirmed"), 2);
     }
     rig.assert_spendable("alice", START - 3);
     rig.write_wages(1, "BOB,2,again wage-1\n");
