@@ -29,7 +29,7 @@ pub enum Fact {
     HeldBack(PublicKey, PaymentId, String),
     /// Every opening order in the file with this hash has been carried out.
     Opened([u8; 32]),
-    /// The operator has given up the treasury's history below this point as lost.
+    /// The operator has given up the history of the bank's own two lines below this point as lost.
     Skipped(Offset),
     /// The operator has since repeated every order. A payment that was issued by this time is never paid back.
     Complete(Timestamp),

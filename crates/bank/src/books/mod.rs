@@ -140,9 +140,7 @@ impl<R: Rows> Books<R> {
             }
             Fact::Opened(hash) => self.overview.openings.replace(*hash) != Some(*hash),
             &Fact::Skipped(point) => {
-                let treasury = self.standing_mut(&self.treasury().key)?;
-                treasury.settled.insert(Range::below(point));
-                treasury.floor = point;
+                self.skip_own_lines(point)?;
                 self.overview.restore.replace(point) != Some(point)
             }
             Fact::Complete(time) => {
@@ -237,6 +235,19 @@ impl<R: Rows> Books<R> {
             hash_map::Entry::Occupied(changed) => changed.into_mut(),
             hash_map::Entry::Vacant(unchanged) => unchanged.insert(saved_standing(&self.rows, account)?),
         })
+    }
+
+    /// Both of the bank's own lines go on from `point`, since nobody can prove what was lost below it. No payment goes back twice for
+    /// that, since none from before [`Fact::Complete`] goes back at all.
+    fn skip_own_lines(&mut self, point: Offset) -> Result<()> {
+        let second = self.treasury.pays_back_from().key;
+        for account in [self.treasury.key, second] {
+            let standing = self.standing_mut(&account)?;
+            standing.settled.insert(Range::below(point));
+            standing.floor = standing.floor.max(point);
+        }
+        // Unlike the treasury, the second account pays only within its limit.
+        self.raise_limit(&second, |it| it.released += u128::from(point.0.saturating_sub(it.limit().0)))
     }
 
     /// Raises a floor, unless it would lie beyond both the limit and the settled points. Restored books may lack credits, and

@@ -22,7 +22,8 @@ const BETWEEN_BATCHES: Duration = Duration::from_millis(500);
 /// Banks take turns, and so do each bank's payers. So neither a flood from one nor pay-backs that keep failing hold up another's.
 const PAYERS_PER_BATCH: usize = 32;
 const PER_PAYER: usize = 32;
-/// Nothing goes back from beyond this point, or a stranger could use up an address's line before it is opened.
+/// Nothing goes back from beyond this point, or a stranger could use up an address's line before it is opened. The
+/// bank's second account is never opened, and skips take it beyond.
 const LAST_POINT: u64 = 1 << 60;
 
 #[derive(Clone, Debug, Default)]
@@ -84,7 +85,8 @@ impl<R: Rows> Teller<R> {
             turns += 1;
             for owed in found {
                 let standing = self.books.standing(&owed.payee)?;
-                let is_absurd = owed.amount > MAX_DEPOSIT || standing.known().0 > LAST_POINT;
+                let is_used_up = standing.known().0 > LAST_POINT && !self.address(owed.payee).is_the_banks();
+                let is_absurd = owed.amount > MAX_DEPOSIT || is_used_up;
                 let is_due = self.books.is_due_back(&owed.payee, &owed.id)?;
                 if (standing.was_opened && !is_due)
                     || is_absurd

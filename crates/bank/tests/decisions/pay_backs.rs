@@ -141,10 +141,17 @@ fn pay_backs_that_never_finish_hold_up_neither_another_payers_nor_the_same_payer
 
 /// Every archive and both disks lose the bank's own payments, and the operator skips them.
 fn after_a_skip(world: &mut World) -> Process {
+    after_skips(world, 1)
+}
+
+/// It takes one more for each earlier skip that is lost too.
+fn after_skips(world: &mut World, count: u64) -> Process {
     world.lost = world.log.len();
     let mut bank = world.boot(None);
     world.run(&mut bank, 5);
-    assert!(bank.teller.handle_skip().unwrap(), "it has started without its orders");
+    for _ in 0..count {
+        assert!(bank.teller.handle_skip().unwrap(), "it has started without its orders");
+    }
     world.until(&mut bank, |it| it.teller.phase() == Phase::Started);
     bank
 }
@@ -187,6 +194,24 @@ fn a_payment_whose_pay_back_was_skipped_neither_goes_back_again_nor_can_be_spent
     assert!(standing.limit().0 <= 7 && standing.paid_back_until >= Some(issued_at));
     assert!(!world.vote(world.sample.terms(CAROL, 2, 0, 7)));
     assert_eq!(world.paid_to(1), [7]);
+}
+
+#[test]
+fn a_payment_to_the_treasury_goes_back_once_however_many_pay_backs_were_skipped() {
+    let mut world = World::new();
+    let mut bank = world.start(None);
+    // Enough skips to pass the point at which a customer's address stops paying back.
+    for amount in 1..=18 {
+        let terms = world.sample.terms(1, 1, 100 * amount, amount).dated(world.now.wall);
+        world.log.push(Terms { payee: bank.teller.books.treasury(), ..terms });
+        world.run(&mut bank, 10);
+        assert_eq!(world.paid_to(1), Vec::from_iter(1..=amount));
+        // Every other time, the payment is lost as well.
+        world.log.retain(|it| amount % 2 == 0 || it.payer != terms.payer);
+        bank = after_skips(&mut world, amount);
+        complete(&world, &mut bank);
+        world.run(&mut bank, 31);
+    }
 }
 
 #[test]
