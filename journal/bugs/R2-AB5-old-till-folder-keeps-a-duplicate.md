@@ -12,4 +12,8 @@
 
 **How often.** 2 of 2 runs; the control passed 1 of 1. Found by a tester (a model).
 
-**Open.** No fix has been tried. The test that is expected to fail is `open-bugs/old-till-folder-keeps-a-duplicate.py`.
+**Fix.** A till that pays back has the key, so it also compares that with the account's first. That needs no bank, and no note that can be old. The SDK had the same mistake, and has the same fix.
+
+**Rejected.** Asking the bank for each payment would let one stranger's made-up reference cost every later sale a question. Counting the folder's secrets misses a folder that had never sold.
+
+**Tests.** `a_folder_from_the_first_key_keeps_one_payment_though_nobody_asks_about_the_request`, and its twin in `several-tills.test.ts`. The tester's script and its control now pass.

@@ -23,5 +23,6 @@ each request.
 
 **What is left.** A payment for a lost secret's code is `doubtful` until its label is opened again, and so is one of the wrong amount for a code that nobody paid rightly.
 Only the secret says what such a code asked for. Those stay until the merchant refunds them.
-No fix is possible once the secret is lost. A copy at the bank would prevent that, and is not built.
+Returning every such payment whose amount differs from the reopened sale's is not safe. A payment of 60 looks the same whether the lost code asked for 100 or for 60, and in the second case
+the shop may have delivered. No fix is possible once the secret is lost. A copy at the bank would prevent that, and is not built.
 `open-bugs/lost-secret-keeps-a-payment-of-the-wrong-amount.py` shows it.

@@ -19,4 +19,8 @@ The holder then runs `wallet restore --skip-lost-history`, as for any floor with
 
 Settling "the lowest unsettled points" would also have covered pay-backs that died, but takes the holder's points if a receipt turns up between two write-offs.
 
+**The SDK** had no such command, so its wallet stayed blocked. `wallet.skipLostHistory()` now does the same. It refuses while a payment that it knows of is pending below the floor, which its ledger would take for dead.
+A first version read the archives as `balance` does, and always failed on real processes: after a skip no list counts as whole until the floor is proved. One archive's list is enough, as in Rust.
+The test is "its owner can give up the proofs below the floor…" in `payer.test.ts`. On real processes, after a real skip, the wallet then paid exactly the 1,500 that it owned.
+
 **What stays.** If an attempt at the pay-back had died, the real one lies higher than the sum, and the account must still be moved.

@@ -7,6 +7,7 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { after, before, describe, type TestContext, test } from "node:test";
 import { BankOperator, call, Network, parseRequest, SecretKey, Till, type TillOptions } from "@tallyline/sdk";
 import { JournalWriter } from "../src/journal/journal.js";
+import { payBackOf } from "../src/protocol/payback.js";
 import { oldReferenceOf } from "../src/protocol/request.js";
 import { Devnet, eventually, inMemory, PATIENCE_MS, TALLYLINE } from "./devnet.js";
 import { liar, says } from "./liar.js";
@@ -285,6 +286,48 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
     paid.push(await pay(till, (await till.request(TEA)).uri));
     outage.mock.restore();
     await eventually("two have gone back", keepsOne);
+  });
+
+  test("a journal from the first key keeps one payment, though nobody asks about the request", async (t) => {
+    const [{ wallet, terminal }, key, lines] = [await shop(), SecretKey.generate(), [] as string[]];
+    const { account } = wallet;
+    const first = await open(t, { account, wallet, journal: inMemory(lines) });
+    await first.request({ ...TEA, reference: "cake" });
+    await first.close().then(() => wallet.close());
+    await devnet.order("PUT", `${account}/signer`, { key: key.publicKey });
+    const rekeyed = await devnet.wallet(key, { account });
+    const till = await open(t, { account, wallet: rekeyed, journal: inMemory(lines) });
+    const lane = await open(t, { ...terminal, requestSecret: "07".repeat(32) });
+    const sale = await pay(till, (await till.request(TEA)).uri);
+    await eventually("it has passed that", () => lines.some((it) => it.includes('"pay-backs","done":1')));
+    const second = await (await customer()).payRequest((await lane.request(TEA)).uri);
+    await eventually("the second has gone back", () => rekeyed.payBacksOf(second.id).length === 1);
+    equal(rekeyed.payBacksOf(sale.id).length, 0);
+  });
+
+  test("an unwanted payment above the daily limit goes back in parts", async (t) => {
+    const { wallet } = await shop();
+    const { account } = wallet;
+    // A limit that is raised gives room as midnight does.
+    const allow = (amount: string) => devnet.order("PUT", `${account}/daily-limit`, { amount });
+    await allow("40");
+    const till = await open(t, { account, wallet });
+    const request = await till.request(TEA);
+    const kept = [await pay(till, request.uri), await pay(till, request.uri)];
+    const { id } = await (await customer()).pay({ ...request, amount: 99n });
+    const parts = () => wallet.payBacksOf(id).map(({ payment }) => payment.terms);
+    const sum = () => parts().reduce((sum, { amount }) => sum + amount, 0n);
+    for (const limit of [40n, 80n, 99n]) {
+      await allow(String(limit));
+      await eventually("a part has gone back", () => sum() >= limit);
+    }
+    const numbers = parts().map((terms) => payBackOf(terms)?.number);
+    deepEqual([parts()[0]?.amount, numbers[0], numbers.at(-1), sum()], [40n, 1, 0, 99n]);
+    // The duplicate gets no part, which would make it the sale.
+    deepEqual(
+      kept.flatMap(({ id }) => wallet.payBacksOf(id)),
+      [],
+    );
   });
 
   test("a made-up nonce does not displace the payment of a sale", async (t) => {

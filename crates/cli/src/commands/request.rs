@@ -27,7 +27,7 @@ The payment's reference is your label, then the expiry, the lifetime and an endi
 command again opens nothing new, and shows the `state`. Never use a label for a second sale, even at another till.
 
 The order is `paid` once the till has the receipt of a payment that fits, and `returned` says how much of that has gone back,
-or is null if too few archives answered.
+or is null if too few archives answered. An order stays `paid` after a refund, even of all of it, and --wait still exits with 0.
 The request has `expired` once most archives have signed that nothing can pay it. If that takes long, a warning says why, as
 does `holdup` in the JSON. The till runs in `request --wait` or in `wallet watch`. While it runs with the account's key, it
 also pays back, once, each payment that names a request but comes late, twice or in the wrong amount.")]

@@ -6,18 +6,18 @@
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use tallyline_protocol::{PayBack, PaymentId, Terms};
+use tallyline_protocol::{Amount, PayBack, PaymentId, Terms};
 use tallyline_service::api::client::CallError;
 use tokio::time::{sleep, timeout};
 
 use super::order_files::OrderFiles;
-use super::sale::{Debt, Ruling, Sight};
+use super::sale::{Debt, Disposition, Ruling, Sight};
 use super::{Requests, VoteTimes};
 use crate::disk::Proven;
 use crate::inquiry::PATIENCE;
 use crate::queue::WorkQueue;
 use crate::retry::PROMISED;
-use crate::{Declined, Error, Inquirer, POLL, Paid, Wallet};
+use crate::{Declined, Error, Inquirer, POLL, Paid, Refund, Wallet};
 
 /// How long the archives have, if a payment cannot be judged without them.
 const SLOWEST_ARCHIVE: std::time::Duration = std::time::Duration::from_secs(20);
@@ -119,7 +119,19 @@ impl PayBacks {
                 }
                 _ => return Err(Error::MayBePaid),
             };
-            return self.turn_down(&receipt()?.paid(network), while_kept).await;
+            let paid = receipt()?.paid(network);
+            let outcome = self.turn_down(&paid, while_kept).await;
+            // No day's limit is enough for such a payment, so it goes back in parts. A part is a refund, which would make a duplicate
+            // the sale.
+            if let Err(Error::DailyLimit { spendable, daily_limit }) = outcome
+                && spendable > Amount(0)
+                && terms.amount > daily_limit
+                && let Ok(Disposition::Late | Disposition::WrongAmount | Disposition::GivenUp) =
+                    case.ruling(Sight::Disk).disposition
+            {
+                self.requests.wallet.with(|wallet| pay_part(wallet, &paid, spendable)).await?;
+            }
+            return outcome;
         }
     }
 
@@ -151,5 +163,19 @@ impl PayBacks {
             Err(error) => Err(error),
             Ok(_) => self.requests.note_pay_back(&wallet, paid, PayBack::AUTOMATIC).await,
         }
+    }
+}
+
+/// Pays back so much of a payment, under the next number of its refunds.
+async fn pay_part(wallet: Wallet, paid: &Paid, amount: Amount) -> Result<(), Error> {
+    let pay = async |number| {
+        let pending =
+            wallet.start_pay_back(paid, Refund { amount: Some(amount), number }, Vec::new()).await?;
+        pending.signed().await?;
+        pending.paid_within(PATIENCE).await.map(drop)
+    };
+    match pay(None).await {
+        Err(Error::Declined(Declined::Repeated { next, .. })) => pay(Some(next)).await,
+        outcome => outcome,
     }
 }

@@ -42,7 +42,7 @@ pub enum Disposition {
     Unrequested,
     /// It is not known yet whether the shop keeps it. Deliver nothing for it, and ask again later. Either it names no request,
     /// and the bank has not ruled out that it came before the account was opened; or it names a request of a secret that this till
-    /// lacks; or its order has an earlier payment, and neither has gone back yet; or too few archives answer, for which
+    /// lacks, and may have gone back; or its order has an earlier payment, and neither has gone back yet; or too few archives answer, for which
     /// [`Takings`](super::Takings) waits instead.
     Doubtful,
     /// It pays the order that it names. Deliver once for each label.
@@ -291,8 +291,8 @@ impl Sale {
         let (disposition, debt) = match (payment.fit, payment.giving_up, kept) {
             (Fit::WrongDates, ..) => back(Disposition::Late),
             (Fit::WrongAmount, ..) => back(Disposition::WrongAmount),
-            // This till has lost a request of format 1. The pay-back shows that some till held it, and turned the payment down.
-            (Fit::Unrelated, ..) if payment.was_turned_down => back(Disposition::WrongAmount),
+            // The pay-back shows that some till knew the request and turned the payment down, but not why.
+            (Fit::Unrelated, ..) if payment.was_turned_down => back(Disposition::Doubtful),
             (Fit::Unrelated, ..) => (Ok(Disposition::Unrequested), Debt::Nothing),
             (_, GivingUp::Done, _) => back(Disposition::GivenUp),
             (_, GivingUp::Possible, _) => (Err(Awaits::Archives), Debt::Unknown),

@@ -20,6 +20,8 @@ pub(super) struct Secrets {
     saved: OnceCell<Vec<[u8; 32]>>,
     /// Set once the present one is on the disk, which shows that the account is open.
     is_saved: OnceCell<()>,
+    /// Whether the till's key is another than the account's first.
+    is_key_later: OnceCell<bool>,
 }
 
 /// How a payment stands to the requests that any of these secrets makes.
@@ -32,6 +34,7 @@ impl Requests {
     /// Spares the till opening its wallet for the secret. Only the first call counts.
     pub fn use_key(&self, key: &SecretKey) {
         _ = self.secrets.present.set(PaymentRequest::secret(key));
+        _ = self.secrets.is_key_later.set(key.public() != self.account.key);
     }
 
     /// Makes this till a terminal, which needs no wallet and no bank, with the secret from [`Self::terminal`]. It blocks.
@@ -143,14 +146,19 @@ impl Requests {
             }
             self.on_disk(|files| files.note_stray()).await?;
         }
-        let Some(latest) =
-            self.files.orders.read(stem).await?.latest().filter(|_| self.files.has_later_key())
-        else {
+        let Some(latest) = self.files.orders.read(stem).await?.latest() else { return Ok(()) };
+        if !self.may_have_lost_a_secret().await? {
             return Ok(());
-        };
+        }
         let request = self.read(latest).await?.0;
         let (.., holdup) = Box::pin(self.consult(stem, request, true, Timestamp::ZERO, PATIENCE)).await?;
         holdup.map_or(Ok(()), |_| Err(Error::MayBePaid))
+    }
+
+    /// The folder may date from the account's first key, and hold only what the bank said then. So the till's own key counts too.
+    async fn may_have_lost_a_secret(&self) -> Result<bool, Error> {
+        let compare = || self.wallet.with(async |wallet| Ok(wallet.has_later_key()));
+        Ok(self.files.has_later_key() || *self.secrets.is_key_later.get_or_try_init(compare).await?)
     }
 
     async fn saved_secrets(&self) -> Result<&[[u8; 32]], Error> {

@@ -77,6 +77,8 @@ export interface Surroundings extends Omit<Inquirer, "isWanted"> {
   /** A failure shows when the journal is next waited for. */
   save: (entry: RequestEntry) => void;
   payBacksOf: (id: Hex) => PayBacks;
+  /** Whether the till's own key is another than the account's first. What the bank said may date from before that. */
+  isKeyLater: boolean;
   /** What the bank said of the account when it first answered. */
   bankSaid: () => BankWord | undefined;
   /** Told before an order takes payments that the till may have passed as naming no request. */
@@ -313,7 +315,7 @@ export class Requests {
    */
   async recallFor({ reference }: Terms, signal: AbortSignal): Promise<boolean> {
     const request = this.#strays.length > 0 ? this.orderOf(reference).requests.at(-1) : undefined;
-    if (!request || !this.till.bankSaid()?.hasLaterKey) return true;
+    if (!request || !(this.till.isKeyLater || this.till.bankSaid()?.hasLaterKey)) return true;
     const scope = new Scope(signal).endAfter(PATIENCE_MS);
     return this.#recallLostSecrets(request, scope.signal).finally(scope.end);
   }

@@ -5,11 +5,16 @@
 import { PATIENCE_MS } from "../client/archives.js";
 import { type PayBacks, payBacksSearch, returnedBy, type Search } from "../client/search.js";
 import { Scope } from "../client/time.js";
+import { TallylineError } from "../error.js";
 import type { Hex } from "../protocol/codec.js";
-import { AUTOMATIC } from "../protocol/payback.js";
+import { AUTOMATIC, payBackOf } from "../protocol/payback.js";
 import type { Paid } from "../protocol/proof.js";
 import type { Wallet } from "../wallet/wallet.js";
 import type { Received } from "./order.js";
+import type { Disposition } from "./sale.js";
+
+/** A part is a refund, which would make a duplicate the sale. */
+const GOES_IN_PARTS: (Disposition | undefined)[] = ["late", "wrong_amount", "given_up"];
 
 export class Returns {
   readonly #found = new Map<Hex, PayBacks>();
@@ -49,5 +54,28 @@ export class Returns {
       .refund(paid, refund, scope)
       .catch((error) => this.hasAllGoneBack({ id: paid.id, terms }) || Promise.reject(error))
       .finally(scope.end);
+  }
+
+  /** If the `refusal` of `payBack` shows that no day's limit is enough for the payment, this pays back what today's allows. */
+  async payPart(
+    wallet: Wallet,
+    paid: Paid,
+    disposition: Disposition | undefined,
+    refusal: unknown,
+    signal: AbortSignal,
+  ): Promise<void> {
+    if (!(refusal instanceof TallylineError) || refusal.code !== "insufficient") return;
+    const { spendable, dailyLimit } = refusal.members;
+    if (typeof spendable !== "string" || typeof dailyLimit !== "string") return;
+    const amount = BigInt(spendable);
+    if (
+      amount === 0n ||
+      paid.payment.terms.amount <= BigInt(dailyLimit) ||
+      !GOES_IN_PARTS.includes(disposition)
+    )
+      return;
+    const numbers = wallet.payBacksOf(paid.id).map(({ payment }) => payBackOf(payment.terms)?.number ?? 0);
+    const scope = new Scope(signal).endAfter(PATIENCE_MS);
+    await wallet.refund(paid, { amount, number: 1 + Math.max(0, ...numbers) }, scope).finally(scope.end);
   }
 }

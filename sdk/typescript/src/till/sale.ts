@@ -17,8 +17,8 @@ import type { Fit } from "../protocol/request.js";
  * What a payment is to a till. The last four are paid back. One is `late` if its payer let it outlive its request.
  *
  * It is `doubtful` while it is not known whether the shop keeps it. Either it names no request, and the bank has not ruled out that it
- * came before the account was opened; or it names a request of a secret that this till lacks; or its order has an earlier payment, and
- * neither has gone back yet.
+ * came before the account was opened; or it names a request of a secret that this till lacks, and may have gone back; or its order has
+ * an earlier payment, and neither has gone back yet.
  */
 export type Disposition =
   "unrequested" | "doubtful" | "paid" | "late" | "duplicate" | "wrong_amount" | "given_up";
@@ -176,8 +176,8 @@ function rulingOn(sale: Sale, payment: SalePayment, kept: Kept): Omit<Ruling, "r
   const stays = (disposition: Disposition) => ({ disposition, debt: "nothing" }) as const;
   if (payment.fit === "wrong_dates") return back("late");
   if (payment.fit === "wrong_amount") return back("wrong_amount");
-  // If this till has lost a request of format 1, the pay-back shows that some till held it, and turned the payment down.
-  if (payment.fit === "unrelated") return payment.wasTurnedDown ? back("wrong_amount") : stays("unrequested");
+  // The pay-back shows that some till knew the request and turned the payment down, but not why.
+  if (payment.fit === "unrelated") return payment.wasTurnedDown ? back("doubtful") : stays("unrequested");
   if (payment.givingUp === "done") return back("given_up");
   if (payment.givingUp === "possible") return { awaits: "archives", debt: "unknown" };
   if (payment.wasTurnedDown) return back("duplicate");

@@ -24,7 +24,7 @@ import { isCancel, Payment } from "../protocol/payment.js";
 import { checkProof, type Paid } from "../protocol/proof.js";
 import { referenceText } from "../protocol/reference.js";
 import { type PaymentRequest, parseReference, requestUri } from "../protocol/request.js";
-import { noteWriters, requestSecrets, type Wallet } from "../wallet/wallet.js";
+import { laterKeys, noteWriters, requestSecrets, type Wallet } from "../wallet/wallet.js";
 import { Closure } from "./closure.js";
 import { cameAt, type Holdup } from "./findings.js";
 import { type BankWord, fetchBankWord } from "./former.js";
@@ -183,6 +183,7 @@ export class Till {
         this.#writer.write(entry).catch(() => {});
         this.#announce();
       },
+      isKeyLater: wallet !== undefined && laterKeys.has(wallet),
       bankSaid: () => this.#bankSaid,
       onAdopting: () => {
         for (const queue of this.#payingBack) queue.startOver();
@@ -463,7 +464,13 @@ export class Till {
         true,
       );
     if (debt === "nothing") return;
-    if (debt === "all") return this.#returns.payBack(wallet, paid, undefined, signal);
+    if (debt === "all") {
+      const { disposition } = this.#requests.rulingOn({ id: paid.id, terms: paid.payment.terms }, "disk");
+      return this.#returns.payBack(wallet, paid, undefined, signal).catch(async (error) => {
+        await this.#returns.payPart(wallet, paid, disposition, error, signal);
+        throw error;
+      });
+    }
     if ("whileKept" in debt) return this.#returns.payBack(wallet, paid, debt.whileKept, signal);
     const displaced = await this.#receiptOf(debt.displaces);
     if (!displaced) throw new TallylineError("undecided", `the till has yet to take ${debt.displaces}`, true);

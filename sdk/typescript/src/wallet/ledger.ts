@@ -39,6 +39,8 @@ export type LedgerEntry =
   | { released: [start: string, end: string][]; atMs: number; proof: string }
   | { allowance: string }
   | { top: string }
+  /** The owner has given up the proofs below this point. */
+  | { skipped: string }
   | { behind: boolean };
 
 /** A payment in each of the forms that the ledger keeps. */
@@ -224,6 +226,7 @@ export class Ledger {
         this.#settle({ start: BigInt(start), end: BigInt(end) }, true, entry.atMs);
     } else if ("allowance" in entry) this.allowance = decode(Allowance, base64.decode(entry.allowance));
     else if ("top" in entry) this.top = greatest(this.top, BigInt(entry.top));
+    else if ("skipped" in entry) this.#settle({ start: 0n, end: BigInt(entry.skipped) }, false);
     else this.isBehind = entry.behind;
   }
 
@@ -278,7 +281,7 @@ export class Ledger {
     return outgoing;
   }
 
-  #settle(range: Range, isReleased: boolean, atMs: number): void {
+  #settle(range: Range, isReleased: boolean, atMs?: number): void {
     this.settled = joined(this.settled, range);
     if (isReleased) this.released = joined(this.released, range);
     const { known } = this;

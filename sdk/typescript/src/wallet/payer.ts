@@ -40,7 +40,7 @@ import { type Added, added, claimOf, type Ledger, type LedgerEntry, subjectOf } 
 import { heldBack, type Opening } from "./old-line.js";
 import type { OutgoingPayment } from "./outgoing.js";
 import { isClaim, isKnock, type Knock, Turns } from "./turns.js";
-import type { Wait } from "./wait.js";
+import { NotSigned, type Wait } from "./wait.js";
 
 /** The most bills in a run. The protocol allows 4,096, but these fit in one request, and hold this thread only briefly. */
 export const MAX_RUN_BILLS = 512;
@@ -344,6 +344,19 @@ export class Payer {
     if (!this.ledger.isBehind) this.record({ behind: true });
   }
 
+  /** The owner says that the proofs below the floor are lost for good. Returns the points that are given up, if any. */
+  handleHistoryLost(): Range | undefined {
+    const { known, allowance, transfers, cancels } = this.ledger;
+    const lost = { start: known, end: allowance?.floor ?? 0n };
+    if (lost.end <= lost.start) return undefined;
+    // A pending payment there would pass for dead, which nothing has proved.
+    const open = [...transfers, ...cancels].find((it) => overlap(claimOf(it), lost));
+    if (open) throw new NotSigned({ for: "payment", id: open.id });
+    this.record({ skipped: String(lost.end) });
+    this.handleDoubt();
+    return lost;
+  }
+
   /** If the bank has a later key, the payments died of the old one's end, which is no sign that the key has paid elsewhere. */
   #reviewDoubt(): void {
     if (this.doubtedTerm === undefined || (this.ledger.allowance?.term ?? 0) <= this.doubtedTerm) return;
@@ -598,13 +611,15 @@ export class Payer {
   #lackMoney(task: Task, amount: bigint, left: bigint): Step {
     if (!this.#askedBank.has(task)) return { wait: { for: "bank" } };
     if (amount <= left + this.returning) return { wait: { for: "release" } };
-    const spendable = this.network.format(greatest(left + this.returning, 0n));
+    const spendable = greatest(left + this.returning, 0n);
     const dailyLimit = this.#bank?.dailyLimit;
     const today =
       dailyLimit === undefined
         ? ""
         : ` today; the account's daily limit is ${this.network.format(dailyLimit)}`;
-    return { refusal: new TallylineError("insufficient", `only ${spendable} can be spent${today}`, true) };
+    const message = `only ${this.network.format(spendable)} can be spent${today}`;
+    const members = { spendable: String(spendable), dailyLimit: dailyLimit?.toString() };
+    return { refusal: new TallylineError("insufficient", message, true, members) };
   }
 
   #unsigned(now: Now, { start, end, drafts, bySubject }: Plan, joining: Hex | undefined): Unsigned {

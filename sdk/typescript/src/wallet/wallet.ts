@@ -32,6 +32,8 @@ export interface WalletOptions extends DriverOptions {
 
 /** For a till that has the wallet, and asks the bank itself before it opens a request. */
 export const requestSecrets = new WeakMap<Wallet, Hex>();
+/** For such a till too: the wallets whose key is another than their account's first. */
+export const laterKeys = new WeakSet<Wallet>();
 /** For such a till too: has a cancel with this reference confirmed, for the account's other tills to find. */
 export const noteWriters = new WeakMap<
   Wallet,
@@ -56,6 +58,7 @@ export class Wallet {
     this.#warrant = () => applicantOf(this.account, key).warrant;
     this.#driver = new Driver(options, this.account);
     requestSecrets.set(this, requestSecretOf(options.key));
+    if (parseAccount(this.account).key !== key.publicKey) laterKeys.add(this);
     noteWriters.set(this, (reference, signal) => this.#signing(() => this.#putInLog(reference, signal)));
   }
 
@@ -67,8 +70,7 @@ export class Wallet {
       await store.load(() => payer.handleDoubt());
       // The journal may have been written with an earlier key of the account, which has then paid what this one must know.
       if (ledger.allowance && !payer.isSignerOf(ledger.allowance)) ledger.allowance = undefined;
-      if (!ledger.allowance && parseAccount(wallet.account).key !== options.key.publicKey)
-        payer.handleDoubt();
+      if (!ledger.allowance && laterKeys.has(wallet)) payer.handleDoubt();
       const heard = await options.journal.noteAtExit?.(() => [...wallet.#unsaved].join(" "));
       for (const id of heard?.split(" ") ?? []) wallet.#tell(id);
       wallet.#noteHeard();
@@ -287,6 +289,27 @@ export class Wallet {
     driver.payer.handleDoubt();
     await this.#refresh(waiting);
     await this.reclaim(waiting);
+  }
+
+  /**
+   * Gives up the part of the line below the bank's floor that no archive can prove, and returns how many points that is. The wallet can
+   * then pay again, **even a bill that was paid there**. It throws `no_archive` unless some archive answers, and
+   * `not_signed` while a payment that it knows of is pending there.
+   */
+  async skipLostHistory({ signal }: Waiting = {}): Promise<bigint> {
+    const [driver, { payer, ledger, store }] = [this.#driver, this.#driver];
+    ensure(driver.archives.length > 0, "no_archive", "there is no archive to ask for the history");
+    driver.ensureOpen();
+    await this.#learnOfAmendments(this.account, signal);
+    await driver.askBank(signal);
+    // Only the end of an archive's list clears this doubt.
+    payer.handleDoubt();
+    await until(driver.look(), signal);
+    driver.ensureOpen();
+    if (ledger.isBehind) throw noArchive();
+    const lost = payer.handleHistoryLost();
+    await store.saved();
+    return lost ? total([lost]) : 0n;
   }
 
   /**

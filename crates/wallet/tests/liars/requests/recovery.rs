@@ -454,3 +454,32 @@ async fn a_snapshot_that_is_handed_a_returned_payment_vouches_for_nothing_and_ke
     until(async || shop.state(&request).await == paid_by(&sale)).await;
     shop.assert_paid_back(&[&other]);
 }
+
+#[tokio::test]
+async fn a_folder_from_the_first_key_keeps_one_payment_though_nobody_asks_about_the_request() {
+    for has_sold in [false, true] {
+        let (mut shop, lane) = (Shop::new().await, tempfile::tempdir().unwrap());
+        shop.requests().open(PRICE, "cake", LONG).await.unwrap();
+        if !has_sold {
+            let secrets = files(shop.folder.path()).into_iter().find(|it| it.ends_with("account-open"));
+            std::fs::remove_file(secrets.unwrap()).unwrap();
+        }
+        replace_the_key(&mut shop).await;
+        let (key, purse) = (shop.sample.wallet(9), tempfile::tempdir().unwrap());
+        Wallet::create_for(&purse, shop.sample.account(0), &key).unwrap();
+        let routes = vec![punctual_gateway(shop.sample.clone()).await];
+        let options = WalletOptions { routes, ..WalletOptions::default() };
+        let unspent = archive_routes(&shop.sample, 0, &shop.archives[0])
+            .route("/v1/accounts/{account}/settled", get(async || r#"{"proofs":[],"to":"0","more":false}"#));
+        let archives = vec![archive_at(serve_routes(unspent).await)];
+        let file = NetworkFile { archives, ..shop.network.file().clone() };
+        shop.wallet = Wallet::open(&purse, Arc::new(Network::new(file).unwrap()), options).await.unwrap();
+
+        let lost = shop.terminal(lane.path(), [7; 32]).open(PRICE, "tea", LONG).await.unwrap();
+        let sale = shop.pay(1, &shop.open(LONG).await, right);
+        let second = shop.just_confirmed(shop.pay(2, &lost, right));
+        shop.show(0..3, &[&sale, &second]);
+        shop.take(&[&sale, &second]).await;
+        shop.assert_paid_back(&[&second]);
+    }
+}

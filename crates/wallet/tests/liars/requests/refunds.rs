@@ -102,3 +102,47 @@ async fn one_customers_wrong_payments_do_not_delay_anothers_pay_back() {
         "it waited for the other customer's"
     );
 }
+
+#[tokio::test]
+async fn an_unwanted_payment_above_the_daily_limit_goes_back_in_parts() {
+    let (mut shop, allowed) = (Shop::new().await, Arc::new(Mutex::new(2)));
+    let (sample, limit) = (shop.sample.clone(), allowed.clone());
+    let bank = async move || {
+        let (state, limit) = (account_state(&sample, 0), *limit.lock());
+        let grant = tallyline_protocol::Grant::up_to(tallyline_protocol::Offset(limit));
+        let signed = grant.sign(&sample.network, &sample.bank_key(state.account.bank), &state.account);
+        Json(AccountState { limit, signature: Some(signed.signature), daily_limit: Some(2), ..state })
+    };
+    let (mut file, purse) = (shop.network.file().clone(), tempfile::tempdir().unwrap());
+    file.banks[0].http = Some(serve_routes(Router::new().fallback(bank)).await);
+    file.archives.clear();
+    Wallet::create(&purse, shop.sample.account(0).bank, &shop.sample.wallet(0)).unwrap();
+    let routes = vec![punctual_gateway(shop.sample.clone()).await];
+    let options = WalletOptions { routes, ..WalletOptions::default() };
+    shop.wallet = Wallet::open(&purse, Arc::new(Network::new(file).unwrap()), options).await.unwrap();
+    shop.show(0..3, &[]);
+
+    let (request, mut till) = (shop.open(LONG).await, shop.till());
+    for (payer, change) in [(1, right as fn(&mut Terms)), (2, right), (3, late)] {
+        till.accept(&shop.file(&shop.pay(payer, &request, change))).await.unwrap();
+    }
+    let made = || {
+        let all = shop.wallet.payments().unwrap().into_iter().map(|it| it.payment.terms);
+        Vec::from_iter(
+            all.map(|it| (it.payee, PayBack::from_reference(&it.reference).unwrap().number, it.amount.0)),
+        )
+    };
+    // The duplicate gets no part, which would make it the sale.
+    let parts = [(1, 2), (2, 2), (0, 1)].map(|(number, amount)| (shop.sample.account(3), number, amount));
+    for day in 1..=parts.len() {
+        *allowed.lock() = 2 * day as u64;
+        timeout(PATIENCE, async {
+            while made().len() < day {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        })
+        .await
+        .unwrap();
+        assert_eq!(made(), parts[..day]);
+    }
+}
