@@ -1,4 +1,4 @@
-//! Judging passes on a closed network. A node stores nothing, so it asks the archives whether one has been revoked, or else its bank.
+//! Judging passes on a closed network. A node stores nothing, so it asks the archives whether one has been revoked.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +16,8 @@ use tokio::time::{Instant, timeout_at};
 const HEAD_START: Duration = Duration::from_millis(100);
 /// How long after the first answer a majority is waited for.
 pub(crate) const SECOND_OPINION: Duration = Duration::from_millis(500);
+/// A bank tells these only to a pass that holds.
+const PAST_THE_DOOR: [&str; 3] = ["account_frozen", "account_closed", "unknown_account"];
 
 pub(crate) struct AskingArchives {
     pub amendments: Amendments,
@@ -29,11 +31,10 @@ impl Keeper for AskingArchives {
     }
 
     /// Goes by a majority of the archives, since one may be stale or lie. If too few answer, it goes by most of those, and a tie
-    /// refuses the pass. If none answers, it goes by the account's bank.
+    /// refuses the pass.
     async fn judge(&self, pass: &Pass, viewer: Viewer) -> Result<Viewer, Problem> {
         let Viewer::Account(account) = viewer else { return Ok(viewer) };
-        let unchecked =
-            || Problem::unavailable("not_ready", "no archive or bank says whether this pass still holds");
+        let unchecked = || Problem::unavailable("not_ready", "no archive says whether this pass still holds");
         if !self.amendments.learn_removals(pass).await {
             return Err(unchecked());
         }
@@ -60,14 +61,18 @@ impl Keeper for AskingArchives {
             }
             deadline = deadline.min(Instant::now() + self.second_opinion);
         }
-        let is_good = if holds + revoked > 0 {
-            holds > revoked
-        } else {
-            let url = network.bank(account.bank).and_then(|it| it.http.as_ref()).ok_or_else(unchecked)?;
-            let request = self.http.get(format!("{url}/v1/accounts/{account}")).timeout(PROMISED);
-            self.holds(pass, request).await.ok_or_else(unchecked)?
-        };
-        Ok(if is_good { viewer } else { Viewer::Stranger(PassError::Revoked) })
+        if holds + revoked == 0 {
+            return Err(unchecked());
+        }
+        Ok(if holds > revoked { viewer } else { Viewer::Stranger(PassError::Revoked) })
+    }
+
+    /// Asks the account's bank. With no archive, its process cannot know whether another has taken over and voided the pass.
+    async fn last_resort(&self, pass: &Pass, viewer: Viewer) -> Option<bool> {
+        let (Viewer::Account(account), network) = (viewer, self.network()) else { return None };
+        self.amendments.learn_removals(pass).await.then_some(())?;
+        let url = network.bank(account.bank)?.http.as_ref()?;
+        self.holds(pass, self.http.get(format!("{url}/v1/accounts/{account}")).timeout(PROMISED)).await
     }
 }
 
@@ -76,6 +81,7 @@ impl AskingArchives {
     async fn holds(&self, pass: &Pass, request: reqwest::RequestBuilder) -> Option<bool> {
         match self.amendments.show(pass, request).await {
             Ok(_) => Some(true),
+            Err(CallError::Refused(problem)) if PAST_THE_DOOR.contains(&&*problem.code) => Some(true),
             Err(CallError::Refused(problem)) => {
                 (problem.extensions.get("reason")? == "revoked").then_some(false)
             }

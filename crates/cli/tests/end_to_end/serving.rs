@@ -143,6 +143,20 @@ fn a_sale_that_was_given_up_is_paid_back_and_events_go_on_after_a_kill() {
 }
 
 #[test]
+fn a_page_has_every_waiting_event_though_most_archives_hang() {
+    let mut rig = Rig::whole();
+    let shop = Shop::start(&rig, "bob");
+    for label in ["tea", "cake", "soup"] {
+        rig.run(&shop.sell(&rig, label)).expect(0);
+        assert_eq!(shop.get(&rig, &format!("/v1/sales/{label}?wait_s=100"))["state"], "paid");
+    }
+    (0..2).for_each(|it| rig.processes.pause(tallyline_devnet::Role::Archive.node(it)).unwrap());
+    eventually("one page has them all", || {
+        (shop.get(&rig, "/v1/events")["events"].as_array()?.len() >= 3).then_some(())
+    });
+}
+
+#[test]
 fn a_bill_is_paid_once_however_often_it_is_posted_and_a_terminal_pays_none() {
     let mut rig = Rig::whole();
     rig.wallet("bob", "terminal --out wallets/counter");

@@ -304,6 +304,23 @@ fn a_good_pass_keeps_a_delivery_nodes_stream_though_the_archives_are_down() {
 }
 
 #[test]
+fn a_frozen_accounts_pass_keeps_a_delivery_nodes_stream_though_the_archives_are_down() {
+    assert!(!ends_with_no_archive(|scene| scene.order(scene.bob, "/frozen", json!({}))));
+}
+
+#[test]
+fn a_banks_word_alone_opens_no_stream() {
+    let mut scene = Scene::new();
+    let (node, pass) = (Role::Delivery.node(0), scene.pass_of("bob"));
+    let path = format!("/v1/accounts/{}/receipts", scene.bob);
+    assert_eq!(scene.get(node, &path, Some(&pass)).status, 200);
+    scene.rig.kill(Role::Archive, 0..3);
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let request = http.get(format!("{}{path}", scene.rig.node(node).http)).bearer_auth(pass);
+    assert_eq!(scene.rig.runtime.block_on(async { request.send().await }).unwrap().status(), 503);
+}
+
+#[test]
 fn a_wallet_renews_a_void_pass_and_a_terminal_works_while_its_bank_is_down() {
     let mut scene = Scene::new();
     let saved = || fs::read_to_string(scene.rig.devnet.wallet("alice").join("pass")).unwrap();

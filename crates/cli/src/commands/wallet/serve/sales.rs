@@ -177,12 +177,13 @@ pub async fn events(
         .map_err(|why| Problem::bad_request("malformed", why))?;
     let mut takings = shop.takings.after(after).map_err(|error| shop.problem(error))?;
     let (mut events, began) = (Vec::<Event>::new(), Instant::now());
-    let mut send_by = None;
-    while events.is_empty() || (takings.waiting() > 0 && events.len() < PAGE && began.elapsed() < PAGE_WITHIN)
+    let mut first_at = None::<Instant>;
+    while first_at.is_none_or(|it| takings.waiting() > 0 && events.len() < PAGE && it.elapsed() < PAGE_WITHIN)
     {
         let patience = if takings.waiting() == 0 { waiting.or(Duration::ZERO) } else { JUDGED_WITHIN };
-        let Ok(taking) = timeout_at(send_by.unwrap_or(began + patience), takings.next()).await else { break };
-        send_by.get_or_insert_with(|| Instant::now() + KEPT_FOR);
+        let send_by = first_at.map_or(began + patience, |it| it + KEPT_FOR);
+        let Ok(taking) = timeout_at(send_by, takings.next()).await else { break };
+        first_at.get_or_insert_with(Instant::now);
         let taking = taking.map_err(|error| shop.problem(error))?;
         events.push(Event {
             mark: taking.mark.to_string(),
