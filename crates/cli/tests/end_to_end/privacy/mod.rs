@@ -267,8 +267,7 @@ fn a_new_key_voids_the_old_passes_and_their_streams_and_no_pass_is_logged() {
 }
 
 /// Whether Bob's stream from a delivery node ends in the promised time, if every archive dies and `change` follows.
-fn ends_with_no_archive(change: impl FnOnce(&mut Scene)) -> bool {
-    let mut scene = Scene::new();
+fn ends_with_no_archive(mut scene: Scene, change: impl FnOnce(&mut Scene)) -> bool {
     let (bob, http) = (scene.bob, reqwest::Client::builder().no_proxy().build().unwrap());
     let url = format!("{}/v1/accounts/{bob}/receipts", scene.rig.node(Role::Delivery.node(0)).http);
     let stream = eventually("it is open", || {
@@ -287,12 +286,12 @@ fn give_bob_a_new_key(scene: &mut Scene) {
 
 #[test]
 fn a_new_key_ends_a_delivery_nodes_stream_though_the_archives_are_down() {
-    assert!(ends_with_no_archive(give_bob_a_new_key));
+    assert!(ends_with_no_archive(Scene::new(), give_bob_a_new_key));
 }
 
 #[test]
 fn a_new_key_ends_a_delivery_nodes_stream_though_the_bank_dies_too() {
-    assert!(ends_with_no_archive(|scene| {
+    assert!(ends_with_no_archive(Scene::new(), |scene| {
         give_bob_a_new_key(scene);
         scene.rig.kill(Role::Bank, 1..2);
     }));
@@ -300,12 +299,14 @@ fn a_new_key_ends_a_delivery_nodes_stream_though_the_bank_dies_too() {
 
 #[test]
 fn a_good_pass_keeps_a_delivery_nodes_stream_though_the_archives_are_down() {
-    assert!(!ends_with_no_archive(|_| {}));
+    assert!(!ends_with_no_archive(Scene::new(), |_| {}));
 }
 
 #[test]
 fn a_frozen_accounts_pass_keeps_a_delivery_nodes_stream_though_the_archives_are_down() {
-    assert!(!ends_with_no_archive(|scene| scene.order(scene.bob, "/frozen", json!({}))));
+    let scene = Scene::new();
+    scene.order(scene.bob, "/frozen", json!({}));
+    assert!(!ends_with_no_archive(scene, |_| {}));
 }
 
 #[test]
