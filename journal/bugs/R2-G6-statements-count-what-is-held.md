@@ -14,4 +14,7 @@ So where the payment itself survived, a reader of the events alone still has its
 
 **Test.** `a_payment_that_went_back_in_lost_history_is_in_no_balance_whatever_turns_up_and_when`. It was later seen to fail with the fix taken out.
 
+**Open.** `events_add_up_to_the_balance_though_only_a_pay_back_is_lost` shows the events' sum, and is expected to fail. No fix was built.
+A debit needs the lost pay-back's id, by which a core system would know whether it has booked it. Without that, every reader must match pay-backs by `pays_back`, and those that follow today's manual would book it twice.
+
 **Cost.** Older programs cannot read a journal with such a mark.

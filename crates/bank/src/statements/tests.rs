@@ -267,21 +267,32 @@ fn a_restored_bank_takes_a_payment_for_the_deposit_that_stood_for_it_only_if_the
     }
 }
 
-#[test]
-fn a_payment_that_went_back_in_lost_history_is_in_no_balance_whatever_turns_up_and_when() {
+/// A bank after a skip, where Ben has 1,000. Then a payment of 400 to him, its pay-back, and the deposit that stands for both.
+fn with_a_lost_pay_back() -> (Rig, [Entry; 3]) {
     let (treasury, paid) = (Account::treasury(BANK), payment(1, ELSEWHERE, BEN, 400, 10, ""));
     let reference = PayBack { original: paid.id, number: PayBack::AUTOMATIC }.reference();
     let pay_back = Entry { reference, by_bank: true, ..payment(2, BEN, ELSEWHERE, 400, 11, "") };
     let reference = Order::Check { paid_back_until: Some(Timestamp(50 * SECOND)) }.reference();
     let check = Entry { reference, ..payment(3, treasury, Account::orders(BANK), 1, 20, "") };
     let deposit = payment(4, treasury, BEN, 400, 60, &format!("went-back:{}", paid.id));
+    let mut rig = Rig::new();
+    rig.books.handle_fact(Fact::Skipped(Offset(1))).unwrap();
+    rig.take([check, payment(5, treasury, BEN, 1000, 30, "first")]);
+    (rig, [paid, pay_back, deposit])
+}
+
+fn sum_of_events(rig: &mut Rig) -> i64 {
+    let events = rig.events(Mark::default(), 9).unwrap().into_iter().map(|(_, it)| it);
+    events.map(|it| it.payment.amount.0 as i64 * (i64::from(it.credits()) - i64::from(it.debits()))).sum()
+}
+
+#[test]
+fn a_payment_that_went_back_in_lost_history_is_in_no_balance_whatever_turns_up_and_when() {
     for steps in ["d", "dp", "db", "pd", "bd", "dpb", "dbp", "pdb", "pbd", "bdp", "bpd"] {
-        let mut rig = Rig::new();
-        rig.books.handle_fact(Fact::Skipped(Offset(1))).unwrap();
-        rig.take([check, payment(5, treasury, BEN, 1000, 30, "first")]);
+        let (mut rig, entries) = with_a_lost_pay_back();
         let mut given = Vec::new();
         for (step, end) in steps.chars().zip([100, 200, 300]) {
-            rig.take([[paid, pay_back, deposit]["pbd".find(step).unwrap()]]);
+            rig.take([entries["pbd".find(step).unwrap()]]);
             given.push((end, rig.changes(BEN, 0..end)));
         }
         assert_eq!(rig.books.standing(&BEN.key).unwrap().balance(), 1000, "{steps}");
@@ -289,12 +300,18 @@ fn a_payment_that_went_back_in_lost_history_is_in_no_balance_whatever_turns_up_a
         std::fs::remove_dir_all(rig.folder.path().join("daybook")).unwrap();
         assert!(given.into_iter().all(|(end, it)| rig.changes(BEN, 0..end) == it), "{steps}");
         // No event takes back a credit, since the core system may have booked the pay-back before it was lost.
-        let events = rig.events(Mark::default(), 9).unwrap().into_iter().map(|(_, it)| it);
-        let sum: i64 = events
-            .map(|it| it.payment.amount.0 as i64 * (i64::from(it.credits()) - i64::from(it.debits())))
-            .sum();
-        assert_eq!(sum, if steps.starts_with("pd") { 1400 } else { 1000 }, "{steps}");
+        assert_eq!(sum_of_events(&mut rig), if steps.starts_with("pd") { 1400 } else { 1000 }, "{steps}");
     }
+}
+
+/// Expected to fail: no event debits a pay-back that is lost.
+#[test]
+#[should_panic = "the events add up too high"]
+fn events_add_up_to_the_balance_though_only_a_pay_back_is_lost() {
+    let (mut rig, [paid, _, deposit]) = with_a_lost_pay_back();
+    rig.take([paid, deposit]);
+    assert_eq!(rig.books.standing(&BEN.key).unwrap().balance(), 1000);
+    assert_eq!(sum_of_events(&mut rig), 1000, "the events add up too high");
 }
 
 #[test]
