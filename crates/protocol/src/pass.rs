@@ -172,6 +172,11 @@ impl Pass {
         }
     }
 
+    /// The start of the minute in which it was issued.
+    pub fn issued_from(&self) -> Timestamp {
+        Timestamp(self.expires_at.0 / MICROS_PER_MINUTE * MICROS_PER_MINUTE) - self.holder.lifetime()
+    }
+
     /// Whether a quarter of its life has gone, so that its holder should get another.
     pub fn is_due(&self, now: Timestamp) -> bool {
         self.expires_at.since(now) < self.holder.lifetime() * 3 / 4

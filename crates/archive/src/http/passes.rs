@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
 use parking_lot::Mutex;
@@ -63,6 +63,16 @@ impl Keeper for Revocations {
             let detail =
                 "an order that may void the pass is signed by a key that this archive has yet to learn";
             return Err(Problem::unavailable("catching_up", detail));
+        }
+        // The order that voided it may be in history that was skipped.
+        let store = &self.frontend.store;
+        let skipped_to = store.summary.read().skipped_to(store.network.quorum());
+        if let Some(skipped_to) = skipped_to.filter(|&it| pass.issued_from() <= it) {
+            if SystemClock.now() <= skipped_to + Duration::from_secs(60) {
+                let detail = "history was skipped in the last minute, so even a new pass may be void";
+                return Err(Problem::unavailable("catching_up", detail));
+            }
+            return Ok(Viewer::Stranger(PassError::Revoked));
         }
         // One vote shows a revocation, so this needs no quorum, and payers can fetch their receipts while there is none.
         readiness.map(|()| viewer)

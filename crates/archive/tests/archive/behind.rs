@@ -12,6 +12,7 @@ use tallyline_service::api::delivery::Page;
 use tallyline_service::api::text::Base64;
 use tallyline_service::{Clock, SystemClock};
 
+use crate::faults::acknowledged_and_pruned;
 use crate::refill::answer;
 use crate::rig::{Rig, eventually};
 
@@ -235,4 +236,27 @@ async fn an_archive_that_has_been_removed_is_not_ready() {
     let removal = rig.committee.sample.signed(Amendment { suspended: true, ..listing });
     rig.post::<Amended>("/v1/amendments", &removal).await.unwrap();
     rig.waits_because("removed").await;
+}
+
+#[tokio::test]
+async fn a_pass_from_before_skipped_history_opens_nothing() {
+    let rig = closed_rig().await;
+    rig.start_heartbeats(0..6);
+    let archive = rig.start(0).await;
+    let (account, began_at) = (rig.account(4), SystemClock.now());
+    let status = async |issued_at| {
+        let (key, holder) =
+            (rig.committee.sample.bank_key(account.bank), Holder::Account(account, Generation::default()));
+        let pass = Pass::issue(rig.network(), &key, holder, issued_at).to_text();
+        rig.request("/v1/pass").bearer_auth(pass).send().await.unwrap().status().as_u16()
+    };
+    eventually("it holds", async || (status(began_at).await == 204).then_some(())).await;
+    rig.stamp(&[rig.payment(4, 5, 0, 1)], 0..6, &[]);
+    acknowledged_and_pruned(&rig).await;
+    rig.allow_skipping(0);
+    let _archive = rig.replace_disk(0, archive).await;
+
+    let later = SystemClock.now() + std::time::Duration::from_secs(61);
+    eventually("a later pass holds", async || (status(later).await == 204).then_some(())).await;
+    assert!(matches!(status(began_at).await, 401 | 503));
 }

@@ -106,8 +106,13 @@ impl Summary {
     /// The latest `issued_at` of a payment that may have votes in skipped parts of more than β logs. Any later one that is
     /// confirmed has honest votes here, and liars alone can neither set this nor put it past an honest validator's hole.
     pub fn horizon(&self, quorum: Quorum) -> Option<Timestamp> {
+        Some(self.skipped_to(quorum)? + MAX_ISSUED_AHEAD)
+    }
+
+    /// The latest time that lies in a skipped part of more than β logs.
+    pub fn skipped_to(&self, quorum: Quorum) -> Option<Timestamp> {
         let mut holes: Vec<_> = self.validators.iter().map(|log| log.whole_since).collect();
-        Some((*holes.select_nth_unstable(quorum.validators() - 1 - quorum.byzantine()).1)? + MAX_ISSUED_AHEAD)
+        *holes.select_nth_unstable(quorum.validators() - 1 - quorum.byzantine()).1
     }
 
     pub fn has_evidence(&self, validator: ValidatorIndex, kind: &str) -> bool {
