@@ -47,8 +47,10 @@ impl Shop {
         assert_eq!(self.server.wait(), Some(1));
     }
 
+    /// A 503 says that the sale may still end either way, and that the caller is to ask again.
     pub fn give_up(&self, rig: &Rig, label: &str) -> (u16, Value) {
-        self.ask(rig, Method::DELETE, &format!("/v1/sales/{label}"), Value::Null)
+        let ask = || self.ask(rig, Method::DELETE, &format!("/v1/sales/{label}"), Value::Null);
+        eventually("giving up is answered", || Some(ask()).filter(|(status, _)| *status != 503))
     }
 
     pub fn sell(&self, rig: &Rig, label: &str) -> String {
