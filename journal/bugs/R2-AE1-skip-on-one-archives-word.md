@@ -13,3 +13,5 @@ It reads again for as long as that brings proofs, because one archive may fill t
 **Cost.** An archive that is gone for good must be removed before a wallet can skip.
 
 **Test.** `history_is_given_up_only_once_every_archive_has_answered` in `crates/wallet`.
+
+**The same mistake elsewhere.** The SDK's `skipLostHistory` was written from the faulty code. It now has the same rule, and the test `gives up history only once every archive has answered`.

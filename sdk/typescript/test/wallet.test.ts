@@ -143,6 +143,16 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     deepEqual([await wallet.balance(), wallet.payments.length], [940n, 7]);
   });
 
+  test("gives up history only once every archive has answered", async (t) => {
+    let isUp = false;
+    const last = await liar(t, (response) => says(isUp ? 200 : 503, isUp ? EMPTY : {})(response));
+    const archives = [await liar(t, says(200, EMPTY)), await liar(t, says(200, EMPTY)), last];
+    const wallet = await devnet.wallet(await devnet.customer(), { archives });
+    await rejects(wallet.skipLostHistory(), { code: "no_archive" });
+    isUp = true;
+    equal(await wallet.skipLostHistory(), 0n);
+  });
+
   test("learns its balance while it keeps cancelling", async (t) => {
     const [key, bank] = [await devnet.customer(1_000_000n), devnet.node("bank", 0).http];
     const state = await call<object>(bank, `/v1/accounts/${accountOf(0, key.publicKey)}`);

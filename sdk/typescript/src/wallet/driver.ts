@@ -20,7 +20,7 @@ import { isCancel, paymentId } from "../protocol/payment.js";
 import { checkFate, type Fate, type Settlement } from "../protocol/proof.js";
 import { type Range, total } from "../protocol/range.js";
 import type { SecretKey } from "../protocol/signature.js";
-import { fetchHead, type HistoryReader, readHistory } from "./history.js";
+import { exhaustHistory, fetchHead, type HistoryReader, readHistory } from "./history.js";
 import { added, type Ledger, type LedgerEntry } from "./ledger.js";
 import { readMostOldReceipts } from "./old-history.js";
 import { heldBack } from "./old-line.js";
@@ -219,6 +219,10 @@ export class Driver {
   /** The same, and it says whether most of them showed all that was paid before the call. */
   look(): Promise<boolean> {
     return this.#read(PATIENCE_MS, true);
+  }
+
+  exhaustHistory(): Promise<void> {
+    return exhaustHistory(this.archives, this.#reader(PATIENCE_MS), this.#open.signal);
   }
 
   async #read(patienceMs: number, wantsFresh: boolean): Promise<boolean> {

@@ -49,6 +49,37 @@ export async function readHistory(
   wantsFresh: boolean,
   signal: AbortSignal,
 ): Promise<{ isHeard: boolean; isChecked: boolean }> {
+  const read = await readLine(archives, wallet, wantsFresh, signal);
+  await judgeOldPayments(archives, wallet, signal);
+  return read;
+}
+
+/** Takes every proof that any archive has, and throws unless each has answered. One honest archive may be the only one with a proof. */
+export async function exhaustHistory(
+  archives: readonly string[],
+  wallet: HistoryReader,
+  signal: AbortSignal,
+): Promise<void> {
+  // One archive may fill the hole at which another stopped.
+  for (let known: bigint | undefined; known !== wallet.ledger.known; ) {
+    known = wallet.ledger.known;
+    for (const archive of archives) {
+      const { isHeard } = await readLine([archive], wallet, false, signal);
+      ensure(
+        isHeard,
+        "no_archive",
+        `history is given up only once every archive has answered, and ${archive} has not`,
+      );
+    }
+  }
+}
+
+async function readLine(
+  archives: readonly string[],
+  wallet: HistoryReader,
+  wantsFresh: boolean,
+  signal: AbortSignal,
+): Promise<{ isHeard: boolean; isChecked: boolean }> {
   // One timer serves all the archives, since checking the proofs of one keeps this thread from hearing the others.
   const patience = new Patience(signal, wallet.patienceMs);
   const onProgress = patience.renew;
@@ -89,7 +120,6 @@ export async function readHistory(
     const isWhole = horizon === undefined || (await isSpared(archive, horizon, reader, signal));
     ensure(isWhole, "catching_up", `${archive} may lack payments`);
   }).finally(patience.end);
-  await judgeOldPayments(archives, reader, signal);
   return { isHeard, isChecked: isMost(whole, archives) };
 }
 

@@ -293,20 +293,17 @@ export class Wallet {
 
   /**
    * Gives up the part of the line below the bank's floor that no archive can prove, and returns how many points that is. The wallet can
-   * then pay again, **even a bill that was paid there**. It throws `no_archive` unless some archive answers, and
+   * then pay again, **even a bill that was paid there**. It throws `no_archive` unless every archive answers, and
    * `not_signed` while a payment that it knows of is pending there.
    */
   async skipLostHistory({ signal }: Waiting = {}): Promise<bigint> {
-    const [driver, { payer, ledger, store }] = [this.#driver, this.#driver];
+    const [driver, { payer, store }] = [this.#driver, this.#driver];
     ensure(driver.archives.length > 0, "no_archive", "there is no archive to ask for the history");
     driver.ensureOpen();
     await this.#learnOfAmendments(this.account, signal);
     await driver.askBank(signal);
-    // Only the end of an archive's list clears this doubt.
-    payer.handleDoubt();
-    await until(driver.look(), signal);
+    await until(driver.exhaustHistory(), signal);
     driver.ensureOpen();
-    if (ledger.isBehind) throw noArchive();
     const lost = payer.handleHistoryLost();
     await store.saved();
     return lost ? total([lost]) : 0n;
