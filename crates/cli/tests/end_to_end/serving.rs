@@ -47,10 +47,8 @@ impl Shop {
         assert_eq!(self.server.wait(), Some(1));
     }
 
-    /// A 503 says that the sale may still end either way, and that the caller is to ask again.
     pub fn give_up(&self, rig: &Rig, label: &str) -> (u16, Value) {
-        let ask = || self.ask(rig, Method::DELETE, &format!("/v1/sales/{label}"), Value::Null);
-        eventually("giving up is answered", || Some(ask()).filter(|(status, _)| *status != 503))
+        self.ask(rig, Method::DELETE, &format!("/v1/sales/{label}"), Value::Null)
     }
 
     pub fn sell(&self, rig: &Rig, label: &str) -> String {
