@@ -67,13 +67,18 @@ def _died_of_its_deadline(h: History, id: str, by: int) -> bool:
 
 @check("D6")
 def a_wallet_calls_nothing_paid_or_dead_that_is_not(h: History):
-    payments, deadlines = _by_payer(h), {death.payment.id: death.payment.deadline for death in h.proofs(Death)}
+    saved = [h.verified(event["proof"]) for event in h.events["hurried"]]
+    deaths = h.proofs(Death) + [proof for proof in saved if isinstance(proof, Death)]
+    payments, deadlines = _by_payer(h), {death.payment.id: death.payment.deadline for death in deaths}
     for command in _commands(h):
         for line in command["lines"]:
             if line.get("state") == "confirmed" and line["id"] not in h.confirmed:
                 yield f"{_name(command)} calls {line['id']} confirmed"
             if line.get("state") == "dead":
-                is_shown = "offset" in line and _is_dead(h, line, payments[command["purse"]], command["at"])
+                # `pay` names only the id.
+                known = h.ledger.payments.get(line["id"])
+                whole = ({"offset": known.offset} if known else {}) | line
+                is_shown = "offset" in whole and _is_dead(h, whole, payments[command["purse"]], command["at"])
                 # The noes that kill a payment for its deadline are in no log.
                 is_overdue = deadlines.get(line["id"], math.inf) < command["at"]
                 if line["id"] in h.confirmed or not (is_shown or is_overdue):

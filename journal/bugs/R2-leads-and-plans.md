@@ -17,11 +17,12 @@ Each bug's own entry has more.
 - **Delivery nodes** hedge only for the nodes that were listed at their start.
 - **Passes of `5de9e3f4`** are voided by no removal, and one in 60,000 gets 503 at a delivery node until it is renewed.
 - **`member check`** knows another member's key only where `public.toml` is in the folder.
-- **A pain.001** is not compared with rows that a CSV file paid cut short, or under another form of a number.
 - **If damage covers every header after a fork,** a bank still mends those records from its other journal.
-- **A lost pay-back** still blocks an SDK wallet, and any wallet whose attempt at it had died (W4). Where the payment itself survived, the bank's events add up too high (G6).
-- **A month as a reference** is paid again if it was first paid as a serial number and then typed as `01/2027`, or named in a seventh language. So were `12E3` as `12000`, `(123)` as `-123` and `&` as `+`, each seen once.
-- **An archive on a snapshot** that learns of an added archive only after its start does not wait for that one's receipts.
+- **A lost pay-back** still blocks a wallet whose attempt at it had died (W4).
+- **A payment to a treasury** up to 30 s after a restore's end stays with the bank.
+- **A reference that is reworded or translated** is a new bill, since [no rule can tell it](R2-spellings-that-no-list-has.md) from next month's. So is a month in a seventh language after `01/2027`.
+- **`pay --reference`, `wallet serve` and the SDK** answer a repeated bill with its first payment, even if that went back.
+- **A starting archive** does not wait for an added one's receipts if every node takes over a second to give its amendments.
 - **One refused connection** can keep a wallet from its nearest gateway for an hour.
 
 ## Leads
@@ -31,16 +32,16 @@ Each bug's own entry has more.
 - One run of the lab ended with "BOOKS DIFFER", though banks and statements agreed. The lab's `onward.rs` is the suspect.
 - `local/hidden-votes` once failed B2, for a payment with a deadline of 12 ms. `local/amendments`, `wallets`, `backups` and `splits` were late on a very busy machine, and want a quiet one.
 - A program that asks a validator for amendments pins no link key, since the answer proves itself. D45's words do not allow for that.
-- After a new key, an SDK till once called eight payments of the right amount `wrong_amount`. It had not opened those orders, and the money was right. [The cause is known](R2-returned-payment-is-called-wrong-amount.md).
 - On shared cores, an SDK till's events ran 3 to 8 s behind among double payments, `local/closed-splits-and-liars` had a median of 4.6 s, and `heavy/deadlines` had 87 late proofs.
 - A skip is recorded only in a bank's journal, so one that loses both disks again needs another.
-- A reference that loses a letter outright, as `März` to `Mrz`, may be paid again.
 - With every archive down, a second device that has missed a payment signs, and stays `pending`. Seen twice.
 - By reading, one reset link lets a restored archive say ready for a moment, and an edge that reaches only its bundler may answer `no_quorum` after 2.5 s.
 - At a load of 500 on 16 cores, three recordings of the black box's self-test never finished, and a till logged that a source lied about a validator's new key. They passed on a quieter machine.
-- Once in three tries, on crowded cores, an SDK request had no outcome 40 s after five validators had been restarted, paused for 16 s and resumed. With the Rust till, 42 such tries all ended within 3 s, so look first at the SDK's expiry.
-- `stories/a-parked-payment-is-answered` could not be carried out in two tries on five shared cores. By reading, `Parking` answers `busy` to the backlog while a gateway has no quorum.
-- By reading, `request --wait` exits with 0 for a sale that was refunded in full.
+- Once in three tries, on crowded cores, an SDK request had no outcome 40 s after five validators had been restarted, paused for 16 s and resumed. With the Rust till, 42 such tries all ended within 3 s, and with both tills side by side, 158 within 6.5 s.
 - One `pay` took 10.7 s while two of 11 validators, a gateway, a bank and all archives were down or recovering.
 - A suspended bank's wallet once said both that its payment was saved and that nothing was signed.
-- `false_histories` in `local/chance` ignores a restore that fails with `catching_up`, and then blames the wallet under D35 and D36.
+- Once, with the faults of `local/chance` on three cores, the recorder stopped after 42 s and never ended. Its error was lost.
+- A backup that was copied over both of a bank's folders, without emptying them, made it refuse to start.
+- By reading, after a bank's skip a replaced first key can get a new pass until the key order is repeated.
+- With three stuck payments, a restored bank refused three periods, and gave them once `statements` was deleted. A second pass over the failed boundaries might narrow KW16.
+- The warning of a wallet's skip can overstate the loss: it said 36.01 EUR where 4.00 was lost.

@@ -643,5 +643,19 @@ These were found at `5de9e3f4` or since. Each entry says what was fixed, what th
 |  | [After any restart of an upgraded bank, a new account's payments were doubtful](R2-restart-puts-new-payments-in-doubt.md) |
 |  | [A till calls a payment of the right amount `wrong_amount`](R2-returned-payment-is-called-wrong-amount.md) |
 |  | [An SDK till threw a bare ENOSPC](R2-sdk-till-bare-enospc.md) |
+| AE1 | [A wallet gave up its history on one archive's word](R2-AE1-skip-on-one-archives-word.md) |
+| AE2 | [After lost history, a wallet that lacks its own receipts cannot pay](R2-AE2-skip-leaves-a-wallet-stuck.md) |
+| AE3 | [AE3. More months and days were paid again once they were saved as dates](R2-AE3-more-dates-are-paid-again.md) |
+| AE5 | [A bill that was tried just before a write-off stays pending](R2-AE5-bill-before-a-write-off.md) |
+| AG1 | [The black box blamed `pay` for calling a dead payment dead](R2-AG1-judge-doubts-a-true-death.md) |
+| AF1 | [With no archive, a frozen account's till heard nothing](R2-AF1-frozen-account-loses-its-stream.md) |
+| AF2 | [A superseded bank process let a voided pass open a stream](R2-AF2-superseded-bank-vouches-for-a-pass.md) |
+| AF3 | [Beside two hung archives, a shop got one event a second](R2-AF3-one-event-a-second.md) |
+| AF4 | [After a skip of lost history, a voided pass worked again](R2-AF4-voided-pass-works-after-a-skip.md) |
+|  | [On a healthy network, a till sometimes refused to give up a sale](R2-give-up-is-refused-by-chance.md) |
+|  | [The story of parked payments could not be carried out](R2-parked-story-awaits-busy.md) |
+|  | [The black box blamed a wallet for a restore that had said it failed](R2-rig-blames-a-failed-restore.md) |
+|  | [The black box started a node again before the old one had ended](R2-rig-restarts-a-node-too-soon.md) |
+|  | [A row was paid again in a spelling that no list had](R2-spellings-that-no-list-has.md) |
 
 [Leads, and plans for open bugs](R2-leads-and-plans.md) are kept apart, and so is [the table of verdicts](verdicts.md) for the faults that were first only read.

@@ -21,7 +21,7 @@ A reviewer (a model) read each claim that no fix is possible. Where that only sh
 | [KL12](R2-KL12-damage-after-a-power-cut.md) | Damage to an SDK journal passes for a torn write. | Fixed |
 | [KL13](R2-KL13-two-writers-with-no-lock.md) | Two machines open one SDK journal. | Fixed |
 | [KL14](R2-KL14-two-file-systems-on-one-disk.md) | A bank takes two file systems on one disk for two disks. | Fixed |
-| [KL15](R2-KL15-payments-that-never-go-back.md) | Some payments to no customer never go back. | Fixed. What a treasury was paid before its bank's upgrade stays. **Open** [after a skip](R2-AD1-treasury-keeps-a-payment-after-a-skip.md). |
+| [KL15](R2-KL15-payments-that-never-go-back.md) | Some payments to no customer never go back. | Fixed. What a treasury was paid before its bank's upgrade stays. |
 | [KL16](R2-KL16-whose-journal.md) | A bank's folder no longer says whose it is. | Fixed |
 
 ## Wrong answer
