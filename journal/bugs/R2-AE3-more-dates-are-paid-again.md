@@ -1,4 +1,4 @@
-# AE3. More months and days were paid again once they were saved as dates
+# More months and days were paid again once they were saved as dates
 
 **Found by** a tester of the clients (a model).
 

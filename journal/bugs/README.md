@@ -645,7 +645,7 @@ These were found at `5de9e3f4` or since. Each entry says what was fixed, what th
 |  | [An SDK till threw a bare ENOSPC](R2-sdk-till-bare-enospc.md) |
 | AE1 | [A wallet gave up its history on one archive's word](R2-AE1-skip-on-one-archives-word.md) |
 | AE2 | [After lost history, a wallet that lacks its own receipts cannot pay](R2-AE2-skip-leaves-a-wallet-stuck.md) |
-| AE3 | [AE3. More months and days were paid again once they were saved as dates](R2-AE3-more-dates-are-paid-again.md) |
+| AE3 | [More months and days were paid again once they were saved as dates](R2-AE3-more-dates-are-paid-again.md) |
 | AE5 | [A bill that was tried just before a write-off stays pending](R2-AE5-bill-before-a-write-off.md) |
 | AG1 | [The black box blamed `pay` for calling a dead payment dead](R2-AG1-judge-doubts-a-true-death.md) |
 | AF1 | [With no archive, a frozen account's till heard nothing](R2-AF1-frozen-account-loses-its-stream.md) |
