@@ -19,6 +19,7 @@ def story():
         insist(alice, "")[0] == insist(alice, "/deposits/first", {"amount": "1000"})[0] == 200, "no account"
     )
     orders(), lose_history(net)
+    time.sleep(60)  # No pass holds in the minute after a hole.
     CONTROL or print("first try:", alice.pay(bob, 100, "rent", "--timeout-s", 5))
     bank.stop(), empty(bank.data), empty(bank.mirror), bank.start()
     need(not until(bank.ready, 12), "the bank should need a skip")

@@ -24,6 +24,7 @@ def story():
         alice.paid(bob, 100, f"rent {n}"), time.sleep(1)
     time.sleep(15)
     CONTROL or lose_history(net)
+    time.sleep(60)  # No pass holds in the minute after a hole.
     if MODE == "paid":
         alice = Wallet(net, "two", 0, key_of=alice)
     for _ in range(3):

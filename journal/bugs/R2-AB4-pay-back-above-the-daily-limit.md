@@ -20,7 +20,7 @@ under the next refund number. Number 0 then pays the last part. The bank is unch
 **Tests.** `an_unwanted_payment_above_the_daily_limit_goes_back_in_parts`, and the same in `several-tills.test.ts`. On real processes 99 went back at once, and the last 1 when the limit gave room.
 A higher allowance stands for the next day in all of them: no real midnight was run.
 
-**Cost.** The parts take the shop's whole limit each day until they are done, as several smaller payments already could. They use refund numbers of that payment, so a merchant's own refund of it may be refused as `reference_taken`.
+**Cost.** The parts take up to [half of the shop's limit](R2-AH3-parts-take-the-whole-limit.md) each day until they are done. They use refund numbers of that payment, so a merchant's own refund of it may be refused as `reference_taken`.
 
 **Open: a duplicate.** Every till, those of the last release too, takes the payment with the greatest refund for the sale, and returns the other. So a part of a duplicate would make it the sale, the first payment would go back too, and the shop would keep
 less than its price. It needs a new kind of pay-back number, which older tills would misread. It goes back once the bank raises the limit. `open-bugs/duplicate-above-the-daily-limit.py` shows it.

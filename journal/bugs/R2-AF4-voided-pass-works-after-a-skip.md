@@ -6,3 +6,4 @@
 - **Fix:** an account's pass from before the end of the hole is void. The bank gives the present signer another. A pass is dated only to the minute, so for a minute after the hole's end the answer is `catching_up`, and clients do not renew in vain.
 - **Test:** `a_pass_from_before_skipped_history_opens_nothing` in `crates/archive`.
 - **Cost:** after a skip, each client needs its bank once.
+  Tills that restarted within that minute heard nothing for up to 56 s. The scripts of AE2 and AE5 then failed for that reason, as a tester saw, and now wait it out.

@@ -45,3 +45,5 @@ Each bug's own entry has more.
 - By reading, after a bank's skip a replaced first key can get a new pass until the key order is repeated.
 - With three stuck payments, a restored bank refused three periods, and gave them once `statements` was deleted. A second pass over the failed boundaries might narrow KW16.
 - The warning of a wallet's skip can overstate the loss: it said 36.01 EUR where 4.00 was lost.
+- On an open network, a wallet with an old network file could not skip while a removed archive still ran.
+- A pay-back that waits for the daily limit logs a warning every second.

@@ -657,5 +657,11 @@ These were found at `5de9e3f4` or since. Each entry says what was fixed, what th
 |  | [The black box blamed a wallet for a restore that had said it failed](R2-rig-blames-a-failed-restore.md) |
 |  | [The black box started a node again before the old one had ended](R2-rig-restarts-a-node-too-soon.md) |
 |  | [A row was paid again in a spelling that no list had](R2-spellings-that-no-list-has.md) |
+| AH3 | [One large unwanted payment stopped a shop's other refunds](R2-AH3-parts-take-the-whole-limit.md) |
+| AH1 | [Beside a hung archive, a batch's rerun crawls](R2-AH1-rerun-beside-a-hung-archive.md) |
+| AH2 | [A pain.001 that is numbered with 16 digits is refused every tenth run](R2-AH2-numbered-pain001-is-refused.md) |
+| AH4 | [An SDK wallet that tried a bill before a write-off pays nothing](R2-AH4-sdk-wallet-cannot-skip.md) |
+| AI1 | [After a bank's skip, a never-opened address can keep a payment](R2-AI1-unopened-address-after-a-skip.md) |
+| AI3 | [A removed archive on an older disk acknowledges a receipt that nobody copies](R2-AI3-removed-archive-before-it-has-asked.md) |
 
 [Leads, and plans for open bugs](R2-leads-and-plans.md) are kept apart, and so is [the table of verdicts](verdicts.md) for the faults that were first only read.

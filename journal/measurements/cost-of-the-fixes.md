@@ -35,3 +35,16 @@ The command was the same, but the machine's host was short of cores in all but t
 | The whole scheme | Payer's p99, ms | 39.2, 187, 101 | 37.9, 179, 73.2 |
 
 The lab counted no violation. Each release was overloaded in its one starved run. The others show no difference, but are too noisy to rule out the 27% above.
+
+## Again at `f7a5c7e3`
+
+The host was short of cores in every run.
+
+| Case | Figure | `5de9e3f4` | `f7a5c7e3` |
+|---|---|---|---|
+| Both | Seconds that cores waited for the host | 291, 343, 73 | 355, 72, 69 |
+| 60,000 a second | Payer's p99, ms | 6,226, 485, 270 | 354, 305, 340 |
+| | Validator, µs a payment | 44.5, 39.4, 42.8 | 41.5, 43.5, 41.5 |
+| The whole scheme | Payer's p99, ms | 81.9, 109, 58.9 | 99.8, 90.1, 68.6 |
+
+The lab counted no violation. In the three least starved runs, the p99 is 13 to 26% higher at 60,000 a second, and 16 to 53% higher in the whole scheme. The old release has only one of those, so this is weak evidence.

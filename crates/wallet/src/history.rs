@@ -171,9 +171,9 @@ impl Inquirer {
             if reader.wants_old().0 {
                 self.read_old_receipts(archive, account, reader).await?;
             }
-            self.read_settled(archive, account, reader).await?;
-            // An archive that is still catching up refuses this.
-            self.read_list(archive, account, reader.known(), false).await
+            // An archive that is still catching up refuses the list, and may hold proofs back until then.
+            self.read_list(archive, account, reader.known(), false).await?;
+            self.read_settled(archive, account, reader).await
         };
         loop {
             let known = reader.known();

@@ -317,12 +317,16 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
     const { id } = await (await customer()).pay({ ...request, amount: 99n });
     const parts = () => wallet.payBacksOf(id).map(({ payment }) => payment.terms);
     const sum = () => parts().reduce((sum, { amount }) => sum + amount, 0n);
-    for (const limit of [40n, 80n, 99n]) {
+    for (const [limit, back] of [
+      [40n, 20n],
+      [80n, 40n],
+      [99n, 99n],
+    ] as const) {
       await allow(String(limit));
-      await eventually("a part has gone back", () => sum() >= limit);
+      await eventually("a part has gone back", () => sum() >= back);
     }
     const numbers = parts().map((terms) => payBackOf(terms)?.number);
-    deepEqual([parts()[0]?.amount, numbers[0], numbers.at(-1), sum()], [40n, 1, 0, 99n]);
+    deepEqual([parts()[0]?.amount, numbers[0], numbers.at(-1), sum()], [20n, 1, 0, 99n]);
     // The duplicate gets no part, which would make it the sale.
     deepEqual(
       kept.flatMap(({ id }) => wallet.payBacksOf(id)),

@@ -122,14 +122,14 @@ impl PayBacks {
             let paid = receipt()?.paid(network);
             let outcome = self.turn_down(&paid, while_kept).await;
             // No day's limit is enough for such a payment, so it goes back in parts. A part is a refund, which would make a duplicate
-            // the sale.
+            // the sale. Half of each day's limit is left for other customers.
             if let Err(Error::DailyLimit { spendable, daily_limit }) = outcome
-                && spendable > Amount(0)
+                && let part @ 1.. = spendable.0.saturating_sub(daily_limit.0 / 2)
                 && terms.amount > daily_limit
                 && let Ok(Disposition::Late | Disposition::WrongAmount | Disposition::GivenUp) =
                     case.ruling(Sight::Disk).disposition
             {
-                self.requests.wallet.with(|wallet| pay_part(wallet, &paid, spendable)).await?;
+                self.requests.wallet.with(|wallet| pay_part(wallet, &paid, Amount(part))).await?;
             }
             return outcome;
         }

@@ -56,7 +56,7 @@ export class Returns {
       .finally(scope.end);
   }
 
-  /** If the `refusal` of `payBack` shows that no day's limit is enough for the payment, this pays back what today's allows. */
+  /** If the `refusal` of `payBack` shows that no day's limit is enough for the payment, this pays back a part, and leaves half of today's for other customers. */
   async payPart(
     wallet: Wallet,
     paid: Paid,
@@ -67,9 +67,9 @@ export class Returns {
     if (!(refusal instanceof TallylineError) || refusal.code !== "insufficient") return;
     const { spendable, dailyLimit } = refusal.members;
     if (typeof spendable !== "string" || typeof dailyLimit !== "string") return;
-    const amount = BigInt(spendable);
+    const amount = BigInt(spendable) - BigInt(dailyLimit) / 2n;
     if (
-      amount === 0n ||
+      amount <= 0n ||
       paid.payment.terms.amount <= BigInt(dailyLimit) ||
       !GOES_IN_PARTS.includes(disposition)
     )

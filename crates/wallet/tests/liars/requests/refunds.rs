@@ -133,9 +133,11 @@ async fn an_unwanted_payment_above_the_daily_limit_goes_back_in_parts() {
         )
     };
     // The duplicate gets no part, which would make it the sale.
-    let parts = [(1, 2), (2, 2), (0, 1)].map(|(number, amount)| (shop.sample.account(3), number, amount));
+    let parts =
+        [(1, 1), (2, 1), (3, 1), (0, 2)].map(|(number, amount)| (shop.sample.account(3), number, amount));
     for day in 1..=parts.len() {
-        *allowed.lock() = 2 * day as u64;
+        // What has been paid so far, and the limit of 2. A part leaves half of that.
+        *allowed.lock() = day as u64 + 1;
         timeout(PATIENCE, async {
             while made().len() < day {
                 tokio::time::sleep(Duration::from_millis(20)).await;
