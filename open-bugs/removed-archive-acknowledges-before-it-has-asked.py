@@ -1,7 +1,7 @@
 """A removed archive starts from a snapshot of before its removal. It starts before any other node. --control: the validators are up."""
 
-from receipt_rig import *
 import ops_rig as ops
+from receipt_rig import *
 
 
 def story():

@@ -1,6 +1,7 @@
 """With one archive of three paused, a batch's rerun takes 3 s for every 8 rows that were partly refunded. --control: the archive is killed instead."""
 
 import csv
+
 from bank_rig import *
 
 
