@@ -37,7 +37,10 @@ def story():
             print(i, x)
         time.sleep(0.15)
     time.sleep(8)
-    return [call(f"{a.http}/v1/payments/{h.payment.id}")[1].get("state") for a in net.archives]
+    states = [call(f"{a.http}/v1/payments/{h.payment.id}")[1].get("state") for a in listed]
+    if any(it[1] == 200 for it in seen) and "confirmed" not in states:
+        raise Bug(f"the removed archive acknowledged the receipt, and the listed ones say {states}")
+    return seen
 
 
 main(story)

@@ -19,6 +19,7 @@ def story():
         insist(alice, "")[0] == insist(alice, "/deposits/first", {"amount": "1000"})[0] == 200, "no account"
     )
     orders(), lose_history(net)
+    time.sleep(60)  # No pass holds in the minute after a hole.
     sdk = Sdk(net, alice).start()
     pay = lambda what, amount=100: sdk.ask(
         "POST", "/v1/payments?wait_s=10", {"to": bob.account, "amount": str(amount), "reference": what}

@@ -663,5 +663,6 @@ These were found at `5de9e3f4` or since. Each entry says what was fixed, what th
 | AH4 | [An SDK wallet that tried a bill before a write-off pays nothing](R2-AH4-sdk-wallet-cannot-skip.md) |
 | AI1 | [After a bank's skip, a never-opened address can keep a payment](R2-AI1-unopened-address-after-a-skip.md) |
 | AI3 | [A removed archive on an older disk acknowledges a receipt that nobody copies](R2-AI3-removed-archive-before-it-has-asked.md) |
+| AJ1 | [A request ends late just after a skip](R2-AJ1-request-is-late-after-a-skip.md) |
 
 [Leads, and plans for open bugs](R2-leads-and-plans.md) are kept apart, and so is [the table of verdicts](verdicts.md) for the faults that were first only read.
