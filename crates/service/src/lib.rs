@@ -4,6 +4,7 @@
 
 pub mod amendments;
 pub mod api;
+pub mod archives;
 pub mod client;
 mod clock;
 pub mod config;

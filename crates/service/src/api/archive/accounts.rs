@@ -1,6 +1,7 @@
 //! One account: its history, and the stream of what it is paid.
 
 use serde::{Deserialize, Serialize};
+use tallyline_poll::Coverage;
 use tallyline_protocol::{Account, Amount, Offset, PaymentId, Reference, Timestamp};
 use utoipa::{IntoParams, ToSchema};
 
@@ -93,6 +94,13 @@ pub struct History {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub unconfirmed_horizon: Option<Timestamp>,
+}
+
+impl History {
+    /// The part of history for which this page speaks.
+    pub fn coverage(&self) -> Coverage {
+        Coverage::new(self.horizon, self.caught_up_to, self.fresh)
+    }
 }
 
 /// Where to resume a stream of incoming payments. The header `Last-Event-ID` overrides it.

@@ -6,6 +6,7 @@
 
 use serde::de::{Error as _, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
+use tallyline_poll::Coverage;
 use tallyline_protocol::wire::DecodeError;
 use tallyline_protocol::{
     Confirmation, Extract, FileError, Network, Payment, PaymentId, ProofError, ProofFile, Timestamp, Void,
@@ -86,6 +87,11 @@ pub enum FeedError {
 }
 
 impl FeedPage {
+    /// The part of history for which the feed speaks, if this page is its last.
+    pub fn coverage(&self) -> Coverage {
+        Coverage::new(self.horizon, self.caught_up_to, false)
+    }
+
     /// The payments that it only names.
     pub fn names(&self) -> Result<Vec<PaymentId>, DecodeError> {
         self.named.as_ref().map_or(Ok(Vec::new()), |named| wire::decode(&named.0))
