@@ -67,6 +67,11 @@ class Rehearsal:
 
         return until(f"order {words} is answered", attempt)
 
+    def change(self, method: str, account: str, what: str, body: Json | None = None) -> None:
+        """Orders a change over the account's present generation."""
+        generation = json.loads(self.order(f"GET accounts/{account}"))["generation"]
+        self.order(f"{method} 'accounts/{account}/{what}?replaces={generation}' --json '{json.dumps(body or {})}'")
+
     def bulk(self, orders: list[Json]) -> None:
         while orders:
             (self.net.folder / "orders.jsonl").write_text("".join(json.dumps(it) + "\n" for it in orders))
@@ -199,9 +204,9 @@ class Rehearsal:
             self.order(f"PUT {account}/frozen")
             self.order(f"""PUT {account}/withdrawals/fee --json '{{"amount": "50"}}'""")
             self.customers.move(name, -50)
-            self.order(f"""PUT {account}/daily-limit --json '{{"amount": "5"}}'""")
-            self.order(f"DELETE {account}/daily-limit")
-            self.order(f"DELETE {account}/frozen")
+            self.change("PUT", self.customers.accounts[name], "daily-limit", {"amount": "5"})
+            self.change("DELETE", self.customers.accounts[name], "daily-limit")
+            self.change("DELETE", self.customers.accounts[name], "frozen")
             self.changes += [{kind: self.customers.accounts[name]} for kind in ("freeze", "unfreeze")]
         with self.step("close an account"):
             self.order(f"DELETE accounts/{fresh[0]}")
@@ -213,11 +218,11 @@ class Rehearsal:
             address, wallets = self.customers.accounts[other], self.net.folder / "wallets"
             self.order(f"PUT accounts/{address}/frozen")
             key = self.net.wallet("new", "wallet", "create", "--account", address)[-1]["key"]
-            self.order(f"""PUT accounts/{address}/signer --json '{{"key": "{key}"}}'""")
+            self.change("PUT", address, "signer", {"key": key})
             with self.customers.away[other]:
                 (wallets / other).rename(wallets / "stolen")
                 (wallets / "new").rename(wallets / other)
-            self.order(f"DELETE accounts/{address}/frozen")
+            self.change("DELETE", address, "frozen")
             self.net.wallet("stolen", "pay", "--to", fresh[1], "--amount", 1, "--timeout-s", 5, expect=1)
             self.changes += [{"freeze": address}, {"signer": address, "key": key}, {"unfreeze": address}]
 
@@ -257,8 +262,8 @@ class Rehearsal:
         other = next(self.customers.accounts[name] for name, bank in self.customers.banks.items() if bank == 1)
         with self.step("validators prune"):
             for _ in range(200):
-                net.order(1, f"{other}/frozen")
-                net.order(1, f"{other}/frozen", method="DELETE")
+                frozen = net.order(1, f"{other}/frozen")
+                net.order(1, f"{other}/frozen?replaces={frozen['generation']}", method="DELETE")
         with self.step("lose every archive and both of the bank's disks"), net.without(archives + bank):
             for folder in [*net.folder.glob("data/archive-*"), *net.folder.glob("*/bank-0/")]:
                 shutil.rmtree(folder)
@@ -266,7 +271,12 @@ class Rehearsal:
         self.wait(archives)
         with self.step("skip, and repeat every order"):
             restore = json.loads(self.order("POST recovery/skip"))["restore"]
-            self.bulk(self.orders + self.changes)
+            self.bulk(self.orders)
+            for order in self.changes:
+                kind, account = next(iter(order.items()))
+                if kind in ("signer", "unfreeze"):
+                    order = order | {"replaces": json.loads(self.order(f"GET accounts/{account}"))["generation"]}
+                self.bulk([order])
         with self.step("deposit the lost payments"):
             time.sleep(30)
             net.run(*SETTLE, "--skip-lost-history")

@@ -34,6 +34,12 @@ async def insist(session: Session, account: str, *request, **notes) -> dict:
     return answer.body
 
 
+async def change(session: Session, account: str, method: str, path: str, body: dict | None = None) -> dict:
+    """Unfreezes an account, or gives it a key or a limit, over its present generation."""
+    generation = (await insist(session, account))["generation"]
+    return await insist(session, account, method, f"{path}?replaces={generation}", body)
+
+
 async def deposit(session: Session, account: str, name: str, amount: int) -> dict:
     await insist(session, account, "PUT")
     session.journal.write("deposit", account=account, name=name, amount=amount)

@@ -52,7 +52,7 @@ class Orders:
     async def _replace_the_key(self, number: int) -> None:
         """A real wallet with the new key must then pay, and have all that the old key left."""
         key = SecretKey()
-        holder = await self._revoke("/signer", {"key": key.public.hex()})
+        holder = await self._revoke("/signer?replaces=1", {"key": key.public.hex()})
         purse = Purse(self.session, f"new-key-{number}", sdk=False, owner=holder)
         purse.create(signer=key)
         self.session.journal.write("purse", account=purse.account, name=purse.name, funds=FUNDS, is_shared=True)

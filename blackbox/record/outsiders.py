@@ -21,7 +21,7 @@ from ..protocol.payment import Payment
 from ..protocol.signatures import SecretKey
 from ..protocol.wire import integer, listed, sized
 from .auditor import DAY, key_in
-from .customer import Customer, insist
+from .customer import Customer, change
 from .http import call, fetch, stream
 from .impostors.link import Link
 from .observers import Observers, archives_have_passed
@@ -111,7 +111,7 @@ class Outsiders:
     async def _replace_the_key(self, party: Customer) -> None:
         self.old[party.account] = old = Customer(self.session, party.key, party.account.bank)
         old.allowance, party.key = party.allowance, SecretKey()
-        await insist(self.session, str(party.account), "PUT", "/signer", {"key": party.key.public.hex()})
+        await change(self.session, str(party.account), "PUT", "/signer", {"key": party.key.public.hex()})
         await party.refresh()
 
     async def _pay(self, due: int, amount: int = 1234) -> None:

@@ -6,7 +6,7 @@ import json
 import shutil
 from pathlib import Path
 
-from ..record.customer import Customer, ask_bank, deposit, insist
+from ..record.customer import Customer, ask_bank, change, deposit, insist
 from ..record.http import fetch, gauge
 from ..record.purse import Purse
 from ..rig import Node, amending, mirrors
@@ -184,7 +184,7 @@ async def limits_and_closings_outlast_a_banks_disks(stage: Stage) -> str:
         generation = (await insist(session, limited.account))["generation"]
         generous = "PUT", f"/daily-limit?replaces={generation}", {"amount": "9000"}
         await insist(session, limited.account, *generous)
-        await insist(session, limited.account, "PUT", "/daily-limit", {"amount": "100"})
+        await change(session, limited.account, "PUT", "/daily-limit", {"amount": "100"})
         await insist(session, closed.account, "DELETE")
         stage.rig.kill([bank])
         for folder in folders:
@@ -193,7 +193,7 @@ async def limits_and_closings_outlast_a_banks_disks(stage: Stage) -> str:
         stage.rig.start([bank])
         await stage.ready(bank)
         await ask_bank(session, limited.account, *generous)
-        for reopening in (("PUT", ""), ("DELETE", "/frozen")):
+        for reopening in (("PUT", ""), ("DELETE", "/frozen?replaces=1")):
             await ask_bank(session, closed.account, *reopening)
         for purse, amount in ((limited, 71), (closed, 1)):
             await session.submit(purse.owner.sign(shop.account, 5000, 500), 0)

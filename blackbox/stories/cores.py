@@ -18,7 +18,7 @@ from xml.etree import ElementTree
 from ..journal import now
 from ..protocol.account import TREASURY, Account
 from ..protocol.payment import pay_back_reference
-from ..record.customer import Customer, deposit, insist, withdraw
+from ..record.customer import Customer, change, deposit, insist, withdraw
 from ..record.http import Answer, call, fetch
 from ..rig import Node, mirrors
 from .registry import story
@@ -211,7 +211,7 @@ class Trade:
             await insist(session, account, "PUT", "/frozen")
             await withdraw(session, account, name, 50)
             self.withdrawals += 1
-            await insist(session, account, "DELETE", "/frozen")
+            await change(session, account, "DELETE", "/frozen")
             await asyncio.sleep(0.3)
 
     def tasks(self) -> list[Coroutine[Any, Any, None]]:

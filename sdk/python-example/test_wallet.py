@@ -179,7 +179,7 @@ class Devnet(unittest.TestCase):
     def test_a_gap_that_ends_beyond_a_daily_limit_is_cancelled(self):
         wallet = self.device()
         wallet.finish(wallet.sign(wallet.catch_up(), self.bob, (50_000, 50_001), b"sofa", now() + HOUR))
-        self.order("daily-limit", amount="20")
+        self.order("daily-limit?replaces=1", amount="20")
         wallet = self.device()
         self.assertIsInstance(wallet.pay(self.bob, 3, b"tea", now() + HOUR), Confirmed)
         for cancel in wallet.cancels.values():

@@ -104,13 +104,20 @@ export class Devnet {
     return key;
   }
 
-  /** Gives bank 0 an order about an account, until it is in effect. */
-  order(method: string, path: string, body?: object): Promise<void> {
+  /** Gives bank 0 an order about an account, until it is in effect. A change replaces the account's present generation. */
+  async order(method: string, path: string, body?: object): Promise<void> {
     const token = readFileSync(join(this.dir, "keys/bank-0.token"), "utf8").trim();
-    const request = { method: method as "PUT", token, body };
-    return eventually("the order is in effect", () =>
-      call(this.node("bank", 0).http, `/v1/accounts/${path}`, request).catch(unlessLasting),
-    );
+    const insist = <T>(path: string, request: object) =>
+      eventually("the bank has answered", () =>
+        call<T>(this.node("bank", 0).http, `/v1/accounts/${path}`, { ...request, token }).catch(
+          unlessLasting,
+        ),
+      );
+    const [account = "", what = ""] = path.split("/");
+    if (["signer", "daily-limit"].includes(what) || (what === "frozen" && method === "DELETE")) {
+      path += `?replaces=${(await insist<{ generation: string }>(account, {})).generation}`;
+    }
+    await insist(path, { method, body });
   }
 
   /** Votes that are in no log. */

@@ -48,8 +48,8 @@ struct Failure;
 
 impl IntoResponses for Failure {
     fn responses() -> BTreeMap<String, RefOr<Response>> {
-        let description = "400 `malformed`; 401 `unauthorized`; 404 `unknown_account`, `unknown_order`; 409 `account_closed`, \
-            `stale_generation`, `deposit_conflict`, `deposit_too_large`, `withdrawal_conflict`, `insufficient_funds`; or 503 \
+        let description = "400 `malformed`, `replaces_required`; 401 `unauthorized`; 404 `unknown_account`, `unknown_order`; \
+            409 `account_closed`, `stale_generation`, `deposit_conflict`, `deposit_too_large`, `withdrawal_conflict`, `insufficient_funds`; or 503 \
             `catching_up`, after which the order may still take effect, so repeat it until the answer is another";
         let problem = ContentBuilder::new().schema(Some(Ref::from_schema_name("Problem"))).build();
         [(
@@ -66,6 +66,7 @@ impl From<Refused> for Problem {
         match refused {
             Refused::Undecided | Refused::Unspelled(_) => Self::unavailable("catching_up", refused),
             Refused::NotOpen => Self::not_found("unknown_account", refused),
+            Refused::ReplacesRequired => Self::bad_request("replaces_required", refused),
             Refused::Closed => conflict("account_closed", Retry::No),
             Refused::Conflict(Movement::Deposit, _)
             | Refused::LookAlike(Movement::Deposit)
@@ -115,7 +116,7 @@ pub async fn freeze(
     change(&api, &at, &query, Change::State(State::Frozen)).await
 }
 
-/// Lets the holder of a frozen account pay again, under a new allowance.
+/// Lets the holder of a frozen account pay again, under a new allowance. It needs `replaces`.
 #[utoipa::path(delete, path = "/v1/accounts/{account}/frozen", params(Address, ChangeQuery), security(("operator" = [])),
     responses((status = 200, description = "The order is in effect", body = AccountState), Failure))]
 pub async fn unfreeze(
@@ -127,7 +128,7 @@ pub async fn unfreeze(
     change(&api, &at, &query, Change::State(State::Open)).await
 }
 
-/// Replaces an account's key. Nothing that the old key first sends after the answer is confirmed.
+/// Replaces an account's key. Nothing that the old key first sends after the answer is confirmed. It needs `replaces`.
 #[utoipa::path(put, path = "/v1/accounts/{account}/signer", params(Address, ChangeQuery), request_body = Signer, security(("operator" = [])),
     responses((status = 200, description = "The order is in effect", body = AccountState), Failure))]
 pub async fn replace_key(
@@ -139,7 +140,7 @@ pub async fn replace_key(
     change(&api, &at, &query, Change::Signer(lines::strong(signer.key)?)).await
 }
 
-/// Limits what an account's holder can pay in each day, from midnight UTC. What it has paid today counts.
+/// Limits what an account's holder can pay in each day, from midnight UTC. What it has paid today counts. It needs `replaces`.
 #[utoipa::path(put, path = "/v1/accounts/{account}/daily-limit", params(Address, ChangeQuery), request_body = Sum, security(("operator" = [])),
     responses((status = 200, description = "The order is in effect", body = AccountState), Failure))]
 pub async fn set_daily_limit(
@@ -151,7 +152,7 @@ pub async fn set_daily_limit(
     change(&api, &at, &query, Change::DailyLimit(Some(lines::amount(sum.amount)?))).await
 }
 
-/// Lifts an account's daily limit.
+/// Lifts an account's daily limit. It needs `replaces`.
 #[utoipa::path(delete, path = "/v1/accounts/{account}/daily-limit", params(Address, ChangeQuery), security(("operator" = [])),
     responses((status = 200, description = "The order is in effect", body = AccountState), Failure))]
 pub async fn lift_daily_limit(

@@ -148,6 +148,9 @@ impl<R: Rows> Teller<R> {
                 self.queue_at_treasury(ticket, arrival, account, request)?
             }
             _ if self.address(account).is_the_banks() => self.answer(ticket, Err(Refused::NotOpen)),
+            Request::Change(change, None) if !change.only_stops() => {
+                self.answer(ticket, Err(Refused::ReplacesRequired))
+            }
             Request::Move(Movement::Withdrawal, name, amount) => {
                 self.desk(account).add(ticket, arrival, Errand::Withdraw(name, amount));
             }

@@ -25,7 +25,7 @@ pub enum Request {
     },
     /// Moves money, once for each name. A name fits in a reference, and an amount is above zero.
     Move(Movement, String, Amount),
-    /// Changes who may spend. If a generation is given, only while that is the account's.
+    /// Changes who may spend, but only while this is the account's generation. A freeze or a closing may leave the generation out.
     Change(Change, Option<Generation>),
     /// Records that a statement starts or ends at this time. The account is the treasury.
     Boundary(Timestamp, Checksum),
@@ -78,6 +78,10 @@ pub enum Refused {
     WentBackBeforeUpgrade,
     #[error("the account has only {0}")]
     Insufficient(Amount),
+    #[error(
+        "an unfreeze, a new key or a daily limit needs `replaces`, so that a late copy cannot undo a newer order; read the account's `generation`, give it as `replaces`, and keep that number when you repeat the order"
+    )]
+    ReplacesRequired,
     #[error("another order has changed the account since, and its generation is now {0}")]
     Stale(Generation),
     #[error(
@@ -96,6 +100,11 @@ impl Request {
 }
 
 impl Change {
+    /// Whether it can only take away the right to pay, so that it is safe however late it comes.
+    pub(super) fn only_stops(self) -> bool {
+        matches!(self, Self::State(State::Frozen | State::Closed))
+    }
+
     pub(super) fn applied(self, account: PublicKey, control: Control) -> Control {
         match self {
             Self::State(state) => Control { state, ..control },

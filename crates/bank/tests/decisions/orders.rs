@@ -15,15 +15,15 @@ use tallyline_service::api::bank::State;
 use crate::world::{CAROL, NOBODY, Process, World, deposit, entry};
 
 const FREEZE: Request = Request::Change(Change::State(State::Frozen), None);
-const UNFREEZE: Request = Request::Change(Change::State(State::Open), None);
+const UNFREEZE: Change = Change::State(State::Open);
 const DAY: Duration = Duration::from_secs(86_400);
 
 fn withdraw(name: &str, amount: u64) -> Request {
     Request::Move(Movement::Withdrawal, name.to_owned(), Amount(amount))
 }
 
-fn daily_limit(amount: u64) -> Request {
-    Request::Change(Change::DailyLimit(Some(Amount(amount))), None)
+fn daily_limit(amount: u64) -> Change {
+    Change::DailyLimit(Some(Amount(amount)))
 }
 
 /// Carol has 100.
@@ -92,7 +92,7 @@ fn a_process_that_does_not_know_that_it_is_superseded_gives_no_answer_that_has_b
     let (mut world, mut old) = start();
     world.order(&mut old, CAROL, FREEZE).unwrap();
     let mut new = world.start(None);
-    world.order(&mut new, CAROL, UNFREEZE).unwrap();
+    world.change(&mut new, CAROL, UNFREEZE).unwrap();
     world.order(&mut new, NOBODY, Request::OPEN).unwrap();
     old.has_feed = false;
     for (wallet, request) in [(CAROL, FREEZE), (NOBODY, deposit("cash", 1)), (NOBODY, withdraw("cash", 1))] {
@@ -131,7 +131,7 @@ fn another_revoking_cancel_goes_ahead_of_a_withdrawal_from_a_frozen_account() {
 fn an_accounts_revoking_cancels_take_one_range_between_them() {
     let (mut world, mut bank) = start();
     for number in 0..4 {
-        world.order(&mut bank, CAROL, daily_limit(10 + number)).unwrap();
+        world.change(&mut bank, CAROL, daily_limit(10 + number)).unwrap();
         world.order(&mut bank, CAROL, withdraw(&number.to_string(), 1)).unwrap();
         bank = world.start(None);
     }
@@ -180,7 +180,7 @@ fn a_freeze_that_is_repeated_after_a_skip_revokes_the_unfreeze_that_was_lost() {
     let freeze = Request::Change(Change::State(State::Frozen), Some(OPENING));
     world.order(&mut bank, CAROL, freeze.clone()).unwrap();
     let mut restored = world.boot(Some(&bank));
-    world.order(&mut bank, CAROL, UNFREEZE).unwrap();
+    world.change(&mut bank, CAROL, UNFREEZE).unwrap();
     world.lost = world.log.len();
     assert!(restored.teller.handle_skip().unwrap());
     world.order(&mut restored, CAROL, freeze).unwrap();
@@ -215,7 +215,7 @@ fn a_daily_limit_counts_what_the_holder_has_paid_that_day_whatever_the_banks_clo
         standing.grant(bank.teller.calendar().date(world.now)).unwrap().limit.0 - standing.known().0
     };
     world.pay(CAROL, 1, 10);
-    world.order(&mut bank, CAROL, Request::Change(Change::DailyLimit(Some(Amount(30))), None)).unwrap();
+    world.change(&mut bank, CAROL, daily_limit(30)).unwrap();
     world.order(&mut bank, CAROL, withdraw("fee", 5)).unwrap();
     world.pay(CAROL, CAROL, 7);
     assert_eq!(spendable(&mut world, &mut bank), 20);
@@ -229,7 +229,7 @@ fn a_daily_limit_counts_what_the_holder_has_paid_that_day_whatever_the_banks_clo
 fn an_order_that_changes_nothing_still_fences_an_older_one_that_comes_late() {
     let same =
         |key| [Change::State(State::Frozen), Change::Signer(key), Change::DailyLimit(None)].into_iter();
-    for (kind, names_the_generation) in (0..3).flat_map(|kind| [(kind, true), (kind, false)]) {
+    for (kind, names_the_generation) in [(0, false), (0, true), (1, true), (2, true)] {
         let (mut world, mut bank) = start();
         world.order(&mut bank, CAROL, FREEZE).unwrap();
         let read = Some(world.standing(&bank, CAROL).generation);
@@ -246,9 +246,21 @@ fn an_order_that_changes_nothing_still_fences_an_older_one_that_comes_late() {
 }
 
 #[test]
+fn no_order_that_could_let_someone_pay_is_taken_without_the_generation_that_it_replaces() {
+    let (mut world, mut bank) = start();
+    world.order(&mut bank, CAROL, FREEZE).unwrap();
+    let (frozen, payments) = (world.standing(&bank, CAROL), world.log.len());
+    for change in [UNFREEZE, Change::Signer(PublicKey([9; 32])), daily_limit(5), Change::DailyLimit(None)] {
+        let answer = world.order(&mut bank, CAROL, Request::Change(change, None));
+        assert_eq!(answer, Err(Refused::ReplacesRequired));
+    }
+    assert_eq!((world.standing(&bank, CAROL), world.log.len()), (frozen, payments));
+}
+
+#[test]
 fn a_day_that_has_begun_at_some_validators_gives_no_second_limit_for_the_last() {
     let (mut world, mut bank) = start();
-    world.order(&mut bank, CAROL, daily_limit(30)).unwrap();
+    world.change(&mut bank, CAROL, daily_limit(30)).unwrap();
     let evening = world.now.wall;
     for (time, amount) in [(evening, 10), (evening + DAY, 1), (evening, 15)] {
         world.now.wall = time;
@@ -269,7 +281,7 @@ fn a_day_that_has_begun_at_some_validators_gives_no_second_limit_for_the_last() 
 fn a_daily_limit_below_what_was_paid_today_still_lets_the_holder_cancel() {
     let (mut world, mut bank) = start();
     world.pay(CAROL, 1, 50);
-    world.order(&mut bank, CAROL, daily_limit(30)).unwrap();
+    world.change(&mut bank, CAROL, daily_limit(30)).unwrap();
     assert_eq!(world.standing(&bank, CAROL).grant(world.now.wall).unwrap().limit.0, 50);
 }
 
@@ -277,7 +289,7 @@ fn a_daily_limit_below_what_was_paid_today_still_lets_the_holder_cancel() {
 fn the_bank_cancels_what_a_daily_limit_puts_out_of_the_holders_reach_and_nothing_else() {
     for (end, known) in [(6, 0), (90, 90)] {
         let (mut world, mut bank) = start();
-        world.order(&mut bank, CAROL, daily_limit(5)).unwrap();
+        world.change(&mut bank, CAROL, daily_limit(5)).unwrap();
         let (carol, voters) = (world.sample.account(CAROL), [0, 1].map(ValidatorIndex).into_iter().collect());
         bank.teller.handle_fact(world.now, Fact::Void(carol, Range::below(Offset(end)), voters)).unwrap();
         bank.teller.clear_line(carol.key);
@@ -335,10 +347,10 @@ proptest! {
         let (mut world, mut bank) = start();
         world.pay(1, CAROL, 9);
         world.pay(CAROL, 1, 4);
-        let new_key = Request::Change(Change::Signer(PublicKey([9; 32])), None);
-        for request in [FREEZE, new_key, withdraw("fee", 5), UNFREEZE] {
-            world.order(&mut bank, CAROL, request).unwrap();
-        }
+        world.order(&mut bank, CAROL, FREEZE).unwrap();
+        world.change(&mut bank, CAROL, Change::Signer(PublicKey([9; 32]))).unwrap();
+        world.order(&mut bank, CAROL, withdraw("fee", 5)).unwrap();
+        world.change(&mut bank, CAROL, UNFREEZE).unwrap();
         let mut restored = world.boot(None);
         for terms in places.iter().map(|place| &world.log[place % world.log.len()]).chain(&world.log) {
             restored.teller.handle_fact(world.now, Fact::Confirmed(entry(&world.sample, terms))).unwrap();

@@ -469,8 +469,7 @@ fn a_closed_account_takes_the_deposits_that_restore_it_and_no_others() {
     for request in [Request::OPEN, closing, Request::OPEN, deposit("first", 1000)] {
         assert_eq!(world.order(&mut bank, CAROL, request), Ok(()));
     }
-    let reopening = Request::Change(Change::State(State::Open), None);
-    assert_eq!(world.order(&mut bank, CAROL, reopening), Err(Refused::Closed));
+    assert_eq!(world.change(&mut bank, CAROL, Change::State(State::Open)), Err(Refused::Closed));
     complete(&world, &mut bank);
     assert_eq!(world.order(&mut bank, CAROL, deposit(&sale.to_string(), 30)), Ok(()));
     for name in ["second", &"a".repeat(64)] {

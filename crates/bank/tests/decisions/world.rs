@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_bank::books::{Books, Entry, Fact, Memory, Movement, Standing};
-use tallyline_bank::teller::{Action, Phase, Refused, Request, Teller, Ticket};
+use tallyline_bank::teller::{Action, Change, Phase, Refused, Request, Teller, Ticket};
 use tallyline_payer::Now;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{Amount, BankIndex, Bundle, PaymentId, Round, Terms, Timestamp};
@@ -178,6 +178,13 @@ impl World {
         let ticket = self.ask(process, wallet, request);
         self.until(process, |it| it.answers.contains_key(&ticket));
         process.answers[&ticket]
+    }
+
+    /// Orders a change over the generation that the process shows.
+    #[track_caller]
+    pub fn change(&mut self, process: &mut Process, wallet: u64, change: Change) -> Result<(), Refused> {
+        let generation = self.standing(process, wallet).generation;
+        self.order(process, wallet, Request::Change(change, Some(generation)))
     }
 
     /// Confirms the payer's next payment.

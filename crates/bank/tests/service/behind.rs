@@ -34,6 +34,7 @@ async fn every_route_of_a_bank_that_is_cut_off_gives_a_horizon_or_asks_for_a_ret
     );
     routes.sort_by_key(|&route| route == ("delete", "/v1/accounts/{account}"));
     assert!(routes.len() >= 20);
+    let mut generation = 1;
     for ((method, route), wallet) in routes.into_iter().flat_map(|route| [(route, 0), (route, 3)]) {
         let account = sample.account(wallet);
         let cancel = Bundle::new(&sample.network, vec![sample.payment(wallet, wallet, 0, 1)]);
@@ -56,10 +57,13 @@ async fn every_route_of_a_bank_that_is_cut_off_gives_a_horizon_or_asks_for_a_ret
             (_, "statement") => (format!("wait_s=0&to={}", (Sample::EPOCH + PATIENCE * 10).0), json!({})),
             _ => (String::new(), json!({})),
         };
+        let is_change = ["/frozen", "/signer", "/daily-limit"].iter().any(|it| route.ends_with(it));
+        let query = if is_change { format!("replaces={generation}") } else { query };
         let path = (route.replace("{account}", &account.to_string()).replace("{name}", "cash"))
             .replace("{id}", &unheard.id(&sample.network).to_string());
         let verb = method.to_uppercase().parse().unwrap();
         let answer = rig.json(verb, &format!("{path}?{query}"), body.to_string()).await;
+        generation = answer["generation"].as_str().map_or(generation, |it| it.parse().unwrap());
         let has_horizon = answer["horizon"].as_u64() >= Some(unheard.terms.issued_at.0);
         let waits = answer["code"] == "catching_up" || answer["code"] == "incomplete";
         assert!((has_horizon || waits) && answer["retry"] != false, "{method} {path}: {answer}");
@@ -130,6 +134,8 @@ async fn a_replaced_key_gets_no_new_generation_while_orders_are_repeated_after_a
     let restore = serde_json::from_value::<Recovery>(restore).unwrap().restore.unwrap();
     rig.until(0, |_| true).await;
     for (path, body) in orders {
+        let read = rig.json(Method::GET, &format!("/v1/accounts/{account}"), String::new()).await;
+        let path = format!("{path}?replaces={}", read["generation"].as_str().unwrap());
         assert_eq!(rig.json(Method::PUT, &path, body).await["state"], "open");
         assert_eq!(code(rig.state(0).await), "catching_up");
     }

@@ -17,6 +17,17 @@ impl Rig {
         call(body.iter().fold(request, |request, body| request.json(body)), PATIENCE).await
     }
 
+    /// Orders a change over the account's present generation.
+    async fn change(
+        &self,
+        method: Method,
+        path: &str,
+        body: Option<Value>,
+    ) -> Result<AccountState, CallError> {
+        let generation = self.order(Method::GET, "", None).await?.generation;
+        self.order(method, &format!("{path}?replaces={generation}"), body).await
+    }
+
     fn orders(&self) -> reqwest::RequestBuilder {
         self.http.post(format!("http://{}/v1/orders", self.config.http.listen))
     }
@@ -54,12 +65,12 @@ async fn a_frozen_or_closed_account_gets_no_allowance_and_its_money_can_be_withd
     rig.order(Method::DELETE, &format!("/frozen?replaces={}", frozen.generation), None).await.unwrap();
     assert!(rig.state(0).await.unwrap().generation > frozen.generation);
 
-    assert_eq!(rig.order(Method::PUT, "/daily-limit", sum("50")).await.unwrap().limit, 50);
-    assert_eq!(rig.order(Method::DELETE, "/daily-limit", None).await.unwrap().limit, 1000);
+    assert_eq!(rig.change(Method::PUT, "/daily-limit", sum("50")).await.unwrap().limit, 50);
+    assert_eq!(rig.change(Method::DELETE, "/daily-limit", None).await.unwrap().limit, 1000);
 
     rig.order(Method::DELETE, "", None).await.unwrap();
     assert_eq!(code(rig.state(0).await), "account_closed");
-    for (method, path) in [(Method::PUT, ""), (Method::DELETE, "/frozen")] {
+    for (method, path) in [(Method::PUT, ""), (Method::DELETE, "/frozen?replaces=1")] {
         assert_eq!(code(rig.order(method, path, None).await), "account_closed");
     }
     assert_eq!(code(rig.order(Method::PUT, "/withdrawals/last", sum("1001")).await), "insufficient_funds");
@@ -120,10 +131,8 @@ async fn many_orders_take_effect_in_their_order_and_each_line_has_its_own_answer
         (json!({"deposit": carol, "name": "a", "amount": "70"}), "ok"),
         (json!({"deposit": carol, "name": "a", "amount": "71"}), "deposit_conflict"),
         (json!({"withdraw": carol, "name": "a", "amount": "20"}), "ok"),
-        (json!({"freeze": carol}), "ok"),
-        (json!({"signer": carol, "key": key}), "ok"),
-        (json!({"daily_limit": carol, "amount": "5"}), "ok"),
-        (json!({"unfreeze": carol}), "ok"),
+        (json!({"daily_limit": carol, "amount": "5", "replaces": "1"}), "ok"),
+        (json!({"signer": carol, "key": key, "replaces": "1"}), "stale_generation"),
         (json!({"close": dave}), "unknown_account"),
         (json!({"open": foreign}), "unknown_account"),
         (json!({"open": dave, "amount": "5"}), "malformed"),
@@ -137,7 +146,7 @@ async fn many_orders_take_effect_in_their_order_and_each_line_has_its_own_answer
     // As an editor on Windows saves it.
     assert_eq!(rig.bulk(format!("\u{feff}{}\n", lines(orders)).replace('\n', "\r\n")).await, expected);
     let state = rig.state(3).await.unwrap();
-    assert_eq!((state.balance, state.limit, state.signer), (50, 25, Some(key)));
+    assert_eq!((state.balance, state.limit, state.signer), (50, 25, None));
     assert_eq!(code(rig.state(6).await), "unknown_account");
 }
 
@@ -147,12 +156,45 @@ async fn an_account_stays_frozen_if_the_line_with_its_new_key_fails() {
     let (account, key) = (rig.sample.account(0), rig.sample.wallet(9).public());
     for (new_key, refusal) in [
         (json!({"signer": account, "key": "mistyped"}), "malformed"),
+        (json!({"signer": account, "key": key}), "replaces_required"),
         (json!({"signer": account, "key": key, "replaces": "1"}), "stale_generation"),
     ] {
-        let orders = lines([json!({ "freeze": account }), new_key, json!({ "unfreeze": account })]);
-        assert_eq!(rig.bulk(orders).await, ["ok", refusal, refusal]);
+        let frozen = rig.order(Method::PUT, "/frozen", None).await.unwrap().generation.to_string();
+        let orders = lines([new_key, json!({"unfreeze": account, "replaces": frozen})]);
+        assert_eq!(rig.bulk(orders).await, [refusal; 2]);
         assert_eq!(code(rig.state(0).await), "account_frozen");
     }
+}
+
+#[tokio::test]
+async fn a_late_copy_of_an_order_undoes_no_freeze_by_any_route_whether_or_not_it_names_a_generation() {
+    let rig = Rig::start().await;
+    let (account, key) = (rig.sample.account(0), rig.sample.wallet(9).public());
+    let read = rig.order(Method::PUT, "/frozen", None).await.unwrap().generation.to_string();
+    rig.change(Method::PUT, "/daily-limit", Some(json!({"amount": "1"}))).await.unwrap();
+    rig.change(Method::DELETE, "/frozen", None).await.unwrap();
+    let frozen = rig.order(Method::PUT, "/frozen", None).await.unwrap();
+    for (method, path, body, mut line) in [
+        (Method::DELETE, "/frozen", None, json!({"unfreeze": account})),
+        (Method::PUT, "/signer", Some(json!({"key": key})), json!({"signer": account, "key": key})),
+        (
+            Method::PUT,
+            "/daily-limit",
+            Some(json!({"amount": "5"})),
+            json!({"daily_limit": account, "amount": "5"}),
+        ),
+        (Method::DELETE, "/daily-limit", None, json!({"daily_limit": account})),
+    ] {
+        assert_eq!(code(rig.order(method.clone(), path, body.clone()).await), "replaces_required");
+        assert_eq!(rig.bulk(line.to_string()).await, ["replaces_required"]);
+        assert_eq!(
+            code(rig.order(method, &format!("{path}?replaces={read}"), body).await),
+            "stale_generation"
+        );
+        line["replaces"] = read.clone().into();
+        assert_eq!(rig.bulk(line.to_string()).await, ["stale_generation"]);
+    }
+    assert_eq!(rig.order(Method::GET, "", None).await.unwrap(), frozen);
 }
 
 #[tokio::test]

@@ -47,6 +47,12 @@ impl Rig {
         })
     }
 
+    /// Orders a change over the account's present generation.
+    pub fn change(&self, method: Method, account: Account, path: &str, body: Value) -> AccountState {
+        let path = format!("{path}?replaces={}", self.account(account).generation);
+        self.order(method, account, &path, body).unwrap()
+    }
+
     /// Gives many orders until all are in effect.
     pub fn carry_out(&self, bank: usize, orders: &[Value]) {
         let lines: String = orders.iter().map(|order| format!("{order}\n")).collect();
@@ -119,7 +125,7 @@ fn nothing_that_an_old_key_sends_after_a_freeze_a_new_key_or_a_closing_is_confir
     let new_key = json!({"key": SecretKey::generate().public()});
     let orders = [
         (Method::PUT, "/frozen", json!({})),
-        (Method::PUT, "/signer", new_key),
+        (Method::PUT, "/signer?replaces=1", new_key),
         (Method::DELETE, "", json!({})),
     ];
     for (thief, (method, path, body)) in thieves.iter().zip(orders) {
@@ -200,7 +206,8 @@ fn a_new_key_spends_the_same_address_and_pays_no_old_bill_again_and_the_old_key_
     assert!(pay("alice", "theft").expect(1).stderr.contains("frozen"));
 
     let key = rig.wallet("phone", &format!("create --account {alice}")).remove(0)["key"].take();
-    rig.carry_out(0, &[json!({"signer": alice, "key": key}), json!({"unfreeze": alice})]);
+    let rekeyed = rig.change(Method::PUT, alice, "/signer", json!({"key": key}));
+    rig.carry_out(0, &[json!({"unfreeze": alice, "replaces": rekeyed.generation.to_string()})]);
     assert!(pay("alice", "theft").expect(1).stderr.contains("key"));
     assert_eq!(pay("phone", "rent").json()["id"], rent["id"]);
     pay("phone", "tea").expect(0);
@@ -209,7 +216,7 @@ fn a_new_key_spends_the_same_address_and_pays_no_old_bill_again_and_the_old_key_
     rig.assert_spendable("phone", OPENING_DEPOSIT.0 - 305);
     rig.assert_spendable("bob", OPENING_DEPOSIT.0 + 300);
 
-    rig.carry_out(0, &[json!({"daily_limit": alice, "amount": "99"})]);
+    rig.change(Method::PUT, alice, "/daily-limit", json!({"amount": "99"}));
     pay("phone", "dinner").expect(1);
 }
 

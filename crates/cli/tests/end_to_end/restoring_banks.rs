@@ -68,14 +68,18 @@ fn a_bank_that_has_lost_both_disks_comes_back_unaided_returns_no_sale_and_repeat
         json!({"open": dave}),
         json!({"deposit": dave, "name": "cash", "amount": "500"}),
         json!({"withdraw": dave, "name": "fee", "amount": "20"}),
-        json!({"signer": dave, "key": erin.key}),
-        json!({"daily_limit": dave, "amount": "100"}),
-        json!({"freeze": dave}),
+        json!({"signer": dave, "key": erin.key, "replaces": "1"}),
         json!({"open": erin}),
     ];
     orders.extend((0..300).map(|name| json!({"deposit": erin, "name": name.to_string(), "amount": "1"})));
     orders.push(json!({"close": erin}));
     rig.carry_out(1, &orders);
+    let replaces = rig.account(dave).generation.to_string();
+    orders.extend([
+        json!({"daily_limit": dave, "amount": "100", "replaces": replaces}),
+        json!({"freeze": dave}),
+    ]);
+    rig.carry_out(1, &orders[orders.len() - 2..]);
     let show = |rig: &Rig| {
         [dave, erin].map(|it| AccountState {
             horizon: None,
@@ -90,7 +94,7 @@ fn a_bank_that_has_lost_both_disks_comes_back_unaided_returns_no_sale_and_repeat
     assert_eq!(show(&rig), before);
     orders.retain(|order| *order != json!({"open": erin}));
     rig.carry_out(1, &orders);
-    // Dave's changes name no generation, so they fence older ones.
+    // Dave's freeze names no generation, so it fences older orders.
     let mut after = show(&rig);
     assert!(std::mem::replace(&mut after[0].generation, before[0].generation) > before[0].generation);
     assert_eq!(after, before);

@@ -16,7 +16,7 @@
 //! | `GET /v1/recovery`; `POST …/skip`, `…/complete` | the operator | [`Recovery`], for when every archive has lost some of the treasury's history |
 //!
 //! The operator sends `Authorization: Bearer <token>`. An order is answered with the [`AccountState`] once it is in effect, and
-//! it is safe to repeat it. One that gets 503 may still take effect.
+//! it is safe to repeat it. One that gets 503 may still take effect. An unfreeze, a new key and a daily limit need a [`ChangeQuery`].
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
@@ -196,6 +196,7 @@ pub struct Signer {
 #[serde(deny_unknown_fields)]
 pub struct ChangeQuery {
     /// The order is carried out only while this is the account's `generation`. Otherwise it gets 409 `stale_generation`.
+    /// An unfreeze, a new key and a daily limit get 400 `replaces_required` without it. A freeze or a closing may leave it out.
     #[param(value_type = Option<String>, pattern = "^[0-9]{1,19}$")]
     pub replaces: Option<Generation>,
 }
@@ -279,7 +280,7 @@ pub struct OrderLine {
     /// A public key, in hex.
     #[schema(value_type = Option<String>, pattern = "^[0-9a-fA-F]{64}$")]
     pub key: Option<PublicKey>,
-    /// The generation that a change must find. See the single routes.
+    /// The generation that a change must find. `unfreeze`, `signer` and `daily_limit` need it, and each change begins a new one.
     #[serde(default, with = "text::optional")]
     #[schema(value_type = Option<String>, pattern = "^[0-9]{1,19}$")]
     pub replaces: Option<u64>,

@@ -115,6 +115,7 @@ impl Scene {
 
     fn order(&self, account: Account, path: &str, body: Value) {
         let (bank, path) = (account.bank.as_usize(), format!("/v1/accounts/{account}{path}"));
+        let path = format!("{path}?replaces={}", self.rig.account(account).generation);
         let token = self.rig.devnet.operator_token(bank).unwrap();
         let answer = self.ask(Role::Bank.node(bank), Method::PUT, &path, Some(token.trim()), Some(&body));
         assert_eq!(answer.status, 200, "{}", answer.json());
