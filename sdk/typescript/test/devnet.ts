@@ -107,15 +107,19 @@ export class Devnet {
   /** Gives bank 0 an order about an account, until it is in effect. A change replaces the account's present generation. */
   async order(method: string, path: string, body?: object): Promise<void> {
     const token = readFileSync(join(this.dir, "keys/bank-0.token"), "utf8").trim();
-    const insist = <T>(path: string, request: object) =>
-      eventually("the bank has answered", () =>
-        call<T>(this.node("bank", 0).http, `/v1/accounts/${path}`, { ...request, token }).catch(
-          unlessLasting,
-        ),
-      );
+    const insist = async (path: string, request: object) => {
+      let generation: unknown;
+      await eventually("the bank has answered", async () => {
+        const url = this.node("bank", 0).http;
+        const answer = call<{ generation: string }>(url, `/v1/accounts/${path}`, { ...request, token });
+        generation = await answer.then((it) => it.generation, unlessLasting);
+        return generation !== false;
+      });
+      return generation;
+    };
     const [account = "", what = ""] = path.split("/");
     if (["signer", "daily-limit"].includes(what) || (what === "frozen" && method === "DELETE")) {
-      path += `?replaces=${(await insist<{ generation: string }>(account, {})).generation}`;
+      path += `?replaces=${await insist(account, {})}`;
     }
     await insist(path, { method, body });
   }
