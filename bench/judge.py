@@ -6,14 +6,15 @@
 
 import json
 import math
-import re
 import subprocess
 import sys
 import tempfile
 from collections import Counter, defaultdict
-from itertools import accumulate, pairwise
+from itertools import accumulate
 from pathlib import Path
 
+import breakdown
+from counters import grown, quantile_ms
 from phases import phases
 from scenarios import AT_S, EARLY_S, RIVAL_AFTER_S
 from series import by_second
@@ -50,6 +51,7 @@ def judge(run, programs):
         report["stages_ms"], report["counters"] = metrics(folder)
         report["by_second"] = by_second(folder)
         report["stages_p99_ms"], report["slowest_nodes"] = tails(folder)
+        report["breakdown"] = breakdown.gather(folder, machines)
         report["readers_slow_until_s"] = [slow_until(path, report) for path in sorted(folder.glob("watch-*.json"))]
     report["bytes_per_payment"] = bytes_per_payment(machines, report["honest_confirmed"])
     report.update(recovery(report, scenario))
@@ -86,27 +88,6 @@ def late_rivals(folder, report, scenario):
     return {"sent": len(firsts), "first_stamped_by_all_struck": len(firsts & stamped)}
 
 
-def counts(path):
-    text = path.read_text() if path.exists() else ""
-    found = re.findall(r"^(\S+_(?:seconds_sum|seconds_count|seconds_bucket|total)(?:\{.*\})?) (\S+)$", text, re.M)
-    return Counter({name.removeprefix("tallyline_"): float(value) for name, value in found})
-
-
-def grown(path):
-    """What a node has counted from the load's start. Counts that have fallen are a new process's."""
-    after, before = counts(path), counts(path.with_suffix(".before"))
-    return after - before if after >= before else after
-
-
-def p99_ms(counted, stage):
-    """It is interpolated within its bucket."""
-    prefix = f'{stage}_seconds_bucket{{le="'
-    buckets = sorted((float(name[len(prefix) : -2]), count) for name, count in counted.items() if name.startswith(prefix))
-    rank = 0.99 * buckets[-1][1]
-    (low, below), (high, count) = next(pair for pair in pairwise([(0, 0), *buckets]) if pair[1][1] >= rank)
-    return round(1000 * (low + (min(high, 2 * low or high) - low) * (rank - below) / (count - below)), 1)
-
-
 def tails(folder):
     """Each timed stage's p99, and the three nodes at which its mean was longest, with their means and p99s."""
     nodes = {path.stem: grown(path) for path in folder.glob("*.metrics")}
@@ -114,8 +95,8 @@ def tails(folder):
     for stage in sorted(name.removesuffix("_seconds_count") for name in sums if name.endswith("_seconds_count")):
         timed = {node: it for node, it in nodes.items() if it[f"{stage}_seconds_count"]}
         means = Counter({node: 1000 * it[f"{stage}_seconds_sum"] / it[f"{stage}_seconds_count"] for node, it in timed.items()})
-        slowest[stage] = {node: [round(mean, 1), p99_ms(timed[node], stage)] for node, mean in means.most_common(3)}
-    return {stage: p99_ms(sums, stage) for stage in slowest}, slowest
+        slowest[stage] = {node: [round(mean, 1), quantile_ms(timed[node], stage, 0.99)] for node, mean in means.most_common(3)}
+    return {stage: quantile_ms(sums, stage, 0.99) for stage in slowest}, slowest
 
 
 def metrics(folder):

@@ -31,6 +31,7 @@ from pathlib import Path
 
 import scenarios
 import series
+import usage
 from layout import Layout, speed
 from meeting import Venue, Visitor
 from scenarios import SAVING_S, TILLS_S
@@ -292,10 +293,11 @@ class Run:
         for node in self.placed.get(self.host, []):
             (self.results / f"{node}.before").write_bytes(get(self.url(node) + "/metrics") or b"")
         time.sleep(max(0, self.start - time.time()))
-        before, lost = processor_ticks(), losses()
+        before, lost, used = processor_ticks(), losses(), usage.read()
         time.sleep(self.scenario.seconds - 0.5)
         total, idle, stolen = (now - then for now, then in zip(processor_ticks(), before))
         self.notes.update(busy=round(1 - idle / total, 2), stolen=round(stolen / total, 2))
+        (self.results / f"{self.host}.usage").write_text(json.dumps(usage.between(used, usage.read())))
         self.notes["lost"] = {name: count - lost[name] for name, count in losses().items() if count > lost[name]}
 
     def meter_each_second(self):

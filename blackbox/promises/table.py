@@ -11,7 +11,7 @@ WORDS = dict(re.findall(r"^\| ([BDE]\d+) \| (.*) \|$", (ROOT / "docs" / "promise
 PROMISES = list(WORDS)
 BEYOND = {
     "B12": "it needs many machines: see blackbox/README.md",
-    "D49": "`cargo xtask test` runs the README's commands",
+    "D49": "`cargo xtask test --all` runs the README's commands",
 }
 NAMES_SHOWN = 4
 

@@ -8,12 +8,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 
-use crate::Step;
+use crate::{Step, failures};
 
 /// These take every core, and Cargo lets only one run at a time.
-const COMPILING: [&str; 4] = ["format", "lint", "fuzz", "build"];
+const COMPILING: [&str; 5] = ["compile", "format", "lint", "fuzz", "build"];
 /// The steps of a lane take turns. The other tests make one more lane, since they share `node_modules`.
 const LANES: [&[&str]; 3] = [&["rust"], &["blackbox", "stories"], &["upgrade"]];
+/// Each lane runs real networks, whose tests time out if they have too few cores. A smaller machine runs fewer lanes.
+const CORES_A_LANE: usize = 6;
 
 type Outcome = (&'static str, Result<()>, Duration);
 
@@ -27,9 +29,11 @@ pub fn run(steps: &[Step]) -> ExitCode {
     };
     let mut outcomes: Vec<_> = first.into_iter().map(here).collect();
     let compiled = outcomes.len();
-    let mut lanes = vec![Vec::new(); LANES.len() + 1];
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let mut lanes = vec![Vec::new(); (cores / CORES_A_LANE).clamp(1, LANES.len() + 1)];
     for step in tests {
-        lanes[LANES.iter().position(|lane| lane.contains(&step.0)).unwrap_or(LANES.len())].push(step);
+        let lane = LANES.iter().position(|lane| lane.contains(&step.0)).unwrap_or(LANES.len()) % lanes.len();
+        lanes[lane].push(step);
     }
     std::thread::scope(|scope| {
         let in_turn =
@@ -39,14 +43,20 @@ pub fn run(steps: &[Step]) -> ExitCode {
             lanes.into_iter().flat_map(|lane| lane.join().expect("running a command does not panic")),
         );
     });
-    for (name, ..) in outcomes[compiled..].iter().filter(|(_, outcome, _)| outcome.is_err()) {
-        repeat_failures(name);
+    let failed = outcomes[compiled..].iter().filter(|(_, outcome, _)| outcome.is_err());
+    let outputs: Vec<_> = failed.map(|(name, ..)| (*name, output_of(name))).collect();
+    for (name, output) in &outputs {
+        eprintln!("\n=== {name} has failed");
+        failures::details(output).iter().for_each(|line| eprintln!("{line:.300}"));
     }
     eprintln!();
     for (name, outcome, took) in &outcomes {
         let verdict =
             outcome.as_ref().map_or_else(|error| format!("FAILED: {error:#}"), |()| "ok".to_owned());
         eprintln!("{name:<14} {:>4} s  {verdict}", took.as_secs());
+    }
+    for (name, output) in &outputs {
+        failures::names(output).iter().for_each(|line| eprintln!("{name}: {line:.200}"));
     }
     if outcomes.iter().all(|(_, outcome, _)| outcome.is_ok()) { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
@@ -73,12 +83,6 @@ fn log_of(name: &str) -> PathBuf {
     crate::shell::target().join(format!("{name}.log"))
 }
 
-/// Prints a failed step's panics and last lines again, for whoever sees only the end of a run.
-fn repeat_failures(name: &str) {
-    let log = std::fs::read(log_of(name)).unwrap_or_default();
-    let log = String::from_utf8_lossy(&log);
-    let lines: Vec<_> = log.lines().collect();
-    eprintln!("\n=== {name} has failed");
-    let panics = lines.windows(4).filter(|it| it[0].contains("panicked at")).take(5).flatten();
-    panics.chain(&lines[lines.len().saturating_sub(30)..]).for_each(|line| eprintln!("{line:.300}"));
+fn output_of(name: &str) -> String {
+    String::from_utf8_lossy(&std::fs::read(log_of(name)).unwrap_or_default()).into_owned()
 }
