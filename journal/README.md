@@ -55,6 +55,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [Taking turns](wallets/taking-turns.md): how a slow device gets a quicker one with the same key to pause.
 - [Leaving a node that hides](wallets/exodus.md): its tills move a few at a time. Also what fills one machine at the peak.
 - [Bills and receipts that outlive a backup](wallets/bills-and-receipts.md): no bill is forgotten, and every receipt reaches the archives. *Partly superseded.*
+- [A batch's repeated rows](wallets/repeated-rows.md): payee, amount and time in place of 900 lines about spelling.
 - [Wallets and tills that do not age](wallets/quick-clients.md): an index that can be thrown away, shared votes, and files of payments.
 - [The payer, the till and the SDK near their limits](wallets/clients-near-their-limits.md): timing stages where profiles are flat.
 - [A checkout that ends definitely](wallets/checkout.md): why the till decides, and how it pays back once across backups. *Partly superseded.*

@@ -57,7 +57,8 @@ class Customers:
                 (random.choice(others), random.randint(1, 9), f"bill {random.randbytes(8).hex()}")
                 for _ in range(self.rows)
             ]
-            while not self._try(name, bills):
+            begun_at = time.time_ns() // 1000
+            while not self._try(name, bills, begun_at):
                 time.sleep(0.2)
             for payee, amount, _ in bills:
                 self.move(name, -amount)
@@ -65,11 +66,11 @@ class Customers:
             with self._lock:
                 self.paid += len(bills)
 
-    def _try(self, name: str, bills: list[tuple[str, int, str]]) -> bool:
+    def _try(self, name: str, bills: list[tuple[str, int, str]], begun_at: int) -> bool:
         rows = [(self.accounts[payee], str(amount), reference) for payee, amount, reference in bills]
         what = ["--to", rows[0][0], "--amount", rows[0][1], "--reference", rows[0][2]]
         if len(rows) > 1:
-            what = ["--batch", f"{name}.csv"]
+            what = ["--batch", f"{name}.csv", "--new-since", str(begun_at)]
             lines = ["address,amount,reference", *map(",".join, rows)]
             (self.net.folder / what[1]).write_text("\n".join(lines) + "\n")
         line = [str(self.net.program), "pay", "--network", "network.toml", "--wallet", f"wallets/{name}", *what]

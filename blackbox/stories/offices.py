@@ -41,7 +41,7 @@ async def a_batch_pays_each_row_once(stage: Stage) -> str:
 
     async def pay(life_s: float) -> int:
         report.unlink(missing_ok=True)
-        options = option, wallet, "--batch", file, "--report", report, "--timeout-s", 2
+        options = option, wallet, "--batch", file, "--report", report, "--timeout-s", 2, "--new-since", begun_at
         done = await stage.session.command("pay", *options, timeout_s=life_s)
         if done["code"] in (0, 1) and (report.exists() or not done["code"]):
             rows = list(csv.DictReader(report.read_text("utf-8-sig").splitlines()))
@@ -52,11 +52,14 @@ async def a_batch_pays_each_row_once(stage: Stage) -> str:
                 verdict(said.setdefault(row["reference"], row["id"]) == row["id"], f"{row} had another id")
         return int(done["code"])
 
+    begun_at = now()
     write(0)
     file.write_text(file.read_text() + f"{str(staff[0].account)[:-1]},1,a typo\n")
     verdict(await pay(120) == 2, "a file with a wrong row is not refused")
     async with stage.upset("gateway", "archive", "bank", "quorum"):
         for month in range(1, FILES + 1):
+            # The months are seconds apart, so the last one's wages would pass for this one's.
+            begun_at = now()
             due |= write(month)
             backup = shutil.copytree(wallet, folder / "backup")
             for turn in itertools.count():

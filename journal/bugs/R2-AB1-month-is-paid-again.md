@@ -1,5 +1,7 @@
 # AB1. A batch pays `01/2027` or `März 2027` again once it is saved as a day or a serial number
 
+*Superseded: a batch no longer compares spellings, and [goes by payee, amount and time](../wallets/repeated-rows.md).*
+
 **Promise.** D53, and payroll.md's rule for respelled dates.
 
 **Trigger.** Pay a CSV with the reference `01/2027`, `04.2027`, `07-2027`, `2027/06`, `März 2027`, `Mai 2027` or `September 5, 2027`. Run it again with that cell as a serial (`46388`) or an ISO day (`2027-02-01`). The script writes these forms; no spreadsheet was run.

@@ -1,5 +1,7 @@
 # AB3. A respelled row is paid again if the file also has the row in its first spelling
 
+*Superseded: a batch no longer compares spellings, and [goes by payee, amount and time](../wallets/repeated-rows.md).*
+
 **Promise.** D53; payroll.md: "Of März, MÃ¤rz, ... only the first to come is paid", and `46392` is refused once `2027-01-05` has been paid.
 
 **Trigger.** Pay `Lohn März`. Then run a merged file with both `Lohn März` and `Lohn MÃ¤rz`, same payee and amount. Likewise `M?rz`, `46392` and `1.2027`.

@@ -1,5 +1,7 @@
 # More months and days were paid again once they were saved as dates
 
+*Superseded: a batch no longer compares spellings, and [goes by payee, amount and time](../wallets/repeated-rows.md).*
+
 **Found by** a tester of the clients (a model).
 
 **How it showed.** Batches paid both `01/2027` and `2027-01-01T00:00:00`, both `Okt 2027` and `46661`, both `June 7 2027` and its serial number, and seven more such pairs.

@@ -1,5 +1,7 @@
 # A reference was paid again once its accents were garbled
 
+*Superseded: a batch no longer compares spellings, and [goes by payee, amount and time](../wallets/repeated-rows.md).*
+
 - **Found by:** a tester of the clients (a model).
 - **How it showed:** `Lohn März` and `Lohn MÃ¤rz` were both paid. By reading, so were `46392` and then `2027-01-05`, and `January 2027` and its number.
 - **Cause:** the other spellings knew no encodings, and dates in only one form and direction.

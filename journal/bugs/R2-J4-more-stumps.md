@@ -1,5 +1,7 @@
 # More rows that an earlier release had cut short were paid again
 
+*Superseded: a batch no longer compares spellings, and [goes by payee, amount and time](../wallets/repeated-rows.md).*
+
 **Found by** a tester of the batch's fixes (a model).
 
 **How it showed.** The whole file paid `01/2027 wage` after its stump `01`. So it did `inv 1002` after `inv 100`, in a file whose first row had been paid by an earlier run.

@@ -1,5 +1,7 @@
 # Other bills were refused as respellings
 
+*Superseded: a batch no longer compares spellings, and [goes by payee, amount and time](../wallets/repeated-rows.md).*
+
 **Found by** a tester of the batch's fixes (a model).
 
 **How it showed.** A file was refused for `4711Z` after `4711T`, `815` after `815-0`, or `2026-11-001` after `2026-11`. A restored wallet refused a pain.001 with `rent 10` after `rent 1`.

@@ -1,5 +1,7 @@
 # A batch paid a row again once its reference was marked as text, or rounded
 
+*Superseded: a batch no longer compares spellings, and [goes by payee, amount and time](../wallets/repeated-rows.md).*
+
 - **Found by:** a tester of payroll files (a model).
 - **How it showed:** `1001` and `'1001` were both paid, as were `="0042"` and `0042`, and a number of 19 digits and its rounding to 15.
 - **Cause:** the only other spelling that a batch looked up was the date behind a serial number.

@@ -1,5 +1,7 @@
 # A row was paid twice when `01.2027` became `1.2027`
 
+*Superseded: a batch no longer compares spellings, and [goes by payee, amount and time](../wallets/repeated-rows.md).*
+
 Status: fixed
 
 **Found by.** A tester of the clients (a model).

@@ -1,5 +1,7 @@
 # A reference that was garbled in two ways was paid twice
 
+*Superseded: a batch no longer compares spellings, and [goes by payee, amount and time](../wallets/repeated-rows.md).*
+
 Status: fixed
 
 **Found by.** A tester of the clients' fixes (a model).

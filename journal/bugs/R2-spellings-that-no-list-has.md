@@ -1,5 +1,7 @@
 # A row was paid again in a spelling that no list had
 
+*Superseded: a batch no longer compares spellings, and [goes by payee, amount and time](../wallets/repeated-rows.md).*
+
 **Found by** testers of batches (models).
 
 **How it showed.** Batches paid both `46388` and then `01/2027` or a month in a seventh language, `12E3` and `12000`, `(123)` and `-123`, `R&D` and `R+D`, and `März` and `Mrz`. A pain.001 was not compared with numbers and dates that a CSV file had paid.

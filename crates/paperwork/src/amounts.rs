@@ -37,6 +37,14 @@ pub fn decimal(currency: &Currency, text: &str) -> Result<Amount, String> {
     scaled(currency, text, &digits, fraction)
 }
 
+/// Whether a sound [`decimal`] could be the start of another amount, as `32` and `3250.5` could, or `1.25` of `1.250,00`.
+pub(crate) fn may_be_cut(currency: &Currency, text: &str) -> bool {
+    let has_every_decimal = without_unit(currency, text)
+        .rsplit_once(['.', ','])
+        .is_some_and(|(whole, fraction)| whole.len() > 3 && fraction.len() == usize::from(currency.decimals));
+    !units(currency).any(|unit| text.ends_with(unit)) && !has_every_decimal
+}
+
 /// Fails if a [`decimal`] has one mark, which could as well set its thousands apart.
 pub(crate) fn check_not_thousands(currency: &Currency, text: &str) -> Result<(), String> {
     match without_unit(currency, text).split_once(['.', ',']) {

@@ -1,12 +1,12 @@
 //! A file of payments to make.
 
 use foldhash::HashMap;
-use tallyline_protocol::{Account, Currency, Reference, Timestamp, appearance, pasted};
+use tallyline_protocol::{Account, Currency, Timestamp, pasted};
 
 use crate::pain001::{self, Origin};
 use crate::sheet::{Row, Sheet};
 use crate::transfer::{MAX_TRANSFERS, Transfer, reference, too_many};
-use crate::{Directory, Faults, amounts, cell_dates, dates, garbling, quoted, respelling};
+use crate::{Directory, Faults, amounts, cell_dates, dates, is_among, quoted};
 
 /// The longest file.
 pub const MAX_BYTES: u64 = 512 << 20;
@@ -27,13 +27,14 @@ pub struct Batch {
 }
 
 impl Batch {
-    /// Reads a CSV file or a pain.001 that `payer` is to pay at `now`.
+    /// Reads a CSV file or a pain.001 that `payer` is to pay at `now`. If a `total` is given, its amounts must add up to that.
     pub fn read(
         file: &[u8],
         currency: &Currency,
         directory: &Directory,
         payer: Account,
         now: Timestamp,
+        total: Option<u64>,
     ) -> Result<Self, Faults> {
         let text = pasted::file(file);
         let batch = match text.trim_ascii_start().starts_with(b"<") {
@@ -41,34 +42,29 @@ impl Batch {
                 let (transfers, origin) = pain001::read(file, currency, directory, payer, now)?;
                 Self { transfers, origin: Some(origin) }
             }
-            false => read_sheet(&text, currency, directory, now)?,
+            false => read_sheet(&text, currency, directory, now, total.is_some())?,
         };
         if batch.transfers.is_empty() {
             return Err("it has no payments".to_owned().into());
         }
         let (mut faults, mut bills) = (Faults::default(), HashMap::default());
         for it in &batch.transfers {
-            let name = appearance(respelling::unmarked(&String::from_utf8_lossy(it.reference.as_bytes())));
-            if let Some(earlier) = bills.insert((it.payee, name), it) {
+            if let Some(earlier) = bills.insert((it.payee, it.reference.appearance()), it) {
                 let (place, earlier) = (batch.place(it), batch.place(earlier));
                 faults.add(format_args!("{place}: it has the payee and reference of {earlier}, so only one would be paid; give each its own reference"));
             }
         }
+        if let Some(total) = total.map(u128::from).filter(|&total| total != batch.total()) {
+            let [sum, total] =
+                [batch.total(), total].map(|it| format!("{it} ({})", amounts::readable(currency, it)));
+            faults.add(format_args!("its amounts add up to {sum}, but --total is {total}"));
+        }
         faults.check().map(|()| batch)
     }
 
-    /// The references that a spreadsheet may have turned into a transfer's, such as `2027-01-05` for `46392`, or `'1001` for
-    /// `1001` and the reverse. A transfer is not new if one of them has a payment.
-    pub fn other_spellings(&self, transfer: &Transfer) -> Vec<Reference> {
-        let Some(text) = transfer.reference.as_text() else { return Vec::new() };
-        let mut spellings = garbling::encoded_otherwise(text);
-        // No spreadsheet saves a pain.001. `Precedents` compares it with what a spreadsheet may have paid.
-        if self.origin.is_none() {
-            spellings.extend(respelling::marked_otherwise(text));
-            spellings.extend(cell_dates::spellings(respelling::unmarked(text)));
-            spellings.extend(respelling::before_lost_digits(text));
-        }
-        spellings.iter().filter(|&it| it != text).filter_map(|it| Reference::new(it.as_bytes())).collect()
+    /// The sum of its amounts.
+    pub fn total(&self) -> u128 {
+        self.transfers.iter().map(|it| u128::from(it.amount.0)).sum()
     }
 
     /// Where a transfer is in the file, for a message.
@@ -82,31 +78,30 @@ fn read_sheet(
     currency: &Currency,
     directory: &Directory,
     now: Timestamp,
+    has_total: bool,
 ) -> Result<Batch, Faults> {
     let in_decimals = amounts::column(currency);
-    let sheet = Sheet::new(file, &["address", "iban", "amount", &in_decimals, "reference"])?;
+    let sheet = Sheet::new(file, &["address", "iban", "amount", "amount_minor", &in_decimals, "reference"])?;
     if sheet.has_more_rows_than(MAX_TRANSFERS) {
         return Err(too_many().into());
     }
     let (addresses, ibans, references) =
         (sheet.column("address")?, sheet.column("iban")?, sheet.required("reference")?);
     addresses.or(ibans).ok_or("the header has no column `address` or `iban`".to_owned())?;
-    let (column, is_minor) = match (sheet.column("amount")?, sheet.column(&in_decimals)?) {
-        (Some(column), None) => (column, true),
-        (None, Some(column)) => (column, false),
+    let (plain, minor) = (sheet.column("amount")?, sheet.column("amount_minor")?);
+    let (column, is_minor) = match (plain, minor, sheet.column(&in_decimals)?) {
+        (Some(column), None, None) | (None, Some(column), None) => (column, true),
+        (None, None, Some(column)) => (column, false),
         _ => {
             let found = quoted(&sheet.columns().join(", "));
-            return Err(format!("the header needs either `amount`, in minor units, or `{in_decimals}`, in decimals; it has {found}").into());
+            return Err(format!("the header needs either `{in_decimals}`, in decimals, or one of `amount_minor` and `amount`, in minor units; it has {found}").into());
         }
     };
     let all = |names: &str| {
         let plain = |at: usize| sheet.columns()[at].replace(|it: char| !it.is_ascii() || it == '?', "");
-        Vec::from_iter((0..sheet.columns().len()).filter(|&at| respelling::is_among(names, &plain(at))))
+        Vec::from_iter((0..sheet.columns().len()).filter(|&at| is_among(names, &plain(at))))
     };
     let (currencies, days) = (all(CURRENCY_COLUMNS), all(DATE_COLUMNS));
-    // An address that is cut fails its checksum, and an IBAN is not in the directory.
-    let last_unchecked =
-        currencies.iter().chain(&days).fold(column.max(references), |last, &at| last.max(at));
     // Only the other rows show whether `1.250` has three decimals.
     let mut has_full_stops_in_thousands = false;
     if currency.decimals >= 3 && !is_minor {
@@ -147,6 +142,16 @@ fn read_sheet(
                 .map_or(Ok(()), |it| amounts::check_currency(currency, it))?;
         }
         days.iter().try_for_each(|&at| check_due(row.text(at)?, now))?;
+        // A cut address fails its checksum, and a cut IBAN is not in the directory. But a cut can remove a currency or a day, or make
+        // a day an earlier one.
+        for (columns, whole_bytes) in [(&currencies, 1), (&days, dates::DATE_BYTES)] {
+            if columns
+                .iter()
+                .any(|&at| !row.is_whole_through(at) && row.text(at).is_ok_and(|it| it.len() < whole_bytes))
+            {
+                return Err("it has no line end, so the file may have been cut short before the end of its currency or day; if the row is whole, add a line end".to_owned());
+            }
+        }
         if has_full_stops_in_thousands {
             amounts::check_not_thousands(currency, row.text(column)?)?;
         }
@@ -155,15 +160,28 @@ fn read_sheet(
                 .map_err(|fault| format!("{fault}; a column `{in_decimals}` takes decimals"))?,
             false => amounts::decimal(currency, row.text(column)?)?,
         };
-        let text = row.text(references)?;
-        if !row.is_marked_as_text(references) {
-            respelling::check(text)?;
+        if plain.is_some() && currencies.iter().any(|&at| row.text(at) != Ok("")) {
+            let (number, as_minor) = (amount.0, amounts::readable(currency, amount.0.into()));
+            return Err(format!(
+                "the amount {number} beside a currency could be {number} {} or, in minor units, {as_minor}; name its column `{in_decimals}` for the first, or `amount_minor` for the second",
+                currency.code
+            ));
         }
-        let reference = reference(text)?;
-        if !row.is_whole_through(last_unchecked) {
-            return Err("it has no line end, so the file may have been cut short; if the row is whole, add a line end, or make the payee the last column".to_owned());
+        if !has_total
+            && !row.is_whole_through(column)
+            && (is_minor || amounts::may_be_cut(currency, row.text(column)?))
+        {
+            return Err("the file ends in its amount, with no line end, so that may have been cut short; give the sum of all rows with --total, or if the row is whole, add a line end".to_owned());
         }
-        Ok(Transfer { row: row.number, payee, amount, reference })
+        let (text, marked) = (row.text(references)?, row.marked_text(references)?);
+        check_not_rounded(marked)?;
+        Ok(Transfer {
+            row: row.number,
+            payee,
+            amount,
+            reference: reference(text)?,
+            was_marked: text != marked,
+        })
     };
     // Sorting a sheet can move its header down.
     let mut stray = None;
@@ -174,6 +192,17 @@ fn read_sheet(
     let mut transfers = Vec::new();
     sheet.each(|row| read(row).map(|transfer| transfers.push(transfer)))?;
     Ok(Batch { transfers, origin: None })
+}
+
+/// Fails for a reference such as `1.2E+11`. A spreadsheet saves many long numbers as that, so a new bill would pass for a paid one.
+fn check_not_rounded(text: &str) -> Result<(), String> {
+    match text.contains("E+") && text.replace(',', ".").parse::<f64>().is_ok() {
+        true => Err(format!(
+            "the reference {} is what a spreadsheet makes of a long number, and has lost its digits; put them back, and format the column as text",
+            quoted(text)
+        )),
+        false => Ok(()),
+    }
 }
 
 /// Fails unless a row's day has begun, however it is read. An empty cell asks for no day.

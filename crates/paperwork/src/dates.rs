@@ -10,7 +10,7 @@ use tallyline_protocol::Timestamp;
 use crate::amounts::is_digits;
 use crate::quoted;
 
-const DATE_BYTES: usize = "2027-01-31".len();
+pub(crate) const DATE_BYTES: usize = "2027-01-31".len();
 
 /// Such as `2027-01-08 14:05:09 CET`.
 pub fn readable(time: Timestamp) -> String {
@@ -20,6 +20,11 @@ pub fn readable(time: Timestamp) -> String {
 /// Such as `2027-01-08T14:05:09+01:00`.
 pub fn iso(time: Timestamp) -> String {
     local(time).strftime("%Y-%m-%dT%H:%M:%S%:z").to_string()
+}
+
+/// Such as `2027-01-08T13:05:09.000125Z`. [`span`] reads it back to the microsecond.
+pub fn exact(time: Timestamp) -> String {
+    local(time).timestamp().to_string()
 }
 
 /// Such as `2027-01-08`.

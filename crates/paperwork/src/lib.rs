@@ -9,22 +9,18 @@ mod category;
 mod cell_dates;
 pub mod dates;
 mod directory;
-mod garbling;
 mod pain001;
-mod precedents;
+mod repeats;
 pub mod report;
-mod respelling;
 pub mod sheet;
 pub mod statement;
-mod traces;
 mod transfer;
 pub mod xml;
 
 pub use batch::{Batch, MAX_BYTES};
 pub use category::Category;
 pub use directory::Directory;
-pub use garbling::{outline, outlines};
-pub use precedents::{Earlier, Likeness, Precedents};
+pub use repeats::{Earlier, REPEAT_WINDOW, Repeats};
 pub use transfer::{MAX_TRANSFERS, Transfer};
 
 /// What is wrong with a file, as sentences that each name their row.
@@ -66,6 +62,11 @@ impl std::fmt::Display for Faults {
             more => write!(f, "\nand {more} more"),
         }
     }
+}
+
+/// Whether a word, in any case, is one of these names, which are in lower case and parted by spaces.
+fn is_among(names: &str, word: &str) -> bool {
+    names.split(' ').any(|name| name.chars().eq(word.chars().flat_map(char::to_lowercase)))
 }
 
 /// A user's text for a message: quoted, escaped, and cut short if it is long.

@@ -255,7 +255,13 @@ impl Transaction {
             id if pasted::code(id).eq_ignore_ascii_case(NOT_PROVIDED) => reference(&name(payee))?,
             id => reference(id)?,
         };
-        Ok(Transfer { row, payee, amount: amounts::plain(currency, &money.amount)?, reference })
+        Ok(Transfer {
+            row,
+            payee,
+            amount: amounts::plain(currency, &money.amount)?,
+            reference,
+            was_marked: false,
+        })
     }
 }
 

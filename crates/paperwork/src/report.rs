@@ -61,7 +61,7 @@ impl Status {
 /// One row for each transfer. The report is itself a batch of the same payments, so no number comes just after its amount.
 pub fn csv(batch: &Batch, statuses: &[Status]) -> Vec<u8> {
     assert_eq!(batch.transfers.len(), statuses.len(), "each transfer has a status");
-    let row = |(Transfer { row, payee, amount, reference }, status): (&Transfer, &Status)| {
+    let row = |(Transfer { row, payee, amount, reference, .. }, status): (&Transfer, &Status)| {
         let reference = sheet::cell(&String::from_utf8_lossy(reference.as_bytes())).into_owned();
         let (id, detail) =
             (status.id().map(|id| id.to_string()).unwrap_or_default(), sheet::cell(status.detail()).into());
@@ -94,7 +94,6 @@ pub fn pain002(batch: &Batch, statuses: &[Status], currency: &Currency, now: Tim
     let made_up = batch.origin.is_none().then(|| origin_of_a_sheet(batch));
     let origin = batch.origin.as_ref().or(made_up.as_ref()).expect("there is one or the other");
     let name = if origin.message_name.ends_with(".03") { "pain.002.001.03" } else { "pain.002.001.10" };
-    let total = batch.transfers.iter().map(|it| u128::from(it.amount.0)).sum();
     let report = |xml: &mut Xml| {
         xml.group("GrpHdr", |xml| {
             xml.text("MsgId", format_args!("TALLYLINE-{}", now.0));
@@ -104,7 +103,7 @@ pub fn pain002(batch: &Batch, statuses: &[Status], currency: &Currency, now: Tim
             xml.text("OrgnlMsgId", format_args!("{:.35}", origin.message_id));
             xml.text("OrgnlMsgNmId", &origin.message_name);
             xml.text("OrgnlNbOfTxs", statuses.len());
-            xml.text("OrgnlCtrlSum", amounts::to_plain(currency, total));
+            xml.text("OrgnlCtrlSum", amounts::to_plain(currency, batch.total()));
             xml.text("GrpSts", joint_code(statuses));
         });
         let mut rest = statuses;

@@ -5,13 +5,20 @@ use std::borrow::Cow;
 use csv::{ByteRecord, Reader, ReaderBuilder};
 use tallyline_protocol::pasted;
 
-use crate::{Faults, respelling};
+use crate::{Faults, is_among};
 
 /// The header is looked for in so many rows, since a title may come first.
 const HEADER_WITHIN: usize = 50;
 const DELIMITERS: [u8; 4] = *b",;\t|";
 const HIDDEN_ROW: &str =
     "two quotation marks enclose what looks like another row, which would be lost; remove them";
+/// As spreadsheets shorten them in English, German, Dutch, French, Italian, Spanish, Portuguese, the Scandinavian languages and
+/// Polish, and then in full in English and German.
+const MONTHS: &str = "jan feb mar apr may jun jul aug sep sept oct nov dec jän mär mrz mai okt dez mrt mei janv févr mars avr \
+                      juin juil août déc gen mag giu lug ago set ott dic ene abr fev out maj des \
+                      sty lut kwi cze lip sie wrz paź lis gru \
+                      january february march april june july august september october november december \
+                      januar februar märz juni juli oktober dezember";
 /// Without it, some spreadsheets do not take a file for UTF-8.
 pub(crate) const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
@@ -76,12 +83,23 @@ pub fn rows(rows: impl IntoIterator<Item = impl IntoIterator<Item = impl AsRef<s
     file.into_bytes()
 }
 
+/// A batch's references are read by this rule, and they name its bills for ever. So the rule must never take in fewer texts.
 fn needs_apostrophe(text: &str) -> bool {
     let text = text.trim_start_matches('\'').trim_start();
     let keeps_its_digits =
         text.len() <= 11 && !text.starts_with('0') && text.bytes().all(|it| it.is_ascii_digit());
-    text.starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠'])
-        || (respelling::is_a_value(text) && !keeps_its_digits)
+    text.starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠']) || (is_a_value(text) && !keeps_its_digits)
+}
+
+/// Whether a spreadsheet would take this for a number, a sum of money, a date, a time or a truth value.
+fn is_a_value(text: &str) -> bool {
+    let is_month = |word: &str| is_among(MONTHS, word);
+    let mut words = text.split(|it: char| !it.is_alphabetic()).filter(|word| !word.is_empty()).peekable();
+    let starts_as_one = text.starts_with(|it: char| it.is_ascii_digit() || ".($€£¥".contains(it))
+        || words.peek().is_some_and(|word| text.starts_with(word) && is_month(word));
+    let has_digits = text.contains(|it: char| it.is_ascii_digit());
+    (starts_as_one && has_digits && words.all(|word| is_among("e am pm", word) || is_month(word)))
+        || is_among("true false wahr falsch", text)
 }
 
 impl<'a> Sheet<'a> {
@@ -191,6 +209,12 @@ impl<'a> Sheet<'a> {
 impl Row<'_> {
     /// A cell's text, without the blanks around it.
     pub fn text(&self, column: usize) -> Result<&str, String> {
+        let text = self.marked_text(column)?;
+        Ok(text.strip_prefix('\'').filter(|rest| needs_apostrophe(rest)).unwrap_or(text))
+    }
+
+    /// The same with the apostrophe that keeps it as text, if it has one.
+    pub fn marked_text(&self, column: usize) -> Result<&str, String> {
         let cell = self.cells.get(column).unwrap_or_default();
         if is_left_open(cell) {
             return Err(format!(
@@ -201,18 +225,16 @@ impl Row<'_> {
         let text = str::from_utf8(cell);
         let text =
             text.map_err(|_| format!("cell {} is not UTF-8; save the file as CSV UTF-8", column + 1))?.trim();
-        let text = if is_quoted_after_a_space(cell) { pasted::trim(text) } else { text };
-        Ok(text.strip_prefix('\'').filter(|rest| needs_apostrophe(rest)).unwrap_or(text))
+        Ok(if is_quoted_after_a_space(cell) { pasted::trim(text) } else { text })
     }
 
-    /// Whether a delimiter or a line end follows this cell. Nothing else shows that the file was not cut short in it, or before it.
+    /// Whether a delimiter, a line end or a closing quotation mark shows that the file was not cut short in this cell, or before it.
     pub fn is_whole_through(&self, column: usize) -> bool {
-        column + 1 < self.cells.len() || matches!(self.line.last(), Some(b'\r' | b'\n'))
-    }
-
-    /// Whether a cell starts with an apostrophe, so that no spreadsheet has taken it for a number.
-    pub fn is_marked_as_text(&self, column: usize) -> bool {
-        self.cells.get(column).is_some_and(|cell| cell.trim_ascii().starts_with(b"'"))
+        match self.line.last() {
+            Some(b'\r' | b'\n') => true,
+            Some(b'"') => column < self.cells.len(),
+            _ => column + 1 < self.cells.len(),
+        }
     }
 
     /// This cell and the next as one text, if nothing but a bare comma parts them.

@@ -18,6 +18,15 @@ pub struct Transfer {
     pub amount: Amount,
     /// What for. It is never empty.
     pub reference: Reference,
+    /// Whether an apostrophe that marked the reference as text was taken off.
+    pub(crate) was_marked: bool,
+}
+
+impl Transfer {
+    /// The reference under which an earlier release may have paid this very row. It took the apostrophe off fewer references.
+    pub fn former_reference(&self) -> Option<Reference> {
+        self.was_marked.then(|| Reference::new(&[b"'", self.reference.as_bytes()].concat()))?
+    }
 }
 
 pub(crate) fn too_many() -> String {

@@ -1,9 +1,11 @@
 //! Batches as offices really save them, and their reports.
 
 use tallyline_paperwork::report::{self, Status};
-use tallyline_paperwork::{Batch, Directory, Earlier, MAX_TRANSFERS, Precedents, amounts, dates, sheet};
+use tallyline_paperwork::{
+    Batch, Directory, Earlier, MAX_TRANSFERS, REPEAT_WINDOW, Repeats, amounts, dates, sheet,
+};
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{Account, Amount, Currency, PaymentId, Reference, Timestamp, pasted};
+use tallyline_protocol::{Account, Amount, Currency, PaymentId, Reference, Timestamp};
 
 /// A day in January 2027.
 const NOW: Timestamp = Timestamp(1_800_000_000_000_000);
@@ -25,7 +27,7 @@ fn spelled_out(file: &str) -> String {
 fn read_bytes(file: &[u8]) -> Result<Batch, String> {
     let directory =
         Directory::read(spelled_out("IBAN;Address\nde01 2345;ANN\nDE02;BEN\n").as_bytes()).unwrap();
-    Batch::read(file, &euro(), &directory, accounts()[0], NOW).map_err(|faults| faults.to_string())
+    Batch::read(file, &euro(), &directory, accounts()[0], NOW, None).map_err(|faults| faults.to_string())
 }
 
 fn read(file: &str) -> Result<Batch, String> {
@@ -132,8 +134,6 @@ fn a_fault_names_its_row_and_its_cause() {
         ("address,amount,reference\nANN,1,a\nANNq,1,b", "row 3: \"tl1"),
         ("address,amount,reference\nANN,1,", "row 2: it has no reference"),
         ("address,amount,reference\nANN,1,1.23E+11", "what a spreadsheet makes"),
-        ("address,amount,reference\nANN,1,2027-01-31\nANN,1,1/31/2027", "row 3: the reference"),
-        ("address,amount,reference\nANN,1,Jan-27", "what a spreadsheet makes"),
         (
             "address,amount,reference\nANN,1,rent\nBEN,1,rent\nANN,2,RENT\n",
             "row 4: it has the payee and reference of row 2",
@@ -199,29 +199,6 @@ fn a_row_that_a_comma_in_a_number_gives_two_readings_is_refused() {
     ] {
         let batch = read(&format!("{header}\n{row}\n")).unwrap_or_else(|fault| panic!("{row}: {fault}"));
         assert_eq!(bills(&batch), [(accounts()[1], amount, reference.to_owned())], "{row}");
-    }
-}
-
-#[test]
-fn a_reference_that_a_spreadsheet_respells_is_refused_unless_it_is_marked_as_text() {
-    let with = |reference: &str| read(&format!("address;amount;reference\nANN;1;{reference}\n"));
-    for text in
-        ["01/31/27", "31.01.27", "31/01/2027 09:00", "Okt 27", "févr.-27", "02-Jan", "2027.10", "1,234"]
-    {
-        assert!(with(text).expect_err(text).contains("a spreadsheet"), "{text}");
-    }
-    for text in [
-        "2027-01-31",
-        "2027-10",
-        "2027.01",
-        "007",
-        "inv-27",
-        "May 2027",
-        "wage 31.01.27",
-        "'2027.10",
-        "'31.01.27",
-    ] {
-        assert_eq!(bills(&with(text).unwrap())[0].2, text.trim_start_matches('\''));
     }
 }
 
@@ -366,19 +343,24 @@ fn quotation_marks_neither_shorten_a_cell_nor_hide_a_row() {
 }
 
 #[test]
-fn a_file_that_is_cut_anywhere_is_refused_or_has_only_whole_payments() {
+fn a_file_that_is_cut_anywhere_is_refused_or_pays_only_whole_amounts_that_are_due() {
     for file in [
         "address,reference,amount_eur\nANN,wage,1250.00\nBEN,wage,75\n",
         "address;amount;reference\r\nANN;1250;wage 2027-01\r\nBEN;75;\"27\"\" screen\"\r\n",
         "amount, reference, address, note\n1250, \"wage\", ANN, soon\n75, rent, BEN\n",
-        "address,amount,reference,note,currency\nANN,1,a,,EUR\nBEN,450000,b,soon,HUF\n",
+        "address,amount_minor,reference,note,currency\nANN,1,a,,EUR\nBEN,450000,b,soon,HUF\n",
         "address,amount,reference,pay_date\nANN,1,a,2027-01-02\nBEN,1,\"b\",2027-01-29\n",
     ] {
         let file = spelled_out(file);
         // The last two files end with a row that must not be paid.
         let sound = read(&file).or_else(|_| read(&file[..=file.trim_end().rfind('\n').unwrap()])).unwrap();
         for short in (0..file.len()).map(|end| &file[..end]) {
-            assert!(read(short).ok().is_none_or(|it| bills(&sound).starts_with(&bills(&it))), "{short}");
+            // A reference may be cut. The whole file is then refused, since its row may repeat that payment.
+            let is_start = |(cut, whole): (&(_, _, String), &(_, _, String))| {
+                (cut.0, cut.1) == (whole.0, whole.1) && whole.2.starts_with(&cut.2)
+            };
+            let (cut, whole) = (read(short).map(|it| bills(&it)).unwrap_or_default(), bills(&sound));
+            assert!(cut.len() <= whole.len() && cut.iter().zip(&whole).all(is_start), "{short}");
         }
     }
     for whole in [
@@ -447,18 +429,6 @@ fn a_day_that_ends_at_24_is_the_start_of_the_next() {
 }
 
 #[test]
-fn a_rounded_reference_is_refused_and_a_mark_of_text_makes_no_new_bill() {
-    let with = |rows: &str| read(&format!("address;amount;reference\nANN;1;{rows}\n")).map(drop);
-    assert!(with("2100000000031390000").unwrap_err().contains("a spreadsheet"));
-    for text in ["2100000000031394714", "'2100000000031390000", "0000210000000003000"] {
-        with(text).expect(text);
-    }
-    for marked in ["'1001", "’1001", "=\"1001\""] {
-        assert!(with(&format!("1001\nANN;1;{marked}")).unwrap_err().contains("of row 2"));
-    }
-}
-
-#[test]
 fn a_cell_that_is_quoted_after_a_space_must_be_closed() {
     let whole =
         "\"address\", \"amount\", \"reference\", \"note\"\n\"ANN\", \"5\", \"wage 2027-01\", \"thanks\"";
@@ -471,7 +441,8 @@ fn a_cell_that_is_quoted_after_a_space_must_be_closed() {
 
 #[test]
 fn a_row_is_paid_only_in_its_currency_and_from_its_day() {
-    let with = |column, cell| read(&format!("address;amount;{column};reference\nANN;5;{cell};a\n")).map(drop);
+    let with =
+        |column, cell| read(&format!("address;amount_minor;{column};reference\nANN;5;{cell};a\n")).map(drop);
     for cell in ["EUR", "eur", "€", "Euro", ""] {
         with("Currency", cell).expect(cell);
     }
@@ -513,7 +484,7 @@ fn thousands_do_not_pass_for_three_decimals() {
     let dinar = Currency { code: "KWD".to_owned(), decimals: 3 };
     let with = |one: &str, other: &str| {
         let file = spelled_out(&format!("address;amount_kwd;reference\nANN;{one};a\nANN;{other};b\n"));
-        let batch = Batch::read(file.as_bytes(), &dinar, &Directory::default(), accounts()[0], NOW);
+        let batch = Batch::read(file.as_bytes(), &dinar, &Directory::default(), accounts()[0], NOW, None);
         batch.map(|it| it.transfers[0].amount.0).map_err(|faults| faults.to_string())
     };
     for (one, other) in
@@ -529,193 +500,82 @@ fn thousands_do_not_pass_for_three_decimals() {
 }
 
 #[test]
-fn a_reference_is_looked_up_as_it_was_before_an_encoding_or_a_format_changed_it() {
-    let with = |reference: &str| read(&format!("address;amount;reference\nANN;1;{reference}\n"));
-    let leads_to = |text: &str, other: &str| {
-        let batch = with(text).unwrap();
-        let others = batch.other_spellings(&batch.transfers[0]);
-        assert!(
-            others.iter().any(|it| pasted::label(&String::from_utf8_lossy(it.as_bytes())) == other),
-            "{text}: {others:?}"
-        );
-    };
-    for (one, other) in [
-        ("Lohn März", "Lohn MÃ¤rz"),
-        ("Lohn März", "Lohn MÃƒÂ¤rz"),
-        ("Lohn März", "Lohn M√§rz"),
-        ("indennità", "indennitÃ"),
-        ("Martí", "MartÃ"),
-        ("05 January 2027", "46392"),
-        ("płaca", "pĹ‚aca"),
-        ("Dvořák", "Dvoøák"),
-        ("Lohn MÃ¤rz", "Lohn M√§rz"),
-        ("2027-01-05", "46392"),
-        ("2027-01", "46388"),
-        ("January 2027", "46388"),
-        ("5 January 2027", "46392"),
-        ("January 2027", "Jan 2027"),
-    ] {
-        leads_to(one, other);
-        leads_to(other, one);
-    }
-    leads_to("Lohn März", "Lohn M\u{fffd}rz");
-    leads_to("Lohn MÃ¤rz", "Lohn M?rz");
-    leads_to("Bonus 🎉", "Bonus ??");
-    for earlier in ["März", "MÃ¤rz", "M??rz", "M\u{fffd}rz"] {
-        let outline = tallyline_paperwork::outline;
-        assert!(tallyline_paperwork::outlines(earlier).contains(&outline("M?rz")), "{earlier}");
-    }
-    let message = read(&pain001()).unwrap();
-    assert!(message.other_spellings(&message.transfers[0]).iter().any(|it| it.as_text() == Some("MÃ¤rz")));
-    assert!(with("Lohn M\u{fffd}rz").map(drop).unwrap_err().contains("lost a letter"));
-    for text in ["maj-27", "des.27", "paź-27", "MÄR 27"] {
-        assert!(with(text).map(drop).expect_err(text).contains("a spreadsheet"));
-    }
-}
-
-#[test]
-fn a_reference_is_looked_up_without_its_accents_or_in_a_code_page_of_dos() {
-    let is_found = |(text, other): &(&str, &str)| {
-        let batch = read(&format!("address;amount;reference\nANN;1;{text}\n")).unwrap();
-        batch.other_spellings(&batch.transfers[0]).iter().any(|it| it.as_text() == Some(other))
-    };
-    assert!(
-        [("Łukasz Wąs", "Lukasz Was"), ("März", "M├ñrz")].iter().all(is_found),
-        "each would be paid again"
-    );
-}
-
-#[test]
 fn a_written_cell_is_quoted_if_any_delimiter_would_split_it() {
     let row = sheet::rows([["x;=1+1;y", "a\tb", "27\"", "", "plain"]]);
     assert_eq!(String::from_utf8(row).unwrap(), "\"x;=1+1;y\",\"a\tb\",\"27\"\"\",,plain\n");
 }
 
-/// Whether a row to Ann resembles one of these payments of 1,234.50 to her, which an earlier release made one by one.
-fn has_a_precedent(file: &str, history: &[&str]) -> bool {
-    let (batch, payee, amount) = (read(file).unwrap(), accounts()[1], Amount(123_450));
-    let mut precedents = Precedents::new(&batch);
-    for (time, text) in (0..).zip(history) {
-        let reference = Reference::new(text.as_bytes()).unwrap();
-        precedents.handle(Earlier { payee, amount, reference, issued_at: Timestamp(time), may_be_cut: true });
-    }
-    batch.transfers.iter().any(|row| precedents.of(row).next().is_some())
-}
-
-fn rows_to_ann(references: &[&str]) -> String {
-    references
-        .iter()
-        .fold("address,amount,reference\n".to_owned(), |file, it| format!("{file}ANN,123450,{it}\n"))
+#[test]
+fn a_row_may_repeat_only_a_recent_payment_of_its_payee_and_amount_that_no_row_names() {
+    let [_, ann, ben] = accounts();
+    let batch = read("address;amount;reference\nANN;5;new\nANN;5;old\nANN;5;'maj 27\nBEN;7;his\n").unwrap();
+    let since = Timestamp(NOW.0 - REPEAT_WINDOW.as_micros() as u64);
+    let counts = |payee, amount, text: &str, age_h: u64| {
+        let (mut repeats, reference) =
+            (Repeats::new(&batch, since), Reference::new(text.as_bytes()).unwrap());
+        let issued_at = Timestamp(NOW.0 - age_h * 3_600_000_000);
+        repeats.handle(Earlier {
+            id: PaymentId([7; 32]),
+            payee,
+            amount: Amount(amount),
+            reference,
+            issued_at,
+        });
+        !repeats.of(&batch.transfers[0]).is_empty()
+    };
+    assert!(counts(ann, 5, "other", 0) && counts(ann, 5, "", 120) && counts(ann, 5, "his", 1));
+    assert!(!counts(ann, 5, "other", 121) && !counts(ann, 6, "other", 0) && !counts(ben, 5, "other", 0));
+    assert!(!counts(ann, 5, "old", 0) && !counts(ann, 5, "'maj 27", 0));
 }
 
 #[test]
-fn another_bill_with_the_same_digits_is_no_precedent() {
-    for (paid, new) in [("4711T", "4711Z"), ("1T45", "1Z45"), ("815-0", "815"), ("2026-11-001", "2026-11")] {
-        assert!(!has_a_precedent(&rows_to_ann(&[new]), &[paid]), "{new}");
+fn a_reference_is_taken_as_it_is_written() {
+    for text in
+        ["01/31/27", "Okt 27", "2027.10", "1,234", "007", "2100000000031390000", "M?rz", "'1001", "'rent"]
+    {
+        assert_eq!(bills(&read(&format!("address;amount;reference\nANN;1;{text}\n")).unwrap())[0].2, text);
     }
-    for (paid, new) in [("2027-01", "46388"), ("2027-03", "2027-03/1"), ("rent 1", "rent 10")] {
-        let message = pain001().replace("März", new);
-        assert_eq!(has_a_precedent(&message, &[paid]), paid != "rent 1", "{new}");
-        assert!(!has_a_precedent(&message.replace("1234.5", "1233.5"), &[paid]), "{new}");
+    assert_eq!(read("address;amount;reference\nANN;1;März\nANN;1;MÃ¤rz\n").unwrap().transfers.len(), 2);
+}
+
+#[test]
+fn whole_numbers_beside_a_currency_need_a_heading_that_says_their_unit() {
+    let with = |heading| read(&format!("Address,{heading},Currency,Reference\nANN,3250,EUR,wage\n"));
+    for heading in ["Amount", "amount"] {
+        assert!(with(heading).unwrap_err().contains("could be 3250 EUR or, in minor units, 32.50 EUR"));
     }
-    for (paid, again) in [
-        ("815.0", "815"),
-        ("2026-11", "2026-11-01 00:00:00"),
-        ("46392", "2027-01-05T00:00:00.000+00:00"),
-        ("2027-01", "2027.01.01"),
-        ("2027-01", "2027. 01. 01."),
-        ("January 2027", "2027.01.01"),
-        ("2027-01-05", "2027-01-05Z"),
-        ("9:30", "09:30:00"),
-        ("1234567", "1’234’567"),
+    assert_eq!(["Amount (EUR)", "amount_minor"].map(|it| bills(&with(it).unwrap())[0].1), [325_000, 3250]);
+}
+
+#[test]
+fn a_file_with_no_last_line_end_needs_a_total_only_if_its_amount_may_be_cut() {
+    let with = |file: &str, total| {
+        let batch = Batch::read(
+            spelled_out(file).as_bytes(),
+            &euro(),
+            &Directory::default(),
+            accounts()[0],
+            NOW,
+            total,
+        );
+        batch.map(|it| it.total()).map_err(|faults| faults.to_string())
+    };
+    for file in [
+        "address,amount_eur,reference\r\nANN,3250.5,wage",
+        "address,reference,amount_eur\r\nANN,wage,\"3250.5\"",
+        "address,reference,amount_eur\r\nANN,wage,3250.50",
+        "address;reference;amount_eur\r\nANN;wage;3250,5 €",
+        "address,amount_eur,reference,currency\r\nANN,3250.5,wage,EUR",
+        "address,amount_eur,reference,pay_date\r\nANN,3250.5,wage,2027-01-02",
     ] {
-        assert!(has_a_precedent(&rows_to_ann(&[again]), &[paid]), "{again}");
+        assert_eq!(with(file, None), Ok(325_050), "{file}");
+        assert!(with(file, Some(325_051)).unwrap_err().contains("add up to 325050 (3250.50 EUR)"), "{file}");
     }
-}
-
-fn has_twins(file: &str) -> bool {
-    let batch = read(file).unwrap();
-    let precedents = Precedents::new(&batch);
-    batch.transfers.iter().any(|row| precedents.twin(row).is_some())
-}
-
-#[test]
-fn a_bill_is_known_by_what_no_program_changes_in_either_order_and_kind_of_file() {
-    for pair in [
-        ["46388", "01/2027"],
-        ["46447", "März 2027"],
-        ["46388", "styczeń 2027"],
-        ["46661", "Okt 2027"],
-        ["46692", "11 2027"],
-        ["2027-07-08", "July 08 2027"],
-        ["2027-03-01 00:00:00.000", "März 2027"],
-        ["2027-01-01", "январь 2027 г."],
-        ["46392", "5 tammikuuta 2027"],
-        ["46392", "2027年1月5日"],
-        ["January 2027", "enero de 2027"],
-        ["01.2027", "1.2027"],
-        ["12E3", "12000"],
-        ["50%", "0.5"],
-        ["(123)", "-123"],
-        ["R+D 7", "R/D #7"],
-        ["Lohn März", "Lohn Mrz"],
-        ["Lohn M?rz", "Lohn Marz"],
-        ["4179975002813177", "4179975002813180"],
-    ] {
-        for [paid, again] in [pair, [pair[1], pair[0]]] {
-            assert!(has_a_precedent(&rows_to_ann(&[again]), &[paid, "tea"]), "{again} after {paid}");
-            assert!(has_a_precedent(&pain001().replace("März", again), &[paid]), "{again} after {paid}");
-            let both = rows_to_ann(&[paid, again]);
-            assert!(has_twins(&both) && !has_twins(&both.replacen("123450", "7", 1)), "{paid} with {again}");
-        }
+    for (column, amount, minor) in
+        [("amount_eur", "3250.5", 325_050), ("amount_eur", "1.25", 125), ("amount", "32", 32)]
+    {
+        let file = format!("address,reference,{column}\nANN,wage,{amount}");
+        assert!(with(&file, None).unwrap_err().contains("--total"), "{file}");
+        assert_eq!(with(&file, Some(minor)), Ok(minor.into()));
     }
-    for paid in ["'0042", "=\"0042\""] {
-        assert!(has_a_precedent(&pain001().replace("März", "42"), &[paid]), "{paid}");
-    }
-    assert!(has_twins(&rows_to_ann(&["Marz", "März"])));
-    let numbered = pain001().replace("März", "2027011500000010").replace("a &amp; b", "2027011500000011");
-    assert!(!has_twins(
-        &numbered.replace("DE02", "DE012345").replace("0.07", "1234.5").replace("1234.57", "2469")
-    ));
-}
-
-#[test]
-fn a_year_of_equal_wages_has_no_repeats() {
-    let numbers = "01 02 03 04 05 06 07 08 09 10 11 12";
-    let names = [
-        "January February March April May June July August September October November December",
-        "Jänner Feber März April Mai Juni Juli August September Oktober November Dezember",
-        "januari februari mars april maj juni juli augusti september oktober november december",
-        "leden únor březen duben květen červen červenec srpen září říjen listopad prosinec",
-        "январь февраль март апрель май июнь июль август сентябрь октябрь ноябрь декабрь",
-        "一月 二月 三月 四月 五月 六月 七月 八月 九月 十月 十一月 十二月",
-    ];
-    let by_number =
-        ["2027-@", "@/2027", "2027-@-01", "2027-@-11", "wage @/2027", "2027年@月", "100@", "463@"];
-    let by_name =
-        names.iter().flat_map(|&names| ["@", "@ 2027", "'1 @ 2027", "wage @"].map(|it| (it, names)));
-    for (form, months) in by_number.map(|it| (it, numbers)).into_iter().chain(by_name) {
-        let year = Vec::from_iter(months.split(' ').map(|month| form.replace('@', month)));
-        assert!(!has_twins(&rows_to_ann(&Vec::from_iter(year.iter().map(String::as_str)))), "{year:?}");
-    }
-    assert!(!has_twins(&rows_to_ann(&[
-        "inv 1-11",
-        "inv 11-1",
-        "inv 111",
-        "Müller",
-        "Möller",
-        "1001",
-        "счёт 1001"
-    ])));
-}
-
-#[test]
-fn a_stump_is_found_if_it_is_all_digits_or_its_file_has_grown() {
-    for (stump, whole) in [("01", "01/2027 wage"), ("0042", "0042-wage"), ("000", "00004711")] {
-        assert!(has_a_precedent(&rows_to_ann(&[whole]), &[stump]), "{whole}");
-    }
-    let grown = rows_to_ann(&["inv 1001", "inv 1002"]);
-    assert!(has_a_precedent(&grown, &["inv 1001", "coffee", "inv 100"]));
-    assert!(has_a_precedent(&grown, &["inv 1001", "coffee", "inv 100", "tea"]));
-    assert!(!has_a_precedent(&rows_to_ann(&["inv 1", "inv 11"]), &["inv 1"]));
 }

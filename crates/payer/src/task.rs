@@ -48,7 +48,7 @@ pub struct Bill {
     pub compared_with: Option<Knowledge>,
 }
 
-/// Changes whenever a payer learns of a payment that was signed elsewhere.
+/// Changes whenever a payer learns of a payment that was signed elsewhere, or that its clock is fast.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Knowledge(pub(crate) u64);
 
@@ -207,9 +207,7 @@ pub enum Declined {
         "every other payment for the same order has gone back, or has had less refunded, so this one stays"
     )]
     NoneKept,
-    #[error(
-        "the wallet has learned of more payments since this bill was compared with them; compare it again"
-    )]
+    #[error("the wallet has learned more since this bill was compared with its payments; compare it again")]
     Outdated,
 }
 

@@ -14,7 +14,6 @@ mod pass;
 mod pay;
 pub mod paying;
 mod refund;
-mod repeated_rows;
 mod request;
 mod settle;
 mod status;

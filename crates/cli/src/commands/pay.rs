@@ -5,10 +5,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use serde_json::json;
-use tallyline_protocol::{Amount, MAX_LIFETIME, PaymentRequest, Reference};
+use tallyline_paperwork::dates;
+use tallyline_protocol::{Amount, MAX_LIFETIME, PaymentRequest, Reference, Timestamp};
 use tallyline_wallet::{Bill, LEAST_LIFETIME, PaymentState};
 
-use super::batch::{self, Files};
+use super::batch::{self, Files, Options};
 use super::paying::{Paying, time_to_linger};
 use super::untold::Untold;
 use crate::exit::Usage;
@@ -18,7 +19,7 @@ use crate::exit::Usage;
   tallyline pay --dir net --from alice --to bob --amount 100 --receipt paid.receipt
   tallyline pay --dir net --from alice --request 'tallyline:tl1qqqj2q7x…?amount=1250&…'
   tallyline pay --network network.toml --wallet mine --to tl1qqqj2q7x… --amount 250 --reference invoice-17
-  tallyline pay --dir net --from alice --batch wages.csv --report paid.csv
+  tallyline pay --dir net --from alice --batch wages.csv --total 126250 --report paid.csv
   tallyline pay --dir net --from alice --batch pain001.xml --directory ibans.csv --report pain002.xml
 
 With --reference, --request or --batch, running the same command again shows the same payment and never makes a second.
@@ -54,6 +55,13 @@ pub struct Args {
     /// A CSV file (iban,address), for a batch that names IBANs
     #[arg(long, value_name = "FILE", requires = "batch")]
     directory: Option<PathBuf>,
+    /// Refuse the batch unless its amounts add up to this, in minor units
+    #[arg(long, value_name = "N", requires = "batch", value_parser = crate::typed::amount)]
+    total: Option<u64>,
+    /// A batch is refused if a new row has the payee and amount of a recent payment whose reference the file lacks. Count only
+    /// payments from this day or time on as recent, such as 2027-01-31T16:00:00+01:00 [default: five days ago]
+    #[arg(long, value_name = "TIME", requires = "batch", value_parser = |text: &str| dates::span(text).map(|it| it.start))]
+    new_since: Option<Timestamp>,
     #[command(flatten)]
     paying: Paying,
 }
@@ -65,10 +73,11 @@ impl Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let Args { to, amount, reference, request, within_s, batch, report, directory, paying } = args;
+    let Args { to, amount, reference, request, within_s, batch, report, directory, total, new_since, paying } =
+        args;
     if let Some(batch) = batch {
-        return batch::run(&paying, Files { batch, directory, report }, within_s.map(Duration::from_secs))
-            .await;
+        let options = Options { within: within_s.map(Duration::from_secs), total, new_since };
+        return batch::run(&paying, Files { batch, directory, report }, options).await;
     }
     let (started, network) = (Instant::now(), paying.location.network()?);
     let read =

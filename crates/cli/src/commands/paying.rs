@@ -41,9 +41,7 @@ impl Paying {
     /// Opens the wallet without sending anything, so that a payment which this command repeats is still open when it is looked for.
     pub async fn open(&self, network: &Arc<Network>) -> Result<Wallet> {
         let options = WalletOptions { resume: false, ..self.sending.options(network) };
-        let wallet = self.location.open(network, options).await?;
-        super::repeated_rows::whole_rows_from(&self.location.folder(), &wallet);
-        Ok(wallet)
+        self.location.open(network, options).await
     }
 
     /// Waits for a bill's receipt, and shows it. `within` is its deadline, and `to` is what the user called the payee.

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_protocol::{
-    BankRefusal, Confirmation, DeathProof, Network, Offset, PROMISED, Payment, PaymentId, ProofFile,
-    REVOKING_FROM, RangeSet, Receipt, ReleaseProof, Round, Terms,
+    BankRefusal, Confirmation, DeathProof, MAX_ISSUED_AHEAD, Network, Offset, PROMISED, Payment, PaymentId,
+    ProofFile, REVOKING_FROM, RangeSet, Receipt, ReleaseProof, Round, Terms, Timestamp,
 };
 
 use super::Payer;
@@ -148,9 +148,7 @@ impl Payer {
     pub fn handle_news(&mut self, now: Now, News { network, time }: News) {
         self.news.handle_answer(now.steady);
         self.handle_amendments(network);
-        if let Some(time) = time {
-            self.clock.handle_archives(now, time);
-        }
+        time.inspect(|&time| self.handle_time(now, time));
         // Only the archives' time shows that a payment is dated ahead. The machine's own clock may be the one that is wrong.
         let latest = time.map(|time| self.latest_date(Now { wall: time.max(now.wall), ..now }));
         let is_stuck = |&id: &PaymentId| {
@@ -162,6 +160,14 @@ impl Payer {
         for id in sent.filter(is_stuck).collect::<Vec<_>>() {
             self.call_off(now, id);
         }
+    }
+
+    /// A majority of the archives say that their clocks have not passed `time`.
+    pub fn handle_time(&mut self, now: Now, time: Timestamp) {
+        let before = self.date(now);
+        self.clock.handle_archives(now, time);
+        // A caller that has compared a bill with recent payments took too few of them for recent.
+        self.line.learned.0 += u64::from(self.date(now) + MAX_ISSUED_AHEAD < before);
     }
 
     /// The same network, with every amendment that has been verified.

@@ -217,6 +217,11 @@ impl Payer {
         self.line.is_behind || self.line.known() < self.line.floor() || self.line.old.is_short()
     }
 
+    /// The time by which it dates payments: the machine's, unless the network has shown that to be wrong.
+    pub fn date(&self, now: Now) -> Timestamp {
+        self.clock.date(now)
+    }
+
     /// See [`crate::Bill::compared_with`].
     pub fn learned(&self) -> crate::Knowledge {
         self.line.learned

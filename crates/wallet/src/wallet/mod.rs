@@ -24,7 +24,7 @@ use storage::{Storage, Wanted};
 use tallyline_payer::{Dossier, Entry, Payer, Task};
 use tallyline_protocol::{
     Account, Amount, Applicant, BankIndex, BankRefusal, Network, PaymentId, PaymentRequest, Range, SecretKey,
-    Terms, random, wire,
+    Terms, Timestamp, random, wire,
 };
 use tallyline_service::Passes;
 use tallyline_service::amendments::Amendments;
@@ -200,6 +200,18 @@ impl Wallet {
         let answer = driver::account(&self.shared).await?;
         self.shared.tell(|state, _| state.payer.handle_account(answer));
         Ok(())
+    }
+
+    /// Asks the archives for the time, which corrects [`Self::date`] if the machine's clock is fast.
+    pub async fn ask_the_time(&self) {
+        if let Some(time) = self.shared.inquirer.time().await {
+            self.shared.tell(|state, now| state.payer.handle_time(now, time));
+        }
+    }
+
+    /// The time by which it dates payments: the machine's, unless the network has shown that to be wrong.
+    pub fn date(&self) -> Timestamp {
+        self.shared.state.lock().payer.date(self.shared.now())
     }
 
     /// Learns what the archives know of the account's payments, and says whether a majority showed all that was paid before the call.

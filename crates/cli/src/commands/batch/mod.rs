@@ -3,24 +3,28 @@
 //! Nothing here remembers how far a batch has got. The wallet knows each bill by its payee and reference, so the command can be
 //! killed at any moment and run again.
 
-use std::collections::{BTreeSet, VecDeque};
-use std::fs::File;
-use std::io::{ErrorKind, Read};
-use std::path::{Path, PathBuf};
+mod files;
+mod repeats;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
-use futures_util::{StreamExt, stream};
+use anyhow::{Result, ensure};
+pub use files::Files;
+use files::{read, refusal};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
+use repeats::Guard;
 use serde_json::json;
-use tallyline_paperwork::report::{self, Status};
-use tallyline_paperwork::{Batch, Directory, Faults, MAX_BYTES, Transfer, amounts};
-use tallyline_protocol::{Currency, MAX_RUN_BILLS, Network, Retry};
-use tallyline_service::{Clock, SystemClock, write_atomic};
+use tallyline_paperwork::report::Status;
+use tallyline_paperwork::{Batch, Directory, Faults, amounts, dates};
+use tallyline_protocol::{
+    Currency, MAX_ISSUED_AHEAD, MAX_RUN_BILLS, Network, PaymentId, Reference, Retry, Timestamp,
+};
+use tallyline_service::{Clock, SystemClock};
 use tallyline_wallet::{Bill, BillState, Declined, Error, Knowledge, PaymentState, Pending, Wallet};
 
 use super::paying::{HAND_OVER, Paying, explain};
-use super::repeated_rows::RepeatedRows;
 use crate::exit::Usage;
 
 /// How many runs the wallet is given at once. The next is then ready whenever one ends.
@@ -31,33 +35,45 @@ const CHECKED_AT_ONCE: usize = 4;
 /// How often progress is printed where there is no terminal.
 const PROGRESS_EVERY: Duration = Duration::from_secs(2);
 
-pub struct Files {
-    pub batch: PathBuf,
-    pub directory: Option<PathBuf>,
-    pub report: Option<PathBuf>,
+pub struct Options {
+    /// Each payment's deadline.
+    pub within: Option<Duration>,
+    pub total: Option<u64>,
+    pub new_since: Option<Timestamp>,
 }
 
 /// A batch, and where each of its payments stands.
 struct Payroll<'a> {
     wallet: &'a Wallet,
     batch: &'a Batch,
-    repeated: RepeatedRows<'a>,
+    guard: Guard<'a>,
+    /// The places of the rows that have a payment under their former references, and so keep those.
+    former: BTreeSet<usize>,
     within: Option<Duration>,
     statuses: Vec<Status>,
     /// What the wallet knew when the whole file was checked.
     checked_with: Knowledge,
 }
 
-pub async fn run(paying: &Paying, files: Files, within: Option<Duration>) -> Result<()> {
+/// The payment that a row has so far, or why the wallet would decline it.
+type Known = Result<Option<(PaymentId, PaymentState)>, Declined>;
+
+pub async fn run(paying: &Paying, files: Files, Options { within, total, new_since }: Options) -> Result<()> {
     files.withdraw_report()?;
     let (began, network) = (Instant::now(), paying.location.network()?);
+    if let Some(time) = new_since.map(dates::readable) {
+        let fault = format!(
+            "--new-since {time} is still to come, so nothing would guard this file if it were run again; give the time at which you began with it"
+        );
+        ensure!(new_since <= Some(SystemClock.now() + MAX_ISSUED_AHEAD), Usage(fault));
+    }
     let currency = network.currency();
     let directory = match &files.directory {
         Some(path) => Directory::read(&read(path)?).map_err(|faults| refusal(path, faults))?,
         None => Directory::default(),
     };
     let payer = tallyline_wallet::Identity::load(&paying.location.folder())?.account();
-    let batch = Batch::read(&read(&files.batch)?, currency, &directory, payer, SystemClock.now())
+    let batch = Batch::read(&read(&files.batch)?, currency, &directory, payer, SystemClock.now(), total)
         .map_err(|faults| refusal(&files.batch, faults))?;
 
     let wallet = paying.open(&network).await?;
@@ -66,7 +82,8 @@ pub async fn run(paying: &Paying, files: Files, within: Option<Duration>) -> Res
     let mut payroll = Payroll {
         wallet: &wallet,
         batch: &batch,
-        repeated: RepeatedRows::new(&paying.location.folder(), &wallet, &batch),
+        guard: Guard::new(&wallet, &batch, new_since),
+        former: BTreeSet::new(),
         within,
         statuses: Vec::new(),
         checked_with: wallet.learned(),
@@ -94,34 +111,22 @@ impl Payroll<'_> {
     async fn check(&mut self, files: &Files) -> Result<()> {
         let (wallet, batch, currency) = (self.wallet, self.batch, self.wallet.network().currency());
         // A bank that is down stops no batch that the saved allowance covers.
-        let refreshed = wallet.refresh().await;
+        let (refreshed, ()) = tokio::join!(wallet.refresh(), wallet.ask_the_time());
         self.checked_with = wallet.learned();
         let (balance, mut faults, mut due) = (wallet.balance(), Faults::default(), 0);
-        let repeated = &self.repeated;
-        let parts = stream::iter(self.batch.transfers.chunks(CHECKED_TOGETHER)).map(|transfers| async move {
-            let (foreseen, repeats) = repeated.foresee(transfers).await?;
-            Ok::<_, Error>((transfers, foreseen, repeats))
-        });
-        let mut parts = parts.buffered(CHECKED_AT_ONCE);
-        while let Some(part) = parts.next().await {
-            let (transfers, foreseen, repeats) = part?;
-            repeats
-                .iter()
-                .for_each(|(&at, why)| faults.add(format_args!("{}: {why}", batch.place(&transfers[at]))));
-            for (transfer, foreseen) in transfers.iter().zip(foreseen) {
-                let known = foreseen
-                    .inspect_err(|why| faults.add(format_args!("{}: {why}", self.batch.place(transfer))));
-                self.statuses.push(match known {
-                    Ok(Some((id, PaymentState::Confirmed))) => Status::PaidBefore(id),
-                    Ok(Some((id, _))) => Status::Pending(id),
-                    _ => {
-                        due += u128::from(transfer.amount.0);
-                        Status::Unknown(Error::doubt(None))
-                    }
-                });
-            }
+        let (known, mut repeats) = self.foresee(&Vec::from_iter(0..batch.transfers.len())).await?;
+        for (at, (transfer, known)) in batch.transfers.iter().zip(known).enumerate() {
+            let why = known.as_ref().err().map(ToString::to_string).or_else(|| repeats.remove(&at));
+            why.inspect(|why| faults.add(format_args!("{}: {why}", batch.place(transfer))));
+            self.statuses.push(match known.unwrap_or_default() {
+                Some((id, PaymentState::Confirmed)) => Status::PaidBefore(id),
+                Some((id, _)) => Status::Pending(id),
+                None => {
+                    due += u128::from(transfer.amount.0);
+                    Status::Unknown(Error::doubt(None))
+                }
+            });
         }
-        drop(parts);
         let available = u128::from(balance.spendable.0) + u128::from(balance.returning.0);
         let is_checked = refreshed.as_ref().is_ok_and(|it| !it.unchecked);
         let faults = faults.check();
@@ -236,7 +241,7 @@ impl Payroll<'_> {
         }
         progress.finish_and_clear();
         for places in runs {
-            let bills: Vec<_> = places.iter().map(|&at| self.bill(&self.batch.transfers[at])).collect();
+            let bills: Vec<_> = places.iter().map(|&at| self.bill(at)).collect();
             // If the disk has failed, they stay pending or unknown, as the check left them.
             let standings = self.wallet.standings(&bills, began).await.unwrap_or_default();
             for (&at, standing) in places.iter().zip(standings) {
@@ -253,68 +258,68 @@ impl Payroll<'_> {
         }
     }
 
-    /// Starts a run. If the wallet has learned of more payments since the file was checked, as one from a backup does, the rows
-    /// that repeat one of those fail, and are taken out of `places`.
+    /// Starts a run. If the wallet has learned more since the file was checked, as one from a backup does, the rows are checked
+    /// again. Those that are refused now are taken out of `places`.
     async fn start(&mut self, places: &mut Vec<usize>) -> Result<Vec<Pending>, Error> {
         let learned = self.wallet.learned();
         if learned != self.checked_with {
-            let transfers = Vec::from_iter(places.iter().map(|&at| self.batch.transfers[at]));
-            for (at, why) in self.repeated.foresee(&transfers).await?.1 {
-                self.statuses[places[at]] = Status::Failed(why);
+            let (known, mut repeats) = self.foresee(places).await?;
+            for (at, known) in std::mem::take(places).into_iter().zip(known) {
+                match (repeats.remove(&at), known) {
+                    (None, _) => places.push(at),
+                    (Some(_), Ok(Some((id, _)))) => self.statuses[at] = Status::Pending(id),
+                    (Some(why), _) => self.statuses[at] = Status::Failed(why),
+                }
             }
-            places.retain(|&at| !matches!(self.statuses[at], Status::Failed(_)));
         }
-        let bill =
-            |&at: &usize| Bill { compared_with: Some(learned), ..self.bill(&self.batch.transfers[at]) };
+        let bill = |&at: &usize| Bill { compared_with: Some(learned), ..self.bill(at) };
         Ok(self.wallet.start_all(&Vec::from_iter(places.iter().map(bill))).await)
     }
 
-    fn bill(&self, transfer: &Transfer) -> Bill {
-        Bill { within: self.within, ..Bill::new(transfer.payee, transfer.amount, transfer.reference) }
-    }
-}
-
-impl Files {
-    /// Removes an earlier run's report, which would pass for this one's if this is killed or refused. Any other file stays until
-    /// the report replaces it, since it may have been named by mistake.
-    fn withdraw_report(&self) -> Result<()> {
-        let Some(path) = &self.report else { return Ok(()) };
-        let folder = std::path::absolute(path)?.parent().map(Path::to_owned).unwrap_or_default();
-        self.check_report(path, &folder)?;
-        let mut head = Vec::new();
-        let read = File::open(path).and_then(|file| file.take(report::HEAD_BYTES).read_to_end(&mut head));
-        if read.is_ok() && report::is_report(&head) {
-            match std::fs::remove_file(path).and_then(|()| File::open(folder)?.sync_all()) {
-                Err(error) if error.kind() == ErrorKind::NotFound => {}
-                removed => removed.with_context(|| format!("cannot remove the old {}", path.display()))?,
-            }
-        }
-        Ok(())
-    }
-
-    fn check_report(&self, path: &Path, folder: &Path) -> Result<()> {
-        let is_input =
-            |input: &PathBuf| path.exists() && input.canonicalize().ok() == path.canonicalize().ok();
-        let is_free =
-            !self.directory.iter().chain([&self.batch]).any(is_input) && (path.is_file() || !path.exists());
-        ensure!(
-            is_free,
-            Usage(format!("the report cannot replace {}; give it a file of its own", path.display()))
+    /// What the wallet knows of each of these rows, and why those that may repeat a recent payment are refused. It signs nothing.
+    async fn foresee(&mut self, places: &[usize]) -> Result<(Vec<Known>, BTreeMap<usize, String>), Error> {
+        let rows = &self.batch.transfers;
+        let mut known = self.look_up(places, |at| self.bill(at).reference).await?;
+        let former = |at: usize| rows[at].former_reference();
+        let marked = Vec::from_iter(
+            (0..places.len()).filter(|&nth| known[nth] == Ok(None) && former(places[nth]).is_some()),
         );
-        tempfile::tempfile_in(folder)
-            .map_err(|error| Usage(format!("cannot write {}: {error}", path.display())))?;
-        Ok(())
+        let formerly = self
+            .look_up(&marked.iter().map(|&nth| places[nth]).collect::<Vec<_>>(), |at| {
+                former(at).expect("it is marked")
+            })
+            .await?;
+        for (nth, formerly) in marked.into_iter().zip(formerly).filter(|(_, it)| *it != Ok(None)) {
+            self.former.insert(places[nth]);
+            known[nth] = formerly;
+        }
+        // A row whose payment is still open is compared too, since it is signed again if that dies.
+        let is_unpaid = |it: &Known| it.as_ref().is_ok_and(|it| it.is_none_or(|(_, state)| state.is_open()));
+        let unpaid =
+            Vec::from_iter(places.iter().zip(&known).filter(|(_, it)| is_unpaid(it)).map(|(&at, _)| at));
+        Ok((known, self.guard.refusals(&unpaid).await?))
     }
 
-    fn write_report(&self, batch: &Batch, statuses: &[Status], currency: &Currency) -> Result<()> {
-        let Some(path) = &self.report else { return Ok(()) };
-        let report = match path.extension().is_some_and(|it| it.eq_ignore_ascii_case("xml")) {
-            true => report::pain002(batch, statuses, currency, SystemClock.now()),
-            false => report::csv(batch, statuses),
+    async fn look_up(
+        &self,
+        places: &[usize],
+        reference: impl Fn(usize) -> Reference,
+    ) -> Result<Vec<Known>, Error> {
+        let look_up = async |part: &[usize]| {
+            let bills = part.iter().map(|&at| Bill { reference: reference(at), ..self.bill(at) });
+            self.wallet.foresee(&Vec::from_iter(bills)).await
         };
-        write_atomic(path, report).with_context(|| {
-            format!("{} was not written; run the batch again, which pays nothing twice", path.display())
-        })
+        stream::iter(places.chunks(CHECKED_TOGETHER))
+            .map(look_up)
+            .buffered(CHECKED_AT_ONCE)
+            .try_concat()
+            .await
+    }
+
+    fn bill(&self, at: usize) -> Bill {
+        let row = &self.batch.transfers[at];
+        let reference = self.former.get(&at).and_then(|_| row.former_reference()).unwrap_or(row.reference);
+        Bill { within: self.within, ..Bill::new(row.payee, row.amount, reference) }
     }
 }
 
@@ -374,24 +379,4 @@ fn summarise(
             "not every payment is final. Running the same batch again pays nothing twice.\n{faults}"
         )
     })
-}
-
-fn read(path: &Path) -> Result<Vec<u8>> {
-    let too_long = || refusal(path, format!("it is longer than {} MiB; split it", MAX_BYTES >> 20).into());
-    let unreadable = |error| Usage(format!("cannot read {}: {error}", path.display()));
-    let (file, mut bytes) = (File::open(path).map_err(unreadable)?, Vec::new());
-    ensure!(file.metadata().map_err(unreadable)?.len() <= MAX_BYTES, too_long());
-    // A pipe has no length.
-    ensure!(
-        file.take(MAX_BYTES + 1).read_to_end(&mut bytes).map_err(unreadable)? as u64 <= MAX_BYTES,
-        too_long()
-    );
-    Ok(bytes)
-}
-
-fn refusal(path: &Path, faults: Faults) -> Usage {
-    Usage(format!(
-        "{} cannot be used, so nothing was paid this time:\n{faults}\nIf an earlier run has begun this batch, mend the file, and do not pay it another way.",
-        path.display()
-    ))
 }
