@@ -1,5 +1,7 @@
 # AB4. A till does not pay back a payment that is larger than the shop's daily limit
 
+Superseded by [the first part has the number 0](../wallets/first-part-turns-down.md), which also fixes the duplicate.
+
 **Promise.** D33, D54 (a given-up sale keeps money).
 
 **Trigger.** The shop's daily limit is 99. It gives up a sale of 100, and the customer pays it.

@@ -5,7 +5,7 @@
 use tallyline_protocol::{Account, Amount, Network, PayBack, PaymentId, Reference, Terms, Timestamp};
 
 use crate::line::Line;
-use crate::{Bill, BillState, Declined, Dossier, OutgoingPayment, Return};
+use crate::{Bill, BillState, Declined, Dossier, OutgoingPayment, Refund, Return};
 
 /// What a task comes to.
 pub(crate) enum Verdict {
@@ -30,6 +30,10 @@ fn amount(outgoing: &OutgoingPayment) -> Amount {
 
 fn left(original: &Terms, pay_backs: &[(u16, &OutgoingPayment)]) -> Amount {
     Amount(pay_backs.iter().fold(original.amount.0, |left, (_, it)| left.saturating_sub(amount(it).0)))
+}
+
+fn is_turned_down(pay_backs: &[(u16, &OutgoingPayment)]) -> bool {
+    pay_backs.iter().any(|(number, _)| *number == PayBack::AUTOMATIC)
 }
 
 fn undecided(id: PaymentId, is_same: bool) -> Verdict {
@@ -91,6 +95,15 @@ impl Judge<'_> {
         let id = original.id(self.network);
         let earlier = self.line.pay_backs(original.payer, id);
         let left = left(original, &earlier);
+        let next = earlier.last().map_or(1, |(number, _)| number.saturating_add(1));
+        // A payment that is turned down may go back in parts. The first has the automatic number, and decides that all of it is owed.
+        let (refund, while_kept) = if refund.number == Some(PayBack::AUTOMATIC) && is_turned_down(&earlier) {
+            let last = earlier.iter().find(|(_, it)| it.state.is_open()).map(|(number, _)| *number);
+            let number = if left.0 > 0 { next } else { last.unwrap_or(PayBack::AUTOMATIC) };
+            (Refund { number: Some(number), ..*refund }, &[][..])
+        } else {
+            (*refund, &while_kept[..])
+        };
         let is_same = |(number, it): &&(u16, &OutgoingPayment)| match refund.number {
             Some(wanted) => *number == wanted,
             None => {
@@ -118,7 +131,6 @@ impl Judge<'_> {
             });
         }
 
-        let next = earlier.last().map_or(1, |(number, _)| number.saturating_add(1));
         // Decline a refund with no number that has the amount of an earlier one. It may be the retry of a caller that timed out,
         // whose refund has been finished since.
         let is_repeat = |(number, it): &&(u16, &OutgoingPayment)| {
@@ -130,10 +142,6 @@ impl Judge<'_> {
         let (amount, number) = (refund.amount.unwrap_or(left), refund.number.unwrap_or(next));
         if left.0 == 0 || amount > left {
             return Err(Declined::TooMuch { left });
-        }
-        // The automatic number is only for paying back all that is left, since a till takes such a pay-back for the whole debt.
-        if number == PayBack::AUTOMATIC && amount < left {
-            return Err(Declined::ReservedNumber);
         }
         // The number is taken only if the highest possible one has been used, so that `next` could not rise.
         if let Some((_, last)) = earlier.iter().find(|(used, _)| *used == number) {
@@ -154,7 +162,9 @@ impl Judge<'_> {
         let refunded = original.amount.0 - left(original, &own).0;
         for other in others.iter().filter(|&other| other != original) {
             let pay_backs = self.line.pay_backs(other.payer, other.id(self.network));
-            if (1..=other.amount.0.saturating_sub(refunded)).contains(&left(other, &pay_backs).0) {
+            let has_no_more_left =
+                (1..=other.amount.0.saturating_sub(refunded)).contains(&left(other, &pay_backs).0);
+            if has_no_more_left && !is_turned_down(&pay_backs) {
                 return Ok(sign);
             }
             if pay_backs.iter().any(|(_, it)| it.state.is_open()) {

@@ -381,15 +381,27 @@ test("a pay-back of all that is left waits for an unfinished refund", () => {
   equal(wallet.terms(wallet.sign(wallet.refund(SALE, { number: 0 }))).amount, 50n);
 });
 
-test("a refund with no number is not made again once something else has finished it, and no part has number 0", () => {
+test("a refund with no number is not made again once something else has finished it", () => {
   const wallet = new Subject();
   const refund = (number?: number) => wallet.sign(wallet.refund(SALE, { amount: 20n, number }));
-  throws(() => refund(0), { code: "malformed" });
   const first = refund();
   equal(refund(), first);
   wallet.confirm(first);
   throws(() => refund(), { code: "repeated" });
   deepEqual([refund(1) === first, refund(2) === first], [true, false]);
+});
+
+test("a duplicate that has begun to go back is not kept, and the rest of it follows", () => {
+  const [wallet, second] = [new Subject(), received("cd", 50n)];
+  const turnDown = (original: typeof SALE, { id }: typeof SALE, amount?: bigint) =>
+    wallet.sign(wallet.refund(original, { amount, number: 0, whileKept: [{ id, amount: 50n }] }));
+  const parts = [20n, 20n, undefined].map((amount) => {
+    const id = turnDown(SALE, second, amount);
+    wallet.confirm(id);
+    throws(() => turnDown(second, SALE), { code: "none_kept" });
+    return [wallet.terms(id).reference.at(-1), wallet.terms(id).amount].join();
+  });
+  deepEqual(parts, ["0,20", "1,20", "2,10"]);
 });
 
 test("a refund that is being cancelled takes neither its number nor its amount", () => {

@@ -305,34 +305,36 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
     equal(rekeyed.payBacksOf(sale.id).length, 0);
   });
 
-  test("an unwanted payment above the daily limit goes back in parts", async (t) => {
-    const { wallet } = await shop();
-    const { account } = wallet;
-    // A limit that is raised gives room as midnight does.
-    const allow = (amount: string) => devnet.order("PUT", `${account}/daily-limit`, { amount });
-    await allow("40");
-    const till = await open(t, { account, wallet });
-    const request = await till.request(TEA);
-    const kept = [await pay(till, request.uri), await pay(till, request.uri)];
-    const { id } = await (await customer()).pay({ ...request, amount: 99n });
-    const parts = () => wallet.payBacksOf(id).map(({ payment }) => payment.terms);
-    const sum = () => parts().reduce((sum, { amount }) => sum + amount, 0n);
-    for (const [limit, back] of [
-      [40n, 20n],
-      [80n, 40n],
-      [99n, 99n],
-    ] as const) {
-      await allow(String(limit));
-      await eventually("a part has gone back", () => sum() >= back);
-    }
-    const numbers = parts().map((terms) => payBackOf(terms)?.number);
-    deepEqual([parts()[0]?.amount, numbers[0], numbers.at(-1), sum()], [20n, 1, 0, 99n]);
-    // The duplicate gets no part, which would make it the sale.
-    deepEqual(
-      kept.flatMap(({ id }) => wallet.payBacksOf(id)),
-      [],
-    );
-  });
+  for (const [kind, amount] of [
+    ["an unwanted payment", 99n],
+    ["a duplicate", 100n],
+  ] as const)
+    test(`${kind} above the daily limit goes back in parts`, async (t) => {
+      const { wallet } = await shop();
+      const { account } = wallet;
+      // A limit that is raised gives room as midnight does.
+      const allow = (amount: string) => devnet.order("PUT", `${account}/daily-limit`, { amount });
+      await allow("40");
+      const till = await open(t, { account, wallet });
+      const request = await till.request(TEA);
+      const sale = await pay(till, request.uri);
+      const { id } = await (await customer()).pay({ ...request, amount });
+      const parts = () => wallet.payBacksOf(id).map(({ payment }) => payment.terms);
+      const sum = () => parts().reduce((sum, { amount }) => sum + amount, 0n);
+      for (const [limit, back] of [
+        [40n, 20n],
+        [80n, 40n],
+        [200n, amount],
+      ] as const) {
+        await allow(String(limit));
+        await eventually("a part has gone back", () => sum() >= back);
+      }
+      const numbers = parts().map((terms) => payBackOf(terms)?.number);
+      deepEqual([parts()[0]?.amount, numbers[0], numbers[1], sum()], [20n, 0, 1, amount]);
+      equal((await till.next()).disposition, "paid");
+      equal((await till.next()).disposition, amount === TEA.amount ? "duplicate" : "wrong_amount");
+      deepEqual(wallet.payBacksOf(sale.id), []);
+    });
 
   test("a made-up nonce does not displace the payment of a sale", async (t) => {
     const { account, wallet } = await bereft(t);

@@ -1,7 +1,7 @@
 //! Refunds, and a till's pay-backs.
 
 use tallyline_payer::*;
-use tallyline_protocol::{Amount, Terms};
+use tallyline_protocol::{Amount, PayBack, Terms};
 
 use crate::world::{HOUR, World};
 
@@ -31,7 +31,6 @@ fn a_refund_with_no_number_is_not_made_again_by_this_wallet_or_by_a_snapshot() {
         assert_eq!(ask(20, None), Err(Declined::Repeated { number: 1, next: 2 }));
         assert_eq!(ask(20, Some(1)), Ok(Some(first)));
         assert_eq!(ask(31, Some(2)), Err(Declined::TooMuch { left: Amount(30) }));
-        assert_eq!(ask(20, Some(0)), Err(Declined::ReservedNumber));
     }
     world.perform(&mut shop, refund(&world, Some(20), Some(2))).unwrap();
     assert_eq!(shop.payer.paid_back(&sale(&world, 0)), Amount(40));
@@ -123,4 +122,23 @@ fn a_till_with_a_fast_clock_pays_back_once_even_when_the_wrong_date_comes() {
     world.stamp(shop.payment(postdated), 0..6);
     assert_eq!(world.paid().iter().map(|it| it.amount.0).sum::<u64>(), 51);
     world.assert_nothing_is_stuck(&mut shop);
+}
+
+#[test]
+fn a_duplicate_that_has_begun_to_go_back_is_kept_by_no_till_and_any_finishes_it() {
+    let mut world = World::new();
+    let [mut first, mut second, mut third] = [(); 3].map(|()| world.device());
+    let Task::PayBack(mut part) = duplicate(&world, 0) else { unreachable!() };
+    part.refund.amount = Some(Amount(20));
+    for _ in 0..2 {
+        world.perform(&mut first, Task::PayBack(part.clone())).unwrap();
+    }
+    assert_eq!(world.perform(&mut second, duplicate(&world, 1)), Err(Declined::NoneKept));
+    for _ in 0..2 {
+        world.perform(&mut third, duplicate(&world, 0)).unwrap();
+    }
+    let part = |it: &Terms| (PayBack::from_reference(&it.reference).unwrap().number, it.amount.0);
+    let mut parts = Vec::from_iter(world.paid().iter().map(part));
+    parts.sort_unstable();
+    assert_eq!(parts, [(0, 20), (1, 20), (2, 10)]);
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tallyline_protocol::{Amount, PayBack, PaymentId, PaymentRequest, Timestamp};
+use tallyline_protocol::{Amount, PaymentId, PaymentRequest, Timestamp};
 use tallyline_wallet::sale::Ruling;
 use tallyline_wallet::{Disposition, RequestState};
 
@@ -93,9 +93,7 @@ impl Judge {
 
     pub fn conclude(mut self, ledger: &Ledger) -> Result<Run, Violation> {
         let takings = ledger.takings();
-        let is_kept = |it: &Entry| {
-            is_right(it) && ledger.pay_backs(it.id).all(|(number, _)| number != PayBack::AUTOMATIC)
-        };
+        let is_kept = |it: &Entry| is_right(it) && !ledger.is_turned_down(it.id);
         self.require(
             !self.is_delivered || takings.iter().any(is_kept),
             "rule 1: the shop delivered, and kept nothing",

@@ -32,6 +32,8 @@ pub(super) struct Ledger {
     pub now: Timestamp,
     pub entries: Vec<Entry>,
     archives: [Archive; 3],
+    /// Whether the shop has a daily limit. It is lifted when all else heals.
+    has_a_limit: bool,
     trace: bool,
 }
 
@@ -42,6 +44,7 @@ impl Ledger {
             now: Sample::EPOCH,
             entries: Vec::new(),
             archives: [has_a_liar, false, false].map(archive),
+            has_a_limit: true,
             trace,
         }
     }
@@ -64,6 +67,7 @@ impl Ledger {
     }
 
     pub fn heal(&mut self) {
+        self.has_a_limit = false;
         self.now = self.now + Duration::from_secs(60);
         self.archives = self.archives.map(|it| Archive { caught_up_to: self.now, is_up: true, ..it });
     }
@@ -106,6 +110,18 @@ impl Ledger {
             let (payer, payee) = (self.shop(), original.terms.payer);
             self.submit(Terms { payer, payee, reference, ..self.payment(amount) }, dice);
         }
+    }
+
+    /// As a till's wallet does. A daily limit may allow only a part.
+    pub fn turn_down(&mut self, original: &Entry, dice: &mut Dice) {
+        let next = self.pay_backs(original.id).map(|(number, _)| number + 1).max();
+        let number = next.filter(|_| self.is_turned_down(original.id)).unwrap_or(PayBack::AUTOMATIC);
+        let part = Amount(self.left(original.id).0.min(4));
+        self.pay_back(original, number, (self.has_a_limit && dice.percent(50)).then_some(part), dice);
+    }
+
+    pub fn is_turned_down(&self, id: PaymentId) -> bool {
+        self.pay_backs(id).any(|(number, _)| number == PayBack::AUTOMATIC)
     }
 
     /// With their numbers, and with those that are on their way.

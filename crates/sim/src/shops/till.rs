@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tallyline_protocol::{Fit, GiveUpStep, PayBack, PaymentId, PaymentRequest, Terms, Timestamp};
+use tallyline_protocol::{Fit, GiveUpStep, PaymentId, PaymentRequest, Terms, Timestamp};
 use tallyline_wallet::sale::{Debt, Sight};
 use tallyline_wallet::{Findings, Learned, Opener, Order, RequestState, VoteTimes};
 
@@ -162,8 +162,11 @@ impl Till {
         for entry in &self.disk.takings {
             let ruling = self.disk.order.ruling(entry.id, &entry.terms, fit(&entry.terms), sight);
             town.judge.told_ruling(entry.id, ruling, asked_at, &town.ledger);
-            let while_kept =
-                |id, kept| (1..=town.ledger.left(id).0).contains(&town.ledger.left(kept).0).then_some(id);
+            let ledger = &town.ledger;
+            let while_kept = |id, kept| {
+                let is_kept = (1..=ledger.left(id).0).contains(&ledger.left(kept).0);
+                (ledger.is_turned_down(id) || (is_kept && !ledger.is_turned_down(kept))).then_some(id)
+            };
             let owed = match ruling.debt {
                 _ if self.disk.passed.contains(&entry.id) => None,
                 Debt::Nothing | Debt::Unknown => None,
@@ -176,7 +179,7 @@ impl Till {
                 && self.has_key
                 && (sight == Sight::Whole || town.dice.percent(30))
             {
-                town.ledger.pay_back(&owed, PayBack::AUTOMATIC, None, &mut town.dice);
+                town.ledger.turn_down(&owed, &mut town.dice);
             }
         }
     }

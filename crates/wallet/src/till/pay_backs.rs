@@ -11,13 +11,13 @@ use tallyline_service::api::client::CallError;
 use tokio::time::{sleep, timeout};
 
 use super::order_files::OrderFiles;
-use super::sale::{Debt, Disposition, Ruling, Sight};
+use super::sale::{Debt, Ruling, Sight};
 use super::{Requests, VoteTimes};
 use crate::disk::Proven;
 use crate::inquiry::PATIENCE;
 use crate::queue::WorkQueue;
 use crate::retry::PROMISED;
-use crate::{Declined, Error, Inquirer, POLL, Paid, Refund, Wallet};
+use crate::{Declined, Error, Inquirer, POLL, Paid, Wallet};
 
 /// How long the archives have, if a payment cannot be judged without them.
 const SLOWEST_ARCHIVE: std::time::Duration = std::time::Duration::from_secs(20);
@@ -94,7 +94,11 @@ impl PayBacks {
     ) -> Result<(), Error> {
         let network = self.inquirer.network();
         let votes = || Ok(VoteTimes::of(network, &receipt()?.paid(network)));
-        let is_settled = |it: Ruling| it.debt == Debt::Nothing || it.returned >= Some(terms.amount);
+        let is_settled = |it: Ruling| match it.debt {
+            Debt::Nothing => true,
+            Debt::Displaces(_) => false,
+            _ => it.returned >= Some(terms.amount),
+        };
         let mut returned = None;
         loop {
             let mut case = self.requests.case(id, terms, None, votes).await?;
@@ -119,19 +123,7 @@ impl PayBacks {
                 }
                 _ => return Err(Error::MayBePaid),
             };
-            let paid = receipt()?.paid(network);
-            let outcome = self.turn_down(&paid, while_kept).await;
-            // No day's limit is enough for such a payment, so it goes back in parts. A part is a refund, which would make a duplicate
-            // the sale. Half of each day's limit is left for other customers.
-            if let Err(Error::DailyLimit { spendable, daily_limit }) = outcome
-                && let part @ 1.. = spendable.0.saturating_sub(daily_limit.0 / 2)
-                && terms.amount > daily_limit
-                && let Ok(Disposition::Late | Disposition::WrongAmount | Disposition::GivenUp) =
-                    case.ruling(Sight::Disk).disposition
-            {
-                self.requests.wallet.with(|wallet| pay_part(wallet, &paid, Amount(part))).await?;
-            }
-            return outcome;
+            return self.turn_down(&receipt()?.paid(network), while_kept).await;
         }
     }
 
@@ -151,31 +143,27 @@ impl PayBacks {
         outcome.inspect_err(|error| tracing::warn!(%id, %error, "a payment is not paid back yet"))
     }
 
+    /// Succeeds once all of the payment has gone back. If no day's limit is enough for that, it pays back a part, and fails.
     async fn pay_back(&self, wallet: Wallet, paid: &Paid, while_kept: Vec<Terms>) -> Result<(), Error> {
-        let pending = wallet.turn_down(paid, None, while_kept).await?;
-        let paying = async {
+        let pay = async |amount| {
+            let pending = wallet.turn_down(paid, amount, while_kept.clone()).await?;
             pending.signed().await?;
-            pending.paid_within(PATIENCE).await
+            let reference = pending.paid_within(PATIENCE).await?.receipt.payment().terms.reference;
+            let PayBack { number, .. } = PayBack::from_reference(&reference).expect("it is a pay-back");
+            self.requests.note_pay_back(&wallet, paid, number).await
         };
-        match paying.await {
+        let outcome = pay(None).await;
+        // Half of each day's limit is left for other customers.
+        if let Err(Error::DailyLimit { spendable, daily_limit }) = outcome
+            && let part @ 1.. = spendable.0.saturating_sub(daily_limit.0 / 2)
+            && paid.receipt.payment().terms.amount > daily_limit
+        {
+            pay(Some(Amount(part))).await?;
+        }
+        match outcome {
             // The merchant has refunded all of it already.
             Err(Error::Declined(Declined::TooMuch { .. })) => Ok(()),
-            Err(error) => Err(error),
-            Ok(_) => self.requests.note_pay_back(&wallet, paid, PayBack::AUTOMATIC).await,
+            outcome => outcome,
         }
-    }
-}
-
-/// Pays back so much of a payment, under the next number of its refunds.
-async fn pay_part(wallet: Wallet, paid: &Paid, amount: Amount) -> Result<(), Error> {
-    let pay = async |number| {
-        let pending =
-            wallet.start_pay_back(paid, Refund { amount: Some(amount), number }, Vec::new()).await?;
-        pending.signed().await?;
-        pending.paid_within(PATIENCE).await.map(drop)
-    };
-    match pay(None).await {
-        Err(Error::Declined(Declined::Repeated { next, .. })) => pay(Some(next)).await,
-        outcome => outcome,
     }
 }

@@ -9,7 +9,7 @@
 //!
 //! So each answer rests on a fact that every till can find, and is "not known yet" without it. Only one thing depends on the order
 //! of arrival: which of two right payments a till calls the sale while the shop has as much of each. Neither is a duplicate until one
-//! has gone back, and the wallet returns one only while it has the other. See journal/wallets/one-judgement-of-a-sale.md.
+//! has been turned down, and the wallet returns one only while it has the other. See journal/wallets/one-judgement-of-a-sale.md.
 
 use std::cmp::Reverse;
 
@@ -257,10 +257,10 @@ impl Sale {
     }
 
     /// What is owed because of a payment that was heard before the kept one. One that may have been given up may also turn out to
-    /// be the sale, so the kept one must not be passed as owing nothing.
+    /// be the sale, and one that was turned down may have parts to go. So the kept one must not be passed as owing nothing.
     fn displaced_by(&self, kept: PaymentId) -> Option<Debt> {
-        let rivals =
-            || self.candidates().take_while(|it| it.id != kept).filter(|it| it.returned < self.amount);
+        let earlier = || self.payments.iter().take_while(|it| it.id != kept);
+        let rivals = || earlier().filter(|it| it.may_pay() && it.returned < self.amount);
         let displaced = rivals().find(|it| it.giving_up == GivingUp::RuledOut);
         displaced.map(|it| Debt::Displaces(it.id)).or(rivals().next().map(|_| Debt::Unknown))
     }

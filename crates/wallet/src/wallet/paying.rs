@@ -164,8 +164,8 @@ impl Wallet {
         self.start_return(paid, refund, while_kept).await
     }
 
-    /// The same for a till's own pay-back of all that is left, which must be `amount` if that is given. No till takes the payment
-    /// for a sale after that.
+    /// The same for a till's own pay-back of all that is left, or else of `amount`. No till takes the payment for a sale after
+    /// that. If some is still left, calling this again pays back more.
     pub async fn turn_down(
         &self,
         paid: &Paid,

@@ -109,8 +109,11 @@ export class Judge {
   /** What is still to go back of a payment. */
   async debt(received: Received, signal: AbortSignal): Promise<Debt> {
     const { requests, returns } = this.till;
-    const debt = () =>
-      returns.hasAllGoneBack(received) ? "nothing" : requests.rulingOn(received, "disk").debt;
+    const debt = () => {
+      const { debt } = requests.rulingOn(received, "disk");
+      const isAnothers = typeof debt === "object" && "displaces" in debt;
+      return returns.hasAllGoneBack(received) && !isAnothers ? "nothing" : debt;
+    };
     if (debt() === "nothing") return "nothing";
     // Another till may have returned this payment, or the one that this till takes for the sale. No archive need answer for that,
     // since the wallet checks what is kept before it signs.

@@ -7,14 +7,10 @@ import { type PayBacks, payBacksSearch, returnedBy, type Search } from "../clien
 import { Scope } from "../client/time.js";
 import { TallylineError } from "../error.js";
 import type { Hex } from "../protocol/codec.js";
-import { AUTOMATIC, payBackOf } from "../protocol/payback.js";
+import { AUTOMATIC } from "../protocol/payback.js";
 import type { Paid } from "../protocol/proof.js";
 import type { Wallet } from "../wallet/wallet.js";
 import type { Received } from "./order.js";
-import type { Disposition } from "./sale.js";
-
-/** A part is a refund, which would make a duplicate the sale. */
-const GOES_IN_PARTS: (Disposition | undefined)[] = ["late", "wrong_amount", "given_up"];
 
 export class Returns {
   readonly #found = new Map<Hex, PayBacks>();
@@ -40,42 +36,35 @@ export class Returns {
     };
   }
 
-  /** Resolves once all of the payment has gone back. That is read from receipts, and never from an error. */
-  async payBack(wallet: Wallet, paid: Paid, whileKept: Hex | undefined, signal: AbortSignal): Promise<void> {
+  /**
+   * Resolves once all of the payment has gone back. That is read from receipts, and never from an error. If no day's limit is enough,
+   * it pays back a part, and throws.
+   */
+  async payBack(wallet: Wallet, paid: Paid, kept: Hex | undefined, signal: AbortSignal): Promise<void> {
     const { terms } = paid.payment;
-    // Wait only so long. A pay-back that has no receipt by then goes on by itself, and is asked about again.
-    const scope = new Scope(signal).endAfter(PATIENCE_MS);
-    const refund = {
-      number: AUTOMATIC,
-      isTurnedDown: true,
-      whileKept: whileKept ? [{ id: whileKept, amount: terms.amount }] : undefined,
+    const whileKept = kept ? [{ id: kept, amount: terms.amount }] : undefined;
+    const pay = (amount?: bigint) => {
+      // Wait only so long. A pay-back that has no receipt by then goes on by itself, and is asked about again.
+      const scope = new Scope(signal).endAfter(PATIENCE_MS);
+      return wallet
+        .refund(paid, { amount, number: AUTOMATIC, isTurnedDown: true, whileKept }, scope)
+        .finally(scope.end);
     };
-    await wallet
-      .refund(paid, refund, scope)
-      .catch((error) => this.hasAllGoneBack({ id: paid.id, terms }) || Promise.reject(error))
-      .finally(scope.end);
+    try {
+      await pay();
+    } catch (error) {
+      if (this.hasAllGoneBack({ id: paid.id, terms })) return;
+      const part = partAllowed(error, terms.amount);
+      if (part > 0n) await pay(part);
+      throw error;
+    }
   }
+}
 
-  /** If the `refusal` of `payBack` shows that no day's limit is enough for the payment, this pays back a part, and leaves half of today's for other customers. */
-  async payPart(
-    wallet: Wallet,
-    paid: Paid,
-    disposition: Disposition | undefined,
-    refusal: unknown,
-    signal: AbortSignal,
-  ): Promise<void> {
-    if (!(refusal instanceof TallylineError) || refusal.code !== "insufficient") return;
-    const { spendable, dailyLimit } = refusal.members;
-    if (typeof spendable !== "string" || typeof dailyLimit !== "string") return;
-    const amount = BigInt(spendable) - BigInt(dailyLimit) / 2n;
-    if (
-      amount <= 0n ||
-      paid.payment.terms.amount <= BigInt(dailyLimit) ||
-      !GOES_IN_PARTS.includes(disposition)
-    )
-      return;
-    const numbers = wallet.payBacksOf(paid.id).map(({ payment }) => payBackOf(payment.terms)?.number ?? 0);
-    const scope = new Scope(signal).endAfter(PATIENCE_MS);
-    await wallet.refund(paid, { amount, number: 1 + Math.max(0, ...numbers) }, scope).finally(scope.end);
-  }
+/** How much to pay back today, if the `refusal` shows that no day's limit covers `amount`. Half of the limit is left for other customers. */
+function partAllowed(refusal: unknown, amount: bigint): bigint {
+  if (!(refusal instanceof TallylineError) || refusal.code !== "insufficient") return 0n;
+  const { spendable, dailyLimit } = refusal.members;
+  if (typeof spendable !== "string" || typeof dailyLimit !== "string") return 0n;
+  return amount > BigInt(dailyLimit) ? BigInt(spendable) - BigInt(dailyLimit) / 2n : 0n;
 }

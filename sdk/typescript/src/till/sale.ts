@@ -8,7 +8,7 @@
 // 4. "Nothing returned" is said only when it is known.
 //
 // Only one thing depends on the order of arrival: which of two right payments a till calls the sale while the shop has as much of each.
-// Neither is a duplicate until one has gone back. The cases are in vectors/sales.jsonl.
+// Neither is a duplicate until one has been turned down. The cases are in vectors/sales.jsonl.
 
 import type { Hex } from "../protocol/codec.js";
 import type { Fit } from "../protocol/request.js";
@@ -184,10 +184,11 @@ function rulingOn(sale: Sale, payment: SalePayment, kept: Kept): Omit<Ruling, "r
   if (!kept.id) return { awaits: "archives", debt: "unknown" };
   // An old disk may have forgotten that this one went back as a duplicate.
   if (kept.id === payment.id) {
-    const candidates = candidatesOf(sale);
-    const rivals = candidates.slice(0, candidates.indexOf(payment)).filter((it) => it.returned < sale.amount);
+    const earlier = sale.payments.slice(0, sale.payments.indexOf(payment));
+    const rivals = earlier.filter((it) => mayPay(it) && it.returned < sale.amount);
     const displaced = rivals.find((it) => it.givingUp === "ruled_out");
-    // One that may have been given up may also turn out to be the sale, so this one must not be passed as owing nothing.
+    // One that may have been given up may also turn out to be the sale, and one that was turned down may have parts to go.
+    // So this one must not be passed as owing nothing.
     const debt = displaced ? { displaces: displaced.id } : rivals.length > 0 ? "unknown" : "nothing";
     return sale.sight === "disk" ? { awaits: "archives", debt } : { disposition: "paid", debt };
   }

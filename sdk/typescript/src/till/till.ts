@@ -464,13 +464,7 @@ export class Till {
         true,
       );
     if (debt === "nothing") return;
-    if (debt === "all") {
-      const { disposition } = this.#requests.rulingOn({ id: paid.id, terms: paid.payment.terms }, "disk");
-      return this.#returns.payBack(wallet, paid, undefined, signal).catch(async (error) => {
-        await this.#returns.payPart(wallet, paid, disposition, error, signal);
-        throw error;
-      });
-    }
+    if (debt === "all") return this.#returns.payBack(wallet, paid, undefined, signal);
     if ("whileKept" in debt) return this.#returns.payBack(wallet, paid, debt.whileKept, signal);
     const displaced = await this.#receiptOf(debt.displaces);
     if (!displaced) throw new TallylineError("undecided", `the till has yet to take ${debt.displaces}`, true);

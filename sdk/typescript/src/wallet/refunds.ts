@@ -19,13 +19,18 @@ export interface Refund {
    * amount, or else the next. A second refund of one amount must give it, since nothing else tells that from a retry of the first.
    */
   number?: number;
-  /** For a till: it allows the number 0, after which no till takes the payment for a sale. */
+  /**
+   * For a till: it allows the number 0, after which no till takes the payment for a sale. If that returned only a part, asking for
+   * number 0 again returns more, under the next number.
+   */
   isTurnedDown?: boolean;
-  /** For a till: nothing is signed unless one of these payments has not gone back in full, and has had no less refunded. Otherwise it throws `none_kept`. */
+  /** For a till: nothing is signed unless one of these payments is neither turned down nor gone back in full, and has had no less refunded. Otherwise it throws `none_kept`. */
   whileKept?: { id: Hex; amount: bigint }[];
 }
 
 const numberOf = ({ payment }: OutgoingPayment) => payBackOf(payment.terms)?.number ?? AUTOMATIC;
+const nextNumber = (payBacks: OutgoingPayment[]) => 1 + Math.max(0, ...payBacks.map(numberOf));
+const isTurnedDown = (payBacks: OutgoingPayment[]) => payBacks.some((it) => numberOf(it) === AUTOMATIC);
 const sumOf = (payments: OutgoingPayment[]) =>
   payments.reduce((sum, { payment }) => sum + payment.terms.amount, 0n);
 
@@ -53,8 +58,25 @@ export class RefundTask implements Task {
     );
   }
 
+  /** A payment that is turned down may go back in parts. The first has the number 0, and decides that all of it is owed. */
+  get #wanted(): Refund {
+    const earlier = this.#earlier;
+    if (this.refund.number !== AUTOMATIC || !isTurnedDown(earlier)) return this.refund;
+    const last = earlier.find(({ state }) => state === "pending");
+    const isOwed = sumOf(earlier) < this.original.terms.amount;
+    return {
+      amount: this.refund.amount,
+      number: isOwed ? nextNumber(earlier) : last ? numberOf(last) : AUTOMATIC,
+    };
+  }
+
+  get #earlier(): OutgoingPayment[] {
+    const { id, terms } = this.original;
+    return this.ledger.about(id).filter(({ payment }) => payment.terms.payee === terms.payer);
+  }
+
   earlier(): ReturnType<Task["earlier"]> {
-    const { amount, number } = this.refund;
+    const { amount, number } = this.#wanted;
     const hasAmount = ({ payment }: OutgoingPayment) =>
       (amount ?? payment.terms.amount) === payment.terms.amount;
     const mayBeMeant = (it: OutgoingPayment) =>
@@ -67,11 +89,11 @@ export class RefundTask implements Task {
   }
 
   judge({ time }: Now, run: ReadonlyMap<string, Draft>): Judgement {
-    const [ledger, { id, terms }, { amount, number, whileKept }] = [this.ledger, this.original, this.refund];
+    const [ledger, { id, terms }, { amount, number, whileKept }] = [this.ledger, this.original, this.#wanted];
     // Catch up first, or a refund that ended long ago may look unfinished.
     if (ledger.isBehind) return { wait: { for: "history" } };
     if (ledger.old.isShort) return { wait: { for: "old_receipts" } };
-    const earlier = ledger.about(id).filter(({ payment }) => payment.terms.payee === terms.payer);
+    const earlier = this.#earlier;
     const left = terms.amount - sumOf(earlier);
     const hasAmount = ({ payment }: OutgoingPayment) =>
       amount === undefined || payment.terms.amount === amount;
@@ -87,7 +109,7 @@ export class RefundTask implements Task {
 
     const taken = earlier.find((it) => numberOf(it) === number);
     ensure(!taken, "reference_taken", `payment ${taken?.id} has that number, but another amount`);
-    const next = 1 + Math.max(0, ...earlier.map(numberOf));
+    const next = nextNumber(earlier);
     // An equal refund may be this very one: the caller may have timed out, and a till or another bill have finished it since.
     const equal = earlier.find((it) => numberOf(it) !== AUTOMATIC && it.payment.terms.amount === amount);
     if (equal && number === undefined) {
@@ -96,16 +118,15 @@ export class RefundTask implements Task {
     }
     const rest = `only ${this.network.format(greatest(left, 0n))} of payment ${id} is left to pay back`;
     ensure(left > 0n && (amount ?? left) <= left, "too_much", rest);
-    // Number 0 is only for all that is left, since a till takes such a pay-back for the whole debt.
-    const whole = "pay-back number 0 is for all that is left; a refund of a part has a number from 1";
-    ensure(number !== AUTOMATIC || (amount ?? left) === left, "malformed", whole);
     if (whileKept) {
       const returning = whileKept
         .flatMap((it) => ledger.about(it.id))
         .find(({ state }) => state === "pending");
       if (returning) return { wait: { for: "payment", id: returning.id } };
       const isOneKept = whileKept.some((it) => {
-        const returned = sumOf(ledger.about(it.id)) + (run.get(it.id)?.amount ?? 0n);
+        const [payBacks, draft] = [ledger.about(it.id), run.get(it.id)];
+        if (isTurnedDown(payBacks) || (draft && payBackOf(draft)?.number === AUTOMATIC)) return false;
+        const returned = sumOf(payBacks) + (draft?.amount ?? 0n);
         return sumOf(earlier) <= returned && returned < it.amount;
       });
       ensure(isOneKept, "none_kept", `payment ${id} is the one that its order keeps`);

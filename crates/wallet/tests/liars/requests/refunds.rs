@@ -105,6 +105,15 @@ async fn one_customers_wrong_payments_do_not_delay_anothers_pay_back() {
 
 #[tokio::test]
 async fn an_unwanted_payment_above_the_daily_limit_goes_back_in_parts() {
+    goes_back_in_parts(late).await;
+}
+
+#[tokio::test]
+async fn a_duplicate_above_the_daily_limit_goes_back_in_parts_and_the_sale_stays() {
+    goes_back_in_parts(right).await;
+}
+
+async fn goes_back_in_parts(second: fn(&mut Terms)) {
     let (mut shop, allowed) = (Shop::new().await, Arc::new(Mutex::new(2)));
     let (sample, limit) = (shop.sample.clone(), allowed.clone());
     let bank = async move || {
@@ -123,7 +132,7 @@ async fn an_unwanted_payment_above_the_daily_limit_goes_back_in_parts() {
     shop.show(0..3, &[]);
 
     let (request, mut till) = (shop.open(LONG).await, shop.till());
-    for (payer, change) in [(1, right as fn(&mut Terms)), (2, right), (3, late)] {
+    for (payer, change) in [(1, right as fn(&mut Terms)), (3, second)] {
         till.accept(&shop.file(&shop.pay(payer, &request, change))).await.unwrap();
     }
     let made = || {
@@ -132,9 +141,8 @@ async fn an_unwanted_payment_above_the_daily_limit_goes_back_in_parts() {
             all.map(|it| (it.payee, PayBack::from_reference(&it.reference).unwrap().number, it.amount.0)),
         )
     };
-    // The duplicate gets no part, which would make it the sale.
     let parts =
-        [(1, 1), (2, 1), (3, 1), (0, 2)].map(|(number, amount)| (shop.sample.account(3), number, amount));
+        [(0, 1), (1, 1), (2, 1), (3, 2)].map(|(number, amount)| (shop.sample.account(3), number, amount));
     for day in 1..=parts.len() {
         // What has been paid so far, and the limit of 2. A part leaves half of that.
         *allowed.lock() = day as u64 + 1;
@@ -146,5 +154,10 @@ async fn an_unwanted_payment_above_the_daily_limit_goes_back_in_parts() {
         .await
         .unwrap();
         assert_eq!(made(), parts[..day]);
+        // The till must not take a part for the merchant's refund.
+        shop.show(0..3, &[]);
     }
+    *allowed.lock() = 100;
+    timeout(PATIENCE, till.paid_back()).await.unwrap();
+    assert_eq!(made(), parts);
 }
