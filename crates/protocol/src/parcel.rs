@@ -19,7 +19,6 @@ use crate::network::Network;
 use crate::payment::Payment;
 use crate::proof_error::ProofError;
 use crate::receipt::{Confirmation, Receipt};
-use crate::signature::SignatureCheck;
 
 /// The most votes that a parcel may have for each validator. A validator stamps a bundle again only for payments that it had
 /// refused, and no gateway keeps more of its votes than this.
@@ -165,7 +164,7 @@ impl VerifiedCertificates {
                 checks.push(vote.signature_check(network, bundle).ok()?);
             }
         }
-        SignatureCheck::all_hold(&checks).then(|| lists.into_iter().map(Self).collect())
+        crate::known::votes::all_hold(&checks).then(|| lists.into_iter().map(Self).collect())
     }
 
     fn decode(network: &Network, encoded: &[u8]) -> Result<Vec<Certificate>, ParcelError> {

@@ -4,6 +4,8 @@
 //! covers the network, all its terms and both signatures, and so everything that its validity depends on. Only
 //! verification adds a leaf, and forgetting one costs only the check.
 
+pub(crate) mod votes;
+
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::bundle::{Bundle, BundleError, ValidBundle};
