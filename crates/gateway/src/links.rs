@@ -33,6 +33,7 @@ struct Rates {
     doubted: SharedRate,
     blamed: SharedRate,
     throttled: Counter,
+    read: Counter,
 }
 
 struct Wallet {
@@ -58,6 +59,8 @@ pub(crate) async fn serve(listener: &Listener, amendments: &Amendments, relay: &
         blamed: SharedRate::new(BLAMED_PAYMENTS_PER_S),
         throttled: monitor
             .counter("gateway_throttled_reads", "Times that a wallet's link was made to wait during a flood"),
+        read: monitor
+            .counter("gateway_link_payments", "Payments and their copies that came on wallets' links"),
     };
     let (mut links, mut listed) = (JoinSet::new(), JoinSet::new());
     loop {
@@ -99,6 +102,7 @@ impl Wallet {
             let enough = if in_flood { self.reputation.lock().left() } else { usize::MAX };
             for (attempt, payments) in arrived(receiver, enough.min(MAX_BUNDLE_PAYMENTS)).await? {
                 self.submitted.notify_one();
+                rates.read.inc_by(payments.len() as u64);
                 let repeats = repeats(&payments);
                 self.awaited.add(payments.len() - repeats);
                 self.handle_waste(repeats, 0);

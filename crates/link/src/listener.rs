@@ -10,6 +10,7 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::os::fd::AsFd;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -59,6 +60,8 @@ pub struct Listener {
     links: tokio::sync::Mutex<mpsc::Receiver<Link>>,
     _stops_the_thread: oneshot::Sender<()>,
 }
+
+static SOCKETS_ACCEPTED: AtomicU64 = AtomicU64::new(0);
 
 struct Acceptor {
     tls: Arc<ServerConfig>,
@@ -131,6 +134,11 @@ impl Listener {
         Ok(Self { address, socket, roll, links: accepted.into(), _stops_the_thread: stop })
     }
 
+    /// How many connections all of this process's listeners have accepted, whatever became of their handshakes.
+    pub fn sockets_accepted() -> u64 {
+        SOCKETS_ACCEPTED.load(Relaxed)
+    }
+
     /// The address in use, with the port that the system chose if it was asked to.
     pub fn local_addr(&self) -> SocketAddr {
         self.address
@@ -180,6 +188,7 @@ async fn accept_sockets(listener: Socket, acceptor: Arc<Acceptor>) {
                 continue;
             }
         };
+        SOCKETS_ACCEPTED.fetch_add(1, Relaxed);
         let (Some(place), acceptor) = (pending.take(address.ip()), acceptor.clone()) else { continue };
         tokio::spawn(async move {
             tokio::select! {

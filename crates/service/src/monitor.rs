@@ -42,6 +42,7 @@ impl Monitor {
             readiness: Arc::new(Mutex::new(Err("starting".to_owned()))),
             ready: Gauge::default(),
         };
+        crate::http::traffic::register(&mut monitor.registry.lock());
         monitor.register("ready", "1 while the node is ready", monitor.ready.clone());
         monitor
     }

@@ -28,7 +28,7 @@ use tallyline_protocol::{Account, BankIndex, Network, Pass, PassError, PublicKey
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::http::is_stream;
+use crate::http::{is_stream, traffic};
 use crate::{Clock, Problem, SystemClock};
 
 /// The code of a 401. Its `reason` says what was wrong with the pass.
@@ -165,7 +165,8 @@ impl<K: Keeper> Doors<K> {
         let path = request.extensions.get().map_or("", MatchedPath::as_str);
         let door = self.table.iter().chain(COMMON).find(|door| (door.0, door.1) == (method, path));
         let detail = "no pass opens this route; a bank's orders need the operator's token";
-        door.map(|door| door.2)
+        door.inspect(|door| traffic::count_request(door.0, door.1))
+            .map(|door| door.2)
             .ok_or_else(|| Problem::new(StatusCode::UNAUTHORIZED, "unauthorized", Retry::No, detail))
     }
 

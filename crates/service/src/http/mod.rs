@@ -9,6 +9,7 @@ mod guard;
 mod problem;
 mod rate;
 mod server;
+pub(crate) mod traffic;
 mod waiting;
 
 use axum::Router;

@@ -97,6 +97,7 @@ impl Server {
                 sleep(tcp::ACCEPT_PAUSE).await;
                 continue;
             };
+            super::traffic::count_connection();
             let Some(slot) = slots.take(client.ip()).map(Arc::new) else { continue };
             let connection = Connection { client, slot, guard: guard.clone(), shutdown: shutdown.child() };
             let tls = self.tls.clone();
