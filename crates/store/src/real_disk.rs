@@ -15,6 +15,9 @@ use crate::{DataFolder, Disk, File, FolderLock, format};
 const RESERVED_BYTES: u64 = 4 << 20;
 #[cfg(target_os = "linux")]
 const PAGE_BYTES: u64 = 4096;
+/// A file system in memory. Reserving blocks there spares no sync anything, and would take megabytes for each wallet.
+#[cfg(target_os = "linux")]
+const TMPFS: rustix::fs::FsWord = 0x0102_1994;
 
 /// A real folder, held exclusively for as long as this value lives.
 #[derive(Debug)]
@@ -132,12 +135,14 @@ impl RealFile {
             self.reserved.store(end, Ordering::Relaxed);
             // Only a hint: if there is really no room, the write says so.
             #[cfg(target_os = "linux")]
-            let _ = rustix::fs::fallocate(
-                &self.file,
-                rustix::fs::FallocateFlags::KEEP_SIZE,
-                written.start,
-                end - written.start,
-            );
+            if !rustix::fs::fstatfs(&self.file).is_ok_and(|it| it.f_type == TMPFS) {
+                let _ = rustix::fs::fallocate(
+                    &self.file,
+                    rustix::fs::FallocateFlags::KEEP_SIZE,
+                    written.start,
+                    end - written.start,
+                );
+            }
         }
     }
 }
