@@ -17,6 +17,7 @@ mod incoming;
 mod inquiry;
 mod lanes;
 mod lazy_client;
+mod leaving;
 mod mark;
 mod old_line;
 mod queue;
@@ -32,6 +33,7 @@ pub use courier::{
 pub use error::Error;
 pub use identity::Identity;
 pub use inquiry::{Barred, Inquirer};
+pub use leaving::{HAND_OVER, time_to_linger};
 pub use mark::{BadMark, Mark};
 pub use tallyline_payer::{
     Balance, Bill, BillState, Declined, Fate, Knowledge, LEAST_LIFETIME, OutgoingPayment, Paid, PaymentState,

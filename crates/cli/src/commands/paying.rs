@@ -7,20 +7,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use serde_json::json;
-use tallyline_protocol::{DeathProof, Network, PROMISED, PayBack, ProofFile, Reference};
+use tallyline_protocol::{DeathProof, Network, PayBack, ProofFile, Reference};
 use tallyline_service::write_atomic;
 use tallyline_wallet::{Declined, Error, Fate, Pending, Wait, Wallet, WalletOptions};
+pub use tallyline_wallet::{HAND_OVER, time_to_linger};
 
 use crate::wallets::{RouteArgs, WalletLocation};
 
 /// Whoever has waited this long may soon press Ctrl-C, and pay again.
 const LONG_WAIT: Duration = Duration::from_secs(2);
-
-/// All that an archive which hangs can add to a command. The payment has been shown by then.
-pub const HAND_OVER: Duration = Duration::from_millis(500);
-
-/// Once one archive has the receipt, no other keeps a payment that was in time beyond this age. That leaves time to start and to exit.
-const LEAVE_BY: Duration = Duration::from_millis(850);
 
 /// The options of a command that makes one payment.
 #[derive(clap::Args)]
@@ -105,7 +100,7 @@ impl Paying {
                 )
             })?;
         }
-        if !wallet.hand_over_receipts_in_a_hurry(HAND_OVER, time_to_linger(began)).await {
+        if !wallet.linger(began).await {
             eprintln!(
                 "Not every archive has the receipt yet. The next payment offers it again, and so does `tallyline wallet resume`."
             );
@@ -154,12 +149,6 @@ impl Paying {
         }
         explain(wallet.network(), error)
     }
-}
-
-/// How long a command that `began` then may stay for work in the background.
-pub fn time_to_linger(began: Instant) -> Duration {
-    let age = began.elapsed();
-    if age < PROMISED { LEAVE_BY.saturating_sub(age) } else { HAND_OVER }
 }
 
 /// Shows amounts in the network's currency, and after a time-out says how to find out without paying twice.

@@ -23,6 +23,7 @@ mod recorder;
 mod requests;
 pub mod sale;
 mod secrets;
+mod selling;
 mod shared_wallet;
 mod standing;
 pub(crate) mod store;

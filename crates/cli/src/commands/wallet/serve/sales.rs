@@ -13,7 +13,7 @@ use tallyline_protocol::{Amount, PaymentId, PaymentRequest, Retry, Timestamp};
 use tallyline_service::Problem;
 use tallyline_service::http::{Json, Path, Query};
 use tallyline_wallet::{Disposition, Mark, RequestState, Standing};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 
 use super::payments::Payment;
@@ -100,13 +100,10 @@ pub async fn open(
     Path(label): Path<String>,
     Json(asked): Json<NewSale>,
 ) -> Result<Json<Sale>, Problem> {
-    let open = async {
-        let lifetime = Duration::from_secs(asked.expires_in_s.unwrap_or(300).into());
-        let request = shop.requests.open_revocable(asked.amount.0, &label, lifetime).await?;
-        // Another till, or this one before it lost its orders, may have been paid for the same label.
-        Ok(shop.sale(&label, request, shop.requests.standing(request.reference).await?))
-    };
-    open.await.map_err(|error| shop.problem(error))
+    let lifetime = Duration::from_secs(asked.expires_in_s.unwrap_or(300).into());
+    let opened = shop.requests.open_sale(asked.amount.0, &label, lifetime).await;
+    let (request, standing) = opened.map_err(|error| shop.problem(error))?;
+    Ok(shop.sale(&label, request, standing))
 }
 
 /// A sale. With `wait_s`, it answers as soon as the sale is no longer open.
@@ -119,19 +116,9 @@ pub async fn show(
     Path(label): Path<String>,
     Query(waiting): Query<Waiting>,
 ) -> Result<Json<Sale>, Problem> {
-    let (requests, patience) = (&shop.requests, waiting.or(Duration::ZERO));
-    let show = async {
-        let request = requests.find(&label).await?;
-        let reference = request.reference;
-        let waits = !patience.is_zero() && requests.known_state(reference).await? == RequestState::Open;
-        let standing = if waits && let Ok(outcome) = timeout(patience, requests.outcome(reference)).await {
-            requests.standing_after(reference, outcome?).await?
-        } else {
-            requests.standing(reference).await?
-        };
-        Ok(shop.sale(&label, request, standing))
-    };
-    show.await.map_err(|error| shop.problem(error))
+    let shown = shop.requests.await_sale(&label, waiting.or(Duration::ZERO)).await;
+    let (request, standing) = shown.map_err(|error| shop.problem(error))?;
+    Ok(shop.sale(&label, request, standing))
 }
 
 /// Gives a sale up, at every till. If the customer pays it all the same, the till pays that back.
