@@ -47,7 +47,13 @@ impl Coverage {
 
     /// Whether the answer speaks for all that the question is about.
     pub fn meets(self, need: Need) -> bool {
-        self.is_whole_for(need) && self.complete_until >= need.until && (self.is_fresh || !need.is_fresh)
+        let is_fresh_enough = self.is_fresh || need.freshness != Freshness::Required;
+        self.is_whole_for(need) && self.complete_until >= need.until && is_fresh_enough
+    }
+
+    /// Whether it meets the need, and is also as fresh as the caller prefers.
+    pub(crate) fn suits(self, need: Need) -> bool {
+        self.meets(need) && (self.is_fresh || need.freshness == Freshness::Ignored)
     }
 }
 
@@ -56,7 +62,14 @@ impl Coverage {
 pub struct Need {
     since: Timestamp,
     until: Timestamp,
-    is_fresh: bool,
+    freshness: Freshness,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Freshness {
+    Ignored,
+    Preferred,
+    Required,
 }
 
 impl Need {
@@ -65,7 +78,7 @@ impl Need {
 
     /// The question is about what was issued at `time` or later.
     pub const fn since(time: Timestamp) -> Self {
-        Self { since: time, until: Timestamp::ZERO, is_fresh: false }
+        Self { since: time, until: Timestamp::ZERO, freshness: Freshness::Ignored }
     }
 
     /// The archive must also have caught up to `time`.
@@ -77,6 +90,13 @@ impl Need {
     /// The answer must also be [fresh](Coverage::is_fresh).
     #[must_use]
     pub const fn fresh(self) -> Self {
-        Self { is_fresh: true, ..self }
+        Self { freshness: Freshness::Required, ..self }
+    }
+
+    /// A fresh majority is waited for while it is within reach, and then one that is not fresh will do. This is for a caller
+    /// that draws several conclusions from one poll, only some of which need freshness.
+    #[must_use]
+    pub const fn preferably_fresh(self) -> Self {
+        Self { freshness: Freshness::Preferred, ..self }
     }
 }

@@ -131,8 +131,11 @@ impl<T, E> Poll<T, E> {
     pub fn is_decided(&self) -> bool {
         let awaited = self.voices.iter().filter(|it| matches!(it, Voice::Awaited)).count();
         let (listed, meeting) = (self.voices.len(), self.count(|it| it.meets(self.need)));
+        let suiting = self.count(|it| it.suits(self.need));
+        let is_enough = is_majority(suiting, listed)
+            || (is_majority(meeting, listed) && !is_majority(suiting + awaited, listed));
         let is_hopeless = !self.seeks_proof && !is_majority(meeting + awaited, listed);
-        self.found.is_some() || is_majority(meeting, listed) || awaited == 0 || is_hopeless
+        self.found.is_some() || is_enough || awaited == 0 || is_hopeless
     }
 
     /// The verdict on the answers so far. A caller that stops waiting early gets `Unknown`, never `Absent`.
@@ -141,7 +144,9 @@ impl<T, E> Poll<T, E> {
             return Verdict::Found(found);
         }
         let listed = self.voices.len();
-        let mut meeting = Vec::from_iter(self.answers().filter(|it| it.meets(self.need)));
+        let can_suit = is_majority(self.count(|it| it.suits(self.need)), listed);
+        let counts = if can_suit { Coverage::suits } else { Coverage::meets };
+        let mut meeting = Vec::from_iter(self.answers().filter(|&it| counts(it, self.need)));
         // The majority is of those that have come furthest, so that a slow archive does not hold the coverage down.
         meeting.sort_by_key(|it| Reverse(it.complete_until));
         if let Some(best) = meeting.get(..majority(listed)) {

@@ -57,7 +57,11 @@ fn polls_end_as_the_vectors_say() {
     for case in cases("answers") {
         let (wanted, listed) = (&case["need"], case["listed"].as_u64().unwrap() as usize);
         let need = Need::since(time(&wanted["since"]).unwrap()).until(time(&wanted["until"]).unwrap());
-        let need = if wanted["fresh"] == true { need.fresh() } else { need };
+        let need = match wanted["fresh"].as_str() {
+            Some("required") => need.fresh(),
+            Some("preferred") => need.preferably_fresh(),
+            _ => need,
+        };
         let answers = case["answers"].as_array().unwrap();
         let played = match case["seeks_proof"] == true {
             true => play(Poll::new(listed, need), answers, || ()),

@@ -6,23 +6,26 @@ use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use futures_util::StreamExt;
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use futures_util::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use reqwest::RequestBuilder;
 use serde::de::DeserializeOwned;
 use tallyline_link::Backoff;
 use tallyline_payer::{Inquiry, Listed, Settlement};
+use tallyline_poll::{Answer, Coverage, Need, Poll, Verdict, Why};
 use tallyline_protocol::{
     Account, Offset, PROMISED, PayBack, Payment, PaymentId, ProofFile, Terms, Timestamp, wire,
 };
-use tallyline_service::Passes;
 use tallyline_service::amendments::once_learned;
 use tallyline_service::api::archive::{History, Lookup, PaymentStatus, Settled, State, Status};
 use tallyline_service::api::client::{CallError, call};
 use tallyline_service::api::text::Base64;
+use tallyline_service::{Passes, archives};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::inquiry::PATIENCE;
+use crate::inquiry::{PATIENCE, unheard};
 use crate::old_line::OldLineReader;
 use crate::{Error, Fate, Inquirer, POLL};
 
@@ -39,21 +42,12 @@ pub(crate) trait LineReader: OldLineReader {
 }
 
 /// What the archives list above the points that they can prove settled.
-#[derive(Default)]
 pub(crate) struct Lists {
     pub payments: Vec<Listed>,
     /// Whether a majority came to the end, and there is no sign that those lack something of this account.
     pub is_checked: bool,
     /// Why none came to the end, if none did.
     pub failure: Option<Error>,
-}
-
-/// One archive's list.
-struct List {
-    payments: Vec<Listed>,
-    /// The time up to which the archive says that it may lack some.
-    horizon: Option<Timestamp>,
-    is_fresh: bool,
 }
 
 pub(crate) fn lie(how: &str) -> CallError {
@@ -101,12 +95,12 @@ impl Inquirer {
             sleep(pause).await;
             (archive, ask(&archives[archive].http).await)
         };
-        let mut unheard: BTreeSet<_> = (0..archives.len()).collect();
+        let mut awaited: BTreeSet<_> = (0..archives.len()).collect();
         let mut answers: FuturesUnordered<_> =
-            unheard.iter().map(|&it| ask_after(Duration::ZERO, it)).collect();
-        while !unheard.is_empty() {
+            awaited.iter().map(|&it| ask_after(Duration::ZERO, it)).collect();
+        while !awaited.is_empty() {
             let (archive, answer) = answers.next().await?;
-            unheard.remove(&archive);
+            awaited.remove(&archive);
             let Ok(status) = answer else { continue };
             let proof = status.proof.and_then(|proof| ProofFile::decode(network, &proof.0).ok());
             match proof.and_then(|proof| Fate::verify(network, id, proof)) {
@@ -118,9 +112,11 @@ impl Inquirer {
     }
 
     /// Reads an account's line from every archive, since one that is quick may be behind, or lie. A majority is enough, unless
-    /// it `is_thorough`. Once one has finished, the others are waited for only briefly, or while they bring proofs.
+    /// it `is_thorough` and so looks for a proof that only a slow archive has. Once one has finished, the others are waited for
+    /// only briefly, or while they bring proofs.
     ///
-    /// If it `wants_fresh` lists, only those count which have all that was paid before this call.
+    /// If it `wants_fresh` lists, only those count which have all that was paid before this call. A caller is then waiting, so
+    /// a majority is enough in any case.
     pub(crate) async fn read_line(
         &self,
         account: Account,
@@ -128,39 +124,52 @@ impl Inquirer {
         is_thorough: bool,
         wants_fresh: bool,
     ) -> Lists {
+        let need =
+            if wants_fresh { Need::since(Timestamp::ZERO).fresh() } else { Need::since(Timestamp::ZERO) };
+        let (payments, finished) = (Mutex::new(Vec::new()), Notify::new());
         let read = async |archive: &str| {
             // A failure here is only logged, since the payer asks again for as long as it lacks a receipt of format 1.
             if let Err(error) = self.read_old_line(archive, account, reader).await {
                 tracing::debug!(archive, %error, "cannot read the line of format 1");
             }
             self.read_settled(archive, account, reader).await?;
-            let List { payments, horizon, is_fresh } =
+            let (listed, mut coverage) =
                 self.read_list(archive, account, reader.known(), wants_fresh).await?;
-            let is_whole = match horizon {
-                _ if wants_fresh && !is_fresh => false,
-                Some(horizon) => self.is_spared(archive, horizon, account, reader).await,
-                None => true,
-            };
-            Ok((payments, is_whole))
-        };
-        let archives = self.archives();
-        let mut answers: FuturesUnordered<_> = archives.iter().map(|it| read(&it.http)).collect();
-        let (mut lists, mut whole) = (Lists { failure: Some(Error::NoArchive), ..Lists::default() }, 0);
-        while is_thorough || !lists.is_checked {
-            let known = reader.known();
-            match timeout(if is_thorough { PATIENCE } else { PROMISED }, answers.next()).await {
-                Ok(Some(Ok((payments, is_whole)))) => {
-                    whole += usize::from(is_whole);
-                    lists.payments.extend(payments);
-                    (lists.failure, lists.is_checked) = (None, 2 * whole > archives.len());
-                }
-                Ok(Some(Err(error))) => lists.failure = lists.failure.and(Some(Error::Archive(error))),
-                Err(_) if lists.failure.is_some() || reader.known() > known => {}
-                Ok(None) | Err(_) => break,
+            let spared = Coverage { whole_since: Timestamp::ZERO, ..coverage };
+            if let Some(horizon) = coverage.horizon().filter(|_| spared.meets(need))
+                && self.is_spared(archive, horizon, account, reader).await
+            {
+                coverage = spared;
             }
-        }
+            payments.lock().extend(listed);
+            finished.notify_one();
+            Ok(Answer::Nothing(coverage))
+        };
+        let stalled = async {
+            finished.notified().await;
+            loop {
+                let (known, patience) = (reader.known(), if is_thorough { PATIENCE } else { PROMISED });
+                if timeout(patience, finished.notified()).await.is_err() && reader.known() == known {
+                    break;
+                }
+            }
+        };
+        let listed = self.archives();
+        let visits = Vec::from_iter(listed.iter().map(|it| read(&it.http)));
+        let verdict: Option<Verdict<(), CallError>> = match is_thorough && !wants_fresh {
+            true => tokio::select! {
+                answers = join_all(visits) => Some(Poll::judge(need, answers)),
+                () = stalled => None,
+            },
+            false => Some(archives::ask(need, visits, stalled).await),
+        };
         self.judge_old_payments(reader).await;
-        lists
+        let is_checked = matches!(verdict, Some(Verdict::Absent(_)));
+        let failure = match verdict {
+            Some(Verdict::Unknown(unknown)) if unknown.heard == 0 => Some(unheard(unknown)),
+            _ => None,
+        };
+        Lists { payments: payments.into_inner(), is_checked, failure }
     }
 
     /// Takes every proof of the line that any archive has, and fails unless each has answered. One honest archive may be the
@@ -218,33 +227,43 @@ impl Inquirer {
     }
 
     /// Whether verified receipts show that its payee has paid a payment back in full. A no needs a majority of the archives.
+    /// With no archive listed there is nobody who could say otherwise, so the answer is no.
     pub(crate) async fn is_returned(&self, original: &Terms) -> Option<bool> {
+        let listed = self.archives();
+        let visits = listed.iter().map(|it| self.find_return(&it.http, original));
+        match archives::ask(Need::since(original.issued_at).fresh(), visits, sleep(3 * PATIENCE)).await {
+            Verdict::Found(()) => Some(true),
+            Verdict::Absent(_) => Some(false),
+            Verdict::Unknown(unknown) => (unknown.why == Why::NoArchive).then_some(false),
+        }
+    }
+
+    /// Reads one archive's pay-backs of a payment until they come to its whole amount. Anyone can write a pay-back's reference,
+    /// so the real ones may be on any page.
+    async fn find_return(&self, archive: &str, original: &Terms) -> Result<Answer<()>, CallError> {
         let (id, way_back) = (original.id(self.network()), (original.payee.pays_back_from(), original.payer));
-        let shows = async |archive: &str| {
-            let url = format!("{archive}/v1/payments?pays_back={id}&limit={PAGE}&fresh=true");
-            let http = self.http().await.ok()?;
-            let found: History = page(&self.passes, || http.get(&url)).await.ok()?;
-            let mut amounts = HashMap::new();
+        let url = format!("{archive}/v1/payments?pays_back={id}&limit={PAGE}&fresh=true");
+        let (http, mut amounts) = (self.http().await?, HashMap::new());
+        let (mut cursor, mut coverage) = (None::<String>, Coverage::ALL);
+        loop {
+            let found: History = page(&self.passes, || http.get(&url).query(&[("cursor", &cursor)])).await?;
             let confirmed = found.payments.iter().filter(|it| it.state == State::Confirmed);
             for status in confirmed.filter(|it| (it.payer, it.payee) == way_back) {
-                let terms = self.receipt(status.id).await.ok()??.receipt.payment().terms;
-                let is_back = (terms.payer, terms.payee) == way_back;
-                (is_back && PayBack::from_reference(&terms.reference)?.original == id).then_some(())?;
-                amounts.insert(status.id, u128::from(terms.amount.0)).is_none().then_some(())?;
+                let terms = self.receipt_at(archive, status.id).await?.receipt.payment().terms;
+                let is_back = (terms.payer, terms.payee) == way_back
+                    && PayBack::from_reference(&terms.reference).is_some_and(|it| it.original == id);
+                if !is_back || amounts.insert(status.id, u128::from(terms.amount.0)).is_some() {
+                    return Err(lie("it lists what is no new pay-back of the payment"));
+                }
             }
-            let is_returned = amounts.values().sum::<u128>() >= original.amount.0.into();
-            (is_returned || (found.fresh && found.horizon < Some(original.issued_at))).then_some(is_returned)
-        };
-        let archives = self.archives();
-        let mut answers: FuturesUnordered<_> = archives.iter().map(|it| shows(&it.http)).collect();
-        let mut noes = 0;
-        while let Some(answer) = answers.next().await {
-            if answer == Some(true) {
-                return answer;
+            if amounts.values().sum::<u128>() >= original.amount.0.into() {
+                return Ok(Answer::Found(()));
             }
-            noes += usize::from(answer.is_some());
+            (coverage, cursor) = (coverage.and(found.coverage()), found.next);
+            if cursor.is_none() {
+                return Ok(Answer::Nothing(coverage));
+            }
         }
-        (2 * noes > archives.len() || archives.is_empty()).then_some(false)
     }
 
     async fn read_settled(
@@ -289,25 +308,25 @@ impl Inquirer {
         }
     }
 
-    /// The account's payments above a point.
+    /// The account's payments above a point, and what the archive says that its list covers.
     async fn read_list(
         &self,
         archive: &str,
         account: Account,
         above: Offset,
         wants_fresh: bool,
-    ) -> Result<List, CallError> {
+    ) -> Result<(Vec<Listed>, Coverage), CallError> {
         let url =
             format!("{archive}/v1/accounts/{account}/payments?direction=outgoing&above={above}&limit={PAGE}");
         let (http, started) = (self.http().await?, Instant::now());
         let (mut found, mut cursor) = (HashMap::<PaymentId, Listed>::new(), None::<String>);
-        let (mut horizon, mut is_fresh) = (None, false);
+        let mut coverage = Coverage::ALL;
         while started.elapsed() < PATIENCE * (1 + found.len().div_ceil(PAYMENTS_PER_PATIENCE)) as u32 {
-            // The later pages are read later still.
+            // The later pages are read later still, so they are fresh if the first is.
             let fresh = (wants_fresh && cursor.is_none()).then_some(true);
             let request = || http.get(&url).query(&[("cursor", &cursor)]).query(&[("fresh", fresh)]);
             let list: History = page(&self.passes, request).await?;
-            (horizon, is_fresh) = (horizon.max(list.horizon), is_fresh || list.fresh);
+            coverage = coverage.and(Coverage { is_fresh: list.fresh || cursor.is_some(), ..list.coverage() });
             let payments: Result<Vec<Payment>, _> =
                 list.payments.iter().map(|it| wire::decode(&it.payment.0)).collect();
             let payments = payments.map_err(|_| lie("it lists something that is not a payment"))?;
@@ -320,7 +339,7 @@ impl Inquirer {
             }
             cursor = list.next;
             if cursor.is_none() {
-                return Ok(List { payments: found.into_values().collect(), horizon, is_fresh });
+                return Ok((found.into_values().collect(), coverage));
             }
         }
         Err(lie("it is too slow, or its list does not end"))

@@ -2,16 +2,18 @@
 
 use std::collections::BTreeSet;
 
-use futures_util::stream::{self, FuturesUnordered};
-use futures_util::{StreamExt, TryStreamExt};
-use tallyline_protocol::{
-    Account, MAX_ISSUED_AHEAD, PROMISED, PayBack, Payment, PaymentId, Terms, Timestamp, wire,
-};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use tallyline_poll::{Answer, Coverage, Need, Verdict};
+use tallyline_protocol::{Account, MAX_ISSUED_AHEAD, PayBack, Payment, PaymentId, Terms, Timestamp, wire};
 use tallyline_service::api::archive::{History, State};
 use tallyline_service::api::client::CallError;
+use tallyline_service::archives;
+use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use crate::history::{PAGE, page};
+use crate::inquiry::PATIENCE;
 use crate::{Error, Inquirer};
 
 /// How many receipts are fetched at once.
@@ -30,7 +32,7 @@ pub(crate) struct Listing {
 
 impl Inquirer {
     /// The latest `most` payments to `account` from others that were issued at `since` or later, oldest first. The receipt of
-    /// each has been verified. It also says whether a majority of the archives answered; otherwise some may be missing.
+    /// each has been verified. It also says whether a majority of the archives have listed that time; otherwise some may be missing.
     pub async fn incoming(
         &self,
         account: Account,
@@ -47,25 +49,28 @@ impl Inquirer {
         Ok((found, is_whole))
     }
 
-    /// The same as the archives list them.
+    /// The same as the archives list them. No archive gives a fresh list of incoming payments, so it may be some seconds old.
     pub(crate) async fn listed_incoming(
         &self,
         account: Account,
         since: Timestamp,
         most: usize,
     ) -> (BTreeSet<Listing>, bool) {
-        let archives = self.archives();
-        let mut lists: FuturesUnordered<_> =
-            archives.iter().map(|archive| self.list_incoming(&archive.http, account, since, most)).collect();
-        let (mut listed, mut heard) = (BTreeSet::new(), 0);
-        while 2 * heard <= archives.len() {
-            let next =
-                if heard == 0 { Ok(lists.next().await) } else { timeout(PROMISED, lists.next()).await };
-            let Ok(Some(list)) = next else { break };
-            heard += usize::from(list.is_ok());
-            listed.extend(list.unwrap_or_default());
-        }
-        (listed, 2 * heard > archives.len())
+        let (listed, found, finished) = (self.archives(), Mutex::new(BTreeSet::new()), Notify::new());
+        let visit = async |archive: &str| {
+            let (list, coverage) = self.list_incoming(archive, account, since, most).await?;
+            found.lock().extend(list);
+            finished.notify_one();
+            Ok(Answer::Nothing(coverage))
+        };
+        // A liar's list may never end, so the others have only so long once one has.
+        let stalled = async {
+            finished.notified().await;
+            while timeout(PATIENCE, finished.notified()).await.is_ok() {}
+        };
+        let verdict: Verdict<(), CallError> =
+            archives::ask(Need::since(since), listed.iter().map(|it| visit(&it.http)), stalled).await;
+        (found.into_inner(), verdict.absent().is_some())
     }
 
     /// An archive lists the payment that it saw last first.
@@ -75,13 +80,14 @@ impl Inquirer {
         account: Account,
         since: Timestamp,
         most: usize,
-    ) -> Result<BTreeSet<Listing>, CallError> {
+    ) -> Result<(BTreeSet<Listing>, Coverage), CallError> {
         let url = format!(
             "{archive}/v1/accounts/{account}/payments?direction=incoming&limit={}",
             most.min(PAGE as usize)
         );
         let (http, mut found, mut cursor, mut idle) =
             (self.http().await?, BTreeSet::new(), None::<String>, 0);
+        let mut coverage = Coverage::ALL;
         while idle < MAX_IDLE_PAGES {
             let (list, before): (History, _) =
                 (page(&self.passes, || http.get(&url).query(&[("cursor", &cursor)])).await?, found.len());
@@ -102,9 +108,10 @@ impl Inquirer {
                 .filter_map(|it| it.timestamp)
                 .max()
                 .is_some_and(|it| it + MAX_ISSUED_AHEAD < since);
+            coverage = coverage.and(list.coverage());
             (cursor, idle) = (list.next, idle + usize::from(found.len() == before));
             if cursor.is_none() || is_past || found.len() >= most {
-                return Ok(found);
+                return Ok((found, coverage));
             }
         }
         Err(CallError::Malformed("its list does not end".to_owned()))

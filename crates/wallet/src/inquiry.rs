@@ -1,12 +1,15 @@
 //! What a wallet asks of its bank and of the archives. It believes only what is signed.
 
+use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::select_ok;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
+use parking_lot::Mutex;
 use tallyline_payer::Inquiry;
+use tallyline_poll::{Answer, Coverage, Need, Unknown, Verdict, Why};
 use tallyline_protocol::{
     Account, Allowance, BankIndex, BankRefusal, Network, Payment, PaymentId, ProofFile, Receipt, ServiceInfo,
     Timestamp, VoidVotes, wire,
@@ -16,7 +19,7 @@ use tallyline_service::api::archive::{Filed, PaymentStatus, Proof, State, Status
 use tallyline_service::api::bank::{AccountState, Release};
 use tallyline_service::api::client::{CallError, call};
 use tallyline_service::api::text::Base64;
-use tallyline_service::{Passes, Problem};
+use tallyline_service::{Passes, Problem, archives};
 use tokio::time::Instant;
 
 use crate::lazy_client::LazyClient;
@@ -42,6 +45,14 @@ pub(crate) async fn patiently<T, F: Future<Output = Result<T, Error>>>(
             Err(error) if is_early(&error) && Instant::now() < deadline => tokio::time::sleep(POLL).await,
             outcome => return outcome,
         }
+    }
+}
+
+/// The error for a poll that ended undecided.
+pub(crate) fn unheard(unknown: Unknown<CallError>) -> Error {
+    match unknown.why {
+        Why::NoArchive => Error::NoArchive,
+        _ => Error::Archive(unknown.failure.unwrap_or(CallError::Silent)),
     }
 }
 
@@ -145,38 +156,49 @@ impl Inquirer {
         }
     }
 
-    /// A payment's receipt, unless every archive says that it has none.
+    /// A payment's receipt. There is none if a majority of the archives have never seen the payment, or if all say that they lack it.
     pub async fn receipt(&self, id: PaymentId) -> Result<Option<Paid>, Error> {
-        let http = self.http().await.map_err(Error::Archive)?;
-        let ask = async |archive: &str| {
-            let request = http.get(format!("{archive}/v1/payments/{id}/receipt"));
-            Ok(verify_receipt(&self.network, id, &self.passes.call(request, PATIENCE).await?).await)
-        };
-        let archives = self.archives();
-        let mut answers: FuturesUnordered<_> = archives.iter().map(|it| ask(&it.http)).collect();
-        let mut lacking = if archives.is_empty() { Err(Error::NoArchive) } else { Ok(None) };
-        while let Some(answer) = answers.next().await {
-            match answer {
-                Ok(Some(paid)) => return Ok(Some(paid)),
-                Ok(None) => {}
-                Err(CallError::Refused(problem)) if problem.status == 404 => {}
-                Err(error) => lacking = Err(Error::Archive(error)),
+        let visit = async |archive: &str| match self.receipt_at(archive, id).await {
+            Ok(paid) => Ok(Answer::Found(paid)),
+            // Only `unknown_payment` says how far the archive has come. One that has some of the votes rules nothing out, since
+            // another may have been handed the receipt.
+            Err(CallError::Refused(problem)) if problem.status == 404 => {
+                let time = |name| problem.extensions.get(name)?.as_u64().map(Timestamp);
+                Ok(Answer::Nothing(Coverage::new(
+                    time("horizon"),
+                    time("caught_up_to").unwrap_or_default(),
+                    false,
+                )))
             }
+            Err(error) => Err(error),
+        };
+        let (listed, need) = (self.archives(), Need::since(Timestamp::ZERO).until(Timestamp(1)));
+        match archives::ask(need, listed.iter().map(|it| visit(&it.http)), pending::<()>()).await {
+            Verdict::Found(paid) => Ok(Some(paid)),
+            Verdict::Absent(_) | Verdict::Unknown(Unknown { of_all: Some(_), .. }) => Ok(None),
+            Verdict::Unknown(unknown) => Err(unheard(unknown)),
         }
-        lacking
+    }
+
+    /// One archive's receipt for a payment, verified.
+    pub(crate) async fn receipt_at(&self, archive: &str, id: PaymentId) -> Result<Paid, CallError> {
+        let request = self.http().await?.get(format!("{archive}/v1/payments/{id}/receipt"));
+        let paid = verify_receipt(&self.network, id, &self.passes.call(request, PATIENCE).await?).await;
+        paid.ok_or_else(|| CallError::Malformed("it gives a receipt that does not hold".to_owned()))
     }
 
     /// A time that a majority of the archives say their clocks have not passed. Nothing proves it.
     pub async fn time(&self) -> Option<Timestamp> {
-        let (http, archives) = (self.http().await.ok()?, self.archives());
-        let ask =
-            |archive: &ServiceInfo| call::<Status>(http.get(format!("{}/v1/status", archive.http)), PATIENCE);
-        let (mut answers, mut times): (FuturesUnordered<_>, _) =
-            (archives.iter().map(ask).collect(), Vec::new());
-        while 2 * times.len() <= archives.len() {
-            times.extend(answers.next().await?.ok().map(|status| status.now));
-        }
-        times.into_iter().max()
+        let (http, listed, latest) = (self.http().await.ok()?, self.archives(), Mutex::new(Timestamp::ZERO));
+        let visit = async |archive: &str| {
+            let status: Status = call(http.get(format!("{archive}/v1/status")), PATIENCE).await?;
+            let mut latest = latest.lock();
+            *latest = status.now.max(*latest);
+            Ok::<_, CallError>(Coverage::ALL)
+        };
+        let verdict =
+            archives::ask_word(Need::ANY, listed.iter().map(|it| visit(&it.http)), pending::<()>()).await;
+        verdict.absent().map(|_| *latest.lock())
     }
 
     /// Fails unless some archive has caught up, and so answers questions.

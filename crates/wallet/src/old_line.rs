@@ -1,15 +1,17 @@
 //! What a wallet learns from the archives of the line that it had under format 1.
 
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
+use std::future::pending;
+
+use tallyline_poll::{Answer, Coverage, Need, Verdict};
 use tallyline_protocol::{Account, Endorsement, Offset, Payment, PaymentId, ProofFile, Receipt, wire};
 use tallyline_service::api::archive::{Endorsed, Lookup, PaymentStatus, Settled, State};
 use tallyline_service::api::client::CallError;
 use tallyline_service::api::text::Base64;
+use tallyline_service::archives;
 use tokio::time::Instant;
 
 use crate::history::{lie, page};
-use crate::inquiry::PATIENCE;
+use crate::inquiry::{PATIENCE, unheard};
 use crate::{Error, Inquirer};
 
 /// Takes that news as it comes.
@@ -58,10 +60,14 @@ impl Inquirer {
         account: Account,
         reader: &impl OldLineReader,
     ) -> Result<(), Error> {
-        let read = async |archive: &str| self.read_old_receipts(archive, account, reader).await.is_ok();
-        let archives = self.archives();
-        let answers = archives.iter().map(|it| read(&it.http)).collect();
-        most_agree(answers).await.then_some(()).ok_or(Error::Archive(CallError::Silent))
+        let read = async |archive: &str| {
+            self.read_old_receipts(archive, account, reader).await.map(|()| Coverage::ALL)
+        };
+        let listed = self.archives();
+        match archives::ask_word(Need::ANY, listed.iter().map(|it| read(&it.http)), pending::<()>()).await {
+            Verdict::Absent(_) => Ok(()),
+            Verdict::Unknown(unknown) => Err(unheard(unknown)),
+        }
     }
 
     /// Ends each pending payment that an archive has a receipt for, or that most archives rule out.
@@ -69,13 +75,17 @@ impl Inquirer {
         for (id, payment) in reader.unjudged() {
             let is_given_back = reader.wants_old().1.contains(&id);
             let rules_out = async |archive: &str| match self.look_up_old(archive, payment, reader).await {
-                Ok(State::Lapsed | State::Dead) => true,
+                _ if reader.unjudged().iter().all(|it| it.0 != id) => Ok(Answer::Found(())),
+                Ok(State::Lapsed | State::Dead) => Ok(Answer::Nothing(Coverage::ALL)),
                 // An archive gives no such answer while a log that it lacks could confirm the payment. Whether a liar's hidden
                 // vote did so is for the bank to decide.
-                Ok(State::Pending | State::Contested) => is_given_back,
-                Ok(State::Confirmed) | Err(_) => false,
+                Ok(State::Pending | State::Contested) if is_given_back => Ok(Answer::Nothing(Coverage::ALL)),
+                _ => Err(()),
             };
-            if most_agree(self.archives().iter().map(|it| rules_out(&it.http)).collect()).await {
+            let listed = self.archives();
+            let verdict =
+                archives::ask(Need::ANY, listed.iter().map(|it| rules_out(&it.http)), pending::<()>());
+            if verdict.await.absent().is_some() {
                 reader.take_lapsed(id);
             }
         }
@@ -141,10 +151,4 @@ impl Inquirer {
     fn old_receipt(&self, proof: &Base64) -> Option<Receipt> {
         ProofFile::decode(self.network(), &proof.0).ok()?.into_receipt(self.network()).ok()
     }
-}
-
-/// Ends as soon as most of the answers are yes.
-async fn most_agree(answers: FuturesUnordered<impl Future<Output = bool>>) -> bool {
-    let most = answers.len() / 2 + 1;
-    answers.filter(|&agrees| std::future::ready(agrees)).take(most).count().await == most
 }

@@ -665,8 +665,16 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
       says(200, page)(response);
     });
     const archives = [repeater, devnet.node("archive", 0).http];
-    equal(await (await devnet.wallet(key, { journal: inMemory([]), archives })).balance(), 995n);
+    // No majority can end this poll, so only the wallet's own guard stops the reading.
+    const unsure = await devnet.wallet(key, { journal: inMemory([]), archives });
+    await rejects(unsure.balance(), { code: "no_archive" });
     ok(pages <= 8, `it read ${pages} pages`);
+    deepEqual(
+      unsure.payments.map((it) => [it.id, it.state]),
+      [[id, "confirmed"]],
+    );
+    const most = [...archives, devnet.node("archive", 1).http];
+    equal(await (await devnet.wallet(key, { journal: inMemory([]), archives: most })).balance(), 995n);
   });
 
   test("cancels a payment that was only prepared with no archive, and shows it to nobody", async (t) => {

@@ -1,17 +1,18 @@
 //! Asking the archives what became of payments that a cut does not confirm.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::pending;
 use std::time::{Duration, Instant};
 
-use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use serde::de::IgnoredAny;
 use tallyline_audit::{Error, LeftOver};
+use tallyline_poll::{Coverage, Need, Verdict};
 use tallyline_protocol::{Death, Network, PaymentId, ProofFile, Receipt, SecretKey, ServiceInfo, Timestamp};
-use tallyline_service::Passes;
 use tallyline_service::api::archive::{GivenProof, Proof, ReceiptQuery};
 use tallyline_service::api::client::{self, CallError};
 use tallyline_service::api::text::Base64;
+use tallyline_service::{Passes, archives};
 use tallyline_wallet::Fate;
 use tokio::time::timeout_at;
 
@@ -133,10 +134,14 @@ impl<'a> ArchiveLookups<'a> {
     /// Hands each timely receipt to every archive, and fails unless a majority has saved it. The one that gave it may be the only one to
     /// have it. If that were then removed, or lost its disk, the next bank would settle the same cut-off without the payment.
     pub async fn spread_receipts(&self) -> Result<(), Error> {
-        let archives = &self.network.file().archives;
-        let outcomes = join_all(archives.iter().map(|archive| self.hand_over(archive))).await;
-        let is_enough = 2 * outcomes.iter().flatten().count() > archives.len();
-        if is_enough { Ok(()) } else { outcomes.into_iter().collect() }
+        let visit = async |archive| self.hand_over(archive).await.map(|()| Coverage::ALL);
+        match archives::ask_word(Need::ANY, self.network.file().archives.iter().map(visit), pending::<()>())
+            .await
+        {
+            Verdict::Absent(_) => Ok(()),
+            // With no archive listed, none has given a receipt.
+            Verdict::Unknown(unknown) => unknown.failure.map_or(Ok(()), Err),
+        }
     }
 
     async fn hand_over(&self, archive: &ServiceInfo) -> Result<(), Error> {

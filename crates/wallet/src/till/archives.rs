@@ -1,18 +1,19 @@
 //! What a till asks the archives: which payments name an order, what has gone back, and whether a request has expired.
 //!
-//! Only receipts and signed statements are believed. A question is put to every archive, and is over once a majority has
-//! answered, so a minority that is down, slow or lying costs nothing.
+//! Only receipts and signed statements are believed. Each question is a poll, so a minority of the archives that is down, slow
+//! or lying costs nothing.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures_util::future::{try_join_all, try_join3};
-use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tallyline_link::Backoff;
+use tallyline_poll::{Answer, Coverage, Need, reached_by_majority};
 use tallyline_protocol::{
     Account, Expired, Fit, GiveUpStep, Kind, MAX_LIFETIME, Network, PROMISED, PayBack, Payment, PaymentId,
     PaymentRequest, Reference, RequestReference, SignedExpiry, Terms, Timestamp, wire,
@@ -20,8 +21,8 @@ use tallyline_protocol::{
 use tallyline_service::amendments::Amendments;
 use tallyline_service::api::archive::{Awaited, History, RequestState, State};
 use tallyline_service::api::client::CallError;
-use tallyline_service::{Clock, Passes, SystemClock};
-use tokio::time::{Instant, sleep, timeout};
+use tallyline_service::{Clock, Passes, SystemClock, archives};
+use tokio::time::{Instant, sleep};
 
 use super::findings::{FRESH, Findings, Reach};
 use super::order::Order;
@@ -78,45 +79,9 @@ struct Survey {
 /// The confirmed payments that the archives have shown so far. They count even if the question is cut short.
 type Shown = Mutex<BTreeMap<PaymentId, Paid>>;
 
-/// How complete one archive's lists are.
-#[derive(Clone, Copy)]
-struct Extent {
-    caught_up_to: Timestamp,
-    horizon: Option<Timestamp>,
-    /// See [`Reach::is_fresh`].
-    is_fresh: bool,
-}
-
-impl Extent {
-    /// Of no list at all.
-    const ALL: Self = Self { caught_up_to: Timestamp(u64::MAX), horizon: None, is_fresh: true };
-
-    fn of(page: &History) -> Self {
-        Self { caught_up_to: page.caught_up_to, horizon: page.horizon, is_fresh: page.fresh }
-    }
-
-    fn and(self, other: Self) -> Self {
-        Self {
-            caught_up_to: self.caught_up_to.min(other.caught_up_to),
-            horizon: self.horizon.max(other.horizon),
-            is_fresh: self.is_fresh && other.is_fresh,
-        }
-    }
-
-    /// Of a list that has no pay-backs, and so need not be fresh.
-    fn at_any_age(self) -> Self {
-        Self { is_fresh: true, ..self }
-    }
-
-    /// As the answer to a question about what was issued from this time on.
-    fn since(self, time: Timestamp) -> Reach {
-        Reach {
-            payments: self.caught_up_to,
-            marks: self.caught_up_to,
-            is_whole: self.horizon < Some(time),
-            is_fresh: self.is_fresh,
-        }
-    }
+/// For a list that has no pay-backs, and so need not be fresh.
+fn at_any_age(coverage: Coverage) -> Coverage {
+    Coverage { is_fresh: true, ..coverage }
 }
 
 /// What a till wants to know of one request.
@@ -136,6 +101,8 @@ pub(super) struct Question<'a> {
 /// One archive's part in one question.
 struct Visit<'a> {
     archives: &'a Archives,
+    /// The archive's place in the list.
+    place: usize,
     url: String,
     shown: &'a Shown,
     patience: Duration,
@@ -156,46 +123,60 @@ impl Archives {
     /// Asks for what the order lacks. If too few answer, it also says why.
     pub async fn ask(&self, question: &Question<'_>) -> (Findings, Option<Holdup>) {
         let Question { request, order, is_over, patience, .. } = *question;
-        let (shown, reasons, is_heard) = (Shown::default(), Mutex::new(Vec::new()), AtomicBool::new(false));
+        let (shown, is_heard, statements) =
+            (Shown::default(), AtomicBool::new(false), Mutex::new(Vec::new()));
+        let visits = self.visits(&shown, patience);
+        let reasons = Mutex::new(vec![Holdup::Archives; visits.len()]);
         // No archive signs for a request of format 1. Its word will do, since whatever is confirmed after all is unrequested.
         let is_old = order.old_expiry().is_some();
-        let answer = async |visit: Visit<'_>| {
+        let answer = async |visit: &Visit<'_>| {
+            let blame = |reason| reasons.lock()[visit.place] = reason;
             let statement = if is_over && !is_old { visit.expiry(request).await } else { Ok(Ok(None)) };
             // With very few validators, an archive of a closed network cannot even judge the pass.
             if let Err(CallError::Refused(problem)) = &statement
                 && problem.extensions.get("waits_for").is_some_and(|it| it == "validators")
             {
-                reasons.lock().push(Holdup::Validators);
+                blame(Holdup::Validators);
             }
-            let statement = statement?;
+            let statement = statement.ok()?;
             // Search only after getting the statement, so that no payment can be confirmed unseen between the two.
-            let mut reach = visit.search(question, &is_heard).await?;
+            let (mut coverage, marks) = visit.search(question, &is_heard).await.ok()?;
+            let statement = statement.map_err(blame).ok()?;
             if is_over && !is_old {
-                reach.is_whole = statement.as_ref().is_ok_and(Option::is_some);
+                // An archive signs only if it holds the request's whole lifetime, whatever else it has lost.
+                coverage.whole_since =
+                    if statement.is_some() { Timestamp::ZERO } else { Timestamp(u64::MAX) };
             }
-            Ok(statement.inspect_err(|&reason| reasons.lock().push(reason)).ok().map(|it| (it, reach)))
+            statements.lock().extend(statement);
+            Some((coverage, marks))
         };
-        let (statements, reach) =
-            self.majority(self.visits(&shown, patience).map(&answer), patience).await.unzip();
-        let statements = Vec::from_iter(statements.into_iter().flatten().flatten());
+        let opens_at = |it| RequestReference::parse(it).map_or(Timestamp::ZERO, |it| it.opens_at());
+        let since = question.in_doubt.iter().map(opens_at).fold(opens_at(&request.reference), Ord::min);
+        let reach = reach(since, visits.iter().map(&answer).collect(), patience).await;
         let has_expired = is_over
             && reach.is_some_and(|it| it.is_whole && (!is_old || it.payments > request.expires_at))
-            && (is_old || Expired::verify(&self.amendments.network(), request, &statements).is_ok());
+            && (is_old
+                || Expired::verify(&self.amendments.network(), request, &statements.into_inner()).is_ok());
+        // The archives are blamed unless those that gave another reason are enough to keep a majority from signing.
+        let reason = reached_by_majority(reasons.into_inner().into_iter().map(Reverse));
+        let holdup = reach.is_none().then(|| reason.map_or(Holdup::Archives, |it| it.0));
+        drop(visits);
         let findings = self.findings(shown, is_heard, reach);
-        let holdup = reach.is_none().then(|| self.holdup(reasons.into_inner()));
         (Findings { searched: question.in_doubt.to_vec(), has_expired, ..findings }, holdup)
     }
 
     /// Asks for the pay-backs of one payment.
     pub async fn returns(&self, original: PaymentId, terms: &Terms, patience: Duration) -> Findings {
         let (shown, none, is_heard) = (Shown::default(), Order::default(), AtomicBool::new(false));
-        let answer = async |visit: Visit<'_>| {
-            let extent =
-                visit.find_returns(original, &none, || is_heard.store(true, Ordering::Relaxed)).await?;
-            is_heard.store(true, Ordering::Relaxed);
-            Ok(Some(((), extent.since(terms.issued_at))))
+        let answer = async |visit: &Visit<'_>| {
+            let hear = || is_heard.store(true, Ordering::Relaxed);
+            let coverage = visit.find_returns(original, &none, hear).await.ok()?;
+            hear();
+            Some((coverage, coverage.complete_until))
         };
-        let reach = self.majority(self.visits(&shown, patience).map(&answer), patience).await.unzip().1;
+        let reach =
+            reach(terms.issued_at, self.visits(&shown, patience).iter().map(&answer).collect(), patience)
+                .await;
         self.findings(shown, is_heard, reach)
     }
 
@@ -219,61 +200,40 @@ impl Archives {
         if survey.as_ref().is_none_or(|it| it.ended_at.elapsed() >= PROMISED || it.asked_at < began_at) {
             let (shown, asked_at) = (Shown::default(), SystemClock.now());
             let since = Timestamp(time.0.saturating_sub(MAX_LIFETIME.as_micros() as u64));
-            let answer = async |visit: Visit<'_>| visit.paid_back_since(since).await;
-            let answers = self.majority(self.visits(&shown, PROMISED).map(&answer), PROMISED).await;
-            let answers =
-                answers.filter(|(_, reach)| reach.is_whole && asked_at.since(reach.payments) < FRESH);
-            let originals = answers.map(|(each, _)| each.into_iter().flatten().collect());
+            let (visits, originals) = (self.visits(&shown, PROMISED), Mutex::new(BTreeSet::new()));
+            let answers = Vec::from_iter(visits.iter().map(|visit| visit.paid_back_since(since, &originals)));
+            let need = Need::since(since).until(asked_at - FRESH).fresh();
+            let verdict = archives::ask_word(need, answers, sleep(PROMISED)).await;
+            let originals = verdict.absent().map(|_| originals.into_inner());
             *survey = Some(Survey { asked_at, ended_at: Instant::now(), since, originals });
         }
         let originals = survey.as_ref().filter(|it| it.since <= time).and_then(|it| it.originals.as_ref());
         originals.is_some_and(|originals| !originals.contains(&paid.confirmation.id()))
     }
 
-    fn visits<'a>(&'a self, shown: &'a Shown, patience: Duration) -> std::vec::IntoIter<Visit<'a>> {
+    fn visits<'a>(&'a self, shown: &'a Shown, patience: Duration) -> Vec<Visit<'a>> {
         let network = self.amendments.network();
-        let archives = network.file().archives.iter();
-        Vec::from_iter(archives.map(|it| Visit { archives: self, url: it.http.clone(), shown, patience }))
-            .into_iter()
+        let visit = |(place, url)| Visit { archives: self, place, url, shown, patience };
+        network.file().archives.iter().map(|it| it.http.clone()).enumerate().map(visit).collect()
     }
+}
 
-    /// The first whole answers of a majority, if so many come in time. If too few are whole, only the answers of all will do.
-    fn majority<T, F: Future<Output = Result<Option<(T, Reach)>, CallError>>, I: Iterator<Item = F>>(
-        &self,
-        answers: I,
-        patience: Duration,
-    ) -> impl Future<Output = Option<(Vec<T>, Reach)>> + use<T, F, I> {
-        let mut pending: FuturesUnordered<_> = answers.collect();
-        let (all, mut whole, mut holed) = (pending.len(), Vec::new(), Vec::new());
-        let gather = async move {
-            while whole.len() <= all / 2 && whole.len() + holed.len() < all {
-                if let Ok(Some(answer)) = pending.next().await? {
-                    if answer.1.is_whole { &mut whole } else { &mut holed }.push(answer);
-                }
-            }
-            let is_whole = whole.len() > all / 2;
-            whole.extend(holed.into_iter().filter(|_| !is_whole));
-            let least = |part: fn(&Reach) -> Timestamp| whole.iter().map(|(_, reach)| part(reach)).min();
-            let is_fresh = whole.iter().all(|(_, reach)| reach.is_fresh);
-            let reach = Reach {
-                payments: least(|it| it.payments)?,
-                marks: least(|it| it.marks)?,
-                is_whole,
-                is_fresh,
-            };
-            Some((whole.into_iter().map(|(answer, _)| answer).collect(), reach))
-        };
-        async move { timeout(patience, gather).await.ok().flatten() }
+/// Polls the archives about what was issued from `since` on. Each answer is as [`Reach::judge`] takes it.
+async fn reach(
+    since: Timestamp,
+    answers: Vec<impl Future<Output = Option<(Coverage, Timestamp)>>>,
+    patience: Duration,
+) -> Option<Reach> {
+    let (need, heard, mut visits) = (Reach::need(since), &Mutex::new(vec![None; answers.len()]), Vec::new());
+    for (place, answer) in answers.into_iter().enumerate() {
+        visits.push(async move {
+            let answer = answer.await.ok_or(())?;
+            heard.lock()[place] = Some(answer);
+            Ok::<_, ()>(<Answer>::Nothing(answer.0))
+        });
     }
-
-    /// The archives are blamed unless those that gave another reason are enough to keep a majority from signing.
-    fn holdup(&self, mut reasons: Vec<Holdup>) -> Holdup {
-        reasons.sort_by(|a, b| b.cmp(a));
-        reasons
-            .get(self.amendments.network().file().archives.len().saturating_sub(1) / 2)
-            .copied()
-            .unwrap_or(Holdup::Archives)
-    }
+    let _judged_with_the_marks = archives::ask(need, visits, sleep(patience)).await;
+    Reach::judge(need, &heard.lock())
 }
 
 impl Visit<'_> {
@@ -311,25 +271,25 @@ impl Visit<'_> {
     }
 
     /// Makes all of a question's searches, again and again until the archive has come as far as the question needs.
-    async fn search(&self, question: &Question<'_>, is_heard: &AtomicBool) -> Result<Reach, CallError> {
-        let Question { request, order, in_doubt, beyond, .. } = *question;
-        let opens_at = |it| RequestReference::parse(it).map_or(Timestamp::ZERO, |it| it.opens_at());
-        let since = in_doubt.iter().map(opens_at).fold(opens_at(&request.reference), Ord::min);
+    /// Returns what the lists cover, and how far the marks are listed.
+    async fn search(
+        &self,
+        question: &Question<'_>,
+        is_heard: &AtomicBool,
+    ) -> Result<(Coverage, Timestamp), CallError> {
         let mut backoff = Backoff::new();
         loop {
             let (own, former, marks) =
                 try_join3(self.find_order(question), self.find_former(question), self.find_marks(question))
                     .await?;
             is_heard.store(true, Ordering::Relaxed);
-            let has_passed = |extent: Extent, time| time == Timestamp::ZERO || extent.caught_up_to > time;
+            let has_passed = |it: Coverage, time| time == Timestamp::ZERO || it.complete_until > time;
             let payments = own.and(former);
-            if has_passed(payments, beyond) && has_passed(marks, order.paid_at()) {
-                return Ok(Reach {
-                    payments: payments.caught_up_to,
-                    marks: marks.caught_up_to,
-                    is_whole: own.and(marks).since(since).is_whole,
-                    is_fresh: payments.is_fresh,
-                });
+            if has_passed(payments, question.beyond) && has_passed(marks, question.order.paid_at()) {
+                return Ok((
+                    Coverage { whole_since: own.and(marks).whole_since, ..payments },
+                    marks.complete_until,
+                ));
             }
             backoff.wait().await;
         }
@@ -339,9 +299,9 @@ impl Visit<'_> {
     async fn find_order(
         &self,
         Question { request, order, secrets, .. }: &Question<'_>,
-    ) -> Result<Extent, CallError> {
+    ) -> Result<Coverage, CallError> {
         let PaymentRequest { payee, amount, reference, .. } = request;
-        let (found, extent) = match RequestReference::parse(reference) {
+        let (found, coverage) = match RequestReference::parse(reference) {
             Some(RequestReference { stem, .. }) => {
                 let is_right = |it: &Terms| {
                     // One whose nonce fits no secret may be from a key whose secret is lost.
@@ -355,29 +315,35 @@ impl Visit<'_> {
             }
             None => self.find_named(request, order).await?,
         };
-        Ok(extent.at_any_age().and(self.find_returns_of_all(found, order).await?))
+        Ok(at_any_age(coverage).and(self.find_returns_of_all(found, order).await?))
     }
 
     /// What shows whether the order was paid under a request of format 1, by a till that lacks it or after its expiry.
-    async fn find_former(&self, Question { request, order, .. }: &Question<'_>) -> Result<Extent, CallError> {
-        let Some(reference) = order.sought() else { return Ok(Extent::ALL) };
-        let (found, extent) = self.find_named(&PaymentRequest { reference, ..**request }, order).await?;
+    async fn find_former(
+        &self,
+        Question { request, order, .. }: &Question<'_>,
+    ) -> Result<Coverage, CallError> {
+        let Some(reference) = order.sought() else { return Ok(Coverage::ALL) };
+        let (found, coverage) = self.find_named(&PaymentRequest { reference, ..**request }, order).await?;
         if !found.is_empty() {
             self.find_mark(RequestReference::old_expiry_mark(&reference), order).await?;
         }
-        Ok(extent.at_any_age().and(self.find_returns_of_all(found, order).await?))
+        Ok(at_any_age(coverage).and(self.find_returns_of_all(found, order).await?))
     }
 
-    async fn find_marks(&self, Question { order, in_doubt, .. }: &Question<'_>) -> Result<Extent, CallError> {
+    async fn find_marks(
+        &self,
+        Question { order, in_doubt, .. }: &Question<'_>,
+    ) -> Result<Coverage, CallError> {
         let mut searches = Vec::new();
         for step in [GiveUpStep::Notice, GiveUpStep::Decision] {
             searches.extend(in_doubt.iter().map(|request| self.find_mark(step.mark(request), order)));
         }
-        Ok(try_join_all(searches).await?.into_iter().fold(Extent::ALL, Extent::and))
+        Ok(try_join_all(searches).await?.into_iter().fold(Coverage::ALL, Coverage::and))
     }
 
     /// Searches for the shop's own cancels with this reference.
-    async fn find_mark(&self, mark: Reference, order: &Order) -> Result<Extent, CallError> {
+    async fn find_mark(&self, mark: Reference, order: &Order) -> Result<Coverage, CallError> {
         let shop = self.archives.account;
         let search = format!("reference={}&cancels_of={shop}", hex::encode(mark.as_bytes()));
         Ok(self.find(&search, order, |it| (it.payer, it.payee, it.reference) == (shop, shop, mark)).await?.1)
@@ -388,7 +354,7 @@ impl Visit<'_> {
         &self,
         &PaymentRequest { payee, amount, reference, .. }: &PaymentRequest,
         order: &Order,
-    ) -> Result<(Vec<PaymentId>, Extent), CallError> {
+    ) -> Result<(Vec<PaymentId>, Coverage), CallError> {
         let names_it = |it: &Terms| {
             (it.payee, it.amount, it.reference) == (payee, amount, reference) && !it.is_self_payment()
         };
@@ -396,10 +362,10 @@ impl Visit<'_> {
         self.find(&search, order, names_it).await
     }
 
-    async fn find_returns_of_all(&self, found: Vec<PaymentId>, order: &Order) -> Result<Extent, CallError> {
+    async fn find_returns_of_all(&self, found: Vec<PaymentId>, order: &Order) -> Result<Coverage, CallError> {
         let searches =
             Vec::from_iter(order.payments().chain(found).map(|id| self.find_returns(id, order, || ())));
-        Ok(try_join_all(searches).await?.into_iter().fold(Extent::ALL, Extent::and))
+        Ok(try_join_all(searches).await?.into_iter().fold(Coverage::ALL, Coverage::and))
     }
 
     async fn find_returns(
@@ -407,7 +373,7 @@ impl Visit<'_> {
         original: PaymentId,
         order: &Order,
         on_listed: impl FnOnce(),
-    ) -> Result<Extent, CallError> {
+    ) -> Result<Coverage, CallError> {
         let is_ours = |it: &Terms| {
             it.payer == self.archives.account
                 && PayBack::from_reference(&it.reference).is_some_and(|it| it.original == original)
@@ -427,32 +393,36 @@ impl Visit<'_> {
         }
     }
 
-    /// The payments that the account has paid back since this time, unless too many pages would have to be read. The list starts
+    /// Adds the payments that the account has paid back since this time, and fails if too many pages would have to be read. The list starts
     /// at the highest range. Whatever lies below a confirmed payment was signed before that was confirmed. That
     /// holds within one line only, so `above` leaves out format 1's.
-    async fn paid_back_since(&self, since: Timestamp) -> Result<Option<(Vec<PaymentId>, Reach)>, CallError> {
+    async fn paid_back_since(
+        &self,
+        since: Timestamp,
+        originals: &Mutex<BTreeSet<PaymentId>>,
+    ) -> Result<Coverage, CallError> {
         let path = format!(
             "accounts/{}/payments?direction=outgoing&above=0&fresh=true&limit={PAGE}",
             self.archives.account
         );
-        let (mut cursor, mut originals, mut extent) = (None, Vec::new(), Extent::ALL);
+        let (mut cursor, mut coverage) = (None, Coverage::ALL);
         for _ in 0..MAX_SURVEYED_PAGES {
             let (page, mut is_past): (History, _) = (self.get(&path, cursor).await?, false);
-            extent = extent.and(Extent::of(&page));
+            coverage = coverage.and(page.coverage());
             for listed in page.payments {
                 let Payment { terms, .. } =
                     wire::decode(&listed.payment.0).map_err(|_| lie("it lists what is no payment"))?;
-                originals.extend(PayBack::from_reference(&terms.reference).map(|it| it.original));
+                originals.lock().extend(PayBack::from_reference(&terms.reference).map(|it| it.original));
                 is_past |= listed.state == State::Confirmed
                     && !terms.is_self_payment()
                     && listed.timestamp.is_some_and(|it| it < since);
             }
             cursor = page.next;
             if is_past || cursor.is_none() {
-                return Ok(Some((originals, extent.since(since))));
+                return Ok(coverage);
             }
         }
-        Ok(None)
+        Err(lie("its list is too long to survey"))
     }
 
     /// Fetches the receipts of the wanted payments of a search, but for those that the order holds, and returns their ids.
@@ -462,12 +432,12 @@ impl Visit<'_> {
         search: &str,
         order: &Order,
         is_wanted: impl Fn(&Terms) -> bool,
-    ) -> Result<(Vec<PaymentId>, Extent), CallError> {
-        let mut extent = Extent::ALL;
+    ) -> Result<(Vec<PaymentId>, Coverage), CallError> {
+        let mut coverage = Coverage::ALL;
         let (path, mut cursor, mut found) = (format!("payments?{search}&limit={PAGE}"), None, Vec::new());
         loop {
             let page: History = self.get(&path, cursor).await?;
-            extent = extent.and(Extent::of(&page));
+            coverage = coverage.and(page.coverage());
             for listed in page.payments {
                 let payment: Payment =
                     wire::decode(&listed.payment.0).map_err(|_| lie("it lists what is no payment"))?;
@@ -479,7 +449,7 @@ impl Visit<'_> {
             }
             cursor = page.next;
             if cursor.is_none() {
-                return Ok((found, extent));
+                return Ok((found, coverage));
             }
         }
     }

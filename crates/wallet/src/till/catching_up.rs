@@ -1,13 +1,14 @@
 //! Learning that a till has taken all that the archives have for it. Only then is a sum of its takings whole.
 
-use futures_util::stream::{FuturesUnordered, StreamExt};
 use tallyline_link::Backoff;
+use tallyline_poll::{Answer, Coverage, Need, Unknown, Verdict, Why};
 use tallyline_protocol::Timestamp;
 use tallyline_service::api::archive::Status;
 use tallyline_service::api::client::call;
 use tallyline_service::api::delivery::{Audience, Source, StreamQuery};
+use tallyline_service::archives;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::sleep;
 
 use super::{Takings, held};
 use crate::Error;
@@ -18,35 +19,30 @@ impl Takings {
     /// Only archives that have lost no history from `since` on count. If too few are left, it waits for all, and returns their
     /// horizon: the till may still lack payments that were issued by then.
     pub async fn catch_up(&self, since: Timestamp) -> Result<Option<Timestamp>, Error> {
-        let archives = self.requests.inquirer.archives();
-        let mut visits = FuturesUnordered::from_iter(archives.iter().map(|it| self.draw_level(&it.http)));
-        let majority = async {
-            let (mut whole, mut latest) = (0, None);
-            while let Some(horizon) = visits.next().await.transpose()? {
-                whole += usize::from(horizon < Some(since));
-                if whole > archives.len() / 2 {
-                    return Ok(None);
-                }
-                latest = latest.max(horizon);
-            }
-            latest.map(Some).ok_or(Error::NoArchive)
-        };
-        timeout(2 * PATIENCE, majority).await.unwrap_or(Err(Error::TillBehind))
+        let listed = self.requests.inquirer.archives();
+        let visits = listed.iter().map(|it| self.draw_level(&it.http));
+        match archives::ask(Need::since(since), visits, sleep(2 * PATIENCE)).await {
+            Verdict::Absent(_) => Ok(None),
+            Verdict::Unknown(Unknown { of_all: Some(all), .. }) => Ok(all.horizon()),
+            Verdict::Unknown(Unknown { why: Why::NoArchive, .. }) => Err(Error::NoArchive),
+            Verdict::Unknown(Unknown { failure, .. }) => Err(failure.unwrap_or(Error::TillBehind)),
+        }
     }
 
-    async fn draw_level(&self, archive: &str) -> Result<Option<Timestamp>, Error> {
+    /// Asks again after each failure of the archive's, so it fails only by the till's own fault.
+    async fn draw_level(&self, archive: &str) -> Result<Answer, Error> {
         let (mut cursor, mut backoff) = (held(&self.store)?.cursors()?.remove(archive), Backoff::new());
         loop {
             match self.read_list(archive, cursor.clone()).await {
                 Err(Error::Archive(error)) => drop(cursor.take_if(|_| error.is_bad_request())),
-                outcome => return outcome,
+                outcome => return outcome.map(Answer::Nothing),
             }
             backoff.wait().await;
         }
     }
 
-    /// Reads an archive's ids to their end, waits for the till to take each, and returns the archive's horizon.
-    async fn read_list(&self, url: &str, cursor: Option<String>) -> Result<Option<Timestamp>, Error> {
+    /// Reads an archive's ids to their end, waits for the till to take each, and returns what the archive covers.
+    async fn read_list(&self, url: &str, cursor: Option<String>) -> Result<Coverage, Error> {
         let (inquirer, mut count) = (&self.requests.inquirer, self.count.clone());
         let (http, audience) =
             (inquirer.http().await.map_err(Error::Archive)?, Audience::Account(self.requests.account));
@@ -66,7 +62,9 @@ impl Takings {
             }
             if !page.more {
                 let status = call::<Status>(http.get(format!("{url}/v1/status")), PATIENCE).await;
-                return Ok(status.map_err(Error::Archive)?.horizon);
+                return status
+                    .map(|it| Coverage::new(it.horizon, it.caught_up_to, false))
+                    .map_err(Error::Archive);
             }
         }
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tallyline_poll::{Answer, Coverage, Need, Poll, Verdict as PollVerdict};
 use tallyline_protocol::{Fit, GiveUpStep, PaymentId, PaymentRequest, Reference, Terms, Timestamp};
 
 use super::VoteTimes;
@@ -27,7 +28,7 @@ pub struct Findings {
     pub has_expired: bool,
 }
 
-/// How far every archive of a majority has come.
+/// How far every archive of a majority has come. It is made only by a poll, in [`Reach::judge`].
 #[derive(Clone, Copy, Debug)]
 pub struct Reach {
     /// They have listed the payments and pay-backs from before this time.
@@ -38,6 +39,32 @@ pub struct Reach {
     pub is_whole: bool,
     /// Whether each has learned from the validators that it lacks no pay-back from before the question. That rests on no clock.
     pub is_fresh: bool,
+}
+
+impl Reach {
+    /// What a till needs of the archives for a question about what was issued from `since` on. Only the pay-backs need freshness.
+    pub fn need(since: Timestamp) -> Need {
+        Need::since(since).preferably_fresh()
+    }
+
+    /// From each listed archive's answer, if it gave one: what its lists cover, and how far it has listed the marks.
+    pub fn judge(need: Need, answers: &[Option<(Coverage, Timestamp)>]) -> Option<Self> {
+        let reach = |part: fn((Coverage, Timestamp)) -> Coverage| match Poll::judge(
+            need,
+            answers.iter().map(|it| it.map(part).map(<Answer>::Nothing).ok_or(())),
+        ) {
+            PollVerdict::Absent(absent) => Some(absent.coverage()),
+            PollVerdict::Unknown(unknown) => unknown.of_all,
+        };
+        let (payments, marks) =
+            (reach(|it| it.0)?, reach(|(it, marks)| Coverage { complete_until: marks, ..it })?);
+        Some(Self {
+            payments: payments.complete_until,
+            marks: marks.complete_until,
+            is_whole: payments.is_whole_for(need),
+            is_fresh: payments.is_fresh,
+        })
+    }
 }
 
 /// What an order comes to, once it has taken in some [`Findings`].

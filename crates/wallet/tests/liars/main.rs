@@ -6,6 +6,7 @@ mod disks;
 mod forwarding;
 mod passes;
 mod pay_backs;
+mod polls;
 mod releases;
 mod requests;
 mod skips;
@@ -111,7 +112,7 @@ fn account_state(sample: &Sample, funded: u64) -> AccountState {
         signer: None,
         signature: Some(signature),
         state: Default::default(),
-        balance: 0,
+        balance: Default::default(),
         paid: 0,
         withdrawn: 0,
         daily_limit: None,

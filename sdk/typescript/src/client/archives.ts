@@ -1,10 +1,12 @@
-// What wallets and tills ask of the archives. They believe only what is signed.
+// Putting a question to all the archives at once, and the questions that wallets and tills share. `poll.ts` judges the answers.
 
 import { ensure, TallylineError } from "../error.js";
 import type { Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import { checkFate, type Paid } from "../protocol/proof.js";
+import { greatest } from "../protocol/range.js";
 import { call, fromBase64 } from "./http.js";
+import { ALL, type Answer, type Coverage, coverageOf, type Need, Poll, type Verdict } from "./poll.js";
 import { backoffMs, pause, Scope } from "./time.js";
 
 /** An archive that takes longer than this over a page has not answered. */
@@ -12,45 +14,66 @@ export const PATIENCE_MS = 3000;
 /** What an archive gets when its answer is useful, but not needed. */
 export const GLANCE_MS = 1000;
 
-/** A payment's receipt, unless every archive says that it has none. It throws `no_archive` if that is not known. */
+/** Asks one archive. It throws if the archive gives no answer, and must end when the signal aborts. */
+type Visit<T> = (archive: string, signal: AbortSignal) => Promise<T>;
+
+/** Visits every archive at once, until the answers decide the poll or the signal aborts. The other visits are then cut short. */
+export const ask = <T = never>(
+  archives: readonly string[],
+  need: Need,
+  signal: AbortSignal | undefined,
+  visit: Visit<Answer<T>>,
+): Promise<Verdict<T>> => drive(new Poll<T>(archives.length, need), archives, signal, visit);
+
+/** The same where no archive can bring a proof, so it ends as soon as a majority is out of reach. Says whether there is one. */
+export async function askWord(
+  archives: readonly string[],
+  need: Need,
+  signal: AbortSignal | undefined,
+  visit: Visit<Coverage>,
+): Promise<boolean> {
+  return (await drive(new Poll(archives.length, need, false), archives, signal, visit)).is === "absent";
+}
+
+async function drive<T>(
+  poll: Poll<T>,
+  archives: readonly string[],
+  signal: AbortSignal | undefined,
+  visit: Visit<Answer<T>>,
+): Promise<Verdict<T>> {
+  const scope = new Scope(signal);
+  const hear = async (archive: string, place: number) => {
+    poll.handleAnswer(place, await visit(archive, scope.signal).catch(() => undefined));
+    if (poll.isDecided) scope.end();
+  };
+  // The visits that are cut short end at once. They are awaited so that none gives its caller anything after the verdict.
+  await Promise.all(archives.map(hear)).finally(scope.end);
+  return poll.end();
+}
+
+/** A payment's receipt, unless the archives have none. It throws `no_archive` if that is not known. */
 export async function fetchReceipt(
   network: Network,
   archives: readonly string[],
   id: Hex,
   signal?: AbortSignal,
 ): Promise<Paid | undefined> {
-  const fetchFrom = async (archive: string) => {
-    const { proof } = await call<{ proof: string }>(archive, `/v1/payments/${id}/receipt`, { signal });
-    const fate = await checkFate(network, id, fromBase64(proof));
-    ensure(fate.verdict === "confirmed", "malformed", `${archive} gives another proof for a receipt`);
-    return fate;
-  };
-  return Promise.any(archives.map(fetchFrom)).catch(({ errors }: AggregateError) => {
-    const isLacking = ({ code }: TallylineError) => code === "unknown_payment" || code === "not_confirmed";
-    if (errors.length > 0 && errors.every(isLacking)) return undefined;
-    throw noArchive();
+  const verdict = await ask<Paid>(archives, { since: 0, until: 1 }, signal, async (archive, signal) => {
+    try {
+      const { proof } = await call<{ proof: string }>(archive, `/v1/payments/${id}/receipt`, { signal });
+      const fate = await checkFate(network, id, fromBase64(proof));
+      ensure(fate.verdict === "confirmed", "malformed", `${archive} gives another proof for a receipt`);
+      return { found: fate };
+    } catch (error) {
+      const { code, members } = error as TallylineError;
+      if (code !== "unknown_payment" && code !== "not_confirmed") throw error;
+      // An archive that has only some of the votes rules nothing out, since another may have been handed the receipt.
+      return coverageOf(code === "unknown_payment" ? members : {});
+    }
   });
+  if (verdict.is === "unknown" && !verdict.ofAll) throw noArchive();
+  return verdict.is === "found" ? verdict.found : undefined;
 }
-
-/** Asks every archive, until a majority have answered or all have ended. Returns how many answered. */
-export async function hearMost(
-  archives: readonly string[],
-  signal: AbortSignal,
-  ask: (archive: string, signal: AbortSignal) => Promise<unknown>,
-): Promise<number> {
-  const scope = new Scope(signal);
-  let heard = 0;
-  const hear = async (archive: string) => {
-    await ask(archive, scope.signal);
-    if (2 * ++heard > archives.length) scope.end();
-  };
-  await Promise.allSettled(archives.map(hear));
-  scope.end();
-  return heard;
-}
-
-/** Whether so many archives include an honest one, if most are honest. */
-export const isMost = (heard: number, archives: readonly string[]): boolean => 2 * heard >= archives.length;
 
 /** As `call`, but it waits for an archive that is busy. */
 export async function callWhenFree<T>(
@@ -73,13 +96,13 @@ export async function fetchTime(
   archives: readonly string[],
   signal: AbortSignal,
 ): Promise<bigint | undefined> {
-  const times: bigint[] = [];
-  const ask = async (archive: string) =>
-    times.push(
-      BigInt((await call<{ now: number }>(archive, "/v1/status", { signal, withinMs: GLANCE_MS })).now),
-    );
-  await Promise.allSettled(archives.map(ask));
-  return times.sort((a, b) => Number(a - b))[archives.length >> 1];
+  let latest = 0n;
+  const isHeard = await askWord(archives, {}, signal, async (archive, signal) => {
+    const { now } = await call<{ now: number }>(archive, "/v1/status", { signal, withinMs: GLANCE_MS });
+    latest = greatest(latest, BigInt(now));
+    return ALL;
+  });
+  return isHeard ? latest : undefined;
 }
 
 /** Whether an archive says that it has skipped lost history up to this horizon. No wait will then end the horizon. */
@@ -93,6 +116,17 @@ export async function hasSkipped(
     .then((it) => it.validators.some((log) => log.whole_since !== null) && horizon <= (it.horizon ?? -1))
     .catch(() => false);
 }
+
+/** Whether a majority of the archives say so. */
+export const haveSkipped = (
+  archives: readonly string[],
+  horizon: bigint,
+  signal?: AbortSignal,
+): Promise<boolean> =>
+  askWord(archives, {}, signal, async (archive, signal) => {
+    if (await hasSkipped(archive, horizon, signal)) return ALL;
+    throw noArchive();
+  });
 
 /** A receipt, or with no `id` a release. */
 export interface SavedProof {

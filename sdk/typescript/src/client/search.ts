@@ -7,8 +7,9 @@ import type { Network } from "../protocol/network.js";
 import { payBackOf } from "../protocol/payback.js";
 import { Payment, paymentId, type Terms } from "../protocol/payment.js";
 import { checkFate, type Paid } from "../protocol/proof.js";
-import { callWhenFree, hearMost } from "./archives.js";
+import { ask, callWhenFree } from "./archives.js";
 import { ANSWER_WITHIN_MS, cursorFrom, fromBase64 } from "./http.js";
+import { ALL, type Coverage, type Covering, common, coverageOf } from "./poll.js";
 import { pause, Scope } from "./time.js";
 
 const PAGE = 500;
@@ -22,21 +23,7 @@ export interface Search {
   onFound: (paid: Paid) => unknown;
 }
 
-type Page = {
-  payments: { payment: string }[];
-  next: string | null;
-  caught_up_to: number;
-  horizon?: number | null;
-  fresh?: boolean;
-};
-
-/** An archive's list is complete up to `caughtUpTo`, but may lack what was confirmed by its `horizon`. */
-export interface Extent {
-  caughtUpTo: number;
-  horizon: number;
-  /** Whether it has all else that was confirmed before it was asked. It is false unless the query has `fresh`. */
-  isFresh: boolean;
-}
+type Page = Covering & { payments: { payment: string }[]; next: string | null };
 
 /** Reads one archive's answer to its end, and returns how complete that is. An archive that is slow is given ever longer. */
 export async function search(
@@ -44,8 +31,8 @@ export async function search(
   archive: string,
   { query, isWanted, onFound }: Search,
   signal: AbortSignal,
-): Promise<Extent> {
-  const extent = { caughtUpTo: Infinity, horizon: -Infinity, isFresh: true };
+): Promise<Coverage> {
+  let coverage = ALL;
   let withinMs = ANSWER_WITHIN_MS;
   const get = <T>(path: string): Promise<T> =>
     callWhenFree<T>(archive, path, signal, withinMs).catch((error) => {
@@ -55,7 +42,7 @@ export async function search(
       return get(path);
     });
   for (let cursor = ""; ; await pause(BETWEEN_PAGES_MS, signal)) {
-    const { payments, next, caught_up_to, horizon, fresh } = await get<Page>(
+    const { payments, next, ...covering } = await get<Page>(
       `/v1/payments?${new URLSearchParams({ ...query, cursor, limit: String(PAGE) })}`,
     );
     ensure(payments.length <= PAGE, "malformed", `${archive} lists too much`);
@@ -70,30 +57,14 @@ export async function search(
       ensure(fate.verdict === "confirmed", "malformed", `${archive} has no receipt for what it lists`);
       await onFound(fate);
     }
-    extent.caughtUpTo = Math.min(extent.caughtUpTo, caught_up_to);
-    extent.horizon = Math.max(extent.horizon, horizon ?? -Infinity);
-    extent.isFresh &&= fresh === true;
-    if (next === null) return extent;
+    coverage = common([coverage, coverageOf(covering)]);
+    if (next === null) return coverage;
     cursor = cursorFrom(next);
   }
 }
 
-/** The same, but it throws unless the list has all that was confirmed before the call, above its horizon. */
-export async function searchFresh(
-  network: Network,
-  archive: string,
-  wanted: Search,
-  signal: AbortSignal,
-): Promise<Extent> {
-  const extent = await search(
-    network,
-    archive,
-    { ...wanted, query: { ...wanted.query, fresh: "true" } },
-    signal,
-  );
-  ensure(extent.isFresh, "catching_up", `${archive} may lack the latest payments`);
-  return extent;
-}
+/** The same search, for a list that has all that was confirmed before it is asked for. Its coverage says whether it has. */
+export const freshly = (wanted: Search): Search => ({ ...wanted, query: { ...wanted.query, fresh: "true" } });
 
 /** The terms of one payment's confirmed pay-backs, by their ids. */
 export type PayBacks = Map<Hex, Terms>;
@@ -115,7 +86,10 @@ export function payBacksSearch(original: { id: Hex; terms: Terms }, found: PayBa
   };
 }
 
-/** Adds to `found` the pay-backs of a payment that the archives have. Returns how many of them showed in time that there are no more. */
+/**
+ * Adds to `found` the pay-backs of a payment that the archives have. Says whether those are all: they come to its whole amount, or a
+ * majority showed in time that there are no more, or there is no archive to ask.
+ */
 export async function fetchPayBacks(
   network: Network,
   archives: readonly string[],
@@ -123,13 +97,17 @@ export async function fetchPayBacks(
   found: PayBacks,
   patienceMs: number,
   signal?: AbortSignal,
-): Promise<number> {
-  const wanted = payBacksSearch(original, found);
+): Promise<boolean> {
+  const [wanted, { amount, issuedAt }] = [freshly(payBacksSearch(original, found)), original.terms];
   const scope = new Scope(signal).endAfter(patienceMs);
-  const heard = await hearMost(archives, scope.signal, async (archive, signal) => {
-    const { horizon } = await searchFresh(network, archive, wanted, signal);
-    ensure(horizon < original.terms.issuedAt, "catching_up", `${archive} may lack pay-backs`);
-  });
-  scope.end();
-  return heard;
+  const verdict = await ask(
+    archives,
+    { since: issuedAt, fresh: "required" },
+    scope.signal,
+    async (archive, signal) => {
+      const coverage = await search(network, archive, wanted, signal);
+      return returnedBy(found) >= amount ? { found } : coverage;
+    },
+  ).finally(scope.end);
+  return verdict.is !== "unknown" || verdict.why === "no_archive" || returnedBy(found) >= amount;
 }

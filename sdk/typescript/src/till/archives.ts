@@ -1,9 +1,9 @@
-// Putting one question to every archive, and finding how complete their answers are. A minority that is down, slow or lying costs nothing.
+// A till's polls of the archives about a sale, and what it has read of their clocks.
 
-import { GLANCE_MS, PATIENCE_MS } from "../client/archives.js";
+import { ask, askWord, GLANCE_MS, PATIENCE_MS } from "../client/archives.js";
 import { call } from "../client/http.js";
 import type { Nodes } from "../client/nodes.js";
-import type { Extent } from "../client/search.js";
+import { type Coverage, common, isMajority, isWholeFor, Poll } from "../client/poll.js";
 import { backoffMs, pause, Scope } from "../client/time.js";
 
 /** What a till says has gone back may be this old. */
@@ -11,11 +11,13 @@ export const FRESH_MS = 2000;
 /** How long a reading of an archive's clock is used for. */
 const READING_LASTS_MS = 10_000;
 
+type Finder = (archive: string, signal: AbortSignal) => Promise<Coverage>;
+
 export interface Question {
   /** Searches one archive for payments and pay-backs. */
-  findPayments(archive: string, signal: AbortSignal): Promise<Extent[]>;
+  findPayments: Finder;
   /** The same for the marks of giving up. */
-  findMarks(archive: string, signal: AbortSignal): Promise<Extent[]>;
+  findMarks: Finder;
   /** An archive that has lost history from this time on may lack a part of the answer. */
   since: bigint;
   /** Whether archives that answer, and are behind, are given a while to catch up. A backlog of takings cannot afford that. */
@@ -46,36 +48,50 @@ export class Archives {
     patienceMs: number,
     signal: AbortSignal,
   ): Promise<{ isHeard: boolean; reach?: Reach }> {
-    const [scope, answers] = [new Scope(signal).endAfter(patienceMs), new Map<string, Reach>()];
-    const urls = this.nodes.archives;
-    const majority = (isGood: (it: Reach) => boolean) => {
-      const good = [...answers.values()].filter(isGood);
-      return 2 * good.length > urls.length ? good : undefined;
-    };
-    const best = () => majority((it) => it.isWhole && it.isRecent);
-    const visit = async (url: string) => {
-      for (let asked = 0; !scope.signal.aborted; await pause(backoffMs(asked++), scope.signal)) {
-        const answer = await this.#visit(url, question, scope.signal);
-        const hadMost = majority(() => true);
-        answers.set(url, answer);
-        if (best()) return scope.end();
-        if (!question.awaitsLaggards) return;
-        if (!hadMost && majority(() => true)) scope.endAfter(PATIENCE_MS);
-        if (answer.isRecent || !answer.isWhole) return;
+    const [urls, scope] = [this.nodes.archives, new Scope(signal).endAfter(patienceMs)];
+    const need = { since: question.since, fresh: "preferred" } as const;
+    // A laggard's latest answer counts even if the time runs out while it is asked again.
+    const latest = new Map<string, { payments: Coverage; marks: Coverage }>();
+    await ask(urls, need, scope.signal, async (url, signal) => {
+      for (let asked = 0; ; await pause(backoffMs(asked++), signal)) {
+        const [answer, hadMost] = [
+          await this.#visit(url, question, signal),
+          isMajority(latest.size, urls.length),
+        ];
+        latest.set(url, answer);
+        if (!question.awaitsLaggards) return answer.payments;
+        if (!hadMost && isMajority(latest.size, urls.length)) scope.endAfter(PATIENCE_MS);
+        if (answer.payments.isFresh || !isWholeFor(answer.payments, need) || signal.aborted)
+          return answer.payments;
       }
-    };
-    await Promise.allSettled(urls.map(visit)).finally(scope.end);
-    const all = answers.size === urls.length ? [...answers.values()] : undefined;
-    const counted = best() ?? majority((it) => it.isWhole) ?? all;
+    }).finally(scope.end);
+    const [payments, marks] = (["payments", "marks"] as const).map((part) => {
+      const verdict = Poll.judge(
+        need,
+        urls.map((url) => latest.get(url)?.[part]),
+      );
+      return verdict.is === "absent"
+        ? verdict.coverage
+        : verdict.is === "unknown"
+          ? verdict.ofAll
+          : undefined;
+    });
     return {
-      isHeard: answers.size > 0,
-      reach: counted && {
-        payments: Math.min(...counted.map((it) => it.payments)),
-        marks: Math.min(...counted.map((it) => it.marks)),
-        isRecent: counted.every((it) => it.isRecent),
-        isWhole: counted.every((it) => it.isWhole),
-      },
+      isHeard: latest.size > 0,
+      reach: payments &&
+        marks && {
+          payments: payments.completeUntil,
+          marks: marks.completeUntil,
+          isRecent: payments.isFresh,
+          isWhole: isWholeFor(payments, need),
+        },
     };
+  }
+
+  /** Whether a majority give fresh lists, with no history lost from `since` on. An archive may take 2 s over one. */
+  confirm(since: bigint, find: Finder, patienceMs: number, signal: AbortSignal): Promise<boolean> {
+    const scope = new Scope(signal).endAfter(Math.max(patienceMs, PATIENCE_MS));
+    return askWord(this.nodes.archives, { since, fresh: "required" }, scope.signal, find).finally(scope.end);
   }
 
   /** Whether the clocks of a majority have shown that the till was running by this time. */
@@ -90,23 +106,24 @@ export class Archives {
 
   #mostShow(holds: (reading: { aheadMs: number; startedAtMs: number }) => boolean): boolean {
     const readings = this.nodes.archives.map((url) => this.#readings.get(url));
-    return 2 * readings.filter((it) => it && holds(it)).length > readings.length;
+    return isMajority(readings.filter((it) => it && holds(it)).length, readings.length);
   }
 
-  async #visit(url: string, question: Question, signal: AbortSignal): Promise<Reach> {
+  /** These lists are not asked for fresh, so that they come at once. They are taken as fresh if they are recent, until `confirm`. */
+  async #visit(
+    url: string,
+    question: Question,
+    signal: AbortSignal,
+  ): Promise<{ payments: Coverage; marks: Coverage }> {
     const askedAtMs = Date.now();
     const [payments, marks, aheadMs] = await Promise.all([
       question.findPayments(url, signal),
       question.findMarks(url, signal),
       this.#aheadMs(url, signal).catch(() => 0),
     ]);
-    const reachOf = (extents: Extent[]) => Math.min(...extents.map((it) => it.caughtUpTo));
-    return {
-      payments: reachOf(payments),
-      marks: reachOf(marks),
-      isRecent: askedAtMs + aheadMs - reachOf(payments) / 1000 < FRESH_MS,
-      isWhole: [...payments, ...marks].every(({ horizon }) => horizon < question.since),
-    };
+    const isFresh = askedAtMs + aheadMs - payments.completeUntil / 1000 < FRESH_MS;
+    const { wholeSince } = common([payments, marks]);
+    return { payments: { ...payments, wholeSince, isFresh }, marks: { ...marks, wholeSince, isFresh } };
   }
 
   /** An archive's lag is measured by its own clock, since a till's may be far out. */

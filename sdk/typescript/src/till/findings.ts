@@ -4,6 +4,7 @@ import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import { call, fromBase64 } from "../client/http.js";
 import type { Nodes } from "../client/nodes.js";
+import { ALL, Poll, type Verdict } from "../client/poll.js";
 import { type Search, search } from "../client/search.js";
 import { backoffMs, pause, Scope } from "../client/time.js";
 import type { Account } from "../protocol/account.js";
@@ -95,23 +96,34 @@ export class Inquiry {
     return awaited.length > 0 ? { for: reason, message: HOLDUPS[reason] } : undefined;
   }
 
-  /** How many of the archives that are listed now have signed. */
-  get #signed(): number {
-    const signers = this.till.network.archives.filter(({ link_key }) => this.#signers.has(link_key));
-    return signers.length + this.till.nodes.archives.filter((url) => this.#listers.has(url)).length;
+  /**
+   * The poll is of the archives that the network lists now, whatever URLs the caller has named, since a statement counts for its
+   * signer. Which URL is which signer is not known, so only the numbers of each kind of answer are given.
+   */
+  get #verdict(): Verdict {
+    const [listed, urls] = [this.till.network.archives, this.till.nodes.archives];
+    const signed = [
+      ...listed.filter(({ link_key }) => this.#signers.has(link_key)),
+      ...urls.filter((it) => this.#listers.has(it)),
+    ];
+    const holed = [...this.#awaited.values()].filter((it) => it === "history");
+    const answers = [...signed.map(() => ALL), ...holed.map(() => ({ ...ALL, wholeSince: Infinity }))];
+    return Poll.judge(
+      { since: 0 },
+      listed.map((_, place) => answers[place]),
+    );
   }
 
   /** Whether every archive has answered, and too few have signed because the rest have lost that part of history. */
   get isLost(): boolean {
-    const [all, signed] = [this.till.network.archives.length, this.#signed];
-    const holed = [...this.#awaited.values()].filter((it) => it === "history").length;
-    return holed > 0 && 2 * signed <= all && signed + holed >= all;
+    const verdict = this.#verdict;
+    return verdict.is === "unknown" && verdict.ofAll !== undefined;
   }
 
   /** Asks until the request is proved to have expired, or the signal aborts. Says which. */
   async proveExpiry(signal: AbortSignal, onHoldup: () => void): Promise<boolean> {
     const scope = new Scope(signal);
-    const isProved = () => 2 * this.#signed > this.till.network.archives.length;
+    const isProved = () => this.#verdict.is === "absent";
     const persist = async (archive: string) => {
       for (let asked = 0; !scope.signal.aborted; await pause(backoffMs(asked++), scope.signal)) {
         const awaited = await this.#ask(archive, scope.signal).catch((error) => {
@@ -164,9 +176,14 @@ export class Inquiry {
   /** No archive signs for a request of format 1. Its word will do, since the till shows whatever is confirmed after all as unrequested. */
   async #askAboutOld(archive: string, signal: AbortSignal): Promise<string | undefined> {
     const query = orderQuery(this.request);
-    const { caughtUpTo, horizon } = await search(this.till.network, archive, { ...this.till, query }, signal);
-    if (!(caughtUpTo > this.request.expiresAt)) return "archives";
-    if (horizon >= 0) return "history";
+    const { completeUntil, wholeSince } = await search(
+      this.till.network,
+      archive,
+      { ...this.till, query },
+      signal,
+    );
+    if (completeUntil <= this.request.expiresAt) return "archives";
+    if (wholeSince !== 0) return "history";
     this.#listers.add(archive);
     return undefined;
   }

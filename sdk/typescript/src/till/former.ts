@@ -2,8 +2,9 @@
 
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
-import { hearMost } from "../client/archives.js";
+import { ask, askWord } from "../client/archives.js";
 import { fetchTotals } from "../client/bank.js";
+import { ALL } from "../client/poll.js";
 import { search } from "../client/search.js";
 import type { Account } from "../protocol/account.js";
 import type { Hex } from "../protocol/codec.js";
@@ -46,7 +47,8 @@ export async function findFormerSales(
   const reference = hex.encode(utf8ToBytes(former));
   const expiry = oldExpiryMark(former);
   const [payments, turnedDown] = [new Map<Hex, Received>(), new Set<Hex>()];
-  const heard = await hearMost(archives, signal, async (archive, signal) => {
+  // Nobody knows when such a payment was made, so no horizon can be judged. Otherwise one skip would stop every sale for good.
+  const isHeard = await askWord(archives, {}, signal, async (archive, signal) => {
     const find = async (query: Record<string, string>, fits: (terms: Terms) => boolean) => {
       const found: Received[] = [];
       await search(
@@ -73,8 +75,9 @@ export async function findFormerSales(
       payments.set(payment.id, payment);
       if (refusals.flat().length > 0) turnedDown.add(payment.id);
     }
+    return ALL;
   });
-  if (2 * heard <= archives.length) return undefined;
+  if (!isHeard) return undefined;
   // A search lists the last issued first.
   return [...payments.values()].filter(({ id }) => !turnedDown.has(id)).reverse();
 }
@@ -102,15 +105,15 @@ export async function findSalesOfLostSecrets(
     return isOfSale && name?.stem === stem && fitOfDates(name, terms) === "right" && isStray({ id, terms });
   };
   const onFound = (paid: Paid): unknown => cameAt(network, paid) <= expiresAt && found.set(paid.id, paid);
-  const heard = await hearMost(archives, signal, (archive, signal) =>
+  const verdict = await ask(archives, {}, signal, (archive, signal) =>
     search(network, archive, { query: orderQuery(request), isWanted, onFound }, signal),
   );
-  const isWhole = 2 * heard > archives.length;
+  const isWhole = verdict.is === "absent";
   if (found.size === 0) return { sales: [], isWhole };
   // The till first takes the payments that it can check, since another till may have called one of them the sale.
   const checked = { query: orderQuery(request), isWanted: till.isWanted, onFound: till.onFound };
   if (lacksOne)
-    await hearMost(archives, signal, (archive, signal) => search(network, archive, checked, signal));
+    await ask(archives, {}, signal, (archive, signal) => search(network, archive, checked, signal));
   const word = saved?.hasLaterKey
     ? saved
     : await fetchBankWord(network, payee, signal).catch(() => undefined);

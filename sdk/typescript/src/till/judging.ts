@@ -1,10 +1,11 @@
 // Finding out what `sale.ts` needs to know. Takings, outcomes and pay-backs all get their answers here.
 
 import { utf8ToBytes } from "@noble/hashes/utils.js";
-import { GLANCE_MS, hearMost, PATIENCE_MS } from "../client/archives.js";
+import { GLANCE_MS } from "../client/archives.js";
 import type { Nodes } from "../client/nodes.js";
-import { type Extent, returnedBy, type Search, search, searchFresh } from "../client/search.js";
-import { backoffMs, pause, Scope } from "../client/time.js";
+import { type Coverage, common } from "../client/poll.js";
+import { freshly, returnedBy, type Search, search } from "../client/search.js";
+import { backoffMs, pause } from "../client/time.js";
 import type { Account } from "../protocol/account.js";
 import type { Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
@@ -198,8 +199,8 @@ export class Judge {
     ];
     const finding =
       (searches: Search[]) =>
-      (archive: string, signal: AbortSignal): Promise<Extent[]> =>
-        Promise.all(searches.map((it) => search(network, archive, it, signal)));
+      (archive: string, signal: AbortSignal): Promise<Coverage> =>
+        Promise.all(searches.map((it) => search(network, archive, it, signal))).then(common);
     const question = {
       awaitsLaggards,
       since: starts.reduce((a, b) => least(a, b), starts[0] ?? 0n),
@@ -226,23 +227,21 @@ export class Judge {
       const endedAt = claimant ? least(expiresAt, paid ? heldAt(network, paid) : 0n) : expiresAt;
       if (reach && isRuledOut(endedAt, notices, reach.marks)) requests.handleGivingUp(reference, "ruled_out");
     }
+    // An archive that has just been cut off still looks recent, so the pay-backs are asked for again, fresh.
     const isCurrent =
-      reach?.isWhole && reach.isRecent && (await this.#readFreshLists(asked, patienceMs, signal));
+      reach?.isWhole &&
+      reach.isRecent &&
+      (await this.#archives.confirm(
+        question.since,
+        finding(asked.map((it) => freshly(returns.searchFor(it)))),
+        patienceMs,
+        signal,
+      ));
     // Nobody has been asked about a payment that has come meanwhile.
     if (payments().length > asked.length) return this.#consult(topic, patienceMs, signal);
     return {
       sight: isCurrent ? "whole" : isHeard ? "partial" : "disk",
       listedTo: reach?.isWhole ? reach.payments : 0,
     };
-  }
-
-  /** An archive that has just been cut off still looks recent. This says whether most have shown every pay-back that is final by now. */
-  async #readFreshLists(payments: Received[], patienceMs: number, signal: AbortSignal): Promise<boolean> {
-    const [{ network, returns }, { archives }] = [this.till, this.till.nodes];
-    const scope = new Scope(signal).endAfter(Math.max(patienceMs, PATIENCE_MS));
-    const read = async (archive: string, signal: AbortSignal) => {
-      await Promise.all(payments.map((it) => searchFresh(network, archive, returns.searchFor(it), signal)));
-    };
-    return 2 * (await hearMost(archives, scope.signal, read).finally(scope.end)) > archives.length;
   }
 }

@@ -1,9 +1,10 @@
 // What a wallet learns of its own line from the archives. An archive can leave anything out, so nothing here is taken for
 // complete. It can only bring payments and proofs that verify.
 
-import { callWhenFree, hasSkipped, hearMost, isMost } from "../client/archives.js";
+import { ask, callWhenFree, hasSkipped } from "../client/archives.js";
 import { fetchSettled } from "../client/bank.js";
 import { cursorFrom, fromBase64 } from "../client/http.js";
+import { ALL, type Coverage, type Covering, common, coverageOf } from "../client/poll.js";
 import { until } from "../client/time.js";
 import { ensure } from "../error.js";
 import { verifyAllowance } from "../protocol/allowance.js";
@@ -107,20 +108,21 @@ async function readLine(
       isDone = await turn;
     }
   };
-  let isHeard = false;
-  const whole = await hearMost(archives, patience.signal, async (archive, signal) => {
+  const need = { since: 0, ...(wantsFresh && { fresh: "required" as const }) };
+  const verdict = await ask(archives, need, patience.signal, async (archive, signal) => {
     // A wallet that has yet to hear from its bank asks for format 1 just in case, and carries on without an answer.
     await readOldLine(archive, reader, signal, onProgress).catch((error) => {
       if (reader.ledger.old.isShort) throw error;
     });
     await readSettled(archive, reader, signal, take);
-    const { horizon, isFresh } = await readList(archive, reader, wantsFresh, signal, onProgress);
-    isHeard = true;
-    ensure(isFresh || !wantsFresh, "catching_up", `${archive} may lack the latest payments`);
-    const isWhole = horizon === undefined || (await isSpared(archive, horizon, reader, signal));
-    ensure(isWhole, "catching_up", `${archive} may lack payments`);
+    const listed = await readList(archive, reader, wantsFresh, signal, onProgress);
+    const mayBeSpared = listed.wholeSince > 0 && (listed.isFresh || !wantsFresh);
+    const spared =
+      mayBeSpared && (await isSpared(archive, listed.wholeSince - 1, reader, signal).catch(() => false));
+    return spared ? { ...listed, wholeSince: 0 } : listed;
   }).finally(patience.end);
-  return { isHeard, isChecked: isMost(whole, archives) };
+  if (verdict.is !== "unknown") return { isHeard: true, isChecked: true };
+  return { isHeard: verdict.heard > 0, isChecked: verdict.why === "no_archive" };
 }
 
 /** Where the account's highest transfer ends, as far as most archives will say. */
@@ -131,16 +133,17 @@ export async function fetchHead(
 ): Promise<bigint> {
   let head = ledger.known;
   const path = `/v1/accounts/${account}/payments?direction=outgoing&above=${head}&limit=${HEAD_PAGE}`;
-  await hearMost(archives, signal, async (archive, signal) => {
+  await ask(archives, {}, signal, async (archive, signal) => {
     const page = await callWhenFree<Page>(archive, path, signal);
     const payment = page.payments
       .filter(({ votes }) => votes > 0)
       .map((listed) => decode(Payment, fromBase64(listed.payment)))
       .find(({ terms }) => terms.payer === account && terms.format === 2 && isTransfer(terms));
-    if (!payment) return;
+    if (!payment) return ALL;
     verifyPayment(network, payment);
     verifyAllowance(network, payment.terms);
     head = greatest(head, rangeOf(payment.terms).end);
+    return ALL;
   });
   return head;
 }
@@ -172,32 +175,25 @@ async function readSettled(
   }
 }
 
-type Page = {
-  payments: { payment: string; votes: number }[];
-  next: string | null;
-  horizon?: number | null;
-  fresh?: boolean;
-};
+type Page = Covering & { payments: { payment: string; votes: number }[]; next: string | null };
 
-/** Returns the time up to which the archive says that it may lack payments, if any, and whether its list was fresh. */
+/** Reads the account's payments above `known`, and returns what the archive says that its list covers. */
 async function readList(
   archive: string,
   reader: HistoryReader,
   wantsFresh: boolean,
   signal: AbortSignal,
   onProgress: () => void,
-): Promise<{ horizon: number | undefined; isFresh: boolean }> {
-  let isFresh = false;
-  let horizon: number | undefined;
+): Promise<Coverage> {
+  let coverage = ALL;
   const [{ network, account, ledger }, seen] = [reader, new Set<Hex>()];
   const path = `/v1/accounts/${account}/payments?direction=outgoing&above=${ledger.known}&limit=${PAGE}`;
   for (let cursor: string | null = ""; cursor !== null; ) {
-    // The later pages are read later still.
+    // The later pages are read later still, so they are fresh if the first is.
     const query = new URLSearchParams({ cursor, fresh: String(wantsFresh && cursor === "") });
     const page: Page = await callWhenFree(archive, `${path}&${query}`, signal);
-    isFresh ||= page.fresh === true;
+    coverage = common([coverage, coverageOf({ ...page, fresh: page.fresh || cursor !== "" })]);
     cursor = page.next === null ? null : cursorFrom(page.next);
-    if ((page.horizon ?? null) !== null) horizon = Math.max(horizon ?? 0, Number(page.horizon));
     for (const listed of page.payments) {
       const payment = decode(Payment, fromBase64(listed.payment));
       const [id, { terms }] = [paymentId(network, payment.terms), payment];
@@ -220,5 +216,5 @@ async function readList(
       await until(reader.saved(), signal);
     }
   }
-  return { horizon, isFresh };
+  return coverage;
 }

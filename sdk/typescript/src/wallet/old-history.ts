@@ -1,8 +1,9 @@
 // What a wallet learns from the archives of the line that it had under format 1 (protocol §12).
 
 import { base64 } from "@scure/base";
-import { callWhenFree, hearMost, noArchive, PATIENCE_MS } from "../client/archives.js";
+import { ask, askWord, callWhenFree, noArchive, PATIENCE_MS } from "../client/archives.js";
 import { call, fromBase64 } from "../client/http.js";
+import { ALL } from "../client/poll.js";
 import { pause } from "../client/time.js";
 import { ensure } from "../error.js";
 import { decode, encode } from "../protocol/codec.js";
@@ -44,10 +45,9 @@ export async function readMostOldReceipts(
   reader: HistoryReader,
   signal: AbortSignal,
 ): Promise<void> {
-  const heard = await hearMost(archives, signal, (archive, signal) =>
-    readOldReceipts(archive, reader, signal),
-  );
-  if (2 * heard <= archives.length) throw noArchive();
+  const read = (archive: string, signal: AbortSignal) =>
+    readOldReceipts(archive, reader, signal).then(() => ALL);
+  if (!(await askWord(archives, {}, signal, read))) throw noArchive();
 }
 
 /** Ends each pending payment that an archive has a receipt for, or that most archives rule out. */
@@ -66,12 +66,14 @@ export async function judgeOldPayments(
         withinMs: PATIENCE_MS,
       });
       await take(reader, payment, receiptIn(status), signal);
+      if (reader.ledger.get(id).state === "confirmed") return { found: id };
       // An archive calls no payment pending while a log that it lacks could confirm it. Whether a liar's hidden vote did so is for
       // the bank to decide.
       const states = ["lapsed", "dead", ...(old.unsettled.includes(id) ? ["pending", "contested"] : [])];
       if (!states.includes(status.state)) throw noArchive();
+      return ALL;
     };
-    if (isCancel(payment.terms) || 2 * (await hearMost(archives, signal, ruleOut)) > archives.length)
+    if (isCancel(payment.terms) || (await ask(archives, {}, signal, ruleOut)).is === "absent")
       reader.onLapsed(id);
   }
 }

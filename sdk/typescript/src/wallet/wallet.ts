@@ -1,7 +1,7 @@
 // A wallet, as its callers see it. `payer.ts` decides, `driver.ts` does the I/O, and `store.ts` has the journal.
 
 import { fetchAmendments } from "../client/amendments.js";
-import { fetchReceipt, GLANCE_MS, hasSkipped, isMost, noArchive, PATIENCE_MS } from "../client/archives.js";
+import { fetchReceipt, GLANCE_MS, haveSkipped, noArchive, PATIENCE_MS } from "../client/archives.js";
 import { fetchCredit } from "../client/bank.js";
 import { fetchPayBacks, type PayBacks, returnedBy } from "../client/search.js";
 import { backoffMs, Scope, until, type Waiting } from "../client/time.js";
@@ -111,7 +111,7 @@ export class Wallet {
 
   /**
    * What is left to spend. It signs nothing. Any journal may be an old copy, or one of several devices', so it throws
-   * `no_archive` unless at least half of the archives say what the account has paid. While the bank may lack some of the account's
+   * `no_archive` unless a majority of the archives say what the account has paid. While the bank may lack some of the account's
    * money, it throws `catching_up`, whose `members.atLeast` is what can be spent meanwhile.
    */
   balance(waiting: Waiting = {}): Promise<bigint> {
@@ -121,8 +121,7 @@ export class Wallet {
         const { horizon, archives } = this.#driver;
         if (horizon === undefined) return atLeast;
         // What a skip gave up is credited only if someone posts its receipt, so there is nothing to wait for.
-        const skips = await Promise.all(archives.map((it) => hasSkipped(it, horizon, waiting.signal)));
-        if (skips.includes(true) && isMost(skips.filter(Boolean).length, archives)) return atLeast;
+        if (await haveSkipped(archives, horizon, waiting.signal)) return atLeast;
         const message = `the bank may lack some of the account's money; at least ${this.#network.format(atLeast)} can be spent`;
         throw new TallylineError("catching_up", message, true, { atLeast });
       },
@@ -214,10 +213,10 @@ export class Wallet {
     } = this.#driver.ledger.get(parseId(payment));
     const found: PayBacks = new Map();
     const { archives } = this.#driver;
-    const heard = await this.#driver.store.passes.showFor(signal, (signal) =>
+    const isAll = await this.#driver.store.passes.showFor(signal, (signal) =>
       fetchPayBacks(this.#network, archives, { id, terms }, found, PATIENCE_MS, signal),
     );
-    return isMost(heard, archives) || returnedBy(found) >= terms.amount ? returnedBy(found) : null;
+    return isAll ? returnedBy(found) : null;
   }
 
   /** The confirmed pay-backs of a payment to this account that the wallet knows of. */

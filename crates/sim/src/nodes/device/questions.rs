@@ -1,11 +1,13 @@
-//! A device's questions to the archives and to its bank. Answers are verified as the real shell verifies them.
+//! A device's questions to the archives and to its bank. Answers are verified as the real shell verifies them, and counted by the
+//! product's [`Poll`].
 //!
 //! The lying archive leaves out what it likes, says that payments have a yes, and offers the nearest thing to a proof.
 
 use tallyline_payer::{
     BankAnswer, Fate, Inquiry, ListQuestion, Listed, Listing, News, Now, Payer, Settlement,
 };
-use tallyline_protocol::{Choice, PaymentId, ProofFile, ReleaseProof, Round, VoidVotes};
+use tallyline_poll::{Answer, Coverage, Need, Poll, Verdict};
+use tallyline_protocol::{Choice, Offset, PaymentId, ProofFile, ReleaseProof, Round, Timestamp, VoidVotes};
 
 use crate::address::Address;
 use crate::context::Context;
@@ -84,42 +86,85 @@ impl Asker<'_, '_> {
         self.verify(id, attempt).inspect(|_| self.context.judge().count("proofs from the liars"))
     }
 
+    /// Every other question is for fresh lists, as a look's is. Only then may a payer take what is not listed for unpaid.
     pub fn list(&mut self, question: ListQuestion) -> Reply {
-        let (account, from) = (self.holder.account, question.from);
+        let (account, from, wants_fresh) =
+            (self.holder.account, question.from, question.serial.is_multiple_of(2));
         let is_above = |it: &&Voted| it.payment.terms.range().end > from;
-        let (mut listing, mut proofs) = (Listing { payments: Vec::new(), is_whole: false }, Vec::new());
-        for archive in self.context.archives_in_reach() {
-            let ledger = &self.context.services().ledgers[archive];
-            let listed = |it: &Voted| Listed { payment: it.payment, has_a_yes: it.all.has_a_yes() };
-            listing.payments.extend(ledger.line(&account).filter(is_above).map(listed));
-            listing.is_whole = true;
-            let news: Vec<_> =
-                ledger.settlements(&account, from).into_iter().filter(|it| !proofs.contains(it)).collect();
-            proofs.extend(news);
-        }
-        if self.hears_liar() {
-            let (dice, overheard) = self.context.dice_and_overheard();
-            let shown_percent = dice.pick(&[0, 50, 100]);
-            let shown: Vec<_> =
-                overheard.line(&account).filter(is_above).filter(|_| dice.percent(shown_percent)).collect();
-            listing.payments.extend(shown.iter().map(|it| Listed { payment: it.payment, has_a_yes: true }));
-            listing.is_whole = true;
-            proofs.extend(
-                overheard.settlements(&account, from).into_iter().filter(|_| dice.percent(shown_percent)),
-            );
-            // A release of the first point, with too few votes or with those of payments that are not void.
-            let covering = shown.iter().filter(|it| it.payment.terms.offset <= from && it.all.has_a_yes());
-            let voids = match dice.percent(50) {
-                true => covering.map(|it| VoidVotes::of_cancel(it.endorsement(Round::FIRST))).collect(),
-                false => covering.map(|it| overheard.void_votes(it)).collect(),
+        let overheard = &self.context.services().overheard;
+        let paid = overheard.confirmed(&account).filter(is_above).take_while(|_| wants_fresh);
+        let paid = Vec::from_iter(paid.map(|it| it.payment));
+        let has_all_paid =
+            |list: &[Listed]| paid.iter().all(|paid| list.iter().any(|it| it.payment == *paid));
+        let (mut payments, mut proofs) = (Vec::new(), Vec::new());
+        let need =
+            if wants_fresh { Need::since(Timestamp::ZERO).fresh() } else { Need::since(Timestamp::ZERO) };
+        let is_thorough = question.is_repeat && !wants_fresh;
+        let verdict = self.poll(need, question.serial as usize / 2, is_thorough, |this, honest| {
+            let (listed, settled) = match honest {
+                Some(archive) => {
+                    let ledger = &this.context.services().ledgers[archive];
+                    let listed = |it: &Voted| Listed { payment: it.payment, has_a_yes: it.all.has_a_yes() };
+                    (
+                        ledger.line(&account).filter(is_above).map(listed).collect(),
+                        ledger.settlements(&account, from),
+                    )
+                }
+                None => this.liars_list(from),
             };
-            proofs.push(ProofFile::Release(ReleaseProof { voids }));
+            let is_fresh = honest.is_none() || has_all_paid(&listed);
+            let news = Vec::from_iter(settled.into_iter().filter(|it| !proofs.contains(it)));
+            proofs.extend(news);
+            payments.extend(listed);
+            Coverage { is_fresh, ..Coverage::ALL }
+        });
+        let is_right = verdict.absent().is_none() || has_all_paid(&payments);
+        self.context.judge().require(is_right, Promise::BillPaidOnce, || {
+            format!("a poll rules out a payment of {account} that has a receipt")
+        });
+        let is_whole = !matches!(verdict, Verdict::Unknown(it) if it.heard == 0);
+        let settlements = proofs.into_iter().filter_map(|proof| self.verify_settlement(proof)).collect();
+        Reply::List(question, Listing { payments, is_whole }, settlements)
+    }
+
+    fn liars_list(&mut self, from: Offset) -> (Vec<Listed>, Vec<ProofFile>) {
+        let (account, (dice, overheard)) = (self.holder.account, self.context.dice_and_overheard());
+        let shown_percent = dice.pick(&[0, 50, 100]);
+        let above = overheard.line(&account).filter(|it| it.payment.terms.range().end > from);
+        let shown: Vec<_> = above.filter(|_| dice.percent(shown_percent)).collect();
+        let mut proofs = overheard.settlements(&account, from);
+        proofs.retain(|_| dice.percent(shown_percent));
+        // A release of the first point, with too few votes or with those of payments that are not void.
+        let covering = shown.iter().filter(|it| it.payment.terms.offset <= from && it.all.has_a_yes());
+        let voids = match dice.percent(50) {
+            true => covering.map(|it| VoidVotes::of_cancel(it.endorsement(Round::FIRST))).collect(),
+            false => covering.map(|it| overheard.void_votes(it)).collect(),
+        };
+        proofs.push(ProofFile::Release(ReleaseProof { voids }));
+        (shown.iter().map(|it| Listed { payment: it.payment, has_a_yes: true }).collect(), proofs)
+    }
+
+    /// Hears the archives one after another, from the `first`, until the poll is decided or, if it `is_thorough`, to the last. One
+    /// that is out of reach hangs. `visit` is given the number of an honest archive, or none for the liar.
+    fn poll(
+        &mut self,
+        need: Need,
+        first: usize,
+        is_thorough: bool,
+        mut visit: impl FnMut(&mut Self, Option<usize>) -> Coverage,
+    ) -> Verdict {
+        let (listed, honest) =
+            (self.context.scenario.network.file().archives.len(), self.context.archives_in_reach());
+        let (liar, mut poll) = (self.context.scenario.setting.lying_archive, Poll::new(listed, need));
+        for archive in (first..first + listed).map(|it| it % listed) {
+            let is_honest = honest.contains(&archive);
+            if (is_thorough || !poll.is_decided())
+                && (is_honest || (liar == Some(archive) && self.hears_liar()))
+            {
+                poll.handle_answer(archive, Ok(Answer::Nothing(visit(self, is_honest.then_some(archive)))));
+            }
         }
-        Reply::List(
-            question,
-            listing,
-            proofs.into_iter().filter_map(|proof| self.verify_settlement(proof)).collect(),
-        )
+        poll.end()
     }
 
     pub fn ask_bank(&mut self) -> Reply {
@@ -135,11 +180,10 @@ impl Asker<'_, '_> {
     }
 
     pub fn ask_news(&mut self) -> Reply {
-        let is_majority = self.context.archives_in_reach().len() > 1;
-        Reply::News(News {
-            network: self.context.scenario.network.clone(),
-            time: is_majority.then(|| self.context.steady()),
-        })
+        // The time is the latest that the majority gives. It has an honest archive, so a liar gains nothing by an earlier one.
+        let verdict = self.poll(Need::ANY, 0, false, |_, _| Coverage::ALL);
+        let time = verdict.absent().map(|_| self.context.steady());
+        Reply::News(News { network: self.context.scenario.network.clone(), time })
     }
 
     pub fn hand_to_bank(&mut self, proof: ProofFile) {

@@ -1,5 +1,6 @@
 //! Payment requests, against archives that are down, lag, hide or lie, and tills whose disks go back.
 
+mod polls;
 mod recovery;
 mod refunds;
 
