@@ -29,13 +29,14 @@ Five days cover a long weekend, and let weekly pay pass even a day early. The co
 - **A fast clock.** A clock that is six days ahead sees no recent payment. Its first payment is dated ahead and called off, and the wallet then pays with the archives' time, which would be a second payment.
   So the batch asks the archives for the time first, and a correction of the clock later on counts as learning, like an adopted payment. The archives' time is never used to move the window forward, since one liar could then switch the guard off.
 - **A slow clock** only widens the window. Validators take a payment for at most an hour after its date, so dates are that exact. A receipt's timestamp is more exact, but costs a verification for each payment.
-- **A time in the future** for `--new-since` is refused, since it is `--force` again.
+- **A time in the future** for `--new-since` is refused, since it is `--force` again. A first version allowed 30 s of slack by the machine's clock. A tester then paid twice with a time 25 s ahead, and with a clock that was 10 minutes fast,
+  because the first run's payments were dated before the time. Now nothing is signed until the wallet's own date has reached it.
 - **Payments that went back in full** do not count, or the advice for a bounced wage, to give it a new reference, would be refused. If the archives are silent, the payment counts.
 - **What a cell means must never change,** because the reference is the bill's name. One such change had happened: `'maj 27` was once paid with its apostrophe, and later without. The spelling rules had hidden that, so a marked row is now also looked up with its apostrophe.
 - **`1.2E+11` is still refused.** That is no guess about a repeat: every month's long number becomes the same text, so a new bill would be reported as paid before.
 
 ## Two files that were read wrongly or refused
 
-`3250,EUR` under the heading `Amount` was paid as 32.50. Telling `Amount` from `amount` would have kept programs' files working, but a clerk may type either. So `amount` beside a currency is refused, and `amount_minor` says the unit.
+`3250,EUR` under the heading `Amount` was paid as 32.50. Telling `Amount` from `amount` would have kept programs' files working, but a clerk may type either. So `amount` beside a currency is refused, and `amount_minor` says the unit. A list of headings for the currency missed `Curr` and `Unit`, so any cell that holds its code or sign counts.
 
 A last row with no line end was always refused, and Google Sheets saves every file so. A reference that is cut is now paid as it stands, since the guard refuses the whole file afterwards. Only a cut that could change the amount, or hide a currency or a day, is refused.

@@ -10,6 +10,7 @@ const SYMBOLS: [(&str, &str); 5] =
 
 /// A whole number of minor units, such as `1250`.
 pub fn minor(text: &str) -> Result<Amount, String> {
+    check_no_exponent(text)?;
     let digits = ungrouped(pasted::trim(text), is_gap).ok_or_else(|| {
         format!("the amount {} is not a whole number of minor units, such as 1250 for 12.50", quoted(text))
     })?;
@@ -19,6 +20,7 @@ pub fn minor(text: &str) -> Result<Amount, String> {
 /// An amount in the currency's main unit, such as `1234.50`, `1.234,50 €` or `EUR 1 234.5`.
 pub fn decimal(currency: &Currency, text: &str) -> Result<Amount, String> {
     let bare = without_unit(currency, text);
+    check_no_exponent(bare)?;
     // A mark that comes twice sets thousands apart.
     let point = bare.rfind(['.', ',']).filter(|&at| !bare[..at].contains(&bare[at..=at]));
     let (whole, fraction) = point.map_or((bare, ""), |at| (&bare[..at], &bare[at + 1..]));
@@ -35,6 +37,17 @@ pub fn decimal(currency: &Currency, text: &str) -> Result<Amount, String> {
         check_not_thousands(currency, text)?;
     }
     scaled(currency, text, &digits, fraction)
+}
+
+/// Fails for a number such as `1.2E+11`, which is how a spreadsheet saves one that is too long for its cell.
+pub(crate) fn check_no_exponent(text: &str) -> Result<(), String> {
+    match text.contains("E+") && text.replace(',', ".").parse::<f64>().is_ok() {
+        true => Err(format!(
+            "{} is what a spreadsheet makes of a long number, and may have lost digits; format the column so that it shows them all",
+            quoted(text)
+        )),
+        false => Ok(()),
+    }
 }
 
 /// Whether a sound [`decimal`] could be the start of another amount, as `32` and `3250.5` could, or `1.25` of `1.250,00`.

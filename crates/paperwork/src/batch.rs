@@ -160,7 +160,9 @@ fn read_sheet(
                 .map_err(|fault| format!("{fault}; a column `{in_decimals}` takes decimals"))?,
             false => amounts::decimal(currency, row.text(column)?)?,
         };
-        if plain.is_some() && currencies.iter().any(|&at| row.text(at) != Ok("")) {
+        let names_the_currency =
+            |at| row.text(at).is_ok_and(|it| amounts::check_currency(currency, it).is_ok());
+        if plain.is_some() && (!currencies.is_empty() || (0..sheet.columns().len()).any(names_the_currency)) {
             let (number, as_minor) = (amount.0, amounts::readable(currency, amount.0.into()));
             return Err(format!(
                 "the amount {number} beside a currency could be {number} {} or, in minor units, {as_minor}; name its column `{in_decimals}` for the first, or `amount_minor` for the second",
@@ -174,7 +176,8 @@ fn read_sheet(
             return Err("the file ends in its amount, with no line end, so that may have been cut short; give the sum of all rows with --total, or if the row is whole, add a line end".to_owned());
         }
         let (text, marked) = (row.text(references)?, row.marked_text(references)?);
-        check_not_rounded(marked)?;
+        // Many long numbers are saved as one and the same text, so a new bill would pass for a paid one.
+        amounts::check_no_exponent(marked)?;
         Ok(Transfer {
             row: row.number,
             payee,
@@ -192,17 +195,6 @@ fn read_sheet(
     let mut transfers = Vec::new();
     sheet.each(|row| read(row).map(|transfer| transfers.push(transfer)))?;
     Ok(Batch { transfers, origin: None })
-}
-
-/// Fails for a reference such as `1.2E+11`. A spreadsheet saves many long numbers as that, so a new bill would pass for a paid one.
-fn check_not_rounded(text: &str) -> Result<(), String> {
-    match text.contains("E+") && text.replace(',', ".").parse::<f64>().is_ok() {
-        true => Err(format!(
-            "the reference {} is what a spreadsheet makes of a long number, and has lost its digits; put them back, and format the column as text",
-            quoted(text)
-        )),
-        false => Ok(()),
-    }
 }
 
 /// Fails unless a row's day has begun, however it is read. An empty cell asks for no day.

@@ -133,6 +133,7 @@ fn a_fault_names_its_row_and_its_cause() {
         ),
         ("address,amount,reference\nANN,1,a\nANNq,1,b", "row 3: \"tl1"),
         ("address,amount,reference\nANN,1,", "row 2: it has no reference"),
+        ("address,amount_eur,reference\nANN,1.2505E+03,a", "what a spreadsheet makes"),
         ("address,amount,reference\nANN,1,1.23E+11", "what a spreadsheet makes"),
         (
             "address,amount,reference\nANN,1,rent\nBEN,1,rent\nANN,2,RENT\n",
@@ -543,6 +544,10 @@ fn whole_numbers_beside_a_currency_need_a_heading_that_says_their_unit() {
     let with = |heading| read(&format!("Address,{heading},Currency,Reference\nANN,3250,EUR,wage\n"));
     for heading in ["Amount", "amount"] {
         assert!(with(heading).unwrap_err().contains("could be 3250 EUR or, in minor units, 32.50 EUR"));
+    }
+    for (column, cell) in [("Unit", "EUR"), ("", "€"), ("Currency", "")] {
+        let found = read(&format!("Address,Amount,{column},Reference\nANN,3255,{cell},wage\n"));
+        assert!(found.unwrap_err().contains("could be 3255 EUR"), "{column}");
     }
     assert_eq!(["Amount (EUR)", "amount_minor"].map(|it| bills(&with(it).unwrap())[0].1), [325_000, 3250]);
 }

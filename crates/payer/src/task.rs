@@ -155,6 +155,10 @@ pub enum Declined {
         "payment {id} to this payee has the reference \"{known}\", which only looks like \"{asked}\": they differ in case, spaces, leading zeros (which a spreadsheet drops), invisible characters or how a letter is stored. Nothing was paid. For the same bill give the first exactly, and for another bill a reference that looks different"
     )]
     LookAlike { id: PaymentId, known: Box<Reference>, asked: Box<Reference> },
+    #[error(
+        "payment {0} for this bill was paid back in full, so the payee does not have the money. Nothing more was paid; if the bill is still due, give it a new reference"
+    )]
+    Returned(PaymentId),
     #[error("{0}; no new bill was signed")]
     Waiting(Wait),
     #[error("payment {0} is dead")]
@@ -228,6 +232,7 @@ impl Declined {
                 | Self::ReservedNumber
                 | Self::ReferenceTaken(_)
                 | Self::LookAlike { .. }
+                | Self::Returned(_)
                 | Self::HeldBack(_)
                 | Self::AlreadyPaid(_)
                 | Self::Repeated { .. }

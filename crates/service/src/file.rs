@@ -13,8 +13,15 @@ const PUBLIC: u32 = 0o644;
 const PRIVATE: u32 = 0o600;
 
 /// Creates or replaces a file, durably.
+///
+/// A symbolic link stays, and the file behind it is replaced. A pipe or a device such as `/dev/stdout` is simply written to.
 pub fn write_atomic(path: impl AsRef<Path>, contents: impl AsRef<[u8]>) -> io::Result<()> {
-    write(path.as_ref(), contents.as_ref(), PUBLIC, NamedTempFile::persist)
+    let path = path.as_ref();
+    match path.canonicalize() {
+        Ok(file) if file.is_file() => write(&file, contents.as_ref(), PUBLIC, NamedTempFile::persist),
+        _ if path.symlink_metadata().is_ok() => std::fs::write(path, contents),
+        _ => write(path, contents.as_ref(), PUBLIC, NamedTempFile::persist),
+    }
 }
 
 /// Like [`write_atomic`], for a file that only its owner may read.

@@ -64,11 +64,9 @@ pub enum Error {
     Bank(#[source] CallError),
     #[error("the network file gives no address for the account's bank")]
     NoBank,
-    #[error("{0}, so nothing was signed")]
+    #[error("{0}, so nothing was paid")]
     BankRefused(tallyline_protocol::BankRefusal),
-    #[error(
-        "{0}, and no archive answered to say whether that has changed, so nothing was signed; retry later"
-    )]
+    #[error("{0}, and no archive answered to say whether that has changed, so nothing was paid; retry later")]
     BankUnchecked(tallyline_protocol::BankRefusal),
     #[error("no archive answered: {0}")]
     Archive(#[source] CallError),

@@ -73,6 +73,39 @@ describe("a call that gets no receipt", { timeout: 5 * PATIENCE_MS }, () => {
     await eventually("it has gone back", async () => (await wallet.returned(id)) === 6n);
   });
 
+  test("does not call a bill paid that has gone back, on any device, and does not pay it again", async (t) => {
+    const key = await devnet.customer();
+    const wallet = await devnet.wallet(key);
+    const slip = { payee: treasuryOf(wallet.account), amount: 6n, reference: "slip" };
+    const { id } = await wallet.pay(slip);
+    await eventually("it has gone back", async () => (await wallet.returned(id)) === 6n);
+    const returned = { code: "returned", retry: false, members: { id } };
+    await rejects(wallet.pay(slip), returned);
+    await rejects(wallet.prepare(slip), returned);
+    await rejects((await devnet.wallet(key, { journal: inMemory() })).pay(slip), returned);
+    await eventually("nothing more is paid", async () => (await wallet.balance()) === 1000n);
+    await wallet.close();
+    const cutOff = await devnet.wallet(key, { archives: [await liar(t, says(502, ""))] });
+    await rejects(cutOff.pay(slip), { code: "unknown", id });
+  });
+
+  test("counts no deposit in a balance without another device's payment before it", async (t) => {
+    const key = await devnet.customer();
+    let answer: ((isChecked: boolean) => void) | undefined;
+    const laptop = await devnet.wallet(key, { journal: inMemory() });
+    // The archives' answer, which has no payment yet, is long on its way.
+    t.mock.method(Driver.prototype, "look", () => new Promise((resolve) => (answer = resolve)));
+    const phone = await devnet.wallet(key);
+    const balance = laptop.balance();
+    await eventually("it has asked the archives", async () => answer !== undefined);
+    await phone.pay(bill(500n, "rent"));
+    await devnet.order("PUT", `${phone.account}/deposits/wage`, { amount: "500" });
+    // Any other call may ask the bank meanwhile.
+    await laptop.requestSecret();
+    answer?.(true);
+    equal(await balance, 1000n);
+  });
+
   test("does not say that a wrong amount was kept, unless the archives do", async (t) => {
     const wallet = await devnet.wallet(await devnet.customer(), { archives: [await liar(t, says(502, ""))] });
     const { id } = await wallet.pay(bill(6n, "rent"));

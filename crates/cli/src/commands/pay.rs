@@ -23,6 +23,7 @@ use crate::exit::Usage;
   tallyline pay --dir net --from alice --batch pain001.xml --directory ibans.csv --report pain002.xml
 
 With --reference, --request or --batch, running the same command again shows the same payment and never makes a second.
+If that payment has been paid back in full, it prints `\"error\": \"returned\"`. A bill that is still due then needs a new reference.
 Without either, it pays anew, unless an equal payment is still on its way: then it finishes that one.
 If an equal one is final, and its command was cut short, it prints `\"error\": \"repeated\"` until `tallyline wallet resume` has shown that payment.
 A time-out is not a failure to pay: the payment is saved, and may go through until its deadline. With --json it prints `\"error\": \"timed_out\"`.

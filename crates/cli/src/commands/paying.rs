@@ -142,6 +142,9 @@ impl Paying {
             {
                 println!("{}", json!({"error": "not_signed"}));
             }
+            Error::Declined(Declined::Returned(id)) if self.json => {
+                println!("{}", json!({"error": "returned", "id": id}))
+            }
             Error::Declined(Declined::HeldBack(id)) if self.json => {
                 println!("{}", json!({"error": "held_back", "id": id}))
             }
@@ -192,9 +195,9 @@ async fn report_long_waits(pending: &Pending) -> Infallible {
             continue;
         };
         match pending.payment() {
-            Some(_) => eprintln!(
-                "No receipt yet: {wait}. It is saved, and Ctrl-C does not call it off: the wallet sends it again."
-            ),
+            Some(_) => {
+                eprintln!("No receipt yet: {wait}. It may still go through, and Ctrl-C does not call it off.")
+            }
             None => eprintln!("Nothing new is signed yet: {wait}."),
         }
     }

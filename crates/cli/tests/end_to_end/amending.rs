@@ -150,7 +150,7 @@ fn a_bank_is_added_suspended_and_resumed_while_others_pay() {
     rig.run(&format!("pay --dir . --from bob --to {carol} --amount 1")).expect(0);
     // A wallet that knows signs nothing new, but still shows what it has paid.
     rig.run("amendment fetch --network west/network.toml").expect(0);
-    assert!(carol_pays(&format!("--to {bob} --amount 30")).expect(1).stderr.contains("nothing was signed"));
+    assert!(carol_pays(&format!("--to {bob} --amount 30")).expect(1).stderr.contains("nothing was paid"));
     carol_pays(&format!("--to {bob} --amount 5500 --reference first")).expect(0);
 
     enact(&rig, "--resume 2").expect(0);

@@ -4,6 +4,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use tallyline_devnet::{OPENING_DEPOSIT, Role};
+use tallyline_service::{Clock, SystemClock};
 
 use crate::program::Background;
 use crate::rig::Rig;
@@ -56,7 +57,13 @@ fn new_since_lets_a_new_bill_pass_and_still_guards_its_rerun() {
     }
     rig.write_wages(0, "BOB,7,Rechnung 1000000000000010\n");
     assert!(rig.run(&line).expect(2).stderr.contains("invoice 1000000000000010"));
-    rig.assert_spendable("alice", START - 14);
+    // The program that gives the time may have a clock that is a little ahead.
+    let soon = format!("{PAY} --new-since {}", (SystemClock.now() + Duration::from_secs(3)).0);
+    for (reference, code) in [("bonus", 0), ("Prämie", 2)] {
+        rig.write_wages(0, &format!("BOB,1,{reference}\n"));
+        rig.run(&soon).expect(code);
+    }
+    rig.assert_spendable("alice", START - 15);
 }
 
 #[test]

@@ -1,14 +1,17 @@
 //! Every bill is paid once, by any number of devices and however its payer repeats it.
 
 use std::collections::BTreeSet;
+use std::process::Command;
 use std::thread;
 
-use serde_json::Value;
+use reqwest::Method;
+use serde_json::{Value, json};
 use tallyline_devnet::{OPENING_DEPOSIT, Role};
 use tallyline_wallet::{Identity, Wallet};
 
 use crate::program::{command, eventually, finish, run};
 use crate::rig::Rig;
+use crate::serving::Shop;
 
 const START: u64 = OPENING_DEPOSIT.0;
 
@@ -158,4 +161,62 @@ fn a_final_refund_is_not_refused_while_the_archives_are_down() {
     rig.kill(Role::Archive, 0..3);
     let ran = rig.run(&line).expect(1);
     assert!(ran.stdout.contains(r#""error":"unknown""#), "{}", ran.stderr);
+}
+
+#[test]
+fn a_bill_that_went_back_is_neither_called_paid_nor_paid_again() {
+    let mut rig = Rig::whole();
+    ["laptop", "server"].into_iter().for_each(|name| rig.add_device(name));
+    let line = "pay --dir . --from alice --to bob --amount 9 --reference rent --json";
+    let id = rig.run(line).json()["id"].clone();
+    let refund = |rig: &Rig, number, amount| {
+        let line = format!(
+            "refund --dir . --name bob --number {number} --amount {amount} --payment {}",
+            id.as_str().unwrap()
+        );
+        eventually("it goes back", || (rig.run(&line).code == Some(0)).then_some(()));
+    };
+    let said = |rig: &Rig, from| {
+        serde_json::from_str::<Value>(&rig.run(&line.replace("alice", from)).stdout).unwrap()
+    };
+    refund(&rig, 1, 4);
+    eventually("a part is no return", || (said(&rig, "alice")["state"] == "confirmed").then_some(()));
+    refund(&rig, 2, 5);
+
+    let (shop, bob) = (Shop::start(&rig, "server"), rig.devnet.customers().unwrap()[1].account);
+    let bill = json!({"to": bob, "amount": 9, "reference": "rent"});
+    let sure = |it: &Value| it["error"] != "unknown" && it["code"] != "unknown";
+    for from in ["alice", "laptop"] {
+        let answer = eventually("the archives answer", || Some(said(&rig, from)).filter(sure));
+        assert_eq!(answer, json!({"error": "returned", "id": id}));
+    }
+    let ask = || Some(shop.ask(&rig, Method::POST, "/v1/payments", bill.clone())).filter(|it| sure(&it.1));
+    let (status, problem) = eventually("the archives answer", ask);
+    assert_eq!((status, &problem["code"]), (409, &json!("returned")));
+    rig.assert_spendable("alice", START);
+
+    rig.kill(Role::Archive, 0..3);
+    assert_eq!(said(&rig, "alice"), json!({"error": "unknown", "id": id}));
+}
+
+#[test]
+fn a_receipt_or_a_report_goes_through_a_link_or_a_pipe() {
+    let rig = Rig::whole();
+    let path = |name| rig.devnet.dir().join(name);
+    assert!(Command::new("mkfifo").arg(path("pipe")).status().unwrap().success());
+    std::os::unix::fs::symlink("behind", path("link")).unwrap();
+    rig.write_wages(1, "");
+    for (line, start) in
+        [("--batch wages.csv --report", &b"row,"[..]), ("--to bob --amount 1 --receipt", b"TLY")]
+    {
+        let pay = |name| rig.run(&format!("pay --dir . --from alice {line} {name}")).expect(0);
+        for _ in ["the file behind it is new", "it is there"] {
+            pay("link");
+            assert!(path("link").is_symlink() && std::fs::read(path("behind")).unwrap().starts_with(start));
+        }
+        let pipe = path("pipe");
+        let reader = thread::spawn(move || std::fs::read(pipe).unwrap());
+        pay("pipe");
+        assert!(!path("pipe").is_file() && reader.join().unwrap().starts_with(start));
+    }
 }

@@ -28,16 +28,17 @@ use tallyline_protocol::{
 };
 use tallyline_service::Passes;
 use tallyline_service::amendments::Amendments;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::inquiry::{Inquirer, patiently};
-use crate::old_line::OldLineReader;
 use crate::queue::{Forwarding, Owed, Source, WorkQueue};
 use crate::{
     Balance, Courier, CourierOptions, Declined, Error, Identity, OutgoingPayment, PASS_FILE, Paid, Route,
 };
+
+const MAX_QUESTIONS: usize = 16;
 
 /// An account's wallet. Its clones share one state, and may have many payments in flight.
 ///
@@ -50,6 +51,8 @@ pub struct Wallet {
     patience: Duration,
     key: Arc<SecretKey>,
     forwarding: Arc<Forwarding>,
+    /// Limits how many repeated bills ask the archives at once, so that each gets its whole patience.
+    questions: Arc<Semaphore>,
     _driver: Arc<AbortOnDropHandle<()>>,
     _refreshing: Arc<AbortOnDropHandle<()>>,
 }
@@ -178,6 +181,7 @@ impl Wallet {
             patience: options.patience,
             key,
             forwarding,
+            questions: Arc::new(Semaphore::new(MAX_QUESTIONS)),
             _refreshing: AbortOnDropHandle::new(tokio::spawn(amendments.refresh())).into(),
             _driver: AbortOnDropHandle::new(driver).into(),
         })
@@ -185,14 +189,34 @@ impl Wallet {
 
     /// Asks the bank for the allowance and the archives for other devices' payments, and returns the balance. It signs nothing.
     pub async fn refresh(&self) -> Result<Balance, Error> {
-        let mut is_checked = self.look().await?;
-        // Ask the bank last, so that the limit covers every release and payment that the archives have shown.
-        self.ask_bank().await?;
-        self.refusal_by_bank().map_or(Ok(()), Err)?;
-        if self.shared.wants_old().0 || !self.shared.unjudged().is_empty() {
-            is_checked &= self.look().await?;
+        match self.read_balance().await? {
+            (balance, true) => Ok(balance),
+            _ => Ok(self.read_balance().await?.0),
         }
-        self.save().await.map(|()| Balance { unchecked: !is_checked || self.is_behind(), ..self.balance() })
+    }
+
+    /// Counts the money that had come in before the archives were asked, less all that they show to have gone out. A later limit may
+    /// rest on a cancel or follow a payment that they did not show, and would give a balance that the account never had.
+    /// It also says whether there is no sign that the bank has raised the limit meanwhile.
+    async fn read_balance(&self) -> Result<(Balance, bool), Error> {
+        let limit = |payer: &Payer| payer.allowance().map_or(0, |it| it.limit.0);
+        let asked = self.ask_bank().await;
+        let earlier = limit(&self.shared.state.lock().payer);
+        let is_checked = self.look().await?;
+        asked?;
+        self.refusal_by_bank().map_or(Ok(()), Err)?;
+        let balance = {
+            let payer = &self.shared.state.lock().payer;
+            let (balance, rise) = (payer.balance(), limit(payer).saturating_sub(earlier));
+            let spendable = Amount(balance.spendable.0.saturating_sub(rise));
+            let unchecked = !is_checked || payer.is_behind();
+            let is_current = rise == 0 && balance.returning.0 == 0;
+            (
+                Balance { spendable, unclaimed: balance.unclaimed.min(spendable), unchecked, ..balance },
+                is_current,
+            )
+        };
+        self.save().await.map(|()| balance)
     }
 
     /// Asks only the bank for the allowance.

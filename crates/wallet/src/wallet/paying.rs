@@ -32,6 +32,7 @@ impl Wallet {
     /// that payment dies, as when another device has paid meanwhile, the wallet catches up and signs the bill again.
     ///
     /// Give each bill a reference. Paying the same payee and reference again then gives the first payment and makes no second.
+    /// If that has been paid back in full, it fails with [`Declined::Returned`].
     pub async fn start(&self, bill: Bill) -> Pending {
         self.start_task(bill.payee, Task::Pay(bill)).await
     }
@@ -122,12 +123,17 @@ impl Wallet {
         amount: Amount,
         reference: Reference,
     ) -> Result<PaymentId, Error> {
-        self.start(Bill::new(payee, amount, reference)).await.signed().await
+        self.begin_bill(Bill::new(payee, amount, reference)).await
     }
 
     /// As [`Self::begin`], for a till's request. It is refused once that has expired, unless it had begun before.
     pub async fn begin_request(&self, request: &PaymentRequest) -> Result<PaymentId, Error> {
-        self.start(request.into()).await.signed().await
+        self.begin_bill(request.into()).await
+    }
+
+    async fn begin_bill(&self, bill: Bill) -> Result<PaymentId, Error> {
+        let pending = self.start(bill).await;
+        pending.unless_returned(pending.signed().await?).await
     }
 
     /// As [`Self::begin`], for paying back all or part of a payment to this account.

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tallyline_payer::{PreparedTask, Task, Ticket};
-use tallyline_protocol::PaymentId;
+use tallyline_protocol::{PaymentId, Reference};
+use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
 use super::Wallet;
@@ -28,6 +29,8 @@ pub struct Pending {
     pub(super) is_unchecked: bool,
     /// Why the payer was never given the task, if it was not.
     failure: Option<Arc<Error>>,
+    /// Set once the archives have shown that the payment which it repeats has not gone back.
+    is_kept: OnceCell<()>,
 }
 
 impl Pending {
@@ -54,6 +57,7 @@ impl Pending {
                     progress,
                     is_unchecked: false,
                     failure: None,
+                    is_kept: OnceCell::new(),
                 },
                 reporter,
             )
@@ -82,16 +86,34 @@ impl Pending {
         }
     }
 
-    /// Waits until the bill is paid. It gives up only after [`crate::WalletOptions::patience`] without a payment.
+    /// Waits until the bill is paid. It gives up only after [`crate::WalletOptions::patience`] without a payment. A repeated
+    /// bill whose payment has gone back fails as [`Wallet::not_kept`] says.
     pub async fn paid(&self) -> Result<Paid, Error> {
-        match self.end().await? {
-            (_, Some(proven)) => Ok(proven.paid(self.wallet.network())),
-            (id, None) => self.wallet.receipt(id.expect("a bill is answered with its payment")).await,
+        let (id, proven) = self.end().await?;
+        let id = self.unless_returned(id.expect("a bill is answered with its payment")).await?;
+        match proven {
+            Some(proven) => Ok(proven.paid(self.wallet.network())),
+            None => self.wallet.receipt(id).await,
         }
     }
 
     /// [`Self::paid`] for a caller who needs only the payment's id. Its receipt is saved, and [`Wallet::receipt`] gives it.
     pub async fn confirmed(&self) -> Result<PaymentId, Error> {
+        self.unless_returned(self.final_payment().await?).await
+    }
+
+    /// Passes on the bill's payment, unless it is final, is not this call's own, and has or may have gone back.
+    pub(super) async fn unless_returned(&self, id: PaymentId) -> Result<PaymentId, Error> {
+        let names_a_bill = matches!(self.task, Task::Pay(bill) if bill.reference != Reference::EMPTY);
+        if names_a_bill && !self.has_signed(id) && self.wallet.payment(id)?.state == PaymentState::Confirmed {
+            let check = async || self.wallet.not_kept(&[id].into()).await?.remove(&id).map_or(Ok(()), Err);
+            // It is boxed to keep the future of a bill that is simply paid small.
+            Box::pin(self.is_kept.get_or_try_init(check)).await?;
+        }
+        Ok(id)
+    }
+
+    async fn final_payment(&self) -> Result<PaymentId, Error> {
         Ok(self.end().await?.0.expect("a bill is answered with its payment"))
     }
 
@@ -121,14 +143,19 @@ impl Pending {
 
     /// [`Self::confirmed`], with the errors of [`Self::paid_within`].
     pub async fn confirmed_within(&self, patience: Duration) -> Result<PaymentId, Error> {
+        self.unless_returned(self.final_within(patience).await?).await
+    }
+
+    /// The same for a caller with thousands of bills, which must then ask [`Wallet::not_kept`] about all their payments together.
+    pub async fn final_within(&self, patience: Duration) -> Result<PaymentId, Error> {
         // A timer takes a millisecond even for no time at all, and a caller may give up on thousands of bills in turn.
-        let id = if patience.is_zero() { None } else { timeout(patience, self.confirmed()).await.ok() };
+        let id = if patience.is_zero() { None } else { timeout(patience, self.final_payment()).await.ok() };
         match id {
             Some(id) => id,
             None => {
                 let has_ended = self.give_up(&mut self.wallet.shared.state.lock());
                 match self.wallet.save().await.and(has_ended) {
-                    Ok(()) => self.confirmed().await,
+                    Ok(()) => self.final_payment().await,
                     Err(error) => self.conclude(error).await,
                 }
             }
@@ -142,7 +169,10 @@ impl Pending {
 
     /// Whether the payment `id` was signed here since this began, and so is not one that the bill already had.
     pub fn has_signed(&self, id: PaymentId) -> bool {
-        self.wallet.payment(id).is_ok_and(|it| !it.is_adopted && it.entry >= self.entries)
+        let remembered = self.wallet.shared.state.lock().payer.outgoing(id).copied();
+        remembered
+            .or_else(|| self.wallet.payment(id).ok())
+            .is_some_and(|it| !it.is_adopted && it.entry >= self.entries)
     }
 
     /// Its open payment, if it has one.

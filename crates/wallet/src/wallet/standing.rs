@@ -1,5 +1,6 @@
-//! Asking the archives before a bill is called unpaid, or a list whole. Any wallet may be an old copy, or one of several devices.
+//! Asking the archives before a bill is called unpaid, a repeated one paid, or a list whole. Any wallet may be an old copy, or one of several devices.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use tallyline_payer::{PreparedTask, Task};
@@ -7,9 +8,10 @@ use tallyline_protocol::PaymentId;
 use tokio::time::timeout;
 
 use super::Wallet;
+use super::driver::ask_returned;
 use super::storage::Wanted;
 use crate::inquiry::PATIENCE;
-use crate::{Bill, BillState, Declined, Error, OutgoingPayment};
+use crate::{Bill, BillState, Declined, Error, OutgoingPayment, Wait};
 
 /// One such question. Thousands of bills may fail together, and they share it.
 #[derive(Clone, Copy)]
@@ -36,7 +38,31 @@ impl Wallet {
         self.payment(id).or_else(|error| caught_up.and(Err(error)))
     }
 
-    /// Where each of some thousands of bills stands, by what the archives have said `since` then. It signs nothing.
+    /// For confirmed payments that earlier calls or other devices have made: why each that does not count as paying its bill does
+    /// not. That is [`Declined::Returned`], or [`Error::Unknown`] if too few archives can rule that out. Every answer to a repeated
+    /// bill passes through here.
+    pub async fn not_kept(&self, ids: &BTreeSet<PaymentId>) -> Result<BTreeMap<PaymentId, Error>, Error> {
+        let _turn = self.questions.acquire().await.expect("it is never closed");
+        let (returned, is_sure) = match ids.first().filter(|_| ids.len() == 1) {
+            Some(&id) => {
+                let is_returned = ask_returned(self.shared.clone(), self.payment(id)?.payment.terms).await;
+                (BTreeSet::from_iter(is_returned.and_then(|it| it.then_some(id))), is_returned.is_some())
+            }
+            None => self.returned(ids).await?,
+        };
+        let doubt = |id| Error::Unknown {
+            rival: Some(id),
+            cause: Box::new(Declined::Waiting(Wait::PayBacks(id)).into()),
+        };
+        let why = |&id: &PaymentId| match returned.contains(&id) {
+            true => Some((id, Declined::Returned(id).into())),
+            false => (!is_sure).then(|| (id, doubt(id))),
+        };
+        Ok(ids.iter().filter_map(why).collect())
+    }
+
+    /// Where each of some thousands of bills stands, by what the archives have said `since` then. It signs nothing, and leaves it to
+    /// [`Self::not_kept`] whether a payment has gone back.
     pub async fn standings(
         &self,
         bills: &[Bill],

@@ -107,7 +107,9 @@ impl World {
             }
             (*is_up.lock()).then_some(axum::Json(page)).ok_or(Problem::unavailable("catching_up", "later"))
         };
+        let no_pay_backs = async || r#"{"payments": [], "caught_up_to": 0, "fresh": true}"#;
         let routes = Router::new()
+            .route("/v1/payments", axum::routing::get(no_pay_backs))
             .route("/v1/accounts/{account}/settled", axum::routing::get(settled))
             .route("/v1/accounts/{account}/payments", axum::routing::get(history))
             .route("/v1/payments/lookup", axum::routing::post(lookup));

@@ -2,6 +2,7 @@
 
 mod ageing;
 mod amendments;
+mod balances;
 mod disks;
 mod forwarding;
 mod passes;

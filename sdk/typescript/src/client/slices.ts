@@ -36,3 +36,18 @@ export class Turnstile {
     return this.#turn;
   }
 }
+
+/** Runs at most so many jobs at once, in about the order in which they came. */
+export class Queue {
+  readonly #tails: Promise<unknown>[] = [];
+  #count = 0;
+
+  constructor(private readonly width: number) {}
+
+  run<Result>(job: () => Promise<Result>): Promise<Result> {
+    const lane = this.#count++ % this.width;
+    const result = Promise.resolve(this.#tails[lane]).then(job);
+    this.#tails[lane] = result.catch(() => {});
+    return result;
+  }
+}

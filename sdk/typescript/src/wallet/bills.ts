@@ -57,6 +57,8 @@ export class BillTask implements Task {
   /** When `withinMs` starts to run, on the steady clock. */
   #startMs: number;
   readonly #askedMs: number;
+  /** The payments for it that had left this wallet when it was asked for. */
+  readonly #known: Hex[] = [];
 
   constructor(
     private readonly ledger: Ledger,
@@ -87,7 +89,8 @@ export class BillTask implements Task {
     ensure(isPossible, "malformed", "`withinMs` is from 5,000 to 3,600,000");
     this.#subject = subjectOf({ payee: this.payee, reference: this.#reference });
     // The disk is read now, and not for a whole run in one turn of the event loop.
-    if (this.#reference.length > 0) ledger.about(this.#subject);
+    if (this.isNamed)
+      this.#known = ledger.about(this.#subject).flatMap(({ id }) => (ledger.held.has(id) ? [] : id));
     // A request's reference may have been typed by hand, and its till still wants the request's dates.
     this.#request = parseReference(this.#reference);
     this.expiresAt = this.#latestDeadline(now);
@@ -95,6 +98,11 @@ export class BillTask implements Task {
 
   get isNamed(): boolean {
     return this.#reference.length > 0;
+  }
+
+  /** Whether this payment for the bill is an earlier call's or another device's, and so may have gone back since. */
+  repeats(id: Hex): boolean {
+    return this.#known.includes(id) || this.ledger.adopted.has(id);
   }
 
   earlier(): ReturnType<Task["earlier"]> {

@@ -150,16 +150,19 @@ export class Payer {
     return this.unreturned(total(this.ledger.released));
   }
 
-  /** What the account has been paid, less what it has paid or is paying. */
-  get balance(): bigint {
-    const { allowance, settled, released, transfers } = this.ledger;
+  /** What the account has been paid. */
+  get paidIn(): bigint {
+    const { allowance, released } = this.ledger;
     const [limit, bank] = [allowance?.limit ?? 0n, this.#bank ?? { limit: 0n, released: 0n }];
     // A bank that was restored may have forgotten releases that are in the allowance which the wallet has kept.
-    const paidIn = limit - (bank.limit < limit ? greatest(bank.released, total(released)) : bank.released);
-    return greatest(
-      0n,
-      paidIn + total(released) - total([...transfers].map(claimOf).reduce(joined, settled)),
-    );
+    return limit - (bank.limit < limit ? greatest(bank.released, total(released)) : bank.released);
+  }
+
+  /** What the account has been paid, less what it has paid or is paying. */
+  get balance(): bigint {
+    const { settled, released, transfers } = this.ledger;
+    const used = total([...transfers].map(claimOf).reduce(joined, settled));
+    return greatest(0n, this.paidIn + total(released) - used);
   }
 
   /** How much of a total that was once released the bank has yet to give back. */

@@ -4,6 +4,7 @@ import { fetchAmendments } from "../client/amendments.js";
 import { fetchReceipt, GLANCE_MS, haveSkipped, noArchive, PATIENCE_MS } from "../client/archives.js";
 import { fetchCredit } from "../client/bank.js";
 import { fetchPayBacks, type PayBacks, returnedBy } from "../client/search.js";
+import { Queue } from "../client/slices.js";
 import { backoffMs, Scope, until, type Waiting } from "../client/time.js";
 import { Closed, Died, ensure, TallylineError, TimedOut, Unknown } from "../error.js";
 import { type Account, accountOf, parseAccount, parseAddress } from "../protocol/account.js";
@@ -13,7 +14,7 @@ import { applicantOf } from "../protocol/pass.js";
 import { parseId } from "../protocol/pasted.js";
 import { AUTOMATIC } from "../protocol/payback.js";
 import type { Fate, Paid } from "../protocol/proof.js";
-import { total } from "../protocol/range.js";
+import { greatest, total } from "../protocol/range.js";
 import { parseRequest, requestSecretOf } from "../protocol/request.js";
 import { type Bill, BillTask, LEAST_LIFETIME, Resembles } from "./bills.js";
 import { Driver, type DriverOptions, now } from "./driver.js";
@@ -49,6 +50,8 @@ export class Wallet {
   readonly #told: Hex[] = [];
   /** Those, and the earlier ones that the journal has yet to save as heard. */
   readonly #unsaved = new Set<Hex>();
+  /** Few repeated bills ask the archives at once, so that each gets its whole patience. */
+  readonly #questions = new Queue(16);
   #closing: Promise<void> | undefined;
 
   private constructor(options: WalletOptions) {
@@ -135,6 +138,8 @@ export class Wallet {
     driver.ensureOpen();
     await this.#learnOfAmendments(this.account, signal);
     await driver.askBank(signal);
+    // Money that comes in later may follow a payment that the archives did not show, and would give a balance that the account never had.
+    const { paidIn } = payer;
     if (!(await until(driver.look(), signal))) throw noArchive();
     // Wait for the payments that are past their deadlines. They are about to end, and may well leave their money in the account.
     const { time } = payer.corrected(now());
@@ -150,16 +155,19 @@ export class Wallet {
       .catch(() => signal?.throwIfAborted())
       .finally(patience.end);
     await driver.store.saved();
-    return payer.balance;
+    return greatest(0n, payer.balance - greatest(0n, payer.paidIn - paidIn));
   }
 
   /**
    * Pays a bill and returns the verified receipt. After any error, the same call again is safe. If the payment dies, the bill
-   * is signed again, unless it was cancelled or its time is up: then this throws `dead`, with the proof.
+   * is signed again, unless it was cancelled or its time is up: then this throws `dead`, with the proof. A bill that was
+   * paid before throws `returned` if all of that payment has been paid back.
    */
   async pay(bill: Bill, waiting: Waiting = {}): Promise<Paid> {
     const task = this.#taskFor(bill, false);
-    return this.#complete(task, () => this.#checkBill(task, waiting), waiting);
+    const paid = await this.#complete(task, () => this.#checkBill(task, waiting), waiting);
+    if (task.repeats(paid.id)) await this.#ensureKept(paid.id, waiting.signal);
+    return paid;
   }
 
   /** Pays a till's request. It throws `expired` if that has under 5 s left, unless the wallet had begun paying it. */
@@ -247,6 +255,7 @@ export class Wallet {
       const id = await this.#checkBill(task, waiting)
         .then(() => this.#sign(task, waiting))
         .catch((error) => conclude(driver, task, error, sinceMs, waiting.signal));
+      if (task.repeats(id)) await this.#ensureKept(id, waiting.signal);
       await this.#handOver(id);
       return id;
     });
@@ -371,6 +380,23 @@ export class Wallet {
       const opening = ledger.allowance ?? driver.askBank(signal).catch(() => {});
       await until(Promise.all([driver.readHistory(GLANCE_MS), driver.checkClock(), opening]), signal);
     }
+  }
+
+  /** Every answer to a repeated bill passes through here. It throws if the bill's final payment has gone back, or may have. */
+  async #ensureKept(id: Hex, signal?: AbortSignal): Promise<void> {
+    const { state, payment } = this.#driver.ledger.get(id);
+    if (state !== "confirmed") return;
+    const returned = await this.#questions
+      .run(() => this.returned(id, { signal }))
+      .catch((error) => {
+        if (notSignedIfLate(error, signal) === error) throw error;
+        return null;
+      });
+    const doubt = "too few archives have shown whether that payment has been paid back";
+    if (returned === null) throw new Unknown(new TallylineError("no_archive", doubt, true), id);
+    if (returned < payment.terms.amount) return;
+    const message = `payment ${id} for this bill was paid back in full, so the payee does not have the money. Nothing more was paid; if the bill is still due, give it a new reference`;
+    throw new TallylineError("returned", message, false, { id });
   }
 
   #complete(task: Task, check: () => Promise<void>, waiting: Waiting): Promise<Paid> {

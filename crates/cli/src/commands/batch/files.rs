@@ -23,7 +23,13 @@ impl Files {
     /// the report replaces it, since it may have been named by mistake.
     pub fn withdraw_report(&self) -> Result<()> {
         let Some(path) = &self.report else { return Ok(()) };
-        let folder = std::path::absolute(path)?.parent().map(Path::to_owned).unwrap_or_default();
+        // A pipe or a device holds no earlier report.
+        if path.metadata().is_ok_and(|it| !it.is_file() && !it.is_dir()) {
+            return Ok(());
+        }
+        // A symbolic link stays.
+        let path = &path.canonicalize().or_else(|_| std::path::absolute(path))?;
+        let folder = path.parent().map(Path::to_owned).unwrap_or_default();
         self.check_report(path, &folder)?;
         let mut head = Vec::new();
         let read = File::open(path).and_then(|file| file.take(report::HEAD_BYTES).read_to_end(&mut head));

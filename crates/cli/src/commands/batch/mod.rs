@@ -9,7 +9,7 @@ mod repeats;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 pub use files::Files;
 use files::{read, refusal};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -17,15 +17,12 @@ use indicatif::{ProgressBar, ProgressStyle};
 use repeats::Guard;
 use serde_json::json;
 use tallyline_paperwork::report::Status;
-use tallyline_paperwork::{Batch, Directory, Faults, amounts, dates};
-use tallyline_protocol::{
-    Currency, MAX_ISSUED_AHEAD, MAX_RUN_BILLS, Network, PaymentId, Reference, Retry, Timestamp,
-};
+use tallyline_paperwork::{Batch, Directory, Faults, amounts};
+use tallyline_protocol::{Currency, MAX_RUN_BILLS, Network, PaymentId, Reference, Retry, Timestamp};
 use tallyline_service::{Clock, SystemClock};
 use tallyline_wallet::{Bill, BillState, Declined, Error, Knowledge, PaymentState, Pending, Wallet};
 
 use super::paying::{HAND_OVER, Paying, explain};
-use crate::exit::Usage;
 
 /// How many runs the wallet is given at once. The next is then ready whenever one ends.
 const RUNS_AHEAD: usize = 3;
@@ -61,12 +58,6 @@ type Known = Result<Option<(PaymentId, PaymentState)>, Declined>;
 pub async fn run(paying: &Paying, files: Files, Options { within, total, new_since }: Options) -> Result<()> {
     files.withdraw_report()?;
     let (began, network) = (Instant::now(), paying.location.network()?);
-    if let Some(time) = new_since.map(dates::readable) {
-        let fault = format!(
-            "--new-since {time} is still to come, so nothing would guard this file if it were run again; give the time at which you began with it"
-        );
-        ensure!(new_since <= Some(SystemClock.now() + MAX_ISSUED_AHEAD), Usage(fault));
-    }
     let currency = network.currency();
     let directory = match &files.directory {
         Some(path) => Directory::read(&read(path)?).map_err(|faults| refusal(path, faults))?,
@@ -168,21 +159,15 @@ impl Payroll<'_> {
                 _ => None,
             }));
         let ids = BTreeSet::from_iter(paid.iter().map(|&(_, id)| id));
-        let doubt = match self.wallet.returned(&ids).await {
-            Ok((returned, is_whole)) => {
-                for &(at, id) in paid.iter().filter(|(_, id)| returned.contains(id)) {
-                    self.statuses[at] = Status::Failed(format!(
-                        "it was paid back in full; if it is due, and has not been paid since, put a word before its reference. Its payment was {id}"
-                    ));
-                }
-                (!is_whole).then(|| "too few archives answered".to_owned())
-            }
-            Err(error) => Some(error.to_string()),
-        };
-        if let Some(why) = doubt {
-            eprintln!(
-                "It is not known whether a payee has paid an earlier payment of this batch back: {why}."
-            );
+        let not_kept = self.wallet.not_kept(&ids).await;
+        for (at, id) in paid {
+            self.statuses[at] = match not_kept.as_ref().map(|it| it.get(&id)) {
+                Ok(None) => continue,
+                Ok(Some(Error::Declined(_))) => Status::Failed(format!(
+                    "it was paid back in full; if it is due, and has not been paid since, give it a new reference. Its payment was {id}"
+                )),
+                Ok(Some(error)) | Err(error) => Status::Unknown(error.to_string()),
+            };
         }
     }
 
@@ -217,7 +202,7 @@ impl Payroll<'_> {
             for (&at, pending) in places.iter().zip(run) {
                 let left =
                     if is_stuck { Duration::ZERO } else { patience.saturating_sub(waited_from.elapsed()) };
-                let outcome = pending.confirmed_within(left).await;
+                let outcome = pending.final_within(left).await;
                 if matches!(outcome, Err(Error::Declined(Declined::Outdated))) {
                     outdated.push(at);
                     continue;

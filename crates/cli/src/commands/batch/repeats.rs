@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyline_paperwork::{Batch, Earlier, REPEAT_WINDOW, Repeats, Transfer, dates};
-use tallyline_protocol::{PayBack, PaymentId, Terms, Timestamp};
+use tallyline_protocol::{MAX_ISSUED_AHEAD, PayBack, PaymentId, Terms, Timestamp};
 use tallyline_wallet::{Error, PaymentState, Wallet};
 
 pub struct Guard<'a> {
@@ -28,6 +28,18 @@ impl<'a> Guard<'a> {
             return Ok(BTreeMap::new());
         }
         let (wallet, rows) = (self.wallet, &self.batch.transfers);
+        // A payment that was dated before `--new-since` would not guard this file if it were made again.
+        while let Some(since) = self.new_since.filter(|&since| wallet.date() < since) {
+            let early_by = since.since(wallet.date());
+            if early_by > MAX_ISSUED_AHEAD {
+                let (since, now) = (dates::readable(since), dates::readable(wallet.date()));
+                let why = format!(
+                    "--new-since {since} is still to come, since it is {now}; give a time that has passed"
+                );
+                return Ok(places.iter().map(|&at| (at, why.clone())).collect());
+            }
+            tokio::time::sleep(early_by).await;
+        }
         self.read_history().await?;
         let repeats = &self.found.as_ref().expect("it has been read").0;
         // Rows of one payee and amount share their payments, and are told from others by the first of those.

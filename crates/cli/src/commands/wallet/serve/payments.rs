@@ -121,7 +121,7 @@ pub async fn balance(State(shop): Shared) -> Result<Json<Balance>, Problem> {
 #[utoipa::path(post, path = "/v1/payments", params(Waiting), request_body = NewPayment, responses(
     (status = 200, description = "The payment is final", body = Outgoing),
     (status = 202, description = "It is signed and may still go through. Ask again", body = Outgoing),
-    (status = "default", description = "`insufficient`, `daily_limit`, `reference_taken`, `look_alike`, `expired`, `dead`, `not_signed`, or `unknown` if another device may have paid it", body = Problem, content_type = "application/problem+json"),
+    (status = "default", description = "`insufficient`, `daily_limit`, `reference_taken`, `look_alike`, `returned`, `expired`, `dead`, `not_signed`, or `unknown` if too few archives show whether it is paid", body = Problem, content_type = "application/problem+json"),
 ))]
 pub async fn pay(
     State(shop): Shared,
@@ -200,12 +200,14 @@ impl Shop {
             pending.signed().await?;
             pending.confirmed_within(waiting.or(self.patience)).await
         };
-        let outgoing = match confirmed.await {
-            Ok(id) | Err(Error::TimedOut { id, .. }) => self.outgoing(id)?,
-            Err(error) => return Err(self.problem(error)),
-        };
-        let is_final = outgoing.state == PaymentState::Confirmed;
-        Ok((if is_final { StatusCode::OK } else { StatusCode::ACCEPTED }, Json(outgoing)))
+        match confirmed.await {
+            Ok(id) => Ok((StatusCode::OK, Json(self.outgoing(id)?))),
+            // It may have become final just now, but nobody has asked whether it has gone back.
+            Err(Error::TimedOut { id, state }) => {
+                Ok((StatusCode::ACCEPTED, Json(Outgoing { state, ..self.outgoing(id)? })))
+            }
+            Err(error) => Err(self.problem(error)),
+        }
     }
 
     fn outgoing(&self, id: PaymentId) -> Result<Outgoing, Problem> {

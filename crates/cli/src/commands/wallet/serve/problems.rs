@@ -40,6 +40,7 @@ impl Shop {
                 Declined::Insufficient { .. } => (StatusCode::CONFLICT, "insufficient"),
                 Declined::ReferenceTaken(_) => (StatusCode::CONFLICT, "reference_taken"),
                 Declined::LookAlike { .. } => (StatusCode::CONFLICT, "look_alike"),
+                Declined::Returned(_) => (StatusCode::CONFLICT, "returned"),
                 Declined::Expired => (StatusCode::CONFLICT, "expired"),
                 Declined::TooMuch { .. } => (StatusCode::CONFLICT, "too_much"),
                 Declined::NotRefundable => (StatusCode::CONFLICT, "not_refundable"),
