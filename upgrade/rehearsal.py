@@ -1,7 +1,6 @@
 """Follows the procedures of docs/operations.md while customers pay, and counts the money. See README.md."""
 
 import argparse
-import csv
 import json
 import secrets
 import shutil
@@ -29,15 +28,13 @@ def idle_account() -> str:
 
 
 class Rehearsal:
-    """The operator of bank 0, who also looks after the other nodes. `orders` and `changes` are its own record."""
+    """The operator of bank 0, who also looks after the other nodes. `orders` are its own record."""
 
     def __init__(self, net: Devnet) -> None:
         self.net = net
         self.customers = Customers(net, 8)
         self.idle: dict[str, int] = {}
         self.orders: list[Json] = []
-        self.changes: list[Json] = []
-        self.upgraded_at = 0
         for name in self.ours():
             self.note(self.customers.accounts[name], DEPOSIT)
 
@@ -152,7 +149,6 @@ class Rehearsal:
             self.upgrade_nodes([it for it in configs("archive", "witness", "validator", "gateway") if it not in late])
         with self.step("3. close format 1"):
             digest = net.run("migrate", *NETWORK, "--statements", "books")[-1]["digest"]
-        self.upgraded_at = time.time_ns() // 1000
         with self.step("6. upgrade each wallet"):
             for name in self.customers.names:
                 with self.customers.away[name]:
@@ -207,12 +203,10 @@ class Rehearsal:
             self.change("PUT", self.customers.accounts[name], "daily-limit", {"amount": "5"})
             self.change("DELETE", self.customers.accounts[name], "daily-limit")
             self.change("DELETE", self.customers.accounts[name], "frozen")
-            self.changes += [{kind: self.customers.accounts[name]} for kind in ("freeze", "unfreeze")]
         with self.step("close an account"):
             self.order(f"DELETE accounts/{fresh[0]}")
             self.order(f"""PUT accounts/{fresh[0]}/withdrawals/rest --json '{{"amount": "5000"}}'""")
             self.idle[fresh[0]] = 0
-            self.changes += [{kind: fresh[0]} for kind in ("open", "freeze", "close")]
             self.orders = [it for it in self.orders if fresh[0] not in it.values()]
         with self.step("replace a stolen key"):
             address, wallets = self.customers.accounts[other], self.net.folder / "wallets"
@@ -224,7 +218,6 @@ class Rehearsal:
                 (wallets / "new").rename(wallets / other)
             self.change("DELETE", address, "frozen")
             self.net.wallet("stolen", "pay", "--to", fresh[1], "--amount", 1, "--timeout-s", 5, expect=1)
-            self.changes += [{"freeze": address}, {"signer": address, "key": key}, {"unfreeze": address}]
 
     def lose_disks(self) -> None:
         net, bank = self.net, self.net.of("bank")[:1]
@@ -256,7 +249,7 @@ class Rehearsal:
                     self.wait([node])
 
     def lose_history(self) -> None:
-        """Every archive and both of the bank's disks are lost. The statements' folder has the payments."""
+        """Every archive's disk is lost, and one of the bank's. The bank's mirror has its books."""
         net, archives, bank = self.net, self.net.of("archive"), self.net.of("bank")[:1]
         net.run(*SETTLE)
         other = next(self.customers.accounts[name] for name, bank in self.customers.banks.items() if bank == 1)
@@ -264,33 +257,13 @@ class Rehearsal:
             for _ in range(200):
                 frozen = net.order(1, f"{other}/frozen")
                 net.order(1, f"{other}/frozen?replaces={frozen['generation']}", method="DELETE")
-        with self.step("lose every archive and both of the bank's disks"), net.without(archives + bank):
-            for folder in [*net.folder.glob("data/archive-*"), *net.folder.glob("*/bank-0/")]:
+        with self.step("lose every archive and one of the bank's disks"), net.without(archives + bank):
+            for folder in [*net.folder.glob("data/archive-*"), net.folder / "data/bank-0"]:
                 shutil.rmtree(folder)
             self.configure("archive", "skip_lost_history = true")
-        self.wait(archives)
-        with self.step("skip, and repeat every order"):
-            restore = json.loads(self.order("POST recovery/skip"))["restore"]
-            self.bulk(self.orders)
-            for order in self.changes:
-                kind, account = next(iter(order.items()))
-                if kind in ("signer", "unfreeze"):
-                    order = order | {"replaces": json.loads(self.order(f"GET accounts/{account}"))["generation"]}
-                self.bulk([order])
-        with self.step("deposit the lost payments"):
-            time.sleep(30)
+        self.wait(archives + bank)
+        with self.step("settle past the hole"):
             net.run(*SETTLE, "--skip-lost-history")
-            net.run("audit", *NETWORK, "--from", "books/log", "--skip-lost-history", "--csv", "log.csv")
-            ours = {self.customers.accounts[name] for name in self.ours()}
-            with (net.folder / "log.csv").open() as file:
-                rows = [it for it in csv.DictReader(file) if it["state"] == "confirmed" and it["payee"] in ours]
-            lost = [
-                it for it in rows if it["kind"] in ("payment", "pay_back") and int(it["timestamp"]) > self.upgraded_at
-            ]
-            self.bulk([{"deposit": it["payee"], "name": it["id"], "amount": it["amount"]} for it in lost])
-            self.order(f'POST "recovery/complete?restore={restore}"')
-            for name in self.ours():
-                net.wallet(name, "wallet", "reclaim")
 
     def configure(self, role: str, lines: str) -> None:
         for path in self.net.folder.glob(f"config/{role}-*.toml"):

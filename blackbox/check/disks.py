@@ -45,13 +45,11 @@ def an_archive_jumps_only_when_told_and_says_so(h: History):
 def a_posted_receipt_brings_a_lost_payment_back_once(h: History):
     """The steps are: nothing posted, a receipt one vote short, the receipt, and the receipt again.
 
-    The bank has lost all record of what it paid back, so it must hold the payment, and not credit it.
+    The bank has lost all record of what it paid back, so it must refuse to answer, and never call the payment credited.
     """
     for event in h.events["brought back"]:
-        first = event["steps"][0]
-        seen = [(step["state"] == "confirmed", step["held"] - first["held"]) for step in event["steps"]]
-        is_credited = any(step["received"] != first["received"] for step in event["steps"])
-        if is_credited or seen != [(False, 0)] * 2 + [(True, event["amount"])] * 2:
+        seen = [(step["state"] == "confirmed", step["bank"]) for step in event["steps"]]
+        if seen != [(False, 503)] * 2 + [(True, 503)] * 2:
             yield f"a payment of {event['amount']} went through {event['steps']}"
 
 

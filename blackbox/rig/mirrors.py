@@ -37,7 +37,8 @@ def standings(rig: Rig, bank: Node) -> dict[str, list[int]]:
     known = {e["account"] for e in events if e["event"] == "bank" and e["status"] == 200}
     own = [account for account in known if Account.parse(account).bank == bank.index]
     token = (rig.folder / "keys" / f"{bank}.token").read_text().strip()
-    answers = {account: asyncio.run(call("GET", f"{bank.http}/v1/accounts/{account}", token=token)) for account in own}
+    url = f"{bank.http}/v1/accounts"
+    answers = {account: asyncio.run(call("GET", f"{url}/{account}?fresh=false", token=token)) for account in own}
     totals = ("deposited", "received", "released")
     return {name: [int(a.body[total]) for total in totals] for name, a in answers.items() if a.status == 200}
 

@@ -91,7 +91,7 @@ def lose_all_history(rig: Rig) -> None:
     """An archive must wait for it, and go on only on its operator's word. Then a receipt brings one payment back.
 
     Both banks lose their disks. That payment's bank loses its mirror too, and the other must have forgotten nothing.
-    The first has lost its orders too, so it needs its operator's word, and may have paid that payment back.
+    The first has lost its orders too, so it may have paid that payment back, and must answer for no account.
     """
     receipts, (archive, *_) = receipts_of(rig), rig.named("archive")
     lost, kept = (next(r for r in receipts if r.payment.payee.bank == index) for index in (0, 1))
@@ -107,15 +107,14 @@ def lose_all_history(rig: Rig) -> None:
     _skip(rig, archive)
     rig.start(banks)
     token = (rig.folder / "keys" / f"{bereft}.token").read_text().strip()
-    wait_until(lambda: _ask("POST", f"{bereft.http}/v1/recovery/skip", None, token).status == 200, 10)
-    went_on = wait_until(lambda: all(node.is_ready() for node in (archive, *banks)), 20)
+    went_on = wait_until(lambda: archive.is_ready() and mirrored.is_ready(), 20)
     whole_since = [each["whole_since"] for each in _ask("GET", f"{archive.http}/v1/status").body.get("validators", [])]
     rig.journal.write("history lost", first=first, waited=waited, went_on=went_on, whole_since=whole_since)
     time.sleep(1)
     _note_horizon(rig, archive, first, receipts)
     rig.journal.write("rebuilt", nodes=[str(mirrored)], before=before, after=mirrors.standings(rig, mirrored))
-    reopened = _ask("PUT", f"{bereft.http}/v1/accounts/{lost.payment.payee}", None, token)
-    rig.journal.write("bank's horizon", lacks=lost.payment.issued_at, horizon=reopened.body.get("horizon"))
+    events = _ask("GET", f"{bereft.http}/v1/events", None, token)
+    rig.journal.write("bank's horizon", lacks=lost.payment.issued_at, horizon=events.body.get("horizon"))
     _ask("POST", f"{archive.http}/v1/receipts", {"proof": kept.receipt()})
     _bring_back(rig, lost, archive, bereft)
     rig.journal.write("rebuilt", nodes=[str(mirrored)], before=before, after=mirrors.standings(rig, mirrored))
@@ -128,7 +127,6 @@ def _bring_back(rig: Rig, lost: Pieces, archive: Node, bank: Node) -> None:
             _ask("POST", f"{archive.http}/v1/receipts", {"proof": proof})
             time.sleep(1)
         status = _ask("POST", f"{archive.http}/v1/payments/lookup", {"payment": encoded(payment)})
-        account = _ask("GET", f"{bank.http}/v1/accounts/{payment.payee}").body
-        totals = {total: int(account.get(total, -1)) for total in ("received", "held")}
-        steps.append({"state": status.body.get("state")} | totals)
+        account = _ask("GET", f"{bank.http}/v1/accounts/{payment.payee}")
+        steps.append({"state": status.body.get("state"), "bank": account.status})
     rig.journal.write("brought back", amount=payment.amount, steps=steps)

@@ -193,7 +193,8 @@ async def limits_and_closings_outlast_a_banks_disks(stage: Stage) -> str:
         stage.rig.start([bank])
         await stage.ready(bank)
         await ask_bank(session, limited.account, *generous)
-        for reopening in (("PUT", ""), ("DELETE", "/frozen?replaces=1")):
+        closing = (await insist(session, closed.account))["generation"]
+        for reopening in (("PUT", ""), ("DELETE", f"/frozen?replaces={closing}")):
             await ask_bank(session, closed.account, *reopening)
         for purse, amount in ((limited, 71), (closed, 1)):
             await session.submit(purse.owner.sign(shop.account, 5000, 500), 0)

@@ -18,7 +18,7 @@ from xml.etree import ElementTree
 from ..journal import now
 from ..protocol.account import TREASURY, Account
 from ..protocol.payment import pay_back_reference
-from ..record.customer import Customer, change, deposit, insist, withdraw
+from ..record.customer import Customer, ask_bank, change, deposit, insist, withdraw
 from ..record.http import Answer, call, fetch
 from ..rig import Node, mirrors
 from .registry import story
@@ -307,8 +307,8 @@ async def final_rows(stage: Stage, trade: Trade) -> list[Row]:
 
 
 @story("B19 D21 D27 D50")
-async def cores_book_nothing_again_after_a_skip(stage: Stage) -> str:
-    """The bank and every archive lose their disks, and the operator repeats a deposit and makes good a sale."""
+async def cores_are_told_nothing_false_once_history_is_lost(stage: Stage) -> str:
+    """The bank and every archive lose their disks. The bank must refuse, and the core keep what it has booked."""
     rig, archives, bank = stage.rig, stage.named("archive"), stage.named("bank")[1]
     stage.prune_soon(3)
     core, (payer, shop) = Core(stage, bank), await stage.customers()
@@ -336,12 +336,8 @@ async def cores_book_nothing_again_after_a_skip(stage: Stage) -> str:
     rig.start(archives)
     await stage.ready(*archives)
 
-    async def has_skipped() -> bool:
-        return (await call("POST", f"{bank.http}/v1/recovery/skip", token=core.token, timeout_s=60)).status == 200
-
-    await expect(has_skipped, "the bank skips")
-    for name, amount in (("wire", 5000), (sale.id, 700)):
-        await deposit(stage.session, account, name, amount)
-    await expect(lambda: reader.done() or any(it["reference"] == sale.id for it in core.events.values()), "it hears")
+    for request in (("PUT",), ("PUT", "/deposits/wire", {"amount": "5000"}), ("GET",)):
+        answer = await ask_bank(stage.session, account, *request)
+        verdict(answer.status == 503, f"a bank that has lost its orders answers {answer.body}")
     booked = reader.result() if reader.done() else balance_of(account, core.events.values())
-    return verdict(booked == await stage.balance(shop) == 5700, f"the core has booked {booked} of 5700")
+    return verdict(booked == 5700, f"the core has booked {booked} of 5700")

@@ -160,8 +160,8 @@ groups:
         annotations: { summary: "Part of the journal of {{ $labels.instance }} is damaged in both copies" }
       - alert: BankIncomplete
         expr: tallyline_bank_incomplete > 0
-        labels: { severity: page }
-        annotations: { summary: "{{ $labels.instance }} has skipped lost history, and waits for its orders to be repeated" }
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} skipped lost history under an earlier release, so it gives no balances and should be added anew" }
       - alert: BankOrdersUndecided
         expr: increase(tallyline_bank_undecided_orders_total[5m]) > 0
         for: 10m

@@ -179,7 +179,7 @@ fn write_wallet() {
         term,
         signature: Some(signature),
         state: Default::default(),
-        balance: 0,
+        balance: Some(0),
         paid: 0,
         withdrawn: 0,
         daily_limit: None,
@@ -260,6 +260,7 @@ fn main() {
     write_wallet();
     let page = |(index, proof): (usize, &ProofFile)| FeedPage {
         named: None,
+        fresh: false,
         cursor: String::new(),
         more: false,
         caught_up_to: Timestamp::ZERO,

@@ -1,5 +1,7 @@
 # A treasury in place of markers
 
+*What it says of skips is superseded by [leaving a lost line](leaving-a-lost-line.md).*
+
 ## The problem
 
 A bank opened 39 accounts a second at a 60 ms round trip, since a [marker](markers.md) named three. It took 150 to 285 deposits a second, each with five syncs under one lock.

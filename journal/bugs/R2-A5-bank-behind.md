@@ -1,5 +1,7 @@
 # A bank that was behind gave old answers as the truth
 
+*Superseded by [a poll for each read](../banks/a-poll-for-each-read.md), which closes the first 10 s.*
+
 **Found by** a tester of the bank (a model), and a reader of the journal (a model).
 
 **How it showed.** Cut off from the archives, a bank gave old balances and an empty last page with no horizon, and refused a withdrawal for lack of money.

@@ -1,5 +1,7 @@
 # After a skip, statements counted money that had gone back
 
+*Superseded: a bank [no longer skips lost history](../banks/leaving-a-lost-line.md).*
+
 **Found by** a tester of [W4's fix](R2-W4-skip-strands-money-behind-a-pay-back.md) (a model).
 
 **How it showed.** An account had a `balance` of 1,000, and 400 `held`. Its later statements said 1,400, and its events added up to that.

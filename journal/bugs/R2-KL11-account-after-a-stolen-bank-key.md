@@ -1,5 +1,7 @@
 # An account on which a thief of the bank's key has signed may be unusable (open)
 
+*The line stays unusable, but [its money can be moved](../banks/leaving-a-lost-line.md).*
+
 - **Found by:** the author of changes of keys (a model).
 - **How it showed:** the thief takes the account's whole line, and no allowance of the new key gets a yes there.
 - **Cause:** until the key ends, the thief's acts are the bank's. A validator that forgot its yeses or floors could confirm two payments on one range.

@@ -1,5 +1,7 @@
 # One flipped bit let another journal overwrite the only good copy
 
+*What it left open is closed by [a later rule](../banks/unproven-tails.md).*
+
 **Found by** a tester of the operator's tools (a model). It is what W5's fix left.
 
 **How it showed.** A bank's mirror was put back from before a restore, and in the good copy the first header after the fork had a flipped bit, or was zeros.

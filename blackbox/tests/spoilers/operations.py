@@ -60,18 +60,18 @@ def an_archive_hides_its_hole(h):
 
 
 def bring_back(h: History) -> list[dict]:
-    steps = [{"state": state, "received": 0, "held": n} for state, n in [("pending", 1)] * 2 + [("confirmed", 8)] * 2]
+    steps = [{"state": state, "bank": 503} for state in ["pending"] * 2 + ["confirmed"] * 2]
     return passing(h, BACK, "brought back", amount=7, steps=steps)["steps"]
 
 
 @caught_by(BACK := "a_posted_receipt_brings_a_lost_payment_back_once")
-def a_receipt_posted_twice_is_counted_twice(h):
-    bring_back(h)[3]["held"] += 7
+def a_receipt_posted_twice_is_forgotten(h):
+    bring_back(h)[3]["state"] = "pending"
 
 
 @caught_by(BACK)
 def a_payment_that_may_have_gone_back_is_credited(h):
-    bring_back(h)[3]["received"] += 7
+    bring_back(h)[3]["bank"] = 200
 
 
 @caught_by(BACK)

@@ -227,7 +227,8 @@ impl Bank {
         signs: bool,
     ) -> AccountState {
         let account = Account { bank: self.index, key };
-        let (Status { calendar, old_until, .. }, now) = (*self.status.borrow(), writer::now(self.began));
+        let (Status { calendar, old_until, skipped_until, .. }, now) =
+            (*self.status.borrow(), writer::now(self.began));
         let grant = standing.grant(calendar.today(now, &self.network, read_until));
         if signs && standing.is_out_of_reach(calendar.date(now)) {
             let _the_bank_is_stopping = self.tell(move |writer| {
@@ -248,7 +249,8 @@ impl Bank {
         AccountState {
             account,
             state: control.state,
-            balance: standing.balance(),
+            // After a skip, payments out of the account may be missing, and the balance would be too high by their sum.
+            balance: skipped_until.is_none().then(|| standing.balance()),
             paid,
             withdrawn,
             paid_before: standing.paid_before.map(|total| total.0.into()),

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use tallyline_poll::reached_by_majority;
 use tallyline_protocol::{Claim, Kind, Offset, PublicKey, REVOKING_FROM, Range, highest_floor};
 
 /// An account is surveyed this long after it was active, when its payments have ended.
@@ -104,9 +105,8 @@ impl Floors {
 
     /// A survey that began at `from` has ended. `filed` says for each listed archive how far it holds every point's proof. A
     /// majority's word counts, so a minority can neither raise a floor nor hold it down.
-    pub fn handle_survey(&mut self, now: Duration, account: PublicKey, from: Offset, mut filed: Vec<Offset>) {
-        filed.sort_unstable();
-        let filed = filed.get(filed.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+    pub fn handle_survey(&mut self, now: Duration, account: PublicKey, from: Offset, filed: Vec<Offset>) {
+        let filed = reached_by_majority(filed).unwrap_or_default();
         let watch = self.watched.get_mut(&account).expect("it was polled");
         let allowed = [watch.best].into_iter().chain(watch.under_way).find(|aim| aim.needs <= filed);
         if allowed.is_none() && filed > from {

@@ -13,7 +13,6 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::Histogram;
 use tallyline_payer::Now;
 use tallyline_protocol::{PayBack, Timestamp, random};
-use tallyline_service::api::bank::{PARTLY_RESTORED, Recovery};
 use tallyline_service::{Clock, Monitor, Shutdown, SystemClock};
 use tokio::sync::{oneshot, watch};
 
@@ -46,9 +45,9 @@ pub struct Writer {
 pub struct Status {
     pub phase: Phase,
     pub has_opened: bool,
-    pub has_accounts: bool,
     pub calendar: Calendar,
-    pub recovery: Recovery,
+    /// See [`Books::skipped_until`].
+    pub skipped_until: Option<Timestamp>,
     /// How long the journal is.
     pub journal_entries: u64,
     /// The date on which its phase became [`Phase::Started`].
@@ -102,21 +101,10 @@ impl Status {
     pub fn check_started(&self) -> Result<(), &'static str> {
         match self.phase {
             Phase::Starting => Err(
-                "it has no receipt yet for its first treasury payment; that needs a quorum of validators, and an archive that has any earlier ones which its disks lack",
+                "it has no receipt yet for its first treasury payment; that needs a quorum of validators, and an archive that has any earlier ones which its disks lack; if none has, or an earlier release left a skip unfinished, see \"When a bank's history is lost\" in docs/operations.md",
             ),
             Phase::Superseded => Err("another process has taken its place"),
             Phase::Started => self.has_opened.then_some(()).ok_or("it is carrying out its opening orders"),
-        }
-    }
-
-    /// After a skip, what the books lack the operator may not have repeated yet.
-    pub fn check_complete(&self) -> Result<(), &'static str> {
-        match (self.recovery.restore, self.has_accounts) {
-            (None, _) => Ok(()),
-            (Some(_), true) => Err(PARTLY_RESTORED),
-            (Some(_), false) => {
-                Err("it was restored, and has no account until its operator repeats its orders")
-            }
         }
     }
 }
@@ -141,7 +129,7 @@ impl Writer {
                 .counter("bank_undecided_orders", "Orders that validators did not confirm in time"),
             accounts: monitor.gauge("bank_accounts", "Accounts that have been opened"),
             incomplete: monitor
-                .gauge("bank_incomplete", "1 while the bank waits for its operator after a skip"),
+                .gauge("bank_incomplete", "1 if an earlier release of the bank skipped lost history"),
         };
         let (callers, status) = Default::default();
         Self { teller, journal, callers, status, directory, began: Instant::now(), metrics }
@@ -190,16 +178,14 @@ impl Writer {
         }
         self.teller.books.handle_saved(|account, row| self.directory.show(account, row));
         self.count(&facts);
-        let (overview, calendar) = (self.teller.books.overview(), self.teller.calendar());
-        let restore = overview.restore.map(|point| point.0);
+        let calendar = self.teller.calendar();
         let has_started = self.teller.phase() != Phase::Starting;
         let started_at = self.status.borrow().started_at.or(has_started.then(|| calendar.date(now)));
         self.status.send_replace(Status {
             phase: self.teller.phase(),
             has_opened: self.teller.has_opened(),
-            has_accounts: overview.accounts > 0,
             calendar,
-            recovery: Recovery { restore, missing_accounts: 0, waiting_orders: self.callers.len() },
+            skipped_until: self.teller.books.skipped_until(),
             journal_entries: self.journal.count(),
             started_at,
             old_until: self.teller.books.old_until(),
@@ -228,7 +214,7 @@ impl Writer {
         }
         let overview = self.teller.books.overview();
         metrics.accounts.set(overview.accounts as i64);
-        metrics.incomplete.set(overview.restore.is_some().into());
+        metrics.incomplete.set(self.teller.books.skipped_until().is_some().into());
         metrics.failed_pay_backs.inc_by(self.teller.failed_pay_backs() - metrics.failed_pay_backs.get());
     }
 

@@ -249,6 +249,26 @@ fn damage_that_hides_a_fork_lets_neither_log_be_written_over_the_other() {
 }
 
 #[test]
+fn damage_that_hides_every_header_after_a_fork_lets_neither_log_be_written_over_the_other() {
+    for (ours, theirs) in [(10, 10), (10, 11), (12, 12), (12, 30), (20, 20), (20, 100)] {
+        for (filler, side) in [(0, 0), (0, 1), (0xa5, 0), (0xa5, 1)] {
+            // The other log's records are as long as ours, so that not even the files' lengths tell them apart.
+            let other = |number| record(if number < 9 { number } else { number + 9 });
+            let mut disks = [one_copy_of((1..ours).map(record)), one_copy_of((1..theirs).map(other))];
+            let name = sectors(&disks[0]).remove(0).0;
+            let at = one_copy_of((1..9).map(record)).snapshot()[&name].len();
+            let damage = vec![filler; disks[0].snapshot()[&name].len() - at];
+            disks[0].open(&name).unwrap().write_at(at as u64, &damage).unwrap();
+            disks.swap(0, side);
+            let before = disks.each_ref().map(FaultyDisk::snapshot);
+            let case = format!("{ours} and {theirs} records, with {filler} from the fork on");
+            assert!(matches!(open_mirrored(&disks), Err(MirrorError::Unproven { record: 9, .. })), "{case}");
+            assert!(disks.each_ref().map(FaultyDisk::snapshot) == before, "{case}");
+        }
+    }
+}
+
+#[test]
 fn a_payload_that_looks_like_another_log_does_not_keep_its_header_from_being_mended() {
     let other = one_copy_of((5..9).map(record));
     let name = sectors(&other).remove(0).0;

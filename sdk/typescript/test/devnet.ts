@@ -119,7 +119,7 @@ export class Devnet {
     };
     const [account = "", what = ""] = path.split("/");
     if (["signer", "daily-limit"].includes(what) || (what === "frozen" && method === "DELETE")) {
-      path += `?replaces=${await insist(account, {})}`;
+      path += `?replaces=${await insist(`${account}?fresh=false`, {})}`;
     }
     await insist(path, { method, body });
   }

@@ -96,11 +96,15 @@ async fn long_poll<F: Future<Output = Answer<Turn>>>(
 ) -> Answer<Response> {
     let mut cursor = parse_cursor(query.cursor.as_deref())?;
     let wait = Duration::from_millis(query.wait_ms.unwrap_or(DEFAULT_WAIT_MS).min(MAX_WAIT_MS).into());
-    let began = Instant::now();
+    let (began, fresh) = (
+        Instant::now(),
+        query.fresh && frontend.roll_call.catch_up(&frontend.store, Duration::from_secs(2)).await,
+    );
     loop {
         let turn = turn().await?;
         let ((page, has_news), readiness) =
             frontend.read_votes(pool, |context| read(context, cursor)).await?.partial();
+        let page = FeedPage { fresh, ..page };
         // A bank takes the feed's end to mean that it is up to date, so an archive that is not never shows one.
         if has_news || page.more {
             let page = FeedPage { more: page.more || readiness.is_err(), ..page };

@@ -118,6 +118,7 @@ impl QueryContext<'_> {
             more: next < end,
             caught_up_to: self.announced_up_to,
             horizon: self.horizon,
+            fresh: false,
             extract: Base64(wire::encode(&Extract { records, payments: page.payments })),
             proofs: page.proofs,
             void: page.void,

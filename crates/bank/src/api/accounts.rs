@@ -7,7 +7,9 @@ use axum::extract::{ConnectInfo, Json, Path, Query, State};
 use axum::http::{HeaderMap, StatusCode};
 use tallyline_protocol::{Account, PaymentId, Retry, Timestamp, VoidVotes, wire};
 use tallyline_service::Problem;
-use tallyline_service::api::bank::{AccountState, Accounts, CreditQuery, ListQuery, Release, THIS_IS_BANK};
+use tallyline_service::api::bank::{
+    AccountQuery, AccountState, Accounts, CreditQuery, ListQuery, Release, THIS_IS_BANK,
+};
 use tokio::task::spawn_blocking;
 
 use super::{Address, Api};
@@ -33,7 +35,7 @@ pub async fn serving(State(api): State<Arc<Api>>, Path(bank): Path<u16>) -> Resu
     if bank != api.bank.index.0 {
         return Err(Problem::not_found("unknown_bank", format!("{THIS_IS_BANK} {}", api.bank.index)));
     }
-    api.knowledge()?.check_restored().map(|()| StatusCode::NO_CONTENT)
+    api.check_caught_up().map(|()| StatusCode::NO_CONTENT)
 }
 
 /// Every account that has been opened, a page at a time.
@@ -53,7 +55,7 @@ pub async fn list(
     Query(query): Query<ListQuery>,
 ) -> Result<Json<Accounts>, Problem> {
     let (most, knowledge) =
-        (query.limit.unwrap_or(USUAL_PAGE).clamp(1, LONGEST_PAGE) as usize, api.knowledge()?);
+        (query.limit.unwrap_or(USUAL_PAGE).clamp(1, LONGEST_PAGE) as usize, api.current_knowledge().await?);
     let found = api.bank.directory.list(query.after.map(|account| account.key), most + 1);
     let accounts: Vec<_> =
         found.iter().take(most).map(|(key, it)| api.bank.describe(*key, it, knowledge, false)).collect();
@@ -62,10 +64,12 @@ pub async fn list(
 }
 
 /// An account's balance and its current allowance. One that is frozen or closed is shown only to the operator.
+///
+/// If too few archives answer the bank's poll, the operator gets `catching_up`, and the holder gets the account with a `horizon`.
 #[utoipa::path(
     get,
     path = "/v1/accounts/{account}",
-    params(Address),
+    params(Address, AccountQuery),
     responses(
         (status = 200, description = "The account", body = AccountState),
         (status = "default", description = "`malformed`, `unknown_account`, `account_frozen`, `account_closed` or `catching_up`",
@@ -76,9 +80,17 @@ pub async fn state(
     State(api): State<Arc<Api>>,
     headers: HeaderMap,
     Path(account): Path<String>,
+    Query(AccountQuery { fresh }): Query<AccountQuery>,
 ) -> Result<Json<AccountState>, Problem> {
     let key = api.key_of(&account)?;
-    api.show(key, api.token.is_in(&headers))
+    let is_operator = api.token.is_in(&headers);
+    let knowledge = match fresh {
+        Some(false) => api.knowledge_without_a_poll()?,
+        _ if is_operator => api.current_knowledge().await?,
+        // A holder needs its allowance even while every archive is down.
+        _ => api.knowledge().await?,
+    };
+    api.show(knowledge, key, is_operator)
 }
 
 /// The account, with an allowance that includes one payment to it.
@@ -103,22 +115,21 @@ pub async fn credit(
     Query(CreditQuery { issued_at }): Query<CreditQuery>,
 ) -> Result<Json<AccountState>, Problem> {
     let key = api.key_of(&account)?;
-    let knowledge = api.knowledge()?;
+    let knowledge = api.knowledge().await?;
     // First see that the opening has taken effect. Until then, a superseded process of this bank could still pay this payment
     // back.
     let standing = api.standing(knowledge, key)?;
     if Some(issued_at) <= standing.paid_back_until && standing.revoked_below < OPENING {
-        api.carry_out(knowledge, key, Request::OPEN).await?;
+        _ = api.carry_out(key, Request::OPEN).await?;
     }
     let turn = api.lookups.acquire().await;
     let is_credited =
         api.bank.with(move |writer| writer.teller.books.is_credited(&key, issued_at, &id)).await?;
     drop(turn);
     if !is_credited {
-        knowledge.check_restored()?;
         return Err(not_credited(knowledge.horizon));
     }
-    api.show(key, api.token.is_in(&headers))
+    api.show(knowledge, key, api.token.is_in(&headers))
 }
 
 /// It has the same `horizon` as the account's totals.
@@ -157,12 +168,13 @@ pub async fn release(
     if votes.endorsement.payment.terms.payer != (Account { bank: api.bank.index, key }) {
         return Err(Problem::bad_request("malformed", "the votes are for another account's payment"));
     }
-    api.standing(api.knowledge()?, key)?;
+    let knowledge = api.knowledge().await?;
+    api.standing(knowledge, key)?;
     let (turn, network) = (api.checking.take(client.ip(), key).await, api.bank.network.clone());
     let (void, _turn) =
         spawn_blocking(move || (votes.verify(&network), turn)).await.or(Err(Error::Stopping))?;
     let invalid = |error| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "invalid_proof", Retry::No, error);
     let fact = Fact::from(&void.map_err(invalid)?);
     api.bank.with(|writer| writer.take([fact])).await?;
-    api.show(key, api.token.is_in(&headers))
+    api.show(knowledge, key, api.token.is_in(&headers))
 }

@@ -43,7 +43,7 @@ struct Events {
     next: String,
     /// Whether the next page is ready. This one may be empty all the same.
     more: bool,
-    /// If it is present, the bank is catching up, and may yet give payments that were issued by this time.
+    /// If it is present, the bank may lack payments that were issued by this time. A page with `more` may leave it out.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     horizon: Option<Timestamp>,
@@ -113,21 +113,24 @@ pub async fn read(State(api): State<Arc<Api>>, Query(query): Query<After>) -> Re
     let mut after = query.after.map_or(Ok(Mark::default()), |mark| mark.parse()).map_err(lines::malformed)?;
     let most = query.limit.unwrap_or(USUAL_PAGE).clamp(1, LONGEST_PAGE) as usize;
     let (due, bank) = (due_in(query.wait_s.unwrap_or(0)), api.bank.index);
-    let mut status = api.bank.status.subscribe();
-    loop {
-        let (horizon, journal) = (api.follower.horizon().map_err(catching_up)?, api.bank.journal().await?);
-        let read = move || {
-            let page = Page::read(&journal, bank, after, most)?;
-            Ok(page.map(|it| (it.events.is_empty(), it.next, Json(Events::new(it, horizon)).into_response())))
-        };
-        let (is_empty, next, answer) = api.aside(read).await?.ok_or_else(other_journal)?;
-        after = next;
-        let grown = status.wait_for(|it| it.journal_entries > next.entry().entries);
-        // After a wait the page is made again, even if it is still empty, since the bank may have fallen behind meanwhile.
-        if !is_empty || Instant::now() >= due || timeout_at(due, grown).await.is_ok_and(|it| it.is_err()) {
-            return Ok(answer);
-        }
+    let read = async |after| {
+        let journal = api.bank.journal().await?;
+        api.aside(move || Page::read(&journal, bank, after, most)).await?.ok_or_else(other_journal)
+    };
+    let (mut status, mut page) = (api.bank.status.subscribe(), read(after).await?);
+    while page.events.is_empty() && Instant::now() < due {
+        after = page.next;
+        let grown = status.wait_for(|it| it.journal_entries > after.entry().entries);
+        _ = timeout_at(due, grown).await;
+        page = read(after).await?;
     }
+    // Only the last page says that there is no more, so only it waits for the archives. A reader that is behind loses no time.
+    let mut horizon = None;
+    if !page.more {
+        horizon = api.follower.horizon().await.map_err(catching_up)?;
+        page = read(after).await?;
+    }
+    api.aside(move || Ok(Json(Events::new(page, horizon)).into_response())).await
 }
 
 /// When a request that waits so many seconds must be answered.

@@ -4,6 +4,7 @@
 //! would have the money too. An archive says where a payment stands only once no log that it lacks could confirm it.
 
 use futures_util::future::join_all;
+use tallyline_poll::{Answer, Coverage, Need, Poll, Verdict};
 use tallyline_protocol::{PaymentId, PublicKey, Retry};
 use tallyline_service::Problem;
 use tallyline_service::api::archive::{PaymentStatus, State};
@@ -45,21 +46,24 @@ impl Api {
         let is_confirmed_at = async |archive: &str| {
             let request = self.http.get(format!("{archive}/v1/payments/{id}"));
             match self.bank.passes.call::<PaymentStatus>(request, PATIENCE).await {
-                Ok(status) => Some(status.state == State::Confirmed),
-                Err(CallError::Refused(problem)) if problem.code == "unknown_payment" => Some(false),
-                Err(_) => None,
+                Ok(status) if status.state == State::Confirmed => Ok(Answer::Found(())),
+                Ok(_) => Ok(Answer::Nothing(Coverage::ALL)),
+                Err(CallError::Refused(problem)) if problem.code == "unknown_payment" => {
+                    Ok(Answer::Nothing(Coverage::ALL))
+                }
+                Err(error) => Err(error),
             }
         };
-        let answers = join_all(archives.iter().map(|it| is_confirmed_at(&it.http))).await;
-        if answers.contains(&Some(true)) {
-            let detail = format!("payment {id} has been confirmed, so its amount is its payee's");
-            return Err(Problem::new(StatusCode::CONFLICT, "deposit_conflict", Retry::No, detail));
-        }
-        if 2 * answers.iter().flatten().count() <= archives.len() {
-            return Err(catching_up(&format!(
+        // Every archive is heard out, since any one may hold a receipt that was posted to it alone.
+        match Poll::judge(Need::ANY, join_all(archives.iter().map(|it| is_confirmed_at(&it.http))).await) {
+            Verdict::Absent(_) => Ok(()),
+            Verdict::Found(()) => {
+                let detail = format!("payment {id} has been confirmed, so its amount is its payee's");
+                Err(Problem::new(StatusCode::CONFLICT, "deposit_conflict", Retry::No, detail))
+            }
+            Verdict::Unknown(_) => Err(catching_up(&format!(
                 "payment {id} may yet be confirmed: most archives are away, or lack the log of a validator that may have voted for it"
-            )));
+            ))),
         }
-        Ok(())
     }
 }

@@ -4,7 +4,7 @@ use tallyline_protocol::{Account, Amount, BankIndex, Generation, PaymentId, Publ
 use tallyline_service::Problem;
 use tallyline_service::api::bank::{OrderLine, State, THIS_IS_BANK};
 
-use crate::books::{Fact, LostBefore, Movement, WENT_BACK};
+use crate::books::{Fact, LostBefore, Movement};
 use crate::teller::{Change, Request};
 
 const MAX_NAME_BYTES: usize = 64;
@@ -39,9 +39,6 @@ pub(crate) fn strong(key: PublicKey) -> Result<PublicKey, Problem> {
 
 /// An id is one name, in capitals too.
 pub(crate) fn name(name: String) -> Result<String, Problem> {
-    if let Some(Ok(id)) = name.strip_prefix(WENT_BACK).map(str::parse::<PaymentId>) {
-        return Ok(format!("{WENT_BACK}{id}"));
-    }
     if name.is_empty() || name.len() > MAX_NAME_BYTES {
         return Err(malformed(format!(
             "a deposit or a withdrawal has a `name` of 1 to {MAX_NAME_BYTES} bytes"

@@ -8,7 +8,6 @@ mod no_fields;
 mod old_boundaries;
 mod orders;
 mod passes;
-mod recovery;
 mod statements;
 mod turns;
 
@@ -80,7 +79,6 @@ struct Address {
         orders::open, orders::close, orders::freeze, orders::unfreeze, orders::replace_key,
         orders::set_daily_limit, orders::lift_daily_limit,
         orders::deposit, orders::read_deposit, orders::withdraw, orders::read_withdrawal, orders::many,
-        recovery::recovery, recovery::complete, recovery::skip,
         events::read, statements::of_bank, statements::of_account,
     ),
     modifiers(&OperatorToken)
@@ -138,9 +136,6 @@ pub fn router(
         .route("/v1/events", guarded(get(events::read)))
         .route("/v1/statement", guarded(get(statements::of_bank)))
         .route(&account("/statement"), guarded(get(statements::of_account)))
-        .route("/v1/recovery", guarded(get(recovery::recovery)))
-        .route("/v1/recovery/complete", guarded(post(recovery::complete)))
-        .route("/v1/recovery/skip", guarded(post(recovery::skip)))
         .with_state(api.clone())
         .merge(http::openapi(Document::openapi()));
     doors::guard(routes, doors::BANK, passes::Books(api))
@@ -162,12 +157,18 @@ fn catching_up(reason: &str) -> Problem {
     Problem::unavailable("catching_up", reason)
 }
 
-/// How to answer an order that was refused. It may rest on a payment that the books lack, or on an order that a skip has lost.
+/// How to answer an order that was refused. A refusal may rest on a payment that the books lack.
 fn refusal(knowledge: Knowledge, refused: Refused) -> Problem {
     match refused {
         Refused::NotOpen | Refused::Insufficient(_) => knowledge.deny(refused.into()),
         _ => refused.into(),
     }
+}
+
+/// The answer in place of one that would rest on history which an earlier release has skipped.
+fn history_lost() -> Problem {
+    let detail = "an earlier release of this bank skipped lost history, so the bank cannot tell; see \"When a bank's history is lost\" in docs/operations.md";
+    Problem::new(StatusCode::CONFLICT, "history_lost", Retry::No, detail)
 }
 
 fn unreadable(error: Error) -> Problem {
@@ -204,14 +205,45 @@ impl Api {
         lines::key_of(self.bank.index, address)
     }
 
-    /// Books that have not caught up would be safe to sign, but would tell a customer that money is missing.
-    fn knowledge(&self) -> Result<Knowledge, Problem> {
-        self.follower.knowledge().map_err(catching_up)
+    /// Polls the archives. Books that have not caught up would be safe to sign, but would tell a customer that money is missing.
+    async fn knowledge(&self) -> Result<Knowledge, Problem> {
+        self.follower.knowledge().await.map_err(catching_up)
     }
 
-    async fn carry_out(&self, knowledge: Knowledge, key: PublicKey, request: Request) -> Result<(), Problem> {
-        self.check_old_money(knowledge, &key, &request).await?;
-        self.bank.order(vec![(key, request)]).await?.remove(0).map_err(|it| refusal(knowledge, it))
+    /// The same for an operator who reads figures, and is refused sooner than given old ones.
+    async fn current_knowledge(&self) -> Result<Knowledge, Problem> {
+        let knowledge = self.knowledge().await?;
+        knowledge.check_current().map(|()| knowledge)
+    }
+
+    /// For an answer that claims nothing about what the books lack.
+    fn knowledge_without_a_poll(&self) -> Result<Knowledge, Problem> {
+        self.follower.knowledge_without_a_poll().map_err(catching_up)
+    }
+
+    fn check_caught_up(&self) -> Result<(), Problem> {
+        self.knowledge_without_a_poll().map(drop)
+    }
+
+    /// Fails if the books may lack payments out of an account, or the order that gave it a new key.
+    fn check_never_skipped(&self) -> Result<(), Problem> {
+        self.bank.status.borrow().skipped_until.map_or(Ok(()), |_| Err(history_lost()))
+    }
+
+    /// Returns what the bank knew for the order. Only a deposit or a withdrawal may be refused for a payment that the books lack, so
+    /// no other order, and above all no freeze, waits for the archives before it takes effect.
+    async fn carry_out(&self, key: PublicKey, request: Request) -> Result<Knowledge, Problem> {
+        self.check_caught_up()?;
+        let order = |request| self.bank.order(vec![(key, request)]);
+        let (knowledge, answers) = if let Request::Move(..) = request {
+            let knowledge = self.knowledge().await?;
+            self.check_old_money(knowledge, &key, &request).await?;
+            (Ok(knowledge), order(request).await)
+        } else {
+            tokio::join!(self.knowledge(), order(request))
+        };
+        let knowledge = knowledge?;
+        answers?.remove(0).map(|()| knowledge).map_err(|it| refusal(knowledge, it))
     }
 
     /// Reads the disks on a thread that is neither the writer's nor the server's. An error does not stop the bank.
@@ -229,11 +261,15 @@ impl Api {
     }
 
     /// A holder who can get no allowance is told why.
-    fn show(&self, key: PublicKey, to_operator: bool) -> Result<Json<AccountState>, Problem> {
-        let knowledge = self.knowledge()?;
+    fn show(
+        &self,
+        knowledge: Knowledge,
+        key: PublicKey,
+        to_operator: bool,
+    ) -> Result<Json<AccountState>, Problem> {
         let standing = self.standing(knowledge, key)?;
         let barred = |code, detail| {
-            // After a skip, only this tells a wallet that it knows all that the account has paid.
+            // Once the archives have lost history, only this tells a wallet that it knows all that the account has paid.
             let AccountState { paid, withdrawn, released, floor, .. } =
                 self.bank.describe(key, &standing, knowledge, false);
             let settled = paid.saturating_add(withdrawn).saturating_add(released).max(floor.into());
@@ -246,10 +282,6 @@ impl Api {
             }
             State::Closed if !to_operator => {
                 barred("account_closed", "the bank has closed this account, so it cannot pay; ask the bank")
-            }
-            _ if standing.may_have_changed_since_a_skip() && !to_operator => {
-                // Its orders may be only half repeated, and a new generation would let a replaced key pay again.
-                knowledge.check_restored().map(|()| Json(self.bank.describe(key, &standing, knowledge, true)))
             }
             _ => Ok(Json(self.bank.describe(key, &standing, knowledge, true))),
         }

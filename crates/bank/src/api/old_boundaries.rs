@@ -54,7 +54,7 @@ async fn order(api: &Api, ends: &mut Option<Ends>) -> Result<(), Problem> {
         None => ends.insert(in_the_journal(api).await?),
     };
     if *are_some_lost {
-        api.knowledge()?.check_restored()?;
+        api.check_caught_up()?;
         let until = api.shelf.booked_until(api).await?;
         if until > Timestamp::ZERO {
             give_notice(api, until).await?;
@@ -64,7 +64,7 @@ async fn order(api: &Api, ends: &mut Option<Ends>) -> Result<(), Problem> {
         *are_some_lost = false;
     }
     while !times.is_empty() {
-        api.knowledge()?.check_restored()?;
+        api.check_caught_up()?;
         let rest = times.len().saturating_sub(AT_ONCE);
         let mut part = without_orders(api, times[rest..].to_vec()).await?;
         // The journal also has the ends that a restored bank has refused.

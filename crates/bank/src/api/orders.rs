@@ -72,7 +72,6 @@ impl From<Refused> for Problem {
             | Refused::LookAlike(Movement::Deposit)
             | Refused::OtherAmount(_)
             | Refused::BeforeUpgrade
-            | Refused::WentBackBeforeUpgrade
             | Refused::PaidBack => conflict("deposit_conflict", Retry::No),
             Refused::Conflict(Movement::Withdrawal, _) | Refused::LookAlike(Movement::Withdrawal) => {
                 conflict("withdrawal_conflict", Retry::No)
@@ -210,7 +209,7 @@ pub async fn read_withdrawal(api: Shared, Path(at): Path<Named>) -> Answer<Trans
     request_body(content = OrderLine, content_type = "application/x-ndjson"),
     responses((status = 200, description = "What came of each", body = OrderResult, content_type = "application/x-ndjson"), Failure))]
 pub async fn many(api: Shared, _: Query<NoFields>, body: Bytes) -> Result<impl IntoResponse, Problem> {
-    let (bank, knowledge) = (api.bank.index, api.knowledge()?);
+    let (bank, knowledge) = (api.bank.index, api.knowledge().await?);
     let parse = move || {
         let text = pasted::file(&body);
         let lines = text.split(|&byte| byte == b'\n').filter_map(|it| lines::parse(bank, it));
@@ -267,13 +266,12 @@ async fn transfer(api: &Api, movement: Movement, at: Named, sum: &Sum) -> Answer
 
 async fn order(api: &Api, address: &str, request: Request) -> Answer<AccountState> {
     let key = api.key_of(address)?;
-    api.carry_out(api.knowledge()?, key, request).await?;
-    api.show(key, true)
+    api.show(api.carry_out(key, request).await?, key, true)
 }
 
 async fn read_back(api: &Api, movement: Movement, at: Named) -> Answer<Transfer> {
     let (key, name) = (api.key_of(&at.account)?, lines::name(at.name)?);
-    let knowledge = api.knowledge()?;
+    let knowledge = api.knowledge().await?;
     let Some(made) = api.bank.with(move |writer| writer.teller.books.made(&key, movement, &name)).await?
     else {
         let detail = format!(

@@ -13,6 +13,7 @@ use tallyline_service::{Clock, Problem, SystemClock};
 
 use super::{Address, Api};
 use crate::books::OPENING;
+use crate::feed::Knowledge;
 
 /// A pass for the account's present signer, or for one of its terminals.
 ///
@@ -24,7 +25,7 @@ use crate::books::OPENING;
     request_body(description = "An application: `key`, `warrant` and `signature` in hex, and `time`.", content = Object),
     responses(
         (status = 200, description = "The pass", body = IssuedPass),
-        (status = "default", description = "`malformed`, `unknown_account` (it is another bank's), `not_the_signer`, `stale_application` (with the bank's time as `now`) or `catching_up`",
+        (status = "default", description = "`malformed`, `unknown_account` (it is another bank's), `not_the_signer`, `stale_application` (with the bank's time as `now`), `history_lost` or `catching_up`",
             body = Problem, content_type = "application/problem+json"),
     )
 )]
@@ -39,18 +40,34 @@ pub async fn issue(
         let detail = "the application's time is over an hour from the bank's; sign it again with `now`";
         return Err(Problem::bad_request("stale_application", detail).with("now", now));
     }
-    let (knowledge, (signer, generation)) = (api.knowledge()?, api.signer_of(&account.key));
-    if !application.is_from(&bank.network, &account, signer) {
-        let detail =
-            "this key is not the one that the bank has for the account, so it gets no pass; ask the bank";
-        let mut refusal =
-            knowledge.deny(Problem::new(StatusCode::FORBIDDEN, "not_the_signer", Retry::No, detail));
-        // Strangers get the same bytes for every account. A horizon is about payments, and moves with the clock.
-        refusal.extensions.remove("horizon");
-        return Err(refusal);
+    api.check_caught_up()?;
+    let accepted = || {
+        let (signer, generation) = api.signer_of(&account.key);
+        application.is_from(&bank.network, &account, signer).then_some(generation)
+    };
+    let generation = match accepted() {
+        Some(generation) => generation,
+        None => {
+            let knowledge = api.knowledge().await?;
+            accepted().ok_or_else(|| not_the_signer(knowledge))?
+        }
+    };
+    if bank.directory.standing(&account.key).is_none() {
+        // Its opening, and an order that replaced this key, may be in history that was skipped.
+        api.check_never_skipped()?;
     }
     let pass = Pass::issue(&bank.amendments.network(), &bank.key, Holder::Account(account, generation), now);
     Ok(Json(IssuedPass { pass: pass.to_text(), expires_at: pass.expires_at }))
+}
+
+fn not_the_signer(knowledge: Knowledge) -> Problem {
+    let detail =
+        "this key is not the one that the bank has for the account, so it gets no pass; ask the bank";
+    let mut refusal =
+        knowledge.deny(Problem::new(StatusCode::FORBIDDEN, "not_the_signer", Retry::No, detail));
+    // Strangers get the same bytes for every account. A horizon is about payments, and moves with the clock.
+    refusal.extensions.remove("horizon");
+    refusal
 }
 
 impl Api {

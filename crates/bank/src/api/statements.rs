@@ -115,7 +115,7 @@ struct Json {
     responses(
         (status = 200, description = "The statement",
             content((Statement = "application/json"), (String = "text/csv"), (String = "application/xml"))),
-        (status = "default", description = "`malformed`, `unauthorized`, `incomplete`, `other_journal`, `catching_up` or `unreadable`",
+        (status = "default", description = "`malformed`, `unauthorized`, `incomplete`, `other_journal`, `history_lost`, `catching_up` or `unreadable`",
             body = Problem, content_type = "application/problem+json"),
     )
 )]
@@ -132,7 +132,7 @@ pub async fn of_bank(State(api): State<Arc<Api>>, Query(which): Query<Which>) ->
     responses(
         (status = 200, description = "The statement",
             content((Statement = "application/json"), (String = "text/csv"), (String = "application/xml"))),
-        (status = "default", description = "`malformed`, `unauthorized`, `unknown_account`, `incomplete`, `other_journal`, `catching_up` or `unreadable`",
+        (status = "default", description = "`malformed`, `unauthorized`, `unknown_account`, `incomplete`, `other_journal`, `history_lost`, `catching_up` or `unreadable`",
             body = Problem, content_type = "application/problem+json"),
     )
 )]
@@ -142,13 +142,16 @@ pub async fn of_account(
     Query(which): Query<Which>,
 ) -> Result<Response, Problem> {
     let key = api.key_of(&account)?;
-    api.standing(api.knowledge()?, key)?;
+    if api.bank.directory.standing(&key).is_none() {
+        api.standing(api.knowledge().await?, key)?;
+    }
     answer(api, Some(key), which).await
 }
 
 async fn answer(api: Arc<Api>, account: Option<PublicKey>, which: Which) -> Result<Response, Problem> {
     let period = which.period().map_err(lines::malformed)?;
-    api.knowledge()?.check_restored()?;
+    api.check_caught_up()?;
+    api.check_never_skipped()?;
     wait_until_complete(&api, &period, which.wait_s.unwrap_or(USUAL_WAIT_S)).await?;
     let Range { start, end } = period;
     let in_doubt = api.shelf.in_doubt(&api, vec![start, end]).await?;

@@ -29,9 +29,9 @@ pub enum Fact {
     HeldBack(PublicKey, PaymentId, String),
     /// Every opening order in the file with this hash has been carried out.
     Opened([u8; 32]),
-    /// The operator has given up the history of the bank's own two lines below this point as lost.
+    /// Written only by earlier releases: the operator has given up the history of the bank's own two lines below this point as lost.
     Skipped(Offset),
-    /// The operator has since repeated every order. A payment that was issued by this time is never paid back.
+    /// Written only by earlier releases: the operator has since repeated every order. A payment that was issued by this time is never paid back.
     Complete(Timestamp),
     /// A statement has been given up to this time, so no later fact is booked before it. No balance depends on this.
     BookedUntil(Timestamp),

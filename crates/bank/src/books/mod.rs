@@ -5,8 +5,8 @@
 //! too, so books that are lost come back from the archives.
 
 mod fact;
-mod holds;
 mod names;
+mod old_skips;
 mod order;
 mod payments;
 mod releases;
@@ -21,15 +21,15 @@ use std::ops::RangeInclusive;
 pub use fact::{Effect, Entry, Fact, LostBefore, Sides};
 use foldhash::HashMap;
 pub use order::{Control, Order};
+pub(crate) use payments::named_in;
 pub use payments::{Made, Posting};
-pub(crate) use payments::{WENT_BACK, named_in};
 pub(crate) use rows::Table;
 pub use rows::{Key, Memory, Movement, Rows};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 pub(crate) use standing::SKIP;
 pub use standing::{OPENING, Standing};
-use tallyline_protocol::{Account, BankIndex, Format, Offset, PublicKey, Quorum, Range, Timestamp, wire};
+use tallyline_protocol::{Account, BankIndex, Format, Offset, PublicKey, Quorum, Timestamp, wire};
 pub use unclaimed::Unclaimed;
 
 use crate::{Error, Result};
@@ -66,7 +66,7 @@ pub struct Overview {
     pub treasury_end: Offset,
     /// The latest time in any [`Order::Check`].
     pub paid_back_until: Option<Timestamp>,
-    /// The point of the last [`Fact::Skipped`], until the operator has repeated every order.
+    /// The point of the last [`Fact::Skipped`], unless a [`Fact::Complete`] has followed it.
     pub restore: Option<Offset>,
     /// A payment that was issued by this time may have gone back by an order that is lost.
     pub lost_until: Option<Timestamp>,
@@ -235,19 +235,6 @@ impl<R: Rows> Books<R> {
             hash_map::Entry::Occupied(changed) => changed.into_mut(),
             hash_map::Entry::Vacant(unchanged) => unchanged.insert(saved_standing(&self.rows, account)?),
         })
-    }
-
-    /// Both of the bank's own lines go on from `point`, since nobody can prove what was lost below it. No payment goes back twice for
-    /// that, since none from before [`Fact::Complete`] goes back at all.
-    fn skip_own_lines(&mut self, point: Offset) -> Result<()> {
-        let second = self.treasury.pays_back_from().key;
-        for account in [self.treasury.key, second] {
-            let standing = self.standing_mut(&account)?;
-            standing.settled.insert(Range::below(point));
-            standing.floor = standing.floor.max(point);
-        }
-        // Unlike the treasury, the second account pays only within its limit.
-        self.raise_limit(&second, |it| it.released += u128::from(point.0.saturating_sub(it.limit().0)))
     }
 
     /// Raises a floor, unless it would lie beyond both the limit and the settled points. Restored books may lack credits, and

@@ -7,6 +7,7 @@ use tallyline_protocol::{
     Timestamp, ValidatorSet,
 };
 
+use super::old_skips::WENT_BACK;
 use super::{
     Books, Effect, Entry, FIRST_ORDER, Fact, Key, LostBefore, Movement, OLD_UNTIL, OPENING, Order, Rows,
     Standing, Table,
@@ -57,9 +58,6 @@ fn stands_for(name: &[u8]) -> Option<PaymentId> {
     let name = str::from_utf8(name).ok()?;
     name.parse().ok().filter(|id: &PaymentId| id.to_string() == name)
 }
-
-/// Comes before the id in the name of a deposit that stands for a payment which the bank has paid back.
-pub(crate) const WENT_BACK: &str = "went-back:";
 
 /// [`stands_for`], whether or not the name says that the payment went back.
 pub(crate) fn named_in(name: &[u8]) -> Option<PaymentId> {

@@ -13,7 +13,7 @@ use crate::Result;
 /// bytes to every payment. Only pay-backs are signed under a lower one, and every later order has a higher offset than this.
 pub const OPENING: Generation = Generation(1);
 
-/// A skip goes to the next multiple of this on the treasury's line.
+/// An earlier release's skip of lost history went to the next multiple of this on the treasury's line.
 pub(crate) const SKIP: u64 = 1 << 56;
 /// Even a cancel of the point above this limit stays below the bank's part of the line.
 const HIGHEST_LIMIT: u64 = REVOKING_FROM.0 - 2;
@@ -143,11 +143,6 @@ impl Standing {
     /// Whether its latest order has yet to take effect at the validators.
     pub fn awaits_revocation(&self) -> bool {
         self.generation > self.revoked_below.max(OPENING)
-    }
-
-    /// Whether its latest order lies beyond the first point to which a bank can skip.
-    pub(crate) fn may_have_changed_since_a_skip(&self) -> bool {
-        self.generation.0 >= SKIP
     }
 
     /// Whether the books have every pay-back that the bank has made from it, or can still make.

@@ -48,7 +48,7 @@ impl Bookmark {
         FeedQuery {
             cursor: self.cursor.clone(),
             wait_ms: Some(if self.has_ended { WAIT_MS } else { 0 }),
-            ids: false,
+            ..FeedQuery::default()
         }
     }
 

@@ -1,12 +1,10 @@
-//! When a bank that has just started may call itself up to date.
+//! When a bank that has just started begins to answer.
 //!
-//! Nothing proves that a feed has ended, and a liar can say so at once. So the bank waits for every feed that
-//! it can reach. A liar can as well go on for ever, so that wait is bounded. Being wrong is safe: an allowance
-//! that is too low is raised when the honest feed arrives, and until then every answer has a horizon.
+//! Nothing proves that a feed has ended, and a liar can say so at once. So the bank waits for every feed that it can reach. A liar
+//! can as well go on for ever, so that wait is bounded. Answering too soon is safe, since each answer has a horizon unless a
+//! [poll](super::polls) shows that the books are complete.
 //!
 //! An outage of every archive stops no payment, so nor does it keep a bank that has restarted from answering.
-//!
-//! Any archive may be the only honest one. So no feed makes up for what another has not shown, or says that it may lack.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -88,11 +86,6 @@ impl CatchUp {
         self.awaited.entry(feed).and_modify(|is_down| *is_down = true);
     }
 
-    /// Whether some feed has never ended, or has ended short of `time`.
-    pub fn awaits_any(&self, time: Timestamp) -> bool {
-        !self.awaited.is_empty() || self.ended.values().any(|reach| reach.caught_up_to < time)
-    }
-
     /// Whether a feed has last ended with no horizon, and no sooner than `time`.
     pub fn is_whole(&self, feed: FeedName, time: Timestamp) -> bool {
         self.ended.get(&feed).is_some_and(|reach| reach.horizon.is_none() && reach.caught_up_to >= time)
@@ -107,12 +100,6 @@ impl CatchUp {
                 .first_end
                 .or(are_down.then_some(self.last_answer))
                 .is_some_and(|since| now >= since + PATIENCE)
-    }
-
-    /// Whether some feed has a horizon, and no feed of credits has. A credit that an archive may lack gives one to both its feeds.
-    pub fn lacks_only_exceptions(&self) -> bool {
-        self.horizon().is_some()
-            && self.ended.iter().all(|(feed, reach)| feed.1 == Kind::Exceptions || reach.horizon.is_none())
     }
 
     /// The latest horizon with which any feed has last ended.

@@ -163,11 +163,22 @@ impl Delivered {
         if are_few {
             let _those_that_it_lacks_stay = self.fetch(archive, &mut ids).await;
         }
+        if ids.is_empty() && self.flush().await.is_ok() { Ok(()) } else { Err(self.provers.join(ids)) }
+    }
+
+    /// Returns once these payments are on the bank's disks, whichever source brings them. It asks none for them.
+    pub async fn until_saved(&self, mut ids: Vec<PaymentId>) -> Result<(), Error> {
+        while self.keep_lacking(&mut ids) > 0 {
+            sleep(POLL).await;
+        }
+        self.flush().await
+    }
+
+    /// Returns once all that has been taken so far is saved.
+    async fn flush(&self) -> Result<(), Error> {
         let (question, answer) = oneshot::channel();
-        let is_saved = ids.is_empty()
-            && self.unsaved.send(Unsaved::Question(question)).await.is_ok()
-            && answer.await.is_ok();
-        if is_saved { Ok(()) } else { Err(self.provers.join(ids)) }
+        self.unsaved.send(Unsaved::Question(question)).await.or(Err(Error::Stopping))?;
+        answer.await.or(Err(Error::Stopping))
     }
 
     /// Gives the node's stream so much time to bring these payments, and leaves in `ids` what it has not.

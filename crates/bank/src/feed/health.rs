@@ -3,6 +3,7 @@
 //! A bank that has stopped crediting is not ready, but it still answers its customers: its books are true as far as they
 //! go, and an archive's outage must not stop anyone from spending.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use prometheus_client::metrics::gauge::Gauge;
@@ -13,8 +14,13 @@ use tokio::sync::watch;
 
 use super::bookmark::Progress;
 use super::catch_up::{CatchUp, Kind};
-use super::knowledge::{Freshness, Knowledge};
+use super::knowledge::Knowledge;
+use super::polls::Lack;
 use crate::writer::{self, Status};
+
+/// A bank is not ready once every feed of credits has stood still, or has trailed the validators' time, for this long. A healthy
+/// feed ends every two seconds even when idle, validators' clocks may be two more apart, and an archive restarts in a few.
+const STALLED_AFTER: Duration = Duration::from_secs(10);
 
 pub struct Health {
     monitor: Monitor,
@@ -22,7 +28,8 @@ pub struct Health {
     pub has_ended_key: bool,
     status: watch::Receiver<Status>,
     catch_up: CatchUp,
-    freshness: Freshness,
+    /// For each feed of credits, the past-perfect time with which it last ended, and when that last rose.
+    credits: BTreeMap<PublicKey, (Timestamp, Instant)>,
     archives: usize,
     /// When the process began.
     began: Instant,
@@ -42,7 +49,7 @@ impl Health {
         });
         let mut health = Self {
             catch_up: CatchUp::new(archives.iter().map(|archive| archive.link_key), now),
-            freshness: Freshness::default(),
+            credits: BTreeMap::new(),
             archives: archives.len(),
             began,
             has_caught_up: false,
@@ -63,24 +70,24 @@ impl Health {
     pub fn handle_listing(&mut self, archives: &[PublicKey], now: Instant) {
         self.archives = archives.len();
         self.catch_up.handle_listing(archives, now);
-        self.freshness.handle_listing(archives);
+        self.credits.retain(|archive, _| archives.contains(archive));
     }
 
     pub fn handle_progress(&mut self, archive: &ServiceInfo, kind: Kind, progress: &Progress, now: Instant) {
-        if let Progress::Ended(reach) = progress {
-            self.freshness.handle_end((archive.link_key, kind), reach.caught_up_to, now);
+        if let Progress::Ended(_) = progress {
             self.ended[kind as usize].0 = Some(now);
         }
         let (feed, before) = ((archive.link_key, kind), self.horizon());
         match *progress {
-            // An archive that has restarted may lack what it once reported, but this bank has read that. A credit that may be
-            // missing raises the horizon of the other feed too.
-            Progress::Ended(_)
-                if kind == Kind::Exceptions && self.catch_up.is_whole(feed, self.started()) => {}
+            Progress::Ended(_) if kind == Kind::Exceptions && self.has_had_all_exceptions(archive) => {}
             Progress::Ended(reach) => {
                 let seconds = (reach.caught_up_to.min(SystemClock.now()).0 / 1_000_000) as i64;
                 if kind == Kind::Credits {
                     self.caught_up_to.set(self.caught_up_to.get().max(seconds));
+                    let (last, rose_at) = self.credits.entry(feed.0).or_insert((reach.caught_up_to, now));
+                    if std::mem::replace(last, reach.caught_up_to) < reach.caught_up_to {
+                        *rose_at = now;
+                    }
                 }
                 self.catch_up.handle_end(feed, reach, now);
             }
@@ -88,27 +95,31 @@ impl Health {
             Progress::More | Progress::Stalled | Progress::Refused => self.catch_up.handle_answer(feed, now),
         }
         if let (None, Some(horizon)) = (before, self.horizon()) {
-            tracing::warn!(archive = archive.name, %horizon, "an archive may lack some history, so credits may be missing");
+            tracing::info!(archive = archive.name, %horizon, "an archive cannot vouch for all payments up to this time, as after a restart or a loss of history");
         }
         self.horizon.set(self.horizon().map_or(0, |horizon| horizon.0.div_ceil(1_000_000) as i64));
         self.report(now);
     }
 
-    pub fn knowledge(&self, read_until: Timestamp, now: Instant) -> Result<Knowledge, &'static str> {
+    /// Whether the bank has read an archive's exceptions whole since it started. If that archive restarts, it may lack some of those
+    /// and say so, but the bank has them. A credit that may be missing raises the horizon of the other feed too.
+    pub fn has_had_all_exceptions(&self, archive: &ServiceInfo) -> bool {
+        self.catch_up.is_whole((archive.link_key, Kind::Exceptions), self.started())
+    }
+
+    pub fn knowledge(&self, lack: Lack, read_until: Timestamp) -> Result<Knowledge, &'static str> {
         self.check_caught_up()?;
-        let (status, clocks) = (*self.status.borrow(), writer::now(self.began));
-        let fresh =
-            self.freshness.archives(&[Kind::Credits, Kind::Exceptions], status.calendar.date(clocks), now);
-        let (restored, is_current) =
-            (status.check_complete(), self.archives == 0 || 2 * fresh > self.archives);
-        // The books may be an old copy, and an archive that has not been read since the start may be the only honest one.
-        let may_lack_any = !is_current || restored.is_err() || self.catch_up.awaits_any(self.started());
+        let skipped_until = self.status.borrow().skipped_until;
+        let horizon = match lack {
+            Lack::Nothing => None,
+            Lack::ReleasesUntil(time) | Lack::PaymentsUntil(time) => Some(time),
+            Lack::Anything => self.present(),
+        };
         Ok(Knowledge {
-            horizon: self.horizon().max(self.present().filter(|_| may_lack_any)),
-            horizon_spares_credits: !may_lack_any && self.catch_up.lacks_only_exceptions(),
+            horizon: horizon.max(skipped_until),
+            horizon_spares_credits: matches!(lack, Lack::ReleasesUntil(_)) && skipped_until.is_none(),
             read_until,
-            restored,
-            is_current,
+            is_current: lack != Lack::Anything,
         })
     }
 
@@ -128,11 +139,14 @@ impl Health {
         self.status.borrow().started_at.unwrap_or(Timestamp(u64::MAX))
     }
 
-    fn check_caught_up(&self) -> Result<(), &'static str> {
+    /// Fails, with the reason, until the bank has started and has first read the archives that it can reach.
+    pub fn check_caught_up(&self) -> Result<(), &'static str> {
         self.status.borrow().check_started()?;
         match self.horizon() {
             _ if self.has_caught_up => Ok(()),
-            Some(_) => Err("an archive has lost history, so it is waiting for another's feed"),
+            Some(_) => Err(
+                "the archives that it has read cannot vouch for all earlier payments, as after a restart, so it is waiting for the others",
+            ),
             None => Err("it has not reached the end of the archives' feeds yet"),
         }
     }
@@ -143,11 +157,12 @@ impl Health {
         for (ended, gauge) in &self.ended {
             gauge.set(ended.map_or(Duration::ZERO, |ended| now - ended).as_secs() as i64);
         }
-        // A restored bank that has some accounts stays ready, so that their owners' requests still reach it.
-        let status = *self.status.borrow();
-        let date = status.calendar.date(writer::now(self.began));
-        let has_no_feed = self.archives > 0 && self.freshness.archives(&[Kind::Credits], date, now) == 0;
-        match self.check_caught_up().and(if status.has_accounts { Ok(()) } else { status.check_complete() }) {
+        let date = self.status.borrow().calendar.date(writer::now(self.began));
+        // The bank's clock may have stopped, so both the date and the steady clock are asked.
+        let is_stalled =
+            |&(last, rose_at): &(Timestamp, Instant)| date.since(last).max(now - rose_at) >= STALLED_AFTER;
+        let has_no_feed = self.archives > 0 && self.credits.values().all(is_stalled);
+        match self.check_caught_up() {
             _ if self.has_ended_key => self.monitor.set_not_ready(KEY_REPLACED),
             Err(reason) => self.monitor.set_not_ready(reason),
             Ok(()) if has_no_feed => self.monitor.set_not_ready(

@@ -6,7 +6,8 @@
 //!
 //! While a delivery node or another archive brings the proofs, the first feed only names its payments: see [`Delivered`].
 //!
-//! [`Bookmark`] and [`CatchUp`](catch_up::CatchUp) decide; this file does the I/O.
+//! [`Bookmark`] and [`CatchUp`](catch_up::CatchUp) decide; this file does the I/O. A read learns how complete the books are
+//! from a [poll](polls) of its own.
 
 mod bookmark;
 mod catch_up;
@@ -14,6 +15,8 @@ mod delivered;
 mod health;
 mod knowledge;
 mod pages;
+mod poller;
+mod polls;
 mod provers;
 mod stopwatch;
 #[cfg(test)]
@@ -32,7 +35,7 @@ use tallyline_service::api::client::CallError;
 use tallyline_service::{Clock, Monitor, SystemClock};
 use tokio::sync::watch;
 use tokio::task::{JoinHandle, JoinSet};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use self::bookmark::{Bookmark, Progress};
 use self::catch_up::Kind;
@@ -40,6 +43,8 @@ use self::delivered::Delivered;
 use self::health::Health;
 pub use self::knowledge::Knowledge;
 use self::pages::{Checked, Pages, ReadAhead};
+use self::poller::{PATIENCE, Poller};
+use self::polls::{Lack, Polls, Question};
 use self::provers::Prover;
 use self::stopwatch::Start;
 use crate::Error;
@@ -55,6 +60,9 @@ pub struct Follower {
     http: reqwest::Client,
     health: Arc<Mutex<Health>>,
     coverage: watch::Sender<Coverage>,
+    /// The number of the latest read.
+    questions: watch::Sender<Question>,
+    polls: watch::Sender<Polls>,
     bad_pages: Counter,
     archive_proofs: Counter,
     node_changes: Counter,
@@ -80,7 +88,11 @@ struct Reading {
 impl Follower {
     pub fn new(bank: Arc<Bank>, http: reqwest::Client, monitor: Monitor) -> Self {
         let archives = bank.network.file().archives.iter().map(|archive| archive.link_key);
+        let mut polls = Polls::default();
+        polls.handle_listing(&Vec::from_iter(archives.clone()));
         Self {
+            questions: watch::Sender::new(0),
+            polls: watch::Sender::new(polls),
             coverage: watch::Sender::new(Coverage::new(archives)),
             archive_proofs: monitor
                 .counter("bank_archive_proofs", "Payments whose proofs came in an archive's feed"),
@@ -121,13 +133,17 @@ impl Follower {
             let keys = Vec::from_iter(network.file().archives.iter().map(|archive| archive.link_key));
             self.health.lock().handle_listing(&keys, Instant::now());
             self.coverage.send_modify(|coverage| coverage.handle_listing(&keys));
-            for archive in &network.file().archives {
-                for kind in [Kind::Credits, Kind::Exceptions] {
-                    let pages = Pages::new(self.bank.clone(), self.http.clone(), archive.clone(), kind);
+            self.polls.send_modify(|polls| polls.handle_listing(&keys));
+            for archive in network.file().archives.iter().cloned() {
+                let [credits, exceptions] = [Kind::Credits, Kind::Exceptions]
+                    .map(|kind| Pages::new(self.bank.clone(), self.http.clone(), archive.clone(), kind));
+                for pages in [credits.clone(), exceptions.clone()] {
                     feeds.spawn(
                         Subscription { follower: self.clone(), delivered: delivered.clone(), pages }.run(),
                     );
                 }
+                let (follower, delivered) = (self.clone(), delivered.clone());
+                feeds.spawn(Poller { follower, delivered, archive, credits, exceptions }.run());
             }
             tokio::select! {
                 Some(Ok(failure)) = feeds.join_next() => return failure,
@@ -137,17 +153,33 @@ impl Follower {
         }
     }
 
-    /// How far the books are complete now. It fails, with the reason, until the bank has first caught up.
-    pub fn knowledge(&self) -> Result<Knowledge, &'static str> {
-        let read_until = self.coverage.borrow().read_until();
-        self.health.lock().knowledge(read_until, Instant::now())
+    /// Polls the archives, and says how far the books are then complete. It fails, with the reason, until the bank has first caught up.
+    pub async fn knowledge(&self) -> Result<Knowledge, &'static str> {
+        self.health.lock().check_caught_up()?;
+        let (mut polls, mut question) = (self.polls.subscribe(), 0);
+        self.questions.send_modify(|latest| {
+            *latest += 1;
+            question = *latest;
+        });
+        _ = timeout(PATIENCE, polls.wait_for(|it| it.lack(question, true).is_some())).await;
+        self.knowledge_for(question)
     }
 
-    /// The horizon alone. Before the bank has caught up, that is the present.
-    pub fn horizon(&self) -> Result<Option<Timestamp>, &'static str> {
-        self.knowledge()
-            .map(|it| it.horizon)
-            .or_else(|reason| self.health.lock().present().map(Some).ok_or(reason))
+    /// The same at once, with no poll. It always has a horizon, so it serves only an answer that rests on what the books do show.
+    pub fn knowledge_without_a_poll(&self) -> Result<Knowledge, &'static str> {
+        self.knowledge_for(Question::MAX)
+    }
+
+    fn knowledge_for(&self, question: Question) -> Result<Knowledge, &'static str> {
+        let lack = self.polls.borrow().lack(question, false).unwrap_or(Lack::Anything);
+        let read_until = self.coverage.borrow().read_until();
+        self.health.lock().knowledge(lack, read_until)
+    }
+
+    /// The horizon alone, after a poll. Before the bank has caught up, that is the present.
+    pub async fn horizon(&self) -> Result<Option<Timestamp>, &'static str> {
+        let knowledge = self.knowledge().await;
+        knowledge.map(|it| it.horizon).or_else(|reason| self.health.lock().present().map(Some).ok_or(reason))
     }
 
     /// Which periods the feeds have covered.
@@ -158,7 +190,7 @@ impl Follower {
 
 impl Subscription {
     async fn run(self) -> Result<Infallible, Error> {
-        let mut saved = Bookmark::new(self.follower.bank.cursor(self.name()).await?);
+        let mut saved = Bookmark::new(self.follower.bank.cursor(self.pages.name()).await?);
         loop {
             let flaw =
                 |progress| if let Progress::Flawed { next, .. } = progress { Some(next) } else { None };
@@ -223,7 +255,7 @@ impl Subscription {
                 return Ok(bookmark.handle_error(&error));
             }
         };
-        let resume = (saves_cursor && errors.is_empty()).then(|| (self.name(), page.cursor.clone()));
+        let resume = (saves_cursor && errors.is_empty()).then(|| (self.pages.name(), page.cursor.clone()));
         self.follower.bank.take_feed(&feed, resume).await?;
         self.follower.archive_proofs.inc_by(feed.confirmed.len() as u64);
         let progress = match (page, errors.first()) {
@@ -274,11 +306,6 @@ impl Subscription {
             }
         }
         reading.ahead.get_or_insert_with(|| self.pages.read_ahead(bookmark.query())).next().await
-    }
-
-    /// Under which the cursor is saved.
-    fn name(&self) -> String {
-        format!("{}/{}", self.pages.archive.link_key, self.pages.kind.route())
     }
 }
 

@@ -54,6 +54,11 @@ impl Pages {
         Self { archive, kind, bank, http, at_work: Arc::default() }
     }
 
+    /// The name under which the feed's cursor is saved.
+    pub fn name(&self) -> String {
+        format!("{}/{}", self.archive.link_key, self.kind.route())
+    }
+
     pub async fn fetch(&self, query: &FeedQuery) -> Result<FeedPage, CallError> {
         let url = format!("{}/v1/banks/{}/{}", self.archive.http, self.bank.index, self.kind.route());
         let answer = self.bank.passes.open(self.http.get(url).query(query).timeout(REQUEST_TIMEOUT)).await?;

@@ -1,5 +1,6 @@
 use std::time::{Duration, Instant};
 
+use tallyline_poll::Coverage;
 use tallyline_protocol::sample::key;
 use tallyline_protocol::{PaymentId, Timestamp};
 use tallyline_service::Problem;
@@ -10,12 +11,14 @@ use tallyline_service::api::text::Base64;
 use super::bookmark::{Bookmark, Progress, Reach};
 use super::catch_up::Kind;
 use super::catch_up::{CatchUp, FeedName};
+use super::polls::{Covered, Lack, Outcome, Polls};
 use super::provers::Provers;
 
 fn page(cursor: &str, more: bool) -> FeedPage {
     let (extract, proofs) = (Base64(Default::default()), Vec::new());
     FeedPage {
         named: None,
+        fresh: false,
         cursor: cursor.to_owned(),
         more,
         caught_up_to: Timestamp::ZERO,
@@ -85,7 +88,7 @@ fn a_feed_that_never_ends_holds_up_readiness_for_ten_seconds_whatever_the_others
         let (mut catch_up, endless) = after_one_archive(horizon, start);
         endless.into_iter().for_each(|feed| catch_up.handle_answer(feed, start));
         let is_done = [9, 10].map(|seconds| catch_up.is_done(start + Duration::from_secs(seconds)));
-        assert_eq!((is_done, catch_up.awaits_any(Timestamp::ZERO)), ([false, true], true));
+        assert_eq!(is_done, [false, true]);
     }
 }
 
@@ -123,4 +126,45 @@ fn a_prover_is_spare_only_if_another_has_brought_its_payments_first() {
     assert!(second.is_spare(0, 10));
     drop((first, second));
     assert!(provers.join_first().is_some());
+}
+
+/// An answer whose two feeds have these horizons.
+fn answered(credits: Option<u64>, exceptions: Option<u64>) -> Option<Outcome> {
+    let feed = |horizon: Option<u64>| Coverage::new(horizon.map(Timestamp), Timestamp(100), true);
+    Some(Outcome::Answered(Covered { credits: feed(credits), exceptions: feed(exceptions) }))
+}
+
+/// Three archives, after each that has an outcome was asked question 1.
+fn polled(outcomes: [Option<Outcome>; 3]) -> Polls {
+    let (mut polls, archives) = (Polls::default(), [0, 1, 2].map(|index| key(1, "archive", index).public()));
+    polls.handle_listing(&archives);
+    for (archive, outcome) in archives.into_iter().zip(outcomes) {
+        outcome.inspect(|&outcome| polls.handle_outcome(archive, 1, outcome));
+    }
+    polls
+}
+
+#[test]
+fn a_read_is_exact_once_a_majority_with_whole_feeds_have_answered_and_waits_while_they_may() {
+    let (whole, lost, failed) = (answered(None, None), answered(Some(7), Some(7)), Some(Outcome::Failed));
+    for (outcomes, lack) in [
+        ([whole, whole, None], Some(Lack::Nothing)),
+        ([whole, whole, lost], Some(Lack::Nothing)),
+        ([whole, failed, None], None),
+        ([whole, lost, None], None),
+        ([whole, lost, failed], Some(Lack::PaymentsUntil(Timestamp(7)))),
+        ([whole, answered(None, Some(9)), failed], Some(Lack::ReleasesUntil(Timestamp(9)))),
+        ([None, failed, failed], Some(Lack::Anything)),
+    ] {
+        assert_eq!(polled(outcomes).lack(1, true), lack, "{outcomes:?}");
+    }
+    assert_eq!(polled([whole, None, None]).lack(1, false), Some(Lack::Anything));
+}
+
+#[test]
+fn no_answer_counts_for_a_later_read_and_no_read_waits_for_silent_archives() {
+    let (polls, silent) = (polled([answered(None, None); 3]), Some(Outcome::Silent));
+    assert_eq!([true, false].map(|may_wait| polls.lack(2, may_wait)), [None, Some(Lack::Anything)]);
+    assert_eq!(polled([Some(Outcome::Failed); 3]).lack(2, true), None);
+    assert_eq!(polled([None, silent, silent]).lack(2, true), Some(Lack::Anything));
 }

@@ -7,13 +7,12 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
 use reqwest::Client;
+use tallyline_poll::{Answer, Coverage, Need};
 use tallyline_protocol::{Offset, PublicKey, Range, ServiceInfo};
-use tallyline_service::Monitor;
 use tallyline_service::api::archive::{MAX_SURVEYED, Survey, Surveyed, SurveyedLine};
-use tokio::time::{sleep, timeout};
+use tallyline_service::{Monitor, archives};
+use tokio::time::sleep;
 
 use crate::bank::Bank;
 use crate::books::Fact;
@@ -66,10 +65,9 @@ async fn survey(bank: &Bank, http: &Client, now: impl Fn() -> Duration) -> Resul
     let network = bank.amendments.network();
     let (lines, archives): (Vec<_>, _) = (lines.await?, &network.file().archives);
     let mut left = vec![lines.clone(); archives.len()];
-    let answers: FuturesUnordered<_> =
-        archives.iter().zip(&mut left).map(|(archive, left)| ask(bank, http, archive, left)).collect();
-    let majority = answers.filter(|&holds_all| async move { holds_all }).take(archives.len() / 2 + 1).count();
-    _ = timeout(LONGEST_SURVEY, majority).await;
+    let visits = archives.iter().zip(&mut left).map(|(archive, left)| ask(bank, http, archive, left));
+    // Whatever the verdict, each line goes by how far a majority have got with it.
+    _ = archives::ask(Need::ANY, visits, sleep(LONGEST_SURVEY)).await;
     let mut floors = bank.floors.lock();
     for (index, line) in lines.iter().enumerate() {
         let filed = left.iter().map(|left| Offset(left[index].from)).collect();
@@ -78,8 +76,13 @@ async fn survey(bank: &Bank, http: &Client, now: impl Fn() -> Duration) -> Resul
     Ok(lines.len())
 }
 
-/// Moves each line's start past the points for which an archive says that it holds proofs. Says whether that is all of them.
-async fn ask(bank: &Bank, http: &Client, archive: &ServiceInfo, lines: &mut [SurveyedLine]) -> bool {
+/// Moves each line's start past the points for which an archive says that it holds proofs. It fails unless that is all of them.
+async fn ask(
+    bank: &Bank,
+    http: &Client,
+    archive: &ServiceInfo,
+    lines: &mut [SurveyedLine],
+) -> Result<Answer, ()> {
     let mut open = Vec::from_iter(lines.iter_mut());
     while !open.is_empty() {
         let survey = Survey { lines: open.iter().map(|line| **line).collect() };
@@ -88,5 +91,5 @@ async fn ask(bank: &Bank, http: &Client, archive: &ServiceInfo, lines: &mut [Sur
         let mut reached = reached.into_iter();
         open.retain_mut(|line| reached.next().inspect(|it| line.from = it.to).is_some_and(|it| it.more));
     }
-    lines.iter().all(|line| line.from >= line.until)
+    lines.iter().all(|line| line.from >= line.until).then_some(Answer::Nothing(Coverage::ALL)).ok_or(())
 }

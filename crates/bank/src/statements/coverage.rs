@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use tallyline_poll::{Answer, Need, Poll, Unknown, Verdict, Why, reached_by_majority};
 use tallyline_protocol::{PublicKey, Timestamp};
 
 /// Time for the payments that were on their way to get their last votes, or to end in a later round.
@@ -24,6 +25,12 @@ struct Feeds {
     exceptions: Timestamp,
     /// That of the credits, which covers the payments among the exceptions too.
     horizon: Option<Timestamp>,
+}
+
+impl Feeds {
+    fn read_until(&self) -> Timestamp {
+        self.credits.min(self.exceptions)
+    }
 }
 
 impl Coverage {
@@ -54,9 +61,7 @@ impl Coverage {
 
     /// The time up to which both feeds of a majority of the archives have been read.
     pub fn read_until(&self) -> Timestamp {
-        let mut times = Vec::from_iter(self.archives.values().map(|it| it.credits.min(it.exceptions)));
-        times.sort_unstable();
-        times.iter().rev().nth(times.len() / 2).copied().unwrap_or_default()
+        reached_by_majority(self.archives.values().map(Feeds::read_until)).unwrap_or_default()
     }
 
     /// No period that ends later is complete.
@@ -66,14 +71,12 @@ impl Coverage {
 
     /// Fails, with the reason, unless the period is complete.
     pub fn check(&self, period: &Range<Timestamp>) -> Result<(), String> {
-        let is_whole = |feeds: &Feeds| feeds.horizon < Some(period.start);
-        let has_passed = |feeds: &Feeds| feeds.credits.min(feeds.exceptions) >= period.end + GRACE;
-        let are_most = |holds: &dyn Fn(&Feeds) -> bool| {
-            2 * self.archives.values().filter(|feeds| holds(feeds)).count() > self.archives.len()
-        };
-        match self.archives.values().filter_map(|feeds| feeds.horizon).max() {
-            _ if are_most(&|feeds| is_whole(feeds) && has_passed(feeds)) => Ok(()),
-            Some(horizon) if !are_most(&is_whole) => Err(format!(
+        let covered = |it: &Feeds| tallyline_poll::Coverage::new(it.horizon, it.read_until(), false);
+        let answers = self.archives.values().map(|it| Ok(Answer::Nothing(covered(it))));
+        let verdict: Verdict = Poll::judge(Need::since(period.start).until(period.end + GRACE), answers);
+        match (verdict, self.archives.values().filter_map(|feeds| feeds.horizon).max()) {
+            (Verdict::Absent(_), _) => Ok(()),
+            (Verdict::Unknown(Unknown { why: Why::Lost, .. }), Some(horizon)) => Err(format!(
                 "archives may lack payments that were issued by the time {horizon}; ask for a period that begins later"
             )),
             _ => Err("the bank has not yet read a majority of the archives to beyond its end".to_owned()),

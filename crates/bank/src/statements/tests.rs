@@ -304,16 +304,6 @@ fn a_payment_that_went_back_in_lost_history_is_in_no_balance_whatever_turns_up_a
     }
 }
 
-/// Expected to fail: no event debits a pay-back that is lost.
-#[test]
-#[should_panic = "the events add up too high"]
-fn events_add_up_to_the_balance_though_only_a_pay_back_is_lost() {
-    let (mut rig, [paid, _, deposit]) = with_a_lost_pay_back();
-    rig.take([paid, deposit]);
-    assert_eq!(rig.books.standing(&BEN.key).unwrap().balance(), 1000);
-    assert_eq!(sum_of_events(&mut rig), 1000, "the events add up too high");
-}
-
 #[test]
 fn balances_from_before_the_upgrade_are_worked_back_from_its_deposit() {
     let (mut rig, treasury) = (Rig::new(), Account::treasury(BANK));

@@ -27,8 +27,7 @@ pub use calendar::Calendar;
 pub use request::{Change, MAX_DEPOSIT, Refused, Request, Ticket};
 use tallyline_payer::Now;
 use tallyline_protocol::{
-    Account, Death, Format, MAX_ISSUED_AHEAD, Network, Offset, PaymentId, PublicKey, SecretKey, Terms,
-    Timestamp,
+    Account, Death, Format, Network, PaymentId, PublicKey, SecretKey, Terms, Timestamp,
 };
 pub use tallyline_service::api::bank::State;
 use tallyline_wallet::{Delivery, Outcome};
@@ -232,15 +231,6 @@ impl<R: Rows> Teller<R> {
     /// Cancels what [is out of its holder's reach](crate::books::Standing::is_out_of_reach) on an account's line, if anything.
     pub fn clear_line(&mut self, account: PublicKey) {
         self.desk(account);
-    }
-
-    /// The operator says that every order has been repeated since the skip to `restore`. Says whether no skip now awaits that.
-    pub fn handle_complete(&mut self, now: Now, restore: Option<Offset>) -> Result<bool> {
-        if self.phase() == Phase::Started && restore == self.books.overview().restore {
-            self.books.handle_fact(Fact::Complete(self.calendar().date(now) + MAX_ISSUED_AHEAD))?;
-            self.treasury.wants_a_check |= self.books.returning_since()?.is_none();
-        }
-        Ok(self.books.overview().restore.is_none())
     }
 
     /// Does all that can be done now. `random` must be fresh, since salts and runs are named by it.

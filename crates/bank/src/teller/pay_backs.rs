@@ -23,7 +23,7 @@ const BETWEEN_BATCHES: Duration = Duration::from_millis(500);
 const PAYERS_PER_BATCH: usize = 32;
 const PER_PAYER: usize = 32;
 /// Nothing goes back from beyond this point, or a stranger could use up an address's line before it is opened. The
-/// bank's second account is never opened, and skips take it beyond.
+/// bank's second account is never opened, and an earlier release's skip may have taken it beyond.
 const LAST_POINT: u64 = 1 << 60;
 
 #[derive(Clone, Debug, Default)]
@@ -55,12 +55,11 @@ impl PayBacks {
 }
 
 impl<R: Rows> Teller<R> {
-    /// Nothing goes back while the books may lack an open account: until the opening orders have been carried out, and after a
-    /// skip until the operator has repeated its orders.
+    /// Nothing goes back until the opening orders have been carried out, since the books may lack an open account until then.
     pub(super) fn pay_backs_due(&self) -> Option<Timestamp> {
         let (overview, pay_backs) = (self.books.overview(), &self.pay_backs);
         let may_have_work = pay_backs.none_at != Some(overview.unclaimed);
-        (self.has_opened && overview.restore.is_none() && may_have_work).then_some(pay_backs.next_batch)
+        (self.has_opened && may_have_work).then_some(pay_backs.next_batch)
     }
 
     pub(super) fn find_pay_backs(&mut self, now: Now) -> Result<()> {

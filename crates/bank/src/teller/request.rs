@@ -74,8 +74,6 @@ pub enum Refused {
         "the name is the id of a payment of format 1 that is not in `bank.undecided.jsonl`, so it is part of the account's opening, or went back to its payer"
     )]
     BeforeUpgrade,
-    #[error("that payment is of format 1, so its pay-back needs no deposit")]
-    WentBackBeforeUpgrade,
     #[error("the account has only {0}")]
     Insufficient(Amount),
     #[error(

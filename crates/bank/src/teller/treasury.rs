@@ -13,7 +13,7 @@ use super::desk::Errand;
 use super::spender::{Draft, Spender};
 use super::{Arrival, MAX_DEPOSIT, Phase, Refused, Request, Teller, Ticket};
 use crate::Result;
-use crate::books::{Entry, Fact, Movement, OPENING, Order, Rows, SKIP, Standing, Unclaimed, WENT_BACK};
+use crate::books::{Entry, Movement, OPENING, Order, Rows, SKIP, Standing, Unclaimed};
 
 /// Deposits stop here, so that the rest of the treasury's line is left for orders.
 const DEPOSITS_END: u64 = REVOKING_FROM.0 - (1 << 60);
@@ -116,15 +116,6 @@ impl Plan {
 }
 
 impl<R: Rows> Teller<R> {
-    /// The operator gives up the treasury's history that no archive has. Says whether it was waiting for any.
-    pub fn handle_skip(&mut self) -> Result<bool> {
-        let top = self.books.standing(&self.books.treasury().key)?.top();
-        let point = Offset((top.0 / SKIP + 1) * SKIP);
-        Ok(self.phase() == Phase::Starting
-            && point < REVOKING_FROM
-            && self.books.handle_fact(Fact::Skipped(point))?)
-    }
-
     pub(super) fn queue_at_treasury(
         &mut self,
         ticket: Ticket,
@@ -172,6 +163,10 @@ impl<R: Rows> Teller<R> {
             }
             return Ok(());
         }
+        // An earlier release skipped lost history, and never had all its orders back. So a replaced key may look valid.
+        if self.books.overview().restore.is_some() {
+            return Ok(());
+        }
         if self.phase() == Phase::Started && !std::mem::replace(&mut self.treasury.has_resumed, true) {
             self.books.awaiting_revocation()?.into_iter().for_each(|account| _ = self.desk(account));
         }
@@ -186,10 +181,6 @@ impl<R: Rows> Teller<R> {
     fn sign_treasury_run(&mut self, now: Now) -> Result<()> {
         let (account, is_starting) = (self.books.treasury(), self.phase() == Phase::Starting);
         let standing = self.books.standing(&account.key)?;
-        if is_starting && self.books.overview().restore.is_some() {
-            // A check that is lost may have allowed any payment so far to go back.
-            self.treasury.wanted_until = Some(self.calendar().date(now) + MAX_ISSUED_AHEAD);
-        }
         self.treasury.opening.clear();
         let (mut plan, mut waiting) = (Plan::default(), Vec::new());
         let pay_backs = self.treasury.to_order_back.len().min(PAY_BACKS_PER_RUN);
@@ -209,8 +200,7 @@ impl<R: Rows> Teller<R> {
         let needs_a_run = std::mem::take(&mut self.treasury.wants_a_check) || is_starting;
         let allows_more = paid_back_until > self.books.overview().paid_back_until;
         // A run has one check at most, since the receipt of either would start the process.
-        if !allows_more && self.books.overview().restore.is_none() && self.books.returning_since()?.is_none()
-        {
+        if !allows_more && self.books.returning_since()?.is_none() {
             plan.drafts.push(self.draft(Order::RETURNING));
         } else if allows_more || (needs_a_run && plan.drafts.is_empty()) {
             plan.drafts.push(self.draft(Order::Check { paid_back_until }));
@@ -298,7 +288,7 @@ impl<R: Rows> Teller<R> {
             }
             _ if !standing.was_opened => Verdict::Refuse(Refused::NotOpen),
             // Even a change to what holds already must begin a generation, or an older order that names this one could undo it.
-            // So must a copy, if validators may obey a later generation that a skip has lost.
+            // So must a copy, if validators may obey a later generation that an earlier release's skip has lost.
             Request::Change(change, replaces)
                 if change.applied(account, standing.control) == standing.control
                     && replaces <= Some(standing.generation) =>
@@ -311,7 +301,10 @@ impl<R: Rows> Teller<R> {
                     Verdict::Order(Order::Change { account, replaces: generation, control })
                 }
             }
-            _ if is_closed && !self.restores(&account, request)? => Verdict::Refuse(Refused::Closed),
+            // A deposit that stands for a payment to a closed account is that payment's credit, so it is still taken.
+            _ if is_closed && !self.stands_for_a_payment(&account, request)? => {
+                Verdict::Refuse(Refused::Closed)
+            }
             // A process that has yet to learn that it is superseded could otherwise pay this money back.
             Request::Open { .. }
                 if standing.received > 0
@@ -343,14 +336,9 @@ impl<R: Rows> Teller<R> {
         })
     }
 
-    /// Whether a request only puts back what a skip has lost, so that a closing does not bar it.
-    fn restores(&self, account: &PublicKey, request: &Request) -> Result<bool> {
-        let is_restoring = self.books.overview().restore.is_some();
-        Ok(match request {
-            Request::Open { .. } => is_restoring,
-            Request::Move(_, name, _) => is_restoring || self.books.payment_named(account, name)?.is_some(),
-            _ => false,
-        })
+    fn stands_for_a_payment(&self, account: &PublicKey, request: &Request) -> Result<bool> {
+        let Request::Move(_, name, _) = request else { return Ok(false) };
+        Ok(self.books.payment_named(account, name)?.is_some())
     }
 
     /// Why no deposit is made under the id of a payment that the books have, if none is.
@@ -359,12 +347,8 @@ impl<R: Rows> Teller<R> {
         if paid.amount != amount {
             return Ok(Some(Verdict::Refuse(Refused::OtherAmount(paid.amount))));
         }
-        if paid.format == Format::One && name.starts_with(WENT_BACK) {
-            return Ok(Some(Verdict::Refuse(Refused::WentBackBeforeUpgrade)));
-        }
         let is_old = self.books.standing(&account)?.paid_before.is_some();
         Ok(match self.books.left_out() {
-            _ if self.books.names_a_credit_as_gone(&account, name)? => Some(Verdict::Final(Ok(()))),
             _ if paid.format == Format::Two => None,
             Some(left_out) => {
                 (is_old && !left_out.contains(&(account, id))).then_some(Verdict::Final(Ok(())))

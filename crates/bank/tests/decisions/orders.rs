@@ -71,6 +71,17 @@ fn a_bank_on_old_or_empty_disks_starts_only_once_it_knows_every_order_and_repeat
 }
 
 #[test]
+fn a_bank_whose_orders_are_lost_everywhere_never_starts_and_pays_nothing_back() {
+    let (mut world, _) = start();
+    world.pay(1, CAROL, 30);
+    world.lost = world.log.len();
+    let mut bank = world.boot(None);
+    world.run(&mut bank, 120);
+    assert_eq!(world.order(&mut bank, CAROL, Request::OPEN), Err(Refused::Undecided));
+    assert_eq!((bank.teller.phase(), world.paid_to(1)), (Phase::Starting, vec![]));
+}
+
+#[test]
 fn a_payment_that_a_crash_has_forgotten_is_not_made_twice_whenever_it_arrives() {
     for (request, balance) in [(deposit("more", 5), 105), (withdraw("rent", 30), 70)] {
         for steps in 0..12 {
@@ -179,10 +190,9 @@ fn a_freeze_that_is_repeated_after_a_skip_revokes_the_unfreeze_that_was_lost() {
     let (mut world, mut bank) = start();
     let freeze = Request::Change(Change::State(State::Frozen), Some(OPENING));
     world.order(&mut bank, CAROL, freeze.clone()).unwrap();
-    let mut restored = world.boot(Some(&bank));
+    let backup = bank.clone();
     world.change(&mut bank, CAROL, UNFREEZE).unwrap();
-    world.lost = world.log.len();
-    assert!(restored.teller.handle_skip().unwrap());
+    let mut restored = world.start_after_an_old_skip(Some(&backup), 1);
     world.order(&mut restored, CAROL, freeze).unwrap();
     assert!(world.standing(&restored, CAROL).revoked_below > world.standing(&bank, CAROL).generation);
 }
@@ -392,8 +402,6 @@ fn a_deposit_under_the_id_of_a_payment_of_format_1_counts_only_if_the_upgrade_le
             world.order(&mut bank, CAROL, request).unwrap();
         }
         assert_eq!(world.order(&mut bank, CAROL, deposit(&counted.to_string(), 400)), answer);
-        let as_gone = deposit(&format!("went-back:{left_out}"), 7);
-        assert_eq!(world.order(&mut bank, CAROL, as_gone), Err(Refused::WentBackBeforeUpgrade));
         assert_eq!(world.standing(&bank, CAROL).balance(), 407);
     }
 }

@@ -1,11 +1,11 @@
 //! A payment to an account that is not open goes back or is that account's, and never both.
 
 use proptest::prelude::*;
-use tallyline_bank::books::{Fact, Movement, OPENING};
+use tallyline_bank::books::{Movement, OPENING};
 use tallyline_bank::teller::{Change, Phase, Refused, Request, State};
 use tallyline_protocol::{Account, Amount, BankIndex, PayBack, PaymentId, Terms, Timestamp};
 
-use crate::world::{CAROL, NOBODY, Process, World, deposit, entry};
+use crate::world::{CAROL, NOBODY, Process, World, deposit};
 
 fn original_of(terms: &Terms) -> Option<PaymentId> {
     PayBack::from_reference(&terms.reference).map(|it| it.original)
@@ -139,38 +139,14 @@ fn pay_backs_that_never_finish_hold_up_neither_another_payers_nor_the_same_payer
     assert_eq!(world.paid_to(1), [2]);
 }
 
-/// Every archive and both disks lose the bank's own payments, and the operator skips them.
-fn after_a_skip(world: &mut World) -> Process {
-    after_skips(world, 1)
-}
-
-/// It takes one more for each earlier skip that is lost too.
-fn after_skips(world: &mut World, count: u64) -> Process {
-    world.lost = world.log.len();
-    let mut bank = world.boot(None);
-    world.run(&mut bank, 5);
-    for _ in 0..count {
-        assert!(bank.teller.handle_skip().unwrap(), "it has started without its orders");
-    }
-    world.until(&mut bank, |it| it.teller.phase() == Phase::Started);
-    bank
-}
-
-fn complete(world: &World, bank: &mut Process) {
-    let restore = bank.teller.books.overview().restore;
-    assert!(bank.teller.handle_complete(world.now, restore).unwrap());
-}
-
 #[test]
 fn an_account_that_the_operator_leaves_out_has_no_old_sale_paid_back_and_holds_up_no_other_pay_back() {
     let mut world = World::new();
     let mut bank = world.start(None);
-    assert!(!bank.teller.handle_skip().unwrap());
     world.order(&mut bank, CAROL, Request::OPEN).unwrap();
     let (_, sale) = world.pay(1, CAROL, 30);
-    let mut bank = after_a_skip(&mut world);
+    let mut bank = world.start_after_an_old_skip(None, 1);
     world.run(&mut bank, 5);
-    complete(&world, &mut bank);
     world.run(&mut bank, 60);
     world.pay(1, NOBODY, 7);
     world.run(&mut bank, 5);
@@ -186,8 +162,7 @@ fn a_payment_whose_pay_back_was_skipped_neither_goes_back_again_nor_can_be_spent
     let mut bank = world.start(None);
     let (issued_at, _) = world.pay(1, CAROL, 7);
     world.run(&mut bank, 2);
-    let mut bank = after_a_skip(&mut world);
-    complete(&world, &mut bank);
+    let mut bank = world.start_after_an_old_skip(None, 1);
     world.run(&mut bank, 20);
     world.order(&mut bank, CAROL, Request::OPEN).unwrap();
     let standing = world.standing(&bank, CAROL);
@@ -208,8 +183,7 @@ fn a_payment_to_the_treasury_goes_back_once_however_many_pay_backs_were_skipped(
         assert_eq!(world.paid_to(1), Vec::from_iter(1..=amount));
         // Every other time, the payment is lost as well.
         world.log.retain(|it| amount % 2 == 0 || it.payer != terms.payer);
-        bank = after_skips(&mut world, amount);
-        complete(&world, &mut bank);
+        bank = world.start_after_an_old_skip(None, amount);
         world.run(&mut bank, 31);
     }
 }
@@ -221,9 +195,8 @@ fn a_payment_whose_pay_back_was_skipped_is_not_called_credited() {
     let (issued_at, id) = world.pay(1, CAROL, 7);
     world.run(&mut bank, 2);
     assert_eq!(world.paid_to(1), [7]);
-    let mut bank = after_a_skip(&mut world);
+    let mut bank = world.start_after_an_old_skip(None, 1);
     world.order(&mut bank, CAROL, Request::OPEN).unwrap();
-    complete(&world, &mut bank);
     world.run(&mut bank, 20);
     let is_credited =
         bank.teller.books.is_credited(&world.sample.account(CAROL).key, issued_at, &id).unwrap();
@@ -373,7 +346,7 @@ fn an_account_whose_withdrawal_is_lost_everywhere_can_be_closed_and_its_money_mo
     for request in [Request::OPEN, deposit("in", 10), withdrawal(4)] {
         world.order(&mut bank, CAROL, request).unwrap();
     }
-    let mut bank = after_a_skip(&mut world);
+    let mut bank = world.start_after_an_old_skip(None, 1);
     for request in [Request::OPEN, deposit("in", 10)] {
         world.order(&mut bank, CAROL, request).unwrap();
     }
@@ -395,10 +368,9 @@ fn a_hold_ends_with_a_deposit_under_its_id_or_when_its_pay_back_turns_up() {
     world.run(&mut bank, 2);
     world.order(&mut bank, CAROL, Request::OPEN).unwrap();
     let sale = world.pay(1, CAROL, 30);
-    let mut bank = after_a_skip(&mut world);
+    let mut bank = world.start_after_an_old_skip(None, 1);
     world.order(&mut bank, CAROL, Request::OPEN).unwrap();
     let soon = world.pay(1, CAROL, 100);
-    complete(&world, &mut bank);
     world.run(&mut bank, 31);
     let later = world.pay(1, CAROL, 1000);
     world.think(&mut bank);
@@ -455,61 +427,5 @@ proptest! {
             let is_credited = last.teller.books.is_credited(&world.sample.account(wallet).key, issued_at, &id).unwrap();
             prop_assert_eq!(is_credited, pay_backs == 0);
         }
-    }
-}
-
-#[test]
-fn a_closed_account_takes_the_deposits_that_restore_it_and_no_others() {
-    let mut world = World::new();
-    let mut bank = world.start(None);
-    world.order(&mut bank, CAROL, Request::OPEN).unwrap();
-    let (_, sale) = world.pay(1, CAROL, 30);
-    let mut bank = after_a_skip(&mut world);
-    let closing = Request::Change(Change::State(State::Closed), None);
-    for request in [Request::OPEN, closing, Request::OPEN, deposit("first", 1000)] {
-        assert_eq!(world.order(&mut bank, CAROL, request), Ok(()));
-    }
-    assert_eq!(world.change(&mut bank, CAROL, Change::State(State::Open)), Err(Refused::Closed));
-    complete(&world, &mut bank);
-    assert_eq!(world.order(&mut bank, CAROL, deposit(&sale.to_string(), 30)), Ok(()));
-    for name in ["second", &"a".repeat(64)] {
-        assert_eq!(world.order(&mut bank, CAROL, deposit(name, 5)), Err(Refused::Closed));
-    }
-    assert_eq!(world.standing(&bank, CAROL).balance(), 1030);
-}
-
-#[test]
-fn a_lost_payment_that_went_back_funds_just_its_pay_back_whatever_turns_up_and_when() {
-    for steps in ["d", "dp", "db", "pd", "bd", "dpb", "dbp", "pdb", "pbd", "bdp", "bpd"] {
-        let mut world = World::new();
-        let mut bank = world.start(None);
-        let paid @ (_, id) = world.pay(1, CAROL, 400);
-        let payment = *world.log.last().unwrap();
-        world.run(&mut bank, 2);
-        let pay_back = *world.log.iter().find(|it| is_pay_back(it)).unwrap();
-        world.order(&mut bank, CAROL, Request::OPEN).unwrap();
-        world.pay(1, CAROL, 30);
-        world.log.retain(|it| *it != payment);
-        let mut bank = after_a_skip(&mut world);
-        for request in [Request::OPEN, deposit("first", 1000)] {
-            world.order(&mut bank, CAROL, request).unwrap();
-        }
-        for step in steps.chars() {
-            let found = Fact::Confirmed(entry(&world.sample, if step == 'p' { &payment } else { &pay_back }));
-            match step {
-                'd' => world.order(&mut bank, CAROL, deposit(&format!("went-back:{id}"), 400)).unwrap(),
-                _ => _ = bank.teller.handle_fact(world.now, found).unwrap(),
-            }
-        }
-        assert_eq!(world.order(&mut bank, CAROL, deposit(&id.to_string(), 400)), Err(Refused::PaidBack));
-        let standing = world.standing(&bank, CAROL);
-        let held = if steps.contains('b') { 30 } else { 430 };
-        assert_eq!((standing.limit().0, standing.balance(), standing.held), (1430, 1000, held), "{steps}");
-        assert_eq!((standing.deposited, standing.received), (1000, 430), "{steps}");
-        let floor = if steps.find('b').is_some_and(|at| Some(at) < steps.find('d')) { 0 } else { 400 };
-        assert_eq!(standing.floor.0, floor, "{steps}");
-        let all = Request::Move(Movement::Withdrawal, "all".to_owned(), Amount(1000));
-        assert_eq!(world.order(&mut bank, CAROL, all), Ok(()), "{steps}");
-        assert!(!is_carols(&world, &bank, paid));
     }
 }

@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_bank::books::{Books, Entry, Fact, Memory, Movement, Standing};
+use tallyline_bank::books::{Books, Entry, Fact, Memory, Movement, Order, Standing};
 use tallyline_bank::teller::{Action, Change, Phase, Refused, Request, Teller, Ticket};
 use tallyline_payer::Now;
 use tallyline_protocol::sample::Sample;
-use tallyline_protocol::{Amount, BankIndex, Bundle, PaymentId, Round, Terms, Timestamp};
+use tallyline_protocol::{
+    Account, Amount, BankIndex, Bundle, MAX_ISSUED_AHEAD, Offset, PaymentId, Round, Terms, Timestamp,
+};
 
 /// Wallets at bank 0. Wallet 1 is at another.
 pub const CAROL: u64 = 3;
@@ -86,6 +88,25 @@ impl World {
 
     pub fn start(&mut self, disks: Option<&Process>) -> Process {
         let mut process = self.boot(disks);
+        self.until(&mut process, |it| it.teller.phase() == Phase::Started);
+        process
+    }
+
+    /// Every archive loses the bank's own payments so far. A process then starts on the facts that an earlier release journaled for
+    /// its operator's `count`th skip of that history.
+    pub fn start_after_an_old_skip(&mut self, disks: Option<&Process>, count: u64) -> Process {
+        self.lost = self.log.len();
+        let (mut process, point) = (self.boot(disks), Offset(count << 56));
+        let until = self.now.wall + MAX_ISSUED_AHEAD;
+        let first = *self.log.iter().find(|it| it.payer.is_treasury()).unwrap();
+        let (payee, reference) =
+            (Account::orders(BankIndex(0)), Order::Check { paid_back_until: Some(until) }.reference());
+        let check = Terms { offset: point, known: point, payee, reference, ..first };
+        self.log.push(check);
+        let confirmed = Fact::Confirmed(entry(&self.sample, &check));
+        for fact in [Fact::Skipped(point), confirmed, Fact::Complete(until)] {
+            process.teller.handle_fact(self.now, fact).unwrap();
+        }
         self.until(&mut process, |it| it.teller.phase() == Phase::Started);
         process
     }

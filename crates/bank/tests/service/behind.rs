@@ -7,11 +7,10 @@ use tallyline_protocol::{Grant, Subject, Term};
 use super::*;
 
 /// The routes whose success says nothing of what the books hold.
-const TIMELESS: [&str; 4] =
-    ["/v1/banks/{bank}", "/v1/recovery", "/v1/recovery/complete", "/v1/recovery/skip"];
+const TIMELESS: [&str; 1] = ["/v1/banks/{bank}"];
 
 impl Rig {
-    async fn json(&self, method: Method, path: &str, body: String) -> Value {
+    pub async fn json(&self, method: Method, path: &str, body: String) -> Value {
         let request = self.http.request(method, format!("http://{}{path}", self.config.http.listen));
         let answer = request.bearer_auth(TOKEN).header("content-type", "application/json").body(body).send();
         answer.await.unwrap().json().await.unwrap()
@@ -24,7 +23,6 @@ async fn every_route_of_a_bank_that_is_cut_off_gives_a_horizon_or_asks_for_a_ret
     let rig = Rig::start().await;
     rig.until(0, |state| state.horizon.is_none()).await;
     rig.archives.iter().for_each(|archive| archive.lock().is_broken = true);
-    rig.until(0, |state| state.horizon.is_some()).await;
     let (sample, unheard) = (&rig.sample, rig.sample.payment(1, 0, 0, 5000));
     let document = rig.json(Method::GET, "/openapi.json", String::new()).await;
     let routes = document["paths"].as_object().unwrap().iter();
@@ -77,6 +75,56 @@ async fn every_route_of_a_bank_that_is_cut_off_gives_a_horizon_or_asks_for_a_ret
 }
 
 #[tokio::test]
+async fn a_read_without_a_horizon_has_every_payment_that_an_archive_had_when_it_began() {
+    let rig = Rig::start().await;
+    rig.until(0, |state| state.horizon.is_none()).await;
+    let mut exact = 0;
+    for paid in 1..=5 {
+        rig.publish(1, (1, 0, paid - 1, 1), 5);
+        let state = rig.state(0).await.unwrap();
+        assert!(state.horizon.is_some() || state.received == u128::from(paid), "{state:?}");
+        exact += u32::from(state.horizon.is_none());
+    }
+    assert!(exact > 0);
+}
+
+#[tokio::test]
+async fn the_first_read_after_any_kind_of_cut_is_refused_or_has_a_horizon_and_an_allowance() {
+    let rig = Rig::start().await;
+    let cuts: [fn(&mut Holdings); 3] =
+        [|it| it.is_broken = true, |it| it.is_silent = true, |it| it.lag = Duration::from_secs(1)];
+    for cut in cuts {
+        rig.until(0, |state| state.horizon.is_none()).await;
+        rig.archives.iter().for_each(|archive| cut(&mut archive.lock()));
+        let state = rig.state(0).await.unwrap();
+        assert!(state.horizon.is_some() && state.allowance(&rig.sample.network, &state.account).is_ok());
+        assert_eq!(code(rig.state(3).await), "catching_up");
+        let account = format!("/v1/accounts/{}", state.account);
+        for path in [&account, "/v1/accounts"] {
+            assert_eq!(rig.json(Method::GET, path, String::new()).await["code"], "catching_up");
+        }
+        assert_eq!(
+            rig.json(Method::GET, &(account + "?fresh=false"), String::new()).await["generation"],
+            "1"
+        );
+        rig.archives.iter().for_each(|archive| *archive.lock() = Holdings::default());
+    }
+}
+
+#[tokio::test]
+async fn reads_that_come_together_share_a_poll_and_one_that_wants_no_poll_causes_none() {
+    let rig = Rig::start().await;
+    rig.until(0, |state| state.horizon.is_none()).await;
+    let polls = || std::mem::take(&mut rig.archives[1].lock().polls);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    polls();
+    let at_once = call::<AccountState>(rig.http.get(rig.url(0) + "?fresh=false"), PATIENCE).await.unwrap();
+    assert_eq!((at_once.horizon.is_some(), polls()), (true, 0));
+    futures_util::future::try_join_all((0..200).map(|_| rig.state(0))).await.unwrap();
+    assert!((1..=20).contains(&polls()));
+}
+
+#[tokio::test]
 async fn a_feed_is_judged_by_the_validators_time_and_not_by_the_banks_clock() {
     let mut rig = Rig::start().await;
     rig.archives.iter().for_each(|archive| archive.lock().lag = Duration::from_secs(3600));
@@ -89,11 +137,7 @@ async fn a_bank_that_has_no_votes_yet_gives_no_page_of_events() {
     let mut rig = Rig::start().await;
     rig.stop().await;
     std::fs::write(&rig.config.network, rig.sample.network.to_toml()).unwrap();
-    let shutdown = Shutdown::new();
-    rig.running = Some((shutdown.clone(), tokio::spawn(tallyline_bank::run(rig.config.clone(), shutdown))));
-    while !matches!(rig.state(0).await, Err(CallError::Refused(_))) {
-        assert!(!rig.running.as_ref().unwrap().1.is_finished());
-    }
+    rig.launch().await;
     assert_eq!(rig.json(Method::GET, "/v1/events", String::new()).await["code"], "catching_up");
 }
 
@@ -115,32 +159,6 @@ async fn a_payment_by_a_key_that_may_be_a_banks_is_journaled_only_once_that_is_k
     rig.restart_without(&[]).await;
     rig.until(0, |state| state.received == 7).await;
     assert_eq!(rig.json(Method::GET, "/v1/events", String::new()).await["events"][1]["kind"], "pay_back");
-}
-
-#[tokio::test]
-async fn a_replaced_key_gets_no_new_generation_while_orders_are_repeated_after_a_skip() {
-    let mut rig = Rig::start().await;
-    let (account, key) = (rig.sample.account(0), rig.sample.wallet(9).public());
-    let orders = [("daily-limit", json!({"amount": "900"})), ("signer", json!({"key": key}))]
-        .map(|(route, body)| (format!("/v1/accounts/{account}/{route}"), body.to_string()));
-    rig.stop().await;
-    [&rig.config.data, &rig.config.mirror].iter().for_each(|it| std::fs::remove_dir_all(it).unwrap());
-    let shutdown = Shutdown::new();
-    rig.running = Some((shutdown.clone(), tokio::spawn(tallyline_bank::run(rig.config.clone(), shutdown))));
-    while matches!(rig.state(0).await, Err(CallError::Unreachable(_))) {
-        assert!(!rig.running.as_ref().unwrap().1.is_finished());
-    }
-    let restore = rig.json(Method::POST, "/v1/recovery/skip", String::new()).await;
-    let restore = serde_json::from_value::<Recovery>(restore).unwrap().restore.unwrap();
-    rig.until(0, |_| true).await;
-    for (path, body) in orders {
-        let read = rig.json(Method::GET, &format!("/v1/accounts/{account}"), String::new()).await;
-        let path = format!("{path}?replaces={}", read["generation"].as_str().unwrap());
-        assert_eq!(rig.json(Method::PUT, &path, body).await["state"], "open");
-        assert_eq!(code(rig.state(0).await), "catching_up");
-    }
-    rig.json(Method::POST, &format!("/v1/recovery/complete?restore={restore}"), String::new()).await;
-    assert_eq!(rig.until(0, |_| true).await.signer, Some(key));
 }
 
 #[tokio::test]

@@ -166,8 +166,8 @@ async fn older_books_take_no_look_alike_of_a_name_that_only_a_lost_record_had() 
         rig.stop_wholly().await;
         rig.restart_without(&[]).await;
         assert_eq!(code(rig.deposit(0, "wire-17", 500, TOKEN).await), "catching_up");
-        assert_eq!(rig.deposit(0, "Wire-19", 30, TOKEN).await.unwrap().balance, 1560);
-        assert_eq!(rig.deposit(0, "Wire-17", 500, TOKEN).await.unwrap().balance, 1560);
+        assert_eq!(rig.deposit(0, "Wire-19", 30, TOKEN).await.unwrap().balance, Some(1560));
+        assert_eq!(rig.deposit(0, "Wire-17", 500, TOKEN).await.unwrap().balance, Some(1560));
     }
 
     let paid = *rig.lines.lock().values().find(|it| it.terms.reference.as_bytes() == b"Wire-17").unwrap();
@@ -183,5 +183,5 @@ async fn older_books_take_no_look_alike_of_a_name_that_only_a_lost_record_had() 
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
     }
-    assert_eq!(rig.deposit(0, "Wire-20", 500, TOKEN).await.unwrap().balance, 2060);
+    assert_eq!(rig.deposit(0, "Wire-20", 500, TOKEN).await.unwrap().balance, Some(2060));
 }

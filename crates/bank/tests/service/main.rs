@@ -2,6 +2,7 @@
 
 mod behind;
 mod lost_record;
+mod old_skips;
 mod orders;
 
 use std::collections::BTreeMap;
@@ -10,6 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::Json;
+use axum::extract::Query;
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use parking_lot::Mutex;
@@ -21,8 +23,8 @@ use tallyline_protocol::{
     Account, Allowance, Amendment, Amount, BankIndex, Bundle, Extract, Network, Offset, Payment, ProofFile,
     REVOKING_FROM, Receipt, Retry, Round, ServiceInfo, Terms, Timestamp, VoidVotes, wire,
 };
-use tallyline_service::api::archive::FeedPage;
-use tallyline_service::api::bank::{AccountState, CreditQuery, Recovery, Release, Sum};
+use tallyline_service::api::archive::{FeedPage, FeedQuery};
+use tallyline_service::api::bank::{AccountState, CreditQuery, Release, Sum};
 use tallyline_service::api::client::{self, CallError, call};
 use tallyline_service::api::text::Base64;
 use tallyline_service::{HttpConfig, NodeConfig, NodeKeys, Problem, Shutdown, write_private};
@@ -49,6 +51,10 @@ struct Holdings {
     is_behind: bool,
     /// By how much its logs trail the validators'.
     lag: Duration,
+    /// It takes requests, and answers none.
+    is_silent: bool,
+    /// How often it has been asked for a `fresh` page.
+    polls: usize,
     /// What it has in its feed of exceptions, if that differs.
     exceptions: Option<Box<Holdings>>,
 }
@@ -76,7 +82,12 @@ async fn serve_archive(index: usize, archive: Archive) -> ServiceInfo {
     let status = async move || {
         holdings.lock().status.clone().map(Json).ok_or_else(|| Problem::not_found("unknown_payment", ""))
     };
-    let feed = async move |axum::extract::Path(route): axum::extract::Path<String>| {
+    let feed = async move |axum::extract::Path(route): axum::extract::Path<String>,
+                           query: Query<FeedQuery>| {
+        archive.lock().polls += usize::from(query.fresh);
+        while archive.lock().is_silent {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
         tokio::time::sleep(Duration::from_millis(200 * index as u64)).await;
         let mut holdings = archive.lock().clone();
         if route == "exceptions" {
@@ -86,6 +97,7 @@ async fn serve_archive(index: usize, archive: Archive) -> ServiceInfo {
         let Holdings { proofs, horizon, is_broken, is_behind, lag, .. } = holdings;
         Json((!is_broken).then(|| FeedPage {
             named: None,
+            fresh: query.fresh && !is_behind && lag.is_zero(),
             cursor: "end".to_owned(),
             more: false,
             caught_up_to: if is_behind { Timestamp::ZERO } else { archives_time(began) - lag },
@@ -191,10 +203,19 @@ impl Rig {
     async fn restart_without(&mut self, lost: &[&Path]) {
         self.stop().await;
         lost.iter().for_each(|folder| std::fs::remove_dir_all(folder).unwrap());
-        let shutdown = Shutdown::new();
-        self.running =
-            Some((shutdown.clone(), tokio::spawn(tallyline_bank::run(self.config.clone(), shutdown))));
+        self.launch().await;
         self.until(0, |_| true).await;
+    }
+
+    /// Starts the bank, and waits only until it listens.
+    async fn launch(&mut self) {
+        let shutdown = Shutdown::new();
+        let running = tokio::spawn(tallyline_bank::run(self.config.clone(), shutdown.clone()));
+        while matches!(self.state(0).await, Err(CallError::Unreachable(_))) {
+            assert!(!running.is_finished(), "{:?}", running.await);
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        self.running = Some((shutdown, running));
     }
 
     fn url(&self, wallet: u64) -> String {
@@ -322,6 +343,8 @@ async fn a_lying_archive_adds_nothing_and_money_waits_for_its_account() {
     rig.publish(1, (2, 3, 0, 7), 5);
     rig.publish(1, (2, 0, 7, 20), 5);
     assert_eq!(rig.until(0, |state| state.received > 0).await.limit, 1020);
+    assert_eq!(code(rig.state(3).await), "catching_up", "one archive of two is no majority");
+    rig.archives[0].lock().proofs.clear();
     assert_eq!(code(rig.state(3).await), "unknown_account");
     assert_eq!(rig.open(3, TOKEN).await.unwrap().limit, 7);
 }
@@ -1003,8 +1026,11 @@ async fn a_payment_that_fills_the_line_stays_in_the_balance_and_later_ones_are_c
     let sample = rig.sample.clone();
     let (huge, small) = (rig.unlimited_payment(1, 0, u64::MAX), sample.payment(2, 0, 0, 30));
     [huge, small].into_iter().for_each(|payment| rig.publish_payment(0, payment, 5));
-    let before = rig.until(0, |state| state.balance == u128::from(u64::MAX) + 1030).await;
-    assert_eq!((before.limit, before.held + u128::from(before.limit)), (REVOKING_FROM.0 - 2, before.balance));
+    let before = rig.until(0, |state| state.balance == Some(u128::from(u64::MAX) + 1030)).await;
+    assert_eq!(
+        (before.limit, before.held + u128::from(before.limit)),
+        (REVOKING_FROM.0 - 2, before.balance.unwrap())
+    );
     rig.restart_without(&[&rig.config.data.clone()]).await;
 
     assert_eq!(rig.credit(0, &small).await.unwrap(), before);
@@ -1028,59 +1054,20 @@ async fn a_bank_refuses_a_mirror_that_would_be_lost_with_its_data() {
 
 /// These archives have no treasury payment, like any that have lost that part of their history.
 #[tokio::test]
-async fn a_bank_whose_orders_are_lost_waits_for_its_operator_and_then_pays_back_only_later_payments() {
+async fn a_bank_whose_orders_are_lost_refuses_everyone_until_an_archive_has_them_again() {
     let mut rig = Rig::start().await;
-    let order = async |rig: &Rig, name: &str| {
-        let request = rig.http.post(format!("http://{}/v1/recovery/{name}", rig.config.http.listen));
-        client::open(request.bearer_auth(TOKEN)).await.map(drop).map_err(|error| code(Err(error)))
-    };
-    assert_eq!(order(&rig, "skip").await, Err("already_started".to_owned()));
     rig.stop().await;
     [&rig.config.data, &rig.config.mirror].iter().for_each(|it| std::fs::remove_dir_all(it).unwrap());
-    rig.publish(0, (1, 3, 0, 7), 5);
-    rig.publish(0, (1, 6, 7, 4), 5);
-    let (sample, shutdown) = (rig.sample.clone(), Shutdown::new());
-    let later = sample.terms(1, 9, 11, 20).dated(Sample::EPOCH + Duration::from_secs(600));
-    rig.publish_payment(0, later.sign(&sample.network, &sample.wallet(1)), 5);
-    let sale = sample.terms(2, 3, 0, 20).dated(Sample::EPOCH + Duration::from_secs(600));
-    rig.publish_payment(0, sale.sign(&sample.network, &sample.wallet(2)), 5);
+    rig.publish(0, (1, 0, 0, 7), 5);
     rig.config.pay_back = true;
-    rig.running = Some((shutdown.clone(), tokio::spawn(tallyline_bank::run(rig.config.clone(), shutdown))));
-    while matches!(rig.state(0).await, Err(CallError::Unreachable(_))) {
-        tokio::time::sleep(Duration::from_millis(10)).await;
-    }
-    assert_eq!(code(rig.open(3, TOKEN).await), "catching_up");
-    assert_eq!(code(rig.state(0).await), "catching_up");
-    assert_eq!(order(&rig, "complete").await, Err("catching_up".to_owned()));
+    rig.launch().await;
+    assert_eq!([rig.open(3, TOKEN).await, rig.state(0).await].map(code), ["catching_up"; 2]);
+    assert!(rig.page("ready").await.contains("When a bank's history is lost"));
+    let skip = rig.http.post(format!("http://{}/v1/recovery/skip", rig.config.http.listen));
+    assert_eq!(skip.bearer_auth(TOKEN).send().await.unwrap().status(), 404);
 
-    order(&rig, "skip").await.unwrap();
-    rig.until(0, |state| state.limit == 1000).await;
-    assert_eq!(code(rig.state(3).await), "catching_up", "it may have been open");
-    rig.open(3, TOKEN).await.unwrap();
-    let state = rig.until(3, |state| state.received > 0).await;
-    assert_eq!((state.balance, state.held, state.limit), (20, 7, 27));
-    assert!(state.horizon.is_some() && state.paid_back_until > Some(Sample::EPOCH));
-    assert_eq!(rig.paid_back(), [0u64; 0]);
-    let recovery = rig.http.get(format!("http://{}/v1/recovery", rig.config.http.listen)).bearer_auth(TOKEN);
-    let restore = call::<Recovery>(recovery, PATIENCE).await.unwrap().restore.unwrap();
-    for stale in ["complete", "complete?restore=1"] {
-        assert_eq!(order(&rig, stale).await, Err("other_restore".to_owned()));
-    }
-    order(&rig, &format!("complete?restore={restore}")).await.unwrap();
-    assert_eq!(rig.state(3).await.unwrap().horizon, None);
-
-    rig.until(0, |_| !rig.paid_back().is_empty()).await;
-    let left_out = rig.open(6, TOKEN).await.unwrap();
-    assert_eq!((rig.paid_back(), left_out.balance, left_out.held), (vec![20], 0, 4));
-
-    // Its payee can refund it once the operator has deposited it.
-    rig.restart_without(&[&rig.config.data.clone()]).await;
-    let held = sample.payment(1, 3, 0, 7);
-    assert_eq!(code(rig.credit(3, &held).await), "not_credited");
-    rig.deposit(3, &held.id(&sample.network).to_string(), 7, TOKEN).await.unwrap();
-    let state = rig.credit(3, &held).await.unwrap();
-    assert_eq!((state.balance, state.held, state.limit), (27, 0, 27));
-    assert_eq!(code(rig.credit(0, &held).await), "not_credited");
+    rig.publish_the_banks(0);
+    assert_eq!((rig.until(0, |_| true).await.limit, rig.paid_back()), (1007, vec![]));
 }
 
 #[tokio::test]

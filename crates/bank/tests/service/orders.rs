@@ -77,7 +77,7 @@ async fn a_frozen_or_closed_account_gets_no_allowance_and_its_money_can_be_withd
     assert_eq!(code(rig.order(Method::GET, "/withdrawals/last", None).await), "unknown_order");
     for _ in 0..2 {
         let state = rig.order(Method::PUT, "/withdrawals/last", sum("1000")).await.unwrap();
-        assert_eq!((state.balance, state.withdrawn), (0, 1000));
+        assert_eq!((state.balance, state.withdrawn), (Some(0), 1000));
     }
     assert_eq!(code(rig.order(Method::PUT, "/withdrawals/last", sum("1")).await), "withdrawal_conflict");
     for path in ["/withdrawals/last", "/deposits/opening"] {
@@ -146,7 +146,7 @@ async fn many_orders_take_effect_in_their_order_and_each_line_has_its_own_answer
     // As an editor on Windows saves it.
     assert_eq!(rig.bulk(format!("\u{feff}{}\n", lines(orders)).replace('\n', "\r\n")).await, expected);
     let state = rig.state(3).await.unwrap();
-    assert_eq!((state.balance, state.limit, state.signer), (50, 25, None));
+    assert_eq!((state.balance, state.limit, state.signer), (Some(50), 25, None));
     assert_eq!(code(rig.state(6).await), "unknown_account");
 }
 

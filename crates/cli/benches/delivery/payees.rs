@@ -139,7 +139,7 @@ impl Bank {
     }
 
     async fn check(self: Arc<Self>, archive: String) {
-        let mut query = FeedQuery { ids: true, wait_ms: Some(2000), cursor: None };
+        let mut query = FeedQuery { ids: true, wait_ms: Some(2000), ..FeedQuery::default() };
         loop {
             let request = self.http.get(format!("{archive}/v1/banks/{}/feed", self.index)).query(&query);
             let Ok(page) = client::call::<FeedPage>(request, Duration::from_secs(20)).await else { continue };

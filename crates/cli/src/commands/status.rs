@@ -18,7 +18,7 @@ use tallyline_protocol::{
     BankIndex, BankInfo, MAX_ISSUED_AHEAD, Network, Sequence, ServiceInfo, ValidatorIndex, ValidatorInfo,
 };
 use tallyline_service::amendments::Amendments;
-use tallyline_service::api::bank::{KEY_REPLACED, PARTLY_RESTORED, THIS_IS_BANK};
+use tallyline_service::api::bank::{KEY_REPLACED, THIS_IS_BANK};
 use tallyline_service::api::client::{self, CallError};
 use tallyline_service::{Clock, SystemClock, load_network};
 use tokio::time::timeout;
@@ -215,8 +215,7 @@ async fn archive(probe: &Probe, index: usize, info: &ServiceInfo) -> Row {
     Row { serving: !row.ready && status.is_ok_and(|it| it.ready), ..row }
 }
 
-/// A bank that has stopped crediting is not ready, but its customers can pay. One that is being restored may be ready, and
-/// lack most of its accounts. So it is also asked whether it serves wallets.
+/// A bank that has stopped crediting is not ready, but its customers can pay. So it is also asked whether it serves wallets.
 async fn bank(probe: &Probe, index: BankIndex, info: &BankInfo, http: &str) -> Row {
     let row = own_word(probe, Row::new("bank", index.as_usize(), &info.name), http).await;
     let ask = async {
@@ -224,9 +223,6 @@ async fn bank(probe: &Probe, index: BankIndex, info: &BankInfo, http: &str) -> R
         client::open(client::new()?.get(url).timeout(PROBE_TIMEOUT)).await
     };
     let serving = match ask.await {
-        Err(CallError::Refused(problem)) if problem.detail == PARTLY_RESTORED => {
-            return Row { ready: false, serving: true, reason: Some(problem.detail), ..row };
-        }
         Err(CallError::Refused(problem)) if problem.detail.starts_with(THIS_IS_BANK) => {
             let reason = format!("another bank answers at its URL, and says: {}", problem.detail);
             return Row { ready: false, reason: Some(reason), ..row };

@@ -163,7 +163,7 @@ fn every_kind_of_payment_is_labelled_and_only_the_operator_of_a_closed_networks_
     assert_eq!((&events[1]["reference"], &events[2]["pays_back"]), (&json!("=1+1"), &sale["id"]));
 
     let closing = |path: &str| number(&rig.statement(path)["closing_balance"]);
-    assert_eq!(closing(&format!("accounts/{bob}/statement")), rig.account(bob).balance as i128);
+    assert_eq!(closing(&format!("accounts/{bob}/statement")), rig.account(bob).balance.unwrap() as i128);
     assert_eq!(closing("statement"), START + 100 - 30 - 5);
     let get = |request| {
         rig.runtime.block_on(async { client::open(request).await?.text().await.map_err(CallError::from) })

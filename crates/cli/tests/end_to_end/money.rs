@@ -257,7 +257,7 @@ fn a_payment_to_an_account_that_is_not_open_is_paid_back_once_across_crashes_and
     let opened = eventually("it opens", || {
         rig.runtime.block_on(async { call::<AccountState>(open(), PATIENCE).await }).ok()
     });
-    assert_eq!(opened.balance, 0);
+    assert_eq!(opened.balance, Some(0));
 
     // With nothing left at all, it learns from the log who is a customer, and pays back none of the past.
     rig.pay("--amount 5").expect(0);

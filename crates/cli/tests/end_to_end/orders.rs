@@ -68,8 +68,11 @@ impl Rig {
         })
     }
 
+    /// While most archives are down, it is what the books have so far, with a horizon.
     pub fn account(&self, account: Account) -> AccountState {
-        self.order(Method::GET, account, "", json!({})).unwrap()
+        let read = self.as_operator(account.bank.as_usize(), Method::GET, &format!("accounts/{account}"));
+        let current = self.runtime.block_on(async { call(read, PATIENCE).await });
+        current.unwrap_or_else(|_| self.order(Method::GET, account, "?fresh=false", json!({})).unwrap())
     }
 }
 
@@ -112,7 +115,7 @@ impl Thief {
     fn assert_bank_withdraws(&self, rig: &Rig, amount: u64) {
         let emptied =
             rig.order(Method::PUT, self.account, "/withdrawals/all", json!({"amount": amount.to_string()}));
-        assert_eq!(emptied.unwrap().balance, 0);
+        assert_eq!(emptied.unwrap().balance, Some(0));
     }
 }
 
@@ -138,7 +141,7 @@ fn nothing_that_an_old_key_sends_after_a_freeze_a_new_key_or_a_closing_is_confir
             assert_eq!(refusal(rig.submit(0, &thief.payment(&rig, 10))), "dead");
             let state = rig.account(thief.account);
             assert!(
-                state.balance == 990 && (state.signature.is_none() || state.signer.is_some()),
+                state.balance == Some(990) && (state.signature.is_none() || state.signer.is_some()),
                 "{state:?}"
             );
         }
@@ -187,8 +190,11 @@ fn a_freeze_beats_a_holder_who_races_it_with_a_liars_help() {
     rig.restart(Bank, 1..2);
     rig.wait_ready();
     rig.kill(Validator, 5..6);
-    let left =
-        rig.order(Method::PUT, thief.account, "/withdrawals/first", json!({"amount": "1"})).unwrap().balance;
+    let left = rig
+        .order(Method::PUT, thief.account, "/withdrawals/first", json!({"amount": "1"}))
+        .unwrap()
+        .balance
+        .unwrap();
     // The payment that raced the freeze may have ended either way.
     assert!([999 - next, 1009 - next].contains(&(left as u64)), "{left} is left");
     thief.assert_bank_withdraws(&rig, left as u64);
@@ -252,7 +258,7 @@ fn a_bank_that_is_never_idle_stops_too() {
     }
     eventually("it is busy", || {
         let state = rig.order(Method::GET, bob, "", json!({})).unwrap();
-        (state.balance > (OPENING_DEPOSIT.0 + 100).into()).then_some(())
+        (state.balance.unwrap() > (OPENING_DEPOSIT.0 + 100).into()).then_some(())
     });
     let _second = start_a_second_process(&rig);
     assert!(rig.last_words(Bank.node(1)).contains("another process has started"));

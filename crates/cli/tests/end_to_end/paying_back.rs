@@ -34,7 +34,7 @@ fn open(rig: &Rig, account: Account) -> Option<u64> {
     rig.runtime
         .block_on(async { call::<AccountState>(request, PATIENCE).await })
         .ok()
-        .map(|it| it.balance as u64)
+        .map(|it| it.balance.unwrap() as u64)
 }
 
 /// Every amount is paid once, so it names its payment. Odd ones go to Carol, whose account is opened halfway, and even ones to nobody.

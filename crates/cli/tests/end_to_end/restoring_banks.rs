@@ -1,5 +1,7 @@
 //! A bank whose two disks are lost, moved or put back neither makes money nor returns a sale.
 
+mod leaving;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -11,7 +13,7 @@ use tallyline_devnet::Role::{Archive, Bank, Gateway};
 use tallyline_devnet::{OPENING_DEPOSIT, Plan};
 use tallyline_protocol::{Account, BankIndex, Grant, Offset, Payment, Range, Reference, Terms, wire};
 use tallyline_service::api::archive::History;
-use tallyline_service::api::bank::{AccountState, Recovery};
+use tallyline_service::api::bank::AccountState;
 use tallyline_service::api::client::call;
 use tallyline_service::{Clock, SystemClock};
 
@@ -55,8 +57,9 @@ fn pay(rig: &Rig, payee: Account, amount: u64) -> serde_json::Value {
 
 #[track_caller]
 fn assert_balance(rig: &Rig, account: Account, balance: u128) {
-    let state = eventually("it is credited", || Some(open(rig, account)).filter(|it| it.balance >= balance));
-    assert_eq!(state.balance, balance);
+    let state =
+        eventually("it is credited", || Some(open(rig, account)).filter(|it| it.balance >= Some(balance)));
+    assert_eq!(state.balance, Some(balance));
 }
 
 #[test]
@@ -111,34 +114,19 @@ fn a_bank_that_has_lost_both_disks_comes_back_unaided_returns_no_sale_and_repeat
 }
 
 #[test]
-fn status_says_that_a_bank_which_has_skipped_its_history_waits_for_its_operator_and_whether_it_serves_anyone()
-{
-    let (mut rig, carol, _) = start();
-    let bank = rig.node(Bank.node(1)).clone();
-    let config = fs::read_to_string(&bank.config).unwrap();
-    fs::write(&bank.config, config.split("[[opening_deposits]]").next().unwrap()).unwrap();
-    rig.kill(Archive, 0..3);
-    while_stopped(&mut rig, "rm -r $0");
-    let recover = |rig: &Rig, path: &str| {
-        let request = rig.as_operator(1, Method::POST, &format!("recovery/{path}"));
-        rig.runtime.block_on(async { call::<Recovery>(request, PATIENCE).await.ok() })
-    };
-    let restore = eventually("the bank listens", || recover(&rig, "skip")).restore.unwrap();
-    rig.restart(Archive, 0..3);
-    let shows = |rig: &Rig, reason: Option<&str>| {
-        eventually("status shows it", || {
-            let status = rig.run("status --network network.toml --json").stdout;
-            let status: serde_json::Value = serde_json::from_str(&status).ok()?;
-            let row = status["nodes"].as_array()?.iter().rfind(|row| row["role"] == "bank")?;
-            let fits = row["reason"].as_str().map(|it| reason.is_some_and(|reason| it.contains(reason)));
-            (fits.unwrap_or(reason.is_none()) && (row["ready"] == true || row["serving"] == true))
-                .then_some(())
-        })
-    };
+fn a_bank_that_restarts_beside_a_dead_archive_gives_exact_answers_whatever_it_has_lost() {
+    let (mut rig, carol, nobody) = start();
     open(&rig, carol);
-    shows(&rig, Some("has not yet said"));
-    recover(&rig, &format!("complete?restore={restore}")).unwrap();
-    shows(&rig, None);
+    rig.kill(Archive, 2..3);
+    for (harm, paid) in ["", "rm -r $0"].into_iter().zip([30, 60]) {
+        pay(&rig, carol, 30);
+        while_stopped(&mut rig, harm);
+        eventually("it is ready", || rig.readiness(rig.node(Bank.node(1))).ok());
+        let state =
+            eventually("it has no horizon", || Some(rig.account(carol)).filter(|it| it.horizon.is_none()));
+        assert_eq!(state.balance, Some(paid));
+        assert_eq!(refusal(rig.order(Method::GET, nobody, "", json!({}))), "unknown_account");
+    }
 }
 
 /// Carol is paid 7 before her account is opened and 3 after. Then `harm` strikes both of her bank's folders, each of which has
@@ -149,7 +137,7 @@ fn assert_paid_back_or_credited_after(settings: &str, harm: &str) {
     rig.wait_ready();
     pay(&rig, carol, 7);
     rig.assert_spendable("alice", START);
-    assert_eq!(open(&rig, carol).balance, 0);
+    assert_eq!(open(&rig, carol).balance, Some(0));
     pay(&rig, carol, 3);
     assert_balance(&rig, carol, 3);
 

@@ -58,7 +58,7 @@ impl Bench {
             let request =
                 self.http.get(format!("{}/v1/accounts?limit=10000", self.url)).query(&[("after", after)]);
             let page: Accounts = client::open(request.bearer_auth(&self.token)).await?.json().await?;
-            sum += page.accounts.iter().map(|it| it.balance).sum::<u128>();
+            sum += page.accounts.iter().filter_map(|it| it.balance).sum::<u128>();
             after = page.next;
             if after.is_none() {
                 return Ok(sum);

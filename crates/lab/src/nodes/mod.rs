@@ -4,7 +4,6 @@
 //! library in a [wrapper](crate::faults::wrapper).
 
 pub mod archives;
-pub mod certificates;
 pub mod driver;
 pub mod meter;
 pub mod placement;
@@ -57,8 +56,7 @@ impl Site {
         faults: &Faults,
         offsets_ms: &BTreeMap<usize, i64>,
     ) -> Result<Arc<Self>> {
-        let mut processes =
-            Processes::new(tallyline()?)?.with_environment(certificates::environment(devnet.dir()));
+        let mut processes = Processes::new(tallyline()?)?;
         let marker = |node: &Node| node.log.with_extension(CREATED);
         processes.create_logs(nodes.iter().filter(|node| !marker(node).exists()))?;
         faults.publish(devnet.dir())?;
@@ -162,7 +160,7 @@ impl State {
 
 /// Reads a delivery node's metrics at the end of each second, until the site has stopped.
 async fn count_deliveries(site: Weak<Site>, node: Node) -> Option<()> {
-    let (probe, mut before) = (Probe::taking_any_certificate(), NodeCounts::default());
+    let (probe, mut before) = (Probe::new(), NodeCounts::default());
     loop {
         let second = clock::second_of(clock::now());
         clock::sleep_until(Timestamp::ZERO + Duration::from_secs(second + 1)).await;

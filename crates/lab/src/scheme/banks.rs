@@ -13,7 +13,6 @@ use tallyline_service::api::bank::{AccountState, Accounts};
 use tallyline_service::api::client;
 
 use crate::books::Balances;
-use crate::nodes::certificates::own_client;
 
 const PATIENCE: Duration = Duration::from_secs(60);
 /// A bank that was frozen in the middle of an answer is asked again after this long.
@@ -42,7 +41,7 @@ impl Banks {
         let network = devnet.network().clone();
         let urls = network.banks().map_while(|(_, bank)| bank.http.clone());
         let doors = urls.enumerate().map(|(index, url)| Ok((url, devnet.operator_token(index)?)));
-        Ok(Self { doors: doors.collect::<Result<_>>()?, network, client: own_client()? })
+        Ok(Self { doors: doors.collect::<Result<_>>()?, network, client: client::new()? })
     }
 
     pub fn indexes(&self) -> impl ExactSizeIterator<Item = BankIndex> + use<> {
@@ -72,7 +71,7 @@ impl Banks {
     /// Asks once for an account's allowance, and checks it. Without the holder's `passes`, the operator asks.
     pub async fn allowance(&self, account: &Account, passes: Option<&Passes>) -> Result<Allowance> {
         let (url, token) = &self.doors[account.bank.as_usize()];
-        let request = self.client.get(format!("{url}/v1/accounts/{account}"));
+        let request = self.client.get(format!("{url}/v1/accounts/{account}?fresh=false"));
         let state: AccountState = match passes {
             Some(passes) => passes.call(request, ALLOWANCE_PATIENCE).await?,
             None => client::call(request.bearer_auth(token), ALLOWANCE_PATIENCE).await?,
@@ -89,7 +88,7 @@ impl Banks {
                 self.client.get(format!("{url}/v1/accounts?limit={PAGE}{after}")).bearer_auth(token);
             let Accounts { accounts, next, .. } = client::call(request, PATIENCE).await?;
             for state in accounts.iter().filter(|state| !others.contains(&state.account)) {
-                balances.add(&state.account, state.balance.try_into()?);
+                balances.add(&state.account, state.balance.context("the bank gives no balance")?.try_into()?);
             }
             let Some(next) = next else { return Ok(balances) };
             after = format!("&after={next}");

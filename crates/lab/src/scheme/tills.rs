@@ -57,11 +57,14 @@ pub async fn serve(
     }
 }
 
-/// Tells `record`, again and again, how late this runtime's threads wake a task.
-pub async fn probe(record: impl Fn(Duration)) {
+/// Records how late the tills' threads wake a task, from their first payment on.
+pub async fn probe(heard: Arc<Mutex<Heard>>) {
     loop {
         let due = Instant::now() + PROBE_EVERY;
         tokio::time::sleep_until(due.into()).await;
-        record(due.elapsed());
+        let mut heard = heard.lock();
+        if heard.payments.count > 0 {
+            heard.lateness.record(due.elapsed());
+        }
     }
 }

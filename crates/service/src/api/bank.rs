@@ -2,7 +2,7 @@
 //!
 //! | Route | Who | Answer |
 //! |---|---|---|
-//! | `GET /v1/accounts/{account}` | anyone | [`AccountState`]; 403 `account_frozen`, `account_closed`; 404 `unknown_account`; 503 `catching_up` |
+//! | `GET /v1/accounts/{account}` | anyone | [`AccountQuery`] → [`AccountState`]; 403 `account_frozen`, `account_closed`; 404 `unknown_account`; 503 `catching_up` |
 //! | `GET /v1/accounts/{account}/credits/{id}` | anyone | [`CreditQuery`] → [`AccountState`], if that payment is in its balance; 404 `not_credited`, with the same `horizon` |
 //! | `POST /v1/accounts/{account}/releases` | anyone | [`Release`] → [`AccountState`], once the votes are counted; 422 `invalid_proof` |
 //! | `GET /v1/accounts` | the operator | [`ListQuery`] → [`Accounts`] |
@@ -13,7 +13,6 @@
 //! | `PUT /v1/accounts/{account}/deposits/{name}`, `…/withdrawals/{name}` | the operator | [`Sum`] moves money; `GET` gives the [`Transfer`] |
 //! | `POST /v1/orders` | the operator | lines of [`OrderLine`] → lines of [`OrderResult`] |
 //! | `GET /v1/events`, `/v1/statement`, `/v1/accounts/{account}/statement` | the operator | See `docs/bank.md`. |
-//! | `GET /v1/recovery`; `POST …/skip`, `…/complete` | the operator | [`Recovery`], for when every archive has lost some of the treasury's history |
 //!
 //! The operator sends `Authorization: Bearer <token>`. An order is answered with the [`AccountState`] once it is in effect, and
 //! it is safe to repeat it. One that gets 503 may still take effect. An unfreeze, a new key and a daily limit need a [`ChangeQuery`].
@@ -32,9 +31,6 @@ pub use crate::passes::IssuedPass;
 pub const KEY_REPLACED: &str =
     "its key has been replaced, so no customer can pay; restart it with the new key file";
 
-/// The `detail` of the 503 with which a restored bank answers for an account that it lacks, while it serves others.
-pub const PARTLY_RESTORED: &str =
-    "it was restored, and its operator has not yet said that its accounts are complete";
 /// How the `detail` of `unknown_account` begins if the account is at another bank. The index of the one that answers follows.
 pub const THIS_IS_BANK: &str = "this is bank";
 /// The name of the deposit with which an account begins format 2. Its further parts, and what the operator may add, have names
@@ -51,9 +47,11 @@ pub struct AccountState {
     #[serde(default)]
     pub state: State,
     /// What it owns: `deposited` and `received`, less `paid` and `withdrawn`. Payments that the bank has yet to hear of are left out.
-    #[serde(default, with = "text")]
-    #[schema(value_type = String)]
-    pub balance: u128,
+    ///
+    /// It is absent only if an earlier release of the bank skipped lost history, since payments out of the account may then be lost.
+    #[serde(default, with = "text::optional", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub balance: Option<u128>,
     /// The sum of its confirmed payments to others.
     #[serde(default, with = "text")]
     #[schema(value_type = String)]
@@ -70,12 +68,12 @@ pub struct AccountState {
     #[serde(with = "text")]
     #[schema(value_type = String)]
     pub deposited: u128,
-    /// The sum of the confirmed payments to it from others, but for those that are held after a skip.
+    /// The sum of the confirmed payments to it from others, but for those that are `held`.
     #[serde(with = "text")]
     #[schema(value_type = String)]
     pub received: u128,
-    /// The part of `balance` that cannot be spent, because `limit` has reached the end of the line, at 2⁶³ − 2. After a skip of lost
-    /// history it also has the payments that may have gone back. Those count in `limit`, but not in `balance` or `received`.
+    /// The part of `balance` that cannot be spent, because `limit` has reached the end of the line, at 2⁶³ − 2. If an earlier release
+    /// skipped lost history, it also has the payments that may have gone back. Those count in `limit`, but not in `balance` or `received`.
     #[serde(default, with = "text")]
     #[schema(value_type = String)]
     pub held: u128,
@@ -107,11 +105,11 @@ pub struct AccountState {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub signature: Option<Signature>,
-    /// If present, some archive says that it may lack history. Credits and releases for payments
-    /// issued at or before this time may be missing, if the bank never heard of them. What it has once counted stays.
+    /// If present, credits and releases for payments that were issued at or before this time may be missing. What the bank has once
+    /// counted stays.
     ///
-    /// It is also present while some archive has not been read to its end since the bank started, and while a bank that
-    /// has skipped lost history waits for its operator to repeat its orders.
+    /// It is absent only if the bank has read a majority of the archives to their ends since the request came, and each of those had
+    /// lost no history and had just shown itself level with the validators.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub horizon: Option<Timestamp>,
@@ -146,6 +144,15 @@ pub struct Unsettled {
     pub payment: PaymentId,
     /// Whether the bank still holds its amount back. Until it has given that back, the payment does not count as dead.
     pub held: bool,
+}
+
+/// Asks for an account.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct AccountQuery {
+    /// The bank first polls the archives, for at most 2 s, unless this is false. It then answers at once, and with a `horizon`, which
+    /// suits a client that wants only the allowance or the `generation`.
+    pub fresh: Option<bool>,
 }
 
 /// The rest of a payment's name, beside its id.
@@ -343,27 +350,6 @@ impl Release {
     pub fn max_bytes(validators: usize) -> usize {
         (1_000 + 2 * MAX_PROOF_BYTES_PER_VOTE * validators) * 4 / 3
     }
-}
-
-/// Which restore the operator has finished.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-#[serde(deny_unknown_fields)]
-pub struct CompleteQuery {
-    /// The `restore` that the bank showed before the orders were repeated.
-    #[param(maximum = 18446744073709551615u64)]
-    pub restore: Option<u64>,
-}
-
-/// How the bank stands after skipping history that every archive has lost.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Recovery {
-    /// Names the restore, while the bank waits for its operator to repeat its orders.
-    pub restore: Option<u64>,
-    /// It is always 0, since the bank has every account whose opening is in the history that it can read.
-    pub missing_accounts: u64,
-    /// How many orders have yet to be answered.
-    pub waiting_orders: usize,
 }
 
 impl AccountState {

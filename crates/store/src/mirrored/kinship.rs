@@ -4,6 +4,9 @@
 //! checksums. But a header links to the one before it. So a header that a file has itself vouches for all that comes before,
 //! whichever file that is read from. Damage can hide the header at which two logs part, so all that follows a file's last such header
 //! is searched for one that contradicts the other file.
+//!
+//! Finding none proves nothing, since the damage may cover them all. So a damaged record that no later header vouches for is
+//! written over only if what is left of it shows that it is the other file's record, or if a crash explains the damage.
 
 use std::collections::BTreeSet;
 
@@ -12,6 +15,7 @@ use crate::disk::SECTOR_BYTES;
 use crate::name::SegmentId;
 use crate::record::{HEADER_BYTES, Header};
 use crate::segment::{MAX_RECORDS, PAGE_BYTES, Segment};
+use crate::watermark::Watermark;
 
 const SECTOR: usize = SECTOR_BYTES as usize;
 
@@ -45,6 +49,21 @@ impl Reading {
         [start, start + HEADER_BYTES - 1].iter().any(|at| self.unread_sectors.contains(&(at / SECTOR)))
     }
 
+    /// Whether the bytes at `start` are this header with only its fields, or only its checksum, damaged. Either covers its link.
+    fn has_remains_of(&self, header: &Header, id: SegmentId, start: usize) -> bool {
+        let mut whole = Vec::new();
+        header.encode(id, &mut whole);
+        let split = HEADER_BYTES - size_of::<u32>();
+        let own = self.bytes.get(start..start + HEADER_BYTES);
+        own.is_some_and(|own| own[..split] == whole[..split] || own[split..] == whole[split..])
+    }
+
+    /// Whether the file has readable bytes in place of this record, and they are not its contents.
+    fn differs_from(&self, header: &Header, start: usize) -> bool {
+        let contents = self.bytes.get(start + HEADER_BYTES..);
+        !self.hides_header_at(start) && contents.is_some_and(|it| !header.matches(it))
+    }
+
     /// The whole headers from an offset on, with their starts. Those that `other` has in the same place are left out: they tell no
     /// two logs apart, and may be a record's contents.
     fn own_headers(&self, other: &Self, id: SegmentId, from: usize) -> impl Iterator<Item = (usize, Header)> {
@@ -68,10 +87,10 @@ fn contradicts(edges: &[Edge], id: SegmentId, start: usize, header: &Header) -> 
     }
 }
 
-/// Fails if the pair's files have gone different ways, or if a read error may hide that.
-pub(super) fn check(&Pair { ref disks, id, end, .. }: &Pair, files: [&Segment; 2]) -> Result<()> {
+/// Fails if the pair's files have gone different ways, or if damage or a read error may hide that.
+pub(super) fn check(&Pair { ref disks, id, end, is_closed }: &Pair, files: [&Segment; 2]) -> Result<()> {
     let readings = [Reading::of(files[0])?, Reading::of(files[1])?];
-    // For each file, the number and the start of each record after the last whose header it has itself.
+    // For each file, the header and the start of each record after the last that it vouches for itself.
     let mut unvouched = [Vec::new(), Vec::new()];
     let (mut start, mut link, mut needed_bytes) = (0, 0, usize::MAX);
     let mut edges = vec![Edge::default()];
@@ -82,11 +101,12 @@ pub(super) fn check(&Pair { ref disks, id, end, .. }: &Pair, files: [&Segment; 2
         });
         let Some(header) = headers[0].or(headers[1]) else { break };
         link = header.checksum(id);
-        for (own, unvouched) in headers.iter().zip(&mut unvouched) {
+        for ((own, unvouched), reading) in headers.iter().zip(&mut unvouched).zip(&readings) {
             match own {
                 Some(own) if own.checksum(id) != link => return Err(MirrorError::Diverged(number)),
                 Some(_) => unvouched.clear(),
-                None => unvouched.extend((number < end).then_some((number, start))),
+                None if reading.has_remains_of(&header, id, start) => unvouched.clear(),
+                None => unvouched.extend((number < end).then_some((header, start))),
             }
         }
         start += header.record_bytes() as usize;
@@ -96,23 +116,34 @@ pub(super) fn check(&Pair { ref disks, id, end, .. }: &Pair, files: [&Segment; 2
         }
     }
     for (side, (reading, unvouched)) in readings.iter().zip(unvouched).enumerate() {
-        let (Some(&(number, first)), Some(&(_, last))) = (unvouched.first(), unvouched.last()) else {
+        let (Some(&(Header { number, .. }, first)), Some(&(_, last))) = (unvouched.first(), unvouched.last())
+        else {
             continue;
         };
         let mut later = reading.own_headers(&readings[1 - side], id, first);
         if let Some((_, header)) = later.find(|(start, header)| contradicts(&edges, id, *start, header)) {
             return Err(MirrorError::Diverged(header.number));
         }
-        let is_hidden = |&(_, start): &(u64, usize)| reading.hides_header_at(start);
-        if !unvouched.iter().any(is_hidden) {
-            continue;
-        }
         // No header follows a file's last, so there its length has to do. A crash can leave one copy longer, and tear its page.
         let is_torn =
             needed_bytes <= reading.bytes.len() && last - first < PAGE_BYTES as usize + HEADER_BYTES;
-        let ends_alike = readings[0].bytes.len() == readings[1].bytes.len() || is_torn;
-        if !(ends_alike && unvouched.iter().all(is_hidden)) {
-            return Err(MirrorError::Unproven { folder: disks[side].name(), record: number });
+        let are_equally_long = readings[0].bytes.len() == readings[1].bytes.len();
+        let unproven = || MirrorError::Unproven { folder: disks[side].name(), record: number };
+
+        let is_hidden = |&(_, start): &(Header, usize)| reading.hides_header_at(start);
+        if unvouched.iter().any(is_hidden)
+            && !((are_equally_long || is_torn) && unvouched.iter().all(is_hidden))
+        {
+            return Err(unproven());
+        }
+        // Two logs that have parted do not fill a file to the same length, and an append leaves bytes beyond the noted records.
+        let was_appending = is_torn && readings.iter().any(|it| it.bytes.len() > needed_bytes);
+        if let Some((header, _)) = unvouched.iter().find(|(header, start)| reading.differs_from(header, *start))
+            && !(was_appending || (is_closed && are_equally_long))
+            // A crash while this copy was being filled leaves such bytes too, but only beyond the records that it had noted.
+            && header.number < Watermark::recover(&*disks[side], &disks[side].list()?, "owed")?.value
+        {
+            return Err(unproven());
         }
     }
     Ok(())

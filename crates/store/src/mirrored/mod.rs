@@ -30,7 +30,7 @@ pub enum MirrorError {
     #[error("the two copies have gone different ways at record {0}")]
     Diverged(u64),
     #[error(
-        "the copy in {folder} cannot be read from record {record} on, and the other may not be of the same log, so neither file was changed; check that disk, and keep both copies, since each may hold records that the other lacks; to start from one alone, move the other aside"
+        "the copy in {folder} is damaged or unreadable from record {record} on, and the other may not be of the same log, so neither file was changed; check that disk, and keep both copies, since each may hold records that the other lacks; to start from one alone, move the other aside"
     )]
     Unproven { folder: String, record: u64 },
     #[error(

@@ -35,6 +35,9 @@ pub struct FeedQuery {
     /// come whole.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub ids: bool,
+    /// Asks for a page that is `fresh`, which may take 2 s more.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub fresh: bool,
 }
 
 /// Confirmed payments to and from a bank's accounts, and votes for void payments from them.
@@ -50,6 +53,10 @@ pub struct FeedPage {
     /// If not null, the archive has lost history, and this may be incomplete. See its status.
     #[schema(value_type = Option<u64>)]
     pub horizon: Option<Timestamp>,
+    /// Whether the validators have shown, since the question came, that the archive has seen every payment that had a receipt by then.
+    /// It is false unless that was asked for. A payment is listed once all its votes are here, which may be a moment later.
+    #[serde(default)]
+    pub fresh: bool,
     /// Most of the confirmed payments, as an extract in its wire encoding.
     pub extract: Base64,
     /// The receipts of the others, as proof files.
@@ -89,7 +96,7 @@ pub enum FeedError {
 impl FeedPage {
     /// The part of history for which the feed speaks, if this page is its last.
     pub fn coverage(&self) -> Coverage {
-        Coverage::new(self.horizon, self.caught_up_to, false)
+        Coverage::new(self.horizon, self.caught_up_to, self.fresh)
     }
 
     /// The payments that it only names.

@@ -1,18 +1,40 @@
-//! The payments that may have gone back by an order which the operator has given up as lost.
+//! Reading the books of a bank that *skipped* lost history. Earlier releases let an operator do that, and this one only keeps what
+//! they stored meaning the same. Nothing here applies to any other bank.
 //!
+//! A skip gave up some of the bank's orders, so a payment from before it may have gone back by an order that is lost.
 //! Such a payment is *held*: it is neither credited nor part of the balance, until the operator deposits it under its id or its
 //! pay-back turns up. It stays in the limit, since a pay-back has used up as many points of the line as the payment added.
-//! So if the payment is lost too, a deposit named [`WENT_BACK`] and its id takes its place, and is held.
+//! So if the payment is lost too, a deposit named [`WENT_BACK`] and its id took its place, and is held. No new one can be made.
 //!
 //! Such a deposit is also the operator's word that the pay-back was made. Until that turns up, the payment is *written off*.
 
 use tallyline_protocol::{Amount, Format, Offset, PaymentId, PublicKey, Range, Timestamp};
 
-use super::payments::WENT_BACK;
 use super::{Books, Key, Made, Movement, Posting, Rows, decode};
 use crate::Result;
 
+/// Comes before the id in the name of a deposit that stands for a payment which the bank has paid back.
+pub(super) const WENT_BACK: &str = "went-back:";
+
 impl<R: Rows> Books<R> {
+    /// The time up to which payments and orders may be missing, if the bank has skipped.
+    pub fn skipped_until(&self) -> Option<Timestamp> {
+        let overview = &self.overview;
+        overview.kept_until.max(overview.lost_until).or(overview.restore.map(|_| Timestamp::ZERO))
+    }
+
+    /// A skip made both of the bank's own lines go on from `point`, since nobody could prove what was lost below it.
+    pub(super) fn skip_own_lines(&mut self, point: Offset) -> Result<()> {
+        let second = self.treasury.pays_back_from().key;
+        for account in [self.treasury.key, second] {
+            let standing = self.standing_mut(&account)?;
+            standing.settled.insert(Range::below(point));
+            standing.floor = standing.floor.max(point);
+        }
+        // Unlike the treasury, the second account pays only within its limit.
+        self.raise_limit(&second, |it| it.released += u128::from(point.0.saturating_sub(it.limit().0)))
+    }
+
     pub(super) fn is_held(&self, issued_at: Timestamp, id: &PaymentId, posting: &Posting) -> Result<bool> {
         let &Posting { format, payer, payee, .. } = posting;
         let is_to_a_customer = payee.bank == self.treasury.bank && !payee.is_the_banks();
@@ -92,13 +114,6 @@ impl<R: Rows> Books<R> {
             standing.floor = standing.floor.max(Offset(total));
         }
         Ok(())
-    }
-
-    /// Whether a deposit of this name would say that a payment went back, which the books have credited.
-    pub fn names_a_credit_as_gone(&self, account: &PublicKey, name: &str) -> Result<bool> {
-        let Some(id) = name.strip_prefix(WENT_BACK).and_then(|id| id.parse().ok()) else { return Ok(false) };
-        self.posting_to(account, &id)?
-            .map_or(Ok(false), |(issued_at, _)| self.is_credited(account, issued_at, &id))
     }
 
     /// Raises `lost_until`, and counts the payments in the books that this puts in doubt.

@@ -1,0 +1,94 @@
+//! Asking one archive for the rest of its feeds whenever a read is waiting. [`Polls`](super::polls::Polls) judges the answers.
+//!
+//! The feeds are followed all the time, but by requests that the archive holds for seconds, and that began before the read did. So
+//! a poll makes requests of its own, from the saved cursors. It moves no cursor, and crediting never waits for it.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallyline_poll::Coverage;
+use tallyline_protocol::{ServiceInfo, Timestamp};
+use tallyline_service::api::archive::FeedQuery;
+use tokio::time::{sleep, timeout};
+
+use super::Follower;
+use super::catch_up::Kind;
+use super::delivered::Delivered;
+use super::pages::{Checked, Pages};
+use super::polls::{Covered, Outcome};
+use crate::{Error, Result};
+
+/// How long a read waits for the archives. It is less than a wallet waits for its allowance. Running out only ever adds a horizon.
+pub const PATIENCE: Duration = Duration::from_secs(2);
+/// However many reads come, an archive is asked no sooner than this after its last answer, or after its last failure.
+const AFTER_AN_ANSWER: Duration = Duration::from_millis(5);
+const AFTER_A_FAILURE: Duration = Duration::from_millis(100);
+
+pub struct Poller {
+    pub follower: Follower,
+    pub delivered: Arc<Delivered>,
+    pub archive: ServiceInfo,
+    pub credits: Pages,
+    pub exceptions: Pages,
+}
+
+impl Poller {
+    /// Runs until the bank's own disk fails.
+    pub async fn run(self) -> Result<Infallible> {
+        let (mut questions, mut question, mut is_silent) = (self.follower.questions.subscribe(), 0, false);
+        loop {
+            // No read waits for a silent archive, so it is asked again unprompted.
+            let is_due = questions.wait_for(|&latest| is_silent || latest > question);
+            question = *is_due.await.or(Err(Error::Stopping))?;
+            let outcome = match timeout(PATIENCE, self.read_both()).await {
+                Ok(covered) => covered?.map_or(Outcome::Failed, Outcome::Answered),
+                Err(_) => Outcome::Silent,
+            };
+            is_silent = matches!(outcome, Outcome::Silent);
+            self.follower.polls.send_modify(|it| it.handle_outcome(self.archive.link_key, question, outcome));
+            sleep(if matches!(outcome, Outcome::Answered(_)) { AFTER_AN_ANSWER } else { AFTER_A_FAILURE })
+                .await;
+        }
+    }
+
+    async fn read_both(&self) -> Result<Option<Covered>> {
+        let Some(credits) = self.read(&self.credits, true).await?.filter(|it| it.is_fresh) else {
+            return Ok(None);
+        };
+        // This request comes after the archive has shown itself level with the validators, so it need not show that again.
+        let Some(mut exceptions) = self.read(&self.exceptions, false).await? else { return Ok(None) };
+        exceptions.is_fresh = true;
+        if self.follower.health.lock().has_had_all_exceptions(&self.archive) {
+            exceptions.whole_since = Timestamp::ZERO;
+        }
+        Ok(Some(Covered { credits, exceptions }))
+    }
+
+    /// What a feed covers, once all that it lists is on the bank's disks.
+    async fn read(&self, pages: &Pages, fresh: bool) -> Result<Option<Coverage>> {
+        let (bank, mut is_fresh) = (&self.follower.bank, false);
+        let cursor = bank.cursor(pages.name()).await?;
+        let mut query = FeedQuery { cursor, wait_ms: Some(0), ids: true, fresh };
+        loop {
+            let Ok(page) = pages.fetch(&query).await else { return Ok(None) };
+            // Ids cost little. But a backlog of exceptions would be verified twice, so that is left to the feed's follower.
+            let goes_on = pages.kind == Kind::Credits && query.cursor.as_ref() != Some(&page.cursor);
+            let Some(ids) = page.names().ok().filter(|_| goes_on || !page.more) else { return Ok(None) };
+            let Checked { page, feed, errors } =
+                pages.check(page).await.await.map_err(std::io::Error::other)?;
+            if !errors.is_empty() {
+                return Ok(None);
+            }
+            if !(feed.confirmed.is_empty() && feed.void.is_empty()) {
+                bank.take_feed(&feed, None).await?;
+            }
+            self.delivered.until_saved(ids).await?;
+            is_fresh |= page.fresh;
+            if !page.more {
+                return Ok(Some(Coverage { is_fresh, ..page.coverage() }));
+            }
+            query = FeedQuery { cursor: Some(page.cursor), fresh: false, ..query };
+        }
+    }
+}
