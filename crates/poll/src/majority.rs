@@ -1,9 +1,7 @@
 //! The arithmetic of a majority. It is always of all the listed archives, never of those that answered.
 
-/// The fewest archives that are more than half of those `listed`: one of one, both of two, two of three, three of four.
-pub const fn majority(listed: usize) -> usize {
-    listed / 2 + 1
-}
+// The number is the protocol's, since it also says how many signed expiries make a proof.
+pub use tallyline_protocol::majority;
 
 /// Whether `count` archives are a majority of those `listed`. With none listed there is no majority.
 pub const fn is_majority(count: usize, listed: usize) -> bool {

@@ -131,6 +131,11 @@ impl SignedExpiry {
     }
 }
 
+/// The fewest archives that are more than half of those `listed`: one of one, both of two, two of three, three of four.
+pub const fn majority(listed: usize) -> usize {
+    listed / 2 + 1
+}
+
 impl Expired {
     /// Checks that a majority of the listed archives say that `request` has expired. A statement that does not hold is left out.
     pub fn verify(
@@ -140,7 +145,7 @@ impl Expired {
     ) -> Result<Self, ExpiryError> {
         let archives: BTreeSet<_> =
             statements.iter().flat_map(|signed| signed.verify(network, request)).collect();
-        let (held, needed) = (archives.len(), network.file().archives.len() / 2 + 1);
+        let (held, needed) = (archives.len(), majority(network.file().archives.len()));
         if held >= needed {
             Ok(Self(request.expires_at))
         } else {

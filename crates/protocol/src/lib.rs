@@ -88,7 +88,7 @@ pub use currency::Currency;
 pub use death::{Death, DeathProof};
 pub use drafts::{DraftError, Drafts};
 pub use evidence::{Conviction, Evidence, PaymentVote, SealOrVote};
-pub use expiry::{Expired, Expiry, ExpiryError, SignedExpiry};
+pub use expiry::{Expired, Expiry, ExpiryError, SignedExpiry, majority};
 pub use extract::Extract;
 pub use fate::{CastVote, Count, Fate, FirstVotes, Standing, Tally};
 pub use file::{FileError, ProofFile, Verdict};

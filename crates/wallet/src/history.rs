@@ -9,27 +9,24 @@ use futures_util::StreamExt;
 use futures_util::future::{join_all, try_join_all};
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use reqwest::RequestBuilder;
-use serde::de::DeserializeOwned;
-use tallyline_link::Backoff;
 use tallyline_payer::{Inquiry, Listed, Settlement};
 use tallyline_poll::{Answer, Coverage, Need, Poll, Verdict, Why};
 use tallyline_protocol::{
     Account, Offset, PROMISED, PayBack, Payment, PaymentId, ProofFile, Terms, Timestamp, wire,
 };
 use tallyline_service::amendments::once_learned;
-use tallyline_service::api::archive::{History, Lookup, PaymentStatus, Settled, State, Status};
+use tallyline_service::api::archive::{Lookup, PaymentStatus, Settled, State, Status};
 use tallyline_service::api::client::{CallError, call};
 use tallyline_service::api::text::Base64;
-use tallyline_service::{Passes, archives};
+use tallyline_service::archives;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::archive::{Archive, PAGE, lie};
 use crate::inquiry::{PATIENCE, unheard};
 use crate::old_line::OldLineReader;
 use crate::{Error, Fate, Inquirer, POLL};
 
-pub(crate) const PAGE: u32 = 500;
 /// Each so many payments that an archive lists earn it the same patience again. So a list of any length is read to its end,
 /// while a liar cannot go on for ever with pages that are empty.
 const PAYMENTS_PER_PATIENCE: usize = 100;
@@ -48,28 +45,6 @@ pub(crate) struct Lists {
     pub is_checked: bool,
     /// Why none came to the end, if none did.
     pub failure: Option<Error>,
-}
-
-pub(crate) fn lie(how: &str) -> CallError {
-    CallError::Malformed(how.to_owned())
-}
-
-/// Waits out an archive that asks for a slower pace.
-pub(crate) async fn page<T: DeserializeOwned>(
-    passes: &Passes,
-    request: impl Fn() -> RequestBuilder,
-) -> Result<T, CallError> {
-    let (deadline, mut backoff) = (Instant::now() + PATIENCE, Backoff::new());
-    loop {
-        match passes.call(request(), PATIENCE).await {
-            Err(CallError::Refused(problem))
-                if matches!(&*problem.code, "busy" | "rate_limited") && Instant::now() < deadline =>
-            {
-                backoff.wait().await
-            }
-            page => return page,
-        }
-    }
 }
 
 impl Inquirer {
@@ -127,10 +102,10 @@ impl Inquirer {
         let need =
             if wants_fresh { Need::since(Timestamp::ZERO).fresh() } else { Need::since(Timestamp::ZERO) };
         let (payments, finished) = (Mutex::new(Vec::new()), Notify::new());
-        let read = async |archive: &str| {
+        let read = async |archive: &Archive<'_>| {
             // A failure here is only logged, since the payer asks again for as long as it lacks a receipt of format 1.
             if let Err(error) = self.read_old_line(archive, account, reader).await {
-                tracing::debug!(archive, %error, "cannot read the line of format 1");
+                tracing::debug!(archive = archive.url, %error, "cannot read the line of format 1");
             }
             self.read_settled(archive, account, reader).await?;
             let (listed, mut coverage) =
@@ -154,8 +129,8 @@ impl Inquirer {
                 }
             }
         };
-        let listed = self.archives();
-        let visits = Vec::from_iter(listed.iter().map(|it| read(&it.http)));
+        let listed = self.each_archive();
+        let visits = Vec::from_iter(listed.iter().map(&read));
         let verdict: Option<Verdict<(), CallError>> = match is_thorough && !wants_fresh {
             true => tokio::select! {
                 answers = join_all(visits) => Some(Poll::judge(need, answers)),
@@ -175,8 +150,8 @@ impl Inquirer {
     /// Takes every proof of the line that any archive has, and fails unless each has answered. One honest archive may be the
     /// only one with a proof, so no majority will do.
     pub(crate) async fn exhaust_line(&self, account: Account, reader: &impl LineReader) -> Result<(), Error> {
-        let archives = self.archives();
-        let read = async |archive: &str| {
+        let archives = self.each_archive();
+        let read = async |archive: &Archive<'_>| {
             if reader.wants_old().0 {
                 self.read_old_receipts(archive, account, reader).await?;
             }
@@ -186,7 +161,7 @@ impl Inquirer {
         };
         loop {
             let known = reader.known();
-            let lists = try_join_all(Vec::from_iter(archives.iter().map(|it| read(&it.http)))).await;
+            let lists = try_join_all(Vec::from_iter(archives.iter().map(&read))).await;
             lists.map_err(Error::NotEveryArchive)?.first().ok_or(Error::NoArchive)?;
             // Otherwise one may have filled the hole at which another stopped.
             if reader.known() == known {
@@ -199,13 +174,13 @@ impl Inquirer {
     /// the reader has proofs for all that the bank knows to be settled. A bank that hangs holds up a list only briefly.
     async fn is_spared(
         &self,
-        archive: &str,
+        archive: &Archive<'_>,
         horizon: Timestamp,
         account: Account,
         reader: &impl LineReader,
     ) -> bool {
         let settled = async {
-            let request = self.http().await.ok()?.get(format!("{archive}/v1/status"));
+            let request = self.http().await.ok()?.get(format!("{}/v1/status", archive.url));
             let status: Status = call(request, PATIENCE).await.ok()?;
             let has_skipped = status.validators.iter().any(|log| log.whole_since.is_some());
             (has_skipped && Some(horizon) <= status.horizon).then_some(())?;
@@ -229,8 +204,8 @@ impl Inquirer {
     /// Whether verified receipts show that its payee has paid a payment back in full. A no needs a majority of the archives.
     /// With no archive listed there is nobody who could say otherwise, so the answer is no.
     pub(crate) async fn is_returned(&self, original: &Terms) -> Option<bool> {
-        let listed = self.archives();
-        let visits = listed.iter().map(|it| self.find_return(&it.http, original));
+        let listed = self.each_archive();
+        let visits = listed.iter().map(|it| self.find_return(it, original));
         match archives::ask(Need::since(original.issued_at).fresh(), visits, sleep(3 * PATIENCE)).await {
             Verdict::Found(()) => Some(true),
             Verdict::Absent(_) => Some(false),
@@ -240,43 +215,39 @@ impl Inquirer {
 
     /// Reads one archive's pay-backs of a payment until they come to its whole amount. Anyone can write a pay-back's reference,
     /// so the real ones may be on any page.
-    async fn find_return(&self, archive: &str, original: &Terms) -> Result<Answer<()>, CallError> {
+    async fn find_return(&self, archive: &Archive<'_>, original: &Terms) -> Result<Answer<()>, CallError> {
         let (id, way_back) = (original.id(self.network()), (original.payee.pays_back_from(), original.payer));
-        let url = format!("{archive}/v1/payments?pays_back={id}&limit={PAGE}&fresh=true");
-        let (http, mut amounts) = (self.http().await?, HashMap::new());
-        let (mut cursor, mut coverage) = (None::<String>, Coverage::ALL);
-        loop {
-            let found: History = page(&self.passes, || http.get(&url).query(&[("cursor", &cursor)])).await?;
-            let confirmed = found.payments.iter().filter(|it| it.state == State::Confirmed);
-            for status in confirmed.filter(|it| (it.payer, it.payee) == way_back) {
-                let terms = self.receipt_at(archive, status.id).await?.receipt.payment().terms;
-                let is_back = (terms.payer, terms.payee) == way_back
-                    && PayBack::from_reference(&terms.reference).is_some_and(|it| it.original == id);
-                if !is_back || amounts.insert(status.id, u128::from(terms.amount.0)).is_some() {
-                    return Err(lie("it lists what is no new pay-back of the payment"));
-                }
+        let pays_back = |it: &Terms| {
+            (it.payer, it.payee) == way_back
+                && PayBack::from_reference(&it.reference).is_some_and(|it| it.original == id)
+        };
+        let (mut pages, mut amounts) =
+            (archive.pages(format!("payments?pays_back={id}&limit={PAGE}&fresh=true")), HashMap::new());
+        while let Some(page) = pages.next().await? {
+            for (payment, _) in
+                page.iter().filter(|(it, status)| status.state == State::Confirmed && pays_back(&it.terms))
+            {
+                let paid = archive.receipt(payment.id(self.network())).await?;
+                amounts.insert(paid.confirmation.id(), u128::from(payment.terms.amount.0));
             }
             if amounts.values().sum::<u128>() >= original.amount.0.into() {
                 return Ok(Answer::Found(()));
             }
-            (coverage, cursor) = (coverage.and(found.coverage()), found.next);
-            if cursor.is_none() {
-                return Ok(Answer::Nothing(coverage));
-            }
         }
+        Ok(Answer::Nothing(pages.coverage))
     }
 
     async fn read_settled(
         &self,
-        archive: &str,
+        archive: &Archive<'_>,
         account: Account,
         reader: &impl LineReader,
     ) -> Result<(), CallError> {
-        let (http, network) = (self.http().await?, self.network());
+        let network = self.network();
         loop {
             let from = reader.known();
-            let url = format!("{archive}/v1/accounts/{account}/settled?from={from}");
-            let settled: Settled = match page(&self.passes, || http.get(&url)).await {
+            let settled: Settled = match archive.get(&format!("accounts/{account}/settled?from={from}")).await
+            {
                 // This is no failure. The archive has no more proofs for now, and its list will say whether it may lack anything.
                 Err(CallError::Refused(problem)) if problem.code == "catching_up" => return Ok(()),
                 settled => settled?,
@@ -311,37 +282,30 @@ impl Inquirer {
     /// The account's payments above a point, and what the archive says that its list covers.
     async fn read_list(
         &self,
-        archive: &str,
+        archive: &Archive<'_>,
         account: Account,
         above: Offset,
         wants_fresh: bool,
     ) -> Result<(Vec<Listed>, Coverage), CallError> {
-        let url =
-            format!("{archive}/v1/accounts/{account}/payments?direction=outgoing&above={above}&limit={PAGE}");
-        let (http, started) = (self.http().await?, Instant::now());
-        let (mut found, mut cursor) = (HashMap::<PaymentId, Listed>::new(), None::<String>);
-        let mut coverage = Coverage::ALL;
-        while started.elapsed() < PATIENCE * (1 + found.len().div_ceil(PAYMENTS_PER_PATIENCE)) as u32 {
-            // The later pages are read later still, so they are fresh if the first is.
-            let fresh = (wants_fresh && cursor.is_none()).then_some(true);
-            let request = || http.get(&url).query(&[("cursor", &cursor)]).query(&[("fresh", fresh)]);
-            let list: History = page(&self.passes, request).await?;
-            coverage = coverage.and(Coverage { is_fresh: list.fresh || cursor.is_some(), ..list.coverage() });
-            let payments: Result<Vec<Payment>, _> =
-                list.payments.iter().map(|it| wire::decode(&it.payment.0)).collect();
-            let payments = payments.map_err(|_| lie("it lists something that is not a payment"))?;
+        let path = format!(
+            "accounts/{account}/payments?direction=outgoing&above={above}&limit={PAGE}&fresh={wants_fresh}"
+        );
+        let (mut pages, mut found, started) =
+            (archive.pages(path), HashMap::<PaymentId, Listed>::new(), Instant::now());
+        while let Some(page) = pages.next().await? {
+            let (payments, statuses): (Vec<_>, Vec<_>) = page.into_iter().unzip();
             let check = || Result::<Vec<_>, _>::from_iter(Payment::verify_each(self.network(), &payments));
             let ids = once_learned(self.network(), check).await.ok();
             let ids = ids.filter(|_| payments.iter().all(|it| it.terms.payer == account));
             let ids = ids.ok_or_else(|| lie("it lists a payment that is not the account's"))?;
-            for ((id, payment), status) in ids.into_iter().zip(payments).zip(&list.payments) {
+            for ((id, payment), status) in ids.into_iter().zip(payments).zip(statuses) {
                 found.insert(id, Listed { payment, has_a_yes: status.votes > 0 });
             }
-            cursor = list.next;
-            if cursor.is_none() {
-                return Ok((found.into_values().collect(), coverage));
+            let patience = PATIENCE * (1 + found.len().div_ceil(PAYMENTS_PER_PATIENCE)) as u32;
+            if !pages.has_ended && started.elapsed() >= patience {
+                return Err(lie("it is too slow, or its list does not end"));
             }
         }
-        Err(lie("it is too slow, or its list does not end"))
+        Ok((found.into_values().collect(), pages.coverage))
     }
 }

@@ -5,14 +5,14 @@ use std::collections::BTreeSet;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tallyline_poll::{Answer, Coverage, Need, Verdict};
-use tallyline_protocol::{Account, MAX_ISSUED_AHEAD, PayBack, Payment, PaymentId, Terms, Timestamp, wire};
-use tallyline_service::api::archive::{History, State};
+use tallyline_protocol::{Account, MAX_ISSUED_AHEAD, PayBack, Payment, PaymentId, Terms, Timestamp};
+use tallyline_service::api::archive::State;
 use tallyline_service::api::client::CallError;
 use tallyline_service::archives;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-use crate::history::{PAGE, page};
+use crate::archive::{Archive, PAGE, lie};
 use crate::inquiry::PATIENCE;
 use crate::{Error, Inquirer};
 
@@ -56,8 +56,8 @@ impl Inquirer {
         since: Timestamp,
         most: usize,
     ) -> (BTreeSet<Listing>, bool) {
-        let (listed, found, finished) = (self.archives(), Mutex::new(BTreeSet::new()), Notify::new());
-        let visit = async |archive: &str| {
+        let (listed, found, finished) = (self.each_archive(), Mutex::new(BTreeSet::new()), Notify::new());
+        let visit = async |archive: &Archive<'_>| {
             let (list, coverage) = self.list_incoming(archive, account, since, most).await?;
             found.lock().extend(list);
             finished.notify_one();
@@ -69,30 +69,24 @@ impl Inquirer {
             while timeout(PATIENCE, finished.notified()).await.is_ok() {}
         };
         let verdict: Verdict<(), CallError> =
-            archives::ask(Need::since(since), listed.iter().map(|it| visit(&it.http)), stalled).await;
+            archives::ask(Need::since(since), listed.iter().map(&visit), stalled).await;
         (found.into_inner(), verdict.absent().is_some())
     }
 
     /// An archive lists the payment that it saw last first.
     async fn list_incoming(
         &self,
-        archive: &str,
+        archive: &Archive<'_>,
         account: Account,
         since: Timestamp,
         most: usize,
     ) -> Result<(BTreeSet<Listing>, Coverage), CallError> {
-        let url = format!(
-            "{archive}/v1/accounts/{account}/payments?direction=incoming&limit={}",
-            most.min(PAGE as usize)
-        );
-        let (http, mut found, mut cursor, mut idle) =
-            (self.http().await?, BTreeSet::new(), None::<String>, 0);
-        let mut coverage = Coverage::ALL;
-        while idle < MAX_IDLE_PAGES {
-            let (list, before): (History, _) =
-                (page(&self.passes, || http.get(&url).query(&[("cursor", &cursor)])).await?, found.len());
-            let confirmed = list.payments.iter().filter(|it| it.state == State::Confirmed);
-            for Payment { terms, .. } in confirmed.filter_map(|it| wire::decode(&it.payment.0).ok()) {
+        let mut pages =
+            archive.pages(format!("accounts/{account}/payments?direction=incoming&limit={}", most.min(PAGE)));
+        let (mut found, mut idle) = (BTreeSet::new(), 0);
+        while let Some(page) = pages.next().await? {
+            let before = found.len();
+            for (Payment { terms, .. }, _) in page.iter().filter(|(_, it)| it.state == State::Confirmed) {
                 if terms.payee == account && !terms.is_self_payment() && terms.issued_at >= since {
                     let pays_back = PayBack::from_reference(&terms.reference).map(|it| it.original);
                     found.insert(Listing {
@@ -102,18 +96,15 @@ impl Inquirer {
                     });
                 }
             }
-            let is_past = list
-                .payments
-                .iter()
-                .filter_map(|it| it.timestamp)
-                .max()
-                .is_some_and(|it| it + MAX_ISSUED_AHEAD < since);
-            coverage = coverage.and(list.coverage());
-            (cursor, idle) = (list.next, idle + usize::from(found.len() == before));
-            if cursor.is_none() || is_past || found.len() >= most {
-                return Ok((found, coverage));
+            let latest = page.iter().filter_map(|(_, it)| it.timestamp).max();
+            if latest.is_some_and(|it| it + MAX_ISSUED_AHEAD < since) || found.len() >= most {
+                break;
+            }
+            idle += usize::from(found.len() == before);
+            if idle >= MAX_IDLE_PAGES && !pages.has_ended {
+                return Err(lie("its list does not end"));
             }
         }
-        Err(CallError::Malformed("its list does not end".to_owned()))
+        Ok((found, pages.coverage))
     }
 }

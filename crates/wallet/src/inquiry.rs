@@ -14,7 +14,7 @@ use tallyline_protocol::{
     Account, Allowance, BankIndex, BankRefusal, Network, Payment, PaymentId, ProofFile, Receipt, ServiceInfo,
     Timestamp, VoidVotes, wire,
 };
-use tallyline_service::amendments::{Amendments, once_learned};
+use tallyline_service::amendments::Amendments;
 use tallyline_service::api::archive::{Filed, PaymentStatus, Proof, State, Status, VeiledStatus};
 use tallyline_service::api::bank::{AccountState, Release};
 use tallyline_service::api::client::{CallError, call};
@@ -22,6 +22,7 @@ use tallyline_service::api::text::Base64;
 use tallyline_service::{Passes, Problem, archives};
 use tokio::time::Instant;
 
+use crate::archive::Archive;
 use crate::lazy_client::LazyClient;
 use crate::{Error, Fate, POLL, Paid};
 
@@ -54,15 +55,6 @@ pub(crate) fn unheard(unknown: Unknown<CallError>) -> Error {
         Why::NoArchive => Error::NoArchive,
         _ => Error::Archive(unknown.failure.unwrap_or(CallError::Silent)),
     }
-}
-
-/// Checks what an archive gives as the receipt of the payment `id`.
-pub(crate) async fn verify_receipt(network: &Network, id: PaymentId, given: &Proof) -> Option<Paid> {
-    let check = || match ProofFile::decode(network, &given.proof.0).map(|it| Fate::verify(network, id, it)) {
-        Ok(Some(Fate::Paid(paid))) => Ok(paid),
-        _ => Err(()),
-    };
-    once_learned(network, check).await.ok()
 }
 
 /// Why validators refuse payments from one bank to another, by the amendments that are known.
@@ -158,7 +150,7 @@ impl Inquirer {
 
     /// A payment's receipt. There is none if a majority of the archives have never seen the payment, or if all say that they lack it.
     pub async fn receipt(&self, id: PaymentId) -> Result<Option<Paid>, Error> {
-        let visit = async |archive: &str| match self.receipt_at(archive, id).await {
+        let visit = async |archive: &Archive<'_>| match archive.receipt(id).await {
             Ok(paid) => Ok(Answer::Found(paid)),
             // Only `unknown_payment` says how far the archive has come. One that has some of the votes rules nothing out, since
             // another may have been handed the receipt.
@@ -172,19 +164,12 @@ impl Inquirer {
             }
             Err(error) => Err(error),
         };
-        let (listed, need) = (self.archives(), Need::since(Timestamp::ZERO).until(Timestamp(1)));
-        match archives::ask(need, listed.iter().map(|it| visit(&it.http)), pending::<()>()).await {
+        let (listed, need) = (self.each_archive(), Need::since(Timestamp::ZERO).until(Timestamp(1)));
+        match archives::ask(need, listed.iter().map(&visit), pending::<()>()).await {
             Verdict::Found(paid) => Ok(Some(paid)),
             Verdict::Absent(_) | Verdict::Unknown(Unknown { of_all: Some(_), .. }) => Ok(None),
             Verdict::Unknown(unknown) => Err(unheard(unknown)),
         }
-    }
-
-    /// One archive's receipt for a payment, verified.
-    pub(crate) async fn receipt_at(&self, archive: &str, id: PaymentId) -> Result<Paid, CallError> {
-        let request = self.http().await?.get(format!("{archive}/v1/payments/{id}/receipt"));
-        let paid = verify_receipt(&self.network, id, &self.passes.call(request, PATIENCE).await?).await;
-        paid.ok_or_else(|| CallError::Malformed("it gives a receipt that does not hold".to_owned()))
     }
 
     /// A time that a majority of the archives say their clocks have not passed. Nothing proves it.
@@ -268,7 +253,7 @@ impl Inquirer {
         &self.network
     }
 
-    /// Those that are listed now. Take them once for each question, so that its majority is of the list that was asked.
+    /// Those that are listed now.
     pub(crate) fn archives(&self) -> Vec<ServiceInfo> {
         self.amended().file().archives.clone()
     }

@@ -7,6 +7,7 @@
 //!
 //! The decisions, [`tallyline_payer::Payer`] and [`Dispatcher`], do no I/O. `examples/` has a wallet and a till.
 
+mod archive;
 mod courier;
 mod disk;
 mod error;

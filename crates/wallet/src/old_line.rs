@@ -4,13 +4,13 @@ use std::future::pending;
 
 use tallyline_poll::{Answer, Coverage, Need, Verdict};
 use tallyline_protocol::{Account, Endorsement, Offset, Payment, PaymentId, ProofFile, Receipt, wire};
-use tallyline_service::api::archive::{Endorsed, Lookup, PaymentStatus, Settled, State};
+use tallyline_service::api::archive::{Endorsed, PaymentStatus, Settled, State};
 use tallyline_service::api::client::CallError;
 use tallyline_service::api::text::Base64;
 use tallyline_service::archives;
 use tokio::time::Instant;
 
-use crate::history::{lie, page};
+use crate::archive::{Archive, lie};
 use crate::inquiry::{PATIENCE, unheard};
 use crate::{Error, Inquirer};
 
@@ -39,7 +39,7 @@ impl Inquirer {
     /// Reads from one archive whatever the reader wants.
     pub(crate) async fn read_old_line(
         &self,
-        archive: &str,
+        archive: &Archive<'_>,
         account: Account,
         reader: &impl OldLineReader,
     ) -> Result<(), CallError> {
@@ -60,11 +60,11 @@ impl Inquirer {
         account: Account,
         reader: &impl OldLineReader,
     ) -> Result<(), Error> {
-        let read = async |archive: &str| {
+        let read = async |archive: &Archive<'_>| {
             self.read_old_receipts(archive, account, reader).await.map(|()| Coverage::ALL)
         };
-        let listed = self.archives();
-        match archives::ask_word(Need::ANY, listed.iter().map(|it| read(&it.http)), pending::<()>()).await {
+        let listed = self.each_archive();
+        match archives::ask_word(Need::ANY, listed.iter().map(&read), pending::<()>()).await {
             Verdict::Absent(_) => Ok(()),
             Verdict::Unknown(unknown) => Err(unheard(unknown)),
         }
@@ -74,7 +74,10 @@ impl Inquirer {
     pub(crate) async fn judge_old_payments(&self, reader: &impl OldLineReader) {
         for (id, payment) in reader.unjudged() {
             let is_given_back = reader.wants_old().1.contains(&id);
-            let rules_out = async |archive: &str| match self.look_up_old(archive, payment, reader).await {
+            let rules_out = async |archive: &Archive<'_>| match self
+                .look_up_old(archive, payment, reader)
+                .await
+            {
                 _ if reader.unjudged().iter().all(|it| it.0 != id) => Ok(Answer::Found(())),
                 Ok(State::Lapsed | State::Dead) => Ok(Answer::Nothing(Coverage::ALL)),
                 // An archive gives no such answer while a log that it lacks could confirm the payment. Whether a liar's hidden
@@ -82,9 +85,8 @@ impl Inquirer {
                 Ok(State::Pending | State::Contested) if is_given_back => Ok(Answer::Nothing(Coverage::ALL)),
                 _ => Err(()),
             };
-            let listed = self.archives();
-            let verdict =
-                archives::ask(Need::ANY, listed.iter().map(|it| rules_out(&it.http)), pending::<()>());
+            let listed = self.each_archive();
+            let verdict = archives::ask(Need::ANY, listed.iter().map(&rules_out), pending::<()>());
             if verdict.await.absent().is_some() {
                 reader.take_lapsed(id);
             }
@@ -93,13 +95,11 @@ impl Inquirer {
 
     async fn look_up_old(
         &self,
-        archive: &str,
+        archive: &Archive<'_>,
         payment: Payment,
         reader: &impl OldLineReader,
     ) -> Result<State, CallError> {
-        let (http, lookup) = (self.http().await?, Lookup { payment: Base64(wire::encode(&payment)) });
-        let status: PaymentStatus =
-            page(&self.passes, || http.post(format!("{archive}/v1/payments/lookup")).json(&lookup)).await?;
+        let status = archive.look_up(&payment).await?;
         if let Some(receipt) = status.proof.and_then(|proof| self.old_receipt(&proof)) {
             take(reader, payment.terms.payer, *receipt.payment(), Some(receipt))?;
         }
@@ -108,14 +108,14 @@ impl Inquirer {
 
     pub(crate) async fn read_old_receipts(
         &self,
-        archive: &str,
+        archive: &Archive<'_>,
         account: Account,
         reader: &impl OldLineReader,
     ) -> Result<(), CallError> {
-        let (http, mut from, mut patient_until) = (self.http().await?, Offset(0), Instant::now() + PATIENCE);
+        let (mut from, mut patient_until) = (Offset(0), Instant::now() + PATIENCE);
         while Instant::now() < patient_until {
-            let url = format!("{archive}/v1/accounts/{account}/old-receipts?from={from}");
-            let receipts: Settled = page(&self.passes, || http.get(&url)).await?;
+            let receipts: Settled =
+                archive.get(&format!("accounts/{account}/old-receipts?from={from}")).await?;
             for proof in &receipts.proofs {
                 let receipt = self.old_receipt(proof).filter(|it| it.payment().terms.range().end > from);
                 let receipt = receipt.ok_or_else(|| lie("its old receipts do not go on"))?;
@@ -133,16 +133,15 @@ impl Inquirer {
 
     async fn read_unsettled(
         &self,
-        archive: &str,
+        archive: &Archive<'_>,
         id: PaymentId,
     ) -> Result<(Payment, Option<Receipt>), CallError> {
-        let (http, url) = (self.http().await?, format!("{archive}/v1/payments/{id}"));
-        let status = page::<PaymentStatus>(&self.passes, || http.get(format!("{url}?proof=true"))).await;
+        let status = archive.get::<PaymentStatus>(&format!("payments/{id}?proof=true")).await;
         if let Some(receipt) = status.ok().and_then(|it| self.old_receipt(&it.proof?)) {
             return Ok((*receipt.payment(), Some(receipt)));
         }
         // While a validator is away, an archive may not say where a payment stands. It gives the votes at any time.
-        let votes: Endorsed = page(&self.passes, || http.get(format!("{url}/endorsement"))).await?;
+        let votes: Endorsed = archive.get(&format!("payments/{id}/endorsement")).await?;
         let votes: Endorsement =
             wire::decode(&votes.endorsement.0).map_err(|_| lie("it gives what is no payment"))?;
         Ok((votes.payment, None))

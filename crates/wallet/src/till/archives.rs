@@ -5,21 +5,19 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures_util::future::{try_join_all, try_join3};
 use parking_lot::Mutex;
-use serde::de::DeserializeOwned;
 use tallyline_link::Backoff;
 use tallyline_poll::{Answer, Coverage, Need, reached_by_majority};
 use tallyline_protocol::{
-    Account, Expired, Fit, GiveUpStep, Kind, MAX_LIFETIME, Network, PROMISED, PayBack, Payment, PaymentId,
+    Account, Expired, Fit, GiveUpStep, Kind, MAX_LIFETIME, PROMISED, PayBack, Payment, PaymentId,
     PaymentRequest, Reference, RequestReference, SignedExpiry, Terms, Timestamp, wire,
 };
 use tallyline_service::amendments::Amendments;
-use tallyline_service::api::archive::{Awaited, History, RequestState, State};
+use tallyline_service::api::archive::{Awaited, RequestState, State};
 use tallyline_service::api::client::CallError;
 use tallyline_service::{Clock, Passes, SystemClock, archives};
 use tokio::time::{Instant, sleep};
@@ -27,10 +25,9 @@ use tokio::time::{Instant, sleep};
 use super::findings::{FRESH, Findings, Reach};
 use super::order::Order;
 use super::{VoteTimes, secrets};
-use crate::Paid;
-use crate::lazy_client::LazyClient;
+use crate::archive::{Archive, PAGE, lie};
+use crate::{Inquirer, Paid};
 
-const PAGE: usize = 500;
 /// An account that has paid more pages than this lately is not surveyed.
 const MAX_SURVEYED_PAGES: usize = 8;
 
@@ -57,12 +54,8 @@ pub enum Holdup {
 }
 
 pub(super) struct Archives {
-    network: Arc<Network>,
-    /// Each question goes to the archives that these list when it is asked.
-    amendments: Amendments,
+    inquirer: Inquirer,
     account: Account,
-    passes: Passes,
-    http: LazyClient,
     survey: tokio::sync::Mutex<Option<Survey>>,
 }
 
@@ -103,21 +96,13 @@ struct Visit<'a> {
     archives: &'a Archives,
     /// The archive's place in the list.
     place: usize,
-    url: String,
+    archive: Archive<'a>,
     shown: &'a Shown,
-    patience: Duration,
 }
 
 impl Archives {
     pub fn new(amendments: Amendments, account: Account, passes: Passes) -> Self {
-        Self {
-            network: amendments.network(),
-            amendments,
-            account,
-            passes,
-            http: LazyClient::default(),
-            survey: Default::default(),
-        }
+        Self { inquirer: Inquirer::knowing(amendments).showing(passes), account, survey: Default::default() }
     }
 
     /// Asks for what the order lacks. If too few answer, it also says why.
@@ -156,7 +141,7 @@ impl Archives {
         let has_expired = is_over
             && reach.is_some_and(|it| it.is_whole && (!is_old || it.payments > request.expires_at))
             && (is_old
-                || Expired::verify(&self.amendments.network(), request, &statements.into_inner()).is_ok());
+                || Expired::verify(&self.inquirer.amended(), request, &statements.into_inner()).is_ok());
         // The archives are blamed unless those that gave another reason are enough to keep a majority from signing.
         let reason = reached_by_majority(reasons.into_inner().into_iter().map(Reverse));
         let holdup = reach.is_none().then(|| reason.map_or(Holdup::Archives, |it| it.0));
@@ -183,9 +168,9 @@ impl Archives {
     fn findings(&self, shown: Shown, is_heard: AtomicBool, reach: Option<Reach>) -> Findings {
         let mut all = Vec::from_iter(shown.into_inner());
         all.sort_by_key(|(_, paid)| paid.confirmation.timestamp());
-        let shown = all
-            .iter()
-            .map(|(id, paid)| (*id, paid.receipt.payment().terms, VoteTimes::of(&self.network, paid)));
+        let shown = all.iter().map(|(id, paid)| {
+            (*id, paid.receipt.payment().terms, VoteTimes::of(self.inquirer.network(), paid))
+        });
         Findings { shown: shown.collect(), is_heard: is_heard.into_inner(), reach, ..Findings::default() }
     }
 
@@ -212,9 +197,13 @@ impl Archives {
     }
 
     fn visits<'a>(&'a self, shown: &'a Shown, patience: Duration) -> Vec<Visit<'a>> {
-        let network = self.amendments.network();
-        let visit = |(place, url)| Visit { archives: self, place, url, shown, patience };
-        network.file().archives.iter().map(|it| it.http.clone()).enumerate().map(visit).collect()
+        let mut listed = self.inquirer.each_archive();
+        listed.iter_mut().for_each(|it| it.patience = patience);
+        listed
+            .into_iter()
+            .enumerate()
+            .map(|(place, archive)| Visit { archives: self, place, archive, shown })
+            .collect()
     }
 }
 
@@ -244,14 +233,14 @@ impl Visit<'_> {
         request: &PaymentRequest,
     ) -> Result<Result<Option<SignedExpiry>, Holdup>, CallError> {
         let (network, PaymentRequest { payee, amount, reference, .. }) =
-            (&self.archives.amendments.network(), request);
-        let (reference, wait_ms) = (hex::encode(reference.as_bytes()), self.patience.as_millis() / 3);
+            (&self.archives.inquirer.amended(), request);
+        let (reference, wait_ms) = (hex::encode(reference.as_bytes()), self.archive.patience.as_millis() / 3);
         let path = format!("expiry?payee={payee}&amount={amount}&reference={reference}&wait_ms={wait_ms}");
-        Ok(match self.get(&path, None).await? {
+        Ok(match self.archive.get(&path).await? {
             RequestState::Expired { statement } => {
                 let is_its_own = |it: &SignedExpiry| {
                     it.verify(network, request)
-                        .is_ok_and(|signer| network.file().archives[signer].http == self.url)
+                        .is_ok_and(|signer| network.file().archives[signer].http == self.archive.url)
                 };
                 Ok(Some(
                     wire::decode(&statement.0)
@@ -405,21 +394,17 @@ impl Visit<'_> {
             "accounts/{}/payments?direction=outgoing&above=0&fresh=true&limit={PAGE}",
             self.archives.account
         );
-        let (mut cursor, mut coverage) = (None, Coverage::ALL);
+        let mut pages = self.archive.pages(path);
         for _ in 0..MAX_SURVEYED_PAGES {
-            let (page, mut is_past): (History, _) = (self.get(&path, cursor).await?, false);
-            coverage = coverage.and(page.coverage());
-            for listed in page.payments {
-                let Payment { terms, .. } =
-                    wire::decode(&listed.payment.0).map_err(|_| lie("it lists what is no payment"))?;
+            let mut is_past = false;
+            for (Payment { terms, .. }, listed) in pages.next().await?.unwrap_or_default() {
                 originals.lock().extend(PayBack::from_reference(&terms.reference).map(|it| it.original));
                 is_past |= listed.state == State::Confirmed
                     && !terms.is_self_payment()
                     && listed.timestamp.is_some_and(|it| it < since);
             }
-            cursor = page.next;
-            if is_past || cursor.is_none() {
-                return Ok(coverage);
+            if is_past || pages.has_ended {
+                return Ok(pages.coverage);
             }
         }
         Err(lie("its list is too long to survey"))
@@ -433,60 +418,20 @@ impl Visit<'_> {
         order: &Order,
         is_wanted: impl Fn(&Terms) -> bool,
     ) -> Result<(Vec<PaymentId>, Coverage), CallError> {
-        let mut coverage = Coverage::ALL;
-        let (path, mut cursor, mut found) = (format!("payments?{search}&limit={PAGE}"), None, Vec::new());
-        loop {
-            let page: History = self.get(&path, cursor).await?;
-            coverage = coverage.and(page.coverage());
-            for listed in page.payments {
-                let payment: Payment =
-                    wire::decode(&listed.payment.0).map_err(|_| lie("it lists what is no payment"))?;
-                let id = payment.id(&self.archives.network);
+        let (mut pages, mut found) =
+            (self.archive.pages(format!("payments?{search}&limit={PAGE}")), Vec::new());
+        while let Some(page) = pages.next().await? {
+            for (payment, _) in page {
+                let id = payment.id(self.archives.inquirer.network());
                 if is_wanted(&payment.terms) && !order.holds(id) && !found.contains(&id) {
-                    self.fetch_receipt(id).await?;
+                    if !self.shown.lock().contains_key(&id) {
+                        let paid = self.archive.receipt(id).await?;
+                        self.shown.lock().insert(id, paid);
+                    }
                     found.push(id);
                 }
             }
-            cursor = page.next;
-            if cursor.is_none() {
-                return Ok((found, coverage));
-            }
         }
+        Ok((found, pages.coverage))
     }
-
-    async fn fetch_receipt(&self, id: PaymentId) -> Result<(), CallError> {
-        if self.shown.lock().contains_key(&id) {
-            return Ok(());
-        }
-        let proof = self.get(&format!("payments/{id}/receipt"), None).await?;
-        let Some(paid) = crate::inquiry::verify_receipt(&self.archives.network, id, &proof).await else {
-            return Err(lie("it has no receipt for a payment that it lists"));
-        };
-        self.shown.lock().insert(id, paid);
-        Ok(())
-    }
-
-    async fn get<T: DeserializeOwned>(&self, path: &str, cursor: Option<String>) -> Result<T, CallError> {
-        let (http, mut backoff) = (self.archives.http.try_get().await?, Backoff::new());
-        loop {
-            match self
-                .archives
-                .passes
-                .call(
-                    http.get(format!("{}/v1/{path}", self.url)).query(&[("cursor", &cursor)]),
-                    self.patience,
-                )
-                .await
-            {
-                Err(CallError::Refused(problem)) if matches!(&*problem.code, "busy" | "rate_limited") => {
-                    backoff.wait().await
-                }
-                answer => return answer,
-            }
-        }
-    }
-}
-
-fn lie(what: &str) -> CallError {
-    CallError::Malformed(what.to_owned())
 }
