@@ -1,6 +1,7 @@
 //! One question to all the listed archives, and what their answers come to.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 
 use crate::coverage::{Coverage, Need};
@@ -54,7 +55,7 @@ pub struct Unknown<E = ()> {
     pub heard: usize,
     /// What all the archives cover, if every one answered. Nobody then has more to show, even if history is lost.
     pub of_all: Option<Coverage>,
-    /// The latest error of an archive that gave no answer.
+    /// The error of the first in the list that failed, so that a message does not depend on which failed sooner.
     pub failure: Option<E>,
 }
 
@@ -87,7 +88,7 @@ pub struct Poll<T = Infallible, E = ()> {
     /// Whether an archive may bring a proof, and so is worth waiting for even when no majority can be had.
     seeks_proof: bool,
     found: Option<T>,
-    failure: Option<E>,
+    failures: BTreeMap<usize, E>,
 }
 
 impl<E> Poll<Infallible, E> {
@@ -101,7 +102,13 @@ impl<E> Poll<Infallible, E> {
 impl<T, E> Poll<T, E> {
     /// A poll of so many `listed` archives, any of which may bring a proof.
     pub fn new(listed: usize, need: Need) -> Self {
-        Self { need, voices: vec![Voice::Awaited; listed], seeks_proof: true, found: None, failure: None }
+        Self {
+            need,
+            voices: vec![Voice::Awaited; listed],
+            seeks_proof: true,
+            found: None,
+            failures: BTreeMap::new(),
+        }
     }
 
     /// The verdict on answers that are already in hand: one for each listed archive, with an error for each that gave none.
@@ -119,7 +126,7 @@ impl<T, E> Poll<T, E> {
             Ok(Answer::Found(found)) => drop(self.found.get_or_insert(found)),
             Ok(Answer::Nothing(coverage)) => *voice = Voice::Nothing(coverage),
             Err(error) => {
-                self.failure = Some(error);
+                self.failures.insert(archive, error);
                 if matches!(voice, Voice::Awaited) {
                     *voice = Voice::Failed;
                 }
@@ -160,7 +167,7 @@ impl<T, E> Poll<T, E> {
             _ => Why::TooFew,
         };
         let of_all = self.answers().reduce(Coverage::and).filter(|_| heard == listed);
-        Verdict::Unknown(Unknown { why, heard, of_all, failure: self.failure })
+        Verdict::Unknown(Unknown { why, heard, of_all, failure: self.failures.into_values().next() })
     }
 
     fn answers(&self) -> impl Iterator<Item = Coverage> {
