@@ -12,7 +12,7 @@ each caller run its own loop. That cannot make a run, since no caller sees the o
 
 | Choice | Why |
 |---|---|
-| `balance()` throws unless half of the archives answer. | It returns a bare number, so a flag beside it would go unread, and a snapshot showed 900 for 100. |
+| `balance()` throws unless half of the archives answer ([now a majority](../archives/one-poll.md)). | It returns a bare number, so a flag beside it would go unread, and a snapshot showed 900 for 100. |
 | A payment with no reference whose caller has left is *abandoned*, in the journal. The next equal call takes it over, even once it is confirmed. | The SDK goes on sending after a time-out. Taking over only pending payments would pay twice whenever the receipt came between the time-out and the retry. The cost: a caller who times out, never asks again, and within the hour wants a second equal payment gets the first one's receipt. |
 | `restore()` signs no probe above the highest payment. | The probe could kill another device's payment, and safety does not need it. |
 | Sixteen payments are under way at once. | With 64, checking their receipts on one thread outlasted the 600 ms after which each is sent again. 1,000 bills took 49 s, and take 25 s with 16. Each is one run on a busy machine, with six validators. |

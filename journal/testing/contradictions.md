@@ -20,7 +20,7 @@ A row that starts with K is in [the verdicts](../bugs/verdicts.md).
 | C10 | A statement never changes. | Kept: KW16. The bank refuses where it cannot know. |
 | C11 | Voided streams end in 30 s. | Kept while an archive answers. With none, a delivery node ends no stream, which is an open bug: `a_new_key_ends_a_delivery_nodes_stream…`. |
 | C12 | `verify` works offline. | Kept for every key in the network file. A newer key cannot be known offline, and the help now says so. |
-| C13 | A balance needs a majority of the archives. | Half is as safe, since it meets every majority, and the protocol now says half. Rust warns sooner if their number is even. |
+| C13 | A balance needs a majority of the archives. | Half is as safe, since it meets every majority, and the protocol now says half. Rust warns sooner if their number is even. [Since replaced](../archives/one-poll.md) by a majority in both. |
 | C14 | `7` looks like `007`. | Kept. The SDK did so, and its README now says it. |
 | C15 | A payee and a reference name a payment for ever. | A bill that was paid back in full must be payable again, so the manual now has that exception. |
 | C16 | A wallet leaves a slow gateway. | Kept: KT16 and KT21. KT7 is an open bug against it. |
