@@ -16,7 +16,7 @@ use std::time::Duration;
 use futures_util::future::OptionFuture;
 use tallyline_protocol::ServiceInfo;
 use tallyline_service::{Problem, Shutdown};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::timeout;
 
 use crate::address::Address;
@@ -33,6 +33,8 @@ const THREADS_PER_POOL: usize = 2;
 /// About a millisecond.
 const SHORT_SEARCH_ROWS: usize = 1024;
 pub(crate) const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long an answer is held back while the validators are asked. It is less than a wallet waits for a page.
+pub(crate) const FRESH_WAIT: Duration = Duration::from_secs(2);
 
 tokio::task_local! {
     /// Whose request is being answered. A link or a stream has none, and makes only one read at a time.
@@ -79,6 +81,8 @@ pub(crate) struct Frontend {
     /// Triggered when a read finds a block of the index that fails its checksum.
     pub index_damaged: Shutdown,
     pub roll_call: Arc<RollCall>,
+    /// Whether enough validators have given their amendments, since the start, for the archive to know whether it has been removed.
+    pub knows_listing: watch::Sender<bool>,
     pools: Arc<[Semaphore; 12]>,
     places: Shares<(IpAddr, Pool)>,
 }
@@ -101,6 +105,7 @@ impl Frontend {
             stalls: stalls.into(),
             index_damaged: Shutdown::new(),
             roll_call,
+            knows_listing: watch::Sender::new(false),
             pools,
             places: Shares::default(),
         }
@@ -145,10 +150,37 @@ impl Frontend {
         self.sync_up_to(end).await.map(|()| answer)
     }
 
-    /// Returns once a client may be told that the proof which it has handed in is kept. A removed archive is about to be stopped.
+    /// Returns once a client may be told that the proof which it has handed in is kept. Nobody copies from an archive that has been
+    /// removed, and an old disk may not show the removal.
     pub async fn acknowledge(&self) -> std::result::Result<(), Problem> {
         self.sync_up_to(self.store.journal.written()).await?;
+        if timeout(FRESH_WAIT, self.knows_listing.subscribe().wait_for(|&knows| knows)).await.is_err() {
+            let detail = "too few validators have answered since this archive started, so it cannot tell whether it is still listed";
+            return Err(Problem::unavailable("catching_up", detail));
+        }
         self.metrics.completeness.check_listed()
+    }
+
+    /// Whether a read that begins after this returns sees every payment that had a receipt before it was called.
+    pub async fn become_fresh(&self) -> bool {
+        self.roll_call.catch_up(&self.store, FRESH_WAIT).await
+    }
+
+    /// Passes on any `answer` but a denial, which is a 404 that later votes could change. For that it first asks the validators where
+    /// their logs end, and then looks `again`. So an archive that has just been cut off denies nothing, and no other answer costs more.
+    pub async fn deny_only_when_fresh<T>(
+        &self,
+        answer: std::result::Result<T, Problem>,
+        again: impl Future<Output = std::result::Result<T, Problem>>,
+    ) -> std::result::Result<T, Problem> {
+        if !matches!(answer, Err(Problem { status: 404, retry: true, .. })) {
+            return answer;
+        }
+        if self.become_fresh().await {
+            return again.await;
+        }
+        let detail = "this archive does not hold that, but cannot show that it is level with the validators";
+        Err(Problem::unavailable("catching_up", detail))
     }
 
     pub async fn sync_up_to(&self, end: Address) -> std::result::Result<(), Problem> {

@@ -18,6 +18,7 @@ use tallyline_service::{NodeKeys, Shutdown, load_network};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::address::Address;
+use crate::completeness::logs_that_see_all;
 use crate::disk::Index;
 use crate::error::{Error, Result};
 use crate::folder::SalvagePlan;
@@ -180,6 +181,7 @@ impl Node {
             }),
             stop.until(self.watch_listing(&frontend)),
             stop.until(self.recall_listing(&frontend)),
+            stop.until(self.check_for_removal(&frontend)),
             stop.until(metrics.keep_sampling(&frontend.store)),
             stop.until(links::serve(&self.listener, frontend.clone(), &self.amendments)),
             stop.until(self.amendments.finish_drafts()),
@@ -229,10 +231,21 @@ impl Node {
     async fn recall_listing(&self, Frontend { store, metrics, .. }: &Frontend) {
         recall::until_quorum(store).await;
         self.amendments.catch_up().await;
+        self.show_new_listing(store, metrics);
+        store.recall.write().has_asked_for_amendments = true;
+    }
+
+    /// A quorum of validators holds each amendment that was published, so this many include an honest one that has it.
+    async fn check_for_removal(&self, Frontend { store, metrics, knows_listing, .. }: &Frontend) {
+        self.amendments.hear_validators(logs_that_see_all(self.network.quorum())).await;
+        self.show_new_listing(store, metrics);
+        knows_listing.send_replace(true);
+    }
+
+    fn show_new_listing(&self, store: &Store, metrics: &Metrics) {
         if !Arc::ptr_eq(&store.listing.borrow(), &self.amendments.network()) {
             self.show_listing(store, metrics);
         }
-        store.recall.write().has_asked_for_amendments = true;
     }
 
     /// Going on without the entry could leave a payment out of an answer, and every start may need it before the scrubber

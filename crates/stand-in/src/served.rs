@@ -8,7 +8,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 use tallyline_link::{Link, Listener, Result};
 use tallyline_protocol::sample::{Sample, key};
 use tallyline_protocol::wire::{self, MAX_FRAME_BYTES, Start, ToValidator};
-use tallyline_protocol::{Body, Bundle, BundleRoot, Network, Stamp, Timestamp};
+use tallyline_protocol::{Body, Bundle, BundleRoot, Network, SignedAmendment, Stamp, Timestamp};
 use tokio::sync::watch;
 
 use crate::{Signer, Validator};
@@ -107,6 +107,7 @@ impl Served {
                 request = requests.next() => match request? {
                     // An archive that does not name the record it needs gets none.
                     ToValidator::Follow(Start::Before(_)) => continue,
+                    ToValidator::GetAmendments(_) => return answers.send(&Vec::<SignedAmendment>::new()).await,
                     request => self.lock().answer(request, &mut cursor, |root| self.bodies.0.read().0.get(root).cloned()),
                 },
                 _ = grown.changed(), if cursor.is_some() => Vec::new(),

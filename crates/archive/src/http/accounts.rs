@@ -11,7 +11,7 @@ use tallyline_protocol::Account;
 use tallyline_service::Problem;
 use tallyline_service::api::archive::{CursorQuery, Direction, History, HistoryQuery, Incoming, KEEP_ALIVE};
 
-use super::{Answer, FRESH_WAIT_MS, Wait, check_cursor, page_size, parse, parse_cursor};
+use super::{Answer, check_cursor, page_size, parse, parse_cursor};
 use crate::cursor::Cursor;
 use crate::frontend::{Frontend, Pool};
 use crate::store::Subscription;
@@ -31,11 +31,8 @@ pub(super) async fn history(
     if is_incoming {
         check_cursor(&frontend, from)?;
     }
-    let wait = Wait::new(Some(FRESH_WAIT_MS));
     // An incoming payment is not listed until it has all its votes here, so having seen it is not enough.
-    let fresh = query.fresh == Some(true)
-        && !is_incoming
-        && frontend.roll_call.catch_up(&frontend.store, wait.limit).await;
+    let fresh = query.fresh == Some(true) && !is_incoming && frontend.become_fresh().await;
     let page = frontend.query(Pool::Proofs, |context| match query.direction.unwrap_or_default() {
         Direction::Outgoing => context.outgoing(&account, query.above, from, limit),
         Direction::Incoming => context.incoming(&account, from, limit),

@@ -31,12 +31,13 @@ pub(super) async fn bundle(
 ) -> Answer<Response> {
     let turn = turns.take(client, Kind::Bundle).await?;
     let root = parse("root", &root)?;
-    let Some(body) =
-        frontend.read(Pool::Bulk, move |store| store.body(&root)).await?.whole_unless(Option::is_some)?
-    else {
+    let look = async || {
+        let body =
+            frontend.read(Pool::Bulk, |store| store.body(&root)).await?.whole_unless(Option::is_some)?;
         let detail = "this archive has seen no stamp for that bundle so far";
-        return Err(Problem::new(StatusCode::NOT_FOUND, "unknown_bundle", Retry::Later, detail));
+        body.ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "unknown_bundle", Retry::Later, detail))
     };
+    let body = frontend.deny_only_when_fresh(look().await, look()).await?;
     let is_member = visitor.0 == Viewer::Member;
     let body = if is_member { Some(body) } else { body.veiled(&frontend.store.network) };
     let body = body.ok_or_else(|| visitor.refusal())?;

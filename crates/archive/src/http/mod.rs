@@ -4,6 +4,9 @@
 //! Each read gives a [`Finding`], which a handler cannot use without choosing between those. The tests in `behind.rs` hold every
 //! route in [`Api`] to that.
 //!
+//! A ready archive may still be seconds behind. So a list says how far it reaches and whether it is `fresh`, and a 404 about a payment or a
+//! bundle goes through [`Frontend::deny_only_when_fresh`].
+//!
 //! After a start it *lacks* a log until it has reached that validator, and holds all that the validator had then. Meanwhile:
 //!
 //! - An undecided payment from before the start is `catching_up`, if an unheard validator or archive could make it final, or if it
@@ -56,9 +59,6 @@ const DEFAULT_PAGE: u32 = 50;
 const MAX_PAGE: u32 = 500;
 /// The longest that a request is held. It is less than a proxy waits for an answer.
 const MAX_WAIT_MS: u32 = 25_000;
-
-/// How long a list is held back to make it `fresh`. It is less than a wallet waits for a page.
-const FRESH_WAIT_MS: u32 = 2000;
 
 type Answer<T> = Result<T, Problem>;
 
@@ -227,10 +227,11 @@ impl Wait {
     const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 
     fn new(wait_ms: Option<u32>) -> Self {
-        Self {
-            began: Instant::now(),
-            limit: Duration::from_millis(wait_ms.unwrap_or(0).min(MAX_WAIT_MS).into()),
-        }
+        Self::up_to(Duration::from_millis(wait_ms.unwrap_or(0).min(MAX_WAIT_MS).into()))
+    }
+
+    fn up_to(limit: Duration) -> Self {
+        Self { began: Instant::now(), limit }
     }
 
     /// Sleeps until the next look, unless the time is up. Looks get rarer, so that long waits cost little.

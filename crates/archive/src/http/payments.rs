@@ -20,10 +20,10 @@ use tallyline_service::doors::Visitor;
 use tallyline_service::{Clock, SystemClock};
 
 use super::held::Held;
-use super::{Answer, FRESH_WAIT_MS, Wait, page_size, parse, parse_cursor, unprocessable};
+use super::{Answer, Wait, page_size, parse, parse_cursor, unprocessable};
 use crate::disk::Search;
 use crate::error::Result;
-use crate::frontend::{Frontend, Pool};
+use crate::frontend::{FRESH_WAIT, Frontend, Pool};
 use crate::known_payment::{Judgement, KnownPayment};
 use crate::query::QueryContext;
 use crate::writer::Input;
@@ -111,9 +111,8 @@ pub(super) async fn search(
     let read = async || {
         frontend.query(Pool::Proofs, |context| context.with_reference(search, from, limit)).await?.whole()
     };
-    let wait = Wait::new(Some(FRESH_WAIT_MS));
-    let has_seen_all =
-        query.fresh == Some(true) && frontend.roll_call.catch_up(&frontend.store, wait.limit).await;
+    let wait = Wait::up_to(FRESH_WAIT);
+    let has_seen_all = query.fresh == Some(true) && frontend.become_fresh().await;
     // Only what is undecided now can have had a receipt before the question came.
     let (mut page, mut awaited) = read().await?;
     while has_seen_all && !awaited.is_empty() && wait.pause().await {
@@ -138,9 +137,8 @@ pub(super) async fn status(
     Query(query): Query<StatusQuery>,
 ) -> Answer<Json<Shown>> {
     let mut held = Held::new(parse("id", &id)?, Wait::new(query.wait_ms));
-    loop {
-        let began = Instant::now();
-        let found = find(&frontend, Pool::Status, &id, check_known, |context, known, judged| {
+    let look = || {
+        find_held(&frontend, Pool::Status, &id, check_known, |context, known, judged| {
             let proof = match query.proof {
                 Some(true)
                     if !visitor.0.sees(&known.payment.terms) || !may_have_proof(visitor, known, judged) =>
@@ -151,17 +149,21 @@ pub(super) async fn status(
                 _ => None,
             };
             Ok(Ok(PaymentStatus { proof, ..context.status(known, judged) }))
-        });
-        let found = found.await.flatten();
+        })
+    };
+    loop {
+        let began = Instant::now();
+        let found = look().await;
         frontend.metrics.query_seconds.observe(began.elapsed().as_secs_f64());
-        if is_final(&found) || !held.pause(&frontend).await {
-            return found.map(|status| Json(Shown::to(visitor, status)));
+        if is_final(found.as_ref().and_then(Answer::as_ref)) || !held.pause(&frontend).await {
+            let status = frontend.deny_only_when_fresh(found, look()).await??;
+            return Ok(Json(Shown::to(visitor, status)));
         }
     }
 }
 
-fn is_final(answer: &Answer<PaymentStatus>) -> bool {
-    answer.as_ref().map_or_else(|problem| !problem.retry, |found| found.state.is_final())
+fn is_final(answer: std::result::Result<&PaymentStatus, &Problem>) -> bool {
+    answer.map_or_else(|problem| !problem.retry, |found| found.state.is_final())
 }
 
 /// Each validator's first yes for a payment.
@@ -173,13 +175,15 @@ pub(super) async fn votes(
     visitor: Visitor,
     Path(id): Path<String>,
 ) -> Answer<Json<ShownVotes>> {
-    let found = find(&frontend, Pool::Proofs, &id, check_known, |context, known, judged| {
-        Ok(ShownVotes {
-            status: Shown::to(visitor, context.status(known, judged)),
-            votes: context.votes(known)?,
+    let look = || {
+        find_held(&frontend, Pool::Proofs, &id, check_known, |context, known, judged| {
+            Ok(ShownVotes {
+                status: Shown::to(visitor, context.status(known, judged)),
+                votes: context.votes(known)?,
+            })
         })
-    });
-    found.await.map(Json)
+    };
+    frontend.deny_only_when_fresh(look().await, look()).await.map(Json)
 }
 
 /// A payment's yeses of round 0, in any state, in a form that can be verified. They show a payer that a range is taken, even if the vote is split.
@@ -194,12 +198,14 @@ pub(super) async fn endorsement(
     visitor.require_a_pass()?;
     let id = parse("id", &id)?;
     // Votes prove themselves, so they are given however far behind the archive is.
-    let votes = frontend.query(Pool::Proofs, |context| match context.find(id)? {
+    let read = |context: &mut QueryContext| match context.find(id)? {
         Some(known) if !visitor.0.sees(&known.payment.terms) => Ok(Err(visitor.refusal())),
         Some(known) => context.first_round(&known).map(Ok),
         None => Ok(Err(unseen(context))),
-    });
-    Ok(Json(Endorsed { endorsement: Base64(wire::encode(&votes.await?.whole_unless(is_settled)??)) }))
+    };
+    let look = async || frontend.query(Pool::Proofs, read).await?.whole_unless(is_settled)?;
+    let votes = frontend.deny_only_when_fresh(look().await, look()).await?;
+    Ok(Json(Endorsed { endorsement: Base64(wire::encode(&votes)) }))
 }
 
 /// A confirmed payment's receipt.
@@ -280,7 +286,7 @@ pub(super) async fn lookup(
     let mut held = Held::new(payment.id(&network), wait);
     loop {
         let found = look_up(&frontend, visitor, payment).await;
-        if is_final(&found) || !held.pause(&frontend).await {
+        if is_final(found.as_ref()) || !held.pause(&frontend).await {
             return found.map(Json);
         }
     }
@@ -342,7 +348,7 @@ async fn look_up(frontend: &Frontend, visitor: Visitor, payment: Payment) -> Ans
         }
         Ok(Ok(PaymentStatus { proof: context.proof(&known, &judged)?, ..context.status(&known, &judged) }))
     });
-    status.await?.whole_unless(is_final)?
+    status.await?.whole_unless(|status| is_final(status.as_ref()))?
 }
 
 /// Whether asking again could not turn a refusal into an answer.
@@ -383,28 +389,29 @@ async fn proof(
     build: impl Fn(&mut QueryContext, &KnownPayment, &Judgement) -> Result<Answer<GivenProof>>,
 ) -> Answer<Response> {
     visitor.require_a_pass()?;
-    let found = find(frontend, Pool::Proofs, id, check, |context, known, judged| {
-        let is_wanted = judged.fate == wanted;
+    let read = |context: &mut QueryContext, known: &KnownPayment, judged: &Judgement| {
+        let (state, is_wanted) = (judged.fate, judged.fate == wanted);
         if !visitor.0.sees(&known.payment.terms) || (is_wanted && !may_have_proof(visitor, known, judged)) {
             return Ok(Err(visitor.refusal()));
         }
-        let proof = is_wanted.then(|| build(context, known, judged)).transpose()?;
-        Ok(proof.transpose().map(|proof| (judged.fate, proof)))
-    });
-    match found.await?? {
-        (_, Some(given)) if headers.get(ACCEPT).is_some_and(|accept| accept == OCTET_STREAM) => {
-            Ok(([(CONTENT_TYPE, OCTET_STREAM)], given.proof.0).into_response())
+        if is_wanted {
+            return build(context, known, judged);
         }
-        (_, Some(given)) => Ok(Json(given).into_response()),
-        (state, None) => {
-            let retry = if state.is_final() { Retry::No } else { Retry::Later };
-            let detail = format!("the payment is {state:?}").to_lowercase();
-            Err(Problem::new(StatusCode::NOT_FOUND, otherwise, retry, detail).with("state", state))
-        }
-    }
+        let retry = if state.is_final() { Retry::No } else { Retry::Later };
+        let detail = format!("the payment is {state:?}").to_lowercase();
+        Ok(Err(Problem::new(StatusCode::NOT_FOUND, otherwise, retry, detail).with("state", state)))
+    };
+    let look = async || find_held(frontend, Pool::Proofs, id, check, read).await?;
+    let given = frontend.deny_only_when_fresh(look().await, look()).await?;
+    Ok(if headers.get(ACCEPT).is_some_and(|accept| accept == OCTET_STREAM) {
+        ([(CONTENT_TYPE, OCTET_STREAM)], given.proof.0).into_response()
+    } else {
+        Json(given).into_response()
+    })
 }
 
-async fn find<T>(
+/// Answers from what the archive holds now. The caller must not pass on a denial unless it is fresh.
+async fn find_held<T>(
     frontend: &Frontend,
     pool: Pool,
     id: &str,

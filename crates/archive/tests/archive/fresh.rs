@@ -1,7 +1,8 @@
-//! Lists that lack nothing from before their question, however briefly the archive has lagged.
+//! Answers that lack nothing from before their question, however briefly the archive has lagged.
 
-use tallyline_protocol::{Reference, Terms};
-use tallyline_service::api::archive::History;
+use tallyline_protocol::{ProofFile, Reference, Terms};
+use tallyline_service::api::archive::{History, PaymentStatus, Proof};
+use tallyline_service::api::text::Base64;
 
 use crate::rig::{Rig, eventually};
 
@@ -36,4 +37,45 @@ async fn no_fresh_list_lacks_a_payment_that_had_a_receipt() {
 
     rig.committee.logs.iter().for_each(|log| log.go_away());
     assert_eq!(fresh(&outgoing).await, None);
+}
+
+#[tokio::test]
+async fn an_archive_that_has_just_been_cut_off_denies_no_payment() {
+    let rig = Rig::new().await;
+    let (_archive, pending, unseen) = (rig.start(0).await, rig.payment(0, 1, 0, 1), rig.payment(2, 1, 0, 1));
+    rig.stamp(&[pending], 0..4, &[]);
+    rig.has_every_log().await;
+    rig.catch_up(0).await;
+    let (pending, unseen) = (rig.id(&pending), rig.id(&unseen));
+    let routes = ["", "?wait_ms=50", "/votes", "/endorsement", "/receipt", "/death"];
+    let mut paths = Vec::from(routes.map(|route| format!("/v1/payments/{unseen}{route}")));
+    paths.extend([format!("/v1/payments/{pending}/receipt"), format!("/v1/bundles/{unseen}")]);
+    for path in &paths {
+        eventually("it denies", async || (rig.problem(path).await.status == 404).then_some(())).await;
+    }
+
+    // The links that it has stay up and bring heartbeats, so no timer can tell it anything.
+    rig.committee.logs.iter().for_each(|log| log.go_away());
+    for path in &paths {
+        assert_eq!(rig.problem(path).await.code, "catching_up", "{path}");
+    }
+    rig.get::<PaymentStatus>(&format!("/v1/payments/{pending}")).await.unwrap();
+}
+
+/// Its disk may be from before its removal, and then nobody would copy the receipt.
+#[tokio::test]
+async fn no_receipt_is_acknowledged_before_enough_validators_have_given_their_amendments() {
+    let rig = Rig::new().await;
+    rig.committee.logs[..4].iter().for_each(|log| log.go_away());
+    let _archive = rig.spawn(0);
+    rig.waits_because("catching up").await;
+    let bundle = rig.committee.bundle(vec![rig.payment(0, 1, 0, 1)]);
+    let receipt = ProofFile::Receipt(rig.committee.sample.receipt(&bundle, 0));
+    let offered = Proof { proof: Base64(receipt.encode(rig.network())) };
+    let post = async || rig.post::<PaymentStatus>("/v1/receipts", &offered).await;
+    assert_eq!(post().await.unwrap_err().code, "catching_up");
+
+    // Three are no quorum, but one of them is honest and would have the amendment.
+    rig.committee.logs[0].come_back();
+    eventually("it is acknowledged", async || post().await.ok()).await;
 }

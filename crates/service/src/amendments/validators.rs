@@ -1,8 +1,10 @@
 //! Asking the validators for amendments. A quorum of them holds each one that was published, so whenever payments can be confirmed,
 //! amendments can be learned.
 
+use futures_util::StreamExt;
 use futures_util::future::join_all;
-use tallyline_link::connect_to_anyone;
+use futures_util::stream::FuturesUnordered;
+use tallyline_link::{Backoff, connect_to_anyone};
 use tallyline_protocol::wire::{MAX_FRAME_BYTES, ToValidator};
 use tallyline_protocol::{SignedAmendment, random};
 use tokio::time::timeout;
@@ -24,7 +26,19 @@ impl Amendments {
         join_all(chosen.iter().map(|validator| self.ask_validator(&validator.address))).await;
     }
 
-    /// Goes on for as long as every answer is news, so a liar costs one check.
+    /// Asks every validator, again and again, until `count` of them have given all the amendments that they hold.
+    pub async fn hear_validators(&self, count: usize) {
+        let hear = |index: usize| async move {
+            let mut backoff = Backoff::new();
+            while self.ask_validator(&self.network().file().validators[index].address).await.is_none() {
+                backoff.wait().await;
+            }
+        };
+        let all = FuturesUnordered::from_iter((0..self.network().quorum().validators()).map(hear));
+        all.take(count).count().await;
+    }
+
+    /// Returns `Some` once the validator has nothing more to give. It goes on only while every answer is news, so a liar costs one check.
     async fn ask_validator(&self, address: &str) -> Option<()> {
         loop {
             let known = self.network();
@@ -34,7 +48,11 @@ impl Amendments {
                 sender.send(&ToValidator::GetAmendments(known.versions())).await?;
                 receiver.next::<Vec<SignedAmendment>>().await
             };
-            for signed in timeout(INTERVAL, ask).await.ok()?.ok().filter(|it| !it.is_empty())? {
+            let news = timeout(INTERVAL, ask).await.ok()?.ok()?;
+            if news.is_empty() {
+                return Some(());
+            }
+            for signed in news {
                 let (topic, version) = (signed.amendment.topic(), signed.amendment.version);
                 if let Err(error) = self.take(signed).await {
                     tracing::warn!(address, %error, "a validator's amendment was not taken");
