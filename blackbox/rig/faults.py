@@ -135,7 +135,7 @@ def second_copy(rig: Rig, validator: Node, gateway: Node, seconds: float) -> Non
 def roll_back_both(rig: Rig, validator: Node, witness: Node) -> None:
     """The archives hold newer seals, so the validator must stop for good. Trying again must not help."""
     pair, start = [validator, witness], now()
-    rig.retired.add(str(validator))
+    rig.retired.update(map(str, pair))
     rig.kill(pair)
     rig.roll_back(pair)
     rig.start([witness])
