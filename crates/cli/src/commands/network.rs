@@ -16,6 +16,9 @@ pub const EXAMPLES: &str = "Examples:
   tallyline network assemble --name nordic --currency EUR --out network.toml parts/*.toml
   tallyline network show --network network.toml";
 
+const TWO_ARCHIVES: &str = "exactly two archives are listed, so a majority is both of them. While either is down, no request expires, and \
+                            validators prune nothing until their disks are full.";
+
 #[derive(clap::Subcommand)]
 pub enum Args {
     /// Join the public parts that `tallyline member init` wrote into a network file
@@ -142,6 +145,7 @@ pub fn run(args: Args) -> Result<()> {
 
 fn assemble(args: &Assemble) -> Result<Network> {
     let PublicPart { validators, banks, gateways, archives, delivery, auditors } = join(&args.parts)?;
+    ensure!(archives.len() != 2, "{TWO_ARCHIVES} Add a third archive, or leave one out");
     let most = Quorum::most_tolerant(validators.len())?;
     let (byzantine, omission) =
         args.byzantine.zip(args.omission).unwrap_or((most.byzantine(), most.omission()));
@@ -205,6 +209,9 @@ pub fn show(path: &Path, json: bool) -> Result<()> {
         );
     } else {
         println!("It is open: anyone can read every payment.");
+    }
+    if file.archives.len() == 2 {
+        println!("Warning: {TWO_ARCHIVES} Add a third by an amendment.");
     }
     for (index, validator) in network.validators() {
         println!("  validator {index:<4} {}  {}", validator.key, validator.name.escape_debug());

@@ -100,13 +100,17 @@ pub async fn fund(bank: &str, token: &str, account: &str) {
     }
 }
 
-/// The member `north`, with every role, and the network that it forms with `south`.
+/// The member `north`, with every role, and the network that it forms with `south` and with a third member's archive.
 fn two_members(dir: &Path) {
     for name in ["north", "south"] {
         run(dir, &format!("member init --dir {name} --name {name} {EVERY_ROLE}")).expect(0);
     }
-    run(dir, "network assemble --name test --out north/network.toml north/public.toml south/public.toml")
-        .expect(0);
+    let assemble =
+        "network assemble --name test --out north/network.toml north/public.toml south/public.toml";
+    assert!(run(dir, assemble).expect(1).stderr.contains("exactly two archives"));
+    assert!(!dir.join("north/network.toml").exists());
+    run(dir, "member init --dir west --name west --archive a").expect(0);
+    run(dir, &format!("{assemble} west/public.toml")).expect(0);
     run(dir, "member check --dir north").expect(0);
 }
 
