@@ -14,11 +14,13 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tallyline_protocol::{Network, Sequence, ValidatorIndex};
 use tallyline_store::{DataFolder, Disk, FolderLock, RealDisk};
+use tokio::sync::watch;
 
 use crate::Config;
 use crate::address::Address;
 use crate::disk::{Index, Journal};
 use crate::error::{Error, Result};
+use crate::newest_seals::{self, NewestSeals};
 use crate::writer::{Remainder, Stall, Writer};
 
 /// What a running archive has learnt that the next opening of its folder must act on.
@@ -30,13 +32,15 @@ pub(crate) struct SalvagePlan {
     pub keys_known: Mutex<Option<usize>>,
 }
 
-/// Returns the writer, and the logs that must get something from elsewhere before a damaged journal gives the rest.
+/// Returns the writer, and the logs that must get something from elsewhere before a damaged journal gives the rest. If
+/// the index must be built, the newest `seals` are given first.
 pub(crate) fn open(
     network: &Arc<Network>,
     config: &Config,
     plan: &SalvagePlan,
+    seals: &watch::Sender<NewestSeals>,
 ) -> Result<(Writer, Vec<Stall>)> {
-    open_on(&|path| Ok(Arc::new(RealDisk::open(path)?)), network, config, plan)
+    open_on(&|path| Ok(Arc::new(RealDisk::open(path)?)), network, config, plan, seals)
 }
 
 /// Opens the folder of a journal.
@@ -47,13 +51,22 @@ fn open_on(
     network: &Arc<Network>,
     config: &Config,
     plan: &SalvagePlan,
+    seals: &watch::Sender<NewestSeals>,
 ) -> Result<(Writer, Vec<Stall>)> {
     let data = &config.data;
     // The journal's own lock does not cover its renaming.
     let _lock = FolderLock::acquire(data)?;
     let (journal, index) = (data.join("journal"), data.join("index"));
     let has_index = index.try_exists()?;
-    let replay = || Writer::open(network.clone(), disk(&journal)?, &index, config.checkpoint_kib);
+    let find_seals = |journal: &Journal| {
+        // A journal that has been set aside may have newer ones.
+        if numbered(data, "damaged")?.is_empty() {
+            seals.send_replace(newest_seals::find(journal, network)?);
+        }
+        Ok(())
+    };
+    let replay =
+        || Writer::open_with(network.clone(), disk(&journal)?, &index, config.checkpoint_kib, &find_seals);
     let mut writer = match replay() {
         Err(Error::DamagedJournal(byte)) => {
             if has_index {
@@ -140,8 +153,9 @@ mod tests {
     use std::borrow::Cow;
     use std::time::Duration;
 
+    use tallyline_link::{Listener, connect};
     use tallyline_protocol::sample::Sample;
-    use tallyline_protocol::{Bundle, SealHeader, Term};
+    use tallyline_protocol::{Bundle, SealHeader, SecretKey, Term, wire};
     use tallyline_service::HttpConfig;
     use tallyline_store::FaultyDisk;
     use tokio::time::timeout;
@@ -192,7 +206,14 @@ mod tests {
                 let is_simulated = path.join(Self::MARK).exists();
                 Ok(if is_simulated { Arc::new(self.disk.clone()) } else { Arc::new(RealDisk::open(path)?) })
             };
-            Ok(open_on(&disk, &self.network, &config(self.data.path()), &SalvagePlan::default())?.0)
+            Ok(open_on(
+                &disk,
+                &self.network,
+                &config(self.data.path()),
+                &SalvagePlan::default(),
+                &watch::Sender::default(),
+            )?
+            .0)
         }
 
         /// How many payments a start finds confirmed, and whether the old journal is then called salvaged.
@@ -231,6 +252,38 @@ mod tests {
         assert_eq!(folder.start().unwrap(), (1, true));
     }
 
+    #[tokio::test]
+    async fn a_validator_is_told_its_newest_seal_before_a_lost_index_is_built() {
+        let (sample, data) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
+        let record = sample.record(2, None, Sample::EPOCH, Vec::new());
+        let disk = RealDisk::open(data.path().join("journal")).unwrap();
+        let mut appender =
+            Arc::new(Journal::open(Arc::new(disk)).unwrap()).append_from(Address(0), 1 << 20).unwrap();
+        appender.append(&Entry::Record(Cow::Borrowed(&record)));
+        appender.write().unwrap();
+        drop(appender);
+        let (network, config, seals) =
+            (Arc::new(sample.network), config(data.path()), watch::Sender::default());
+        drop(open(&network, &config, &SalvagePlan::default(), &seals).unwrap());
+
+        // The writer and its index are gone, so only what was found beforehand can answer.
+        let key = SecretKey::generate();
+        let listener = Listener::bind(config.listen, &key, wire::MAX_FRAME_BYTES).await.unwrap();
+        let ask = async {
+            let address = listener.local_addr().to_string();
+            let link = connect(&address, &key.public(), None, wire::MAX_FRAME_BYTES).await.unwrap();
+            let (mut answers, mut questions) = link.split();
+            questions.send(&wire::ToArchive::NewestSeal(ValidatorIndex(2))).await.unwrap();
+            answers.next::<wire::FromArchive>().await.unwrap()
+        };
+        tokio::select! {
+            never = newest_seals::serve(&listener, &seals) => match never {},
+            answer = timeout(Duration::from_secs(60), ask) => {
+                assert_eq!(answer.unwrap(), wire::FromArchive::NewestSeal(Some(Box::new(record.seal))));
+            }
+        }
+    }
+
     #[test]
     fn a_backup_is_kept_until_what_a_new_key_signed_has_been_copied() {
         for is_record in [true, false] {
@@ -255,8 +308,13 @@ mod tests {
 
             let config = config(data.path());
             let pass = || {
-                let (writer, stalls) =
-                    open(&Arc::new(sample.network.clone()), &config, &SalvagePlan::default()).unwrap();
+                let (writer, stalls) = open(
+                    &Arc::new(sample.network.clone()),
+                    &config,
+                    &SalvagePlan::default(),
+                    &watch::Sender::default(),
+                )
+                .unwrap();
                 assert_eq!(writer.store.newest_seal(ValidatorIndex(0)).is_ok(), stalls.is_empty());
                 let summary = writer.store.summary.read();
                 (

@@ -32,6 +32,7 @@ mod http;
 mod known_payment;
 mod links;
 mod metrics;
+mod newest_seals;
 mod node;
 mod peer;
 mod query;

@@ -1,7 +1,7 @@
 //! The process: one thread follows, one writes, one recalls, one scrubs, one calls the roll, and the runtime serves. If any part fails, all stop.
 //!
-//! If it was the index that failed, they start again with a new one. Nothing is answered until that is built. They also
-//! start again for each pass over a damaged journal, and once an entry that stopped them has been mended.
+//! If it was the index that failed, they start again with a new one. Only validators are answered until that is built.
+//! They also start again for each pass over a damaged journal, and once an entry that stopped them has been mended.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use tallyline_protocol::{MAX_PROOF_BYTES_PER_VOTE, Network, SecretKey, Topic, wi
 use tallyline_service::amendments::{Amendments, latest};
 use tallyline_service::http::Server;
 use tallyline_service::{NodeKeys, Shutdown, load_network};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::address::Address;
 use crate::completeness::logs_that_see_all;
@@ -27,7 +27,7 @@ use crate::frontend::Frontend;
 use crate::metrics::Metrics;
 use crate::store::Store;
 use crate::writer::{Stall, Writer};
-use crate::{Config, folder, http, links, peer, recall, scrubber};
+use crate::{Config, folder, http, links, newest_seals, peer, recall, scrubber};
 
 /// The threads that the runtime should have for serving. Following and writing bring their own.
 pub const THREADS: usize = 2;
@@ -96,7 +96,14 @@ impl Node {
     async fn run_once(&self, server: Server) -> Result<()> {
         let (config, network, plan) = (self.config.clone(), self.network.clone(), self.plan.clone());
         // This can take hours, and is safe against a kill at any moment. So a stop leaves it to end with the process.
-        let opening = on_thread("replay", move || folder::open(&network, &config, &plan));
+        let seals = watch::Sender::default();
+        let found = seals.clone();
+        let opening = async {
+            tokio::select! {
+                opened = on_thread("replay", move || folder::open(&network, &config, &plan, &found)) => opened,
+                never = newest_seals::serve(&self.listener, &seals) => match never {},
+            }
+        };
         let Some((writer, stalls)) = self.shutdown.until(opening).await.transpose()? else { return Ok(()) };
         let store = writer.store.clone();
         let ended = self.work(writer, stalls, server).await;

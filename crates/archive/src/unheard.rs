@@ -43,7 +43,7 @@ pub(crate) struct Unheard {
     pub logs: ValidatorSet,
     /// Whether some other archive, or a damaged journal of its own, has yet to give its receipts.
     pub archives: bool,
-    /// Whether some other archive has yet to give the logs as far as it had them, with its side of each fork.
+    /// Whether some other archive that is not excused has yet to give the logs as far as it had them, with its side of each fork.
     pub copies: bool,
     pub boundary: Address,
     /// No payment that was stamped before the start was issued later than this.

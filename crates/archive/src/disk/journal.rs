@@ -199,6 +199,11 @@ impl Journal {
         Ok(start + file.len()?)
     }
 
+    /// The first address of each of its files, in order.
+    pub fn file_starts(&self) -> Vec<Address> {
+        self.files.lock().starts.iter().copied().map(Address).collect()
+    }
+
     /// The first address of one of its files, at random.
     pub fn any_file(&self) -> Address {
         let starts = &self.files.lock().starts;
@@ -335,14 +340,20 @@ impl Journal {
         Ok(())
     }
 
-    /// Drops the torn tail that begins at `end`, and starts writing there. If it is damage, nothing is changed.
-    pub fn append_from(self: &Arc<Self>, end: Address, file_bytes: u64) -> Result<Appender> {
-        let (start, file) = self.file_of(u64::MAX)?;
-        let noted = self.synced.lock().length.value;
+    /// Fails unless all that lies beyond `end` can be a torn tail.
+    pub fn check_may_end_at(&self, end: Address) -> Result<()> {
+        let (start, noted) = (self.file_of(u64::MAX)?.0, self.synced.lock().length.value);
         // With no noted length, as in an old journal or a copy, a whole entry beyond `end` shows damage and not a torn tail.
         if end.0 < start.max(noted) || (noted == 0 && self.find_whole(end)?.is_some()) {
             return Err(Error::DamagedJournal(end.0));
         }
+        Ok(())
+    }
+
+    /// Drops the torn tail that begins at `end`, and starts writing there. If it is damage, nothing is changed.
+    pub fn append_from(self: &Arc<Self>, end: Address, file_bytes: u64) -> Result<Appender> {
+        self.check_may_end_at(end)?;
+        let (start, file) = self.file_of(u64::MAX)?;
         file.truncate(end.0 - start)?;
         self.written.store(end.0, Ordering::Release);
         self.sync()?;

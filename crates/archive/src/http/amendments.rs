@@ -6,7 +6,8 @@ use std::sync::Arc;
 use axum::extract::{ConnectInfo, FromRequest, Path, Request, State};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
-use tallyline_protocol::{Network, Retry, SignedAmendment};
+use tallyline_poll::is_majority;
+use tallyline_protocol::{Network, Retry, ServiceInfo, SignedAmendment};
 use tallyline_service::Problem;
 use tallyline_service::amendments::{Amendments, NotTaken};
 use tallyline_service::api::archive::Amended;
@@ -16,11 +17,15 @@ use super::{Answer, whole_or_held};
 use crate::completeness::Finding;
 use crate::frontend::{Frontend, Pool};
 
-/// The network as amended. The other archives may have amendments that this one once had.
+/// The network as amended. The other archives may have amendments that this one once had, so it needs a majority of them, itself included.
 pub(super) fn network(frontend: &Frontend, amendments: &Amendments) -> Finding<Arc<Network>> {
     let listed = amendments.network();
-    let mut others = frontend.others.iter().filter(|other| listed.archive_index(&other.link_key).is_some());
-    let heard = others.find(|other| !amendments.has_heard(&other.http)).map_or(Ok(()), |other| {
+    let is_unheard = |other: &&ServiceInfo| {
+        listed.archive_index(&other.link_key).is_some() && !amendments.has_heard(&other.http)
+    };
+    let (unheard, all) =
+        (Vec::from_iter(frontend.others.iter().filter(is_unheard)), listed.file().archives.len());
+    let heard = unheard.first().filter(|_| !is_majority(all - unheard.len(), all)).map_or(Ok(()), |other| {
         let detail = format!(
             "{} has not been heard since this archive started, and may have more amendments",
             other.name

@@ -85,7 +85,8 @@ pub(super) async fn log(
     responses((status = 200, body = Vec<Accusation>), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn evidence(State(frontend): State<Frontend>) -> Answer<Json<Vec<Accusation>>> {
     let detail = "an archive that has not been heard since this one started may have more evidence";
-    let is_unheard = frontend.store.recall.read().unheard.archives;
+    let unheard = frontend.store.recall.read().unheard;
+    let is_unheard = (unheard.archives && unheard.copies) || frontend.store.has_unread();
     let heard = if is_unheard { Err(Problem::unavailable("catching_up", detail)) } else { Ok(()) };
     whole_or_held(frontend.read(Pool::Bulk, Store::accusations).await?.and(heard))
 }

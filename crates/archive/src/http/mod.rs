@@ -13,7 +13,9 @@
 //!   is a transfer that β more noes would kill. A list that may lack such a payment, or shows it as undecided, has a `horizon`.
 //! - An unseen id is `catching_up` until the other archives are copied, and then `unknown_payment` with `unheard` and a `horizon`.
 //! - A bank's exceptions have a `horizon` until it has every log, has copied the others, and has no such transfer of that bank's.
-//! - Evidence and amendments are `catching_up` until it has heard every other archive, but it gives any amendment that it holds.
+//! - Evidence and amendments are `catching_up` until it has heard the other archives, but it gives any amendment that it holds.
+//!
+//! Only the first of these waits for a minority of the archives that is down.
 
 mod accounts;
 mod amendments;

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use futures_util::future::{join, join_all};
+use tallyline_poll::is_majority;
 use tallyline_protocol::{MAX_ISSUED_AHEAD, PaymentId, SecretKey, ServiceInfo, ValidatorSet};
 use tokio::time::sleep;
 
@@ -30,6 +31,8 @@ struct Source {
     info: ServiceInfo,
     /// Whether it may hold something that this archive has said, and forgotten.
     is_awaited: bool,
+    /// Whether it has failed while a majority of the archives had been copied. It is still copied if it comes back.
+    is_excused: Cell<bool>,
     report: Cell<Report>,
     forks: Cell<ValidatorSet>,
 }
@@ -41,9 +44,10 @@ fn relist(sources: Vec<Source>, listed: Vec<ServiceInfo>, is_starting: bool) -> 
         sources.iter().any(|it| it.is_awaited && !it.report.get().is_copied && !listed.contains(&it.info));
     let source = |info| {
         let before = sources.iter().find(|it| it.info == info);
-        let (was_awaited, report, forks) =
-            before.map(|it| (it.is_awaited, it.report.clone(), it.forks.clone())).unwrap_or_default();
-        Source { info, is_awaited: was_awaited || lacks_one || is_starting, report, forks }
+        let (was_awaited, is_excused, report, forks) = before
+            .map(|it| (it.is_awaited, it.is_excused.clone(), it.report.clone(), it.forks.clone()))
+            .unwrap_or_default();
+        Source { info, is_awaited: was_awaited || lacks_one || is_starting, is_excused, report, forks }
     };
     listed.into_iter().map(source).collect()
 }
@@ -74,9 +78,7 @@ pub(crate) async fn run(frontend: Frontend, identity: SecretKey) -> Result<()> {
     if !has_past {
         store.journal.end_refill()?;
     }
-    let awaited = |info| Source { info, is_awaited: true, report: Cell::default(), forks: Cell::default() };
-    let (frontend, identity, mut sources) =
-        (&frontend, &identity, Vec::from_iter(others.into_iter().map(awaited)));
+    let (frontend, identity, mut sources) = (&frontend, &identity, relist(Vec::new(), others, true));
     let copy_listed = async {
         let (mut listing, mut removed) = (store.listing.subscribe(), Vec::new());
         loop {
@@ -141,31 +143,33 @@ async fn watch(
     let store = &frontend.store;
     loop {
         let (began, forkers) = (Instant::now(), store.summary.read().forkers());
-        let reports = Vec::from_iter(sources.iter().filter(|it| it.is_awaited).map(
-            |Source { report, forks, .. }| {
-                let report = report.get();
-                Report { is_copied: report.is_copied && (forkers - forks.get()).is_empty(), ..report }
-            },
-        ));
+        let report_of = |Source { report, forks, .. }: &Source| {
+            let report = report.get();
+            Report { is_copied: report.is_copied && (forkers - forks.get()).is_empty(), ..report }
+        };
+        excuse_a_failed_minority(store, sources, report_of);
+        let reports = Vec::from_iter(sources.iter().filter(|it| it.is_awaited).map(report_of));
+        // An excused archive counts here too, since it may have the receipt of one of the few payments that are still `open`.
         let may_lack_receipts = store.has_unread() || reports.iter().any(|report| !report.has_given_receipts);
         store.recall.write().unheard.archives = may_lack_receipts;
         update_horizons(store, &mut open)?;
-        // Any archive may have the only copy of a receipt that this one has lost, and be the next to get a new disk. So neither a
-        // time-out nor its absence ends the wait, unless the network is new.
+        frontend.metrics.peers_not_copied.set(reports.iter().filter(|it| !it.is_copied).count() as i64);
+        let needed = sources.iter().filter(|it| it.is_awaited && !it.is_excused.get());
+        // Any archive may have the only copy of a receipt that this one has lost, and be the next to get a new disk. So no time-out
+        // ends the wait. Its absence does only if it is excused, or if the network is new.
         let is_awaited = |source: &&Source| {
             let Report { has_given_receipts, has_failed, .. } = source.report.get();
-            source.is_awaited && !has_given_receipts && (has_past || !open.is_empty() || !has_failed)
+            !has_given_receipts && (has_past || !open.is_empty() || !has_failed)
         };
-        let awaited = Vec::from_iter(sources.iter().filter(is_awaited).map(|it| it.info.name.clone()));
+        let awaited = Vec::from_iter(needed.clone().filter(is_awaited).map(|it| it.info.name.clone()));
         if awaited.is_empty() && !store.recall.read().awaited_archives.is_empty() {
             store.journal.sync()?;
         }
         store.recall.write().awaited_archives = awaited;
-        let not_copied = reports.iter().filter(|report| !report.is_copied);
+        let not_copied = needed.map(report_of).filter(|report| !report.is_copied);
         if not_copied.clone().next().is_none() {
             store.journal.end_refill()?;
         }
-        frontend.metrics.peers_not_copied.set(not_copied.clone().count() as i64);
         frontend.metrics.unrecalled_payments.set(open.len() as i64);
         // In this order, since the list is brought up to date before the asking counts as done.
         let has_asked = store.recall.read().has_asked_for_amendments;
@@ -187,6 +191,17 @@ async fn watch(
             store.recall.write().may_answer = true;
         }
         sleep(rest).await;
+    }
+}
+
+/// A minority of the archives may be dead for good, and must keep no other from being ready or from answering in full. This archive counts
+/// towards the majority unless it is known to have lost its disk.
+fn excuse_a_failed_minority(store: &Store, sources: &[Source], report_of: impl Fn(&Source) -> Report) {
+    let listed = store.listing.borrow().file().archives.len();
+    let counts_itself = sources.len() < listed && !store.journal.is_refilling();
+    let copied = sources.iter().filter(|it| report_of(it).is_copied).count();
+    if is_majority(copied + usize::from(counts_itself), listed) {
+        sources.iter().filter(|it| it.report.get().has_failed).for_each(|it| it.is_excused.set(true));
     }
 }
 

@@ -20,21 +20,38 @@ use crate::store::Store;
 
 const JOURNAL_FILE_BYTES: u64 = 1 << 30;
 
+/// Is shown the journal before a replay that may take long.
+type BeforeARebuild<'a> = &'a dyn Fn(&Journal) -> Result<()>;
+
 impl Writer {
-    /// Opens the journal on `disk` and the index in `folder`, and replays what the index lacks.
+    /// [`Self::open_with`], where nobody waits for the newest seals.
+    #[cfg(any(test, feature = "fuzzing"))]
     pub fn open(
         network: Arc<Network>,
         disk: Arc<dyn Disk>,
         folder: &Path,
         checkpoint_kib: u64,
     ) -> Result<Self> {
+        Self::open_with(network, disk, folder, checkpoint_kib, &|_| Ok(()))
+    }
+
+    /// Opens the journal on `disk` and the index in `folder`, and replays what the index lacks.
+    pub fn open_with(
+        network: Arc<Network>,
+        disk: Arc<dyn Disk>,
+        folder: &Path,
+        checkpoint_kib: u64,
+        before_a_rebuild: BeforeARebuild,
+    ) -> Result<Self> {
         let journal = Arc::new(Journal::open(disk)?);
         journal.rewrite_tail()?;
-        match Self::replay(network.clone(), journal.clone(), folder, checkpoint_kib) {
+        let replay =
+            || Self::replay(network.clone(), journal.clone(), folder, checkpoint_kib, before_a_rebuild);
+        match replay() {
             Err(error) if error.is_damage_to_index() => {
                 tracing::warn!(%error, "the index does not read back");
                 drop(Index::create(folder)?);
-                Self::replay(network, journal, folder, checkpoint_kib)
+                replay()
             }
             opened => opened,
         }
@@ -45,8 +62,14 @@ impl Writer {
         journal: Arc<Journal>,
         folder: &Path,
         checkpoint_kib: u64,
+        before_a_rebuild: BeforeARebuild,
     ) -> Result<Self> {
         let (index, summary, open) = open_index(&network, &journal, folder)?;
+        // An index whose building was interrupted has a checkpoint, and may still be far from the end.
+        let unindexed = journal.length()?.saturating_sub(summary.end.0);
+        if unindexed > 0 && (summary.end == Address(0) || unindexed > JOURNAL_FILE_BYTES) {
+            before_a_rebuild(&journal)?;
+        }
         let mut end = summary.end;
         let store = Arc::new(Store::new(network, journal.clone(), index, summary));
         let mut indexer = Indexer {

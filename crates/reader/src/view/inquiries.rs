@@ -9,6 +9,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use foldhash::HashMap;
+use tallyline_poll::is_majority;
 use tallyline_protocol::wire::MAX_RECEIPT_REQUESTS;
 use tallyline_protocol::{Body, Bundle, Network, PaymentId, Sight, Timestamp};
 
@@ -36,7 +37,7 @@ pub(super) struct Inquiries {
     levels: [[VecDeque<(Timestamp, PaymentId)>; LEVELS]; 2],
     /// What the unanswered question asks for, by level.
     asked: Vec<(Priority, usize, PaymentId)>,
-    /// What it also asks for, and forgets once half of the archives have denied it. No minority can do that.
+    /// What it also asks for, and forgets once the archives that have not denied it are no majority. No minority can bring that about.
     once: BTreeSet<PaymentId>,
     /// The archives that have, and how far each must have caught up.
     deniers: BTreeSet<usize>,
@@ -176,7 +177,8 @@ impl Inquiries {
         self.deniers.extend((!proved_something && caught_up_to >= self.denied_up_to).then_some(archive));
         if self.denials >= self.archives.len() {
             // One archive may have had every turn.
-            let is_denied = 2 * self.deniers.intersection(&self.archives).count() >= self.archives.len();
+            let is_denied =
+                !is_majority(self.archives.difference(&self.deniers).count(), self.archives.len());
             // The past-perfect time may be waiting for more of those that are asked about once.
             let pause = if is_denied && !std::mem::take(&mut self.once).is_empty() {
                 TICK

@@ -1,0 +1,15 @@
+# An archive that restarted beside a dead one stayed unready, and gave horizons for good (N12)
+
+- **Found by:** a tester (a model).
+- **Cause:** any start may be from an old disk, so the archive waited to copy every other. Until then `/ready` failed, evidence and amendments were `catching_up`, and every bank's exceptions had a `horizon`.
+- **Fix:** an archive that fails to answer is excused once a majority has been copied. The starting archive counts itself, unless it began on an empty folder.
+  The few payments that a liar's hidden votes could confirm still wait for every archive, or for the validators to end them. So no receipt is taken back.
+- **Test:** `every_other_node_comes_back_from_two_power_cuts_beside_an_archive_that_hangs_for_good`.
+
+| Other option | Why not |
+|---|---|
+| A majority alone, with no failure needed | With all archives up, one would be ready before it had the third's receipts, and the operator would replace that disk next. |
+| Wait again when the excused archive returns | Every other archive would turn unready at that moment. It is copied all the same. |
+| Count an empty disk towards the majority | With one dead and one wiped of three, a single copy is left, and `/ready` should say so. |
+
+**What it gives up.** An archive on an old disk, beside a dead one that alone had a side of some validator's fork, lists no evidence of that fork, and no unconfirmed payment that only that side had.
