@@ -663,6 +663,10 @@ These were found at `5de9e3f4` or since. Each entry says what was fixed, what th
 | AH4 | [An SDK wallet that tried a bill before a write-off pays nothing](R2-AH4-sdk-wallet-cannot-skip.md) |
 | AI1 | [After a bank's skip, a never-opened address can keep a payment](R2-AI1-unopened-address-after-a-skip.md) |
 | AI3 | [A removed archive on an older disk acknowledges a receipt that nobody copies](R2-AI3-removed-archive-before-it-has-asked.md) |
+| A5 | [For the first 10 s of a cut, an archive denied payments that had receipts](R2-A5-archive-denies-only-when-fresh.md) |
+| N10 | [With a full disk, a validator exited at every start](N10-full-disk-keeps-a-validator-from-starting.md) |
+| N11 | [No validator signed until one archive had built its index](N11-lost-index-holds-up-validators.md) |
+| N12 | [An archive that restarted beside a dead one stayed unready](N12-archive-restarts-beside-a-dead-one.md) |
 | AJ1 | [A request ends late just after a skip](R2-AJ1-request-is-late-after-a-skip.md) |
 
 [Leads, and plans for open bugs](R2-leads-and-plans.md) are kept apart, and so is [the table of verdicts](verdicts.md) for the faults that were first only read.

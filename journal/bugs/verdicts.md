@@ -62,7 +62,7 @@ A reviewer (a model) read each claim that no fix is possible. Where that only sh
 | [KC8](R2-KC8-second-pass-is-refused.md) | An SDK bill fails with `pass_needed`. | Fixed |
 | KC9 | A barred payment holds up later bills. | Gone: `a_payment_is_cancelled_unasked_for_a_verified_suspension…` passes. |
 | [KC10](R2-KC10-what-a-wallet-cannot-know.md) | A second device signs nothing while no archive answers. | A frozen account's `unknown` is fixed. The rest is **open:** `second-device-signs-nothing-while-archives-are-down` |
-| [KC11](R2-U3-KL1-old-disks-are-vouched-for.md) | After a power cut, validators wait for most archives. | **Open,** and now for every archive: `a_validator_that_was_paused_with_its_witness…`. [No rule that was weighed](../validators/every-archive.md) is as safe. |
+| [KC11](R2-U3-KL1-old-disks-are-vouched-for.md) | After a power cut, validators wait for most archives. | Fixed for [an archive that fails while the validator signs](../validators/excused-archives.md). **Open** for one that dies in the same outage. |
 | [KC12](R2-KC12-crashed-bank-needs-an-archive.md) | A bank does not start without a quorum, or after a crash without an archive. | The second is fixed. No fix is possible for the first. |
 | [KC13](R2-KC13-KS6-no-fix-is-possible.md) | One of two archives that stays down fills the validators' disks. | No fix is possible without pruning an only copy. |
 | [KC14](R2-KC14-an-accounts-later-votes.md) | An account that has used up its later votes waits an hour. | **Open:** `split-votes-beyond-an-accounts-quota-stay-open` |

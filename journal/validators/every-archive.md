@@ -1,5 +1,7 @@
 # After a power cut, a validator waits for every archive
 
+*Partly superseded: it no longer waits for [an archive that failed while it was signing](excused-archives.md).*
+
 **The problem.** B8 says that a validator never signs below what it has signed. D16 and F6 say that it starts again unaided, though a minority of archives fails. Both cannot hold. Take two histories:
 
 1. The validator, its witness and all archives lose power at time T. Archive C never returns.

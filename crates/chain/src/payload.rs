@@ -1,8 +1,7 @@
 //! The part of an entry that rebuilds the validator's table. A start reads only this, which is a fifth of the bytes.
 
 use bytes::Bytes;
-use serde::Deserialize;
-use tallyline_protocol::wire;
+use tallyline_protocol::{PublicKey, wire};
 
 use crate::{Cast, Entry, Error};
 
@@ -10,35 +9,63 @@ use crate::{Cast, Entry, Error};
 pub(crate) const FORMAT_TAG: [u8; 2] = [0xff, 0x7f];
 
 /// An entry's payload.
-#[derive(Deserialize)]
+#[derive(Default)]
 pub struct Payload<'a> {
     /// For each stamp, what it adds to the table.
     pub casts: Vec<Vec<Cast>>,
     /// The checkpoint's share.
     pub slices: &'a [u8],
+    /// The link keys of the archives for which a start need not wait. The list comes last, and takes no bytes at all if it is empty.
+    pub excused: Vec<PublicKey>,
 }
 
 impl<'a> Payload<'a> {
     /// `casts` has each stamp's, encoded. `slices` is told how many bytes those took.
-    pub fn encode(casts: &[Bytes], slices: impl FnOnce(usize) -> Vec<u8>) -> Bytes {
+    pub fn encode(casts: &[Bytes], excused: &[PublicKey], slices: impl FnOnce(usize) -> Vec<u8>) -> Bytes {
         let count = wire::encode(&casts.len());
         let slices = slices(count.len() + casts.iter().map(Bytes::len).sum::<usize>());
         let length = wire::encode(&slices.len());
+        let excused = if excused.is_empty() { Bytes::new() } else { wire::encode(excused) };
         let parts = [&FORMAT_TAG[..], &count].into_iter().chain(casts.iter().map(|casts| &casts[..]));
-        parts.chain([&length[..], &slices]).collect::<Vec<_>>().concat().into()
+        parts.chain([&length[..], &slices, &excused]).collect::<Vec<_>>().concat().into()
     }
 
     /// The lines of format 1 are closed, so its entries add nothing to the table.
     pub fn decode(entry: &'a Entry) -> Result<Self, Error> {
         let payload = match entry.payload.strip_prefix(&FORMAT_TAG) {
-            Some(payload) => wire::decode(payload).ok(),
-            None => Some(Self { casts: vec![Vec::new(); entry.head.stamps.len()], slices: &[] }),
+            Some(payload) => Self::from_bytes(payload),
+            None => Some(Self { casts: vec![Vec::new(); entry.head.stamps.len()], ..Self::default() }),
         };
         payload.filter(|it| it.casts.len() == entry.head.stamps.len()).ok_or(Error::Foreign(entry.sequence()))
+    }
+
+    fn from_bytes(bytes: &'a [u8]) -> Option<Self> {
+        let ((casts, slices), rest) = postcard::take_from_bytes(bytes).ok()?;
+        Some(Self {
+            casts,
+            slices,
+            excused: if rest.is_empty() { Vec::new() } else { wire::decode(rest).ok()? },
+        })
     }
 }
 
 /// Whether the table was still empty after this entry, because it is the first of its log or is of format 1.
 pub fn precedes_every_vote(entry: &Entry) -> bool {
     !entry.payload.starts_with(&FORMAT_TAG)
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyline_protocol::ValidatorIndex;
+
+    use super::*;
+
+    #[test]
+    fn a_payload_that_excuses_nobody_has_the_bytes_that_earlier_releases_wrote() {
+        let earlier = [0xff, 0x7f, 0, 2, 8, 9];
+        assert_eq!(Payload::encode(&[], &[], |_| vec![8, 9]), earlier[..]);
+        let entry = Entry { payload: earlier.to_vec().into(), ..Entry::genesis(ValidatorIndex(0)) };
+        let Payload { slices, excused, .. } = Payload::decode(&entry).unwrap();
+        assert_eq!((slices, excused), (&[8, 9][..], Vec::new()));
+    }
 }

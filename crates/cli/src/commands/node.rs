@@ -42,8 +42,8 @@ pub struct ValidatorArgs {
     #[command(flatten)]
     log: LogArgs,
     /// Let a validator that waits for the archives sign without them, once, and exit. Only if its disk or its witness's is surely no old copy
-    // Gain: a validator that started with its witness votes while an archive is down. Off because two old disks would
-    // then sign a fork. Turn it on after a power cut that the archives have not survived. See journal/validators/old-disks.md.
+    // Gain: a validator that started with its witness votes without an archive that died meanwhile. Off because two old disks would
+    // then sign a fork. Turn it on after a power cut that an archive has not survived. See journal/validators/excused-archives.md.
     #[arg(long, conflicts_with = "create_log")]
     vouch_for_disks: bool,
 }
@@ -58,9 +58,9 @@ pub fn validator(args: ValidatorArgs) -> Result<()> {
         return Ok(create_log(&config)?);
     }
     match serve(1, config, run) {
-        Err(error) if matches!(error.downcast_ref(), Some(Error::NewKey)) => {
+        Err(error) if error.downcast_ref().is_some_and(Error::asks_for_a_restart) => {
             tracing::info!("{error}");
-            // The process keeps its id, and no thread or file of the old key's stays.
+            // The process keeps its id, and no thread or file of the last run's stays.
             let mut line = std::env::args_os();
             Err(Command::new(line.next().unwrap_or_default()).args(line).exec()).context(error)
         }

@@ -280,40 +280,124 @@ fn vouch_for(rig: &Rig, validator: usize) {
     rig.run(&format!("validator --config {config} --vouch-for-disks")).expect(0);
 }
 
-/// Pauses a validator together with its witness. Returns whether it then votes, and does not wait for the archives.
-fn votes_after_a_pause(rig: &mut Rig, validator: usize) -> bool {
-    let pair = [Witness, Validator].map(|role| role.node(validator));
-    pair.into_iter().for_each(|id| rig.processes.pause(id).unwrap());
+fn metric(rig: &Rig, validator: usize, name: &str) -> Option<u64> {
+    let text = rig.runtime.block_on(Probe::new().metrics(&rig.node(Validator.node(validator)).http)).ok()?;
+    text.lines().find_map(|line| line.strip_prefix(&format!("tallyline_validator_{name} "))?.parse().ok())
+}
+
+/// Waits until every validator has a seal that excuses so many archives.
+fn wait_until_excused(rig: &Rig, archives: u64) {
+    for validator in 0..6 {
+        eventually("it excuses them", || {
+            (metric(rig, validator, "excused_archives")? == archives).then_some(())
+        });
+        let before = eventually("it shows its seals", || metric(rig, validator, "seals_total"));
+        eventually("it seals", || (metric(rig, validator, "seals_total")? > before + 1).then_some(()));
+    }
+}
+
+/// Pauses some validators together with their witnesses, for long enough that they notice.
+fn stand_still(rig: &mut Rig, validators: Range<usize>, meanwhile: impl FnOnce(&mut Rig)) {
+    let nodes = Vec::from_iter(validators.flat_map(|it| [Witness.node(it), Validator.node(it)]));
+    nodes.iter().for_each(|&id| rig.processes.pause(id).unwrap());
+    meanwhile(rig);
     std::thread::sleep(Duration::from_secs(3));
-    pair.into_iter().for_each(|id| rig.processes.resume(id).unwrap());
-    let sealed = || {
-        let text = rig.runtime.block_on(Probe::new().metrics(&rig.node(pair[1]).http)).ok()?;
-        text.lines()
-            .find_map(|line| line.strip_prefix("tallyline_validator_seals_total ")?.parse::<u64>().ok())
-    };
+    nodes.iter().for_each(|&id| rig.processes.resume(id).unwrap());
+}
+
+/// Pauses a validator together with its witness. Returns whether it then votes, and does not wait for the archives.
+fn votes_after_a_pause(rig: &mut Rig, validator: usize, meanwhile: impl FnOnce(&mut Rig)) -> bool {
+    stand_still(rig, validator..validator + 1, meanwhile);
+    let sealed = || metric(rig, validator, "seals_total");
     let before = eventually("it shows its seals", sealed);
-    eventually("it waits or seals", || match rig.readiness(rig.node(pair[1])) {
+    eventually("it waits or seals", || match rig.readiness(rig.node(Validator.node(validator))) {
         Err(reason) if reason.contains("waits for archives") => Some(false),
         _ => (sealed()? > before + MAX_UNSIGNED).then_some(true),
     })
 }
 
-/// With the last archive down, two members stand still in turn. Both then wait for that one.
+/// The last archive dies while two members stand still, so they have had no time to excuse it. Both then wait for that one.
 fn pauses_beside_a_dead_archive() -> Rig {
     let mut rig = without_gateways();
-    rig.kill(Archive, 2..3);
-    (0..2).for_each(|validator| assert!(!votes_after_a_pause(&mut rig, validator)));
+    stand_still(&mut rig, 0..2, |rig| rig.kill(Archive, 2..3));
+    for validator in 0..2 {
+        eventually("it waits", || rig.readiness(rig.node(Validator.node(validator))).err());
+    }
     assert_wait_for_the_last_archive(&rig, 0..2);
     rig
 }
 
-/// An open bug. To everyone who is up, the pause looks just like snapshots of both that were put back after only the dead archive had heard more.
 #[test]
-#[should_panic(expected = "a dead archive holds up a validator that was only paused")]
 fn a_validator_that_was_paused_with_its_witness_goes_on_beside_a_dead_archive() {
     let mut rig = without_gateways();
     rig.kill(Archive, 2..3);
-    assert!(votes_after_a_pause(&mut rig, 0), "a dead archive holds up a validator that was only paused");
+    wait_until_excused(&rig, 1);
+    assert!(
+        votes_after_a_pause(&mut rig, 0, |_| {}),
+        "a dead archive holds up a validator that was only paused"
+    );
+}
+
+/// The archive hangs, so it closes no link. Two of the validators and witnesses also lose a disk.
+#[test]
+fn every_other_node_comes_back_from_two_power_cuts_beside_an_archive_that_hangs_for_good() {
+    let mut rig = without_gateways();
+    rig.stamp_at(0..6, rig.payment(0, 1));
+    rig.processes.pause(Archive.node(2)).unwrap();
+    wait_until_excused(&rig, 1);
+    for (cut, lost) in [(1, Validator), (2, Witness)] {
+        let nodes = [(Validator, 6), (Witness, 6), (Archive, 2)];
+        nodes.into_iter().for_each(|(role, all)| rig.kill(role, 0..all));
+        rig.wipe(lost, cut..cut + 1);
+        nodes.into_iter().for_each(|(role, all)| rig.restart(role, 0..all));
+        for id in nodes.into_iter().flat_map(|(role, all)| (0..all).map(move |it| role.node(it))) {
+            eventually("it is ready", || rig.readiness(rig.node(id)).ok());
+        }
+        rig.stamp_at(0..6, rig.payment(cut as u64, 1));
+        let archive = &rig.node(Archive.node(0)).http;
+        for path in ["evidence", "amendments", "banks/0/exceptions?wait_ms=0"] {
+            let ask = async || {
+                let answer = rig.http().get(format!("{archive}/v1/{path}")).send().await.ok()?;
+                answer.error_for_status().ok()?.json::<serde_json::Value>().await.ok()
+            };
+            eventually("it answers in full", || {
+                rig.runtime.block_on(ask()).filter(|it| it["horizon"].is_null())
+            });
+        }
+    }
+}
+
+#[test]
+fn an_archive_that_comes_back_is_waited_for_again() {
+    let mut rig = without_gateways();
+    rig.kill(Archive, 2..3);
+    wait_until_excused(&rig, 1);
+    rig.restart(Archive, 2..3);
+    wait_until_excused(&rig, 0);
+    [Validator, Witness].into_iter().for_each(|role| rig.kill(role, 0..1));
+    let backup = back_up(&rig);
+    [Witness, Validator].into_iter().for_each(|role| rig.restart(role, 0..1));
+    rig.wait_ready();
+    assert_waits_once_put_back(rig, backup, |path| _ = fs::remove_file(path));
+}
+
+#[test]
+fn an_excused_archive_that_is_in_reach_still_stops_a_validator_on_old_disks() {
+    let mut rig = without_gateways();
+    rig.kill(Archive, 2..3);
+    wait_until_excused(&rig, 1);
+    [Validator, Witness].into_iter().for_each(|role| rig.kill(role, 0..1));
+    let _newer = answering(&rig, 2, Some(seal_from_the_future(&rig)));
+    [Witness, Validator].into_iter().for_each(|role| rig.restart(role, 0..1));
+    assert_stops_for_good(&mut rig);
+}
+
+/// An open limit. To everyone who is up, this looks just like snapshots that were put back after only the dead archive had heard more.
+#[test]
+#[should_panic(expected = "an archive that died meanwhile holds up a validator that was only paused")]
+fn a_validator_goes_on_beside_an_archive_that_died_while_it_was_paused_with_its_witness() {
+    let votes = votes_after_a_pause(&mut without_gateways(), 0, |rig| rig.kill(Archive, 2..3));
+    assert!(votes, "an archive that died meanwhile holds up a validator that was only paused");
 }
 
 #[test]
@@ -341,8 +425,13 @@ fn after_a_pause_the_operators_word_counts_but_not_one_from_before_it() {
     (0..2).for_each(|validator| vouch_for(&rig, validator));
     rig.wait_ready();
     rig.stamp_at(0..6, rig.payment(0, 1));
+    rig.restart(Archive, 2..3);
+    wait_until_excused(&rig, 0);
     vouch_for(&rig, 0);
-    assert!(!votes_after_a_pause(&mut rig, 0), "a snapshot would have that word too");
+    assert!(
+        !votes_after_a_pause(&mut rig, 0, |rig| rig.kill(Archive, 2..3)),
+        "a snapshot would have that word too"
+    );
 }
 
 /// A paused witness stands for a snapshot of its memory. Copies of validator 0 and its witness play the time after that, and vote.

@@ -495,7 +495,7 @@ fn a_full_validator_starts_without_writing_and_prunes_once_both_archives_hold_it
             rig.readiness(rig.node(Validator.node(0))).err().filter(|why| why.contains("nearly full"))
         });
     };
-    // The first start copies any entry that the kill left only at the witness.
+    // The first start drops any write that the kill tore.
     start_full(&mut rig);
     rig.kill(Validator, 0..1);
     let full_at = end();
@@ -505,6 +505,42 @@ fn a_full_validator_starts_without_writing_and_prunes_once_both_archives_hold_it
     eventually("the log is pruned", || (extent(&rig).0 > stamped).then_some(()));
     // A write that the kill tore is dropped at the start.
     assert!(end() <= full_at, "it wrote on");
+}
+
+/// A write there could fail, and stop the process before it had pruned, at every start.
+#[test]
+fn a_full_disk_that_lacks_the_last_entries_is_pruned_before_they_are_copied() {
+    for (full, other) in [(Validator, Witness), (Witness, Validator)] {
+        let validator = toml::toml! { tuning = { segment_kib = 1, checkpoint_cycle_kib = 4 } };
+        let tuning = [(Validator, validator), (Witness, toml::toml! { segment_kib = 1 })].into();
+        let mut rig =
+            Rig::start(&Plan { archives: 1, banks: 0, key_only_banks: 2, tuning, ..Plan::default() });
+        // The archive must read this part of the log from the full validator.
+        rig.kill(Archive, 0..1);
+        (0..40).for_each(|offset| rig.stamp_at(0..6, rig.payment(offset, 1)));
+        [Validator, Witness].into_iter().for_each(|role| rig.kill(role, 0..1));
+        let (data, path) = (rig.node(full.node(0)).data.clone(), rig.node(full.node(0)).config.clone());
+        let segments = || {
+            let files = fs::read_dir(&data).unwrap().map(|it| it.unwrap().path());
+            BTreeSet::from_iter(files.filter(|it| it.extension().is_some_and(|it| it == "log")))
+        };
+        segments().iter().rev().take(2).for_each(|newest| fs::remove_file(newest).unwrap());
+        let before = segments();
+
+        let roomy: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+        let mut config = roomy.clone();
+        let settings = if full == Validator { config["tuning"].as_table_mut().unwrap() } else { &mut config };
+        settings.insert("reserve_mib".into(), 1_000_000_000_000i64.into());
+        fs::write(&path, config.to_string()).unwrap();
+        [full, other, Archive].into_iter().for_each(|role| rig.restart(role, 0..1));
+        eventually("it prunes", || (segments().first() > before.first()).then_some(()));
+        assert_eq!(segments().last(), before.last(), "it wrote to the full disk");
+
+        reconfigure(&mut rig, full.node(0), |config| *config = roomy);
+        rig.wait_ready();
+        rig.assert_taken(39, 1);
+        rig.stamp_at(0..6, rig.payment(40, 1));
+    }
 }
 
 #[test]

@@ -122,6 +122,7 @@ impl Archivist {
                 for (index, stamp) in record.stamps.iter().enumerate() {
                     self.count(context, stamp.bundle, record.vote(index));
                 }
+                context.services().newest_seals.insert((self.number, header.validator), record.seal);
                 let log = &mut self.logs[header.validator.as_usize()];
                 let is_short = self.without_bodies.len() > missing;
                 let whole_since =

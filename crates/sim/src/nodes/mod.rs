@@ -1,6 +1,7 @@
 //! The processes. Each honest one drives production state machines in the order that its real shell does.
 
 mod archive;
+mod asking;
 mod bank;
 mod conduct;
 mod device;

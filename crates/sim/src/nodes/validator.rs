@@ -13,9 +13,10 @@ use tallyline_protocol::{
 };
 use tallyline_validator::rules::{
     Checked, Client, Identity, Intake, Memory, Moment, Phase, Quotas, Reconciler, Retention, Sender, Stamper,
-    Step, Submission, check_batch, check_shown, loss_notice,
+    Step, Submission, check_batch, check_shown, is_vouched_for, loss_notice,
 };
 
+use super::asking::Asking;
 use super::dialer::{Dialer, News};
 use super::{Exit, Input, Node, decode, open_chain};
 use crate::address::Address;
@@ -34,6 +35,7 @@ pub(super) struct Validator {
     reconciler: Option<(Reconciler, Duration)>,
     /// `None` until the first comparison is done.
     stamper: Option<Stamper>,
+    asking: Option<Asking>,
     intake: Intake,
     known: KnownValid,
     checking: VecDeque<Checking>,
@@ -82,8 +84,10 @@ impl Node for Validator {
     }
 
     fn act(&mut self, context: &mut Context) -> Result<Option<Duration>, Exit> {
-        if self.stamper.is_none() {
-            return Ok(None);
+        let (Some(stamper), Some(asking)) = (&mut self.stamper, &mut self.asking) else { return Ok(None) };
+        match asking.ask(context, (&self.identity, self.chain.history(), stamper.published()))? {
+            Some(excused) => stamper.handle_excused(excused),
+            None => return Ok(Some(asking.asks_at)),
         }
         if self.sync_ends.is_some_and(|ends| ends <= context.now) {
             self.sync()?;
@@ -118,6 +122,7 @@ impl Validator {
             witness: Dialer::new(context, [Address::Witness(index)]),
             reconciler: None,
             stamper: None,
+            asking: None,
             intake: Intake::new(context.scenario.load.as_ref().map_or_else(Quotas::default, Load::quotas)),
             known: KnownValid::default(),
             checking: VecDeque::new(),
@@ -150,7 +155,7 @@ impl Validator {
     fn compare_logs(&mut self, context: &mut Context) -> Result<(), Exit> {
         self.sync()?;
         let phase = if self.stamper.is_some() { Phase::Running } else { Phase::Starting };
-        let (reconciler, hello) = Reconciler::start(phase, &self.chain);
+        let (reconciler, hello) = Reconciler::start(phase, &self.chain, false);
         self.reconciler = Some((reconciler, context.now));
         self.witness.send(context, 0, &hello);
         Ok(())
@@ -203,6 +208,13 @@ impl Validator {
             }
             let memory = Memory::replay(&self.identity, &pace, self.chain.history())?;
             self.stamper = Some(Stamper::new(self.identity.clone(), pace, memory, status, uptime(context)));
+        }
+        if self.asking.is_none() {
+            // The operator vouches for a log that has just been created.
+            let is_new =
+                context.me.life == 0 && context.me.address == Address::Validator(self.identity.index);
+            let is_vouched_for = is_new || context.is_under_load() || is_vouched_for(status, context.wall());
+            self.asking = Some(Asking::start(context, self.chain.history(), is_vouched_for)?);
         }
         let epoch = status.clock - context.now;
         if self.witness_epoch.replace(epoch).is_some_and(|last| epoch.since(last) > Duration::from_secs(1)) {

@@ -5,10 +5,11 @@
 mod books;
 mod ledger;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tallyline_protocol::{
-    Account, Allowance, Bundle, Choice, Payment, PaymentId, Receipt, Round, SignedExpiry, Vote,
+    Account, Allowance, Bundle, Choice, Payment, PaymentId, Receipt, Round, Seal, SignedExpiry,
+    ValidatorIndex, Vote,
 };
 
 pub(crate) use self::books::{Books, allowed_floor};
@@ -22,6 +23,10 @@ pub(crate) struct Services {
     pub inboxes: Vec<Inbox>,
     /// By the numbers of the archive and of the request.
     pub expiries: BTreeMap<(usize, usize), SignedExpiry>,
+    /// By the number of an honest archive.
+    pub newest_seals: BTreeMap<(usize, ValidatorIndex), Seal>,
+    /// The archives that a validator has found out of reach while it was signing.
+    pub once_missed: BTreeSet<(usize, ValidatorIndex)>,
     /// Every payment of a holder and every honest vote on it, from the moment of signing. The lying validators' votes are here
     /// too, both ways in each round, and in no log.
     pub overheard: Ledger,
@@ -42,6 +47,8 @@ impl Services {
             ledgers: (0..scenario.setting.honest_archives).map(|_| ledger()).collect(),
             inboxes: vec![Inbox::default(); scenario.setting.honest_archives],
             expiries: BTreeMap::new(),
+            newest_seals: BTreeMap::new(),
+            once_missed: BTreeSet::new(),
             overheard: ledger(),
             books: scenario.holders.iter().map(|holder| (holder.account, Books::default())).collect(),
         }

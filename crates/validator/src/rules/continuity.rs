@@ -31,7 +31,13 @@ impl Continuity {
         }
     }
 
-    /// Whether nothing may be signed until every archive has answered.
+    /// Whether the memory is known to be the newest. Until it is, the archives that are excused must stay as they were, since
+    /// links that a snapshot has broken say nothing about them.
+    pub fn is_proved(&self) -> bool {
+        self.unproven.is_empty() && !self.needs_archives
+    }
+
+    /// Whether nothing may be signed until the archives have answered.
     pub fn needs_archives(&self) -> bool {
         self.needs_archives
     }

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tallyline_chain::{Cast, Error, Head, History, Kept, Payload, Salt, precedes_every_vote};
 use tallyline_protocol::wire::{self, Refusal};
-use tallyline_protocol::{Ballot, Choice, Positions, Round, SealHeader, Sequence, Stamp, Timestamp};
+use tallyline_protocol::{
+    Ballot, Choice, Positions, PublicKey, Round, SealHeader, Sequence, Stamp, Timestamp,
+};
 
 use super::absence::accounted_to;
 use super::ahead::in_order;
@@ -278,9 +280,15 @@ impl Memory {
     }
 
     /// The payload of the entry `sequence`, with the checkpoint's share, and where a replay would then start.
-    pub(super) fn payload(&mut self, sequence: Sequence, casts: &[Bytes]) -> (Bytes, Sequence) {
-        let payload =
-            Payload::encode(casts, |bytes| self.checkpoint.slices_due(&self.ranges, sequence, bytes));
+    pub(super) fn payload(
+        &mut self,
+        sequence: Sequence,
+        casts: &[Bytes],
+        excused: &[PublicKey],
+    ) -> (Bytes, Sequence) {
+        let payload = Payload::encode(casts, excused, |bytes| {
+            self.checkpoint.slices_due(&self.ranges, sequence, bytes)
+        });
         (payload, self.checkpoint.replay_from())
     }
 }
@@ -302,7 +310,7 @@ fn recent_from(history: &History, payments: usize, now: Timestamp) -> Result<Seq
 
 fn decode(history: &History, sequence: Sequence, shards: usize) -> Result<Decoded, Error> {
     let entry = history.entry(sequence)?;
-    let Payload { casts, slices } = Payload::decode(&entry)?;
+    let Payload { casts, slices, .. } = Payload::decode(&entry)?;
     let slices = Slice::decode_all(slices, shards).ok_or(Error::Foreign(sequence))?;
     Ok(Decoded { head: entry.head, casts, slices })
 }

@@ -6,10 +6,12 @@
 //! 2. [`Memory::replay`] rebuilds the ranges from that log.
 //! 3. [`Stamper`] turns the bundles that [`Intake`] admits into entries, and signs each once both copies hold it.
 //!
-//! Throughout, [`check_shown`] compares what clients hold with what the validator remembers having signed.
+//! Throughout, [`check_shown`] compares what clients hold with what the validator remembers having signed, and [`Attendance`]
+//! says which archives must have been asked.
 
 mod absence;
 mod ahead;
+mod attendance;
 mod checking;
 mod checkpoint;
 mod continuity;
@@ -31,16 +33,17 @@ mod voting;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use attendance::{Attendance, Heard, excused_by};
 pub use checking::{Checked, Sender, Submission, check_batch};
 pub use continuity::Continuity;
 pub use intake::{Intake, Quotas};
 pub use loss::loss_notice;
 pub use memory::Memory;
 pub use ranges::{MOST_HOLES, RANGES_A_BANK};
-pub use reconcile::{Phase, ReconcileError, Reconciler, Step};
-pub use retention::{Retention, archived};
+pub use reconcile::{Phase, ReconcileError, Reconciler, Shortage, Step};
+pub use retention::Retention;
 pub use rival::RivalWatch;
-pub use shown::{Amnesia, Heard, check_shown, is_vouched_for, lacks_retired_seal};
+pub use shown::{Amnesia, check_shown, is_vouched_for, lacks_retired_seal};
 pub use stamper::{Publication, Stamper};
 use tallyline_chain::{MAX_UNSIGNED, Salt};
 use tallyline_protocol::{HEARTBEAT, Network, SecretKey, Term, Timestamp, ValidatorIndex};

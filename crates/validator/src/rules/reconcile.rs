@@ -32,12 +32,27 @@ pub enum Step {
     Done(Sequence, WitnessStatus),
 }
 
+/// The shorter copy lacks a few entries, and its disk is short of room. A write there might fail and stop the process, at every start.
+#[derive(Clone, Copy, Debug)]
+pub struct Shortage {
+    /// Whether that copy is the validator's own.
+    pub is_local: bool,
+    /// Both copies hold the entries before this, so they may be signed.
+    pub held_by_both: Sequence,
+    /// Where the longer copy ends. No seal from here on was ever signed.
+    pub end: Sequence,
+    /// How the witness is.
+    pub witness: WitnessStatus,
+}
+
 /// Why the copies could not be made equal.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum ReconcileError {
     #[error("the witness answered out of step; connecting again")]
     OutOfStep,
+    #[error("a disk is nearly full, so the log must be pruned before its end is copied")]
+    NoRoom(Shortage),
     #[error(
         "neither this validator nor its witness has a log. If its key has never signed, create both with \
          --create-log; if it has, the key must not sign again"
@@ -71,7 +86,7 @@ pub enum ReconcileError {
 impl ReconcileError {
     /// Whether to connect again. Every other error stops the validator.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Self::OutOfStep)
+        matches!(self, Self::OutOfStep | Self::NoRoom(_))
     }
 }
 
@@ -89,6 +104,7 @@ pub struct Reconciler {
     /// The end of the shorter copy, if damage kept its newest entry from being compared. That may be one that was never
     /// signed, and only the next entry's link can tell.
     unmatched: Option<Sequence>,
+    short_of_room: bool,
 }
 
 /// The requests whose acknowledgement needs more than copying on.
@@ -99,10 +115,21 @@ enum Asked {
 }
 
 impl Reconciler {
-    /// Starts a comparison, and gives the first request.
-    pub fn start(phase: Phase, chain: &Chain) -> (Self, ToWitness) {
+    /// Starts a comparison, and gives the first request. `short_of_room` is whether the local disk is nearly full.
+    pub fn start(phase: Phase, chain: &Chain, short_of_room: bool) -> (Self, ToWitness) {
         let hello = ToWitness::Hello { network: chain.history().network().id(), next: chain.extent().next };
-        (Self { phase, witness: None, term: 0, asked: None, is_resync: false, unmatched: None }, hello)
+        (
+            Self {
+                phase,
+                witness: None,
+                term: 0,
+                asked: None,
+                is_resync: false,
+                unmatched: None,
+                short_of_room,
+            },
+            hello,
+        )
     }
 
     /// Takes the reply to the last request.
@@ -121,7 +148,7 @@ impl Reconciler {
             }
             (FromWitness::Saved { .. }, None) if matches!(self.asked, Some(Asked::Discard)) => {
                 let hello;
-                (*self, hello) = Self::start(self.phase, chain);
+                (*self, hello) = Self::start(self.phase, chain, self.short_of_room);
                 return Ok(Step::Send(hello));
             }
             (FromWitness::Saved { status, .. }, Some((next, _)))
@@ -174,6 +201,12 @@ impl Reconciler {
         } else if self.is_resync {
             self.witness = Some((witness.reach().max(local.first), status));
             return Ok(Step::Send(ToWitness::Resync(local)));
+        }
+        let is_local = local.next < witness.next;
+        let lacks_room = if is_local { self.short_of_room } else { status.short_of_room };
+        if lacks_room && !self.is_resync && local.next != witness.next {
+            let (held_by_both, end) = (local.next.min(witness.next), local.next.max(witness.next));
+            return Err(ReconcileError::NoRoom(Shortage { is_local, held_by_both, end, witness: status }));
         }
         self.copy(chain)
     }

@@ -9,16 +9,6 @@ use tallyline_protocol::Sequence;
 /// The log's length is noted at most this often in one retention time.
 const NOTES: u32 = 1024;
 
-/// How far a majority of the archives say that they hold the log, given what each has `said`. There may be none.
-///
-/// Of two that means both, since one alone may be lying. Of three or more, one that is down or lies neither holds up pruning
-/// nor brings it about.
-pub fn archived(said: impl IntoIterator<Item = Sequence>) -> Option<Sequence> {
-    let mut said: Vec<_> = said.into_iter().collect();
-    said.sort_unstable();
-    said.get(said.len().checked_sub(1)? / 2).copied()
-}
-
 /// Decides which entries are old enough to drop.
 ///
 /// Seals' timestamps tell that across restarts. But they stand still after a clock's leap is corrected, so the uptime counts too.
@@ -36,8 +26,8 @@ impl Retention {
         Self { time, lengths: VecDeque::new(), aged: Sequence(0) }
     }
 
-    /// The entries before the result are behind the checkpoint, below [`archived`], and past the retention time. When a disk is
-    /// `short_of_room`, what the archives hold goes whatever its age, since keeping it would stop the validator.
+    /// The entries before the result are behind the checkpoint, `archived` by a majority, and past the retention time. When a
+    /// disk is `short_of_room`, what the archives hold goes whatever its age, since keeping it would stop the validator.
     pub fn prunable(
         &mut self,
         history: &History,

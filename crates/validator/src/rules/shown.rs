@@ -14,23 +14,9 @@ use super::timekeeper::LEAP;
 )]
 pub struct Amnesia(pub Sequence);
 
-/// What a starting validator has had from an archive that it asks for its newest seal.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Heard {
-    /// An answer, which showed nothing forgotten.
-    Answer,
-    /// See [`lacks_retired_seal`].
-    RetiredSeal,
-    /// Nothing yet, though the archive may be in reach.
-    Silence,
-    /// It takes no connection.
-    OutOfReach,
-}
-
 /// Whether the witness proves, at a start, that the two disks have not both gone back.
 ///
-/// If not, every archive must give an [answer](Heard::Answer). Snapshots of both disks look just like a power cut, and any one archive
-/// may hold the only newer seal. So neither a majority, nor time, nor a refused connection decides it.
+/// If not, the archives must answer, as [`Attendance`](super::Attendance) says.
 pub fn is_vouched_for(witness: WitnessStatus, now: Timestamp) -> bool {
     // A witness that is put back with its memory notices the lost time, unless its clock has gone back with it.
     witness.is_current && now.since(witness.clock) <= LEAP

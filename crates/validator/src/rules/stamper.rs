@@ -14,7 +14,7 @@ use std::time::Duration;
 use tallyline_chain::{Entry, Head, Kept, MAX_UNSIGNED, WitnessStatus};
 use tallyline_protocol::wire::Answer;
 use tallyline_protocol::{
-    BundleRoot, Gap, MAX_SEAL_STAMPS, Record, Round, SealHeader, Sequence, Timestamp, Vote,
+    BundleRoot, Gap, MAX_SEAL_STAMPS, PublicKey, Record, Round, SealHeader, Sequence, Timestamp, Vote,
 };
 
 use super::absence::Absence;
@@ -73,6 +73,9 @@ pub struct Stamper {
     absence: Absence,
     /// The time of the newest entry when the witness last gave its own.
     sealed_when_witnessed: Timestamp,
+    /// The archives that each entry excuses, and whether they have changed since the last one.
+    excused: Vec<PublicKey>,
+    has_new_excuses: bool,
 }
 
 impl Stamper {
@@ -104,6 +107,8 @@ impl Stamper {
             last_entry_at: None,
             may_seal_at: Duration::ZERO,
             receiving: false,
+            excused: Vec::new(),
+            has_new_excuses: false,
         }
     }
 
@@ -130,6 +135,18 @@ impl Stamper {
     /// its disk could not start, and so could never serve the archives that pruning waits for.
     pub fn handle_room(&mut self, has_room: bool) {
         self.has_room = has_room;
+    }
+
+    /// Says which archives the entries excuse from now on: at first those of [`excused_by`](super::excused_by), and then those of
+    /// [`Attendance`](super::Attendance). A change is written at once.
+    pub fn handle_excused(&mut self, excused: Vec<PublicKey>) {
+        self.has_new_excuses |= excused != self.excused;
+        self.excused = excused;
+    }
+
+    /// The archives that the next entry excuses.
+    pub fn excused(&self) -> &[PublicKey] {
+        &self.excused
     }
 
     /// The local disk has synced every entry below `next`.
@@ -162,7 +179,11 @@ impl Stamper {
         let heartbeat = self.last_entry_at.map_or(Duration::ZERO, |last| last + self.pace.heartbeat);
         let may_seal =
             self.witness_in_step && self.has_room && self.unsigned.len() < self.pace.seals_in_flight;
-        may_seal.then_some(if self.waiting.is_empty() { heartbeat } else { self.may_seal_at })
+        may_seal.then_some(if self.waiting.is_empty() && !self.has_new_excuses {
+            heartbeat
+        } else {
+            self.may_seal_at
+        })
     }
 
     /// The next entry, if one is due. The caller writes it to the disk.
@@ -201,7 +222,8 @@ impl Stamper {
             stamps: SealHeader::stamps_root(&stamps),
             gap: self.take_gap(timestamp, now.uptime, !stamps.is_empty()),
         };
-        let (payload, replay_from) = self.memory.payload(sequence, &casts);
+        let (payload, replay_from) = self.memory.payload(sequence, &casts, &self.excused);
+        self.has_new_excuses = false;
         let entry = Entry { head: Head { header, stamps, payments, replay_from }, payload, bodies };
         self.memory.tip = header;
         self.last_entry_at = Some(now.uptime);

@@ -1,122 +1,241 @@
-//! A validator asks the archives for its newest seal, in case both of its disks have gone back.
+//! A validator keeps asking every archive for its newest seal, in case both of its disks have gone back. [`Attendance`] judges the answers.
 
+use std::convert::Infallible;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use futures_util::FutureExt;
-use futures_util::future::{join_all, pending};
+use futures_util::future::{pending, try_join_all};
 use tallyline_link::{Backoff, connect, is_in_reach};
 use tallyline_protocol::wire::{FromArchive, MAX_FRAME_BYTES, ToArchive};
-use tallyline_protocol::{Seal, SealOrVote, SecretKey, ServiceInfo, ValidatorIndex};
+use tallyline_protocol::{PublicKey, Seal, SealOrVote, SecretKey, ServiceInfo};
 use tallyline_service::Monitor;
 use tallyline_service::amendments::Amendments;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use super::event::Event;
 use super::served_log::{ClientKind, ServedLog};
-use super::{Error, PEER_TIMEOUT, vouching};
-use crate::rules::Heard;
+use super::{Error, PEER_TIMEOUT, joined, vouching};
+use crate::rules::{Attendance, Heard};
 
-/// Asks each archive until it answers, or until this is dropped. It begins again whenever an amendment changes their list.
+/// An archive that answers is asked again after this long.
+const ASK_EVERY: Duration = Duration::from_secs(1);
+
+/// How long an archive that is in reach gets for its answer, if the validator need not wait for it.
+const PATIENCE: Duration = Duration::from_millis(1200);
+
+/// Asks the listed archives until this is dropped.
 pub(super) struct Asking {
-    heard: watch::Sender<Poll>,
-    amendments: Amendments,
-    _task: JoinSet<()>,
+    asker: Arc<Asker>,
+    changes: watch::Receiver<Poll>,
+    /// It ends only if the validator must stop.
+    task: JoinSet<Error>,
 }
 
-/// What has been heard from each of some archives.
+struct Asker {
+    served_log: Arc<ServedLog>,
+    link_key: SecretKey,
+    amendments: Amendments,
+    started: Instant,
+    poll: watch::Sender<Poll>,
+    /// When an archive stops answering, the others are asked at once, since only their answers can excuse it.
+    hurry: Notify,
+}
+
 #[derive(Default)]
 struct Poll {
     archives: Vec<ServiceInfo>,
-    heard: Vec<Heard>,
+    attendance: Attendance,
+}
+
+/// Why a link to an archive is of no more use.
+enum Lapse {
+    Failed(Heard),
+    /// The validator must stop.
+    Fatal(Error),
 }
 
 impl Asking {
-    /// A forgotten seal is reported to `events`.
-    pub(super) fn start(
-        served_log: &Arc<ServedLog>,
-        link_key: &SecretKey,
-        events: &mpsc::Sender<Event>,
-        amendments: &Amendments,
-    ) -> Self {
-        let (heard, mut task) = (watch::Sender::<Poll>::default(), JoinSet::new());
-        let (served_log, link_key, events) = (served_log.clone(), link_key.clone(), events.clone());
-        let (poll, mut networks) = (heard.clone(), amendments.watch());
-        task.spawn(async move {
-            let (served_log, link_key, events, poll) = (&served_log, &link_key, &events, &poll);
-            let ask = |(number, archive): (usize, ServiceInfo)| async move {
-                let note = |news| poll.send_modify(|poll| poll.heard[number] = news);
-                let mut backoff = Backoff::new();
-                loop {
-                    let seal = insist(&archive, served_log.identity.index, link_key, note).await;
-                    match weigh(served_log, seal).await {
-                        Ok(Heard::Answer) => break note(Heard::Answer),
-                        Ok(heard) => note(heard),
-                        Err(failure) => break drop(events.send(Event::Failed(failure)).await),
-                    }
-                    backoff.wait().await;
-                }
-            };
-            loop {
-                let archives = networks.borrow_and_update().file().archives.clone();
-                poll.send_replace(Poll { heard: vec![Heard::Silence; archives.len()], archives: archives.clone() });
-                let asking = join_all(archives.iter().cloned().enumerate().map(ask)).then(|_| pending());
-                tokio::select! {
-                    () = asking => {}
-                    changed = networks.wait_for(|it| it.file().archives != archives) => if changed.is_err() { return },
-                }
-            }
-        });
-        Self { heard, amendments: amendments.clone(), _task: task }
+    pub(super) fn start(served_log: Arc<ServedLog>, link_key: SecretKey, amendments: Amendments) -> Self {
+        let ((poll, changes), started) = (watch::channel(Poll::default()), Instant::now());
+        let asker = Arc::new(Asker { served_log, link_key, amendments, started, poll, hurry: Notify::new() });
+        let mut task = JoinSet::new();
+        task.spawn(asker.clone().run());
+        Self { asker, changes, task }
     }
 
-    /// Gives all the archives that are in reach this long.
-    pub(super) async fn wait(&self, time: Duration) {
-        let _some_are_slow =
-            timeout(time, self.wait_until(|poll| !poll.heard.contains(&Heard::Silence))).await;
+    /// Forgets every answer so far, and every link, since those may be as old as a snapshot of the memory.
+    pub(super) async fn start_again(&mut self) -> Result<(), Error> {
+        self.task.abort_all();
+        if let Some(Ok(failure)) = self.task.join_next().await {
+            return Err(failure);
+        }
+        self.asker.list(&self.asker.amendments.network().file().archives);
+        self.task.spawn(self.asker.clone().run());
+        Ok(())
     }
 
-    /// Waits until every archive has answered, or the operator has vouched for the disks.
-    pub(super) async fn wait_for_proof(&self, data: &Path, monitor: &Monitor) {
+    /// See [`Attendance::handle_log`].
+    pub(super) fn handle_log(&self, excused: &[PublicKey]) {
+        self.asker.poll.send_modify(|poll| poll.attendance.handle_log(excused));
+    }
+
+    /// Waits for news from an archive, and says which archives are to be excused now. It fails if one has shown a forgotten seal.
+    /// Cancel-safe.
+    pub(super) async fn excused(&mut self) -> Result<Vec<PublicKey>, Error> {
         tokio::select! {
             biased;
-            () = vouching::given(data) => tracing::info!("the operator has vouched for the disks"),
-            () = self.wait_for_all(monitor) => {}
+            Some(failure) = self.task.join_next() => Err(joined(failure).await),
+            _ = self.changes.changed() => Ok(self.changes.borrow_and_update().attendance.excused()),
         }
     }
 
-    async fn wait_for_all(&self, monitor: &Monitor) {
-        self.wait_until(|poll| {
-            let Some(reason) = poll.why_it_waits() else { return true };
+    /// Gives every archive that is in reach a little time to answer, be it excused or not.
+    pub(super) async fn listen(&mut self) -> Result<(), Error> {
+        timeout(PATIENCE, self.wait_until(|poll| !poll.attendance.has_silence())).await.unwrap_or(Ok(()))
+    }
+
+    /// Waits until the archives have answered, but for those that the log has `excused`, or until the operator has vouched for the disks.
+    pub(super) async fn wait_for_proof(
+        &mut self,
+        excused: &[PublicKey],
+        data: &Path,
+        monitor: &Monitor,
+    ) -> Result<(), Error> {
+        let is_proved = |poll: &Poll| {
+            let Some(reason) = poll.why_it_waits(excused) else { return true };
             if monitor.readiness().as_ref().err() != Some(&reason) {
                 tracing::warn!("{reason}");
                 monitor.set_not_ready(reason);
             }
             false
-        })
-        .await;
+        };
+        tokio::select! {
+            biased;
+            () = vouching::given(data) => tracing::info!("the operator has vouched for the disks"),
+            proved = self.wait_until(is_proved) => proved?,
+        }
+        self.check()
     }
 
-    async fn wait_until(&self, holds: impl Fn(&Poll) -> bool) {
-        let is_enough =
-            |poll: &Poll| poll.archives == self.amendments.network().file().archives && holds(poll);
-        self.heard.subscribe().wait_for(is_enough).await.expect("`self` has the sender");
+    /// Fails if an archive has shown a forgotten seal.
+    pub(super) fn check(&mut self) -> Result<(), Error> {
+        self.task.try_join_next().and_then(Result::ok).map_or(Ok(()), Err)
+    }
+
+    async fn wait_until(&mut self, holds: impl Fn(&Poll) -> bool) -> Result<(), Error> {
+        let Asker { amendments, poll, .. } = &*self.asker;
+        let is_enough = |poll: &Poll| poll.archives == amendments.network().file().archives && holds(poll);
+        tokio::select! {
+            biased;
+            Some(failure) = self.task.join_next() => Err(joined(failure).await),
+            () = async { drop(poll.subscribe().wait_for(is_enough).await) } => Ok(()),
+        }
+    }
+}
+
+impl Asker {
+    /// It begins again whenever an amendment changes the list of archives.
+    async fn run(self: Arc<Self>) -> Error {
+        let mut networks = self.amendments.watch();
+        loop {
+            let archives = networks.borrow_and_update().file().archives.clone();
+            self.list(&archives);
+            let asking = async {
+                try_join_all(archives.iter().enumerate().map(|it| self.keep_asking(it))).await?;
+                pending::<Result<Infallible, Error>>().await
+            };
+            tokio::select! {
+                Err(failure) = asking => return failure,
+                _ = networks.wait_for(|it| it.file().archives != archives) => {}
+            }
+        }
+    }
+
+    fn list(&self, archives: &[ServiceInfo]) {
+        self.poll.send_modify(|poll| {
+            poll.attendance.handle_listing(archives.iter().map(|it| it.link_key), self.started.elapsed());
+            poll.archives = archives.to_vec();
+        });
+    }
+
+    async fn keep_asking(&self, (number, archive): (usize, &ServiceInfo)) -> Result<Infallible, Error> {
+        let fail = |heard| {
+            self.poll
+                .send_modify(|poll| poll.attendance.handle_failure(number, heard, self.started.elapsed()));
+        };
+        let mut backoff = Backoff::new();
+        loop {
+            let mut has_answered = false;
+            let Err(lapse) = self.converse(number, archive, &mut has_answered).await;
+            let heard = match lapse {
+                Lapse::Failed(heard) => heard,
+                Lapse::Fatal(failure) => return Err(failure),
+            };
+            fail(heard);
+            if has_answered {
+                backoff = Backoff::new();
+                self.hurry.notify_waiters();
+            }
+            wait_for_reach(&archive.address, &mut backoff, fail).await;
+        }
+    }
+
+    /// Asks again and again on one link.
+    async fn converse(
+        &self,
+        number: usize,
+        archive: &ServiceInfo,
+        has_answered: &mut bool,
+    ) -> Result<Infallible, Lapse> {
+        let link = connect(&archive.address, &archive.link_key, Some(&self.link_key), MAX_FRAME_BYTES);
+        let (mut receiver, mut sender) = in_time(link).await?.split();
+        loop {
+            let (hurry, asked_at) = (self.hurry.notified(), self.started.elapsed());
+            in_time(sender.send(&ToArchive::NewestSeal(self.served_log.identity.index))).await?;
+            let FromArchive::NewestSeal(seal) = in_time(receiver.next()).await? else {
+                return Err(Lapse::Failed(Heard::Silence));
+            };
+            let is_first = !self.poll.borrow().attendance.has_answered(number);
+            if is_first && let Some(seal) = &seal {
+                self.compare_with_log(**seal).await?;
+            }
+            let newest = self.served_log.newest_time().await?;
+            let lag = newest.zip(seal).map(|(newest, seal)| newest.since(seal.header.timestamp));
+            self.poll.send_modify(|poll| {
+                poll.attendance.handle_answer(number, asked_at, lag, self.started.elapsed())
+            });
+            *has_answered = true;
+            tokio::select! {
+                _ = timeout(ASK_EVERY, hurry) => {}
+                // An archive says nothing unasked, so this is the end of the link.
+                _ = receiver.frame() => return Err(Lapse::Failed(Heard::Silence)),
+            }
+        }
+    }
+
+    async fn compare_with_log(&self, seal: Seal) -> Result<(), Lapse> {
+        if let Some(amnesia) = self.served_log.check_shown(SealOrVote::Seal(seal), ClientKind::Listed).await?
+        {
+            return Err(Lapse::Fatal(amnesia.into()));
+        }
+        if self.served_log.lacks_retired_seal(seal).await? {
+            return Err(Lapse::Failed(Heard::RetiredSeal));
+        }
+        Ok(())
     }
 }
 
 impl Poll {
-    /// `None` once every archive has answered.
-    fn why_it_waits(&self) -> Option<String> {
-        let awaited = self.archives.iter().zip(&self.heard).filter_map(|(archive, heard)| match heard {
-            Heard::Answer => None,
-            Heard::Silence | Heard::OutOfReach => Some(archive.name.clone()),
-            Heard::RetiredSeal => Some(format!(
+    /// `None` once no archive is awaited.
+    fn why_it_waits(&self, excused: &[PublicKey]) -> Option<String> {
+        let awaited = self.attendance.awaited(excused).map(|(number, heard)| match heard {
+            Heard::RetiredSeal => format!(
                 "{} (it holds a seal of its retired key that its log lacks, so either that archive lies or both disks are old)",
-                archive.name
-            )),
+                self.archives[number].name
+            ),
+            _ => self.archives[number].name.clone(),
         });
         let awaited = awaited.reduce(|all, next| format!("{all}, {next}"))?;
         Some(format!(
@@ -127,47 +246,33 @@ impl Poll {
     }
 }
 
-/// What an archive's answer counts as, once its seal has been compared with the log.
-async fn weigh(served_log: &ServedLog, seal: Option<Seal>) -> Result<Heard, Error> {
-    let Some(seal) = seal else { return Ok(Heard::Answer) };
-    if let Some(amnesia) = served_log.check_shown(SealOrVote::Seal(seal), ClientKind::Listed).await? {
-        return Err(amnesia.into());
+async fn in_time<T>(step: impl Future<Output = tallyline_link::Result<T>>) -> Result<T, Lapse> {
+    match timeout(PEER_TIMEOUT, step).await {
+        Ok(Ok(value)) => Ok(value),
+        Ok(Err(tallyline_link::Error::WrongKey)) => Err(Lapse::Failed(Heard::OutOfReach)),
+        _ => Err(Lapse::Failed(Heard::Silence)),
     }
-    Ok(if served_log.lacks_retired_seal(seal).await? { Heard::RetiredSeal } else { Heard::Answer })
 }
 
-async fn insist(
-    archive: &ServiceInfo,
-    validator: ValidatorIndex,
-    link_key: &SecretKey,
-    note: impl Fn(Heard),
-) -> Option<Seal> {
-    let ask = async || {
-        let link = connect(&archive.address, &archive.link_key, Some(link_key), MAX_FRAME_BYTES).await?;
-        let (mut receiver, mut sender) = link.split();
-        sender.send(&ToArchive::NewestSeal(validator)).await?;
-        receiver.next().await
-    };
-    let mut backoff = Backoff::new();
-    loop {
-        match timeout(PEER_TIMEOUT, ask()).await {
-            Ok(Ok(FromArchive::NewestSeal(seal))) => return seal.map(|seal| *seal),
-            Ok(Err(tallyline_link::Error::WrongKey)) => note(Heard::OutOfReach),
-            _ => {}
-        }
+/// Waits a moment, and then for as long as the address takes no connection.
+async fn wait_for_reach(address: &str, backoff: &mut Backoff, note: impl Fn(Heard)) {
+    backoff.wait().await;
+    while !is_in_reach(address).await {
+        note(Heard::OutOfReach);
         backoff.wait().await;
-        while !is_in_reach(&archive.address).await {
-            note(Heard::OutOfReach);
-            backoff.wait().await;
-        }
-        // The archive is in reach again. Note that before asking, since an archive that has just started may take long to answer.
-        note(Heard::Silence);
+    }
+    // Note this before asking, since an archive that has just started may take long to answer.
+    note(Heard::Silence);
+}
+
+impl From<tallyline_chain::Error> for Lapse {
+    fn from(error: tallyline_chain::Error) -> Self {
+        Self::Fatal(error.into())
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::AsyncReadExt;
     use tokio::net::TcpSocket;
 
     use super::*;
@@ -175,28 +280,15 @@ mod tests {
     /// As after a power cut, when it starts a moment after the validator and then opens its index.
     #[tokio::test]
     async fn an_archive_that_comes_into_reach_is_waited_for_from_when_it_is_asked() {
-        let (door, key) = (TcpSocket::new_v4().unwrap(), SecretKey::generate());
+        let door = TcpSocket::new_v4().unwrap();
         door.bind(([127, 0, 0, 1], 0).into()).unwrap();
-        let archive = ServiceInfo {
-            name: String::new(),
-            address: door.local_addr().unwrap().to_string(),
-            http: String::new(),
-            link_key: key.public(),
-        };
+        let (address, mut backoff) = (door.local_addr().unwrap().to_string(), Backoff::new());
         let (notes, mut heard) = watch::channel(Heard::Silence);
         let starts_late = async {
             heard.wait_for(|&heard| heard == Heard::OutOfReach).await.unwrap();
-            let door = door.listen(8).unwrap();
-            loop {
-                let mut caller = door.accept().await.unwrap().0;
-                if caller.read_u8().await.is_ok() {
-                    break *heard.borrow();
-                }
-            }
+            door.listen(8).unwrap()
         };
-        tokio::select! {
-            heard = starts_late => assert_eq!(heard, Heard::Silence),
-            _ = insist(&archive, ValidatorIndex(0), &key, |news| _ = notes.send(news)) => panic!("nobody answered"),
-        }
+        tokio::join!(starts_late, wait_for_reach(&address, &mut backoff, |news| _ = notes.send(news)));
+        assert_eq!(*heard.borrow(), Heard::Silence);
     }
 }

@@ -237,8 +237,7 @@ impl Connection {
             }
         }
         let _ = self.shared.welcoming.clone().wait_for(|&welcoming| welcoming).await;
-        self.send(&FromValidator::Welcome { first: served_log.first(), next: served_log.published() })
-            .await?;
+        self.send(&FromValidator::Welcome { first: served_log.first(), next: served_log.end() }).await?;
         let (answers, answered) = mpsc::unbounded_channel();
         self.tell(Event::Joined { client: self.client, answers, submits: greeting.submits }).await?;
         Ok(answered)

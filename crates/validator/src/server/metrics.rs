@@ -1,8 +1,10 @@
 //! What an operator can see of a validator.
 
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge, histogram::Histogram};
+use tallyline_protocol::Sequence;
 use tallyline_service::Monitor;
 
+use super::pruning::Pruned;
 use crate::rules::Stamper;
 
 pub(super) struct Metrics {
@@ -21,6 +23,7 @@ pub(super) struct Metrics {
     pub(super) next_sequence: Gauge,
     pub(super) first_sequence: Gauge,
     pub(super) unarchived_seals: Gauge,
+    pub(super) excused_archives: Gauge,
     pub(super) accounts: Gauge,
     pub(super) busy_holes: Gauge,
     pub(super) quota_used_percent: Gauge,
@@ -35,6 +38,13 @@ pub(super) struct Metrics {
 }
 
 impl Metrics {
+    /// The log now starts at `first`.
+    pub(super) fn show_pruned(&self, pruned: &Pruned, first: Sequence) {
+        self.first_sequence.set(first.0 as i64);
+        self.unarchived_seals.set(pruned.unarchived as i64);
+        self.free_bytes.set(i64::try_from(pruned.free_bytes).unwrap_or(i64::MAX));
+    }
+
     pub(super) fn new(monitor: &Monitor) -> Self {
         Self {
             monitor: monitor.clone(),
@@ -56,6 +66,10 @@ impl Metrics {
                 .gauge("validator_waiting_payments", "Payments whose signatures are waiting to be checked"),
             next_sequence: monitor.gauge("validator_next_sequence", "The sequence number of the next seal"),
             first_sequence: monitor.gauge("validator_first_sequence", "The oldest seal retained"),
+            excused_archives: monitor.gauge(
+                "validator_excused_archives",
+                "Archives that do not answer, and that a start will not wait for",
+            ),
             unarchived_seals: monitor.gauge(
                 "validator_unarchived_seals",
                 "Seals that cannot be pruned until more archives hold them",

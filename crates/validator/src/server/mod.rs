@@ -13,6 +13,7 @@ mod disk;
 mod event;
 mod health;
 mod keys;
+mod making_room;
 mod metrics;
 mod node;
 mod pruning;
@@ -63,10 +64,19 @@ pub enum Error {
     Halted,
     #[error("its next key is in effect, so it must start again")]
     NewKey,
+    #[error("it has made room for the end of its log, so it must start again")]
+    HasMadeRoom,
     #[error("cannot listen: {0}")]
     Listen(#[from] tallyline_link::Error),
     #[error(transparent)]
     Io(#[from] std::io::Error),
+}
+
+impl Error {
+    /// Whether the validator has stopped only in order to be started again at once.
+    pub fn asks_for_a_restart(&self) -> bool {
+        matches!(self, Self::NewKey | Self::HasMadeRoom)
+    }
 }
 
 /// Reads both clocks.

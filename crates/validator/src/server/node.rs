@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use prometheus_client::metrics::histogram::Histogram;
 use tallyline_chain::{Entry, FromWitness, Salt, ToWitness, WitnessStatus};
 use tallyline_protocol::wire::FromValidator;
-use tallyline_protocol::{KnownValid, ProposalError, Sequence};
+use tallyline_protocol::{KnownValid, ProposalError, PublicKey, Sequence};
 use tallyline_service::Pulse;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -34,7 +34,7 @@ use crate::rules::{
 };
 
 /// How often the log is pruned and scrubbed, and the gauges are set.
-const HOUSEKEEPING: Duration = Duration::from_millis(500);
+pub(super) const HOUSEKEEPING: Duration = Duration::from_millis(500);
 
 /// A copy of a payment that comes within this many ticks of housekeeping has no signature checked, however high the load.
 const KNOWN_FOR_TICKS: u64 = 4;
@@ -65,6 +65,7 @@ pub(super) struct Parts {
     pub(super) served_log: Arc<ServedLog>,
     pub(super) pruning: Arc<Pruning>,
     pub(super) acceptor: Acceptor,
+    pub(super) asking: Asking,
     pub(super) pulse: Pulse,
     pub(super) data: PathBuf,
 }
@@ -76,6 +77,8 @@ pub(super) struct Node {
     continuity: Continuity,
     /// What the witness has just acknowledged. It is weighed once it is known whether the process has stood still.
     witnessed: Option<(Sequence, WitnessStatus)>,
+    /// Which archives are to be excused by their latest answers. That too waits until the memory is known to be the newest.
+    excused: Option<Vec<PublicKey>>,
     work: JoinSet<Finished>,
     checking: usize,
     verify_threads: usize,
@@ -91,8 +94,6 @@ pub(super) struct Node {
     clients: HashMap<Client, (Answers, bool)>,
     short_of_room: bool,
     witness_short_of_room: bool,
-    /// Whether the archives held up the last round of pruning.
-    waits_for_archives: Option<bool>,
     /// When each unpublished entry was made, for the metrics.
     made_at: VecDeque<(Sequence, Instant)>,
 }
@@ -111,6 +112,7 @@ impl Node {
             witness: Some(witness),
             continuity: Continuity::default(),
             witnessed: None,
+            excused: None,
             work: JoinSet::new(),
             checking: 0,
             known: Arc::default(),
@@ -119,7 +121,6 @@ impl Node {
             is_pruning: false,
             clients: HashMap::default(),
             short_of_room: false,
-            waits_for_archives: None,
             made_at: VecDeque::new(),
         }
     }
@@ -127,6 +128,7 @@ impl Node {
     pub(super) async fn run(mut self) -> Result<Infallible, Error> {
         // A forgotten seal shown during start-up must stop the validator before it signs anything.
         self.take_events()?;
+        self.parts.asking.check()?;
         self.short_of_room = self.parts.pruning.is_short_of_room()?;
         self.parts.acceptor.welcome();
         let mut housekeeping = tokio::time::interval(HOUSEKEEPING);
@@ -139,6 +141,9 @@ impl Node {
             if self.continuity.needs_archives() {
                 self.ask_archives().await?;
             }
+            if let Some(excused) = self.excused.take_if(|_| self.continuity.is_proved()) {
+                self.excuse(excused);
+            }
             self.act();
             let listens = !self.wakes_soon();
             let wake_at = self.parts.clocks.started + self.deadline();
@@ -147,6 +152,7 @@ impl Node {
                 Some(finished) = self.work.join_next() => self.handle_finished(finished.expect("workers do not panic"))?,
                 synced = self.parts.writer.synced() => self.handle_synced(synced?),
                 reply = reply_from(&mut self.witness) => self.handle_witness(reply)?,
+                excused = self.parts.asking.excused() => self.excused = Some(excused?),
                 _ = housekeeping.tick() => self.keep_house(),
                 () = tokio::time::sleep_until(wake_at.into()) => {}
             }
@@ -163,20 +169,27 @@ impl Node {
 
     /// The loop stands still meanwhile, so nothing is signed.
     async fn ask_archives(&mut self) -> Result<(), Error> {
-        let (Parts { served_log, dialer, amendments, metrics, data, .. }, (events, mut failures)) =
-            (&self.parts, mpsc::channel(1));
+        let Parts { asking, stamper, dialer, metrics, data, .. } = &mut self.parts;
         dialer.health.set_can_sign(false);
         // A word that was given before the interruption would be in the snapshot too.
         vouching::use_up(data)?;
-        let asking = Asking::start(served_log, &dialer.link_key, &events, &amendments.in_effect);
-        tokio::select! {
-            biased;
-            Some(Event::Failed(failure)) = failures.recv() => return Err(failure),
-            () = asking.wait_for_proof(data, &metrics.monitor) => vouching::use_up(data)?,
-        }
-        self.continuity = Continuity::default();
+        asking.start_again().await?;
+        asking.listen().await?;
+        asking.wait_for_proof(stamper.excused(), data, &metrics.monitor).await?;
+        vouching::use_up(data)?;
+        (self.continuity, self.excused) = (Continuity::default(), None);
         self.report_readiness();
         self.take_events()
+    }
+
+    fn excuse(&mut self, excused: Vec<PublicKey>) {
+        if excused != self.parts.stamper.excused() {
+            let network = self.parts.amendments.in_effect.network();
+            let away = network.file().archives.iter().filter(|it| excused.contains(&it.link_key));
+            tracing::info!(archives = ?Vec::from_iter(away.map(|it| &it.name)), "these archives are excused from now on");
+        }
+        self.parts.metrics.excused_archives.set(excused.len() as i64);
+        self.parts.stamper.handle_excused(excused);
     }
 
     /// Whether a batch will shortly be due or done. Bundles can then wait in the inbox, and need not wake this thread one by one.
@@ -317,12 +330,10 @@ impl Node {
                 self.report_readiness();
             }
             Finished::Pruned(pruned) => {
-                let Pruned { before, unarchived, waits_for_archives, free_bytes, short_of_room } = pruned?;
-                self.waits_for_archives = Some(waits_for_archives);
+                let pruned @ Pruned { before, short_of_room, .. } = pruned?;
                 (self.is_pruning, self.short_of_room) = (false, short_of_room);
                 self.parts.stamper.handle_pruned(self.parts.served_log.first());
-                self.parts.metrics.unarchived_seals.set(unarchived as i64);
-                self.parts.metrics.free_bytes.set(i64::try_from(free_bytes).unwrap_or(i64::MAX));
+                self.parts.metrics.show_pruned(&pruned, self.parts.served_log.first());
                 if let Some(witness) = &self.witness {
                     witness.send(ToWitness::Prune(before));
                     if let Some(entries) = self.parts.served_log.scrubber.poll_damaged() {
@@ -431,7 +442,8 @@ impl Node {
         metrics.witness_connected.set(i64::from(self.witness.is_some()));
         if !std::mem::replace(&mut self.is_pruning, true) {
             let (pruning, published) = (pruning.clone(), stamper.published());
-            let (uptime, short_of_room) = (self.parts.clocks.uptime(), !self.has_room());
+            let short_of_room = !self.has_room() || self.parts.dialer.shortage.borrow().is_some();
+            let uptime = self.parts.clocks.uptime();
             self.work.spawn_blocking(move || Finished::Pruned(pruning.run(published, uptime, short_of_room)));
         }
     }
@@ -447,17 +459,7 @@ impl Node {
         self.parts.dialer.health.set_can_sign(can_sign);
         match &self.witness {
             None => {}
-            _ if !self.has_room() => {
-                let disk = if self.short_of_room { "the disk" } else { "the witness's disk" };
-                let cure = match self.waits_for_archives {
-                    None => "",
-                    Some(true) => ", or until a majority of the archives hold enough of the log to prune it",
-                    Some(false) => {
-                        ". No archive holds up pruning, so if this lasts, the disk is too small for the log that must be kept: enlarge it"
-                    }
-                };
-                monitor.set_not_ready(format!("{disk} is nearly full; not signing until there is room{cure}"))
-            }
+            _ if !self.has_room() => monitor.set_not_ready(self.parts.pruning.why_no_room(self.short_of_room)),
             _ if self.parts.stamper.is_ahead_of_clock() => monitor.set_not_ready(
                 "its log is ahead of the clock, so it takes payments for expired; correct the clock if that is wrong, or else count it as out until the time has come",
             ),

@@ -6,12 +6,13 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tallyline_chain::{Chain, History, Pruner, Scrubber};
+use tallyline_poll::reached_by_majority;
 use tallyline_protocol::{Network, PublicKey, Sequence};
 use tallyline_store::Disk;
 
 use super::Error;
 use crate::config::Config;
-use crate::rules::{Retention, archived};
+use crate::rules::Retention;
 
 /// An archive repeats its word every second. A machine that dies closes no link, so silence must end a word too.
 const WORD_LASTS: Duration = Duration::from_secs(5);
@@ -27,6 +28,7 @@ pub(super) struct Pruning {
     follows_network: bool,
     /// How far each archive has said it holds. They say it again after a restart, so it need not be saved.
     archived: Mutex<BTreeMap<PublicKey, Word>>,
+    last: Mutex<Option<Pruned>>,
 }
 
 /// What an archive last said that it holds. It allows pruning only while it is fresh and the link that brought it is open, since an archive that is
@@ -46,13 +48,14 @@ impl Word {
 }
 
 /// The outcome of one round.
+#[derive(Clone, Copy)]
 pub(super) struct Pruned {
     /// Entries before this are no longer needed, by the witness either.
     pub(super) before: Sequence,
     /// How many published entries too few archives hold.
     pub(super) unarchived: u64,
     /// Whether more could go if the archives held more. If not, what is left is needed for a restart.
-    pub(super) waits_for_archives: bool,
+    waits_for_archives: bool,
     pub(super) free_bytes: u64,
     pub(super) short_of_room: bool,
 }
@@ -68,6 +71,7 @@ impl Pruning {
             reserve_bytes: config.tuning.reserve_mib << 20,
             follows_network: config.prune_after_archives.is_none(),
             archived: Mutex::new(archives.iter().map(|&key| (key, Word::default())).collect()),
+            last: Mutex::default(),
         }
     }
 
@@ -98,6 +102,24 @@ impl Pruning {
         Ok(self.disk.free_bytes()? < self.reserve_bytes)
     }
 
+    /// The entries before this were no longer needed in the last round.
+    pub(super) fn before(&self) -> Sequence {
+        self.last.lock().map_or(Sequence(0), |it| it.before)
+    }
+
+    /// The reason for not being ready while the validator's own disk, or else its witness's, is nearly full.
+    pub(super) fn why_no_room(&self, is_local: bool) -> String {
+        let disk = if is_local { "the disk" } else { "the witness's disk" };
+        let cure = match self.last.lock().map(|it| it.waits_for_archives) {
+            None => "",
+            Some(true) => ", or until a majority of the archives hold enough of the log to prune it",
+            Some(false) => {
+                ". No archive holds up pruning, so if this lasts, the disk is too small for the log that must be kept: enlarge it"
+            }
+        };
+        format!("{disk} is nearly full; not signing until there is room{cure}")
+    }
+
     /// Prunes, looks for damage, and measures the room left. It blocks on the disk.
     pub(super) fn run(
         &self,
@@ -106,8 +128,8 @@ impl Pruning {
         short_of_room: bool,
     ) -> Result<Pruned, Error> {
         // The gauge uses what each archive last said, however long ago, so that an archive's restart raises no alarm.
-        let last_said = archived(self.archived.lock().values().map(|word| word.next));
-        let archived = archived(self.archived.lock().values().map(Word::standing));
+        let last_said = reached_by_majority(self.archived.lock().values().map(|word| word.next));
+        let archived = reached_by_majority(self.archived.lock().values().map(Word::standing));
         let before =
             match self.retention.lock().prunable(&self.history, published, uptime, archived, short_of_room) {
                 Err(error) if self.scrubber.note(&error) => Sequence(0),
@@ -120,12 +142,12 @@ impl Pruning {
         let needed =
             self.history.head_if_whole(Sequence(published.0 - 1))?.map_or(published, |it| it.replay_from);
         let waits_for_archives = archived.is_some_and(|archived| archived < needed);
-        Ok(Pruned {
+        Ok(*self.last.lock().insert(Pruned {
             before,
             unarchived,
             waits_for_archives,
             free_bytes,
             short_of_room: free_bytes < self.reserve_bytes,
-        })
+        }))
     }
 }

@@ -4,7 +4,7 @@
 //! publication. Readers pull at their own pace, and the validator keeps nothing for one that falls behind.
 
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -17,7 +17,7 @@ use tallyline_protocol::{
 };
 use tokio::sync::{Semaphore, oneshot, watch};
 
-use crate::rules::{Amnesia, Identity, check_shown, lacks_retired_seal, loss_notice};
+use crate::rules::{Amnesia, Identity, Shortage, check_shown, lacks_retired_seal, loss_notice};
 
 type Result<T> = std::result::Result<T, tallyline_chain::Error>;
 
@@ -49,6 +49,8 @@ pub(super) struct ServedLog {
     pub(super) history: History,
     tail: RwLock<Tail>,
     published: watch::Sender<Sequence>,
+    /// The entries that only one copy holds, for lack of room. An earlier run may have signed them, but this one cannot serve them.
+    unserved: Range<Sequence>,
     reads: [Arc<Semaphore>; 2],
 }
 
@@ -111,11 +113,17 @@ impl Tail {
 }
 
 impl ServedLog {
-    /// Serves a log that has just been reconciled, so that all of it may be signed.
-    pub(super) fn new(identity: Identity, history: History, scrubber: Arc<Scrubber>) -> Self {
+    /// Serves a log that has just been reconciled, so that all of it may be signed, or all that a `shortage` has left on both disks.
+    pub(super) fn new(
+        identity: Identity,
+        history: History,
+        scrubber: Arc<Scrubber>,
+        shortage: Option<Shortage>,
+    ) -> Self {
+        let unserved = shortage.map_or(history.next()..history.next(), |it| it.held_by_both..it.end);
         let (published, reads) =
-            (watch::Sender::new(history.next()), [2, 1].map(Semaphore::new).map(Arc::new));
-        Self { identity, scrubber, history, tail: RwLock::default(), published, reads }
+            (watch::Sender::new(unserved.start), [2, 1].map(Semaphore::new).map(Arc::new));
+        Self { identity, scrubber, history, tail: RwLock::default(), published, unserved, reads }
     }
 
     pub(super) fn first(&self) -> Sequence {
@@ -124,6 +132,18 @@ impl ServedLog {
 
     pub(super) fn published(&self) -> Sequence {
         *self.published.borrow()
+    }
+
+    /// No seal from here on has been signed.
+    pub(super) fn end(&self) -> Sequence {
+        self.published().max(self.unserved.end)
+    }
+
+    /// The time of the newest published seal, unless that is damaged.
+    pub(super) async fn newest_time(&self) -> Result<Option<Timestamp>> {
+        let newest = Sequence(self.published().0 - 1);
+        let head = self.read(ClientKind::Listed, move |history| history.head_if_whole(newest)).await?;
+        Ok(head.map(|head| head.header.timestamp))
     }
 
     /// Must come before any answer that has a vote from the entry, or that vote could look like a forgotten one.
@@ -137,12 +157,22 @@ impl ServedLog {
 
     /// Finds out whether the validator's key has signed `shown` though its log does not have it.
     pub(super) async fn check_shown(&self, shown: SealOrVote, kind: ClientKind) -> Result<Option<Amnesia>> {
+        let sequence = match &shown {
+            SealOrVote::Seal(seal) => seal.header.sequence,
+            SealOrVote::Vote(_, vote) => vote.sequence,
+        };
+        if self.unserved.contains(&sequence) {
+            return Ok(None);
+        }
         let (identity, published) = (self.identity.clone(), self.published());
         self.read(kind, move |history| check_shown(&identity, history, published, &shown)).await
     }
 
     /// See [`lacks_retired_seal`].
     pub(super) async fn lacks_retired_seal(&self, seal: Seal) -> Result<bool> {
+        if self.unserved.contains(&seal.header.sequence) {
+            return Ok(false);
+        }
         let (identity, published) = (self.identity.clone(), self.published());
         self.read(ClientKind::Listed, move |history| lacks_retired_seal(&identity, history, published, seal))
             .await

@@ -1,6 +1,7 @@
 //! Starting up: everything that must be true before the first signature.
 
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,7 +12,7 @@ use tallyline_protocol::{Network, PublicKey, SecretKey};
 use tallyline_service::amendments::Amendments;
 use tallyline_service::{ConfigError, Monitor, Pulse, Shutdown, SystemClock, http};
 use tallyline_store::{DataFolder, Disk, Options, RealDisk};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
 use super::acceptor::Acceptor;
@@ -20,6 +21,7 @@ use super::asking::Asking;
 use super::disk::Writer;
 use super::event::Event;
 use super::health::Health;
+use super::making_room::make_room;
 use super::metrics::Metrics;
 use super::node::{Node, Parts};
 use super::pruning::Pruning;
@@ -29,7 +31,7 @@ use super::threads::{Threads, run_on};
 use super::witness::WitnessDialer;
 use super::{Clocks, Environment, Error, blocking, keys, repairing, vouching};
 use crate::config::Config;
-use crate::rules::{Identity, Intake, Phase, Stamper, is_vouched_for};
+use crate::rules::{Identity, Intake, Phase, Stamper, excused_by, is_vouched_for};
 
 /// While a file of this name is in the data folder, the validator does not start.
 pub(super) const HALTED: &str = "HALTED";
@@ -137,6 +139,8 @@ async fn validate_as(
         amendments: witnessed.clone(),
         writer: writer.handle(),
         health: health.clone(),
+        pruning: pruning.clone(),
+        shortage: watch::Sender::default(),
     };
     let bind = || {
         let (access_list, address, key) =
@@ -146,17 +150,21 @@ async fn validate_as(
         })
     };
     let early_listener = if identity.term().is_first() { None } else { Some(bind().await?) };
-    let mut witness = tokio::select! {
-        reconciled = dialer.reconcile(Phase::Starting) => reconciled?,
+    let (first_dialer, mut shortages) = (dialer.clone(), dialer.shortage.subscribe());
+    let mut reconciling = pin!(first_dialer.reconcile(Phase::Starting));
+    let reconciled = tokio::select! {
+        witness = &mut reconciling => Ok(witness?),
+        Some(shortage) = async { *shortages.wait_for(Option::is_some).await.ok()? } => Err(shortage),
         Some(never) = async { Some(keys::tell_of_later_keys(early_listener.as_ref()?, &amendments).await) } => match never {},
     };
     let reconciled_at = clocks.now().uptime;
-    let is_vouched_for = is_vouched_for(witness.status, clocks.now().wall);
+    let status = reconciled.as_ref().map_or_else(|shortage| shortage.witness, |witness| witness.status);
+    let is_vouched_for = is_vouched_for(status, clocks.now().wall);
 
-    // From here the log is whole, so it can be compared with what others hold while it is replayed.
-    monitor.set_not_ready("replaying the log");
+    // From here the log can be compared with what others hold, even while it is replayed.
     let (events, mut inbox) = mpsc::channel(Node::INBOX);
-    let served_log = Arc::new(ServedLog::new(identity.clone(), history.clone(), scrubber.clone()));
+    let shortage = reconciled.as_ref().err().copied();
+    let served_log = Arc::new(ServedLog::new(identity.clone(), history.clone(), scrubber.clone(), shortage));
     let listener = match early_listener {
         Some(listener) => listener,
         None => bind().await?,
@@ -168,37 +176,56 @@ async fn validate_as(
             listener,
             served_log.clone(),
             pruning.clone(),
-            events.clone(),
+            events,
             health,
             witnessed.clone(),
             ratifier,
         )?
     };
-    let pace = config.tuning.pace();
     let pulse = Pulse::start()?;
-    let asking = Asking::start(&served_log, &link_key, &events, &amendments);
-    let (memory, ..) = tokio::join!(
+    let mut asking = Asking::start(served_log.clone(), link_key.clone(), amendments.clone());
+    let Ok(mut witness) = reconciled else {
+        let serving = async {
+            if !is_vouched_for {
+                // Nothing is signed in this run, so the newest entry need not be repaired, and no word of the operator's is used up.
+                asking
+                    .wait_for_proof(&excused_by(&history).unwrap_or_default(), &config.data, monitor)
+                    .await?;
+            }
+            acceptor.welcome();
+            make_room(&pruning, &served_log, &mut inbox, &Metrics::new(monitor), &clocks).await
+        };
+        return tokio::select! {
+            failure = serving => failure,
+            equal = reconciling => Err(equal.map_or_else(Error::from, |_| Error::HasMadeRoom)),
+        };
+    };
+    monitor.set_not_ready("replaying the log");
+    let pace = config.tuning.pace();
+    let (memory, listened, ..) = tokio::join!(
         repairing::replay(&identity, pace, &history, &scrubber, (&dialer, &mut witness)),
-        asking.wait(2 * listening_time()),
+        asking.listen(),
         // Catch up on amendments: a bank may have been suspended since this disk was written.
         witnessed.compared(),
         amendments.catch_up(),
         tokio::time::sleep(listening_time()),
     );
-    let memory = memory?;
+    let memory = listened.and(memory)?;
+    let excused = excused_by(&history)?;
+    asking.handle_log(&excused);
     if !is_vouched_for {
         tokio::select! {
             biased;
-            () = asking.wait_for_proof(&config.data, monitor) => {}
+            proved = asking.wait_for_proof(&excused, &config.data, monitor) => proved?,
             // Nothing else is queued before the welcome.
             Some(Event::Failed(failure)) = inbox.recv() => return Err(failure),
         }
     }
-    drop(asking);
     vouching::use_up(&config.data)?;
     let newest = history.newest()?.map(|head| head.header.timestamp).unwrap_or_default();
     keys::retire_earlier_keys(&identity, &amendments, newest).await;
-    let stamper = Stamper::new(identity.clone(), pace, memory, witness.status, reconciled_at);
+    let mut stamper = Stamper::new(identity.clone(), pace, memory, witness.status, reconciled_at);
+    stamper.handle_excused(excused);
     let (next, accounts) = (stamper.published().0, stamper.memory().accounts());
     tracing::info!(index = identity.index.0, next, accounts, took = ?clocks.now().uptime, "validator has caught up");
 
@@ -214,6 +241,7 @@ async fn validate_as(
         served_log,
         pruning,
         acceptor,
+        asking,
         pulse,
         data: config.data.clone(),
     };

@@ -1,19 +1,22 @@
 //! The validator's end of the link to its witness.
 
+use std::sync::Arc;
+
 use tallyline_chain::{FromWitness, MAX_FRAME_BYTES, Salt, ToWitness, WitnessStatus};
 use tallyline_link::{Backoff, Receiver, Sender, connect};
 use tallyline_protocol::{SecretKey, Sequence};
 use tokio::runtime::Handle;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
 use super::PEER_TIMEOUT;
 use super::amendments::Witnessed;
 use super::disk::WriterHandle;
 use super::health::Health;
+use super::pruning::Pruning;
 use super::threads::run_on;
 use crate::config::WitnessAddress;
-use crate::rules::{Phase, ReconcileError, Reconciler, RivalWatch, Step};
+use crate::rules::{Phase, ReconcileError, Reconciler, RivalWatch, Shortage, Step};
 
 /// Connects to the witness and compares logs.
 #[derive(Clone)]
@@ -26,6 +29,9 @@ pub(super) struct WitnessDialer {
     pub(super) amendments: Witnessed,
     pub(super) writer: WriterHandle,
     pub(super) health: Health,
+    pub(super) pruning: Arc<Pruning>,
+    /// What keeps the logs from being made equal, until they are.
+    pub(super) shortage: watch::Sender<Option<Shortage>>,
 }
 
 /// A link on which the two logs were equal.
@@ -41,6 +47,7 @@ pub(super) struct WitnessLink {
 
 enum Failure {
     Transient(String),
+    NoRoom(Shortage),
     Fatal(ReconcileError),
 }
 
@@ -57,7 +64,16 @@ impl WitnessDialer {
         self.health.set_witness(None);
         loop {
             match self.attempt(phase, &mut rivals).await {
-                Ok(link) => return Ok(link),
+                Ok(link) => {
+                    self.shortage.send_replace(None);
+                    return Ok(link);
+                }
+                Err(Failure::NoRoom(shortage)) => {
+                    self.shortage.send_replace(Some(shortage));
+                    self.health.monitor.set_not_ready(self.pruning.why_no_room(shortage.is_local));
+                    backoff.wait().await;
+                    continue;
+                }
                 Err(Failure::Fatal(error)) => return Err(error),
                 Err(Failure::Transient(reason)) if reason == reported => {}
                 Err(Failure::Transient(reason)) => {
@@ -77,9 +93,15 @@ impl WitnessDialer {
         let WitnessAddress { address, link_key } = &self.witness;
         let link = connect(address, link_key, Some(&self.link_key), MAX_FRAME_BYTES).await?;
         let (stranded, (mut receiver, mut sender)) = (link.stranded(), link.split());
-        self.health.monitor.set_not_ready("comparing logs with the witness");
-        let ((mut reconciler, mut request), local) =
-            self.writer.borrow(move |chain| (Reconciler::start(phase, chain), chain.extent())).await;
+        if self.shortage.borrow().is_none() {
+            self.health.monitor.set_not_ready("comparing logs with the witness");
+        }
+        let short_of_room =
+            self.pruning.is_short_of_room().map_err(|error| Failure::Transient(error.to_string()))?;
+        let ((mut reconciler, mut request), local) = self
+            .writer
+            .borrow(move |chain| (Reconciler::start(phase, chain, short_of_room), chain.extent()))
+            .await;
         loop {
             let sent = tokio::time::timeout(PEER_TIMEOUT, sender.send(&request)).await;
             sent.unwrap_or(Err(tallyline_link::Error::TimedOut))?;
@@ -93,6 +115,11 @@ impl WitnessDialer {
             let step;
             (step, reconciler) =
                 self.writer.borrow(move |chain| (reconciler.handle(chain, reply), reconciler)).await;
+            if let Err(ReconcileError::NoRoom(shortage)) = step {
+                sender.send(&ToWitness::Prune(self.pruning.before())).await?;
+                receiver.next_unless_silent::<FromWitness>(PEER_TIMEOUT).await?;
+                return Err(Failure::NoRoom(shortage));
+            }
             match step? {
                 Step::Send(next) => request = next,
                 Step::Done(next, status) => {

@@ -1,6 +1,7 @@
 //! The validator's rules and the witness's, on disks in memory and in virtual time.
 
 mod abridging;
+mod attendance;
 mod clocks;
 mod damage;
 mod filling;

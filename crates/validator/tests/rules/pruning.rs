@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tallyline_protocol::Sequence;
-use tallyline_validator::rules::{Retention, archived};
+use tallyline_validator::rules::Retention;
 
 use crate::rig::{Running, Site};
 
@@ -11,15 +11,6 @@ const DAY: Duration = Duration::from_secs(86_400);
 
 fn checkpoint(running: &Running) -> Sequence {
     running.chain.history().newest().unwrap().unwrap().replay_from
-}
-
-#[test]
-fn one_archive_neither_brings_pruning_about_nor_holds_it_up_among_three() {
-    let of = |said: &[u64]| archived(said.iter().copied().map(Sequence)).map(|it| it.0);
-    assert_eq!([of(&[]), of(&[7])], [None, Some(7)]);
-    assert_eq!(of(&[u64::MAX, 0]), Some(0));
-    assert_eq!([of(&[9, 0, 7]), of(&[0, u64::MAX, 0])], [Some(7), Some(0)]);
-    assert_eq!([of(&[9, 0, 8, 7]), of(&[9, 0, 8, 0])], [Some(7), Some(0)]);
 }
 
 #[test]

@@ -239,7 +239,7 @@ fn a_checkpoint_of_a_shard_that_does_not_exist_is_refused() {
 fn an_acknowledgement_out_of_turn_does_not_end_a_resync() {
     let (mut site, running) = busy_site();
     let mut chain = open(&site.identity, &FaultyDisk::new());
-    let (mut reconciler, hello) = Reconciler::start(Phase::Starting, &chain);
+    let (mut reconciler, hello) = Reconciler::start(Phase::Starting, &chain, false);
     let holds = site.tell_witness(&running, hello);
     let FromWitness::Holds { extent, status, .. } = holds else { panic!("{holds:?}") };
     reconciler.handle(&mut chain, holds).unwrap();

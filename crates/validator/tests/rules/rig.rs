@@ -110,7 +110,7 @@ impl Site {
     ) -> Result<Option<(Session, tallyline_chain::WitnessStatus)>, ReconcileError> {
         self.sessions += 1;
         let session = Session(self.sessions);
-        let (mut reconciler, mut request) = Reconciler::start(phase, chain);
+        let (mut reconciler, mut request) = Reconciler::start(phase, chain, false);
         for _ in 0..steps {
             match reconciler.handle(
                 chain,
