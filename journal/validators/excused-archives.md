@@ -19,10 +19,21 @@ The code is `validator/src/rules/attendance.rs`, which the simulator runs too.
 
 ## The model
 
-[excused-archives.py](excused-archives.py) visits every history of up to MAXFAULTS faults: archives that go down, come back, lose what they had, lie, are added and are removed, with both disks copied at any moment.
+[excused-archives.py](excused-archives.py) visits every history of up to seven faults: archives that go down, come back, lose what they had, lie, are added and are removed, with both disks copied at any moment.
 It counts a fork only if waiting for every archive would have prevented it. Histories that differ only in the archives' numbers count once.
 
-MODELTABLE
+Each cell has the starts that fork, and then those that wait though a majority is up. In brackets are the forks in which an archive that was in step holds the proof, and the waits for a failure that
+had been noticed. The columns are the number of archives. With one archive the rules do not differ. Five with two liars did not finish in the time that it was given.
+
+| A start waits for | 3, 0 lying | 3, 1 lying | 4, 0 lying | 4, 1 lying | 5, 0 lying |
+|---|---|---|---|---|---|
+| Every archive | 0 (0); 53 (9) | 0 (0); 159 (25) | 0 (0); 146 (29) | 0 (0); 494 (94) | 0 (0); 235 (47) |
+| A majority | 481 (274); 0 (0) | 1200 (644); 0 (0) | 1038 (821); 0 (0) | 3926 (2966); 0 (0) | 903 (837); 0 (0) |
+| A majority, none of them excused | 321 (163); 29 (9) | 766 (369); 90 (22) | 761 (576); 70 (18) | 2711 (1936); 251 (55) | 634 (568); 92 (19) |
+| All but the excused | 96 (0); 37 (0) | 200 (0); 115 (0) | 61 (0); 101 (0) | 191 (0); 351 (0) | 32 (0); 161 (0) |
+| **All but the excused, and a majority** | 67 (0); 37 (0) | 154 (0); 115 (0) | 38 (0); 101 (0) | 139 (0); 351 (0) | 12 (0); 161 (0) |
+
+With three archives, the shortest fork takes three faults under a majority and five under the last rule.
 
 - The rule that was built never forks while an archive that was in step at the time of the copy holds the proof. Both majority rules do, and a restore of a whole site from one night's backups is such a case.
 - Without its last clause it forks after amendments have removed the archives that were not excused.

@@ -143,5 +143,5 @@ def judge(archives: int, liars: int) -> None:
 
 
 if __name__ == "__main__":
-    for archives, liars in [(1, 0), (3, 0), (3, 1), (4, 0), (4, 1), (5, 0), (5, 2)]:
+    for archives, liars in [(1, 0), (3, 0), (3, 1), (4, 0), (4, 1), (5, 0)]:
         judge(archives, liars)
