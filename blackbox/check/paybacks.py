@@ -34,7 +34,11 @@ def _changed_outcomes(h: History):
                 yield f"{reference.decode()} is {line['state']}, which is neither open nor an end"
             # Of two right payments a backup may name either, for as long as neither has gone back.
             is_restored = ended and any(ended["at"] < at < line["at"] for at in restored)
-            is_other = ended and line["id"] != ended["id"] and not (is_restored or h.pay_backs.get(ended["id"]))
+            # A till that cannot tell which payment stays names none.
+            if ended and line["state"] == ended["state"] == "paid":
+                line = line | {"id": line["id"] or ended["id"]}
+            is_renamed = ended and ended["id"] and line["id"] != ended["id"]
+            is_other = is_renamed and not (is_restored or h.pay_backs.get(ended["id"]))
             if ended and (line["state"] != ended["state"] or is_other):
                 # A backup may say that it does not know, but may give no other answer.
                 if is_ended or not is_restored:
@@ -59,7 +63,7 @@ def a_request_ends_once_and_is_paid_only_by_a_right_and_timely_payment(h: Histor
             timely = {p.id for p in naming[key] if p.amount == line["amount"] and named.dates_fit(p)}
             if line["state"] == "expired" and timely:
                 yield f"{line['reference']} has expired, though {timely} paid it"
-            if line["id"] not in timely if line["state"] == "paid" else line["id"]:
+            if not timely or line["id"] not in {*timely, None} if line["state"] == "paid" else line["id"]:
                 yield f"{line['reference']} is {line['state']} by {line['id']}"
             if line["state"] == "expired" and line["at"] < line["expires_at"]:
                 yield f"{line['reference']} expired early"

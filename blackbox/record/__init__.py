@@ -100,7 +100,7 @@ class Recording:
             await self._use(seconds, rate)
             await self._converge(observers.catch_up(now()))
             await asyncio.gather(wallets.restore(), self.latecomers.wake(), *(user.close() for user in self.users))
-            await observers.follow("stall", "wallet", "watch", "--wallet", "stall", "--start", wallets.shown_by_stall)
+            await observers.follow("stall", "wallet", "watch", "--wallet", "stall", "--start", wallets.mark_of_stall)
             await self._converge(observers.catch_up(now()), wallets.tills_catch_up())
             await self._ask_about_everything()
             await books.close(session)

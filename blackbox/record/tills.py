@@ -48,8 +48,7 @@ class Shop:
         return await self.purse.wallet("watch", *options, timeout_s=PATIENCE_S, **how)
 
     async def take_up_to(self, total: int, **how) -> dict:
-        last = self.taken[-1] if self.taken else {}
-        place = last.get("mark", len(self.taken))
+        place = self.taken[-1]["mark"] if self.taken else "0"
         result = await self.watch("--start", place, "--count", total - len(self.taken), **how)
         self.taken += result["lines"]
         return result

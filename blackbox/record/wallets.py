@@ -17,7 +17,7 @@ class Wallets:
     def __init__(self, session: Session):
         self.session = session
         self.bills: list[str] = []
-        self.shown_by_stall = 0
+        self.shown_by_stall, self.mark_of_stall = 0, "0"
 
     async def open(self) -> None:
         banks = [bank for bank in sorted(self.session.tokens) if bank < self.session.network.founders]
@@ -50,7 +50,8 @@ class Wallets:
     async def open_the_stall(self, count: int) -> None:
         """A second till of the shop, which takes that many payments and is then offline until the end."""
         watch = ["wallet", "watch", "--wallet", "stall", "--count", count]
-        self.shown_by_stall = len((await self.session.command(*watch, timeout_s=20, step="stall"))["lines"])
+        lines = (await self.session.command(*watch, timeout_s=20, step="stall"))["lines"]
+        self.shown_by_stall, self.mark_of_stall = len(lines), lines[-1]["mark"] if lines else "0"
 
     async def tills_catch_up(self) -> None:
         """With every bill, and the one that the restored wallet paid."""

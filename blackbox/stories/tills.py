@@ -101,6 +101,14 @@ async def a_lost_request_is_opened_again(stage: Stage, variant: str) -> str:
     shop.put_back()
     async with shop.till():
         await asyncio.sleep(3)
+    await shop.ends_as("tea", "paid")
+
+    async def has_returned_one() -> bool:
+        return any([await stage.has_balance(it, PRICE) for it in payers.values()])
+
+    # A sale that was paid twice names no payment until one has gone back.
+    async with shop.till():
+        await expect(has_returned_one, "one of the two goes back")
     buyer = payers.pop(await shop.ends_as("tea", "paid"))
     await shop.ends_as("cake", "expired")
     await shop.pays_back([*payers.values(), latecomer])

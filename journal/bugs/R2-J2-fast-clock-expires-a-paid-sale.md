@@ -1,5 +1,7 @@
 # J2. With one fast clock, one till said paid and another expired
 
+Superseded by [a deadline decides](../wallets/a-deadline-decides.md): no vote's time counts any more.
+
 Status: fixed
 
 **Found by.** A tester of the till's fixes (a model).

@@ -1,5 +1,7 @@
 # J3. A stranger's payment displaced a sale that was already paid
 
+Superseded by [the merchant decides](../wallets/lost-secrets.md): a till no longer adopts such payments.
+
 Status: fixed
 
 **Found by.** A tester of the till's fixes (a model).

@@ -1,5 +1,7 @@
 # KL8. A shop that lost every copy of its request secret sold its orders again
 
+Superseded by [the merchant decides](../wallets/lost-secrets.md): a till no longer adopts such payments.
+
 Status: fixed
 
 **Found by.** A model that listed what the project's own documents admit.

@@ -1,5 +1,7 @@
 # KW3. Two tills named different payments of one sale
 
+Superseded by [naming a payment](../wallets/naming-a-payment.md).
+
 Status: fixed
 
 **Found by.** A model that listed what the project's own documents admit.

@@ -1,5 +1,7 @@
 # T8. An expired sale became paid
 
+Superseded by [a deadline decides](../wallets/a-deadline-decides.md), which fixes the last case.
+
 Status: fixed, but for a payment whose votes straddle the expiry
 
 **Found by.** A tester of the till (a model).

@@ -1,5 +1,7 @@
 # U4. Tills disagreed about requests of format 1
 
+Partly superseded: a till with no wallet [no longer says `expired`](../wallets/a-deadline-decides.md#requests-of-format-1).
+
 Status: fixed, but for requests that an earlier release called expired
 
 **Found by.** A tester of the upgrade (a model).

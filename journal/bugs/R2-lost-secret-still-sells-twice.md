@@ -1,5 +1,7 @@
 # A shop that had lost its secret still sold orders twice
 
+Superseded by [the merchant decides](../wallets/lost-secrets.md): a till no longer adopts such payments.
+
 Status: fixed
 
 **Found by.** A tester of the clients' fixes (a model).

@@ -1,5 +1,8 @@
 # A mended till skipped a payment after a bare number
 
+Superseded: no till takes a bare number any more, but for 0. An old copy that had caught up in another order passed the check below, and a
+mark catches both. The note that takings had been renumbered is deleted. A caller that saved only a number reads from 0 once, and takes the mark of its last taking.
+
 Status: fixed
 
 **Found by.** A tester of the clients' fixes (a model).

@@ -1,5 +1,7 @@
 # With no archive, a till names a payment that has gone back
 
+Superseded by [naming a payment](../wallets/naming-a-payment.md).
+
 Status: open, with no possible fix
 
 **Found by.** A model that checked which tests had been eased.

@@ -1,5 +1,7 @@
 # Two tills can make the same request
 
+Superseded by [twin requests](../wallets/twin-requests.md), which has two attempts at a fix.
+
 Status: no fix is possible
 
 **Found by.** The simulator.

@@ -1,5 +1,7 @@
 # One judgement of a sale, and giving up as a fact
 
+The rule for two requests of one sale is superseded by [a deadline decides](a-deadline-decides.md), and which payment a sale names by [naming a payment](naming-a-payment.md).
+
 ## The problem
 
 Testers (models) found thirteen ways in which a till's word and the shop's money disagreed, most with no fault at all. There were two causes. Giving up was a flag on one till's

@@ -105,7 +105,12 @@ def no_requests_outcome_changes(h: Bulk) -> Iterator[str]:
     """Of two right payments it may come to name the other, but only if one of them goes back."""
     backs, last = pay_backs(h), dict[tuple[str, bytes], tuple[str, Any]]()
     for key, outcome in outcomes(h):
-        before, last[key] = last.get(key, ("open", None)), outcome
+        before = last.get(key, ("open", None))
+        # A till that cannot tell which payment stays names none.
+        if before[0] == outcome[0] == "paid" and not (before[1] and outcome[1]):
+            last[key] = "paid", before[1] or outcome[1]
+            continue
+        last[key] = outcome
         ids = (before[1], outcome[1]) if before[0] == outcome[0] == "paid" else ()
         is_exchanged = any(sum(amount for _, amount in backs[id]) == _terms(h, id)[2] for id in ids)
         if before not in (outcome, ("open", None)) and not is_exchanged:

@@ -245,6 +245,15 @@ impl PaymentRequest {
             && RequestReference::parse(&self.reference).is_some_and(|named| named.dates_fit(terms))
     }
 
+    /// Whether it is right for this request, or for another of the same sale with a deadline no later than this one's expiry. A till
+    /// takes either as paying this request, if the nonce fits.
+    pub fn may_be_paid_by(&self, terms: &Terms) -> bool {
+        let stem = |reference| RequestReference::parse(reference).map(|it| it.stem);
+        terms.deadline <= self.expires_at
+            && stem(&terms.reference) == stem(&self.reference)
+            && Self { reference: terms.reference, ..*self }.is_paid_by(terms)
+    }
+
     /// The URI that stands for the request.
     pub fn to_uri(&self, network: &Network) -> String {
         let query = form_urlencoded::Serializer::new(String::new())

@@ -36,7 +36,7 @@ pub(crate) async fn run(devnet: &Path, bill: &str) -> Result<(), Box<dyn std::er
     let requests = till.requests();
     let request = requests.open(PRICE, bill, Duration::from_secs(300)).await?;
     println!("{}\nThe bill to pay is {:?}.", request.to_uri(&network), request.reference);
-    let RequestState::Paid(id) = requests.outcome(request.reference).await? else {
+    let RequestState::Paid(Some(id)) = requests.outcome(request.reference).await? else {
         return Err(format!("{bill} has expired").into());
     };
     println!("{bill} is paid by {id}, and that is final");

@@ -43,6 +43,10 @@ pub enum Error {
     #[error("the till already has a request with this reference, for {0}")]
     RequestTaken(Amount),
     #[error(
+        "payment {0} names this label, and may have paid it under an earlier key whose secret this till lacks; if it did, the sale is paid; otherwise refund it, or use another label"
+    )]
+    DoubtfulPayment(PaymentId),
+    #[error(
         "the bank has not opened this account, and would pay back whatever came; ask it to open it first"
     )]
     NotOpened,

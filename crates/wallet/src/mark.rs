@@ -11,52 +11,45 @@ use tallyline_protocol::PaymentId;
 
 /// A place among a till's takings. Its text is the number of the next, a dash, and a digest of all before it.
 ///
-/// A bare number is a mark too, but a till can then tell only that it has too few takings.
+/// `0` is the start. No other bare number is a mark, since it does not say which takings it passes over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Mark {
     pub(crate) next: u64,
-    pub(crate) digest: Option<u128>,
+    pub(crate) digest: u128,
 }
 
 /// Text that is not a mark.
 #[derive(Debug, thiserror::Error)]
-#[error("expected a taking's mark, or a number")]
+#[error(
+    "expected 0, or the `mark` of the last payment that was acted on; a bare number could skip a payment or repeat one"
+)]
 pub struct BadMark;
 
 impl Mark {
     /// Before the first taking.
-    pub const START: Self = Self { next: 0, digest: Some(0) };
-
-    /// Whether it passes over some takings without saying which.
-    pub(crate) fn is_bare(self) -> bool {
-        self.next > 0 && self.digest.is_none()
-    }
+    pub const START: Self = Self { next: 0, digest: 0 };
 
     pub(crate) fn after(self, id: PaymentId) -> Self {
-        let earlier = self.digest.expect("a till's own marks have digests").to_be_bytes();
+        let earlier = self.digest.to_be_bytes();
         let hash: [u8; 32] = Sha256::new().chain_update(earlier).chain_update(id.0).finalize().into();
-        Self { next: self.next + 1, digest: Some(u128::from_be_bytes(hash.as_chunks().0[0])) }
-    }
-}
-
-impl From<u64> for Mark {
-    fn from(next: u64) -> Self {
-        Self { next, digest: None }
+        Self { next: self.next + 1, digest: u128::from_be_bytes(hash.as_chunks().0[0]) }
     }
 }
 
 impl fmt::Display for Mark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}", self.next)?;
-        self.digest.map_or(Ok(()), |digest| write!(f, "-{digest:032x}"))
+        write!(f, "{}-{:032x}", self.next, self.digest)
     }
 }
 
 impl FromStr for Mark {
     type Err = BadMark;
     fn from_str(text: &str) -> Result<Self, BadMark> {
-        let (next, digest) = text.split_once('-').map_or((text, None), |(next, digest)| (next, Some(digest)));
-        let digest = digest.map(|digest| u128::from_str_radix(digest, 16)).transpose().or(Err(BadMark))?;
+        if text == "0" {
+            return Ok(Self::START);
+        }
+        let (next, digest) = text.split_once('-').ok_or(BadMark)?;
+        let digest = u128::from_str_radix(digest, 16).or(Err(BadMark))?;
         Ok(Self { next: next.parse().or(Err(BadMark))?, digest })
     }
 }

@@ -16,11 +16,11 @@ fn read<T: DeserializeOwned>(value: &Value) -> T {
 #[test]
 fn each_sale_gets_its_verdict() {
     for case in cases(include_str!("../../../vectors/sales.jsonl")) {
-        let Verdict { state, is_claimed, rulings } = read::<Sale>(&case["sale"]).judge();
+        let Verdict { state, sale, is_claimed, rulings } = read::<Sale>(&case["sale"]).judge();
         let rulings = Vec::from_iter(rulings.into_iter().map(|Ruling { disposition, debt, returned }| {
             json!({"disposition": disposition.ok(), "awaits": disposition.err(), "debt": debt, "returned": returned})
         }));
-        let verdict = json!({"state": state, "is_claimed": is_claimed, "rulings": rulings});
+        let verdict = json!({"state": state, "sale": sale, "is_claimed": is_claimed, "rulings": rulings});
         assert_eq!(verdict, case["verdict"], "{}", case["name"]);
     }
 }
@@ -43,16 +43,15 @@ fn giving_up_has_its_marks_and_is_ruled_out_in_time() {
     }
 }
 
-/// An open bug. journal/bugs/R2-T8-expired-becomes-paid.md says what a fix would cost.
 #[test]
-#[should_panic(expected = "two tills differ")]
 fn receipts_from_just_before_and_just_after_an_expiry_end_a_request_alike() {
     use tallyline_protocol::{Amount, Fit, PaymentId, PaymentRequest, Terms, Timestamp};
     let sample = tallyline_protocol::sample::Sample::new(1, 1);
     let [own, later] = [1_000_000, 9_000_000].map(|at| {
         PaymentRequest::new(&[7; 32], sample.account(0), Amount(5), "tea", Timestamp(at), 9).unwrap()
     });
-    let terms = Terms { reference: later.reference, issued_at: Timestamp(1), ..sample.terms(1, 0, 0, 5) };
+    let (reference, deadline) = (later.reference, later.expires_at);
+    let terms = Terms { reference, issued_at: Timestamp(1), deadline, ..sample.terms(1, 0, 0, 5) };
     let [one, other] = [999_999, 1_000_001].map(|time| {
         let mut order = tallyline_wallet::Order::default();
         order.open(&own, None).unwrap();
@@ -81,7 +80,7 @@ fn a_request_that_its_opener_has_ended_gets_no_decision() {
         (Findings::default(), RequestState::Open),
         (
             Findings { shown: vec![(id, terms, VoteTimes::at(Timestamp(1)))], ..Findings::default() },
-            RequestState::Paid(id),
+            RequestState::Paid(None),
         ),
         (Findings { has_expired: true, ..Findings::default() }, RequestState::Expired),
     ] {

@@ -114,7 +114,7 @@ describe("a long journal", { timeout: 5 * PATIENCE_MS }, () => {
       accountOf(0, shopKey.publicKey),
       await (await devnet.wallet(shopKey)).requestSecret(),
     ];
-    const openTill = async (from: string | number) =>
+    const openTill = async (from: string | 0) =>
       Till.open({
         network: devnet.network,
         account,

@@ -470,7 +470,10 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     await first.close();
     shop.restore(false);
     const { till } = await shop.open();
-    await till.request({ ...order, expiresInMs: 0 });
+    // A code that ends before the first one does is not paid by it, but its sale is.
+    const { expiresAt } = await till.request({ ...order, expiresInMs: 0 });
+    deepEqual(await till.outcome("tea"), { state: "expired", expiresAt, isSalePaid: true });
+    await till.request({ ...order, expiresAt: BigInt(Date.now() + 300_000) * 1000n });
     deepEqual(await till.outcome("tea"), paidBy(id));
   });
 
@@ -545,7 +548,7 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     shop.restore(true);
     const { till } = await shop.open({ archives: [hiding, NOWHERE, `${NOWHERE}/`] });
     await till.accept(paid.proof);
-    deepEqual(await till.outcome("tea"), { state: "paid", id: paid.id, returned: null });
+    deepEqual(await till.outcome("tea"), { state: "paid", id: null, returned: null });
   });
 
   test("finds a merchant's refund past an archive that hides it", async (t) => {
@@ -591,7 +594,12 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     });
     const till = await Till.open({ ...options, journal: { ...journal, append: async () => {} } });
     t.after(() => till.close());
-    equal(saleOf(await till.outcome("tea")), id);
+    equal((await till.outcome("tea")).state, "paid");
+    await till.close();
+    const { archives, ...online } = options;
+    const again = await Till.open({ ...online, journal: { ...journal, append: async () => {} } });
+    t.after(() => again.close());
+    await eventually("it names the payment", async () => saleOf(await again.outcome("tea")) === id);
   });
 
   test("does not expire beside a payment, though a liar shows the archives' statements on another request", async (t) => {
@@ -660,7 +668,7 @@ describe("a checkout on a real network", { timeout: 15 * PATIENCE_MS }, () => {
     const { disposition, returned } = await misled.till.next();
     deepEqual([disposition, returned], ["duplicate", 100n]);
     await eventually("it has found its pay-back", () => toOthers(misled.wallet)[0]?.state === "confirmed");
-    equal(saleOf(await misled.till.outcome("tea")), id);
+    equal(saleOf(await misled.till.outcome("tea")), null);
     await misled.close();
     const { till, wallet } = await shop.open();
     deepEqual(

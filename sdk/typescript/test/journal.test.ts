@@ -1,5 +1,6 @@
 import { deepEqual, equal, ok, rejects } from "node:assert/strict";
 import { spawn } from "node:child_process";
+import { createHash } from "node:crypto";
 import { once } from "node:events";
 import { mkdtempSync, readdirSync, readFileSync, renameSync, rmSync, statSync, writeFileSync } from "node:fs";
 import { appendFile, type FileHandle, link, open, symlink, writeFile } from "node:fs/promises";
@@ -120,8 +121,16 @@ test("a till opens with more receipts than its heap could hold", async (t) => {
   );
   const payment = Buffer.from(cases("payments.jsonl")[0].bytes, "hex").toString("base64");
   const proof = "x".repeat(100_000);
-  for (let number = 0; number < 1000; number++)
-    await writer.write({ id: String(number).padStart(64, "0"), payment, proof });
+  let digest = "0".repeat(32);
+  for (let number = 0; number < 1000; number++) {
+    const id = String(number).padStart(64, "0");
+    await writer.write({ id, payment, proof });
+    digest = createHash("sha256")
+      .update(digest + id, "hex")
+      .digest("hex")
+      .slice(0, 32);
+  }
+  const mark = `1000-${digest}`;
   await visit(path);
   await writeFile(path, lines);
   const program = `
@@ -129,7 +138,7 @@ test("a till opens with more receipts than its heap could hold", async (t) => {
     const network = sdk.Network.fromToml(fs.readFileSync("../../vectors/network.toml", "utf8"));
     const account = "${ACCOUNT}";
     const journal = await node.FileJournal.open(process.argv[1]);
-    await sdk.Till.open({ network, account, archives: ["http://127.0.0.1:1"], journal, from: 1000 });
+    await sdk.Till.open({ network, account, archives: ["http://127.0.0.1:1"], journal, from: "${mark}" });
     process.exit(0);`;
   const options = ["--max-old-space-size=64", "--input-type=module", "--eval", program, path];
   deepEqual(await once(spawn(process.execPath, options, { stdio: "ignore" }), "exit"), [0, null]);

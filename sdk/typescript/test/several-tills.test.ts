@@ -1,6 +1,6 @@
 // What a till says agrees with the shop's money, whatever other tills, keys and clocks there are.
 
-import { deepEqual, equal, ok, rejects, throws } from "node:assert/strict";
+import { deepEqual, equal, ok, rejects } from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
@@ -143,53 +143,6 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
     });
   }
 
-  test("a shop that has lost the secret of its earlier key does not sell an order twice", async (t) => {
-    const [{ terminal }, key] = [await shop(), SecretKey.generate()];
-    const [{ account }, lost] = [terminal, await open(t, terminal)];
-    const { uri } = await lost.request(TEA);
-    const { id } = await pay(lost, uri);
-    await devnet.archived(id);
-    const stranger = await open(t, { account, requestSecret: "07".repeat(32) });
-    await stranger.request({ ...TEA, expiresInMs: 1 });
-    equal((await stranger.outcome("tea", patiently())).state, "expired", "the account has had no other key");
-
-    await devnet.order("PUT", `${account}/frozen`);
-    await devnet.order("PUT", `${account}/signer`, { key: key.publicKey });
-    await devnet.order("DELETE", `${account}/frozen`);
-    const wallet = await devnet.wallet(key, { account });
-    const till = await open(t, { account, wallet });
-    await till.request({ ...TEA, expiresInMs: 1 });
-    equal(((await till.outcome("tea", patiently())) as { id?: string }).id, id);
-    const again = await pay(till, uri);
-    await eventually("the second has gone back", () => wallet.payBacksOf(again.id).length === 1);
-  });
-
-  for (const trouble of ["its bank is down", "an earlier payment went back"])
-    test(`a shop that has lost its secret finds the sale, though ${trouble}`, async (t) => {
-      const [first, key, real] = [await devnet.wallet(await devnet.customer()), SecretKey.generate(), fetch];
-      const { account } = first;
-      const lost = await open(t, { account, requestSecret: await first.requestSecret() });
-      if (trouble === "an earlier payment went back") {
-        const unwanted = await pay(lost, (await lost.request(TEA)).uri);
-        await devnet.archived((await first.refund(unwanted, { number: 0, isTurnedDown: true })).id);
-      }
-      const { uri } = await lost.request({ ...TEA, expiresAt: BigInt(Date.now() + 200_000) * 1000n });
-      const { id } = await pay(lost, uri);
-      await devnet.archived(id);
-      await devnet.order("PUT", `${account}/frozen`);
-      await devnet.order("PUT", `${account}/signer`, { key: key.publicKey });
-      await devnet.order("DELETE", `${account}/frozen`);
-
-      const till = await open(t, { account, wallet: await devnet.wallet(key, { account }) });
-      await till.request({ ...TEA, reference: "cake" });
-      if (trouble === "its bank is down")
-        t.mock.method(globalThis, "fetch", (url: string, init: RequestInit) =>
-          url.endsWith(account) ? Promise.reject(new Error("down")) : real(url, init),
-        );
-      await till.request(TEA);
-      equal(((await till.outcome("tea", patiently())) as { id?: string }).id, id);
-    });
-
   /** A till whose request of format 1 has run out, one that lacks it, and a way to pay it late. */
   async function lapsed(t: TestContext, hasWallet = false) {
     const [{ wallet, terminal }, lines] = [await shop(), [] as string[]];
@@ -207,7 +160,7 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
       await other.request({ ...TEA, expiresInMs: 1 });
       return (await other.outcome("tea", patiently())).state;
     };
-    return { payLate, elsewhere, here: async () => (await own.outcome("tea", patiently())).state };
+    return { own, payLate, elsewhere, here: async () => (await own.outcome("tea", patiently())).state };
   }
 
   test("a late payment for an open request of format 1 is the sale at every till", async (t) => {
@@ -223,13 +176,12 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
     equal(await elsewhere(), "expired");
   });
 
-  // An open bug: only a wallet can put the expiry in the log.
-  test("expected to fail: nor is one that has expired at a till with no wallet", async (t) => {
-    const { payLate, here, elsewhere } = await lapsed(t);
-    equal(await here(), "expired");
+  test("a till with no wallet does not call one expired, so a late payment is the sale at every till", async (t) => {
+    const { own, payLate, here, elsewhere } = await lapsed(t);
+    await rejects(own.outcome("tea", { signal: AbortSignal.timeout(5000) }), { name: "TimeoutError" });
+    equal(own.holdup("tea")?.for, "wallet");
     await payLate();
-    const state = await elsewhere();
-    throws(() => equal(state, "expired"), /paid/);
+    deepEqual([await here(), await elsewhere()], ["paid", "paid"]);
   });
 
   test("a request stays expired at a till that has lost its disk, though another's payment was on its way", async (t) => {
@@ -245,64 +197,97 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
     }
   });
 
-  test("a payment pays another request that expires before the latest time in its receipt", async (t) => {
+  test("another code's payment pays a request by its deadline, and the sale in any case", async (t) => {
     const { terminal } = await shop();
-    const [first, second] = [await open(t, terminal), await open(t, terminal)];
-    const paid = await pay(first, (await second.request(TEA)).uri);
-    await first.request({ ...TEA, expiresAt: paid.timestamp });
-    equal((await first.outcome("tea", patiently())).state, "paid");
+    const till = await open(t, terminal);
+    const { id, timestamp, payment } = await pay(till, (await (await open(t, terminal)).request(TEA)).uri);
+    const outcomeAt = async (expiresAt: bigint) =>
+      till.outcome((await till.request({ ...TEA, expiresAt, expiresInMs: 600_000 })).reference, patiently());
+    const { deadline } = payment.terms;
+    const [after, before] = [timestamp + 999_000n, deadline - 1000n].map((it) => it - (it % 1000n)) as [
+      bigint,
+      bigint,
+    ];
+    equal(((await outcomeAt(deadline)) as { id?: string }).id, id);
+    deepEqual(await outcomeAt(before), { state: "open", expiresAt: before, isSalePaid: true });
+    await eventually("its time is up", () => BigInt(Date.now()) * 1000n > after);
+    deepEqual(await outcomeAt(after), { state: "expired", expiresAt: after, isSalePaid: true });
   });
 
-  /** A shop that has had two payments for one order, and has then lost its key and its secret. */
-  async function bereft(t: TestContext) {
+  test("a request that a later code had paid in time stays paid, in a journal that has the time", async (t) => {
+    const [{ terminal }, lines] = [await shop(), [] as string[]];
+    const first = await open(t, { ...terminal, journal: inMemory(lines) });
+    await first.request({ ...TEA, expiresInMs: 100_000 });
+    const { timestamp } = await pay(first, (await (await open(t, terminal)).request(TEA)).uri);
+    await first.close();
+    const entries = await new JournalWriter<object>(inMemory(lines.splice(0))).read();
+    const writer = new JournalWriter<object>(inMemory(lines));
+    for (const it of entries) await writer.write("proof" in it ? { ...it, cameAt: Number(timestamp) } : it);
+    equal((await (await open(t, { ...terminal, journal: inMemory(lines) })).outcome("tea")).state, "paid");
+  });
+
+  test("a sale names no payment that may have gone back, or that may yet", async (t) => {
+    const [{ wallet, terminal }, lines] = [await shop(), [] as string[]];
+    const idAt = async (till: Till) => ((await till.outcome("tea", patiently())) as { id?: string }).id;
+    const lane = await open(t, { ...terminal, journal: inMemory(lines) });
+    const { uri } = await lane.request(TEA);
+    const [backup, sale] = [[...lines], await pay(lane, uri)];
+    equal(await idAt(lane), sale.id);
+    const second = await pay(lane, uri);
+    equal(await idAt(lane), null);
+    await devnet.archived((await wallet.refund(second, { number: 0, isTurnedDown: true })).id);
+    await eventually("it names the one that stays", async () => (await idAt(lane)) === sale.id);
+
+    const restored = await open(t, { ...terminal, archives: [NOWHERE], journal: inMemory(backup) });
+    await restored.accept(second.proof);
+    deepEqual(await restored.outcome("tea"), { state: "paid", id: null, returned: null });
+  });
+
+  /** A shop that has had a payment of this amount for its order, and has then lost its key and its secret. */
+  async function bereft(t: TestContext, amount = TEA.amount) {
     const [{ terminal }, key] = [await shop(), SecretKey.generate()];
     const [{ account }, lost] = [terminal, await open(t, terminal)];
-    const { uri } = await lost.request(TEA);
-    const paid = [await pay(lost, uri), await pay(lost, uri)];
-    for (const { id } of paid) await devnet.archived(id);
+    const paid = await (await customer()).pay({ ...(await lost.request(TEA)), amount });
+    await devnet.archived(paid.id);
     await devnet.order("PUT", `${account}/frozen`);
     await devnet.order("PUT", `${account}/signer`, { key: key.publicKey });
     await devnet.order("DELETE", `${account}/frozen`);
-    const wallet = await devnet.wallet(key, { account });
-    const keepsOne = () => paid.filter(({ id }) => wallet.payBacksOf(id).length === 0).length === 1;
-    return { account, wallet, paid, keepsOne };
+    return { account, wallet: await devnet.wallet(key, { account }), paid };
   }
 
-  test("a shop that has lost its secret pays back what it passed before the label was opened", async (t) => {
-    const [{ account, wallet, keepsOne }, lines] = [await bereft(t), [] as string[]];
-    const till = await open(t, { account, wallet, journal: inMemory(lines) });
-    await eventually("it has passed them", () => lines.some((it) => it.includes('"pay-backs","done":2')));
-    await till.request({ ...TEA, expiresInMs: 1 });
-    equal((await till.outcome("tea", patiently())).state, "paid");
-    await eventually("one has gone back", keepsOne);
-  });
+  for (const amount of [100n, 60n])
+    test(`a label that had ${amount} under a lost secret opens only once the merchant has refunded that`, async (t) => {
+      const { account, wallet, paid } = await bereft(t, amount);
+      const till = await open(t, { account, wallet });
+      equal((await till.next()).disposition, "doubtful");
+      await rejects(till.request(TEA), { code: "doubtful_payment", members: { id: paid.id } });
+      await till.request({ ...TEA, reference: "cake" });
+      await wallet.refund(paid);
+      await till.request(TEA);
+    });
 
-  test("a shop that has lost its secret keeps one payment, though the archives show the earlier ones late", async (t) => {
-    const [{ account, wallet, paid, keepsOne }, real] = [await bereft(t), fetch];
-    const outage = t.mock.method(globalThis, "fetch", (url: string, init: RequestInit) =>
-      url.includes("label=") ? Promise.reject(new Error("down")) : real(url, init),
+  test("a till that has yet to hear of a lost secret's sale does not sell it again, though its bank is down", async (t) => {
+    const [{ account, wallet }, real] = [await bereft(t), fetch];
+    let isBankUp = true;
+    t.mock.method(globalThis, "fetch", (url: string, init: RequestInit) =>
+      /\/receipts/.test(url) || (!isBankUp && url.endsWith(account))
+        ? Promise.reject(new Error("down"))
+        : real(url, init),
     );
     const till = await open(t, { account, wallet });
-    paid.push(await pay(till, (await till.request(TEA)).uri));
-    outage.mock.restore();
-    await eventually("two have gone back", keepsOne);
+    await till.request({ ...TEA, reference: "cake" });
+    isBankUp = false;
+    await rejects(till.request(TEA), { code: "doubtful_payment" });
   });
 
-  test("a journal from the first key keeps one payment, though nobody asks about the request", async (t) => {
-    const [{ wallet, terminal }, key, lines] = [await shop(), SecretKey.generate(), [] as string[]];
-    const { account } = wallet;
-    const first = await open(t, { account, wallet, journal: inMemory(lines) });
-    await first.request({ ...TEA, reference: "cake" });
-    await first.close().then(() => wallet.close());
-    await devnet.order("PUT", `${account}/signer`, { key: key.publicKey });
-    const rekeyed = await devnet.wallet(key, { account });
-    const till = await open(t, { account, wallet: rekeyed, journal: inMemory(lines) });
-    const lane = await open(t, { ...terminal, requestSecret: "07".repeat(32) });
-    const sale = await pay(till, (await till.request(TEA)).uri);
-    await eventually("it has passed that", () => lines.some((it) => it.includes('"pay-backs","done":1')));
-    const second = await (await customer()).payRequest((await lane.request(TEA)).uri);
-    await eventually("the second has gone back", () => rekeyed.payBacksOf(second.id).length === 1);
-    equal(rekeyed.payBacksOf(sale.id).length, 0);
+  test("a made-up nonce blocks no label of an account that has had one key", async (t) => {
+    const { terminal } = await shop();
+    const till = await open(t, terminal);
+    await pay(
+      till,
+      (await (await open(t, { ...terminal, requestSecret: "07".repeat(32) })).request(TEA)).uri,
+    );
+    await till.request(TEA);
   });
 
   for (const [kind, amount] of [
@@ -343,9 +328,10 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
     const sale = await pay(till, request.uri);
     const reference = request.reference.slice(0, -20) + "a".repeat(20);
     const madeUp = await (await customer()).pay({ ...request, reference });
-    const goneBack = () => [sale.id, madeUp.id].filter((id) => wallet.payBacksOf(id).length > 0);
-    await eventually("one has gone back", () => goneBack().length > 0);
-    deepEqual(goneBack(), [madeUp.id]);
+    const said = new Map<string, string>();
+    while (!said.has(madeUp.id)) await till.next().then((it) => said.set(it.id, it.disposition));
+    deepEqual([said.get(sale.id), said.get(madeUp.id)], ["paid", "doubtful"]);
+    deepEqual(wallet.payBacksOf(sale.id), []);
     ok(JSON.stringify(await till.outcome("cake", patiently())).includes(sale.id));
   });
 

@@ -15,19 +15,21 @@ describe("a till on a real network", { timeout: 5 * PATIENCE_MS }, () => {
   });
   after(() => devnet.stop());
 
+  let lastMark = "0";
   /** Opens the till, and returns each taking's number and amount up to the one numbered `last`. */
   async function takings(account: string, last: number, options: Partial<TillOptions & Waiting> = {}) {
     const [journal, taken] = [await devnet.journal(account), []] as [
       TillOptions["journal"],
       [number, bigint][],
     ];
-    for await (const { number, payment } of watchIncoming({
+    for await (const { number, mark, payment } of watchIncoming({
       network: devnet.network,
       account,
       journal,
       ...options,
     })) {
       taken.push([number, payment.terms.amount]);
+      lastMark = mark;
       if (number === last) break;
     }
     return taken;
@@ -38,20 +40,22 @@ describe("a till on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     const [live] = await Promise.all([takings(payee, 0), wallet.pay({ payee, amount: 1n })]);
     deepEqual(live, [[0, 1n]]);
     await wallet.pay({ payee, amount: 2n });
-    deepEqual(await devnet.pausing("archive", [0], () => takings(payee, 1, { from: 1 })), [[1, 2n]]);
+    deepEqual(await devnet.pausing("archive", [0], () => takings(payee, 1, { from: lastMark })), [[1, 2n]]);
     await wallet.pay({ payee, amount: 3n });
     deepEqual(await takings(payee, 2), [
       [0, 1n],
       [1, 2n],
       [2, 3n],
     ]);
-    await rejects(takings(payee, 3, { from: 3, signal: AbortSignal.timeout(500) }), { name: "TimeoutError" });
+    await rejects(takings(payee, 3, { from: lastMark, signal: AbortSignal.timeout(500) }), {
+      name: "TimeoutError",
+    });
   });
 
   test("refuses a journal that does not lead to its caller's mark", async (t) => {
     const [wallet, account] = [await devnet.wallet(await devnet.customer()), stranger()];
     const paid = await Promise.all([1n, 2n, 3n].map((amount) => wallet.pay({ payee: account, amount })));
-    const next = async (name: string, order: number[], from: string | number) => {
+    const next = async (name: string, order: number[], from: string | 0) => {
       const parcels = order.flatMap((at) => paid[at] ?? []).map(parcelOf);
       const archives = [await liar(t, (response) => response.write(pages(parcels)))];
       const journal = await devnet.journal(`${account}-${name}`);
@@ -60,8 +64,10 @@ describe("a till on a real network", { timeout: 5 * PATIENCE_MS }, () => {
       throw new Error("the till ended");
     };
     const { mark } = await next("original", [0, 1], (await next("original", [0], 0)).mark);
-    for (const from of [mark, 2]) await rejects(next("other", [2, 1, 0], from), { code: "other_till" });
-    for (const from of [0, 1]) await next("other", [2, 1, 0], from);
+    await rejects(next("other", [2, 1, 0], mark), { code: "other_till" });
+    await next("other", [2, 1, 0], (await next("other", [2, 1, 0], 0)).mark);
+    for (const from of [1, "1"])
+      await rejects(next("other", [2, 1, 0], from as string), { code: "malformed" });
     await rejects(next("other", [2, 1, 0], mark), { code: "other_till" });
     equal((await next("original", [2, 1, 0], mark)).id, paid[2]?.id);
   });

@@ -26,11 +26,12 @@ pub enum NotExpired {
     TooFewLogs,
     /// A quorum has, but some of those lack part of the request's lifetime.
     LostHistory,
-    /// A right payment has not ended.
+    /// A payment that may pay it has not ended.
     OpenPayment,
 }
 
-/// The statement that `request` has expired. `logs` has an entry for each validator. `payments` must have every right payment
+/// The statement that `request` has expired. `logs` has an entry for each validator. `payments` must have each one that
+/// [may pay it](PaymentRequest::may_be_paid_by)
 /// with an honest yes in them, each with its votes as read after those heads, and with its rivals' yeses as noes.
 pub fn expiry(
     quorum: Quorum,
@@ -45,15 +46,16 @@ pub fn expiry(
     let whole: ValidatorSet = heads.iter().map(|head| head.header.validator).collect();
     let mut is_open = false;
     for (position, (terms, mut tally)) in payments.into_iter().enumerate() {
-        if !request.is_paid_by(&terms) {
+        if !request.may_be_paid_by(&terms) {
             continue;
         }
         // These logs have passed the deadline, after which an honest validator gives no yes in round 0.
         tally.add(Round::FIRST, Choice::No, whole - tally.voters(Round::FIRST, Choice::Yes));
         match tally.standing(quorum, terms.kind()).fate {
-            Fate::Confirmed => return Err(NotExpired::Paid(position)),
+            Fate::Confirmed if request.is_paid_by(&terms) => return Err(NotExpired::Paid(position)),
             Fate::Pending | Fate::Contested => is_open = true,
-            Fate::Dead => {}
+            // Only a till can check another request's nonce. It finds that payment by its search.
+            Fate::Confirmed | Fate::Dead => {}
         }
     }
     if passed.count() < quorum.size() {

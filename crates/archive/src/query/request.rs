@@ -26,9 +26,10 @@ impl QueryContext<'_> {
             if read * ROWS_PER_PAYMENT + self.work >= self.max_rows {
                 return Err(Error::LongSearch);
             }
-            if let Some(known) = self.find_at(row?.1)?.filter(|it| request.is_paid_by(&it.payment.terms)) {
+            if let Some(known) = self.find_at(row?.1)?.filter(|it| request.may_be_paid_by(&it.payment.terms))
+            {
                 judged.push((known.payment.terms, self.judge(&known)?.tally));
-                let is_paid = known.is_confirmed(self.quorum);
+                let is_paid = known.is_confirmed(self.quorum) && request.is_paid_by(&known.payment.terms);
                 right.push(known);
                 if is_paid {
                     break;

@@ -28,9 +28,12 @@ command again opens nothing new, and shows the `state`. Never use a label for a 
 
 The order is `paid` once the till has the receipt of a payment that fits, and `returned` says how much of that has gone back,
 or is null if too few archives answered. An order stays `paid` after a refund, even of all of it, and --wait still exits with 0.
-The request has `expired` once most archives have signed that nothing can pay it. If that takes long, a warning says why, as
-does `holdup` in the JSON. The till runs in `request --wait` or in `wallet watch`. While it runs with the account's key, it
-also pays back, once, each payment that names a request but comes late, twice or in the wrong amount.")]
+Its `id` is null while the till cannot tell which payment the shop keeps. If another till's code for the label outlives this one
+and is paid, this one stays unpaid, and `sale_paid` is true. The request has `expired` once most archives have signed that
+nothing can pay it. If that takes long, a warning says why, as does `holdup` in the JSON.
+
+The till runs in `request --wait` or in `wallet watch`. While it runs with the account's key, it also pays back, once,
+each payment that names a request but comes late, twice or in the wrong amount.")]
 pub struct Args {
     #[command(flatten)]
     location: WalletLocation,
@@ -47,7 +50,7 @@ pub struct Args {
     /// lost disk. Another time asks anew for the same order
     #[arg(long, value_name = "TIME")]
     expires_at: Option<u64>,
-    /// Wait for the outcome, and run the till if nothing else does. Exits with 0 only if the request is paid
+    /// Wait for the outcome, and run the till if nothing else does. Exits with 0 only if the sale is paid
     #[arg(long)]
     wait: bool,
     /// Write the QR code to this file, as SVG
@@ -87,22 +90,23 @@ pub async fn run(args: Args) -> Result<()> {
         write_atomic(path, code.render::<svg::Color>().build())
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
-    let standing = requests.standing(request.reference).await?;
+    let mut standing = requests.standing_once_opened(request.reference).await?;
     let mut state = standing.state;
-    if state == RequestState::Open && !args.json {
+    if state == RequestState::Open && !standing.is_sale_paid() && !args.json {
         // Black on white, whatever the terminal's own colours are.
         let picture = code.render::<unicode::Dense1x2>().build();
         picture.lines().for_each(|line| println!("\x1b[30;107m{line}\x1b[0m"));
     }
     let screen = Screen { network: &network, request, label, json: args.json };
     screen.show(standing);
-    if state == RequestState::Open && args.wait {
+    if state == RequestState::Open && !standing.is_sale_paid() && args.wait {
         state = tokio::select! {
             outcome = requests.outcome(request.reference) => outcome?,
             Err(error) = run_till(&args.location, &network, &mut till) => return Err(error),
         };
-        screen.show(requests.standing_after(request.reference, state).await?);
-    } else if state == RequestState::Open {
+        standing = requests.standing_after(request.reference, state).await?;
+        screen.show(standing);
+    } else if state == RequestState::Open && !standing.is_sale_paid() {
         eprintln!("To hear of its payment at once, keep `tallyline wallet watch` running, or add --wait.");
         warn_if_cut_off(&network).await;
     }
@@ -110,6 +114,7 @@ pub async fn run(args: Args) -> Result<()> {
         tills::close(till).await;
     }
     match state {
+        _ if standing.is_sale_paid() && state != RequestState::GivenUp => Ok(()),
         RequestState::Expired if args.wait => {
             bail!("the request has expired; the till pays back what comes late for it, when it next runs")
         }
@@ -151,45 +156,44 @@ async fn warn_if_cut_off(network: &Arc<Network>) {
 }
 
 impl Screen<'_> {
-    fn show(&self, Standing { state, returned, holdup }: Standing) {
+    fn show(&self, standing: Standing) {
+        let (Standing { state, returned, holdup, .. }, id) = (standing, standing.payment());
         let Self { network, request, label, .. } = *self;
         let (uri, amount, reference) =
             (request.to_uri(network), network.currency().format(request.amount), request.reference);
         let left_s = request.expires_at.since(SystemClock.now()).as_secs_f64();
         let remark = match (returned, holdup) {
-            (_, Some(holdup)) => format!("\nThis till may be behind: {holdup}."),
+            _ if standing.is_sale_paid() && id.is_none() => {
+                " It is not known yet which payment the shop keeps, or whether any of it has gone back."
+                    .to_owned()
+            }
+            (_, Some(holdup)) if !standing.is_sale_paid() => format!("\nThis till may be behind: {holdup}."),
             (Some(Amount(0)), _) => String::new(),
             (Some(returned), _) => format!(" {} has gone back.", network.currency().format(returned)),
             (None, _) => " Too few archives answered to tell whether any of it has gone back.".to_owned(),
         };
-        let (name, id, text) = match state {
-            RequestState::Open if left_s == 0.0 => (
-                "open",
-                None,
-                format!("{reference:?} is past its expiry, and waits for the archives to show how it ended."),
-            ),
-            RequestState::Open => {
-                ("open", None, format!("{uri}\n{amount} for {reference:?}, within {left_s:.0} s.{remark}"))
+        let payment = id.map(|id| format!("\n  id  {id}")).unwrap_or_default();
+        let text = match state {
+            RequestState::Paid(_) => {
+                format!("{reference:?} is paid: {amount}, and that is final.{remark}{payment}")
             }
-            RequestState::Paid(id) => (
-                "paid",
-                Some(id),
-                format!("{reference:?} is paid: {amount}, and that is final.{remark}\n  id  {id}"),
-            ),
-            RequestState::GivenUp => ("given_up", None, format!("{reference:?} was given up.")),
-            RequestState::Expired => ("expired", None, format!("{reference:?} has expired unpaid.")),
-            RequestState::Unknown => (
-                "unknown",
-                None,
-                format!(
-                    "{reference:?} is past its expiry. The archives have lost that time, so only a payer's receipt can show that it was paid."
-                ),
+            RequestState::GivenUp => format!("{reference:?} was given up."),
+            _ if standing.is_sale_paid() => {
+                format!("Another code has paid {label:?}: {amount}, and that is final.{remark}{payment}")
+            }
+            RequestState::Open if left_s == 0.0 => {
+                format!("{reference:?} is past its expiry, and waits for the archives to show how it ended.")
+            }
+            RequestState::Open => format!("{uri}\n{amount} for {reference:?}, within {left_s:.0} s.{remark}"),
+            RequestState::Expired => format!("{reference:?} has expired unpaid."),
+            RequestState::Unknown => format!(
+                "{reference:?} is past its expiry. The archives have lost that time, so only a payer's receipt can show that it was paid."
             ),
         };
         let json = json!({
             "uri": uri, "payee": request.payee, "amount": request.amount, "currency": network.currency().code,
             "label": label, "reference": String::from_utf8_lossy(reference.as_bytes()), "expires_at": request.expires_at,
-            "state": name, "id": id, "returned": returned,
+            "state": state.name(), "sale_paid": standing.is_sale_paid(), "id": id, "returned": returned,
             "holdup": holdup.map(|it| it.to_string()),
         });
         println!("{}", if self.json { json.to_string() } else { text });

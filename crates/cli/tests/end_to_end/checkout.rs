@@ -692,9 +692,13 @@ fn no_outcome_changes_when_a_backup_is_put_back() {
     rig.refund(&sales[0]);
 
     rig.restore_bob();
-    assert_eq!(["tea", "cake"].map(|it| rig.answer(it)["id"].take()), sales.clone().map(Value::from));
+    // Until one of the cake's two payments has gone back, another till could keep either.
+    let [tea, cake] = ["tea", "cake"].map(|it| rig.answer(it));
+    assert_eq!((text(&tea["id"]), text(&cake["state"])), (&*sales[0], "paid"));
+    assert!(cake["id"].is_null() || cake["id"] == sales[1], "{cake}");
     let _till = rig.till();
     rig.assert_paid_back(&[(&sales[0], 100), (&second, 100)]);
+    assert_eq!(rig.answer("cake")["id"], sales[1]);
     rig.assert_audit(5 + rig.sweeps("bob"));
 }
 

@@ -154,7 +154,10 @@ fn thousands_in_flight_are_each_credited_once_while_gateways_archives_and_banks_
 
     // A till that is closed and opened again reports each of them once.
     let mut takings = rig.wallet("bob", "watch --count 1000");
-    takings.extend(rig.wallet("bob", &format!("watch --start 1000 --count {}", PAYMENTS - 1000)));
+    let refusal = rig.run("wallet watch --dir . --name bob --start 1000").expect(2);
+    assert!(refusal.stderr.contains("bare number"), "{}", refusal.stderr);
+    let mark = takings[999]["mark"].as_str().unwrap().to_owned();
+    takings.extend(rig.wallet("bob", &format!("watch --start {mark} --count {}", PAYMENTS - 1000)));
     assert_eq!(
         takings.iter().map(|taking| taking["id"].as_str().unwrap().to_owned()).collect::<BTreeSet<_>>(),
         ids

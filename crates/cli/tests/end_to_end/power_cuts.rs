@@ -60,9 +60,10 @@ fn a_wallet_remembers_every_payment_that_left_it() {
 fn a_till_keeps_every_taking_that_it_reported() {
     let mut rig = Rig::whole();
     let power = Power::on(&[&rig.devnet.wallet("bob")]);
-    let mut reported = Vec::new();
+    let mut reported = Vec::<serde_json::Value>::new();
     for number in 0..4 {
-        let line = format!("wallet watch --dir . --name bob --json --start {number}");
+        let mark = reported.last().map_or("0", |it| it["mark"].as_str().unwrap());
+        let line = format!("wallet watch --dir . --name bob --json --start {mark}");
         let mut till =
             Background(power.tallyline(rig.devnet.dir(), &line).stdout(Stdio::piped()).spawn().unwrap());
         let paid = rig.run("pay --dir . --from alice --to bob --amount 7 --json").json();

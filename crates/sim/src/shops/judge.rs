@@ -1,9 +1,9 @@
-//! The four rules of [`tallyline_wallet::sale`], held against the ledger alone.
+//! The rules of [`tallyline_wallet::sale`], held against the ledger alone.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tallyline_protocol::{Amount, PaymentId, PaymentRequest, Timestamp};
+use tallyline_protocol::{Amount, PayBack, PaymentId, PaymentRequest, Timestamp};
 use tallyline_wallet::sale::Ruling;
 use tallyline_wallet::{Disposition, RequestState};
 
@@ -58,22 +58,22 @@ impl Judge {
             return;
         }
         ledger.note(format_args!("till {memory:x} calls {:?} {ending}", request.reference));
-        // The one exception: tills that share no memory may differ if another request's payment had only some of its votes at the expiry.
-        let was_on_its_way = |it: &Entry| {
-            let is_anothers = is_right(it) && it.terms.reference != request.reference;
-            is_anothers && (it.first_vote_at..=it.confirmed_at).contains(&request.expires_at)
-        };
-        for (earlier, its_memory) in endings.clone() {
-            let is_excused = its_memory != memory
-                && ![earlier, ending].contains(&"given up")
-                && ledger.entries.iter().any(was_on_its_way);
-            self.require(
-                earlier == ending || is_excused,
-                format_args!("rule 3: it was {earlier}, and is {ending}"),
-            );
+        for (earlier, _) in endings.clone() {
+            self.require(earlier == ending, format_args!("rule 3: it was {earlier}, and is {ending}"));
         }
         self.is_delivered |= ending == "paid";
         self.count(ending);
+    }
+
+    /// The till has told where the sale stands, by the archives' answers to a question at this time.
+    pub fn told_sale(&mut self, sale: RequestState, asked_at: Timestamp, ledger: &Ledger) {
+        let RequestState::Paid(named) = sale else { return };
+        self.is_delivered = true;
+        let Some(id) = named else { return self.count("sales that name no payment") };
+        let was_turned_down = ledger
+            .pay_backs(id)
+            .any(|(number, it)| number == PayBack::AUTOMATIC && it.confirmed_at < asked_at);
+        self.require(!was_turned_down, "rule 5: a sale names a payment that has gone back");
     }
 
     pub fn told_ruling(&mut self, id: PaymentId, ruling: Ruling, asked_at: Timestamp, ledger: &Ledger) {

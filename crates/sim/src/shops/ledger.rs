@@ -16,7 +16,6 @@ static TO_THE_SHOP: LazyLock<Terms> = LazyLock::new(|| Sample::new(1, 1).terms(1
 pub(super) struct Entry {
     pub id: PaymentId,
     pub terms: Terms,
-    pub first_vote_at: Timestamp,
     pub confirmed_at: Timestamp,
 }
 
@@ -84,7 +83,7 @@ impl Ledger {
     pub fn submit(&mut self, terms: Terms, dice: &mut Dice) -> Option<Entry> {
         let longest = Duration::from_millis(dice.pick(&[300, 300, 8000]));
         let confirmed_at = self.now + Duration::from_micros(1) + dice.up_to(longest);
-        let entry = Some(Entry { id: PaymentId(dice.bytes()), terms, first_vote_at: self.now, confirmed_at })
+        let entry = Some(Entry { id: PaymentId(dice.bytes()), terms, confirmed_at })
             .filter(|_| confirmed_at <= terms.deadline)?;
         self.note(format_args!(
             "{:?} of {} for {:?} takes {:?}",
@@ -152,7 +151,7 @@ impl Ledger {
         let honest = answers.iter().filter(|it| !it.lies).map(|it| it.caught_up_to);
         let (least, most) = (honest.clone().min().filter(|_| answers.len() == 2), honest.max());
         let shown = self.entries.iter().filter(|it| Some(it.confirmed_at) < most);
-        let votes = |it: &Entry| VoteTimes { first: it.first_vote_at, held_at: it.confirmed_at };
+        let votes = |it: &Entry| VoteTimes::at(it.confirmed_at);
         let mut shown = Vec::from_iter(shown.map(|it| (it.id, it.terms, votes(it))));
         shown.sort_by_key(|(.., votes)| votes.held_at);
         let is_unpaid =
@@ -160,7 +159,12 @@ impl Ledger {
         Findings {
             shown,
             is_heard: !answers.is_empty(),
-            reach: least.map(|time| Reach { payments: time, marks: time, is_whole: true, is_fresh: true }),
+            reach: least.map(|time| Reach {
+                payments: time,
+                marks: time,
+                is_whole: true,
+                is_fresh: time == self.now,
+            }),
             searched,
             has_expired: over.is_some_and(|it| least > Some(it.expires_at) && is_unpaid(it)),
         }

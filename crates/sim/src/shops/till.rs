@@ -102,7 +102,6 @@ impl Till {
     fn take(&mut self, entry: Entry) {
         let Entry { id, terms, confirmed_at, .. } = entry;
         if self.disk.takings.iter().all(|it| it.id != id) {
-            // This receipt has only the last votes, where an archive's has the first.
             let votes = VoteTimes::at(confirmed_at);
             self.disk.order.handle_payment(id, &terms, fit(&terms), votes, self.opener.run);
             self.disk.takings.push(entry);
@@ -121,6 +120,7 @@ impl Till {
         findings.teach(&mut self.disk.order, &request, self.opener.run, fit);
         let learned = findings.conclude(&self.disk.order, &request, asked_at);
         town.judge.told_state(self.memory, &request, learned.verdict.state, &town.ledger);
+        town.judge.told_sale(learned.verdict.sale, asked_at, &town.ledger);
         self.report(town, learned.sight, asked_at);
         if may_give_up {
             self.give_up(request, &learned, town);

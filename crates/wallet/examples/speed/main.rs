@@ -92,7 +92,7 @@ async fn shop(folder: &Path, count: usize, per_bundle: usize) -> Result {
     let open = |from| Till::open(folder, world.network.clone(), world.sample.account(1), from);
     let till = open(Mark::START)?;
     till.requests().use_secret([7; 32])?;
-    let mut takings = till.takings().after(till.takings().waiting())?;
+    let mut takings = till.takings().after(till.takings().last_mark()?)?;
     let (began, customers, mut mark) = (Instant::now(), Arc::new(Semaphore::new(CUSTOMERS)), Mark::START);
     let (requests, network, room) = (till.requests().clone(), world.clone(), customers.clone());
     tokio::spawn(async move {

@@ -47,10 +47,6 @@ pub enum Holdup {
     GivingUp,
     #[error("it is from before the upgrade, and the wallet has yet to put its expiry in the log")]
     Wallet,
-    #[error(
-        "a payment may have paid it under an earlier key, and the bank has yet to say whether there was one"
-    )]
-    Bank,
 }
 
 pub(super) struct Archives {

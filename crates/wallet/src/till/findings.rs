@@ -81,7 +81,8 @@ pub struct Learned {
 impl Learned {
     /// Whether the till may take the next step in giving the request up, if its last had a receipt at this time.
     pub fn allows_giving_up(&self, since: Timestamp) -> bool {
-        self.verdict.state == RequestState::Open && !self.verdict.is_claimed && self.listed_to > Some(since)
+        let Verdict { state, sale, is_claimed, .. } = self.verdict;
+        [state, sale] == [RequestState::Open; 2] && !is_claimed && self.listed_to > Some(since)
     }
 }
 
@@ -94,6 +95,7 @@ impl Findings {
     pub fn sight(&self, asked_at: Timestamp) -> Sight {
         match self.listed_to().filter(|_| self.reach.is_some_and(|it| it.is_fresh)) {
             Some(time) if asked_at.since(time) < FRESH => Sight::Whole,
+            Some(_) => Sight::Current,
             _ if self.is_heard => Sight::Partial,
             _ => Sight::Disk,
         }

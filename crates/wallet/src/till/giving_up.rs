@@ -18,18 +18,21 @@ const NOTICE: Duration = Duration::from_secs(10);
 
 impl Requests {
     /// Gives up a request at every till of the account, and returns [`RequestState::GivenUp`]. If it has ended otherwise, it
-    /// returns how.
+    /// returns how. If another request has paid its sale, it returns that as paid.
     ///
     /// It must have been [opened for that](Self::open_revocable) in this very folder, or this fails with [`Error::NotRevocable`].
     /// After [`Error::MayBePaid`] it may end either way, so ask again.
     pub async fn give_up(&self, reference: Reference) -> Result<RequestState, Error> {
         let (request, order) = self.read(reference).await?;
         if order.state(&request) != RequestState::Open {
-            return Ok(order.state(&request));
+            return self.known_state(reference).await;
         }
         let before = self.learn(request, true, Timestamp::ZERO, NOTICE).await?;
         if before.verdict.state != RequestState::Open {
             return Ok(before.verdict.state);
+        }
+        if before.verdict.sale != RequestState::Open {
+            return Ok(before.verdict.sale);
         }
         let folder = self.files.orders.identity().filter(|_| self.wallet.open.get().is_some());
         if !before.verdict.is_claimed && !order.is_revocable_in(&reference, folder) {

@@ -73,6 +73,11 @@ impl Requests {
         Ok(self.case_of(paid, None).await?.ruling(Sight::Disk).debt == Debt::All)
     }
 
+    /// Whether the till takes a payment for its sale's, by what is on its disk. It may have gone back all the same.
+    pub async fn would_keep(&self, paid: &Paid) -> Result<bool, Error> {
+        Ok(self.case_of(paid, None).await?.ruling(Sight::Current).disposition == Ok(Disposition::Paid))
+    }
+
     /// Tells the till of a payment's pay-back with this number, if the wallet has its receipt. The archives may not have yet.
     pub async fn note_pay_back(&self, wallet: &Wallet, paid: &Paid, number: u16) -> Result<(), Error> {
         let mut case = self.case_of(paid, None).await?;
@@ -114,6 +119,11 @@ impl Requests {
         }
     }
 
+    /// Whether a payment of this time came since the till started. A slow clock must not make an older one pass for that.
+    pub(super) fn was_running_at(&self, time: Timestamp) -> bool {
+        (self.started_at..SystemClock.now() + FRESH).contains(&time)
+    }
+
     /// Asks as little as it must.
     async fn try_to_judge(
         &self,
@@ -124,7 +134,7 @@ impl Requests {
     ) -> Result<Ruling, Error> {
         let mut case = self.case_of(paid, order).await?;
         let (confirmed_at, now) = (paid.confirmation.timestamp(), SystemClock.now());
-        let is_since_start = (self.started_at..now + FRESH).contains(&confirmed_at);
+        let is_since_start = self.was_running_at(confirmed_at);
         let began_at = company.map_or(self.started_at, |it| it.began_at);
         let is_new = is_since_start && began_at <= confirmed_at && now.since(confirmed_at) < FRESH;
         let has_none = (is_new && !company.is_some_and(|it| it.has_waited))
@@ -133,7 +143,7 @@ impl Requests {
                 && Box::pin(self.archives.has_no_returns(paid, began_at)).await);
         let sight = match (has_none, is_since_start) {
             (true, _) => Sight::Whole,
-            (_, true) => Sight::Partial,
+            (_, true) => Sight::Current,
             _ => Sight::Disk,
         };
         let mut ruling = case.ruling(sight);
@@ -228,7 +238,7 @@ impl Requests {
                 (key, order) = (stem, new);
             }
         }
-        if order.fit(id, &terms, fit) == Fit::Right && !order.holds(id) {
+        if order.lacks(id, &terms, fit) {
             let (votes, run) = (votes()?, self.run);
             let add = move |order: &mut Order| {
                 order.handle_payment(id, &terms, fit, votes, run);
@@ -239,13 +249,13 @@ impl Requests {
         Ok(Case { id, terms, fit, key: Some(key), order })
     }
 
-    /// Adds the right payments to their orders. An order that is damaged says so when it is used, and not here. It blocks.
+    /// Adds the right payments to their orders, and those that fit no secret. An order that is damaged says so when it is used, and not here. It blocks.
     pub(super) fn take(&self, payments: &[Saved]) -> Result<(), Error> {
         let (secrets, network, mut changes) = (self.files.secrets(), self.inquirer.network(), Vec::new());
         for Saved { proven, .. } in payments.iter().filter(|_| !secrets.is_empty()) {
             let terms = &proven.payment().terms;
             let fit = secrets::fit(&secrets, &self.account, terms);
-            if (fit == Fit::Right || RequestReference::parse_old(&terms.reference).is_some())
+            if matches!(fit, Fit::Right | Fit::Unrelated)
                 && let Some(key) = Order::key_of(&terms.reference)
             {
                 changes.push((key, move |order: &mut Order| {

@@ -40,7 +40,7 @@ pub use archives::Holdup;
 pub use findings::{Findings, Learned, Reach};
 pub use inbox::Inbox;
 pub use order::{OldEnd, Opener, Order, Returned};
-use pay_backs::{PayBacks, PayingBack};
+use pay_backs::PayBacks;
 use recorder::{MAX_UNSAVED, Recorder};
 pub use requests::Requests;
 pub use sale::{Disposition, RequestState};
@@ -75,8 +75,8 @@ pub struct Till {
     reachable: watch::Receiver<usize>,
     listed: Listed,
     forwarding: Forwarding,
-    paying_back: Option<Arc<PayingBack>>,
-    tasks: JoinSet<()>,
+    paying_back: Option<WorkQueue>,
+    _tasks: JoinSet<()>,
 }
 
 impl Till {
@@ -86,15 +86,12 @@ impl Till {
         folder: impl AsRef<Path>,
         network: Arc<Network>,
         account: Account,
-        from: impl Into<Mark>,
+        from: Mark,
     ) -> Result<Self, Error> {
         let amendments = Amendments::of_client(&network, folder.as_ref());
         let network = amendments.network();
         let watcher = Watcher::new(network.clone())?.following(amendments.clone());
-        let from: Mark = from.into();
-        // Mended takings may have other numbers, which a bare number would not show.
-        let may_mend = !from.is_bare();
-        let (home, store) = open_store(folder.as_ref(), &network, account, may_mend)?;
+        let (home, store) = open_store(folder.as_ref(), &network, account, true)?;
         let (store, requests) = (Arc::new(store), Requests::knowing(&folder, amendments.clone(), account));
         let (counted, count) = watch::channel(store.count());
         let takings = Takings::new(Arc::downgrade(&store), requests.clone(), count.clone(), from)?;
@@ -143,7 +140,7 @@ impl Till {
             listed,
             forwarding,
             paying_back: None,
-            tasks,
+            _tasks: tasks,
         })
     }
 
@@ -171,15 +168,10 @@ impl Till {
         let secrets = self.requests.secrets_digest();
         let saved = Arc::downgrade(&self.store);
         let payer = move |number| Some(saved.upgrade()?.head(number).ok()?.payment.terms.payer);
-        let paying_back = PayingBack::new(Arc::downgrade(&self.requests.files), move |adoption| {
-            let (takings, orders, rest) = (takings.clone(), orders.clone(), format!("{secrets}{adoption}"));
-            let seal = move |done| {
-                Some(format!("{} {} {rest}", takings(done)?, orders.upgrade()?.identity().unwrap_or(0)))
-            };
-            WorkQueue::in_lanes(note.clone(), count.clone(), seal, payer.clone(), settle.clone())
-        });
-        self.tasks.spawn(PayingBack::follow(Arc::downgrade(&paying_back)));
-        self.paying_back = Some(paying_back);
+        let seal = move |done| {
+            Some(format!("{} {} {secrets}", takings(done)?, orders.upgrade()?.identity().unwrap_or(0)))
+        };
+        self.paying_back = Some(WorkQueue::in_lanes(note, count, seal, payer, settle));
     }
 
     /// Its requests, which share its wallet.
@@ -228,7 +220,7 @@ impl Till {
     /// Waits until all that is to be paid back so far has been, if the till [pays back](Self::pay_back_with).
     pub async fn paid_back(&self) {
         if let Some(paying_back) = &self.paying_back {
-            paying_back.finish().await;
+            WorkQueue::finish_one(std::slice::from_ref(paying_back)).await;
         }
     }
 

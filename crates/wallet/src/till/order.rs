@@ -15,6 +15,9 @@ use super::vote_times::VoteTimes;
 /// Begins the key of an order of format 1. No label has this character.
 const OLD: char = char::REPLACEMENT_CHARACTER;
 
+/// Anyone can make up a nonce, so an order keeps only so many payments that fit no secret.
+const MAX_STRAYS: usize = 8;
+
 /// A confirmed pay-back of a payment that the till has received.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Returned {
@@ -125,9 +128,13 @@ pub struct Order {
     /// The requests that [were saved as paid](Asked::was_paid). A row has them after its annex.
     #[serde(skip)]
     were_paid: Vec<Reference>,
-    /// When each right payment [came](VoteTimes::came_at), but for those that an earlier release saved. A row has them last.
+    /// An earlier release saved a time with each right payment, and compared that with an expiry in place of its deadline. Its
+    /// endings stand, so these still count. A row has them next.
     #[serde(skip)]
     came: Vec<(PaymentId, Timestamp)>,
+    /// Payments that name the label, and fitted no secret when they came. A row has them last.
+    #[serde(skip)]
+    pub(super) strays: Vec<(PaymentId, Terms)>,
 }
 
 impl Order {
@@ -143,11 +150,14 @@ impl Order {
 
     /// What is saved under `key`.
     pub(super) fn to_row(&self, key: &str) -> Vec<u8> {
-        wire::encode(&(key, self, &self.annex, &self.were_paid, &self.came)).into()
+        wire::encode(&(key, self, &self.annex, &self.were_paid, &self.came, &self.strays)).into()
     }
 
     /// The key and the order of a row that any release has saved.
     pub(super) fn from_row(row: &[u8]) -> Option<(String, Self)> {
+        if let Ok((key, order, annex, were_paid, came, strays)) = wire::decode::<(_, Self, _, _, _, _)>(row) {
+            return Some((key, Self { annex, were_paid, came, strays, ..order }));
+        }
         if let Ok((key, order, annex, were_paid, came)) = wire::decode::<(_, Self, _, _, _)>(row) {
             return Some((key, Self { annex, were_paid, came, ..order }));
         }
@@ -323,15 +333,34 @@ impl Order {
         PaymentRequest::named(self.payments.first()?.1.payee, self.amount_of(reference)?, *reference)
     }
 
+    /// Whether [`Self::handle_payment`] would change the order.
+    pub(super) fn lacks(&self, id: PaymentId, terms: &Terms, fit: Fit) -> bool {
+        match self.fit(id, terms, fit) {
+            Fit::Right => !self.holds(id),
+            Fit::Unrelated if RequestReference::parse(&terms.reference).is_some() => {
+                self.strays.len() < MAX_STRAYS && self.strays.iter().all(|it| it.0 != id)
+            }
+            _ => false,
+        }
+    }
+
     /// This `run` of the till has verified a payment's receipt.
     pub fn handle_payment(&mut self, id: PaymentId, terms: &Terms, fit: Fit, votes: VoteTimes, run: u128) {
-        if self.fit(id, terms, fit) == Fit::Right && !self.holds(id) {
-            self.payments.push((id, *terms));
-            self.came.push((id, votes.came_at(terms)));
-            self.annex.paid_at = self.annex.paid_at.max(votes.held_at);
-            self.note_revocable(terms.reference, None);
-            self.rule_out(run, |_| true);
+        if !self.lacks(id, terms, fit) {
+            return;
         }
+        if self.fit(id, terms, fit) == Fit::Unrelated {
+            return self.strays.push((id, *terms));
+        }
+        self.payments.push((id, *terms));
+        self.annex.paid_at = self.annex.paid_at.max(votes.held_at);
+        self.note_revocable(terms.reference, None);
+        self.rule_out(run, |_| true);
+    }
+
+    /// When its only right payment had all its votes, unless it has more.
+    pub(super) fn paid_once_at(&self) -> Option<Timestamp> {
+        (self.payments.len() == 1).then_some(self.annex.paid_at)
     }
 
     /// A majority of the archives has shown these receipts, whose pay-backs have been handled. A payment among them with its
@@ -397,9 +426,11 @@ impl Order {
     }
 
     fn received(&self, id: PaymentId, terms: &Terms, fit: Fit, asked: Option<&Reference>) -> Received {
+        // A reference of format 1 bounds no deadline.
+        let own = RequestReference::parse(&terms.reference).map_or(terms.issued_at, |_| terms.deadline);
         Received {
             id,
-            issued_at: self.came.iter().find(|it| it.0 == id).map_or(terms.issued_at, |it| it.1),
+            deadline: self.came.iter().find(|it| it.0 == id).map_or(own, |it| it.1),
             fit: self.fit(id, terms, fit),
             names_asked: asked == Some(&terms.reference),
             giving_up: self.giving_up(&terms.reference),

@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use tallyline_protocol::{PaymentRequest, Reference, Timestamp, random};
+use tallyline_protocol::{PaymentRequest, Reference, Timestamp};
 use tallyline_service::write_private;
 
 use super::checked_files::{at, checked, with_checksum};
@@ -17,9 +17,6 @@ use crate::Error;
 const ACCOUNT_OPEN: &str = "account-open";
 /// It is there once the bank has named another signer than the account's first key.
 const LATER_KEY: &str = "later-key";
-/// It is there once the till has had a payment for a request that none of its secrets made.
-const STRAY: &str = "stray";
-const ADOPTION: &str = "adoption";
 const PAID_BACK_UNTIL: &str = "paid-back-until";
 
 pub(super) struct OrderFiles {
@@ -77,26 +74,6 @@ impl OrderFiles {
     /// Saves that.
     pub fn set_later_key(&self) -> Result<(), Error> {
         self.set_note(LATER_KEY, b"true")
-    }
-
-    /// Whether the till has had a payment that may be for a request of a lost secret.
-    pub fn has_had_a_stray(&self) -> bool {
-        self.note(STRAY).is_some()
-    }
-
-    /// Saves that.
-    pub fn note_stray(&self) -> Result<(), Error> {
-        self.set_note(STRAY, b"true")
-    }
-
-    /// A text that changes before and after an order adopts the payments of a lost secret. It is empty until one does.
-    pub fn adoption(&self) -> String {
-        hex::encode(self.note(ADOPTION).unwrap_or_default())
-    }
-
-    /// Changes it.
-    pub fn note_adoption(&self) -> Result<(), Error> {
-        self.set_note(ADOPTION, &random::value::<[u8; 8]>())
     }
 
     /// What nonces have been made from, the oldest first. There is none until the bank has said that the account is open.

@@ -3,71 +3,20 @@
 //! Nothing here remembers what was paid back. The wallet does, as it does any bill, even
 //! from an old copy. So the work can be repeated after any crash or restore.
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
-use parking_lot::Mutex;
 use tallyline_protocol::{Amount, PayBack, PaymentId, Terms};
 use tallyline_service::api::client::CallError;
-use tokio::time::{sleep, timeout};
 
-use super::order_files::OrderFiles;
 use super::sale::{Debt, Ruling, Sight};
 use super::{Requests, VoteTimes};
 use crate::disk::Proven;
 use crate::inquiry::PATIENCE;
-use crate::queue::WorkQueue;
 use crate::retry::PROMISED;
-use crate::{Declined, Error, Inquirer, POLL, Paid, Wallet};
+use crate::{Declined, Error, Inquirer, Paid, Wallet};
 
 /// How long the archives have, if a payment cannot be judged without them.
 const SLOWEST_ARCHIVE: std::time::Duration = std::time::Duration::from_secs(20);
-
-/// The queue of pay-backs. It starts anew whenever any process [adopts](OrderFiles::adoption) payments, which it may have passed.
-pub(super) struct PayingBack {
-    files: Weak<OrderFiles>,
-    start: Box<dyn Fn(&str) -> WorkQueue + Send + Sync>,
-    /// With the adoption for which it was started.
-    current: Mutex<Option<(String, Arc<WorkQueue>)>>,
-}
-
-impl PayingBack {
-    pub fn new(
-        files: Weak<OrderFiles>,
-        start: impl Fn(&str) -> WorkQueue + Send + Sync + 'static,
-    ) -> Arc<Self> {
-        let this = Arc::new(Self { files, start: Box::new(start), current: Mutex::default() });
-        this.queue();
-        this
-    }
-
-    pub async fn follow(this: Weak<Self>) {
-        while this.upgrade().map(|it| it.queue()).is_some() {
-            sleep(PROMISED).await;
-        }
-    }
-
-    /// Waits until nothing is owed of the takings so far.
-    pub async fn finish(&self) {
-        loop {
-            let queue = self.queue();
-            let mut finished = std::pin::pin!(WorkQueue::finish_one(std::slice::from_ref(&*queue)));
-            let mut is_finished = false;
-            while Arc::ptr_eq(&queue, &self.queue()) {
-                if is_finished {
-                    return;
-                }
-                is_finished = timeout(POLL, &mut finished).await.is_ok();
-            }
-        }
-    }
-
-    fn queue(&self) -> Arc<WorkQueue> {
-        let mut current = self.current.lock();
-        let adoption = self.files.upgrade().map(|it| it.adoption()).unwrap_or_default();
-        current.take_if(|(own, _)| *own != adoption);
-        current.get_or_insert_with(|| (adoption.clone(), Arc::new((self.start)(&adoption)))).1.clone()
-    }
-}
 
 pub(super) struct PayBacks {
     pub requests: Requests,
@@ -77,16 +26,6 @@ pub(super) struct PayBacks {
 impl PayBacks {
     /// Succeeds once nothing of the payment is owed to its payer. Its receipt is read only if it is needed.
     pub async fn settle(
-        &self,
-        id: PaymentId,
-        terms: Terms,
-        receipt: impl Fn() -> Result<Proven, Error>,
-    ) -> Result<(), Error> {
-        self.pay_what_is_owed(id, terms, receipt).await?;
-        self.requests.seek_sales_of_lost_secrets(&terms).await
-    }
-
-    async fn pay_what_is_owed(
         &self,
         id: PaymentId,
         terms: Terms,

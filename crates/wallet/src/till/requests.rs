@@ -88,7 +88,8 @@ impl Requests {
     }
 
     /// Opens a request, durably. Opening the same `label` again gives the same request. A label and an amount name one
-    /// order for as long as the account lasts, at all of its tills.
+    /// order for as long as the account lasts, at all of its tills. It fails with [`Error::DoubtfulPayment`] for a label that may
+    /// have been paid under a lost secret.
     pub async fn open(
         &self,
         amount: Amount,
@@ -210,10 +211,12 @@ impl Requests {
             .map_err(|_| RequestError::Malformed("expires_at"))?;
         let new = PaymentRequest::new(&secret, self.account, amount, &label, expires_at, lifetime_s)?;
         let stem = RequestReference::stem_of(&label);
-        if self.files.orders.read(&stem).await?.latest().is_none()
-            && self.closure.is_known(&self.inquirer, self.account).await
-        {
+        let order = self.files.orders.read(&stem).await?;
+        if order.latest().is_none() && self.closure.is_known(&self.inquirer, self.account).await {
             return Err(Declined::Closed.into());
+        }
+        if order.latest().is_none() || (is_exact && order.twin_of(&new.reference).is_none()) {
+            self.refuse_if_doubtful(&order.strays).await?;
         }
         let reference =
             self.files.open(&stem, new, is_exact, former, (!is_exact).then_some(self.run)).await?;

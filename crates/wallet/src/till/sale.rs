@@ -6,6 +6,7 @@
 //! 2. A payment that a till says goes back does go back, once.
 //! 3. A request's ending never changes.
 //! 4. "Nothing returned" is said only when it is known.
+//! 5. A sale names no payment that may have gone back unseen, or that shares it with another which the shop may keep instead.
 //!
 //! So each answer rests on a fact that every till can find, and is "not known yet" without it. Only one thing depends on the order
 //! of arrival: which of two right payments a till calls the sale while the shop has as much of each. Neither is a duplicate until one
@@ -22,9 +23,9 @@ use tallyline_protocol::{Amount, Fit, PaymentId, Timestamp};
 pub enum RequestState {
     /// The request can still be paid, or the archives have yet to show how it ended.
     Open,
-    /// The money came, by this payment. That stays true if it is refunded. An order that was paid twice names the payment
-    /// that the shop keeps, as far as the till knows.
-    Paid(PaymentId),
+    /// The money came. That stays true if it is refunded. It names the payment that the shop keeps, unless the till has two and
+    /// neither has gone back yet, or the payment is older than the till's start and too few archives say what became of it.
+    Paid(Option<PaymentId>),
     /// A majority of the archives have signed that no payment for this request can be confirmed.
     Expired,
     /// The merchant gave the request up before it was paid. Any payment for it goes back.
@@ -32,6 +33,19 @@ pub enum RequestState {
     /// It can no longer be paid, and most archives have lost the history that would show whether it was. A payer's receipt
     /// still pays it.
     Unknown,
+}
+
+impl RequestState {
+    /// What the command line and the shop's API call it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Open => "open",
+            Self::Paid(_) => "paid",
+            Self::Expired => "expired",
+            Self::GivenUp => "given_up",
+            Self::Unknown => "unknown",
+        }
+    }
 }
 
 /// What a payment is to a till.
@@ -93,8 +107,10 @@ pub enum Sight {
     /// By its disk alone, which may be an old copy.
     #[default]
     Disk,
-    /// An archive has listed them, or the till has been running since before the payment.
+    /// An archive has listed them, and it may be behind.
     Partial,
+    /// The till has been running since before the payment, or a majority has given fresh lists. It has forgotten nothing.
+    Current,
     /// A majority of the archives, up to date and with no hole there, has listed them. Or the payment has only just been made.
     Whole,
 }
@@ -138,8 +154,8 @@ pub struct Asked {
 pub struct Received {
     /// Its id.
     pub id: PaymentId,
-    /// Its own date, or the time of its receipt's earliest vote if the till has saved a later one.
-    pub issued_at: Timestamp,
+    /// It pays the sale's other requests that expire no earlier than this.
+    pub deadline: Timestamp,
     /// How it stands to the request that it names.
     pub fit: Fit,
     /// Whether that is the request that is asked about, and not another of the same sale.
@@ -209,10 +225,22 @@ pub struct Ruling {
 pub struct Verdict {
     /// Of the request that is asked about.
     pub state: RequestState,
-    /// Whether a payment stands in the way of giving it up, though perhaps not one that is known to pay it.
+    /// Of the sale, which any of its requests can pay. It is only ever open or paid.
+    pub sale: RequestState,
+    /// Whether a payment keeps the request from expiring, though perhaps not one that is known to pay it.
     pub is_claimed: bool,
     /// One for each payment.
     pub rulings: Vec<Ruling>,
+}
+
+impl Verdict {
+    /// Takes the sale's payment from a judgement of the same facts with better sight.
+    pub(super) fn name(&mut self, sale: RequestState) {
+        if self.state == self.sale {
+            self.state = sale;
+        }
+        self.sale = sale;
+    }
 }
 
 impl Received {
@@ -225,9 +253,10 @@ impl Received {
         if self.giving_up == GivingUp::RuledOut { self.returned } else { Amount(0) }
     }
 
-    /// A payment for another request of the sale pays this one too, unless it came after this had expired.
+    /// A payment for another request of the sale pays this one too, unless it could outlive this. So the archives, which sign an
+    /// expiry only once each such payment has ended, have shown it to every till. No vote's time and no clock decides.
     pub(super) fn claims(&self, asked: &Asked) -> bool {
-        self.may_pay() && (self.names_asked || asked.was_paid || self.issued_at <= asked.expires_at)
+        self.may_pay() && (self.names_asked || asked.was_paid || self.deadline <= asked.expires_at)
     }
 }
 
@@ -235,8 +264,10 @@ impl Sale {
     /// Judges it.
     pub fn judge(&self) -> Verdict {
         let kept = self.kept();
+        let sale = self.sale(kept);
         Verdict {
-            state: self.asked.map_or(RequestState::Open, |asked| self.state(&asked, kept)),
+            state: self.asked.map_or(RequestState::Open, |asked| self.state(&asked, kept, sale)),
+            sale,
             is_claimed: self.asked.is_some_and(|asked| self.payments.iter().any(|it| it.claims(&asked))),
             rulings: self.payments.iter().map(|payment| self.ruling(payment, kept)).collect(),
         }
@@ -265,20 +296,35 @@ impl Sale {
         displaced.map(|it| Debt::Displaces(it.id)).or(rivals().next().map(|_| Debt::Unknown))
     }
 
-    fn state(&self, asked: &Asked, kept: Result<Option<PaymentId>, Awaits>) -> RequestState {
+    fn sale(&self, kept: Result<Option<PaymentId>, Awaits>) -> RequestState {
+        // A refunded payment stays the sale's until another is known to take its place.
+        let refunded = self.candidates().find(|it| it.refunded() >= self.amount).map(|it| it.id);
+        kept.unwrap_or(refunded)
+            .map_or(RequestState::Open, |id| RequestState::Paid(self.stays(id).then_some(id)))
+    }
+
+    /// Whether no till can have turned the kept payment down, or can yet for the sake of another that this one knows.
+    fn stays(&self, kept: PaymentId) -> bool {
+        let returned = self.candidates().find(|it| it.id == kept).map_or(Amount(0), |it| it.returned);
+        let has_a_rival =
+            self.candidates().any(|it| it.id != kept && (returned..self.amount).contains(&it.returned));
+        self.fixed.is_some() || returned >= self.amount || (self.sight >= Sight::Current && !has_a_rival)
+    }
+
+    fn state(
+        &self,
+        asked: &Asked,
+        kept: Result<Option<PaymentId>, Awaits>,
+        sale: RequestState,
+    ) -> RequestState {
         let claims = || self.payments.iter().filter(|it| it.claims(asked));
         let is_paid = asked.giving_up == GivingUp::RuledOut
             && (self.fixed.is_some() || claims().any(|it| it.giving_up == GivingUp::RuledOut));
         let is_named = claims().any(|it| it.names_asked);
-        // A refunded payment stays the sale's until another is known to take its place.
-        let refunded = claims().find(|it| {
-            is_paid && it.giving_up == GivingUp::RuledOut && !it.was_turned_down && it.returned >= self.amount
-        });
-        let kept = kept.or_else(|awaits| refunded.map(|it| Some(it.id)).ok_or(awaits));
         match (kept, asked.lifetime) {
             _ if asked.giving_up == GivingUp::Done => RequestState::GivenUp,
             (_, Lifetime::Unpaid) if !is_named => RequestState::Expired,
-            (Ok(Some(id)), _) if is_paid => RequestState::Paid(id),
+            _ if is_paid && sale != RequestState::Open => sale,
             // Every right payment went back unasked, so a till that left no decision in the log gave it up.
             (Ok(None), Lifetime::Listed) if is_named && self.sight == Sight::Whole => RequestState::GivenUp,
             (Ok(_), Lifetime::Lost) => RequestState::Unknown,

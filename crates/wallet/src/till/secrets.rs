@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 
 use sha2::{Digest, Sha256};
 use tallyline_protocol::{
-    Account, Applicant, Fit, PaymentRequest, RequestReference, SecretKey, Terms, Timestamp,
+    Account, Applicant, Fit, PaymentId, PaymentRequest, RequestReference, SecretKey, Terms, Timestamp,
 };
 use tallyline_service::api::client::CallError;
 use tokio::sync::OnceCell;
 
-use super::{Findings, Requests, Terminal};
+use super::{Requests, Terminal, VoteTimes};
 use crate::Error;
 use crate::inquiry::PATIENCE;
 
@@ -20,8 +20,6 @@ pub(super) struct Secrets {
     saved: OnceCell<Vec<[u8; 32]>>,
     /// Set once the present one is on the disk, which shows that the account is open.
     is_saved: OnceCell<()>,
-    /// Whether the till's key is another than the account's first.
-    is_key_later: OnceCell<bool>,
 }
 
 /// How a payment stands to the requests that any of these secrets makes.
@@ -34,7 +32,6 @@ impl Requests {
     /// Spares the till opening its wallet for the secret. Only the first call counts.
     pub fn use_key(&self, key: &SecretKey) {
         _ = self.secrets.present.set(PaymentRequest::secret(key));
-        _ = self.secrets.is_key_later.set(key.public() != self.account.key);
     }
 
     /// Makes this till a terminal, which needs no wallet and no bank, with the secret from [`Self::terminal`]. It blocks.
@@ -113,52 +110,20 @@ impl Requests {
         hex::encode(&all.iter().fold(Sha256::new(), Sha256::chain_update).finalize()[..8])
     }
 
-    /// The payments for a request's sale that the archives have shown and that fit none of these secrets, if the account has had
-    /// another key. Their nonces cannot be checked, so each must have come by the request's expiry: whoever makes one up gains nothing.
-    pub(super) async fn sales_of_lost_secrets(
-        &self,
-        request: &PaymentRequest,
-        findings: &Findings,
-        secrets: &[[u8; 32]],
-    ) -> Result<Vec<Terms>, Error> {
-        let timely =
-            findings.shown.iter().filter(|(_, terms, votes)| votes.came_at(terms) <= request.expires_at);
-        let strays = Vec::from_iter(timely.map(|&(_, terms, _)| terms).filter(|terms| {
-            RequestReference::parse(&terms.reference).is_some()
-                && fit(secrets, &self.account, terms) == Fit::Unrelated
-        }));
-        if strays.is_empty() || !self.has_later_key().await? {
-            return Ok(Vec::new());
-        }
-        let paid_back_until = self.paid_back_until().await?;
-        Ok(strays.into_iter().filter(|terms| Some(terms.issued_at) > paid_back_until).collect())
-    }
-
-    /// A shop that has lost a secret may have had this payment's order paid under it, and nobody need ask about the request again. This
-    /// has the order adopt such payments, and fails until most archives have listed them.
-    pub(super) async fn seek_sales_of_lost_secrets(&self, terms: &Terms) -> Result<(), Error> {
-        let Some(RequestReference { stem, .. }) = RequestReference::parse(&terms.reference) else {
-            return Ok(());
-        };
-        if !self.files.has_had_a_stray() {
-            if self.fit(terms).await? != Fit::Unrelated {
-                return Ok(());
+    /// Fails if one of these payments may have paid its label under a secret that the shop has lost, and has not gone back. Only
+    /// that secret says what its code asked for, so the merchant must decide. An account that has had only one key has lost none.
+    pub(super) async fn refuse_if_doubtful(&self, strays: &[(PaymentId, Terms)]) -> Result<(), Error> {
+        for &(id, terms) in strays {
+            if self.fit(&terms).await? != Fit::Unrelated || !self.has_later_key().await.unwrap_or(true) {
+                continue;
             }
-            self.on_disk(|files| files.note_stray()).await?;
+            let mut case = self.case(id, terms, None, || Ok(VoteTimes::at(Timestamp::ZERO))).await?;
+            Box::pin(self.inquire(&mut case, PATIENCE)).await?;
+            if case.order.returned(id) < terms.amount {
+                return Err(Error::DoubtfulPayment(id));
+            }
         }
-        let Some(latest) = self.files.orders.read(stem).await?.latest() else { return Ok(()) };
-        if !self.may_have_lost_a_secret().await? {
-            return Ok(());
-        }
-        let request = self.read(latest).await?.0;
-        let (.., holdup) = Box::pin(self.consult(stem, request, true, Timestamp::ZERO, PATIENCE)).await?;
-        holdup.map_or(Ok(()), |_| Err(Error::MayBePaid))
-    }
-
-    /// The folder may date from the account's first key, and hold only what the bank said then. So the till's own key counts too.
-    async fn may_have_lost_a_secret(&self) -> Result<bool, Error> {
-        let compare = || self.wallet.with(async |wallet| Ok(wallet.has_later_key()));
-        Ok(self.files.has_later_key() || *self.secrets.is_key_later.get_or_try_init(compare).await?)
+        Ok(())
     }
 
     async fn saved_secrets(&self) -> Result<&[[u8; 32]], Error> {

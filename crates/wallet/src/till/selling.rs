@@ -18,7 +18,7 @@ impl Requests {
     ) -> Result<(PaymentRequest, Standing), Error> {
         let request = self.open_revocable(amount, label, expires_in).await?;
         // Another till, or this one before it lost its orders, may have been paid for the same label.
-        Ok((request, self.standing(request.reference).await?))
+        Ok((request, self.standing_once_opened(request.reference).await?))
     }
 
     /// The request with this label, and how it stands once it is no longer open, or after `patience`.

@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use tallyline_link::Backoff;
-use tallyline_protocol::{Amount, Fit, MAX_LIFETIME, PaymentRequest, Reference, RequestReference, Timestamp};
+use tallyline_protocol::{
+    Amount, Fit, MAX_LIFETIME, PaymentId, PaymentRequest, Reference, RequestReference, Timestamp,
+};
 use tallyline_service::{Clock, SystemClock};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::archives::{Holdup, Question};
 use super::requests::key;
-use super::sale::{Lifetime, Sight};
+use super::sale::{Lifetime, Sight, Verdict};
 use super::{Findings, Learned, Order, RequestState, Requests, secrets};
 use crate::inquiry::PATIENCE;
 use crate::retry::PROMISED;
@@ -20,16 +22,36 @@ use crate::{Error, POLL};
 pub struct Standing {
     /// Where it stands.
     pub state: RequestState,
-    /// How much of the payment that paid it has gone back, or `None` if too few archives answered to tell.
+    /// Where its sale stands, which is open or paid. A request that outlives this one may pay the sale, and leave this to expire.
+    pub sale: RequestState,
+    /// How much of the sale's payment has gone back, or `None` if too few archives answered to tell.
     pub returned: Option<Amount>,
     /// Why an open request may have ended without the till knowing.
     pub holdup: Option<Holdup>,
 }
 
+impl Standing {
+    /// The payment that the shop keeps for the sale, [if that is known](RequestState::Paid).
+    pub fn payment(&self) -> Option<PaymentId> {
+        if let RequestState::Paid(id) = self.sale { id } else { None }
+    }
+
+    /// Whether this request or another has paid the sale.
+    pub fn is_sale_paid(&self) -> bool {
+        self.sale != RequestState::Open
+    }
+}
+
 impl Requests {
+    /// The judgement of a request by what is saved.
+    fn known(&self, order: &Order, request: &PaymentRequest) -> Verdict {
+        let is_new = order.paid_once_at().is_some_and(|time| self.was_running_at(time));
+        order.verdict(request, Lifetime::Unseen, if is_new { Sight::Current } else { Sight::Disk })
+    }
+
     /// Where a request stands by what the till has heard so far. It asks nobody.
     pub async fn known_state(&self, reference: Reference) -> Result<RequestState, Error> {
-        self.read(reference).await.map(|(request, order)| order.state(&request))
+        self.read(reference).await.map(|(request, order)| self.known(&order, &request).state)
     }
 
     /// Where a request stands now. This asks the archives, so it needs no till to be running.
@@ -39,19 +61,43 @@ impl Requests {
 
     /// The same, with what has gone back, and whether the till may be behind.
     pub async fn standing(&self, reference: Reference) -> Result<Standing, Error> {
-        self.ask(reference, PATIENCE).await
+        let ((request, order), began) = (self.read(reference).await?, Instant::now());
+        let standing = self.ask(reference, PATIENCE).await?;
+        // A payment that the archives have only just shown may need longer to be named.
+        let is_news = self.known(&order, &request).sale == RequestState::Open;
+        if is_news && standing.sale == RequestState::Paid(None) && began.elapsed() < PATIENCE {
+            return self.ask(reference, PATIENCE).await;
+        }
+        Ok(standing)
+    }
+
+    /// The same for a request that has just been opened. A new till may learn only now that its label has a
+    /// [doubtful payment](Error::DoubtfulPayment), and the code must then not be shown.
+    pub async fn standing_once_opened(&self, reference: Reference) -> Result<Standing, Error> {
+        let standing = self.standing(reference).await?;
+        if standing.state == RequestState::Open {
+            let (request, Order { mut strays, .. }) = self.read(reference).await?;
+            // A stranger must not be able to spoil an open sale for less than its price.
+            strays.retain(|(_, terms)| terms.amount == request.amount);
+            self.refuse_if_doubtful(&strays).await?;
+        }
+        Ok(standing)
     }
 
     /// The standing of a request that has just had this [outcome](Self::outcome).
     pub async fn standing_after(&self, reference: Reference, state: RequestState) -> Result<Standing, Error> {
-        let RequestState::Paid(_) = state else {
-            return Ok(Standing { state, returned: Some(Amount(0)), holdup: None });
-        };
+        let (request, order) = self.read(reference).await?;
+        let sale = self.known(&order, &request).sale;
+        if sale == RequestState::Open && !matches!(state, RequestState::Paid(_)) {
+            return Ok(Standing { state, sale, returned: Some(Amount(0)), holdup: None });
+        }
         let now = self.standing(reference).await?;
-        Ok(if matches!(now.state, RequestState::Paid(_)) {
-            now
-        } else {
-            Standing { state, returned: None, holdup: None }
+        Ok(match (now.state, state) {
+            (RequestState::Open, RequestState::Paid(_)) => {
+                Standing { state, sale: state, returned: None, holdup: None }
+            }
+            (RequestState::Open, _) => Standing { state, holdup: None, ..now },
+            _ => now,
         })
     }
 
@@ -60,16 +106,17 @@ impl Requests {
         self.holdups.lock().get(reference.as_bytes()).copied()
     }
 
-    /// Waits until a request is no longer open. Before its expiry, only a running till brings news of a payment.
+    /// Waits until a request is no longer open. Before its expiry, only a running till brings news of a payment. It returns that the
+    /// request is open only if another has paid [its sale](Standing::sale), so that there is nothing to wait for.
     pub async fn outcome(&self, reference: Reference) -> Result<RequestState, Error> {
         let (request, order) = self.read(reference).await?;
-        let mut state = order.state(&request);
+        let mut known = self.known(&order, &request);
         let from_the_till = async {
-            while state == RequestState::Open {
+            while !ends_the_wait(&known, &request) {
                 let _or_another_process_runs_the_till = timeout(POLL, self.taken.notified()).await;
-                state = self.known_state(reference).await?;
+                known = self.known(&self.read(reference).await?.1, &request);
             }
-            Ok(state)
+            Ok(known.state)
         };
         let outcome = tokio::select! {
             biased;
@@ -77,7 +124,10 @@ impl Requests {
             outcome = self.ask_until_ended(&request) => outcome,
         };
         self.holdups.lock().remove(reference.as_bytes());
-        outcome
+        if !matches!(outcome, Ok(RequestState::Paid(None))) {
+            return outcome;
+        }
+        Ok(self.standing_after(reference, RequestState::Paid(None)).await?.state)
     }
 
     async fn ask_until_ended(&self, request: &PaymentRequest) -> Result<RequestState, Error> {
@@ -101,22 +151,26 @@ impl Requests {
 
     async fn ask(&self, reference: Reference, patience: Duration) -> Result<Standing, Error> {
         let (request, order) = self.read(reference).await?;
-        let is_due = order.state(&request) == RequestState::Open && is_due(&order, &request);
+        let known = self.known(&order, &request);
+        let is_due = known.state == RequestState::Open && is_due(&order, &request);
         // Otherwise wait only briefly: there is nearly always no news, and a customer is waiting.
-        let patience = if is_due { patience } else { PROMISED };
+        let patience = if is_due || known.sale == RequestState::Paid(None) { patience } else { PROMISED };
         let (order, learned, holdup) =
             self.consult(&key(&reference)?, request, true, Timestamp::ZERO, patience).await?;
-        let (state, is_whole) = (learned.verdict.state, learned.sight == Sight::Whole);
+        let (Verdict { state, sale, .. }, is_whole) =
+            (learned.verdict.clone(), learned.sight == Sight::Whole);
         let holdup = holdup
             .or((!is_whole).then_some(Holdup::Archives))
             .or(learned.verdict.is_claimed.then_some(Holdup::GivingUp))
             .filter(|_| state == RequestState::Open);
         self.report(reference, holdup.filter(|_| is_due));
-        let returned = match state {
-            RequestState::Paid(id) => learned.sight.vouches_for(order.returned(id), request.amount),
+        let returned = match sale {
+            RequestState::Paid(id) => {
+                id.and_then(|id| learned.sight.vouches_for(order.returned(id), request.amount))
+            }
             _ => Some(Amount(0)),
         };
-        Ok(Standing { state, returned, holdup })
+        Ok(Standing { state, sale, returned, holdup })
     }
 
     /// [`Self::consult`], for a request of this till's.
@@ -161,38 +215,18 @@ impl Requests {
             if findings.has_expired && !Box::pin(self.mark_old_expiry(&order, &request, &findings)).await {
                 (findings.has_expired, holdup) = (false, Some(Holdup::Wallet));
             }
-            let adopted = if may_end && matches!(before.state, RequestState::Open | RequestState::Paid(_)) {
-                Box::pin(self.sales_of_lost_secrets(&request, &findings, &secrets)).await.unwrap_or_else(
-                    |_| {
-                        if is_open {
-                            findings = Findings { has_expired: false, reach: None, ..findings.clone() };
-                        }
-                        holdup = Some(Holdup::Bank);
-                        Vec::new()
-                    },
-                )
-            } else {
-                Vec::new()
-            };
-            let (mut taught, secrets, adopts) = (findings.clone(), secrets.clone(), !adopted.is_empty());
-            // Anyone can make up a nonce, so it must displace no payment that some till may have called the sale.
-            taught
-                .shown
-                .sort_by_key(|(_, terms, _)| adopted.iter().any(|it| it.reference == terms.reference));
+            let (taught, secrets) = (findings.clone(), secrets.clone());
             let teach = move |order: &mut Order| {
-                taught.teach(order, &request, run, |terms| match adopted.contains(terms) {
-                    true => Fit::Right,
-                    false => secrets::fit(&secrets, &request.payee, terms),
-                });
+                taught.teach(order, &request, run, |terms| secrets::fit(&secrets, &request.payee, terms));
                 Ok(())
             };
             self.point_to(key, &order, &findings).await?;
-            // The first note outlasts a crash, and the second is for a till that has gone through its takings in between.
-            let note = async || if adopts { self.on_disk(|it| it.note_adoption()).await } else { Ok(()) };
-            note().await?;
             order = self.files.orders.update(key, teach).await?;
-            note().await?;
-            let learned = findings.conclude(&order, &request, asked_at);
+            let mut learned = findings.conclude(&order, &request, asked_at);
+            // The archives' word is not needed for a payment that came while the till was running.
+            if learned.verdict.sale == RequestState::Paid(None) {
+                learned.verdict.name(self.known(&order, &request).sale);
+            }
             // A payment that is new changes the question.
             let has_news = learned.verdict.rulings.len() > before.rulings.len();
             if !has_news || (!is_over && order.in_doubt(run).is_empty()) {
@@ -202,7 +236,7 @@ impl Requests {
     }
 
     /// A reference of format 1 has no expiry. So before a till calls such a request expired, it puts that in the log for the tills
-    /// that lack the request. Returns false if it has yet to.
+    /// that lack the request. Returns false if it has yet to, or has no wallet with which to.
     async fn mark_old_expiry(&self, order: &Order, request: &PaymentRequest, findings: &Findings) -> bool {
         if order.old_expiry().is_none() {
             return true;
@@ -215,7 +249,7 @@ impl Requests {
         let (mark, deadline) =
             (RequestReference::old_expiry_mark(&request.reference), SystemClock.now() + MAX_LIFETIME);
         let marking = self.wallet.with(move |wallet| async move { wallet.put_in_log(mark, deadline).await });
-        matches!(timeout(PATIENCE, marking).await, Ok(Ok(_) | Err(Error::NoWallet)))
+        matches!(timeout(PATIENCE, marking).await, Ok(Ok(_)))
     }
 
     /// Lets a payment with the order's reference of format 1 be judged by that order.
@@ -241,6 +275,11 @@ impl Requests {
             tracing::warn!("the request {reference:?} is still open: {holdup}");
         }
     }
+}
+
+fn ends_the_wait(&Verdict { state, sale, is_claimed, .. }: &Verdict, request: &PaymentRequest) -> bool {
+    state != RequestState::Open
+        || (sale != RequestState::Open && !is_claimed && SystemClock.now() < request.expires_at)
 }
 
 /// Whether an open request waits only for the archives.

@@ -1,6 +1,5 @@
 //! A till's takings on disk: a log with one record for each, and an index of their ids.
 
-use std::fs::File;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -13,7 +12,6 @@ use tallyline_protocol::{Network, Payment, PaymentId, Timestamp, wire};
 use tallyline_store::{Error as StoreError, Log, LogReader};
 use tokio::sync::watch;
 
-use super::checked_files::at;
 use crate::disk::{self, LogIndex, Proofs, Proven, Stored};
 use crate::queue::Source;
 use crate::{Cursors, Error, Mark};
@@ -27,8 +25,6 @@ const MAX_UNFILED: usize = 4096;
 
 /// This file tells the next start that a taking has failed to read back.
 const DAMAGED: &str = "damaged";
-/// This file says that the takings were made again.
-const RENUMBERED: &str = "renumbered";
 
 /// A payment as a till keeps it.
 #[derive(Clone)]
@@ -103,8 +99,6 @@ impl TillStore {
 
     /// Takes each payment of a damaged folder that still reads back.
     pub(super) fn salvage(&self, damaged: &Path, network: Arc<Network>) -> Result<()> {
-        let note = self.folder.join(RENUMBERED);
-        File::create(&note).and_then(|_| File::open(&self.folder)?.sync_all()).map_err(at(&note))?;
         let log = match disk::open_log(&damaged.join("log")) {
             Err(StoreError::Corrupt { .. }) => return Ok(()),
             log => log.map_err(Error::Till)?,
@@ -119,12 +113,6 @@ impl TillStore {
             self.save(payments, &Cursors::new(), |_| Ok(()))?;
         }
         Ok(())
-    }
-
-    /// Whether a taking may once have had another number here.
-    pub(super) fn is_renumbered(&self) -> Result<bool> {
-        let note = self.folder.join(RENUMBERED);
-        note.try_exists().map_err(at(&note))
     }
 
     /// Ends once the folder can be opened again.
@@ -143,7 +131,7 @@ impl TillStore {
         match next {
             0 => Ok(Some(Mark::START)),
             _ if next > self.count() => Ok(None),
-            _ => Ok(Some(Mark { next, digest: self.head(next - 1)?.digest })),
+            _ => Ok(self.head(next - 1)?.digest.map(|digest| Mark { next, digest })),
         }
     }
 
@@ -210,7 +198,7 @@ impl TillStore {
                 payment,
                 source: *source,
                 latest,
-                digest: mark.digest,
+                digest: Some(mark.digest),
                 cursors,
             }));
         }

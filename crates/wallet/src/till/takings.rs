@@ -74,11 +74,7 @@ impl Takings {
         count: watch::Receiver<u64>,
         from: Mark,
     ) -> Result<Self, Error> {
-        if from.is_bare() && held(&store)?.is_renumbered()? {
-            return Err(Error::OtherTill(from));
-        }
-        let fits = |own: &Mark| from.digest.is_none() || *own == from;
-        let mark = held(&store)?.mark(from.next)?.filter(fits).ok_or(Error::OtherTill(from))?;
+        let mark = held(&store)?.mark(from.next)?.filter(|own| *own == from).ok_or(Error::OtherTill(from))?;
         let first_new = *count.borrow();
         Ok(Self {
             store,
@@ -93,8 +89,13 @@ impl Takings {
     }
 
     /// The same till's takings after `from`.
-    pub fn after(&self, from: impl Into<Mark>) -> Result<Self, Error> {
-        Self::new(self.store.clone(), self.requests.clone(), self.count.clone(), from.into())
+    pub fn after(&self, from: Mark) -> Result<Self, Error> {
+        Self::new(self.store.clone(), self.requests.clone(), self.count.clone(), from)
+    }
+
+    /// The mark after the last taking so far.
+    pub fn last_mark(&self) -> Result<Mark, Error> {
+        Ok(held(&self.store)?.mark(*self.count.borrow())?.expect("it has so many takings"))
     }
 
     /// How many takings the till has that [`Self::next`] has yet to give.

@@ -12,6 +12,7 @@ use super::Order;
 use super::order_files::is_damage;
 use super::order_table::OrderTable;
 use super::recorder::{Arrival, Recorder};
+use super::sale::{Lifetime, Sight};
 use super::store::{Saved, TillStore};
 use crate::queue::Source::Network;
 use crate::{Fate, Inbox, Paid, Requests};
@@ -229,7 +230,7 @@ fn an_old_till_takes_nothing_again_with_its_index_without_it_or_with_another_til
     }
 }
 
-/// The programs of commit 5de9e3f4 wrote these rows, and gave these answers.
+/// The programs of commits 5de9e3f4 and 71bb985d wrote these rows, and gave these answers.
 #[tokio::test]
 async fn the_first_orders_of_format_2_keep_their_endings() {
     use tallyline_protocol::{Amount, PaymentRequest};
@@ -243,8 +244,8 @@ async fn the_first_orders_of_format_2_keep_their_endings() {
         let order = table.read(label).await.unwrap();
         let request =
             PaymentRequest::named(Sample::new(1, 1).account(0), Amount(100), order.latest().unwrap());
-        match order.state(&request.unwrap()) {
-            crate::RequestState::Paid(id) => {
+        match order.verdict(&request.unwrap(), Lifetime::Unseen, Sight::Whole).state {
+            crate::RequestState::Paid(Some(id)) => {
                 assert_eq!(saved["payment"], id.to_string());
                 assert_eq!(saved["returned"], order.returned(id).0);
             }
@@ -271,7 +272,7 @@ async fn a_request_that_was_saved_as_paid_by_a_later_code_stays_paid() {
     let database = rusqlite::Connection::open(scratch.path().join("orders/orders.sqlite")).unwrap();
     database.execute("INSERT INTO orders VALUES ('tea', ?1)", [without_annex]).unwrap();
     for _ in 0..2 {
-        assert_eq!(table.read("tea").await.unwrap().state(&own), crate::RequestState::Paid(id));
+        assert_eq!(table.read("tea").await.unwrap().state(&own), crate::RequestState::Paid(None));
         changed(scratch.path(), &["tea"]).await;
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tallyline_protocol::{Network, Terms, Timestamp};
+use tallyline_protocol::{Network, Timestamp};
 
 use crate::Paid;
 
@@ -12,8 +12,6 @@ const STRAGGLING: Duration = Duration::from_secs(2);
 /// The times of one receipt. Another receipt for the same payment may have others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct VoteTimes {
-    /// Of its earliest vote.
-    pub first: Timestamp,
     /// When it had all its votes. An archive that has caught up beyond that lists the payment.
     pub held_at: Timestamp,
 }
@@ -23,18 +21,11 @@ impl VoteTimes {
         let votes = paid.receipt.0.parts.iter().flat_map(|part| &part.votes);
         let mut times = Vec::from_iter(votes.map(|vote| vote.timestamp));
         times.sort_unstable_by(|a, b| b.cmp(a));
-        let held_at = times[0].min(times[network.quorum().byzantine()] + STRAGGLING);
-        Self { first: times[times.len() - 1], held_at }
+        Self::at(times[0].min(times[network.quorum().byzantine()] + STRAGGLING))
     }
 
     /// Of a receipt whose votes all have this time.
     pub fn at(time: Timestamp) -> Self {
-        Self { first: time, held_at: time }
-    }
-
-    /// The time that is compared with the expiry of a request which the payment does not name. Any two quorums share a
-    /// validator, so if one voted in time, every receipt says that the payment came in time, whatever the other clocks show.
-    pub(super) fn came_at(self, terms: &Terms) -> Timestamp {
-        terms.issued_at.max(self.first)
+        Self { held_at: time }
     }
 }

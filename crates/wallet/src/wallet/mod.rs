@@ -389,11 +389,6 @@ impl Wallet {
         PaymentRequest::secret(&self.key)
     }
 
-    /// Whether its key is another than the account's first.
-    pub(crate) fn has_later_key(&self) -> bool {
-        self.key.public() != self.account().key
-    }
-
     /// What gets the account's passes for a till that has this request secret.
     pub(crate) fn appoint(&self, request_secret: &[u8; 32]) -> Applicant {
         Applicant::appointed(self.account(), &self.key, request_secret)

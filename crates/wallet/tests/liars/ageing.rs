@@ -212,7 +212,7 @@ async fn a_till_that_is_far_behind_asks_about_few_takings_and_still_shows_what_h
         sales.into_iter().map(|receipt| Paid { confirmation: receipt.verify(&network).unwrap(), receipt });
     import::till(folder.path(), &network, sample.account(0), takings).unwrap();
 
-    let mut till = Till::open(&folder, network, sample.account(0), 0).unwrap();
+    let mut till = Till::open(&folder, network, sample.account(0), Mark::START).unwrap();
     for number in 0..500 {
         // On a busy machine the archive may be too slow for the till to tell.
         let returned = timeout(PATIENCE, till.next()).await.unwrap().unwrap().returned;

@@ -437,7 +437,7 @@ async fn a_wallet_on_a_full_disk_sends_nothing_that_it_has_not_saved() {
     assert!(paid.iter().map(|payment| payment.terms.offset.0).eq((0..).step_by(5).take(paid.len())));
 }
 
-async fn till(sample: &Sample, folder: &Path, offsets: &[u64], from: impl Into<Mark>) -> Result<Till, Error> {
+async fn till(sample: &Sample, folder: &Path, offsets: &[u64], from: Mark) -> Result<Till, Error> {
     let events: Vec<_> = offsets.iter().map(|&offset| (sample.payment(0, 1, offset, 1), QUORUM)).collect();
     let mut file = sample.network.file().clone();
     file.archives.push(archive(sample, &events).await);
@@ -457,13 +457,11 @@ async fn take(mut till: Till, count: usize) -> Taking {
 async fn an_old_copy_of_a_till_is_refused_even_once_it_has_caught_up_in_another_order() {
     let (sample, scratch) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
     let [original, old] = ["original", "old"].map(|name| scratch.path().join(name));
-    take(till(&sample, &original, &[0], 0).await.unwrap(), 1).await;
+    let first = take(till(&sample, &original, &[0], Mark::START).await.unwrap(), 1).await;
     copy(&original, &old);
-    let last = take(till(&sample, &original, &[0, 1, 2], 1).await.unwrap(), 2).await;
+    let last = take(till(&sample, &original, &[0, 1, 2], first.mark).await.unwrap(), 2).await;
     let (mark, reordered): (Mark, _) = (last.mark.to_string().parse().unwrap(), [0, 3, 2, 1]);
-    for from in [mark, (last.number + 1).into()] {
-        assert!(matches!(till(&sample, &old, &reordered, from).await, Err(Error::OtherTill(_))));
-    }
+    assert!(matches!(till(&sample, &old, &reordered, mark).await, Err(Error::OtherTill(_))));
     // Now even the last number and id are the caller's. But going on would show 1 again, and 3 never.
     let same = take(till(&sample, &old, &reordered, Mark::START).await.unwrap(), 3).await;
     assert_eq!((same.number, same.paid), (last.number, last.paid));
@@ -476,23 +474,28 @@ async fn an_old_copy_of_a_till_is_refused_even_once_it_has_caught_up_in_another_
 async fn a_till_on_a_full_disk_shows_only_what_it_has_saved_and_then_misses_nothing() {
     let Some(disk) = SmallDisk::for_this_test() else { return };
     let (sample, offsets) = (Sample::new(1, 6), Vec::from_iter(0..40));
-    take(till(&sample, disk.path(), &offsets[..1], 0).await.unwrap(), 1).await;
-    let (mut full, mut shown) = (till(&sample, disk.path(), &offsets, 0).await.unwrap(), Vec::new());
+    take(till(&sample, disk.path(), &offsets[..1], Mark::START).await.unwrap(), 1).await;
+    let (mut full, mut shown) =
+        (till(&sample, disk.path(), &offsets, Mark::START).await.unwrap(), Vec::new());
     disk.fill(0);
+    let mut mark = Mark::START;
     let error = loop {
         match timeout(PATIENCE, full.next()).await.unwrap() {
-            Ok(taking) => shown.push(taking.paid.receipt.payment().terms.offset.0),
+            Ok(taking) => {
+                shown.push(taking.paid.receipt.payment().terms.offset.0);
+                mark = taking.mark;
+            }
             Err(error) => break error,
         }
     };
     assert!(error.to_string().contains("the disk is full"), "{error}");
     full.close().await;
-    let reopened = till(&sample, disk.path(), &offsets, 0).await;
+    let reopened = till(&sample, disk.path(), &offsets, Mark::START).await;
     assert!(!matches!(reopened, Err(Error::DamagedTill(..))));
     drop(reopened);
 
     disk.make_room();
-    let mut till = till(&sample, disk.path(), &offsets, shown.len() as u64).await.unwrap();
+    let mut till = till(&sample, disk.path(), &offsets, mark).await.unwrap();
     while shown.len() < offsets.len() {
         shown.push(
             timeout(PATIENCE, till.next()).await.unwrap().unwrap().paid.receipt.payment().terms.offset.0,
@@ -518,4 +521,11 @@ async fn a_bill_that_was_given_up_is_not_then_told_of_a_failed_disk() {
     assert_eq!([first.retry(), second.retry()], [tallyline_protocol::Retry::Later; 2]);
     assert!(!matches!(first, Error::Stopped));
     assert_eq!(first.to_string(), second.to_string());
+}
+
+#[test]
+fn no_bare_number_but_0_is_a_mark() {
+    assert_eq!("0".parse::<Mark>().unwrap(), Mark::START);
+    assert_eq!(Mark::START.to_string().parse::<Mark>().unwrap(), Mark::START);
+    assert!("3".parse::<Mark>().unwrap_err().to_string().contains("bare number"));
 }

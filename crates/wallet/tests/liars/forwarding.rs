@@ -51,7 +51,7 @@ fn file(sample: &Sample, payment: Payment, votes: u16) -> Vec<u8> {
 
 fn open(sample: &Sample, folder: &Path, archives: &[ServiceInfo]) -> Till {
     let file = NetworkFile { archives: archives.to_vec(), ..sample.network.file().clone() };
-    Till::open(folder, Arc::new(Network::new(file).unwrap()), sample.account(1), 0).unwrap()
+    Till::open(folder, Arc::new(Network::new(file).unwrap()), sample.account(1), Mark::START).unwrap()
 }
 
 #[tokio::test]

@@ -195,12 +195,14 @@ async fn a_till_takes_each_real_payment_once_and_nothing_else() {
 
     let honest = [first, first, cancel, second, last].map(|payment| (payment, QUORUM));
     let lies: [&[_]; 2] = [&[(first, QUORUM), (unconfirmed, QUORUM - 1)], &[(anothers, QUORUM)]];
-    let mut till = open(&[lies[0], lies[1], &honest[..4]], 0).await;
+    let mut till = open(&[lies[0], lies[1], &honest[..4]], Mark::START).await;
+    let mark =
+        timeout(PATIENCE, till.takings().after(Mark::START).unwrap().next()).await.unwrap().unwrap().mark;
     assert_eq!([next(&mut till).await, next(&mut till).await], [(0, first), (1, second)]);
     assert!(timeout(Duration::from_millis(300), till.next()).await.is_err());
     till.close().await;
 
-    let mut till = open(&[&honest], 1).await;
+    let mut till = open(&[&honest], mark).await;
     assert_eq!([next(&mut till).await, next(&mut till).await], [(1, second), (2, last)]);
 }
 
@@ -216,7 +218,8 @@ async fn a_till_starts_again_when_its_cursor_is_refused() {
     };
     let mut file = sample.network.file().clone();
     file.archives.push(archive_at(serve_routes(Router::new().fallback(answer)).await));
-    let mut till = Till::open(&folder, Arc::new(Network::new(file).unwrap()), sample.account(1), 0).unwrap();
+    let mut till =
+        Till::open(&folder, Arc::new(Network::new(file).unwrap()), sample.account(1), Mark::START).unwrap();
     for (payment, _) in events {
         let taking = timeout(PATIENCE, till.next()).await.unwrap().unwrap();
         assert_eq!(*taking.paid.receipt.payment(), payment);
@@ -240,7 +243,8 @@ async fn an_archive_cannot_stop_a_till_with_cursors_too_long_to_save() {
     };
     let mut file = sample.network.file().clone();
     file.archives.push(archive_at(serve_routes(Router::new().fallback(answer)).await));
-    let mut till = Till::open(&folder, Arc::new(Network::new(file).unwrap()), sample.account(1), 0).unwrap();
+    let mut till =
+        Till::open(&folder, Arc::new(Network::new(file).unwrap()), sample.account(1), Mark::START).unwrap();
     timeout(PATIENCE, requests.wait_for(|&requests| requests > 1)).await.unwrap().unwrap();
     let taking = timeout(PATIENCE, till.next()).await.unwrap().unwrap();
     assert_eq!(*taking.paid.receipt.payment(), events[0].0);
@@ -265,15 +269,15 @@ async fn a_till_that_has_lost_its_takings_does_not_take_its_payments_again() {
     let mut file = sample.network.file().clone();
     file.archives.push(archive(&sample, &[(sample.payment(0, 1, 0, 1), QUORUM)]).await);
     let network = Arc::new(Network::new(file).unwrap());
-    let mut till = Till::open(&folder, network.clone(), sample.account(1), 0).unwrap();
-    timeout(PATIENCE, till.next()).await.unwrap().unwrap();
+    let mut till = Till::open(&folder, network.clone(), sample.account(1), Mark::START).unwrap();
+    let mark = timeout(PATIENCE, till.next()).await.unwrap().unwrap().mark;
     till.close().await;
 
     let store = std::fs::read_dir(&folder).unwrap().next().unwrap().unwrap().path();
     let mut files = std::fs::read_dir(store.join("takings/log")).unwrap().map(|file| file.unwrap().path());
     std::fs::remove_file(files.find(|file| file.extension().is_some_and(|it| it == "log")).unwrap()).unwrap();
-    let refusal = Till::open(&folder, network, sample.account(1), 1).err().unwrap();
-    assert!(matches!(&refusal, Error::DamagedTill(_, how) if how.contains("has lost takings")), "{refusal}");
+    let refusal = Till::open(&folder, network, sample.account(1), mark).err().unwrap();
+    assert!(matches!(refusal, Error::OtherTill(_)), "{refusal}");
 }
 
 #[tokio::test]

@@ -53,7 +53,8 @@ async fn a_till_pays_back_to_another_bank_only_once_its_own_is_resumed() {
     let mut file = with_bank(&sample, 0).await;
     let wallet = shop(&sample, purse.path(), file.clone()).await;
     file.archives.push(archive_at(serve_routes(routes).await));
-    let mut till = Till::open(&folder, Arc::new(Network::new(file).unwrap()), sample.account(0), 0).unwrap();
+    let mut till =
+        Till::open(&folder, Arc::new(Network::new(file).unwrap()), sample.account(0), Mark::START).unwrap();
     let own = wallet.clone();
     till.pay_back_with(move || std::future::ready(Ok(own.clone())));
     let reference = till.requests().open(Amount(5), "tea", PATIENCE).await.unwrap().reference;
@@ -108,7 +109,8 @@ async fn pays_back_to_another_bank(routes: Router) {
     let mut file = with_bank(&sample, 0).await;
     let wallet = shop(&sample, purse.path(), file.clone()).await;
     file.archives.push(archive_at(serve_routes(routes).await));
-    let mut till = Till::open(&folder, Arc::new(Network::new(file).unwrap()), sample.account(0), 0).unwrap();
+    let mut till =
+        Till::open(&folder, Arc::new(Network::new(file).unwrap()), sample.account(0), Mark::START).unwrap();
     let own = wallet.clone();
     till.pay_back_with(move || std::future::ready(Ok(own.clone())));
     let reference = till.requests().open(Amount(5), "tea", PATIENCE).await.unwrap().reference;
@@ -192,7 +194,8 @@ async fn a_till_whose_work_never_ends_lets_its_owner_into_the_wallet_and_then_go
     });
     let options = WalletOptions { routes: vec![route.await], patience: 10 * PATIENCE, ..Default::default() };
     Wallet::create(&purse, sample.account(0).bank, &sample.wallet(0)).unwrap();
-    let mut till = Till::open(&folder, Arc::new(Network::new(file).unwrap()), sample.account(0), 0).unwrap();
+    let mut till =
+        Till::open(&folder, Arc::new(Network::new(file).unwrap()), sample.account(0), Mark::START).unwrap();
     let purse = purse.path().to_owned();
     let open = move || Wallet::open(purse.clone(), network.clone(), options.clone());
     till.pay_back_with(open.clone());

@@ -13,7 +13,7 @@ import { SignedExpiry, verifyExpiry } from "../protocol/expiry.js";
 import type { Network } from "../protocol/network.js";
 import type { Terms } from "../protocol/payment.js";
 import { type Paid, voidsIn } from "../protocol/proof.js";
-import { greatest, least } from "../protocol/range.js";
+import { least } from "../protocol/range.js";
 import { type PaymentRequest, parseReference } from "../protocol/request.js";
 
 /** How long an archive is asked to wait for a request to end. */
@@ -35,7 +35,11 @@ const HOLDUPS = {
     "too few validators have passed its expiry; they may be down, or this machine's clock may be fast",
   archives:
     "fewer than a majority of the archives have signed that it expired; see that they are up and have caught up",
+  wallet:
+    "it is of format 1, and only a till with the wallet can put its expiry in the log; open this one with the wallet",
 };
+
+export const NEEDS_WALLET: Holdup = { for: "wallet", message: HOLDUPS.wallet };
 
 /** The holdup of a request that the till cannot judge until more archives have listed what it has asked for. */
 export const UNLISTED: Holdup = {
@@ -201,12 +205,4 @@ function voteTimes(network: Network, { proof }: Paid): bigint[] {
 export function heldAt(network: Network, paid: Paid): bigint {
   const times = voteTimes(network, paid);
   return least(times[0] as bigint, (times[network.quorum.byzantine] as bigint) + STRAGGLING);
-}
-
-/**
- * The time that is compared with the expiry of a request which the payment does not name. Any two quorums share a validator,
- * so if one voted in time, every receipt says that the payment came in time, whatever the other clocks show.
- */
-export function cameAt(network: Network, paid: Paid): bigint {
-  return greatest(paid.payment.terms.issuedAt, voteTimes(network, paid).at(-1) as bigint);
 }

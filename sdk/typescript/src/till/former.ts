@@ -1,8 +1,8 @@
-// Whether an order was paid under a request that the till's secrets did not make: one of format 1, or of a key whose secret is lost.
+// What came before a till: the bank's word on the account's past, and whether an order was paid under format 1.
 
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
-import { ask, askWord } from "../client/archives.js";
+import { askWord } from "../client/archives.js";
 import { fetchTotals } from "../client/bank.js";
 import { ALL } from "../client/poll.js";
 import { search } from "../client/search.js";
@@ -10,10 +10,9 @@ import type { Account } from "../protocol/account.js";
 import type { Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import { AUTOMATIC, payBackOf } from "../protocol/payback.js";
-import { isCancel, isTransfer, type Terms } from "../protocol/payment.js";
-import type { Paid } from "../protocol/proof.js";
-import { fitOfDates, type PaymentRequest, parseReference } from "../protocol/request.js";
-import { cameAt, type Inquirer, orderQuery } from "./findings.js";
+import { isCancel, type Terms } from "../protocol/payment.js";
+import type { PaymentRequest } from "../protocol/request.js";
+import type { Inquirer } from "./findings.js";
 import type { Received } from "./order.js";
 
 export interface BankWord {
@@ -80,46 +79,4 @@ export async function findFormerSales(
   if (!isHeard) return undefined;
   // A search lists the last issued first.
   return [...payments.values()].filter(({ id }) => !turnedDown.has(id)).reverse();
-}
-
-/**
- * The payments for a request's sale whose nonces fit no secret, if the account has had another key. Such a nonce cannot be checked, so a
- * payment must have come by the request's expiry: whoever makes one up gains nothing. The list is whole if most archives answer, and the bank if it is needed.
- */
-export async function findSalesOfLostSecrets(
-  till: Inquirer,
-  saved: BankWord | undefined,
-  request: PaymentRequest,
-  isStray: (received: Received) => boolean,
-  signal: AbortSignal,
-): Promise<{ sales: Paid[]; isWhole: boolean }> {
-  const [{ network }, { archives }] = [till, till.nodes];
-  const [{ payee, amount, expiresAt }, found] = [request, new Map<Hex, Paid>()];
-  const stem = parseReference(utf8ToBytes(request.reference))?.stem;
-  if (!stem) return { sales: [], isWhole: true };
-  let lacksOne = false;
-  const isWanted = (id: Hex, terms: Terms): boolean => {
-    lacksOne ||= till.isWanted(id, terms);
-    const name = parseReference(terms.reference);
-    const isOfSale = isTransfer(terms) && terms.payee === payee && terms.amount === amount;
-    return isOfSale && name?.stem === stem && fitOfDates(name, terms) === "right" && isStray({ id, terms });
-  };
-  const onFound = (paid: Paid): unknown => cameAt(network, paid) <= expiresAt && found.set(paid.id, paid);
-  const verdict = await ask(archives, {}, signal, (archive, signal) =>
-    search(network, archive, { query: orderQuery(request), isWanted, onFound }, signal),
-  );
-  const isWhole = verdict.is === "absent";
-  if (found.size === 0) return { sales: [], isWhole };
-  // The till first takes the payments that it can check, since another till may have called one of them the sale.
-  const checked = { query: orderQuery(request), isWanted: till.isWanted, onFound: till.onFound };
-  if (lacksOne)
-    await ask(archives, {}, signal, (archive, signal) => search(network, archive, checked, signal));
-  const word = saved?.hasLaterKey
-    ? saved
-    : await fetchBankWord(network, payee, signal).catch(() => undefined);
-  if (!word) return { sales: [], isWhole: false };
-  const sales = [...found.values()]
-    .filter(({ payment }) => word.hasLaterKey && payment.terms.issuedAt > word.paidBackUntil)
-    .sort((a, b) => Number(a.timestamp - b.timestamp));
-  return { sales, isWhole };
 }

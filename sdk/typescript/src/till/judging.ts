@@ -27,12 +27,16 @@ const PAY_BACK_WAIT_MS = 10_000;
 const SLOWEST_ARCHIVE_MS = 20_000;
 
 /**
- * How a request ended. `paid` says that the money came, and `returned` how much of it has gone back, as a taking's does. It is `unknown` if
- * it can no longer be paid, and most archives have lost the history that would show whether it was. A payer's receipt then still pays it.
+ * How a request ended. `paid` says that the money came, and `returned` how much of it has gone back, as a taking's does. Its `id` is null while
+ * the till has two payments and neither has gone back, or while too few archives answer about one from before the till started.
+ *
+ * It is `unknown` if it can no longer be paid, and most archives have lost the history that would show whether it was. A payer's receipt then
+ * still pays it. An unpaid request has `isSalePaid` once the till knows that another, which outlives it, has paid its order.
+ * Only then can an outcome be `open`.
  */
 export type Outcome =
-  | { state: "paid"; id: Hex; returned: bigint | null }
-  | { state: "expired" | "given_up" | "unknown"; expiresAt: bigint };
+  | { state: "paid"; id: Hex | null; returned: bigint | null }
+  | { state: "open" | "expired" | "given_up" | "unknown"; expiresAt: bigint; isSalePaid?: true };
 
 interface Surroundings {
   network: Network;
@@ -107,6 +111,12 @@ export class Judge {
     }
   }
 
+  /** Whether receipts show that all of a payment has gone back. */
+  async hasGoneBack(received: Received, signal: AbortSignal): Promise<boolean> {
+    if (!this.till.returns.hasAllGoneBack(received)) await this.#askAbout(received, GLANCE_MS, signal);
+    return this.till.returns.hasAllGoneBack(received);
+  }
+
   /** What is still to go back of a payment. */
   async debt(received: Received, signal: AbortSignal): Promise<Debt> {
     const { requests, returns } = this.till;
@@ -145,18 +155,31 @@ export class Judge {
         )
       : ({ sight: "disk", listedTo: 0 } as const);
     const lifetime = requests.isLost(request) ? "lost" : listed && listedTo > expiresAt ? "listed" : "unseen";
-    const { state, isClaimed } = order().verdict(request, lifetime, sight);
+    const { state, sale, isClaimed } = order().verdict(
+      request,
+      lifetime,
+      sight === "whole" || !(await this.#sawItPaid(order(), amount)) ? sight : "current",
+    );
     if (state === "open") {
+      if (sale !== "open" && !isOver && !isClaimed) return { state, expiresAt, isSalePaid: true };
       if (isOver && !isClaimed && !isInDoubt()) requests.inquire(request);
       return undefined;
     }
     requests.endInquiry(request);
-    if (typeof state === "string") return { state, expiresAt };
+    if (typeof state === "string") return { state, expiresAt, ...(sale !== "open" && { isSalePaid: true }) };
     return {
       state: "paid",
       id: state.paid,
-      returned: vouchedFor(sight, returnedBy(returns.payBacksOf(state.paid)), amount),
+      returned:
+        state.paid === null ? null : vouchedFor(sight, returnedBy(returns.payBacksOf(state.paid)), amount),
     };
+  }
+
+  /** Whether a sale has just one payment, which came while the till was running. */
+  async #sawItPaid(order: OrderRecord, amount: bigint): Promise<boolean> {
+    const [only, other] = order.paymentsOf(amount);
+    const paid = only && !other ? await this.till.receiptOf(only.id) : undefined;
+    return paid !== undefined && this.#ownSight(paid) !== "disk";
   }
 
   /** How well the till knows a payment's pay-backs without asking. */
@@ -170,7 +193,7 @@ export class Judge {
     if (isFresh || !canBePaidBack(terms)) return "whole";
     // Neither of these rests on this machine's clock.
     const wasRunning = this.#runningByMs <= atMs || this.#archives.sawTillBy(atMs);
-    return isSinceStart || wasRunning || this.till.returns.hasAllGoneBack({ id, terms }) ? "partial" : "disk";
+    return isSinceStart || wasRunning || this.till.returns.hasAllGoneBack({ id, terms }) ? "current" : "disk";
   }
 
   async #askAbout(received: Received, patienceMs: number, signal: AbortSignal): Promise<Sight> {

@@ -31,7 +31,7 @@ import {
 export interface Received {
   id: Hex;
   terms: Terms;
-  /** When it came, by its receipt. Earlier releases did not save that. */
+  /** An earlier release saved this time, and compared it with an expiry in place of the deadline. Its endings stand, so it still counts. */
   cameAt?: number;
 }
 
@@ -199,7 +199,8 @@ export class OrderRecord {
     const namesOne = (parseReference(terms.reference) ?? parseOldStem(terms.reference)) !== undefined;
     return {
       id,
-      issuedAt: cameAt ? BigInt(cameAt) : terms.issuedAt,
+      // A reference of format 1 bounds no deadline.
+      deadline: cameAt ? BigInt(cameAt) : parseReference(terms.reference) ? terms.deadline : terms.issuedAt,
       fit,
       namesAsked: reference === asked,
       givingUp: this.givingUpOf(reference),

@@ -4,8 +4,8 @@
 
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { base64, hex } from "@scure/base";
-import { PATIENCE_MS } from "../client/archives.js";
-import type { PayBacks } from "../client/search.js";
+import { ask, PATIENCE_MS } from "../client/archives.js";
+import { type PayBacks, search } from "../client/search.js";
 import { backoffMs, pause, Scope } from "../client/time.js";
 import { ensure, TallylineError } from "../error.js";
 import { RowList, type Rows } from "../journal/rows.js";
@@ -29,8 +29,8 @@ import {
   requestUri,
   stemOf,
 } from "../protocol/request.js";
-import { cameAt, type Holdup, type Inquirer, Inquiry, UNLISTED } from "./findings.js";
-import { type BankWord, findFormerSales, findSalesOfLostSecrets, oldExpiryMark } from "./former.js";
+import { type Holdup, type Inquirer, Inquiry, NEEDS_WALLET, UNLISTED } from "./findings.js";
+import { findFormerSales, oldExpiryMark } from "./former.js";
 import { OrderRecord, type Received } from "./order.js";
 import type { GivingUp, Ruling, Sight } from "./sale.js";
 
@@ -55,10 +55,14 @@ export type RequestEntry =
   | { request: string; amount: string; former?: string; old?: { expiresAt: string } & OrderRecord["old"] }
   | { expired: string }
   | { revocable: string; givingUp: GivingUp }
+  // Only an earlier release wrote `cameAt` and `goesLast`, for the payments of a lost secret.
   | { soldBefore: string; sale: Hex; terms: string; cameAt?: number; goesLast?: boolean };
 
 /** How many of its latest requests a run remembers as its own. */
 const MAX_OWN = 1024;
+
+/** Anyone can make up a nonce, so a label keeps only so many payments that fit no secret. */
+const MAX_STRAYS = 8;
 
 /** Keeps the orders of format 1 apart. No label has this character. */
 const OLD = "\ufffd";
@@ -77,12 +81,6 @@ export interface Surroundings extends Omit<Inquirer, "isWanted"> {
   /** A failure shows when the journal is next waited for. */
   save: (entry: RequestEntry) => void;
   payBacksOf: (id: Hex) => PayBacks;
-  /** Whether the till's own key is another than the account's first. What the bank said may date from before that. */
-  isKeyLater: boolean;
-  /** What the bank said of the account when it first answered. */
-  bankSaid: () => BankWord | undefined;
-  /** Told before an order takes payments that the till may have passed as naming no request. */
-  onAdopting: () => void;
   /** Has a cancel with this reference confirmed. A terminal cannot. */
   putInLog: ((reference: Uint8Array, signal: AbortSignal) => Promise<void>) | undefined;
 }
@@ -214,8 +212,12 @@ export class Requests {
     isEarly: boolean = this.secrets.size === 0,
   ): void {
     const fit = this.#fitOf({ id, terms });
-    if (fit === "unrelated" && parseReference(terms.reference))
+    const stem = parseReference(terms.reference)?.stem;
+    if (fit === "unrelated" && stem) {
+      const places = [...this.#placesOfStrays(stem), this.#strays.length].slice(0, MAX_STRAYS);
+      this.till.rows.set(`strays of ${stem}`, JSON.stringify(places));
       this.#strays.push({ id, terms: base64.encode(encode(Terms, terms)), cameAt, number, isEarly });
+    }
     if (fit !== "right") return;
     const order = this.#change(this.#keyOf(terms), (order) => {
       order.add({ id, terms, cameAt }, number);
@@ -225,6 +227,29 @@ export class Requests {
     for (const request of order.requests)
       if (this.#inquiries.has(request.reference) && order.verdict(request).isClaimed)
         this.endInquiry(request);
+  }
+
+  /** The payments that name a label, and fit no secret. */
+  straysOf(label: string): Received[] {
+    return this.#placesOfStrays(stemOf(pastedLabel(label)))
+      .map((at) => this.#strays.at(at))
+      .map(({ id, terms }) => ({ id, terms: decode(Terms, base64.decode(terms)) }))
+      .filter((it) => this.#fitOf(it) === "unrelated");
+  }
+
+  /** Has the till take the archives' payments for a label and amount. It is for a till that has yet to read its streams. */
+  async seekStrays(label: string, amount: bigint, signal: AbortSignal): Promise<void> {
+    const [{ network, account, nodes, onFound }, stem] = [this.till, stemOf(pastedLabel(label))];
+    const query = { label: hex.encode(utf8ToBytes(stem)), payee: account, amount: String(amount) };
+    const isWanted = (_: Hex, terms: Terms) =>
+      terms.payee === account && parseReference(terms.reference)?.stem === stem;
+    await ask(nodes.archives, {}, signal, (archive, signal) =>
+      search(network, archive, { query, isWanted, onFound }, signal),
+    );
+  }
+
+  #placesOfStrays(stem: string): number[] {
+    return JSON.parse(this.till.rows.get(`strays of ${stem}`) ?? "[]");
   }
 
   /** The archives have shown the shop's decision, or that there can be none. */
@@ -281,10 +306,10 @@ export class Requests {
       for (let asked = 0; isProved && !scope.signal.aborted && !(await this.#recall(request, scope.signal)); )
         await pause(backoffMs(asked++), scope.signal);
       if (!isProved || order().old?.sale) return;
-      if (order().old) await this.#markOldExpiry(request, scope.signal);
+      const isOver = !order().old || (await this.#markOldExpiry(request, scope.signal));
       if (scope.signal.aborted) return;
       this.endInquiry(request);
-      if (!order().verdict(request).isClaimed) this.#record({ expired: request.reference });
+      if (isOver && !order().verdict(request).isClaimed) this.#record({ expired: request.reference });
     });
     this.#inBackground(proving);
   }
@@ -294,8 +319,9 @@ export class Requests {
     const { state, isClaimed } = order.verdict(request);
     if (state !== "open") return undefined;
     const inquiry = this.#inquiries.get(request.reference)?.inquiry;
-    const isInDoubt =
-      order.givingUpOf(request.reference) === "possible" && BigInt(Date.now()) * 1000n >= request.expiresAt;
+    const isOver = BigInt(Date.now()) * 1000n >= request.expiresAt;
+    if (isOver && order.old && !isClaimed && !this.till.putInLog) return NEEDS_WALLET;
+    const isInDoubt = isOver && order.givingUpOf(request.reference) === "possible";
     return inquiry?.holdup ?? (isClaimed || isInDoubt || isCutOff ? UNLISTED : undefined);
   }
 
@@ -310,64 +336,25 @@ export class Requests {
   }
 
   /**
-   * A shop that has lost a secret may have had this payment's order paid under it, and nobody need ask about the request again.
-   * This has the order take such payments, and says whether that question is settled.
+   * A reference of format 1 has no expiry. So before a till calls such a request expired, it puts that in the log for the other tills.
+   * One that has no wallet cannot. It returns false after a while, and the request can still be paid.
    */
-  async recallFor({ reference }: Terms, signal: AbortSignal): Promise<boolean> {
-    const request = this.#strays.length > 0 ? this.orderOf(reference).requests.at(-1) : undefined;
-    if (!request || !(this.till.isKeyLater || this.till.bankSaid()?.hasLaterKey)) return true;
-    const scope = new Scope(signal).endAfter(PATIENCE_MS);
-    return this.#recallLostSecrets(request, scope.signal).finally(scope.end);
-  }
-
-  /** A reference of format 1 has no expiry. So before a till calls such a request expired, it puts that in the log for the other tills. */
-  async #markOldExpiry({ reference }: PaymentRequest, signal: AbortSignal): Promise<void> {
+  async #markOldExpiry({ reference }: PaymentRequest, signal: AbortSignal): Promise<boolean> {
+    const { putInLog } = this.till;
+    if (!putInLog) return pause(PATIENCE_MS, signal).then(() => false);
     for (let tries = 0; !signal.aborted; await pause(backoffMs(tries++), signal)) {
       try {
-        return await this.till.putInLog?.(hex.decode(oldExpiryMark(reference)), signal);
+        await putInLog(hex.decode(oldExpiryMark(reference)), signal);
+        return true;
       } catch (error) {
         if (!signal.aborted) this.till.onSetback?.("requests", error);
       }
     }
+    return false;
   }
 
-  /** Looks for a sale of the request's order that the till's secrets do not show, and says whether that question is settled. */
+  /** Looks for a sale of the request's order under format 1, and says whether that question is settled. */
   async #recall(request: PaymentRequest, signal: AbortSignal): Promise<boolean> {
-    const questions = [this.#recallFormat1(request, signal), this.#recallLostSecrets(request, signal)];
-    return (await Promise.all(questions)).every(Boolean);
-  }
-
-  async #recallLostSecrets(request: PaymentRequest, signal: AbortSignal): Promise<boolean> {
-    const isStray = (it: Received): boolean => this.#fitOf(it) === "unrelated";
-    const { sales, isWhole } = await findSalesOfLostSecrets(
-      this.seeking(request),
-      this.till.bankSaid(),
-      request,
-      isStray,
-      signal,
-    );
-    const { state } = this.orderOf(utf8ToBytes(request.reference)).verdict(request);
-    if (sales.length === 0 || (state !== "open" && typeof state === "string")) return isWhole;
-    if (signal.aborted) return false;
-    this.till.onAdopting();
-    // Any of them may have gone back, or been given up. The order's own rules choose the sale.
-    for (const paid of sales) {
-      const { terms } = paid.payment;
-      this.#record({
-        soldBefore: request.reference,
-        sale: paid.id,
-        terms: base64.encode(encode(Terms, terms)),
-        cameAt: Number(cameAt(this.till.network, paid)),
-        // Anyone can make up a nonce, so it must displace no payment that the order has.
-        goesLast: true,
-      });
-    }
-    await Promise.all(sales.map((sale) => this.till.onFound(sale)));
-    this.endInquiry(request);
-    return isWhole;
-  }
-
-  async #recallFormat1(request: PaymentRequest, signal: AbortSignal): Promise<boolean> {
     const formerNow = () => this.orderOf(utf8ToBytes(request.reference)).sought;
     const former = formerNow();
     const sales = former ? await findFormerSales(this.till, request, former, signal) : [];

@@ -6,6 +6,7 @@
 // 2. A payment that a till says goes back does go back, once.
 // 3. A request's ending never changes.
 // 4. "Nothing returned" is said only when it is known.
+// 5. A sale names no payment that may have gone back unseen, or that shares it with another which the shop may keep instead.
 //
 // Only one thing depends on the order of arrival: which of two right payments a till calls the sale while the shop has as much of each.
 // Neither is a duplicate until one has been turned down. The cases are in vectors/sales.jsonl.
@@ -23,17 +24,18 @@ import type { Fit } from "../protocol/request.js";
 export type Disposition =
   "unrequested" | "doubtful" | "paid" | "late" | "duplicate" | "wrong_amount" | "given_up";
 
-export type RequestState = "open" | { paid: Hex } | "expired" | "given_up" | "unknown";
+/** One that is `paid` names the payment that the shop keeps, if that is known. */
+export type RequestState = "open" | { paid: Hex | null } | "expired" | "given_up" | "unknown";
 
 /** Whether a request is given up. Only `possible` ever changes. */
 export type GivingUp = "possible" | "ruled_out" | "done";
 
 /**
- * How well a till knows a sale's pay-backs. Its `disk` may be an old copy. The sight is `partial` if an archive has listed them, or the
- * till has been running since before the payment. It is `whole` if a majority has, up to date and with no hole there, or if the payment
- * has only just been made.
+ * How well a till knows a sale's pay-backs. Its `disk` may be an old copy. The sight is `partial` if an archive has listed them, and
+ * `current` if the till has been running since before the payment. It is `whole` if a majority has listed them, up to date and with no
+ * hole there, or if the payment has only just been made.
  */
-export type Sight = "disk" | "partial" | "whole";
+export type Sight = "disk" | "partial" | "current" | "whole";
 
 /**
  * What the archives have shown of a request's whole lifetime. A majority has `listed` every payment in it, or signed that the request is
@@ -53,7 +55,8 @@ export interface Asked {
 /** A payment whose receipt the till has verified. */
 export interface SalePayment {
   id: Hex;
-  issuedAt: bigint;
+  /** It pays the sale's other requests that expire no earlier than this. */
+  deadline: bigint;
   /** How it stands to the request that it names. */
   fit: Fit;
   /** Whether that is the request that is asked about, and not another of the same sale. */
@@ -94,7 +97,9 @@ export interface Ruling {
 
 export interface Verdict {
   state: RequestState;
-  /** Whether a payment stands in the way of giving the request up, though perhaps not one that is known to pay it. */
+  /** Of the sale, which any of its requests can pay. */
+  sale: "open" | { paid: Hex | null };
+  /** Whether a payment keeps the request from expiring, though perhaps not one that is known to pay it. */
   isClaimed: boolean;
   /** One for each payment. */
   rulings: Ruling[];
@@ -102,8 +107,10 @@ export interface Verdict {
 
 export function judge(sale: Sale): Verdict {
   const [{ asked, payments, sight }, kept] = [sale, keptOf(sale)];
+  const sold = soldOf(sale, kept);
   return {
-    state: asked ? stateOf(sale, asked, kept) : "open",
+    state: asked ? stateOf(sale, asked, kept, sold) : "open",
+    sale: sold,
     isClaimed: asked !== undefined && payments.some((it) => claims(it, asked)),
     rulings: payments.map((it) => ({
       ...rulingOn(sale, it, kept),
@@ -125,12 +132,15 @@ export function isRuledOut(endedAt: bigint, notices: bigint[], caughtUpTo: numbe
   return [endedAt, ...notices].every((time) => time < caughtUpTo);
 }
 
-/** A payment for another request of the sale pays this one too, unless it was issued after this had expired. */
+/**
+ * A payment for another request of the sale pays this one too, unless it could outlive this. So the archives, which sign an expiry only
+ * once each such payment has ended, have shown it to every till. No vote's time and no clock decides.
+ */
 export function claims(
   payment: SalePayment,
   { expiresAt, wasPaid }: Pick<Asked, "expiresAt" | "wasPaid">,
 ): boolean {
-  return mayPay(payment) && (payment.namesAsked || wasPaid || payment.issuedAt <= expiresAt);
+  return mayPay(payment) && (payment.namesAsked || wasPaid || payment.deadline <= expiresAt);
 }
 
 const mayPay = ({ fit, givingUp }: SalePayment): boolean => fit === "right" && givingUp !== "done";
@@ -153,19 +163,34 @@ function keptOf(sale: Sale): Kept {
   return first?.givingUp === "possible" ? { isKnown: false } : { isKnown: true, id: first?.id };
 }
 
-function stateOf({ amount, payments, fixed, sight }: Sale, asked: Asked, kept: Kept): RequestState {
+function soldOf(sale: Sale, kept: Kept): Verdict["sale"] {
+  const [{ amount, fixed, sight }, candidates] = [sale, candidatesOf(sale)];
+  if (fixed) return { paid: fixed };
+  // A refunded payment stays the sale's until another is known to take its place.
+  const own = candidates.find((it) =>
+    kept.isKnown ? it.id === kept.id : it.givingUp === "ruled_out" && it.returned >= amount,
+  );
+  if (!own) return "open";
+  // Another till may have turned it down unseen, or may yet for the sake of a rival.
+  const hasRival = candidates.some((it) => it !== own && own.returned <= it.returned && it.returned < amount);
+  const stays = own.returned >= amount || ((sight === "current" || sight === "whole") && !hasRival);
+  return { paid: stays ? own.id : null };
+}
+
+function stateOf(
+  { payments, fixed, sight }: Sale,
+  asked: Asked,
+  kept: Kept,
+  sold: Verdict["sale"],
+): RequestState {
   const claimants = payments.filter((it) => claims(it, asked));
   const isPaid =
     asked.givingUp === "ruled_out" && (fixed || claimants.some((it) => it.givingUp === "ruled_out"));
   const isNamed = claimants.some((it) => it.namesAsked);
   if (asked.givingUp === "done") return "given_up";
   if (asked.lifetime === "unpaid" && !isNamed) return "expired";
-  // A refunded payment stays the sale's until another is known to take its place.
-  const refunded = claimants.find(
-    (it) => it.givingUp === "ruled_out" && !it.wasTurnedDown && it.returned >= amount,
-  );
-  if (!kept.isKnown) return refunded && isPaid ? { paid: refunded.id } : "open";
-  if (kept.id && isPaid) return { paid: kept.id };
+  if (isPaid && sold !== "open") return sold;
+  if (!kept.isKnown) return "open";
   // Every right payment went back unasked, so a till that left no decision in the log gave it up.
   if (!kept.id && asked.lifetime === "listed" && isNamed && sight === "whole") return "given_up";
   return asked.lifetime === "lost" ? "unknown" : "open";

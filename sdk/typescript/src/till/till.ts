@@ -26,7 +26,7 @@ import { referenceText } from "../protocol/reference.js";
 import { type PaymentRequest, parseReference, requestUri } from "../protocol/request.js";
 import { laterKeys, noteWriters, requestSecrets, type Wallet } from "../wallet/wallet.js";
 import { Closure } from "./closure.js";
-import { cameAt, type Holdup } from "./findings.js";
+import type { Holdup } from "./findings.js";
 import { type BankWord, fetchBankWord } from "./former.js";
 import { Judge, type Outcome, Patience } from "./judging.js";
 import { type Order, type RequestEntry, Requests } from "./requests.js";
@@ -39,11 +39,8 @@ export interface TillOptions {
   account: Account;
   /** The till closes it. One that was written for another account or network is refused with `wrong_account`. */
   journal: Journal;
-  /**
-   * The `mark` of the last taking that was acted on. A journal that does not lead to it is refused with `other_till`.
-   * It may be just the number of the first taking to report, but then only a journal with too few is refused.
-   */
-  from?: string | number;
+  /** The `mark` of the last taking that was acted on, or 0 for all. A journal that does not lead to it is refused with `other_till`. */
+  from?: string | 0;
   /** The account's wallet, with which the till opens requests, and pays back what is late, duplicate or wrong. */
   wallet?: Wallet;
   /**
@@ -81,6 +78,7 @@ export interface Taking extends Paid {
 type ReceiptEntry = SavedProof & {
   id: Hex;
   payment: string;
+  /** Only an earlier release wrote this. */
   cameAt?: number;
   cursors: Record<string, string>;
 };
@@ -92,7 +90,7 @@ type Saved = { id: Hex; mark: string; line: number; payer?: string };
 
 const PAY_BACKS = "pay-backs";
 /** Names what the index's rows hold. An index that has other rows is made again. */
-const ROWS = "orders by every secret, with what was saved as paid";
+const ROWS = "orders by every secret, with what was saved as paid, and strays by label";
 /** How many verified receipts are kept in memory, since each is needed a few times soon after it comes. */
 const MAX_VERIFIED = 64;
 /** A timer does not notice that the clock has been set, or that the machine has slept. */
@@ -183,14 +181,6 @@ export class Till {
         this.#writer.write(entry).catch(() => {});
         this.#announce();
       },
-      isKeyLater: wallet !== undefined && laterKeys.has(wallet),
-      bankSaid: () => this.#bankSaid,
-      onAdopting: () => {
-        for (const queue of this.#payingBack) queue.startOver();
-        // The journal may next be opened with the wallet, even if it has none now.
-        this.#notes.delete(PAY_BACKS);
-        this.#writer.write({ queue: PAY_BACKS, done: 0 }).catch(() => {});
-      },
       putInLog: wallet && noteWriters.get(wallet),
       payBacksOf: (id) => this.#returns.payBacksOf(id),
       onFound: async (paid) => void (await this.#take(paid, false)),
@@ -253,13 +243,17 @@ export class Till {
 
   /**
    * Opens a payment request, durably. Show the payer its `uri`, or `qrCode(uri)`. Opening the same order again gives the same
-   * request. If the till has a wallet, the bank must have said, now or before, that the account is open.
+   * request. If the till has a wallet, the bank must have said, now or before, that the account is open. It throws
+   * `doubtful_payment` for an order that may have been paid under a secret which the till lacks.
    */
   async request(order: Order): Promise<PaymentRequest & { uri: string }> {
     this.#ensureOpen();
     // A bank pays back whatever comes to an account that it has not opened.
     if (this.#options.wallet) await this.#askBank();
-    const isClosed = !this.#requests.find(order.reference) && (await this.#closure.isKnown());
+    const latest = this.#requests.find(order.reference);
+    const isClosed = !latest && (await this.#closure.isKnown());
+    if (!latest || (order.expiresAt ?? latest.expiresAt) !== latest.expiresAt)
+      await this.#refuseIfDoubtful(order);
     this.#ensureOpen();
     ensure(!isClosed, "account_closed", "the bank has closed this account, so it could pay nothing back");
     const request = this.#requests.open(order);
@@ -349,7 +343,10 @@ export class Till {
   }
 
   async #start(): Promise<void> {
-    const { from = 0 } = this.#options;
+    const given = String(this.#options.from ?? 0);
+    const from = given === "0" ? START : given;
+    const rule = "`from` is 0, or the `mark` of a taking; a bare number could skip a payment or repeat one";
+    ensure(/^\d+-[0-9a-f]{32}$/.test(from), "malformed", rule);
     const visit = (entry: Entry) => {
       if ("queue" in entry) this.#applyNote(entry);
       else if ("paidBackUntil" in entry) this.#bankSaid = entry;
@@ -373,9 +370,9 @@ export class Till {
     saved?.notes.forEach(visit);
     await this.#writer.scan(visit, (old) => fromOldTill(this.#options.network, old));
     Object.assign(this.#streams.cursors, this.#cursors);
-    [this.#durable, this.#next] = [this.#takings.length, Number.parseInt(String(from), 10)];
+    [this.#durable, this.#next] = [this.#takings.length, Number.parseInt(from, 10)];
     const advice = "it is new, or an old copy; read it from 0, and match the payments by id";
-    const leadsThere = this.#next >= 0 && this.#next <= this.#durable && isAt(this.#markAt(this.#next), from);
+    const leadsThere = this.#next <= this.#durable && this.#markAt(this.#next) === from;
     ensure(leadsThere, "other_till", `the journal does not lead to ${from}: ${advice}`);
     this.#saveSecrets();
     // Asked now, so that the first payment need not wait for the bank.
@@ -420,7 +417,6 @@ export class Till {
       id,
       ...encoded,
       handed,
-      cameAt: Number(cameAt(this.#options.network, paid)),
       cursors: { ...this.#streams.cursors },
     };
     // The receipt may rest on a key that has just been learned.
@@ -451,13 +447,37 @@ export class Till {
     };
   }
 
+  /**
+   * Throws if a payment may have paid this order under a secret that the shop has lost, and has not gone back. Only that secret says
+   * what its code asked for, so the merchant must decide. An account that has had only one key has lost none.
+   */
+  async #refuseIfDoubtful({ amount, reference: label }: Order): Promise<void> {
+    const { network, account, wallet } = this.#options;
+    const isKeyLater = this.#bankSaid?.hasLaterKey || (wallet && laterKeys.has(wallet));
+    const briefly = <T>(work: (signal: AbortSignal) => Promise<T>): Promise<T> => {
+      const scope = new Scope(this.#scope.signal).endAfter(PATIENCE_MS);
+      return work(scope.signal).finally(scope.end);
+    };
+    if (isKeyLater && !this.#streams.roles.archives.some((it) => it.wasRead))
+      await briefly((signal) => this.#requests.seekStrays(label, amount, signal));
+    for (const stray of this.#requests.straysOf(label)) {
+      const word = isKeyLater
+        ? undefined
+        : await briefly((signal) => fetchBankWord(network, account, signal)).catch(() => undefined);
+      if (word && !word.hasLaterKey) return;
+      if (await this.#judge.hasGoneBack(stray, this.#scope.signal)) continue;
+      const advice = "if it did, the sale is paid; otherwise refund it, or use another label";
+      const message = `payment ${stray.id} names ${label}, and may have paid it under an earlier key whose secret this till lacks; ${advice}`;
+      throw new TallylineError("doubtful_payment", message, false, { id: stray.id });
+    }
+  }
+
   /** Resolves once nothing of the payment is owed to its payer. */
   async #payBack(wallet: Wallet, saved: Saved, signal: AbortSignal): Promise<void> {
     const paid = await this.#paid(saved);
-    const isRecalled = await this.#requests.recallFor(paid.payment.terms, signal);
     const debt = await this.#judge.debt({ id: paid.id, terms: paid.payment.terms }, signal);
     this.#ensureOpen();
-    if (debt === "unknown" || (debt === "nothing" && !isRecalled))
+    if (debt === "unknown")
       throw new TallylineError(
         "undecided",
         `too few archives have shown whether payment ${paid.id} is to go back`,
@@ -586,8 +606,4 @@ export async function* watchIncoming(options: TillOptions & Waiting): AsyncGener
 function markAfter(mark: string, id: Hex): string {
   const [next, digest] = mark.split("-");
   return `${Number(next) + 1}-${hex.encode(sha256(hex.decode(digest + id)).subarray(0, 16))}`;
-}
-
-function isAt(mark: string, from: string | number): boolean {
-  return mark === from || mark.startsWith(`${from}-`);
 }

@@ -289,6 +289,22 @@ fn a_survey_of_a_long_line_goes_on_where_it_stopped() {
 }
 
 #[test]
+fn an_expiry_waits_for_another_codes_payment_unless_that_could_outlive_it() {
+    let mut stage = Stage::new();
+    let (own, second) = (stage.request("tea"), Duration::from_secs(1));
+    let code =
+        |expires_at| PaymentRequest::new(&[7; 32], own.payee, own.amount, "tea", expires_at, 31).unwrap();
+    let [earlier, later] = [code(own.expires_at - second), code(own.expires_at + second)];
+    let payments = [stage.pay(2, &earlier), stage.pay(3, &later)];
+    stage.stamp(0..3, &payments);
+    stage.wait();
+    assert_eq!(stage.outcome(&own), Err(Awaited::Payment));
+    stage.vote(0..5, &payments[..1], 1, Choice::Yes);
+    stage.wait();
+    assert_eq!([own, earlier].map(|it| stage.outcome(&it)), [Ok(false), Ok(true)]);
+}
+
+#[test]
 fn a_request_expires_once_a_quorum_of_logs_has_passed_it_and_every_right_payment_is_dead() {
     let mut stage = Stage::new();
     let [unpaid, stray, split, late] = ["unpaid", "stray", "split", "late"].map(|label| stage.request(label));

@@ -104,8 +104,8 @@ pub enum Args {
     Watch {
         #[command(flatten)]
         common: CommonArgs,
-        /// The `mark` of the last payment that was acted on, or just the number of the first to print. With a mark, any
-        /// old copy of the folder is refused
+        /// The `mark` of the last payment that was acted on, or 0 to print them all. A folder that does not lead to the mark,
+        /// such as an old copy, is refused
         #[arg(long, default_value = "0")]
         start: Mark,
         /// Exit after printing this many

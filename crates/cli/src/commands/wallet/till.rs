@@ -42,13 +42,13 @@ pub(super) async fn accept(common: &CommonArgs, file: &Path, patience: Duration)
     let (id, terms) = (paid.confirmation.id(), &paid.receipt.payment().terms);
     let (mut json, requests) = (describe(id, terms), tills::requests(&common.location, &network)?);
     let disposition = requests.disposition(&paid).await?;
-    let state = requests.known_state(terms.reference).await.ok();
+    let is_paid = matches!(requests.known_state(terms.reference).await, Ok(RequestState::Paid(_)));
     let (pays_request, remark) = match disposition {
-        Disposition::Doubtful if state == Some(RequestState::Paid(id)) => (
+        Disposition::Doubtful if is_paid && requests.would_keep(&paid).await? => (
             Some(true),
             "\n  That request is paid, so deliver once for it. No archive says whether this payment is the one that the shop has kept.",
         ),
-        Disposition::Doubtful if matches!(state, Some(RequestState::Paid(_))) => (
+        Disposition::Doubtful if is_paid => (
             Some(false),
             "\n  Another payment has paid that request. The till with the key pays one of the two back.",
         ),

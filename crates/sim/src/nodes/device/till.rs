@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tallyline_payer::{Fate, Refund, Return, Task};
 use tallyline_protocol::{Expired, Expiry, Fit, PayBack, PaymentId, PaymentRequest, Receipt, SignedExpiry};
 use tallyline_wallet::sale::{Debt, Sight};
-use tallyline_wallet::{Findings, Order, RequestState, Returned, VoteTimes};
+use tallyline_wallet::{Disposition, Findings, Order, RequestState, Returned, VoteTimes};
 
 use super::questions::Asker;
 use crate::context::Context;
@@ -52,7 +52,13 @@ impl Till {
                     .teach(order, request, 0, |_| Fit::Unrelated);
             }
             match order.state(request) {
-                RequestState::Paid(sale) => context.judge().called_paid(device, number, sale),
+                RequestState::Paid(_) => {
+                    let is_kept = |(id, terms, fit): &&(_, _, _)| {
+                        order.ruling(*id, terms, *fit, Sight::Current).disposition == Ok(Disposition::Paid)
+                    };
+                    let (sale, ..) = takings.iter().find(is_kept).expect("a paid order keeps a payment");
+                    context.judge().called_paid(device, number, *sale);
+                }
                 RequestState::Expired => context.judge().called_expired(device, number),
                 RequestState::GivenUp | RequestState::Unknown => {
                     unreachable!("only `crate::shops` has those")

@@ -1,8 +1,11 @@
 //! Payment requests, against archives that are down, lag, hide or lie, and tills whose disks go back.
 
+mod lost_secrets;
+mod naming;
 mod polls;
 mod recovery;
 mod refunds;
+mod twins;
 
 use std::collections::HashMap;
 
@@ -193,7 +196,7 @@ impl Shop {
 
     fn till(&self) -> Till {
         let (mut till, wallet) = (
-            Till::open(&self.folder, self.network.clone(), self.sample.account(0), 0).unwrap(),
+            Till::open(&self.folder, self.network.clone(), self.sample.account(0), Mark::START).unwrap(),
             self.wallet.clone(),
         );
         till.pay_back_with(move || std::future::ready(Ok(wallet.clone())));
@@ -308,7 +311,7 @@ fn short(terms: &mut Terms) {
 }
 
 fn paid_by(paid: &Paid) -> RequestState {
-    RequestState::Paid(paid.confirmation.id())
+    RequestState::Paid(Some(paid.confirmation.id()))
 }
 
 /// A till gives the archives only a second, which a busy machine can miss.
@@ -436,7 +439,7 @@ async fn a_sale_does_not_expire_when_a_snapshot_and_one_archive_hide_it() {
     let request = shop.open(Duration::ZERO).await;
     let (put_back, sale) = (shop.snapshot(), shop.pay(1, &request, right));
     shop.take(&[&sale]).await;
-    assert_eq!(shop.state(&request).await, paid_by(&sale));
+    assert_eq!(shop.state(&request).await, RequestState::Paid(None));
     put_back();
     shop.show(0..1, &[]);
     assert_eq!(shop.state(&request).await, RequestState::Open);
@@ -498,7 +501,7 @@ async fn a_sale_that_has_expired_stays_so_when_it_is_given_up() {
     assert_eq!(requests.give_up(request.reference).await.unwrap(), RequestState::Expired);
 }
 
-/// The second request really has expired unpaid, but the first paid the order.
+/// The second request gets no payment of its own. One that ends before the first does is not paid by it, but its sale is.
 #[tokio::test]
 async fn a_paid_order_that_a_backup_lacks_is_paid_when_it_is_opened_again() {
     let shop = Shop::new().await;
@@ -507,8 +510,13 @@ async fn a_paid_order_that_a_backup_lacks_is_paid_when_it_is_opened_again() {
     put_back();
     shop.show(0..1, &[]);
     shop.show(1..2, &[&sale]);
-    let again = shop.requests().open(PRICE, " tea\r\n", Duration::ZERO).await.unwrap();
+    let again = shop.requests().open(PRICE, " tea\r\n", LONG).await.unwrap();
     assert_eq!(shop.requests().outcome(again.reference).await.unwrap(), paid_by(&sale));
+    put_back();
+    let (requests, brief) = (shop.requests(), shop.open(Duration::ZERO).await);
+    let state = requests.outcome(brief.reference).await.unwrap();
+    let standing = requests.standing_after(brief.reference, state).await.unwrap();
+    assert_eq!((standing.state, standing.sale), (RequestState::Expired, paid_by(&sale)));
     put_back();
     assert_eq!(shop.requests().open_until(PRICE, "tea", request.expires_at, LONG).await.unwrap(), request);
     let early = shop.requests().open_until(PRICE, "tea", request.expires_at, PATIENCE).await;
@@ -561,9 +569,7 @@ async fn of_two_right_payments_one_stays_though_a_snapshot_hears_them_in_the_oth
     assert_eq!(shop.state(&request).await, paid_by(&sale));
 }
 
-/// An open bug, so this is expected to fail: with no archive, a till takes a right receipt as the sale.
 #[tokio::test]
-#[should_panic(expected = "it names a payment that has gone back")]
 async fn a_snapshot_with_no_archive_does_not_call_a_returned_payment_the_sale() {
     let shop = Shop::new().await;
     let request = shop.open(LONG).await;
@@ -571,9 +577,16 @@ async fn a_snapshot_with_no_archive_does_not_call_a_returned_payment_the_sale() 
     shop.take(&[&sale, &other]).await;
     shop.assert_paid_back(&[&other]);
     put_back();
-    let mut till = Till::open(&shop.folder, shop.network.clone(), shop.sample.account(0), 0).unwrap();
+    let mut till =
+        Till::open(&shop.folder, shop.network.clone(), shop.sample.account(0), Mark::START).unwrap();
     till.accept(&shop.file(&other)).await.unwrap();
-    assert_ne!(shop.state(&request).await, paid_by(&other), "it names a payment that has gone back");
+    assert_eq!(shop.state(&request).await, RequestState::Paid(None));
+    // Nor does one archive that lacks the pay-back change that, or a majority that is cut off.
+    for up in [1, 3] {
+        let behind = || Shown { is_up: true, is_cut_off: true, ..Shown::default() };
+        shop.archives[..up].iter().for_each(|it| *it.lock() = behind());
+        assert_eq!(shop.state(&request).await, RequestState::Paid(None));
+    }
 }
 
 #[tokio::test]
@@ -636,6 +649,8 @@ async fn a_snapshot_that_reaches_no_archive_calls_no_earlier_payment_the_sale() 
     assert!(timeout(Duration::from_millis(1500), till.next()).await.is_err());
     shop.show(0..1, &[]);
     assert_eq!(timeout(PATIENCE, till.next()).await.unwrap().unwrap().disposition, Disposition::Duplicate);
+    assert_eq!(shop.state(&request).await, RequestState::Paid(None));
+    shop.show(0..2, &[]);
     assert_eq!(shop.state(&request).await, paid_by(&sale));
 }
 
@@ -696,7 +711,8 @@ async fn an_archive_that_repeats_a_receipt_adds_nothing_to_a_tills_folder() {
     ];
     let mut file = sample.network.file().clone();
     file.archives.push(archive(&sample, &events.concat()).await);
-    let mut till = Till::open(&folder, Arc::new(Network::new(file).unwrap()), sample.account(1), 0).unwrap();
+    let mut till =
+        Till::open(&folder, Arc::new(Network::new(file).unwrap()), sample.account(1), Mark::START).unwrap();
     for _ in 0..2 {
         timeout(PATIENCE, till.next()).await.unwrap().unwrap();
     }

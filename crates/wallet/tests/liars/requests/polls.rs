@@ -12,7 +12,10 @@ async fn the_quickest_archive_being_cut_off_does_not_hide_that_nothing_went_back
     shop.show(0..1, &[]);
     shop.show(1..3, &others.each_ref());
     shop.archives[0].lock().is_cut_off = true;
-    until(async || till.takings().after(0).unwrap().next().await.unwrap().returned == Some(Amount(0))).await;
+    until(async || {
+        till.takings().after(Mark::START).unwrap().next().await.unwrap().returned == Some(Amount(0))
+    })
+    .await;
     until(async || till.requests().standing(request.reference).await.unwrap().returned == Some(Amount(0)))
         .await;
 }

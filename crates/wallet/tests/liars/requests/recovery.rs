@@ -1,12 +1,11 @@
 //! Requests after a new key, and after orders or history are lost.
 
-use tallyline_protocol::Grant;
 use tallyline_wallet::Terminal;
 
 use super::*;
 
 impl Shop {
-    fn terminal(&self, folder: &Path, secret: [u8; 32]) -> Requests {
+    pub(super) fn terminal(&self, folder: &Path, secret: [u8; 32]) -> Requests {
         let requests = Requests::new(folder, self.network.clone(), self.sample.account(0));
         requests.use_secret(secret).unwrap();
         requests
@@ -81,7 +80,7 @@ async fn a_request_whose_history_is_lost_ends_as_unknown_once_every_archive_says
     assert_eq!(outcome, RequestState::Unknown);
     let sale = shop.pay(1, &request, right);
     shop.take(&[&sale]).await;
-    assert_eq!(shop.state(&request).await, paid_by(&sale));
+    assert!(matches!(shop.state(&request).await, RequestState::Paid(_)));
 }
 
 #[tokio::test]
@@ -91,7 +90,7 @@ async fn archives_that_lag_or_have_lost_history_do_not_show_that_nothing_went_ba
     let sale = shop.pay(1, &request, right);
     let mut till = shop.till();
     till.accept(&shop.file(&sale)).await.unwrap();
-    let returned = async || till.takings().after(0).unwrap().next().await.unwrap().returned;
+    let returned = async || till.takings().after(Mark::START).unwrap().next().await.unwrap().returned;
     for (lags, horizon) in [(true, None), (false, Some(request.expires_at))] {
         shop.archives
             .iter()
@@ -126,7 +125,7 @@ async fn a_reader_that_begins_after_a_quick_refund_is_not_told_that_nothing_went
     let sale = shop.just_confirmed(shop.pay(1, &request, right));
     till.accept(&shop.file(&sale)).await.unwrap();
     shop.wallet.receipt(shop.wallet.begin_refund(&sale, Default::default()).await.unwrap()).await.unwrap();
-    assert_eq!(till.takings().after(0).unwrap().next().await.unwrap().returned, None);
+    assert_eq!(till.takings().after(Mark::START).unwrap().next().await.unwrap().returned, None);
 }
 
 #[tokio::test]
@@ -177,22 +176,6 @@ async fn a_payment_for_a_request_of_an_unknown_secret_is_doubtful() {
 }
 
 #[tokio::test]
-async fn a_shop_that_has_lost_the_secret_of_its_earlier_key_does_not_sell_an_order_twice() {
-    let (mut shop, lane) = (Shop::new().await, tempfile::tempdir().unwrap());
-    let lost = shop.terminal(lane.path(), [7; 32]).open(PRICE, "tea", LONG).await.unwrap();
-    let [sale, again] = [1, 2].map(|payer| shop.just_confirmed(shop.pay(payer, &lost, right)));
-    shop.show(0..3, &[&sale]);
-    let request = shop.open(LONG).await;
-    assert_eq!(shop.state(&request).await, RequestState::Open, "the account has had no other key");
-
-    replace_the_key(&mut shop).await;
-    until(async || shop.state(&request).await == paid_by(&sale)).await;
-    let second = shop.pay(3, &request, right);
-    shop.take(&[&sale, &again, &second]).await;
-    shop.assert_paid_back(&[&again, &second]);
-}
-
-#[tokio::test]
 async fn damaged_takings_are_made_again_and_keep_the_receipts_that_no_archive_has() {
     let shop = Shop::new().await;
     let request = shop.open(LONG).await;
@@ -200,7 +183,11 @@ async fn damaged_takings_are_made_again_and_keep_the_receipts_that_no_archive_ha
         let reference = Reference::new(format!("tip number {payer}").as_bytes()).unwrap();
         shop.pay(payer, &request, |terms| terms.reference = reference)
     });
-    shop.take(&[&first, &second, &third]).await;
+    shop.take(&[&first, &second]).await;
+    let till = shop.till();
+    let before = till.takings().last_mark().unwrap();
+    till.close().await;
+    shop.take(&[&third]).await;
     let log = files(shop.folder.path()).into_iter().find(|it| it.extension().is_some_and(|it| it == "log"));
     let mut bytes = std::fs::read(log.as_ref().unwrap()).unwrap();
     let at = bytes.windows(12).position(|it| it == b"tip number 2").unwrap();
@@ -220,125 +207,8 @@ async fn damaged_takings_are_made_again_and_keep_the_receipts_that_no_archive_ha
     }
     till.close().await;
     let till = shop.till();
-    assert!(matches!(till.takings().after(2), Err(Error::OtherTill(_))), "the third would be missed");
-    assert!(till.takings().after(0).is_ok());
-}
-
-/// Gives the shop a bank that says so.
-async fn replace_the_key(shop: &mut Shop) {
-    let (mut file, key) = (shop.network.file().clone(), shop.sample.wallet(9).public());
-    let state = account_state(&shop.sample, 0);
-    let grant = Grant { signer: Some(key), ..Grant::up_to(tallyline_protocol::Offset(state.limit)) };
-    let signature =
-        Some(grant.sign(&shop.network, &shop.sample.bank_key(state.account.bank), &state.account).signature);
-    let state = AccountState { signer: grant.signer, signature, ..state };
-    file.banks[0].http = Some(serve(serde_json::to_string(&state).unwrap()).await);
-    shop.network = Arc::new(Network::new(file).unwrap());
-}
-
-#[tokio::test]
-async fn a_shop_that_has_lost_its_secret_finds_the_sale_while_its_bank_is_down() {
-    let (mut shop, lane) = (Shop::new().await, tempfile::tempdir().unwrap());
-    let lost = shop.terminal(lane.path(), [7; 32]).open(PRICE, "tea", LONG).await.unwrap();
-    let sale = shop.just_confirmed(shop.pay(1, &lost, right));
-    shop.show(0..3, &[&sale]);
-    replace_the_key(&mut shop).await;
-    let (request, mut file) = (shop.open(LONG).await, shop.network.file().clone());
-    file.banks[0].http = Some(serve("down".to_owned()).await);
-    shop.network = Arc::new(Network::new(file).unwrap());
-    until(async || shop.state(&request).await == paid_by(&sale)).await;
-}
-
-#[tokio::test]
-async fn a_shop_that_has_lost_its_secret_judges_every_code_of_an_order() {
-    let (mut shop, mut sales) = (Shop::new().await, Vec::new());
-    for payer in [1, 2] {
-        let lane = tempfile::tempdir().unwrap();
-        let lost = shop.terminal(lane.path(), [payer as u8; 32]).open(PRICE, "tea", LONG).await.unwrap();
-        sales.push(shop.just_confirmed(shop.pay(payer, &lost, right)));
-    }
-    shop.show(0..3, &[&sales[0], &sales[1]]);
-    replace_the_key(&mut shop).await;
-    let request = shop.open(LONG).await;
-    until(async || shop.state(&request).await != RequestState::Open).await;
-    let other = usize::from(shop.state(&request).await == paid_by(&sales[0]));
-    shop.take(&[&sales[0], &sales[1]]).await;
-    shop.assert_paid_back(&[&sales[other]]);
-}
-
-#[tokio::test]
-async fn a_shop_that_has_lost_its_secret_finds_a_sale_that_the_archives_show_late() {
-    let (mut shop, lane) = (Shop::new().await, tempfile::tempdir().unwrap());
-    let lost = shop.terminal(lane.path(), [7; 32]).open(PRICE, "tea", LONG).await.unwrap();
-    let sale = shop.just_confirmed(shop.pay(1, &lost, right));
-    replace_the_key(&mut shop).await;
-    let request = shop.open(LONG).await;
-    let second = shop.pay(2, &request, right);
-    shop.take(&[&second]).await;
-    shop.show(0..3, &[&sale]);
-    assert_eq!(shop.state(&request).await, paid_by(&second), "the ending has changed");
-    shop.take(&[&sale]).await;
-    shop.assert_paid_back(&[&sale]);
-}
-
-#[tokio::test]
-async fn a_made_up_nonce_does_not_displace_the_payment_of_a_sale() {
-    for has_heard in [true, false] {
-        let (mut shop, lane) = (Shop::new().await, tempfile::tempdir().unwrap());
-        let made_up = shop.terminal(lane.path(), [7; 32]).open(PRICE, "tea", LONG).await.unwrap();
-        replace_the_key(&mut shop).await;
-        let request = shop.open(LONG).await;
-        let sale = shop.just_confirmed(shop.pay(1, &request, right));
-        if has_heard {
-            shop.take(&[&sale]).await;
-        }
-        let strangers = shop.just_confirmed(shop.pay(2, &made_up, right));
-        shop.show(0..3, &[&strangers, &sale]);
-        until(async || shop.state(&request).await != RequestState::Open).await;
-        shop.take(&[&strangers, &sale]).await;
-        assert_eq!(shop.state(&request).await, paid_by(&sale));
-        shop.assert_paid_back(&[&strangers]);
-    }
-}
-
-#[tokio::test]
-async fn a_shop_that_has_lost_its_secret_pays_back_what_it_passed_before_the_label_was_opened() {
-    for is_running in [false, true] {
-        let (mut shop, lane) = (Shop::new().await, tempfile::tempdir().unwrap());
-        let lost = shop.terminal(lane.path(), [7; 32]).open(PRICE, "tea", LONG).await.unwrap();
-        let [sale, again] = [1, 2].map(|payer| shop.just_confirmed(shop.pay(payer, &lost, right)));
-        replace_the_key(&mut shop).await;
-        shop.requests().open(PRICE, "cake", LONG).await.unwrap();
-        shop.take(&[&sale, &again]).await;
-        let running = is_running.then(|| shop.till());
-        shop.show(0..3, &[&sale]);
-        let request = shop.open(LONG).await;
-        until(async || shop.state(&request).await == paid_by(&sale)).await;
-        timeout(PATIENCE, running.unwrap_or_else(|| shop.till()).paid_back()).await.unwrap();
-        shop.assert_paid_back(&[&again]);
-    }
-}
-
-#[tokio::test]
-async fn a_shop_that_has_lost_its_secret_keeps_one_payment_though_nobody_asks_about_the_request() {
-    for is_sale_first in [false, true] {
-        let (mut shop, lane) = (Shop::new().await, tempfile::tempdir().unwrap());
-        let lost = shop.terminal(lane.path(), [7; 32]).open(PRICE, "tea", LONG).await.unwrap();
-        let sale = shop.just_confirmed(shop.pay(1, &lost, right));
-        replace_the_key(&mut shop).await;
-        shop.requests().open(PRICE, "cake", LONG).await.unwrap();
-        if is_sale_first {
-            shop.take(&[&sale]).await;
-        }
-        let request = shop.open(LONG).await;
-        let second = shop.pay(2, &request, right);
-        shop.show(0..3, &[&sale]);
-        shop.take(&[&second]).await;
-        shop.take(&[&sale]).await;
-        shop.take(&[]).await;
-        assert_eq!(shop.state(&request).await, paid_by(&second));
-        shop.assert_paid_back(&[&sale]);
-    }
+    assert!(matches!(till.takings().after(before), Err(Error::OtherTill(_))), "the third would be missed");
+    assert!(till.takings().after(Mark::START).is_ok());
 }
 
 #[tokio::test]
@@ -356,19 +226,36 @@ async fn a_till_that_catches_up_learns_of_lost_history() {
 }
 
 #[tokio::test]
-async fn a_payment_that_came_in_time_pays_another_request_whichever_fast_clocks_are_in_its_receipt() {
+async fn another_codes_payment_pays_a_request_by_its_deadline_whichever_fast_clocks_are_in_its_receipt() {
     let (shop, lane) = (Shop::new().await, tempfile::tempdir().unwrap());
     let later = shop.terminal(lane.path(), [7; 32]).open(PRICE, "tea", LONG).await.unwrap();
     let expires_at = SystemClock.now() + Duration::from_millis(5);
-    for fast in 0..5 {
+    tokio::time::sleep(Duration::from_millis(10)).await;
+    for (fast, deadline) in (0..=QUORUM).flat_map(|fast| [(fast, expires_at), (fast, later.expires_at)]) {
         let clock = |validator| expires_at + Duration::from_secs(if validator < fast { 2 } else { 0 });
-        let sale = shop.confirmed_at(shop.pay(1, &later, right), clock);
+        let sale = shop.confirmed_at(shop.pay(1, &later, |terms| terms.deadline = deadline), clock);
         shop.show(0..3, &[&sale]);
         let disk = tempfile::tempdir().unwrap();
         let terminal = shop.terminal(disk.path(), [7; 32]);
         let request = terminal.open_until(PRICE, "tea", expires_at, LONG).await.unwrap();
-        assert_eq!(terminal.outcome(request.reference).await.unwrap(), paid_by(&sale), "{fast} are fast");
+        let state = if deadline == expires_at { paid_by(&sale) } else { RequestState::Expired };
+        assert_eq!(terminal.outcome(request.reference).await.unwrap(), state, "{fast} are fast");
+        assert_eq!(terminal.standing(request.reference).await.unwrap().sale, paid_by(&sale));
     }
+}
+
+#[tokio::test]
+async fn a_sale_that_a_later_code_has_paid_ends_the_wait_and_cannot_be_given_up() {
+    let (shop, lane) = (Shop::new().await, tempfile::tempdir().unwrap());
+    let requests = shop.requests();
+    let request = requests.open_revocable(PRICE, "tea", LONG).await.unwrap();
+    let lane = shop.terminal(lane.path(), shop.wallet.request_secret());
+    let sale = shop.just_confirmed(shop.pay(1, &lane.open(PRICE, "tea", 2 * LONG).await.unwrap(), right));
+    shop.show(0..3, &[&sale]);
+    let outcome = timeout(PATIENCE, requests.outcome(request.reference)).await.unwrap();
+    assert_eq!(outcome.unwrap(), RequestState::Open);
+    assert_eq!(requests.give_up(request.reference).await.unwrap(), paid_by(&sale));
+    assert!(shop.wallet.payments().unwrap().is_empty());
 }
 
 #[tokio::test]
@@ -394,11 +281,9 @@ async fn a_crash_between_the_moves_of_mended_takings_loses_no_receipt() {
     shop.take(&[&tip]).await;
     let log = files(shop.folder.path()).into_iter().find(|it| it.extension().is_some_and(|it| it == "log"));
     let takings = log.as_ref().unwrap().ancestors().nth(2).unwrap();
-    std::fs::write(takings.join("renumbered"), "").unwrap();
     std::fs::rename(takings, takings.with_extension("new")).unwrap();
     let till = shop.till();
     assert_eq!(till.takings().waiting(), 1);
-    assert!(matches!(till.takings().after(1), Err(Error::OtherTill(_))));
 }
 
 #[test]
@@ -446,40 +331,12 @@ async fn a_snapshot_that_is_handed_a_returned_payment_vouches_for_nothing_and_ke
     let (put_back, [sale, other]) = (shop.snapshot(), [1, 2].map(|payer| shop.pay(payer, &request, right)));
     shop.take(&[&sale, &other]).await;
     put_back();
-    let mut till = Till::open(&shop.folder, shop.network.clone(), shop.sample.account(0), 0).unwrap();
+    let mut till =
+        Till::open(&shop.folder, shop.network.clone(), shop.sample.account(0), Mark::START).unwrap();
     till.accept(&shop.file(&other)).await.unwrap();
     assert_eq!(shop.requests().standing(request.reference).await.unwrap().returned, None);
     assert_eq!(shop.requests().disposition(&other).await.unwrap(), Disposition::Doubtful);
     shop.show(0..3, &[&sale, &other]);
     until(async || shop.state(&request).await == paid_by(&sale)).await;
     shop.assert_paid_back(&[&other]);
-}
-
-#[tokio::test]
-async fn a_folder_from_the_first_key_keeps_one_payment_though_nobody_asks_about_the_request() {
-    for has_sold in [false, true] {
-        let (mut shop, lane) = (Shop::new().await, tempfile::tempdir().unwrap());
-        shop.requests().open(PRICE, "cake", LONG).await.unwrap();
-        if !has_sold {
-            let secrets = files(shop.folder.path()).into_iter().find(|it| it.ends_with("account-open"));
-            std::fs::remove_file(secrets.unwrap()).unwrap();
-        }
-        replace_the_key(&mut shop).await;
-        let (key, purse) = (shop.sample.wallet(9), tempfile::tempdir().unwrap());
-        Wallet::create_for(&purse, shop.sample.account(0), &key).unwrap();
-        let routes = vec![punctual_gateway(shop.sample.clone()).await];
-        let options = WalletOptions { routes, ..WalletOptions::default() };
-        let unspent = archive_routes(&shop.sample, 0, &shop.archives[0])
-            .route("/v1/accounts/{account}/settled", get(async || r#"{"proofs":[],"to":"0","more":false}"#));
-        let archives = vec![archive_at(serve_routes(unspent).await)];
-        let file = NetworkFile { archives, ..shop.network.file().clone() };
-        shop.wallet = Wallet::open(&purse, Arc::new(Network::new(file).unwrap()), options).await.unwrap();
-
-        let lost = shop.terminal(lane.path(), [7; 32]).open(PRICE, "tea", LONG).await.unwrap();
-        let sale = shop.pay(1, &shop.open(LONG).await, right);
-        let second = shop.just_confirmed(shop.pay(2, &lost, right));
-        shop.show(0..3, &[&sale, &second]);
-        shop.take(&[&sale, &second]).await;
-        shop.assert_paid_back(&[&second]);
-    }
 }

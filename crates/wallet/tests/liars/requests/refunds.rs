@@ -63,7 +63,7 @@ async fn archives_that_are_cut_off_do_not_show_that_nothing_went_back_whatever_t
     let (mut till, request) = (shop.till(), shop.open(LONG).await);
     till.accept(&shop.file(&shop.pay(1, &request, right))).await.unwrap();
     let returned = async || {
-        let taking = till.takings().after(0).unwrap().next().await.unwrap();
+        let taking = till.takings().after(Mark::START).unwrap().next().await.unwrap();
         [taking.returned, till.requests().standing(request.reference).await.unwrap().returned]
     };
     shop.show(0..2, &[]);
@@ -86,7 +86,8 @@ async fn a_merchants_refund_cannot_have_the_number_that_turns_a_sale_down() {
 async fn one_customers_wrong_payments_do_not_delay_anothers_pay_back() {
     let shop = Shop::new().await;
     let request = shop.open(LONG).await;
-    let mut till = Till::open(&shop.folder, shop.network.clone(), shop.sample.account(0), 0).unwrap();
+    let mut till =
+        Till::open(&shop.folder, shop.network.clone(), shop.sample.account(0), Mark::START).unwrap();
     let other = shop.pay(2, &request, late);
     for paid in
         (1..=100).map(|by| shop.pay(1, &request, |terms| terms.deadline.0 += by)).chain([other.clone()])

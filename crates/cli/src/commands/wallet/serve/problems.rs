@@ -66,6 +66,7 @@ impl Shop {
             Error::Dead(_) => (StatusCode::CONFLICT, "dead"),
             Error::DailyLimit { .. } => (StatusCode::CONFLICT, "daily_limit"),
             Error::RequestTaken(_) => (StatusCode::CONFLICT, "reference_taken"),
+            Error::DoubtfulPayment(_) => (StatusCode::CONFLICT, "doubtful_payment"),
             Error::BankRefused(_) => (StatusCode::CONFLICT, "bank_refused"),
             Error::NotRevocable => (StatusCode::CONFLICT, "cannot_give_up"),
             Error::NotOpened => (StatusCode::CONFLICT, "unknown_account"),

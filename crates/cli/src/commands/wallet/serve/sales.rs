@@ -9,7 +9,7 @@ use axum::response::IntoResponse;
 use qrcode::QrCode;
 use qrcode::render::svg;
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Amount, PaymentId, PaymentRequest, Retry, Timestamp};
+use tallyline_protocol::{PaymentId, PaymentRequest, Retry, Timestamp};
 use tallyline_service::Problem;
 use tallyline_service::http::{Json, Path, Query};
 use tallyline_wallet::{Disposition, Mark, RequestState, Standing};
@@ -49,7 +49,10 @@ pub struct Sale {
     expires_at: Timestamp,
     /// `open`, `paid`, `expired` or `given_up`. It is `unknown` if its time is up, and most archives have lost that part of history.
     state: &'static str,
-    /// The payment that paid it.
+    /// Whether this code or any other for the label has been paid. One that outlives this code leaves it unpaid.
+    sale_paid: bool,
+    /// The payment that the shop keeps. It is null for a paid sale while the till has two and neither has gone back, or while too
+    /// few archives answer about one from before the server started.
     #[schema(value_type = Option<String>)]
     payment: Option<PaymentId>,
     /// How much of that has gone back. It is null if too few archives answered.
@@ -92,7 +95,7 @@ pub struct Events {
     params(("label" = String, Path, description = "Your name for the sale, such as an order's number")),
     responses(
         (status = 200, description = "The sale", body = Sale),
-        (status = "default", description = "`reference_taken` if the label has another amount, or `unknown_account`", body = Problem, content_type = "application/problem+json"),
+        (status = "default", description = "`reference_taken` if the label has another amount, `doubtful_payment` if it may have been paid under a lost secret, or `unknown_account`", body = Problem, content_type = "application/problem+json"),
     )
 )]
 pub async fn open(
@@ -106,7 +109,7 @@ pub async fn open(
     Ok(shop.sale(&label, request, standing))
 }
 
-/// A sale. With `wait_s`, it answers as soon as the sale is no longer open.
+/// A sale. With `wait_s`, it answers as soon as the sale is no longer open, or another code has paid it.
 #[utoipa::path(get, path = "/v1/sales/{label}", operation_id = "show_sale", params(("label" = String, Path), Waiting), responses(
     (status = 200, description = "The sale", body = Sale),
     (status = "default", description = "`unknown_sale`", body = Problem, content_type = "application/problem+json"),
@@ -130,12 +133,12 @@ pub async fn give_up(State(shop): Shared, Path(label): Path<String>) -> Result<J
     let give_up = async {
         let request = shop.requests.find(&label).await?;
         let state = shop.requests.give_up(request.reference).await?;
-        Ok(shop.sale(&label, request, Standing { state, returned: Some(Amount(0)), holdup: None }))
+        Ok((state, shop.sale(&label, request, shop.requests.standing_after(request.reference, state).await?)))
     };
-    let sale = give_up.await.map_err(|error| shop.problem(error))?;
-    let Some(payment) = sale.payment else { return Ok(sale) };
+    let (state, sale) = give_up.await.map_err(|error| shop.problem(error))?;
+    let RequestState::Paid(_) = state else { return Ok(sale) };
     Err(Problem::new(StatusCode::CONFLICT, "already_paid", Retry::No, "the sale is paid; refund it")
-        .with("payment", payment))
+        .with("payment", sale.payment))
 }
 
 /// A sale's QR code.
@@ -185,21 +188,15 @@ pub async fn events(
 impl Shop {
     fn sale(&self, label: &str, request: PaymentRequest, standing: Standing) -> Json<Sale> {
         let PaymentRequest { amount, reference, expires_at, .. } = request;
-        let (state, payment) = match standing.state {
-            RequestState::Open => ("open", None),
-            RequestState::Paid(id) => ("paid", Some(id)),
-            RequestState::Expired => ("expired", None),
-            RequestState::GivenUp => ("given_up", None),
-            RequestState::Unknown => ("unknown", None),
-        };
         Json(Sale {
             label: label.to_owned(),
             uri: request.to_uri(&self.network),
             amount: Minor(amount),
             reference: reference.to_string(),
             expires_at,
-            state,
-            payment,
+            state: standing.state.name(),
+            sale_paid: standing.is_sale_paid(),
+            payment: standing.payment(),
             returned: standing.returned.map(Minor),
             holdup: standing.holdup.map(|holdup| holdup.to_string()),
         })
