@@ -1,14 +1,17 @@
 import { deepEqual, equal } from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { test } from "node:test";
+import { type TestContext, test } from "node:test";
 import { parseAccount, parseRequest, SecretKey } from "@tallyline/sdk";
 import type { Page } from "playwright-core";
 import decodeQR from "qr/decode.js";
 import { Devnet, eventually, PATIENCE_MS } from "../../sdk/typescript/test/devnet.js";
 import { launch } from "./browser.js";
 
-test("the SDK's checkout example: requested, paid, refunded", { timeout: 5 * PATIENCE_MS }, async (t) => {
+const shows = (page: Page, text: string) => page.getByText(text).waitFor();
+const press = (page: Page, name: string) => page.getByRole("button", { name }).click();
+
+async function openShop(t: TestContext) {
   const browser = await launch();
   t.after(() => browser.close());
   const devnet = await Devnet.start();
@@ -29,13 +32,21 @@ test("the SDK's checkout example: requested, paid, refunded", { timeout: 5 * PAT
     return page.on("pageerror", (error) => faults.push(error.message));
   };
   const [till, phone] = [await device(), await device()];
-  const shows = (page: Page, text: string) => page.getByText(text).waitFor();
-  const press = (page: Page, name: string) => page.getByRole("button", { name }).click();
   await till.clock.install();
   await Promise.all([till.goto(url), phone.goto(`${url}phone`)]);
   await shows(phone, "100.00 EUR");
+  /** Another device with the shop's key. */
+  const openOffice = async () => {
+    const seed = await till.evaluate((name) => localStorage[name], `${devnet.network.id}/shop`);
+    return devnet.wallet(new SecretKey(seed), { bank: 1 });
+  };
+  return { devnet, url, faults, till, phone, openOffice };
+}
 
-  // A double click opens two requests. The first is never shown again, not even when it expires.
+test("the SDK's checkout example: requested, paid, refunded", { timeout: 5 * PATIENCE_MS }, async (t) => {
+  const { devnet, url, faults, till, phone, openOffice } = await openShop(t);
+
+  // A double click opens one order.
   await till.getByRole("button", { name: "New order" }).evaluate((button: HTMLElement) => {
     button.click();
     button.click();
@@ -109,9 +120,48 @@ test("the SDK's checkout example: requested, paid, refunded", { timeout: 5 * PAT
   const link = (await till.getByRole("link").getAttribute("href")) ?? "";
   const paid = await second.payRequest(decodeURIComponent(link.replace("phone#", "")));
   await shows(till, "Paid, and final");
-  const seed = await till.evaluate((name) => localStorage[name], `${devnet.network.id}/shop`);
-  const office = await devnet.wallet(new SecretKey(seed), { bank: 1 });
+  const office = await openOffice();
   await eventually("it is refunded", () => office.refund(paid, { number: 1 }).catch(() => false));
   await shows(till, "Refunded 12.50 EUR");
+  deepEqual(faults, []);
+});
+
+test("the checkout's cashier hears of a late sale and of a refund that failed", {
+  timeout: 5 * PATIENCE_MS,
+}, async (t) => {
+  const { devnet, url, faults, till, phone, openOffice } = await openShop(t);
+  await press(till, "New order");
+  await shows(till, "Scan to pay");
+  await phone.goto(url + (await till.getByRole("link").getAttribute("href")));
+  await devnet.pausing("validator", [0, 1], async () => {
+    await press(phone, "Pay 12.50 EUR");
+    await shows(phone, "may still go through");
+    await till.clock.fastForward(125_000);
+    await till.getByText("Scan to pay").waitFor({ state: "hidden" });
+    equal(await till.getByRole("button", { name: "New order" }).isVisible(), false);
+    await press(till, "Put it aside");
+    await till.clock.setSystemTime(Date.now());
+    await press(till, "New order");
+    await till.reload();
+    await till.getByRole("status").getByText("Scan to pay").waitFor();
+  });
+  await press(till, "Paid, and final");
+  await till.getByRole("status").getByText("Paid, and final").waitFor();
+
+  // The shop has spent the money, so the refund fails. No later news of the sale hides that.
+  const [office, supplier] = [await openOffice(), await devnet.wallet(await devnet.customer())];
+  await eventually("it is credited", async () => (await office.balance().catch(() => 0n)) === 11_250n);
+  await office.pay({ payee: supplier.account, amount: 11_250n, reference: "stock" });
+  await press(till, "Refund all");
+  await shows(till, "The refund has not gone through");
+  await till.reload();
+  await shows(till, "The refund has not gone through");
+
+  await eventually("the shop has money", () =>
+    supplier.pay({ payee: office.account, amount: 1250n, reference: "back" }),
+  );
+  await eventually("it is credited", async () => (await office.balance().catch(() => 0n)) === 1250n);
+  await press(till, "Refund all");
+  await Promise.all([shows(till, "Refunded 12.50 EUR"), shows(phone, "100.00 EUR")]);
   deepEqual(faults, []);
 });

@@ -1,18 +1,9 @@
-// The merchant's side: one request for each order, its outcome, and refunds.
+// The merchant's side: one order on the screen, and below it those that were put aside before they had ended.
 
-import { BrowserJournal, type Outcome, qrCode, Till, type Wallet } from "@tallyline/sdk";
-import { network, openWallet, waitOf } from "./device.js";
-import { element, explaining, onClick, show, showError } from "./view.js";
-
-const PRICE = 1250n;
-const PART = 250n;
-const EXPIRES_IN_MS = 120_000;
-const LOOK_AGAIN_MS = 1000;
-const UNPAID = {
-  expired: "Expired. It can no longer be paid.",
-  given_up: "Given up. Any payment for it goes back.",
-  unknown: "It can no longer be paid. The archives cannot say whether it was, so ask for the receipt.",
-};
+import { BrowserJournal, qrCode, Till, type Wallet } from "@tallyline/sdk";
+import { network, openWallet } from "./device.js";
+import { Order, PART, PRICE, type Saved } from "./order.js";
+import { element, onClick, show, showError } from "./view.js";
 
 async function run(wallet: Wallet): Promise<void> {
   const till = await Till.open({
@@ -24,76 +15,65 @@ async function run(wallet: Wallet): Promise<void> {
     onCutOff: (isCutOff) => element("cut-off").toggleAttribute("hidden", !isCutOff),
   });
 
-  const order = `${wallet.account}/order`;
+  const key = `${wallet.account}/orders`;
+  const saved: { shown?: string; orders: Saved[] } = JSON.parse(localStorage[key] ?? '{"orders": []}');
+  const orders = new Set(saved.orders.map((it) => new Order(it, till, wallet, render)));
+  let shown = [...orders].find((it) => it.saved.reference === saved.shown);
+  const rows = new Map<Order, HTMLElement>();
 
-  /** Opening a request again gives the first, so this also takes up an order after a reload. */
-  async function sell(reference: string) {
-    // Another order may begin while this one waits, and the screen is then that one's.
-    const isShown = () => localStorage[order] === reference;
-    const say: typeof show = (...line) => isShown() && show(...line);
-    const { uri, expiresAt } = await explaining(
-      till.request({ amount: PRICE, reference, expiresInMs: EXPIRES_IN_MS }),
-      () => say("", "wait", "Waiting for the bank to say that the account is open"),
-    );
-    if (!isShown()) return;
-    element("code").innerHTML = qrCode(uri);
-    element("link").setAttribute("href", `phone#${encodeURIComponent(uri)}`);
-    const expiry = new Date(Number(expiresAt / 1000n));
-    const explain = () =>
-      Date.now() < expiry.getTime()
-        ? say("open", "wait", `Scan to pay, by ${expiry.toLocaleTimeString()}`)
-        : say(
-            "",
-            "wait",
-            till.holdup(reference)?.message ??
-              "Its time is up. Waiting for the archives to prove that it was not paid.",
-          );
-    explain();
-
-    /** The till asks the archives what has gone back, so a refund shows after a reload, and whichever device made it. */
-    function showOutcome(outcome: Outcome) {
-      if (outcome.state !== "paid") return say("", "bad", UNPAID[outcome.state]);
-      const { returned } = outcome;
-      if (returned === null)
-        return say("paid", "wait", "The money came. No archive can say whether it was refunded.");
-      if (returned === 0n) return say("paid", "good", "Paid, and final");
-      say(returned < PRICE ? "paid" : "", "good", `Refunded ${network.format(returned)}`);
+  /** An order leaves the screen for good only once the cashier has seen how it ended. Until then it is put aside. */
+  function turnTo(next?: Order) {
+    if (shown?.hasEnded) {
+      shown.dismiss();
+      orders.delete(shown);
     }
+    shown = next;
+    render();
+  }
 
-    const outcome = await explaining(till.outcome(reference), explain);
-    showOutcome(outcome);
-    if (outcome.state !== "paid" || !isShown()) return;
-
-    let shown: string | undefined = JSON.stringify(outcome);
-    // Each button has a number of its own, so pressing it twice refunds once.
-    const refund = (number: number, amount?: bigint) => async () => {
-      await explaining(wallet.refund(outcome.id, { number, amount }), () =>
-        say("paid", "wait", waitOf(wallet)),
-      );
-      shown = undefined;
-    };
-    onClick("refund-part", refund(1, PART));
-    onClick("refund-rest", refund(2));
-
-    // Another device may refund it too. Only news is shown, so that an error or a refund's wait stays on the screen.
-    while (isShown()) {
-      await new Promise((resolve) => setTimeout(resolve, LOOK_AGAIN_MS));
-      const latest = await till.outcome(reference);
-      if (JSON.stringify(latest) !== shown) showOutcome(latest);
-      shown = JSON.stringify(latest);
+  function render() {
+    localStorage[key] = JSON.stringify({
+      shown: shown?.saved.reference,
+      orders: [...orders].map((it) => it.saved),
+    });
+    show(...(shown?.line ?? ["ended", "wait", ""]));
+    const uri = shown?.request?.uri;
+    if (uri && element("code").dataset.uri !== uri) {
+      Object.assign(element("code"), { innerHTML: qrCode(uri) }).dataset.uri = uri;
+      element("link").setAttribute("href", `phone#${encodeURIComponent(uri)}`);
+    }
+    for (const [order, row] of rows) row.hidden = order === shown || !orders.has(order);
+    for (const order of [...orders].filter((it) => it !== shown)) {
+      const [row, [, tone, text]] = [
+        rows.get(order) ?? element("aside").appendChild(document.createElement("button")),
+        order.line,
+      ];
+      Object.assign(row, {
+        className: tone,
+        textContent: `${order.saved.name}: ${text}`,
+        onclick: () => turnTo(order),
+      });
+      rows.set(order, row);
     }
   }
 
   element("price").textContent = network.format(PRICE);
   element("refund-part").textContent = `Refund ${network.format(PART)}`;
-  // A refund may have been on its way when the page was closed.
-  await explaining(wallet.resume(), () => show("", "wait", `A refund is on its way. ${waitOf(wallet)}`));
-  onClick("new-order", () => {
-    localStorage[order] = crypto.randomUUID();
-    show("", "wait", "Opening the order");
-    return sell(localStorage[order]);
+  onClick("refund-part", async () => shown?.refund(1, PART));
+  onClick("refund-rest", async () => shown?.refund(2));
+  onClick("put-aside", async () => shown?.hasEnded || turnTo());
+  onClick("new-order", async () => {
+    // The second click of a double click finds the new order on the screen.
+    if (shown && !shown.hasEnded) return;
+    const name = `Order of ${new Date().toLocaleTimeString()}`;
+    const order = new Order({ reference: crypto.randomUUID(), name }, till, wallet, render);
+    orders.add(order);
+    turnTo(order);
   });
-  if (localStorage[order]) await sell(localStorage[order]);
+  render();
+  setInterval(render, 1000);
+  // A refund may have been on its way when the page was closed.
+  await wallet.resume();
 }
 
 openWallet("shop", 1).then(run).catch(showError);

@@ -2,7 +2,10 @@
 
 export const element = (id: string) => document.getElementById(id) as HTMLElement;
 
-export function show(stage: string | undefined, tone: "good" | "wait" | "bad", text: string): void {
+type Tone = "good" | "wait" | "bad";
+export type Line = [stage: string, tone: Tone, text: string];
+
+export function show(stage: string | undefined, tone: Tone, text: string): void {
   if (stage !== undefined) element("screen").dataset.stage = stage;
   Object.assign(element("status"), { className: tone, textContent: text });
 }
