@@ -1,4 +1,4 @@
-//! Finding a peer again soon after the path to it has lost packets.
+//! Reaching a peer, and finding it again soon after the path to it has lost packets.
 //!
 //! TCP doubles its wait after each loss, so a connection stays silent for seconds after the path is mended. A new one works at
 //! once. But a peer that is only slow, overloaded or paused is silent too, and replacing its link would add to its work. Its
@@ -10,9 +10,13 @@ use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
+
+use crate::names::resolve;
 
 /// How long a peer's machine may stay silent before the link fails, and how long a handshake may take.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
@@ -21,6 +25,7 @@ const INTERVAL: Duration = Duration::from_millis(200);
 /// In the last of so many intervals, the kernel repeats the first attempt. They are counted and not timed, so that a stall of this
 /// process does not pass for a loss.
 const INTERVALS_TO_KERNEL_RETRY: usize = 5;
+/// Shorter than the kernel's later retries, so that a healed partition is soon found by a fresh attempt.
 const MAX_INTERVALS: usize = 10;
 /// How many calls must fail before a peer counts as lost. Time alone does not show that, since this process may have stalled.
 const FAILURES_OF_A_LOST_PEER: usize = 3;
@@ -67,16 +72,45 @@ impl Activity {
     }
 }
 
-/// Connects to the first of `addresses` that takes it, and says whether an attempt was lost.
+/// Connects to `host:port`, at whichever of the host's addresses takes it first.
+pub(crate) async fn reach(address: &str) -> io::Result<TcpStream> {
+    race(resolve(address).await?).await
+}
+
+/// Happy Eyeballs (RFC 8305): the two families take turns, and an address is tried once the last has failed or had its interval.
+pub(crate) async fn race(addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
+    let mut counts = [0, 0];
+    let mut ranked = Vec::from_iter(addresses.into_iter().map(|address| {
+        let count = &mut counts[usize::from(address.is_ipv6())];
+        *count += 1;
+        (*count, address)
+    }));
+    ranked.sort_by_key(|&(turn, _)| turn);
+    let (mut untried, mut attempts) = (ranked.into_iter(), FuturesUnordered::new());
+    let mut failure = io::Error::new(ErrorKind::NotFound, "the host has no address");
+    loop {
+        attempts.extend(untried.next().map(|(_, address)| dial(address)));
+        tokio::select! {
+            ended = attempts.next() => match ended {
+                Some((Ok(socket), _)) => return Ok(socket),
+                Some((Err(error), _)) => failure = error,
+                None => return Err(failure),
+            },
+            () = sleep(INTERVAL), if untried.len() > 0 => {}
+        }
+    }
+}
+
+/// Connects to one address, and says whether an attempt was lost.
 ///
 /// The first attempt is kept, for a peer that is far away. Each later one replaces the last, so this holds two sockets at most.
-pub(crate) async fn dial(addresses: &[SocketAddr]) -> (io::Result<TcpStream>, bool) {
-    let mut first = pin!(TcpStream::connect(addresses));
+async fn dial(address: SocketAddr) -> (io::Result<TcpStream>, bool) {
+    let mut first = pin!(TcpStream::connect(address));
     for interval in 1..=MAX_INTERVALS {
         tokio::select! {
             biased;
             outcome = &mut first => return (outcome, interval >= INTERVALS_TO_KERNEL_RETRY),
-            outcome = TcpStream::connect(addresses), if interval > 1 => return (outcome, true),
+            outcome = TcpStream::connect(address), if interval > 1 => return (outcome, true),
             () = sleep(INTERVAL) => {}
         }
     }
@@ -93,7 +127,7 @@ pub(crate) async fn stranded(activity: &Activity, peer: SocketAddr) {
         sleep(2 * INTERVAL).await;
         let (mut was_cut, mut failures, began) = (false, 0, Instant::now());
         while is_silent() {
-            let (outcome, was_lost) = dial(&[peer]).await;
+            let (outcome, was_lost) = dial(peer).await;
             let is_cut = outcome.is_err_and(|error| is_unreachable(&error));
             was_cut |= was_lost || is_cut;
             failures += usize::from(is_cut);

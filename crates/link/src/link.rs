@@ -8,16 +8,14 @@ use std::time::Duration;
 use rustls::pki_types::ServerName;
 use tallyline_protocol::{PublicKey, SecretKey};
 use tokio::io::BufReader;
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::{TlsConnector, TlsStream};
 
-use crate::dial::{self, PATIENCE, dial};
+use crate::dial::{self, PATIENCE, reach};
 use crate::tls::Stream;
 use crate::{Awaited, Error, Receiver, Result, Sender, Slot, VERSION, sender, tcp, tls, version};
 
-/// Shorter than the kernel's later SYN retries, so that a healed partition is found by a fresh attempt soon.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// rustls reads 4 kB at a time, so without a buffer beneath it a bundle would cost several system calls.
 const READ_BUFFER_BYTES: usize = 64 << 10;
 
@@ -56,8 +54,10 @@ pub(crate) async fn connect_as(
 ) -> Result<Link> {
     // Set up TLS before dialling. The first set-up in a process is slow, and the server's deadline runs from the connection.
     let connector = TlsConnector::from(tls::client(expect, identity, own_version));
-    let dialing = async { dial(&Vec::from_iter(lookup_host(address).await?)).await.0 };
-    let socket = timeout(CONNECT_TIMEOUT, dialing).await.map_err(|_| Error::TimedOut)??;
+    let socket = reach(address).await.map_err(|error| match error.kind() {
+        io::ErrorKind::TimedOut => Error::TimedOut,
+        _ => Error::Io(error),
+    })?;
     let peer_address = socket.peer_addr()?;
     let name = ServerName::from(peer_address.ip());
     let handshake = connector.connect(name, prepare(socket)?);
@@ -79,7 +79,7 @@ pub(crate) async fn connect_as(
 
 /// Whether anything takes a connection at `address`. The machine of a process that hangs still does.
 pub async fn is_in_reach(address: &str) -> bool {
-    matches!(timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await, Ok(Ok(_)))
+    reach(address).await.is_ok()
 }
 
 pub(crate) fn prepare(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {

@@ -154,8 +154,16 @@ impl Slots {
 
     /// A place for a connection from `address`, unless nobody has to give way to it.
     pub fn take(&self, address: IpAddr) -> Option<Slot> {
+        self.take_up_to(if source(address).is_loopback() { self.0.capacity } else { self.0.share }, address)
+    }
+
+    /// The same for the operator's own proxy, which stands for many clients, and so may have more than one address's share.
+    pub fn take_for_proxy(&self, address: IpAddr) -> Option<Slot> {
+        self.take_up_to(self.0.capacity, address)
+    }
+
+    fn take_up_to(&self, share: usize, address: IpAddr) -> Option<Slot> {
         let (table, address) = (&self.0, source(address));
-        let share = if address.is_loopback() { table.capacity } else { table.share };
         let mut taken = table.taken.lock();
         let own = Prefix::of(address, ADDRESS);
         if taken.count(own) >= share {
@@ -316,6 +324,13 @@ impl Drop for Slot {
 #[cfg(test)]
 mod requests {
     use super::*;
+
+    #[test]
+    fn a_proxy_may_have_every_place_and_another_address_a_quarter() {
+        let (slots, address) = (Slots::idle_after(8, Duration::MAX), IpAddr::from([192, 0, 2, 1]));
+        assert_eq!(Vec::from_iter((0..9).filter_map(|_| slots.take(address))).len(), 2);
+        assert_eq!(Vec::from_iter((0..9).filter_map(|_| slots.take_for_proxy(address))).len(), 8);
+    }
 
     #[test]
     fn an_address_that_holds_every_place_for_requests_gives_way_only_to_another() {

@@ -1,10 +1,11 @@
 //! The socket options that every Tallyline connection uses, HTTP included.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::fd::AsFd;
 use std::time::Duration;
 
+use rustix::io::Errno;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket};
 
@@ -15,8 +16,21 @@ const UNSENT_BYTES: u32 = 128 << 10;
 pub const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
 
 /// Listens on `address`, even while a killed predecessor's connections linger there.
+///
+/// `[::]` is every address of both families, whatever the system's default. On a machine without IPv6 that is every one of IPv4.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let socket = match if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() } {
+        Err(error)
+            if Errno::from_io_error(&error) == Some(Errno::AFNOSUPPORT)
+                && address.ip() == Ipv6Addr::UNSPECIFIED =>
+        {
+            return listen((Ipv4Addr::UNSPECIFIED, address.port()).into());
+        }
+        socket => socket?,
+    };
+    if address.is_ipv6() {
+        SockRef::from(&socket).set_only_v6(false)?;
+    }
     socket.set_reuseaddr(true)?;
     socket
         .bind(address)

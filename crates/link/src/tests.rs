@@ -153,3 +153,26 @@ async fn a_client_without_alpn_is_of_version_1() {
     client.write_all(&[0, 0, 0, 1, 7]).await.unwrap();
     assert_names_both(&Receiver::new(client, 16).frame().await.unwrap_err(), 1, VERSION);
 }
+
+/// A listener whose queue is full drops attempts to connect, as a firewall does.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_host_is_reached_at_its_last_address_though_the_others_are_silent_or_refuse() {
+    let port = || {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind("127.0.0.1:0".parse().unwrap()).map(|()| socket).unwrap()
+    };
+    let (silent, refusing, open) = (port().listen(0).unwrap(), port(), port().listen(8).unwrap());
+    let [silent, refusing, open] =
+        [silent.local_addr(), refusing.local_addr(), open.local_addr()].map(Result::unwrap);
+    let _fills_the_queue = TcpStream::connect(silent).await.unwrap();
+    let socket = crate::dial::race(vec![silent, refusing, silent, open]).await.unwrap();
+    assert_eq!(socket.peer_addr().unwrap(), open);
+    assert!(crate::dial::race(vec![silent, refusing]).await.is_err());
+}
+
+#[tokio::test]
+async fn a_listener_on_every_address_takes_ipv4_too() {
+    let listener = crate::tcp::listen("[::]:0".parse().unwrap()).unwrap();
+    assert!(crate::is_in_reach(&format!("127.0.0.1:{}", listener.local_addr().unwrap().port())).await);
+}

@@ -227,7 +227,7 @@ fn a_bank_with_no_certificate_keeps_its_token_off_the_network() {
     };
     let (plain, secure) = (init("plain", ""), init("secure", "--tls-certificate c --tls-key k"));
     assert!(plain.contains("127.0.0.1:7501") && plain.contains("https://b:7501"), "{plain}");
-    assert!(secure.contains("0.0.0.0:7501") && secure.contains("https://b:7501"), "{secure}");
+    assert!(secure.contains("[::]:7501") && secure.contains("https://b:7501"), "{secure}");
 }
 
 #[test]

@@ -397,9 +397,10 @@ impl Host {
     fn interface(&self) -> IpAddr {
         match self.name.trim_matches(['[', ']']).parse::<IpAddr>() {
             Ok(ip) if ip.is_loopback() => ip,
-            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            Ok(IpAddr::V4(_)) => Ipv4Addr::UNSPECIFIED.into(),
             _ if self.name == "localhost" => Ipv4Addr::LOCALHOST.into(),
-            _ => Ipv4Addr::UNSPECIFIED.into(),
+            // A name may have addresses of both families, and this takes both.
+            _ => Ipv6Addr::UNSPECIFIED.into(),
         }
     }
 
