@@ -1,5 +1,7 @@
 # A confirmed payment was in no statement with a cut-off
 
+Its rule for false dates [has been superseded](../readers/false-dates-and-cut-offs.md).
+
 **Found by** a tester of readers, archives and settlement (a model).
 
 **How it showed.** A validator's clock had once leapt a year, and a payment's quorum needed its vote. Three `settle --until` runs left the payment out, and said nothing.

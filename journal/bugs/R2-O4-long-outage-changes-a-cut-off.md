@@ -1,5 +1,7 @@
 # An outage of over an hour moved a payment into an earlier cut-off
 
+Its rule for false dates [has been superseded](../readers/false-dates-and-cut-offs.md).
+
 **Found by** a tester of the operator's tools (a model). M11's fix brought it.
 
 **How it showed.** A payment lacked one vote at the cut-off, and was confirmed in a later round 62 minutes on. `settle --until` left it out before that, and took it afterwards. Every clock was right.

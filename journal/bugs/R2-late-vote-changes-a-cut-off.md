@@ -1,5 +1,7 @@
 # A late vote took a payment out of its cut-off
 
+Its rule for false dates [has been superseded](../readers/false-dates-and-cut-offs.md).
+
 **Found by** a tester of the bank's fixes (a model). M11's fix brought it.
 
 **How it showed.** One validator's clock had leapt, and another was paused over a payment and the cut-off. `settle --until` took the payment. Run again after the second had woken, it left it out.

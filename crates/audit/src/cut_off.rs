@@ -1,4 +1,7 @@
 //! A cut-off: what counts as final before a time, and how far the logs can show that.
+//!
+//! Two runs must give the same payments, or one of them must refuse. So nothing here reads a clock, and a log whose dates are
+//! false is not taken to have passed the cut-off while it can still get a vote that would count.
 
 use tallyline_protocol::{
     Choice, Confirmation, MAX_ISSUED_AHEAD, MAX_LIFETIME, Network, Quorum, Receipt, Round, Tally, Timestamp,
@@ -15,8 +18,12 @@ pub struct CutOff<'a> {
     pub(crate) time: Timestamp,
     /// Only a seal of that time or later shows that a log has no more votes before it. That every source ends there shows nothing.
     pub(crate) short: ValidatorSet,
+    /// The logs that have leapt over it. Nothing shows on which side of it their later votes were cast, so those count as before.
+    pub(crate) leapt: ValidatorSet,
+    /// Whether a quorum has reached the date to which one of them leapt, so that it may only have been down.
+    may_be_downtime: bool,
     pub(crate) newest: &'a Cut,
-    /// A time that is known to have come.
+    /// A time that a quorum of the logs has reached.
     present: Timestamp,
 }
 
@@ -26,12 +33,14 @@ impl<'a> CutOff<'a> {
         let heads = newest.timestamps();
         let short =
             network.validators().map(|(validator, _)| validator).filter(|it| heads[it.as_usize()] < time);
-        Self { time, short: short.collect(), newest, present: newest.quorum_time(network) }
-    }
-
-    /// The same for someone whose clock says `now`, since the logs may be an old copy.
-    pub fn seen_at(self, now: Timestamp) -> Self {
-        Self { present: self.present.max(now), ..self }
+        Self {
+            time,
+            short: short.collect(),
+            leapt: ValidatorSet::default(),
+            may_be_downtime: false,
+            newest,
+            present: newest.quorum_time(network),
+        }
     }
 
     /// Whether every log is known up to it.
@@ -46,7 +55,10 @@ impl<'a> CutOff<'a> {
             self.newest.heads[it.as_usize()].is_none_or(|head| head.header.timestamp <= last_vote)
         };
         let unknown: ValidatorSet = self.short.iter().filter(may_vote).collect();
+        let may_still_come = self.present <= last_vote.min(self.last_first_vote());
         tally.counts().any(|count| {
+            let unknown =
+                if count.round != Round::FIRST || may_still_come { unknown | self.leapt } else { unknown };
             let [yes, no] = [Choice::Yes, Choice::No].map(|choice| tally.voters(count.round, choice));
             (yes | (unknown - no)).len() >= quorum.size()
         })
@@ -56,38 +68,50 @@ impl<'a> CutOff<'a> {
     /// receipt could show that. `lost_by` have lost its bundle.
     pub(crate) fn hangs_on_a_receipt(&self, quorum: Quorum, tally: &Tally, lost_by: ValidatorSet) -> bool {
         tally.counts().any(|count| {
-            let possible = tally.voters(count.round, Choice::Yes) | self.short | lost_by;
+            let possible = tally.voters(count.round, Choice::Yes) | self.short | self.leapt | lost_by;
             possible.len() + quorum.byzantine() >= quorum.size()
         })
     }
 
-    /// `cut`, with all the rest of each log whose very next date is too late to be true of a first vote on a payment made in time.
-    /// `None` if no log is so, or if most are, which is an outage.
-    pub(crate) fn past_leaps(&self, cut: &Cut, source: &dyn Source) -> Result<Option<Cut>, Error> {
-        let (mut wider, latest_true) = (cut.clone(), self.time + MAX_LIFETIME + MAX_ISSUED_AHEAD);
-        let mut leapt = 0;
+    /// No payment that was made in time can truly get a yes of the first round after this.
+    fn last_first_vote(&self) -> Timestamp {
+        self.time + MAX_LIFETIME + MAX_ISSUED_AHEAD
+    }
+
+    /// Notes the logs that have leapt, which are those whose first date beyond `cut` is after [`Self::last_first_vote`]. If most
+    /// logs are so, that is an outage, and none has.
+    pub(crate) fn with_leaps(self, cut: &Cut, source: &dyn Source) -> Result<Self, Error> {
+        let (mut leapt, mut may_be_downtime) = (ValidatorSet::default(), false);
         for &head in self.newest.heads.iter().flatten() {
             let (validator, end) = (head.header.validator, cut.end(head.header.validator));
             if self.newest.stretches(validator).any(|stretch| stretch.contains(&end)) {
                 let next = source.records(validator, end).and_then(|mut records| records.next().transpose());
                 let next = next.map_err(|fault| fault.at(validator, end))?;
-                if next.is_some_and(|record| record.seal.header.timestamp > latest_true) {
-                    wider.heads[validator.as_usize()] = Some(head);
-                    leapt += 1;
+                if let Some(date) =
+                    next.map(|it| it.seal.header.timestamp).filter(|&it| it > self.last_first_vote())
+                {
+                    may_be_downtime |= date <= self.present + MAX_ISSUED_AHEAD;
+                    leapt.insert(validator);
                 }
             }
         }
-        Ok((wider != *cut && 2 * leapt <= cut.heads.len())
-            .then(|| wider.with_gaps_of(self.newest).following(cut)))
+        Ok(if 2 * leapt.len() <= cut.heads.len() { Self { leapt, may_be_downtime, ..self } } else { self })
     }
 
-    /// Whether a verified receipt's votes were all cast before it.
+    /// `cut`, with all the rest of each log that has leapt. `None` if none has.
+    pub(crate) fn past_leaps(&self, cut: &Cut) -> Option<Cut> {
+        let mut wider = cut.clone();
+        self.leapt.iter().for_each(|it| wider.heads[it.as_usize()] = self.newest.heads[it.as_usize()]);
+        (wider != *cut).then(|| wider.with_gaps_of(self.newest).following(cut))
+    }
+
+    /// Whether a verified receipt's votes all count as cast before it.
     ///
-    /// The true dates of a payment's first votes lie within its lifetime of each other. A later round has no deadline, so only the present
-    /// bounds its dates. One that is further ahead comes from a liar, or from a clock that once leapt, and counts for nothing: it would keep
-    /// the payment out of every statement until that date.
+    /// A yes of the first round cannot be cast after its payment's deadline, so a later date counts as that deadline. Otherwise a
+    /// liar could keep the payment out of every statement. A later round has no deadline, so a leap counts there only while it
+    /// cannot be downtime. After that, a payment that needs it stays open, since an earlier run may have taken it.
     ///
-    /// `is_confirmed_past_leaps` is about [`Self::past_leaps`], which cannot tell a later round's leap from a validator's downtime.
+    /// `is_confirmed_past_leaps` is about [`Self::past_leaps`].
     pub(crate) fn admits(
         &self,
         receipt: &Receipt,
@@ -95,9 +119,10 @@ impl<'a> CutOff<'a> {
         is_confirmed_past_leaps: bool,
     ) -> bool {
         let is_first = confirmation.round() == Round::FIRST;
-        let latest_true =
-            if is_first { confirmation.timestamp() } else { self.present } + MAX_LIFETIME + MAX_ISSUED_AHEAD;
-        is_first && is_confirmed_past_leaps
-            || receipt.0.votes().all(|vote| vote.timestamp < self.time || vote.timestamp > latest_true)
+        let leaps_count = is_first || !self.may_be_downtime;
+        let is_in_time = |date, voter| date < self.time || leaps_count && self.leapt.contains(voter);
+        leaps_count && is_confirmed_past_leaps
+            || is_first && receipt.payment().terms.deadline < self.time
+            || receipt.0.votes().all(|vote| is_in_time(vote.timestamp, vote.validator))
     }
 }

@@ -89,6 +89,10 @@ pub enum Error {
     )]
     OpenAtCutOff { validator: ValidatorIndex, id: PaymentId },
     #[error(
+        "the dates of validator {validator} have leapt over the cut-off, and whether payment {id} was final by then depends on when it votes"
+    )]
+    UndatedAtCutOff { validator: ValidatorIndex, id: PaymentId },
+    #[error(
         "{archive} has given no answer about payment {id}, and may have the only receipt that makes it final before the cut-off"
     )]
     UnheardAtCutOff { archive: String, id: PaymentId },

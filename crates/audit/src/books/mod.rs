@@ -121,17 +121,18 @@ impl<'a> Books<'a> {
         let from = self.cut();
         let cut = &cut.following(&from);
         let claims = draft::claims(network, (&from, cut), source, progress)?;
-        let short = cut_off.and_then(|cut_off| cut_off.short.iter().next());
-        if inquiry.is_some() || short.is_some() {
+        let cut_off = cut_off.map(|cut_off| cut_off.with_leaps(cut, source)).transpose()?;
+        let unknown = cut_off.and_then(|cut_off| cut_off.short.iter().chain(cut_off.leapt.iter()).next());
+        if inquiry.is_some() || unknown.is_some() {
             let by = if cut_off.is_some() { u64::MAX } else { self.register.next_number() };
             self.register.each_due(by, |watch| claims.push(Claim::Due(Box::new(watch))))?;
         }
         let (draft, Undecided { overdue, open, mut cancels, near }) =
             Draft::count(network, &self.register, (cut, cut_off), claims.finish()?)?;
         let mut open = open.iter().collect::<Result<BTreeSet<_>, _>>()?;
-        let wider = cut_off.map(|cut_off| cut_off.past_leaps(cut, source)).transpose()?.flatten();
+        let wider = cut_off.and_then(|cut_off| cut_off.past_leaps(cut));
         let by_leapt_logs = match wider.filter(|_| overdue.count() > 0) {
-            Some(wider) => self.confirmed_among(&overdue, &wider, source)?,
+            Some(wider) => self.count_past_leaps((&wider, cut_off), &overdue, &mut open, source)?,
             None => BTreeSet::new(),
         };
         let is_in_time = |receipt: &Receipt, confirmation: &Confirmation| {
@@ -152,8 +153,11 @@ impl<'a> Books<'a> {
         if let Some(cut_off) = cut_off.filter(|_| open.is_empty()) {
             open.extend(cancels::still_open(network, cut_off, source, cancels)?);
         }
-        if let Some((validator, id)) = short.zip(open.pop_first()) {
-            return Err(Error::OpenAtCutOff { validator, id });
+        if let Some((validator, id)) = unknown.zip(open.pop_first()) {
+            return Err(match cut_off {
+                Some(cut_off) if cut_off.short.is_empty() => Error::UndatedAtCutOff { validator, id },
+                _ => Error::OpenAtCutOff { validator, id },
+            });
         }
         self.close(draft, cut.since(&from), offered, left_over)
     }
@@ -183,16 +187,24 @@ impl<'a> Books<'a> {
     }
 
     /// The overdue payments that a `wider` cut confirms. A receipt cannot show that, since it has only one of a payment's quorums.
-    fn confirmed_among(
+    /// The others stay `open` only if that cut leaves them so.
+    fn count_past_leaps(
         &self,
+        (wider, cut_off): (&Cut, Option<CutOff>),
         overdue: &Sorted<Watch>,
-        wider: &Cut,
+        open: &mut BTreeSet<PaymentId>,
         source: &dyn Source,
     ) -> Result<BTreeSet<PaymentId>, Error> {
         let claims = draft::claims(self.network, (&self.cut(), wider), source, &Progress::default())?;
-        let (draft, _) = Draft::count(self.network, &self.register, (wider, None), claims.finish()?)?;
+        self.register.each_due(u64::MAX, |watch| claims.push(Claim::Due(Box::new(watch))))?;
+        let (draft, undecided) =
+            Draft::count(self.network, &self.register, (wider, cut_off), claims.finish()?)?;
         let ids = overdue.iter().map(|watch| Ok(watch?.id)).collect::<Result<BTreeSet<_>, Error>>()?;
-        draft.payments.iter().filter(|id| id.as_ref().map_or(true, |id| ids.contains(id))).collect()
+        let confirmed = draft.payments.iter().filter(|id| id.as_ref().map_or(true, |id| ids.contains(id)));
+        let confirmed = confirmed.collect::<Result<BTreeSet<_>, _>>()?;
+        let still_open = undecided.open.iter().collect::<Result<BTreeSet<_>, _>>()?;
+        open.retain(|id| confirmed.contains(id) || still_open.contains(id));
+        Ok(confirmed)
     }
 
     /// Adds the receipts that it finds to `offered`, and takes the dead out of `open`.

@@ -14,6 +14,7 @@ use crate::rounds::vote;
 use crate::transcript::{Transcript, stamp};
 
 const MINUTE: Duration = Duration::from_secs(60);
+const YEAR: Duration = Duration::from_hours(365 * 24);
 
 /// Lets a minute pass in these logs, and returns a time just before its end.
 fn pass_time(transcript: &mut Transcript, logs: impl IntoIterator<Item = u16>) -> Timestamp {
@@ -88,7 +89,7 @@ fn a_payment_that_a_hidden_vote_made_final_in_the_last_second_is_asked_about() {
 #[test]
 fn a_vote_that_is_dated_next_year_keeps_no_payment_out_of_its_statement() {
     for leapt in [1, 2] {
-        let (mut transcript, bundle) = postdated(leapt, 365 * 24 * 60 * MINUTE);
+        let (mut transcript, bundle) = postdated(leapt, YEAR);
         let times = [(); 2].map(|()| pass_time(&mut transcript, leapt..6));
         let (mut books, archived) = (Books::temporary(transcript.network()), [receipt(&transcript, &bundle)]);
         assert_eq!(times.map(|time| settle(&mut books, &transcript, time, &archived).unwrap().0), [1, 0]);
@@ -106,12 +107,70 @@ fn a_late_vote_in_a_receipt_does_not_hide_the_vote_of_a_log_that_has_leapt() {
         let time = pass_time(&mut transcript, 1..6);
         transcript.submit(&payments, [5]);
         let archived = [receipt(&transcript, &bundle)];
-        transcript.clock = time + 365 * 24 * 60 * MINUTE;
+        transcript.clock = time + YEAR;
         transcript.seal(0, Vec::new());
         transcript.submit(&payments, has_voted.then_some(0));
+        if !has_voted {
+            transcript.clock = time + 61 * MINUTE;
+            pass_time(&mut transcript, 1..6);
+        }
         let mut books = Books::temporary(transcript.network());
         let (payments, left_over) = settle(&mut books, &transcript, time, &archived).unwrap();
         assert_eq!((payments, left_over.late.is_empty()), (has_voted.into(), has_voted));
+    }
+}
+
+/// What a first run settles if a payment then has four votes, and what a second does once validator 0 has cast the fifth. Its
+/// clock leaps before the cut-off or after it, and it may date that vote otherwise and keep it out of its log.
+fn two_runs(leaps_before: bool, hidden_date: Option<fn(Timestamp) -> Timestamp>) -> [Option<u64>; 2] {
+    let mut transcript = Transcript::new(6);
+    let payments = [transcript.sample.payment(0, 1, 0, 777)];
+    let bundle = transcript.submit(&payments, 1..5);
+    let mut liars_own = transcript.clone();
+    let time = pass_time(&mut transcript, u16::from(leaps_before)..6);
+    let run = |transcript: &Transcript, archived: &[ProofFile]| match settle(
+        &mut Books::temporary(transcript.network()),
+        transcript,
+        time,
+        archived,
+    ) {
+        Err(Error::UndatedAtCutOff { validator: ValidatorIndex(0), .. }) => None,
+        outcome => Some(outcome.unwrap().0),
+    };
+    transcript.clock = time + YEAR;
+    transcript.seal(0, Vec::new());
+    let first = run(&transcript, &[]);
+    liars_own.clock = hidden_date.map_or(time, |date| date(time));
+    let voting = if hidden_date.is_some() { &mut liars_own } else { &mut transcript };
+    voting.submit(&payments, [0]);
+    let archived = [receipt(voting, &bundle)];
+    [first, run(&transcript, &archived)]
+}
+
+#[test]
+fn a_postdated_vote_between_two_runs_does_not_give_two_statements() {
+    assert_eq!(two_runs(true, None), [None, Some(1)]);
+    assert_eq!(two_runs(false, None), [Some(0); 2]);
+    assert_eq!(two_runs(false, Some(|time| time + YEAR)), [Some(0); 2]);
+}
+
+/// An open bug. Such a receipt is just like one that its payer has held since before the cut-off.
+#[test]
+#[should_panic = "the runs differ"]
+fn a_hidden_backdated_vote_between_two_runs_does_not_give_two_statements() {
+    assert_eq!(two_runs(false, Some(|time| time - MINUTE / 2)), [Some(0); 2], "the runs differ");
+}
+
+#[test]
+fn a_hidden_postdated_vote_keeps_its_payment_out_only_until_its_deadline() {
+    let (mut transcript, bundle) = postdated(1, YEAR);
+    let network = transcript.network().clone();
+    let (mut books, archived) = (Books::temporary(&network), [receipt(&transcript, &bundle)]);
+    transcript.logs[0].pop();
+    for expected in [0, 1] {
+        let time = pass_time(&mut transcript, 0..6);
+        assert_eq!(settle(&mut books, &transcript, time, &archived).unwrap().0, expected);
+        transcript.clock = bundle.payments()[0].terms.deadline;
     }
 }
 
@@ -129,10 +188,28 @@ fn a_later_round_is_after_the_cut_off_however_long_the_outage_unless_its_date_ha
         pass_time(&mut transcript, (0..6).filter(|_| has_come));
         let is_later = |record: &&Record| record.stamps.iter().any(|it| it.ballot.round() == Round(1));
         let archived = [receipt_from(&transcript, &bundle, is_later)];
-        let (payments, _) =
-            settle(&mut Books::temporary(transcript.network()), &transcript, time, &archived).unwrap();
-        assert_eq!(payments, u64::from(!has_come), "{early} early votes, {have_passed}");
+        // An earlier run, before that date had come, would have taken it.
+        let is_refused = (early, have_passed, has_come) == (4, false, true);
+        match settle(&mut Books::temporary(transcript.network()), &transcript, time, &archived) {
+            Err(Error::UndatedAtCutOff { .. }) if is_refused => {}
+            outcome => assert_eq!(
+                (outcome.unwrap().0, is_refused),
+                (u64::from(!has_come), false),
+                "{early} early votes, {have_passed}"
+            ),
+        }
     }
+}
+
+/// A validator whose clock has leapt finds every payment past its deadline.
+#[test]
+fn a_leapt_validators_no_holds_up_no_cut_off() {
+    let mut transcript = Transcript::new(6);
+    let bundle = transcript.submit(&[transcript.sample.payment(0, 1, 0, 777)], 1..5);
+    let time = pass_time(&mut transcript, 1..6);
+    transcript.clock = time + YEAR;
+    vote(&mut transcript, &bundle, 0, Choice::No, 0..1);
+    assert_eq!(settle(&mut Books::temporary(transcript.network()), &transcript, time, &[]).unwrap().0, 0);
 }
 
 #[test]

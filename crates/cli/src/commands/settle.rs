@@ -166,7 +166,7 @@ pub fn add(
     let shortened = cut_off.map(|time| export.cut_before(time, &last)).transpose()?;
     let cut = given.as_ref().or(shortened.as_ref()).unwrap_or(export.cut());
     let until = cut_off;
-    let cut_off = until.map(|time| CutOff::new(network, time, export.cut()).seen_at(SystemClock.now()));
+    let cut_off = until.map(|time| CutOff::new(network, time, export.cut()));
     // Banks that agree on a cut expect the same statement, which an archive's choice of votes would change.
     let archives = if given.is_some() { Vec::new() } else { sources.archives(network) };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -192,11 +192,13 @@ pub fn add(
     let settlement = match outcome {
         Err(
             error @ (Error::OpenAtCutOff { .. }
+            | Error::UndatedAtCutOff { .. }
             | Error::UnheardAtCutOff { .. }
             | Error::UnsavedAtCutOff { .. }),
         ) => {
             let when = match error {
                 Error::OpenAtCutOff { .. } => "that validator is back",
+                Error::UndatedAtCutOff { .. } => "it has voted, if it has not",
                 _ => "that archive is ready and of this release, with no --from that leaves it out",
             };
             let file = folder.proposed_cut();
