@@ -20,7 +20,8 @@ def of_account(network: Network, bank: SecretKey, account: Account, generation: 
 
 
 def of_member(network: Network, link_key: SecretKey, expires_at: int) -> str:
-    return _signed(network, link_key, b"\2" + link_key.public, expires_at)
+    """It counts the most removals that there can be, so only its own key's removal ends it."""
+    return _signed(network, link_key, b"\2" + link_key.public, expires_at - expires_at % 60_000_000 + 999)
 
 
 def _applicant(signer: SecretKey) -> SecretKey:

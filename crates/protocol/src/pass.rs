@@ -27,7 +27,7 @@ use crate::units::{BankIndex, Generation, Timestamp};
 const PREFIX: &str = "tlpass.";
 const MICROS_PER_MINUTE: u64 = 60_000_000;
 /// A pass counts removals from 1 to 999 µs after the minute. Any other expiry, such as a round one, is from a signer that does not count
-/// them, and no removal voids that pass.
+/// them, so the first removal voids that pass.
 const MOST_REMOVALS: u64 = 998;
 
 /// Whose pass it is.
@@ -166,10 +166,8 @@ impl Pass {
 
     /// Whether its signer knew fewer removals than `network`, so that it is void, or more, so that `network` may list a node which must not see it.
     pub fn compare_removals(&self, network: &Network) -> Ordering {
-        match (self.expires_at.0 % MICROS_PER_MINUTE).checked_sub(1) {
-            Some(known @ ..=MOST_REMOVALS) => known.cmp(&network.removals().min(MOST_REMOVALS)),
-            _ => Ordering::Equal,
-        }
+        let known = (self.expires_at.0 % MICROS_PER_MINUTE).checked_sub(1).filter(|&it| it <= MOST_REMOVALS);
+        known.unwrap_or(0).cmp(&network.removals().min(MOST_REMOVALS))
     }
 
     /// The start of the minute in which it was issued.

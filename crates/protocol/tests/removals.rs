@@ -79,12 +79,13 @@ fn the_sixteenth_move_of_one_node_voids_no_pass() {
 }
 
 #[test]
-fn neither_a_round_expiry_nor_the_clock_of_an_earlier_release_is_taken_for_a_count() {
+fn a_pass_that_counts_no_removals_holds_until_the_first() {
     let sample = Sample::new(1, 6).with_archives(3);
     let (mut pass, mut network) = (issue(&sample, &sample.network), Network::clone(&sample.network));
     network.amend(&sample.relisting(0, 1, None)).unwrap();
     for micros in (1..60).map(|second| second * 1_000_000 + 500).chain([0, 1000, 1_000_000]) {
         pass.expires_at = Sample::EPOCH + Duration::from_micros(micros);
-        assert!(pass.compare_removals(&network).is_eq(), "{micros}");
+        assert!(pass.compare_removals(&sample.network).is_eq(), "{micros}");
+        assert!(pass.compare_removals(&network).is_lt(), "{micros}");
     }
 }
