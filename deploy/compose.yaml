@@ -19,6 +19,11 @@ x-node: &node
   restart: unless-stopped
   stop_grace_period: 30s
 
+x-monitoring: &monitoring
+  profiles: [monitoring]
+  network_mode: host
+  restart: unless-stopped
+
 services:
   validator:
     <<: *node
@@ -64,20 +69,25 @@ services:
     healthcheck: { test: "curl --fail --silent http://127.0.0.1:7501/ready || curl --fail --silent --insecure https://127.0.0.1:7501/ready" }
 
   prometheus:
+    <<: *monitoring
     image: prom/prometheus:v3.5.0
-    profiles: [monitoring]
-    network_mode: host
     command: [--config.file=/etc/prometheus/prometheus.yml, --storage.tsdb.path=/prometheus, "--web.listen-address=127.0.0.1:9090"]
     volumes: ["./prometheus:/etc/prometheus:ro", "prometheus:/prometheus"]
 
+  # Put the URLs that it must call in prometheus/alertmanager.yml first.
+  alertmanager:
+    <<: *monitoring
+    image: prom/alertmanager:v0.28.1
+    command: [--config.file=/etc/prometheus/alertmanager.yml, --storage.path=/alertmanager, "--web.listen-address=127.0.0.1:9093", --cluster.listen-address=]
+    volumes: ["./prometheus:/etc/prometheus:ro", "alertmanager:/alertmanager"]
+
   grafana:
+    <<: *monitoring
     image: grafana/grafana:12.1.0
-    profiles: [monitoring]
-    network_mode: host
     environment: { GF_SERVER_HTTP_ADDR: 127.0.0.1 }
     volumes:
       - ./grafana/datasource.yml:/etc/grafana/provisioning/datasources/tallyline.yml:ro
       - ./grafana/provider.yml:/etc/grafana/provisioning/dashboards/tallyline.yml:ro
       - ./grafana/dashboard.json:/var/lib/grafana/dashboards/tallyline.json:ro
 
-volumes: { validator: {}, witness: {}, archive: {}, bank: {}, prometheus: {} }
+volumes: { validator: {}, witness: {}, archive: {}, bank: {}, prometheus: {}, alertmanager: {} }

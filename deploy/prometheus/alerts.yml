@@ -2,6 +2,10 @@
 groups:
   - name: tallyline
     rules:
+      - alert: Heartbeat
+        expr: vector(1)
+        labels: { severity: heartbeat }
+        annotations: { summary: Monitoring works. This always fires }
       - alert: NodeDown
         expr: up{job=~"tallyline-.*"} == 0
         for: 30s
@@ -12,6 +16,14 @@ groups:
         for: 2m
         labels: { severity: page }
         annotations: { summary: "{{ $labels.job }} on {{ $labels.instance }} is not ready; its /ready says why" }
+      - alert: CertificateExpiring
+        expr: (tallyline_certificate_expiry_seconds > 0) - time() < 2 * 86400
+        labels: { severity: page }
+        annotations: { summary: "The certificate of {{ $labels.job }} on {{ $labels.instance }} expires within two days" }
+      - alert: LogLinesDropped
+        expr: delta(tallyline_dropped_log_lines[10m]) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "Nothing reads the log of {{ $labels.job }} on {{ $labels.instance }}" }
       - alert: ValidatorNotSealing
         # Even an idle validator seals heartbeats.
         expr: rate(tallyline_validator_seals_total[1m]) == 0

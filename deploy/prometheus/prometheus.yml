@@ -6,6 +6,7 @@
 #   authorization: { credentials_file: pass }
 global: { scrape_interval: 5s, evaluation_interval: 5s }
 rule_files: [limits.yml, alerts.yml]
+alerting: { alertmanagers: [{ static_configs: [{ targets: ["127.0.0.1:9093"] }] }] }
 scrape_configs:
   - { job_name: tallyline-validator, static_configs: [{ targets: ["127.0.0.1:7101"] }] }
   - { job_name: tallyline-witness, static_configs: [{ targets: ["witness.internal:7201"] }] }

@@ -58,3 +58,20 @@ fn a_validator_that_is_confined_to_one_core_checks_one_batch_at_a_time() {
         served.contains("validator_verify_threads 1\n").then_some(())
     });
 }
+
+#[test]
+fn every_alert_has_a_receiver() {
+    let (prometheus, alertmanager) = (
+        include_str!("../../../../deploy/prometheus/prometheus.yml"),
+        include_str!("../../../../deploy/prometheus/alertmanager.yml"),
+    );
+    assert!(prometheus.contains("alertmanagers:"));
+    for rule in QUERIES[0].split("- alert: ").skip(1) {
+        let severity =
+            rule.split_once("severity: ").and_then(|(_, rest)| rest.split([' ', ',']).next()).unwrap();
+        assert!(
+            ["receiver", "name"].iter().all(|key| alertmanager.contains(&format!("{key}: {severity}"))),
+            "{rule}"
+        );
+    }
+}
