@@ -21,7 +21,7 @@ const FORWARDING_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often a server renews its allowance, which its bank may have revoked.
 const ALLOWANCE_EVERY: Duration = Duration::from_secs(300);
 
-pub const CUT_OFF: &str = "The till can reach no archive and no delivery node. It hears of a payment only if the payer hands over the receipt (`tallyline wallet accept`).";
+pub const CUT_OFF: &str = "The till can reach no archive and no delivery node that will serve it. It hears of a payment only if the payer hands over the receipt (`tallyline wallet accept`).";
 
 /// The till's requests, which need no till to be running. They open the wallet beside it when they need it.
 pub fn requests(location: &WalletLocation, network: &Arc<Network>) -> Result<Requests> {

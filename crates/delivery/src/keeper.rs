@@ -1,28 +1,26 @@
 //! Judging passes on a closed network. A node stores nothing, so it asks the archives whether one has been revoked.
+//!
+//! It never asks the account's bank, whose process may have been superseded without knowing it.
 
+use std::future::pending;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
+use tallyline_poll::{Coverage, Need, majority};
 use tallyline_protocol::{Network, PROMISED, Pass, PassError, Viewer};
 use tallyline_service::Problem;
 use tallyline_service::amendments::Amendments;
 use tallyline_service::api::client::CallError;
+use tallyline_service::archives::ask_word;
 use tallyline_service::doors::Keeper;
-use tokio::time::{Instant, timeout_at};
 
 /// How long a majority of the archives has to itself, before the rest are asked as well.
 const HEAD_START: Duration = Duration::from_millis(100);
-/// How long after the first answer a majority is waited for.
-pub(crate) const SECOND_OPINION: Duration = Duration::from_millis(500);
-/// A bank tells these only to a pass that holds.
-const PAST_THE_DOOR: [&str; 3] = ["account_frozen", "account_closed", "unknown_account"];
 
 pub(crate) struct AskingArchives {
     pub amendments: Amendments,
     pub http: reqwest::Client,
-    pub second_opinion: Duration,
 }
 
 impl Keeper for AskingArchives {
@@ -30,64 +28,37 @@ impl Keeper for AskingArchives {
         self.amendments.network()
     }
 
-    /// Goes by a majority of the archives, since one may be stale or lie. If too few answer, it goes by most of those, and a tie
-    /// refuses the pass.
+    /// A pass holds if a majority of the archives know of nothing that voids it. Otherwise one archive's word is enough to call it
+    /// revoked, which only sends its holder for another.
     async fn judge(&self, pass: &Pass, viewer: Viewer) -> Result<Viewer, Problem> {
         let Viewer::Account(account) = viewer else { return Ok(viewer) };
-        let unchecked = || Problem::unavailable("not_ready", "no archive says whether this pass still holds");
+        let unchecked =
+            || Problem::unavailable("not_ready", "too few archives say that this pass still holds");
         if !self.amendments.learn_removals(pass).await {
             return Err(unchecked());
         }
-        let network = self.network();
+        let (network, is_revoked) = (self.network(), &AtomicBool::new(false));
         let archives = &network.file().archives;
-        let majority = archives.len() / 2 + 1;
-        let ask = |rank: usize| {
+        let visit = |rank: usize| {
             let url = &archives[(usize::from(account.key.0[0]) + rank) % archives.len()].http;
             let request = self.http.get(format!("{url}/v1/pass")).timeout(PROMISED);
             async move {
-                tokio::time::sleep(HEAD_START * u32::from(rank >= majority)).await;
-                self.holds(pass, request).await
+                tokio::time::sleep(HEAD_START * u32::from(rank >= majority(archives.len()))).await;
+                let answer = self.amendments.show(pass, request).await;
+                is_revoked.fetch_or(answer.as_ref().is_err_and(says_revoked), Relaxed);
+                answer.map(|_| Coverage::ALL)
             }
         };
-        let mut answers = FuturesUnordered::from_iter((0..archives.len()).map(ask));
-        let (mut holds, mut revoked, mut deadline) = (0_usize, 0, Instant::now() + HEAD_START + PROMISED);
-        while holds.max(revoked) < majority
-            && let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await
-        {
-            match answer {
-                Some(true) => holds += 1,
-                Some(false) => revoked += 1,
-                None => continue,
-            }
-            deadline = deadline.min(Instant::now() + self.second_opinion);
+        match ask_word(Need::ANY, (0..archives.len()).map(visit), pending::<()>()).await.absent() {
+            Some(_) => Ok(viewer),
+            None if is_revoked.load(Relaxed) => Ok(Viewer::Stranger(PassError::Revoked)),
+            None => Err(unchecked()),
         }
-        if holds + revoked == 0 {
-            return Err(unchecked());
-        }
-        Ok(if holds > revoked { viewer } else { Viewer::Stranger(PassError::Revoked) })
-    }
-
-    /// Asks the account's bank. With no archive, its process cannot know whether another has taken over and voided the pass.
-    async fn last_resort(&self, pass: &Pass, viewer: Viewer) -> Option<bool> {
-        let (Viewer::Account(account), network) = (viewer, self.network()) else { return None };
-        self.amendments.learn_removals(pass).await.then_some(())?;
-        let url = network.bank(account.bank)?.http.as_ref()?;
-        self.holds(pass, self.http.get(format!("{url}/v1/accounts/{account}")).timeout(PROMISED)).await
     }
 }
 
-impl AskingArchives {
-    /// What a server says of a pass that is shown with this request, if anything.
-    async fn holds(&self, pass: &Pass, request: reqwest::RequestBuilder) -> Option<bool> {
-        match self.amendments.show(pass, request).await {
-            Ok(_) => Some(true),
-            Err(CallError::Refused(problem)) if PAST_THE_DOOR.contains(&&*problem.code) => Some(true),
-            Err(CallError::Refused(problem)) => {
-                (problem.extensions.get("reason")? == "revoked").then_some(false)
-            }
-            Err(_) => None,
-        }
-    }
+fn says_revoked(error: &CallError) -> bool {
+    matches!(error, CallError::Refused(problem) if problem.extensions.get("reason").is_some_and(|it| it == "revoked"))
 }
 
 #[cfg(test)]
@@ -100,14 +71,15 @@ mod tests {
 
     use super::*;
 
-    /// Whether a pass is accepted, when each archive says whether it holds.
-    async fn accepts(answers: &[bool]) -> bool {
+    /// Whether a pass is accepted, when each archive says whether it holds. `None` is an archive that cannot tell, or no verdict.
+    async fn accepts(answers: &[Option<bool>]) -> Option<bool> {
         let sample = Sample::new(1, 6).with_archives(answers.len() as u64);
         let mut file = sample.network.file().clone();
         for (archive, &holds) in file.archives.iter_mut().zip(answers) {
             let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
             archive.http = format!("http://{}", listener.local_addr().unwrap());
             let answer = async move || {
+                let holds = holds.ok_or_else(|| Problem::unavailable("catching_up", "it is behind"))?;
                 Visitor(Viewer::Stranger(PassError::Revoked)).require(holds).map(|()| StatusCode::NO_CONTENT)
             };
             tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
@@ -116,18 +88,19 @@ mod tests {
             (sample.account(0), Amendments::new(Arc::new(Network::new(file).unwrap())));
         let holder = Holder::Account(account, Generation::default());
         let pass = Pass::issue(&sample.network, &sample.bank_key(account.bank), holder, Sample::EPOCH);
-        let keeper =
-            AskingArchives { amendments, http: client::new().unwrap(), second_opinion: 2 * PROMISED };
-        keeper.judge(&pass, Viewer::Account(account)).await.unwrap() == Viewer::Account(account)
+        let keeper = AskingArchives { amendments, http: client::new().unwrap() };
+        Some(keeper.judge(&pass, Viewer::Account(account)).await.ok()? == Viewer::Account(account))
     }
 
     #[tokio::test]
     async fn one_archive_of_three_neither_admits_a_voided_pass_nor_bars_a_good_one() {
         for odd in 0..3 {
-            assert!(!accepts(&[0, 1, 2].map(|it| it == odd)).await);
-            assert!(accepts(&[0, 1, 2].map(|it| it != odd)).await);
+            assert_eq!(accepts(&[0, 1, 2].map(|it| Some(it == odd))).await, Some(false));
+            assert_eq!(accepts(&[0, 1, 2].map(|it| Some(it != odd))).await, Some(true));
+            assert_eq!(accepts(&[0, 1, 2].map(|it| (it != odd).then_some(true))).await, Some(true));
+            assert_eq!(accepts(&[0, 1, 2].map(|it| (it == odd).then_some(true))).await, None);
         }
-        assert!(!accepts(&[true, false]).await);
+        assert_eq!(accepts(&[Some(true), Some(false)]).await, Some(false));
     }
 
     #[tokio::test]
@@ -144,7 +117,7 @@ mod tests {
         network.amend(&sample.relisting(0, 1, None)).unwrap();
         let holder = Holder::Account(account, Generation::default());
         let pass = Pass::issue(&network, &sample.bank_key(account.bank), holder, Sample::EPOCH);
-        let keeper = AskingArchives { amendments, http: client::new().unwrap(), second_opinion: PROMISED };
+        let keeper = AskingArchives { amendments, http: client::new().unwrap() };
         let verdict = keeper.judge(&pass, Viewer::Account(account)).await;
         assert_eq!(shown.try_iter().count(), 0);
         assert_eq!(verdict.unwrap_err().code, "not_ready");

@@ -97,11 +97,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
         shelf.clone(),
         metrics.clone(),
     ));
-    let keeper = AskingArchives {
-        second_opinion: crate::keeper::SECOND_OPINION,
-        amendments: amendments.clone(),
-        http,
-    };
+    let keeper = AskingArchives { amendments: amendments.clone(), http };
     upkeep.spawn(async move { amendments.follow().await });
     let routes = http::routes(network, shelf, peers, metrics);
     Ok(server.serve(doors::guard(routes, doors::DELIVERY, keeper), shutdown).await?)

@@ -6,6 +6,8 @@
 use std::collections::BTreeMap;
 use std::time::Instant;
 
+use tallyline_poll::is_majority;
+
 use crate::shelf::{MAX_AGE, RECENT};
 
 pub(crate) struct Skips {
@@ -37,7 +39,8 @@ impl Skips {
         }
         let is_recent = |at: Instant| now - at < MAX_AGE;
         let is_whole = |it: &&Followed| now - it.heard_at < RECENT && !it.skipped_at.is_some_and(is_recent);
-        let are_too_few = 2 * self.archives.values().filter(is_whole).count() < self.archives.len();
+        let are_too_few =
+            is_majority(self.archives.values().filter(|it| !is_whole(it)).count(), self.archives.len());
         self.untold.take_if(|_| are_too_few).is_some_and(is_recent)
     }
 }

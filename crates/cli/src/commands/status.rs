@@ -9,10 +9,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
+use reqwest::Url;
 use serde::Serialize;
 use serde_json::json;
 use tallyline_devnet::Probe;
-use tallyline_link::connect;
+use tallyline_link::{connect, look_up};
+use tallyline_poll::is_majority;
 use tallyline_protocol::wire::{Description, FromValidator, Greeting, MAX_FRAME_BYTES, Start, ToValidator};
 use tallyline_protocol::{
     BankIndex, BankInfo, MAX_ISSUED_AHEAD, Network, Sequence, ServiceInfo, ValidatorIndex, ValidatorInfo,
@@ -70,6 +72,7 @@ struct WitnessCell {
 
 pub async fn run(args: Args) -> Result<()> {
     let amendments = Amendments::new(Arc::new(load_network(&args.network)?));
+    look_up_hosts(&amendments.network()).await;
     amendments.catch_up().await;
     let (network, probe) = (&*amendments.network(), &Probe::new());
     let file = network.file();
@@ -116,9 +119,17 @@ pub async fn run(args: Args) -> Result<()> {
             .for_each(|bank| println!("Bank {bank} is suspended, so its accounts cannot pay other banks'."));
         match (archives, delivering) {
             (0, 0) => println!("No archive is ready, so tills hear of no payments, and banks credit none."),
+            (0, _) if network.is_closed() => println!(
+                "No archive is ready to check a pass, so tills hear of no payments. Banks hear only of new ones, and no request expires."
+            ),
             (0, _) => println!(
                 "No archive is ready, so tills and banks hear only of new payments, and no request expires."
             ),
+            _ if network.is_closed() && delivering > 0 && !is_majority(archives, file.archives.len()) => {
+                println!(
+                    "Too few archives are ready for a delivery node to check a pass, so every till loads those that are."
+                )
+            }
             (_, 0) if !file.delivery.is_empty() => {
                 println!("No delivery node is ready, so every till and bank loads the archives.")
             }
@@ -131,6 +142,19 @@ pub async fn run(args: Args) -> Result<()> {
     let how = if sealing < quorum { "" } else { " in the usual way" };
     ensure!(obstacles.is_empty(), "wallets cannot pay{how}: {}", obstacles.join(", and "));
     Ok(())
+}
+
+/// A slow name server would use up each node's time to answer, and every node would seem to be down.
+async fn look_up_hosts(network: &Network) {
+    let (file, banks) = (network.file(), network.banks().filter_map(|(_, bank)| bank.http.clone()));
+    let services = || file.gateways.iter().chain(&file.archives);
+    let links = file.validators.iter().map(|it| &it.address).chain(services().map(|it| &it.address));
+    let apis =
+        services().map(|it| &it.http).chain(file.delivery.iter().map(|it| &it.http)).cloned().chain(banks);
+    let urls = Vec::from_iter(
+        links.map(|it| format!("link://{it}")).chain(apis).filter_map(|it| Url::parse(&it).ok()),
+    );
+    join_all(urls.iter().filter_map(Url::domain).map(look_up)).await;
 }
 
 impl Row {

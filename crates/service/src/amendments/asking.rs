@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use serde::de::DeserializeOwned;
+use tallyline_poll::is_majority;
 use tallyline_protocol::{ServiceInfo, random};
 use tokio::task::spawn_blocking;
 
@@ -35,7 +36,7 @@ impl Amendments {
         loop {
             let (asked, answers) = (self.network(), self.ask_all(INTERVAL).await);
             let whole = answers.iter().filter(|answer| matches!(answer, Ok((true, _)))).count();
-            if 2 * whole <= answers.len() {
+            if !is_majority(whole, answers.len()) {
                 let are_silent = !answers.is_empty() && answers.iter().all(Result::is_err);
                 let gateways = self.ask_gateways(if are_silent { SUBSTITUTES } else { 0 });
                 tokio::join!(gateways, self.ask_validators(SUBSTITUTES));
@@ -79,7 +80,7 @@ impl Amendments {
                 };
             }
             let whole = archives.iter().filter(|it| !failing.contains(&it.link_key)).count();
-            let is_due = turn % TURNS_PER_VALIDATOR == 0 || 2 * whole <= archives.len();
+            let is_due = turn % TURNS_PER_VALIDATOR == 0 || !is_majority(whole, archives.len());
             tokio::join!(self.ask_validators(is_due.into()), tokio::time::sleep(INTERVAL));
             turn += 1;
         }

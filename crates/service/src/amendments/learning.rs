@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use tallyline_poll::is_majority;
 use tallyline_protocol::{Network, PublicKey};
 use tokio::time::sleep;
 
@@ -39,7 +40,7 @@ pub fn latest_for(key: PublicKey, network: Arc<Network>, shutdown: &Shutdown) ->
     let is_known = async || {
         let (whole, network) = (amendments.count_whole_answers().await, amendments.network());
         let archives = network.file().archives.len();
-        archives == 0 || 2 * whole > archives || network.keys().any(|it| it == key)
+        archives == 0 || is_majority(whole, archives) || network.keys().any(|it| it == key)
     };
     let learn = async || {
         if !is_known().await {

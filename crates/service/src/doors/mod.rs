@@ -15,9 +15,9 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::Body;
 use axum::extract::{FromRequestParts, MatchedPath, Query, RawPathParams, Request, State};
-use axum::http::header::{AUTHORIZATION, CACHE_CONTROL};
+use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, HeaderValue, Method, StatusCode};
+use axum::http::{HeaderMap, Method, StatusCode};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use futures_util::StreamExt;
@@ -55,11 +55,6 @@ pub trait Keeper: Send + Sync + 'static {
 
     /// What a pass opens here, given that it is well signed and shows `viewer`. This is where a revoked one is found out.
     fn judge(&self, pass: &Pass, viewer: Viewer) -> impl Future<Output = Result<Viewer, Problem>> + Send;
-
-    /// Whether a pass still holds, when [`Self::judge`] cannot tell. This word may be stale, so it keeps a stream and opens none.
-    fn last_resort(&self, _: &Pass, _: Viewer) -> impl Future<Output = Option<bool>> + Send {
-        std::future::ready(None)
-    }
 
     /// Whether a request is the server's own operator's, whom no door stops.
     fn is_operator(&self, _: &HeaderMap) -> bool {
@@ -119,10 +114,7 @@ async fn enter<K: Keeper>(
         Access::Members => visitor.0 == Viewer::Member,
     })?;
     parts.extensions.insert(visitor);
-    let mut response = next.run(Request::from_parts(parts, body)).await;
-    if access != Access::Anyone {
-        response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
-    }
+    let response = next.run(Request::from_parts(parts, body)).await;
     if !is_stream(response.headers()) {
         return Ok(response);
     }
@@ -145,11 +137,11 @@ impl<K: Keeper> Doors<K> {
             loop {
                 let question = async {
                     sleep_until(due_at).await;
-                    (Instant::now(), self.still_shows(pass, viewer).await)
+                    (Instant::now(), self.viewer(pass).await)
                 };
                 match timeout_at(asked_at + GOOD_FOR, question).await {
-                    Ok((at, Some(true))) => (asked_at, due_at) = (at, at + REJUDGE),
-                    Ok((_, None)) => due_at = Instant::now() + RETRY,
+                    Ok((at, Ok(shown))) if shown == viewer => (asked_at, due_at) = (at, at + REJUDGE),
+                    Ok((_, Err(_))) => due_at = Instant::now() + RETRY,
                     _ => return,
                 }
             }
@@ -174,13 +166,6 @@ impl<K: Keeper> Doors<K> {
         match pass.and_then(|pass| Ok((self.verify(pass)?, pass))) {
             Ok((viewer, pass)) => self.keeper.judge(&pass, viewer).await,
             Err(reason) => Ok(Viewer::Stranger(reason)),
-        }
-    }
-
-    async fn still_shows(&self, pass: Result<Pass, PassError>, viewer: Viewer) -> Option<bool> {
-        match self.viewer(pass).await {
-            Ok(shown) => Some(shown == viewer),
-            Err(_) => self.keeper.last_resort(&pass.ok()?, viewer).await,
         }
     }
 

@@ -4,6 +4,7 @@ mod doors;
 mod links;
 
 use std::fs;
+use std::process::Stdio;
 
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -268,7 +269,7 @@ fn a_new_key_voids_the_old_passes_and_their_streams_and_no_pass_is_logged() {
 }
 
 /// Whether Bob's stream from a delivery node ends in the promised time, if every archive dies and `change` follows.
-fn ends_with_no_archive(mut scene: Scene, change: impl FnOnce(&mut Scene)) -> bool {
+fn ends_with_no_archive(scene: &mut Scene, change: impl FnOnce(&mut Scene)) -> bool {
     let (bob, http) = (scene.bob, reqwest::Client::builder().no_proxy().build().unwrap());
     let url = format!("{}/v1/accounts/{bob}/receipts", scene.rig.node(Role::Delivery.node(0)).http);
     let stream = eventually("it is open", || {
@@ -276,7 +277,7 @@ fn ends_with_no_archive(mut scene: Scene, change: impl FnOnce(&mut Scene)) -> bo
         scene.rig.runtime.block_on(async { request.send().await }).ok()?.error_for_status().ok()
     });
     scene.rig.kill(Role::Archive, 0..3);
-    change(&mut scene);
+    change(scene);
     let promised = std::time::Duration::from_secs(30);
     scene.rig.runtime.block_on(async { tokio::time::timeout(promised, stream.bytes()).await }).is_ok()
 }
@@ -287,27 +288,33 @@ fn give_bob_a_new_key(scene: &mut Scene) {
 
 #[test]
 fn a_new_key_ends_a_delivery_nodes_stream_though_the_archives_are_down() {
-    assert!(ends_with_no_archive(Scene::new(), give_bob_a_new_key));
+    assert!(ends_with_no_archive(&mut Scene::new(), give_bob_a_new_key));
 }
 
 #[test]
 fn a_new_key_ends_a_delivery_nodes_stream_though_the_bank_dies_too() {
-    assert!(ends_with_no_archive(Scene::new(), |scene| {
+    assert!(ends_with_no_archive(&mut Scene::new(), |scene| {
         give_bob_a_new_key(scene);
         scene.rig.kill(Role::Bank, 1..2);
     }));
 }
 
+/// The bank's process would say that the pass holds, even if another had taken over and voided it.
 #[test]
-fn a_good_pass_keeps_a_delivery_nodes_stream_though_the_archives_are_down() {
-    assert!(!ends_with_no_archive(Scene::new(), |_| {}));
-}
-
-#[test]
-fn a_frozen_accounts_pass_keeps_a_delivery_nodes_stream_though_the_archives_are_down() {
-    let scene = Scene::new();
-    scene.order(scene.bob, "/frozen", json!({}));
-    assert!(!ends_with_no_archive(scene, |_| {}));
+fn a_banks_word_keeps_no_stream_and_the_till_and_status_say_that_it_is_cut_off() {
+    let (mut scene, said) = (Scene::new(), tempfile::NamedTempFile::new().unwrap());
+    let mut watch = command(scene.rig.devnet.dir(), "wallet watch --dir . --name bob --start 0 --json");
+    let mut till = Background(watch.stdout(Stdio::piped()).stderr(said.reopen().unwrap()).spawn().unwrap());
+    let mut events = till.events();
+    events.next();
+    assert!(ends_with_no_archive(&mut scene, |_| {}));
+    assert!(scene.rig.run("status --network network.toml").stdout.contains("so tills hear of no payments"));
+    eventually("the till says so", || {
+        fs::read_to_string(&said).unwrap().contains("can reach no").then_some(())
+    });
+    let paid = scene.rig.run("pay --dir . --from alice --to bob --amount 5 --json").json();
+    scene.rig.restart(Role::Archive, 0..3);
+    assert!(events.any(|event| event["id"] == paid["id"]));
 }
 
 #[test]
