@@ -21,6 +21,7 @@ mod typed;
 mod wallets;
 
 use clap::Parser;
+use tallyline_service::{client, logging};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -44,9 +45,19 @@ struct Cli {
 
 fn main() {
     let (cli, began) = (Cli::parse(), std::time::Instant::now());
-    tallyline_service::logging::init_at(cli.command.log_level());
     tallyline_service::raise_descriptor_limit();
-    let outcome = cli.command.run().and_then(|()| output::check());
+    let outcome = set_up(&cli.command).and_then(|()| cli.command.run()).and_then(|()| output::check());
     tallyline_service::amendments::finish_canvasses(commands::paying::time_to_linger(began));
-    exit::now(outcome.map_or_else(|error| exit::report(&error), |()| 0))
+    exit::with(outcome)
+}
+
+fn set_up(command: &commands::Command) -> anyhow::Result<()> {
+    logging::init_at(command.log_level())?;
+    client::check_environment()?;
+    if command.is_server() {
+        logging::never_wait();
+        // Tools that renew certificates or rotate logs send it, and it would kill the process. A server rereads what it must unasked.
+        signal_hook::flag::register(signal_hook::consts::SIGHUP, Default::default())?;
+    }
+    Ok(())
 }

@@ -9,6 +9,7 @@ use std::io::{self, Write};
 use std::sync::OnceLock;
 
 use anyhow::{Result, bail};
+use tallyline_service::logging;
 
 /// The first failure to write to stdout. Nothing is written after it, so that the output has no hole.
 static FAILURE: OnceLock<io::Error> = OnceLock::new();
@@ -31,7 +32,7 @@ pub fn result(line: Arguments) {
 }
 
 pub fn remark(line: Arguments) {
-    let _nowhere_left_to_say_so = writeln!(io::stderr(), "{line}");
+    let _nowhere_left_to_say_so = logging::writer().write_all(format!("{line}\n").as_bytes());
 }
 
 /// Fails if any result was not printed. A command that prints without end asks after each line.

@@ -55,9 +55,9 @@ struct Cli {
 
 fn main() -> ExitCode {
     let cli = Cli::parse();
-    tallyline_service::logging::init_at(cli.command.log_level());
+    let logging = tallyline_service::logging::init_at(cli.command.log_level());
     tallyline_service::raise_descriptor_limit();
-    cli.command.run(cli.json).unwrap_or_else(|error| {
+    logging.map_err(Into::into).and_then(|()| cli.command.run(cli.json)).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         let bad_usage = error.chain().any(|cause| cause.is::<usage::Usage>() || cause.is::<ConfigError>());
         ExitCode::from(if bad_usage { 2 } else { 1 })

@@ -1,13 +1,19 @@
 //! Calling another node's API. It may lie or stall, so an answer is bounded in size and in time.
 
+use std::fmt::Display;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use reqwest::header::CONTENT_TYPE;
 use reqwest::redirect::Policy;
 use reqwest::{Client, ClientBuilder, RequestBuilder, Response, StatusCode};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 use serde::de::DeserializeOwned;
 
-use crate::Problem;
+use crate::{ConfigError, Problem};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_PROBLEM_BYTES: usize = 1 << 20;
@@ -59,7 +65,41 @@ pub fn new() -> Result<Client, CallError> {
 
 /// Builds a client. On a machine with no trusted certificates it trusts none, so that plain HTTP still works.
 pub fn build(builder: impl Fn() -> ClientBuilder) -> Result<Client, CallError> {
+    let builder = || builder().dns_resolver(SharedLookups);
     Ok(builder().build().or_else(|_| builder().tls_certs_only([]).build())?)
+}
+
+/// Refuses a variable that names trusted certificates which are not there. Every HTTPS call would fail, and blame the server.
+pub fn check_environment() -> Result<(), ConfigError> {
+    let given = |variable| std::env::var_os(variable).filter(|value| !value.is_empty());
+    let blame = |variable, path: &Path, why: &dyn Display| {
+        ConfigError::new(variable, format!("{}: {why}", path.display()))
+    };
+    if let Some(file) = given("SSL_CERT_FILE").map(PathBuf::from) {
+        let bytes = std::fs::read(&file).map_err(|error| blame("SSL_CERT_FILE", &file, &error))?;
+        if !bytes.is_empty() && !CertificateDer::pem_slice_iter(&bytes).any(|it| it.is_ok()) {
+            return Err(blame("SSL_CERT_FILE", &file, &"it holds no PEM certificate"));
+        }
+    }
+    let folders = Vec::from_iter(given("SSL_CERT_DIR").iter().flat_map(std::env::split_paths));
+    match folders.first() {
+        Some(first) if !folders.iter().any(|it| it.is_dir()) => {
+            Err(blame("SSL_CERT_DIR", first, &"no such folder"))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Looks names up as links do, so that a lookup which outlasts one request serves the next.
+struct SharedLookups;
+
+impl Resolve for SharedLookups {
+    fn resolve(&self, name: Name) -> Resolving {
+        Box::pin(async move {
+            let addresses = tallyline_link::look_up(name.as_str()).await?;
+            Ok(Box::new(addresses.into_iter().map(|ip| SocketAddr::new(ip, 0))) as Addrs)
+        })
+    }
 }
 
 /// Sends a request and reads its JSON answer, all within `patience`.

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use axum::Router;
 use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
+use axum::{Extension, Router};
 use parking_lot::Mutex;
 use prometheus_client::encoding::text::{encode, encode_registry};
 use prometheus_client::metrics::counter::Counter;
@@ -15,6 +15,7 @@ use tallyline_protocol::Viewer;
 
 use crate::Problem;
 use crate::doors::Visitor;
+use crate::http::Expiry;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -31,6 +32,8 @@ pub struct Monitor {
     private: Arc<Mutex<Registry>>,
     readiness: Arc<Mutex<Result<(), String>>>,
     ready: Gauge,
+    certificate_expiry: Gauge,
+    dropped_log_lines: Gauge,
 }
 
 impl Monitor {
@@ -41,9 +44,15 @@ impl Monitor {
             private: Arc::new(Mutex::new(Registry::with_prefix("tallyline"))),
             readiness: Arc::new(Mutex::new(Err("starting".to_owned()))),
             ready: Gauge::default(),
+            certificate_expiry: Gauge::default(),
+            dropped_log_lines: Gauge::default(),
         };
         crate::http::traffic::register(&mut monitor.registry.lock());
         monitor.register("ready", "1 while the node is ready", monitor.ready.clone());
+        let help = "When the certificate that is being served expires, in Unix time; 0 without TLS";
+        monitor.register("certificate_expiry_seconds", help, monitor.certificate_expiry.clone());
+        let help = "Lines of the log that were dropped because nothing was reading stderr";
+        monitor.register("dropped_log_lines", help, monitor.dropped_log_lines.clone());
         monitor
     }
 
@@ -91,10 +100,21 @@ impl Monitor {
 
     /// Every metric, in the OpenMetrics text format.
     pub fn encode(&self) -> String {
-        self.encode_for(Viewer::Member)
+        self.encode_for(Viewer::Member, None)
     }
 
-    fn encode_for(&self, viewer: Viewer) -> String {
+    /// The same for a client, who gets nothing from a node whose certificate has expired.
+    fn readiness_with(&self, expiry: Option<Expiry>) -> Result<(), String> {
+        if expiry.is_some_and(Expiry::has_passed) {
+            return Err("its TLS certificate has expired; renew the files that `tls` names".to_owned());
+        }
+        self.readiness()
+    }
+
+    fn encode_for(&self, viewer: Viewer, expiry: Option<Expiry>) -> String {
+        self.ready.set(self.readiness_with(expiry).is_ok().into());
+        self.certificate_expiry.set(expiry.map_or(0, |it| it.0.as_secs() as i64));
+        self.dropped_log_lines.set(crate::logging::dropped_lines() as i64);
         let mut text = String::new();
         let private = (viewer == Viewer::Member).then_some(&self.private);
         let written = private.iter().try_for_each(|private| encode_registry(&mut text, &private.lock()));
@@ -104,14 +124,23 @@ impl Monitor {
 
     /// The routes `/metrics` and `/ready`.
     pub fn router(&self) -> Router {
-        let (for_metrics, for_ready) = (self.clone(), self.clone());
-        let metrics =
-            async move |visitor: Visitor| ([(CONTENT_TYPE, OPEN_METRICS)], for_metrics.encode_for(visitor.0));
-        let ready = async move || {
-            let readiness = for_ready.readiness().map_err(|reason| Problem::unavailable("not_ready", reason));
-            ([(VERSION_HEADER, VERSION)], readiness.map(|()| "ready\n"))
+        let monitor = self.clone();
+        let metrics = async move |visitor: Visitor, expiry: Option<Extension<Expiry>>| {
+            ([(CONTENT_TYPE, OPEN_METRICS)], monitor.encode_for(visitor.0, expiry.map(|it| it.0)))
         };
-        Router::new().route("/metrics", get(metrics)).route("/ready", get(ready))
+        self.ready_route().route("/metrics", get(metrics))
+    }
+
+    /// `/ready` alone, for a server that has no metrics.
+    pub fn ready_route(&self) -> Router {
+        let monitor = self.clone();
+        let ready = async move |expiry: Option<Extension<Expiry>>| {
+            let readiness = monitor.readiness_with(expiry.map(|it| it.0));
+            let answer =
+                readiness.map(|()| "ready\n").map_err(|reason| Problem::unavailable("not_ready", reason));
+            ([(VERSION_HEADER, VERSION)], answer)
+        };
+        Router::new().route("/ready", get(ready))
     }
 
     fn set(&self, readiness: Result<(), String>) {
@@ -122,7 +151,6 @@ impl Monitor {
             (Ok(()), Err(reason)) => tracing::warn!(reason, "not ready"),
             _ => {}
         }
-        self.ready.set(readiness.is_ok().into());
         *current = readiness;
     }
 }

@@ -5,14 +5,16 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::Body;
 use axum::extract::ConnectInfo;
 use axum::http::StatusCode;
 use axum::response::Html;
 use axum::routing::{get, post};
+use futures_util::stream;
 use reqwest::{Client, Method, RequestBuilder};
 use tallyline_service::api::archive::MAX_CURSOR_BYTES;
 use tallyline_service::api::client::{CallError, open};
-use tallyline_service::http::{Json, Path, Server, TlsFiles};
+use tallyline_service::http::{Json, Path, Proxies, Server, TlsFiles};
 use tallyline_service::{HttpConfig, Monitor, Problem, Shutdown, write_atomic, write_private};
 
 fn routes(monitor: &Monitor) -> Router {
@@ -22,6 +24,8 @@ fn routes(monitor: &Monitor) -> Router {
         .route("/double", post(async |Json(number): Json<u32>| Json(2 * u64::from(number))))
         .route("/echo/{number}", get(async |Path(number): Path<u32>| Json(number)))
         .route("/client", get(async |ConnectInfo(it): ConnectInfo<SocketAddr>| Json(it.ip())))
+        .route("/logo", get(async || ([("cache-control", "max-age=60")], "logo")))
+        .route("/endless", get(async || Body::from_stream(stream::pending::<Result<String, String>>())))
         .route("/holes", get(async move || hole()))
         .route("/events", get(async || ([("content-type", "text/event-stream")], "id: 1\n\n")))
         .route(
@@ -34,6 +38,10 @@ fn routes(monitor: &Monitor) -> Router {
 
 fn config() -> HttpConfig {
     HttpConfig::new("127.0.0.1:0".parse().unwrap())
+}
+
+fn proxies(entries: &[&str]) -> Proxies {
+    Vec::from_iter(entries.iter().map(ToString::to_string)).try_into().unwrap()
 }
 
 async fn start(config: HttpConfig, monitor: &Monitor) -> String {
@@ -173,10 +181,9 @@ async fn a_full_server_keeps_quiet_streams_and_long_polls() {
         arrived.send(()).unwrap();
         async move { released.wait_for(|&it| it).await.map(|_| "news").map_err(|error| error.to_string()) }
     };
-    let routes = Router::new().route("/poll", get(news.clone())).route(
-        "/stream",
-        get(async move || axum::body::Body::from_stream(futures_util::stream::once(news()))),
-    );
+    let routes = Router::new()
+        .route("/poll", get(news.clone()))
+        .route("/stream", get(async move || Body::from_stream(stream::once(news()))));
     let server = Server::bind(HttpConfig { max_connections: 2, ..config() }).await.unwrap();
     let url = format!("http://{}", server.local_addr());
     tokio::spawn(server.serve(routes, Shutdown::new()));
@@ -202,7 +209,7 @@ async fn an_event_stream_tells_proxies_not_to_hold_it_back() {
     let answer = async |path| client().get(format!("{url}{path}")).send().await.unwrap();
     let stream = answer("/events").await;
     assert_eq!(stream.headers()["x-accel-buffering"], "no");
-    assert_eq!(stream.headers()["cache-control"], "no-cache, no-transform");
+    assert_eq!(stream.headers()["cache-control"], "no-store, no-transform");
     assert!(!answer("/echo/7").await.headers().contains_key("x-accel-buffering"));
 }
 
@@ -251,6 +258,108 @@ async fn a_proxy_s_clients_are_told_apart_and_nobody_else_can_name_an_address() 
     ] {
         assert_eq!(seen(config(), forwarded).await, address);
     }
-    let proxies = vec![[192, 0, 2, 7].into()];
+    let layers =
+        || HttpConfig { proxies: proxies(&["127.0.0.1", "10.0.0.0/8", "2001:db8:1::/48"]), ..config() };
+    for (forwarded, address) in [
+        (&["192.0.2.8, 192.0.2.1, 10.1.2.3", "[2001:db8:1::9]:443"][..], "192.0.2.1"),
+        (&["10.0.0.1, 192.0.2.1, ::ffff:10.0.0.2"], "192.0.2.1"),
+        (&["192.0.2.1, unknown, 10.0.0.2"], "10.0.0.2"),
+    ] {
+        assert_eq!(seen(layers(), forwarded).await, address);
+    }
+    let proxies = proxies(&["192.0.2.7"]);
     assert_eq!(seen(HttpConfig { proxies, ..config() }, &["192.0.2.1"]).await, "127.0.0.1");
+}
+
+#[tokio::test]
+async fn a_proxy_s_client_has_one_address_s_share_of_the_connections() {
+    let url = start(HttpConfig { max_connections: 8, ..config() }, &Monitor::new()).await;
+    let mut open = Vec::new();
+    for till in [1, 1, 1, 2, 3] {
+        let request =
+            client().get(format!("{url}/endless")).header("x-forwarded-for", format!("192.0.2.{till}"));
+        open.push(request.send().await.unwrap());
+    }
+    assert_eq!(Vec::from_iter(open.iter().map(|it| it.status().as_u16())), [200, 200, 429, 200, 200]);
+}
+
+#[tokio::test]
+async fn only_a_route_that_says_so_may_be_cached() {
+    let url = start(config(), &Monitor::new()).await;
+    for (path, rule) in
+        [("echo/7", "no-store"), ("nothing", "no-store"), ("ready", "no-store"), ("logo", "max-age=60")]
+    {
+        let answer = client().get(format!("{url}/{path}")).send().await.unwrap();
+        assert_eq!(answer.headers()["cache-control"], rule, "{path}");
+    }
+}
+
+#[tokio::test]
+async fn an_event_source_is_told_of_an_outage_in_a_way_that_makes_it_call_again() {
+    let url = start(config(), &Monitor::new()).await;
+    for (name, value) in [("accept", "text/event-stream"), ("last-event-id", "7")] {
+        let get =
+            async |path| client().get(format!("{url}/{path}")).header(name, value).send().await.unwrap();
+        let answer = get("holes").await.error_for_status().unwrap();
+        assert_eq!(answer.headers()["content-type"], "text/event-stream");
+        let text = answer.text().await.unwrap();
+        assert!(
+            text.starts_with(": {") && text.contains("holes") && text.ends_with("}\nretry: 1000\n"),
+            "{text}"
+        );
+        assert_eq!(get("nothing").await.status(), 404);
+    }
+}
+
+/// The clock is paused, and jumps whenever nothing is ready.
+#[tokio::test(start_paused = true)]
+async fn an_idle_connection_outlasts_a_balancer_s() {
+    use std::io::{ErrorKind::WouldBlock, Read};
+    for (listed, balancers_wait_s) in [(&[][..], 60), (&["127.0.0.1"], 600)] {
+        let url = start(HttpConfig { proxies: proxies(listed), ..config() }, &Monitor::new()).await;
+        let mut idle = std::net::TcpStream::connect(&url["http://".len()..]).unwrap();
+        idle.set_nonblocking(true).unwrap();
+        let mut waited_s = 0;
+        while idle.read(&mut [0]).is_err_and(|error| error.kind() == WouldBlock) {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            waited_s += 1;
+        }
+        assert!(waited_s > balancers_wait_s, "{waited_s}");
+    }
+}
+
+#[tokio::test]
+async fn a_node_is_unready_while_its_certificate_has_expired_and_serves_a_renewed_one() {
+    let (folder, monitor) = (tempfile::tempdir().unwrap(), Monitor::new());
+    let files = TlsFiles { certificate: folder.path().join("cert.pem"), key: folder.path().join("key.pem") };
+    let issue = |year| {
+        let (mut draft, key) = (rcgen::CertificateParams::default(), rcgen::KeyPair::generate().unwrap());
+        draft.not_after = rcgen::date_time_ymd(year, 1, 1);
+        write_atomic(&files.certificate, draft.self_signed(&key).unwrap().pem()).unwrap();
+        let file = files.key.clone();
+        move || write_private(&file, key.serialize_pem()).unwrap()
+    };
+    issue(2001)();
+    monitor.set_ready();
+    let url =
+        start(HttpConfig { tls: Some(files.clone()), ..config() }, &monitor).await.replace("http", "https");
+    let get = |path| {
+        let client = Client::builder().no_proxy().tls_danger_accept_invalid_certs(true).build().unwrap();
+        client.get(format!("{url}/{path}"))
+    };
+    let shows = async |line| get("metrics").send().await.unwrap().text().await.unwrap().contains(line);
+    assert!(problem(get("ready")).await.detail.contains("certificate has expired"));
+    assert!(shows("tallyline_ready 0").await);
+
+    let write_key = issue(2100);
+    tokio::time::sleep(Duration::from_millis(2500)).await;
+    assert!(shows("certificate_expiry_seconds 978307200").await, "half of a renewal is served");
+    write_key();
+    let renewed = async {
+        while get("ready").send().await.unwrap().status() != 200 {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), renewed).await.unwrap();
+    assert!(shows("certificate_expiry_seconds 4102444800").await);
 }

@@ -34,7 +34,7 @@ impl Drop for Process {
 /// In the child, runs an archive until its parent hangs up or dies, and exits.
 pub fn become_archive_if_asked() {
     let Some(config) = std::env::var_os(CONFIG) else { return };
-    tallyline_service::logging::init_at("warn");
+    tallyline_service::logging::init_at("warn").unwrap();
     let shutdown = Shutdown::new();
     let orphaned = shutdown.clone();
     std::thread::spawn(move || {

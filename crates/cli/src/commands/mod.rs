@@ -112,14 +112,16 @@ impl Command {
 
     /// Nodes log what they do. Other commands print results, and log only trouble.
     pub fn log_level(&self) -> &'static str {
-        match self {
-            Self::Validator(_)
-            | Self::Witness(_)
-            | Self::Gateway(_)
-            | Self::Archive(_)
-            | Self::Delivery(_)
-            | Self::Bank(_) => "info",
-            _ => "warn",
-        }
+        if self.is_node() { "info" } else { "warn" }
+    }
+
+    /// Whether others depend on it while it runs, so that neither a stalled stderr nor SIGHUP may stop it.
+    pub fn is_server(&self) -> bool {
+        self.is_node() || matches!(self, Self::Webhook(_) | Self::Wallet(wallet::Args::Serve(_)))
+    }
+
+    fn is_node(&self) -> bool {
+        use Command::{Archive, Bank, Delivery, Gateway, Validator, Witness};
+        matches!(self, Validator(_) | Witness(_) | Gateway(_) | Archive(_) | Delivery(_) | Bank(_))
     }
 }

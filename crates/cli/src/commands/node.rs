@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::{Context, Result};
-use tallyline_service::{NodeConfig, Shutdown};
+use tallyline_service::{NodeConfig, Shutdown, logging};
 
 use crate::runtime::block_on;
 
@@ -60,6 +60,7 @@ pub fn validator(args: ValidatorArgs) -> Result<()> {
     match serve(1, config, run) {
         Err(error) if error.downcast_ref().is_some_and(Error::asks_for_a_restart) => {
             tracing::info!("{error}");
+            logging::last_words(|| {}, || {});
             // The process keeps its id, and no thread or file of the last run's stays.
             let mut line = std::env::args_os();
             Err(Command::new(line.next().unwrap_or_default()).args(line).exec()).context(error)

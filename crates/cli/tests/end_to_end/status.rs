@@ -16,10 +16,10 @@ const VERSION: &str = env!("CARGO_PKG_VERSION");
 
 #[test]
 fn status_needs_no_trusted_certificates_for_plain_http() {
-    let rig = Rig::whole();
+    let (rig, empty) = (Rig::whole(), tempfile::tempdir().unwrap());
     eventually("the status is good", || {
         let mut status = command(rig.devnet.dir(), STATUS);
-        status.envs([("SSL_CERT_FILE", "/nonexistent"), ("SSL_CERT_DIR", "/nonexistent")]);
+        status.envs([("SSL_CERT_FILE", "/dev/null".as_ref()), ("SSL_CERT_DIR", empty.path())]);
         let ran = finish(status);
         assert!(!ran.stderr.contains("panicked"), "{}", ran.stderr);
         (ran.code == Some(0)).then_some(())

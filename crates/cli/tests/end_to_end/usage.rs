@@ -39,3 +39,20 @@ fn every_node_names_a_wrong_config_key_and_refuses_exposed_secrets() {
         assert!(start().expect(2).stderr.contains("colour"));
     }
 }
+
+#[test]
+fn a_setting_from_the_environment_that_cannot_work_is_bad_usage() {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("page.pem"), "<html>").unwrap();
+    for (variable, value) in [
+        ("TALLYLINE_LOG", "debgu"),
+        ("SSL_CERT_FILE", "missing.pem"),
+        ("SSL_CERT_FILE", "page.pem"),
+        ("SSL_CERT_DIR", "missing"),
+    ] {
+        let mut status = crate::program::command(folder.path(), "status --network network.toml");
+        status.env(variable, value);
+        let said = crate::program::finish(status).expect(2).stderr;
+        assert!(said.contains(variable) && said.contains(value), "{said}");
+    }
+}

@@ -1,18 +1,20 @@
 //! The `[http]` table of a node's config file.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+use super::Proxies;
+
 /// Where and how a node serves HTTP. Only `listen` is required.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct HttpConfig {
-    /// The address to listen on.
+    /// The address to listen on. `[::]` with a port is every address, of both IPv4 and IPv6.
     pub listen: SocketAddr,
-    /// Serves HTTPS instead, if given.
+    /// Serves HTTPS instead, if given. Renewed files are served within a few seconds, with no restart.
     // Gain: tokens and payments cannot be read or altered on the way. Its cost was not measured. Off because it needs a
     // certificate that only the operator can supply. Turn it on wherever the port leaves the machine, unless a proxy does
     // TLS. It has no journal entry; docs/operations.md says how to set it up.
@@ -21,16 +23,16 @@ pub struct HttpConfig {
     /// The most requests a second from one address; 0 for no limit. `/ready` and `/metrics` are not counted.
     #[serde(default = "requests_per_second")]
     pub requests_per_second: u32,
-    /// The most open connections, of which one remote address gets a quarter. It is at most half the limit on open files, or at a delivery node nine tenths.
+    /// The most open connections, of which one remote client gets a quarter, whether or not it comes by a proxy. It is at most half the limit on open files, or at a delivery node nine tenths.
     #[serde(default = "max_connections")]
     pub max_connections: usize,
     /// The origins whose pages may call the API: `"*"` for any, or an empty list for none.
     #[serde(default = "cors_origins")]
     pub cors_origins: Vec<String>,
-    /// The addresses of the operator's own proxies. A request from one counts as coming from the last address in its `X-Forwarded-For`.
-    #[serde(default = "proxies", skip_serializing_if = "are_usual_proxies")]
-    #[schemars(!skip_serializing_if)]
-    pub proxies: Vec<IpAddr>,
+    /// The operator's own proxies of every layer, as addresses or as ranges such as `10.0.0.0/24`. A request from one counts as coming from the last address in its `X-Forwarded-For` that is not in this list.
+    #[serde(default, skip_serializing_if = "are_usual_proxies")]
+    #[schemars(!skip_serializing_if, with = "Vec<String>")]
+    pub proxies: Proxies,
 }
 
 /// A certificate chain and its private key, both PEM.
@@ -52,7 +54,7 @@ impl HttpConfig {
             requests_per_second: requests_per_second(),
             max_connections: max_connections(),
             cors_origins: cors_origins(),
-            proxies: proxies(),
+            proxies: Proxies::default(),
         }
     }
 
@@ -76,10 +78,6 @@ fn cors_origins() -> Vec<String> {
     vec!["*".to_owned()]
 }
 
-fn proxies() -> Vec<IpAddr> {
-    vec![Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()]
-}
-
-fn are_usual_proxies(given: &[IpAddr]) -> bool {
-    given == proxies()
+fn are_usual_proxies(given: &Proxies) -> bool {
+    *given == Proxies::default()
 }

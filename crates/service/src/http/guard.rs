@@ -2,27 +2,31 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
 use axum::body::{Body, Bytes, to_bytes};
 use axum::extract::{ConnectInfo, DefaultBodyLimit, FromRequest, Request};
-use axum::http::header::{AUTHORIZATION, CACHE_CONTROL, CONTENT_LENGTH, CONTENT_TYPE, RETRY_AFTER};
+use axum::http::header::{ACCEPT, AUTHORIZATION, CACHE_CONTROL, CONTENT_LENGTH, CONTENT_TYPE, RETRY_AFTER};
 use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
-use tallyline_link::Slot;
+use tallyline_link::{Slot, Slots};
 use tokio::time::timeout;
 use tower::{Layer, ServiceExt, service_fn};
 use tower_http::cors::{AllowOrigin, CorsLayer};
 
+use super::certificate::Certificate;
 use super::rate::RateLimit;
 use super::waiting::AwaitedBody;
-use super::{HttpConfig, Problem};
+use super::{HttpConfig, Problem, Proxies};
 
 /// The content type of a stream of pages.
 pub const PAGES: &str = "application/vnd.tallyline.pages";
+
+const EVENTS: &str = "text/event-stream";
+const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(15);
 pub(super) const MAX_BODY_BYTES: usize = 256 << 10;
@@ -34,7 +38,10 @@ pub(super) struct Guard {
     routes: Router,
     rate: RateLimit,
     cors: CorsLayer,
-    proxies: Vec<IpAddr>,
+    proxies: Proxies,
+    /// A proxy's connections are shared, so its clients are held to their shares by the requests that they have open.
+    proxied: Slots,
+    certificate: Option<Arc<Certificate>>,
     max_body_bytes: BodyLimit,
 }
 
@@ -42,35 +49,57 @@ pub(super) struct Guard {
 pub(super) type BodyLimit = Box<dyn Fn(&HeaderMap) -> usize + Send + Sync>;
 
 impl Guard {
-    pub fn new(routes: Router, config: &HttpConfig, max_body_bytes: BodyLimit) -> io::Result<Self> {
+    pub fn new(
+        routes: Router,
+        config: &HttpConfig,
+        max_body_bytes: BodyLimit,
+        certificate: Option<Arc<Certificate>>,
+    ) -> io::Result<Self> {
         let (rate, cors) = (RateLimit::new(config.requests_per_second), cors(&config.cors_origins)?);
         Ok(Self {
             routes: routes.with_state(()),
             rate,
             cors,
             proxies: config.proxies.clone(),
+            proxied: Slots::idle_after(config.max_connections, Duration::MAX),
+            certificate,
             max_body_bytes,
         })
     }
 
     pub async fn answer(
         &self,
-        client: SocketAddr,
+        peer: SocketAddr,
         slot: &Arc<Slot>,
         request: Request,
     ) -> Result<Response<AwaitedBody>, Infallible> {
-        let admit = move |request| async move {
-            Ok(streams_unbuffered(errors_as_problems(self.admit(client, slot, request).await).await))
+        let client = self.proxies.client(peer, request.headers());
+        // `None` if the client has its share open already.
+        let share = if self.proxies.contains(client.ip()) || client == peer {
+            Some(None)
+        } else {
+            self.proxied.take(client.ip()).map(Some)
+        };
+        let has_room = share.is_some();
+        let admit = move |request: Request| async move {
+            let is_event_source = is_event_source(request.headers());
+            let answer = errors_as_problems(self.admit(client, has_room, slot, request).await).await;
+            Ok(uncached(if is_event_source { outages_as_ended_streams(answer).await } else { answer }))
         };
         let answer = self.cors.layer(service_fn(admit)).oneshot(request).await;
-        answer.map(|answer| answer.map(|body| AwaitedBody::new(body, slot.clone())))
+        answer.map(|answer| answer.map(|body| AwaitedBody::new(body, slot.clone(), share.flatten())))
     }
 
-    async fn admit(&self, peer: SocketAddr, slot: &Arc<Slot>, request: Request) -> Response {
-        let is_proxied = self.proxies.contains(&peer.ip().to_canonical());
-        let client = is_proxied.then(|| forwarded_for(request.headers())).flatten().unwrap_or(peer);
+    async fn admit(
+        &self,
+        client: SocketAddr,
+        has_room: bool,
+        slot: &Arc<Slot>,
+        request: Request,
+    ) -> Response {
         let monitoring = matches!(request.uri().path(), "/ready" | "/metrics");
-        if !monitoring && !self.rate.admit(tallyline_link::source(client.ip())) {
+        let is_admitted = monitoring || has_room && self.rate.admit(tallyline_link::source(client.ip()));
+        if !is_admitted {
             let detail = "too many requests from this address; try again in a second";
             return Problem::from_status(StatusCode::TOO_MANY_REQUESTS, detail).into_response();
         }
@@ -85,31 +114,44 @@ impl Guard {
         };
         DefaultBodyLimit::disable().apply(&mut request);
         request.extensions_mut().insert(ConnectInfo(client));
+        if let Some(certificate) = self.certificate.as_ref().filter(|_| monitoring) {
+            request.extensions_mut().insert(certificate.expiry());
+        }
         let _waiting = slot.in_use();
         self.routes.clone().oneshot(request).await.into_response()
     }
 }
 
-/// The client that a proxy names. It adds that at the end, and whatever comes before is the client's own word.
-fn forwarded_for(headers: &HeaderMap) -> Option<SocketAddr> {
-    let list = String::from_utf8_lossy(headers.get_all("x-forwarded-for").iter().next_back()?.as_bytes());
-    let last = list.rsplit(',').next()?.trim();
-    last.parse().map(|address| SocketAddr::new(address, 0)).or_else(|_| last.parse()).ok()
-}
-
 /// Whether an answer with these headers may go on for ever.
 pub(crate) fn is_stream(headers: &HeaderMap) -> bool {
-    headers.get(CONTENT_TYPE).is_some_and(|value| value == "text/event-stream" || value == PAGES)
+    headers.get(CONTENT_TYPE).is_some_and(|value| value == EVENTS || value == PAGES)
 }
 
-/// Unless told otherwise, a proxy holds events back until it has a buffer's worth to pass on or to compress.
-fn streams_unbuffered(mut response: Response) -> Response {
+/// Many caches keep an answer that does not forbid it, and give it to whoever asks next. So only a route that sets `Cache-Control`
+/// itself can be cached. And unless told otherwise, a proxy holds events back until it has a buffer's worth to pass on or to compress.
+fn uncached(mut response: Response) -> Response {
     let headers = response.headers_mut();
     if is_stream(headers) {
         headers.insert("x-accel-buffering", HeaderValue::from_static("no"));
-        headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-cache, no-transform"));
+        headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-store, no-transform"));
     }
+    headers.entry(CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
     response
+}
+
+/// A browser's `EventSource` sends the first of these headers always, and the second when it reconnects.
+fn is_event_source(headers: &HeaderMap) -> bool {
+    headers.get(ACCEPT).is_some_and(|value| value == EVENTS) || headers.contains_key(LAST_EVENT_ID)
+}
+
+/// `EventSource` stops for good at any status but 200, and calls again when a stream ends. So "try again later" is said to it by a
+/// stream with no event, which has the problem in a comment.
+async fn outages_as_ended_streams(response: Response) -> Response {
+    if !response.status().is_server_error() && response.status() != StatusCode::TOO_MANY_REQUESTS {
+        return response;
+    }
+    let problem = to_bytes(response.into_body(), MAX_DETAIL_BYTES).await.unwrap_or_default();
+    ([(CONTENT_TYPE, EVENTS)], [b": ", &problem[..], b"\nretry: 1000\n"].concat()).into_response()
 }
 
 async fn errors_as_problems(response: Response) -> Response {
@@ -136,7 +178,7 @@ fn cors(origins: &[String]) -> io::Result<CorsLayer> {
     Ok(CorsLayer::new()
         .allow_origin(allowed)
         .allow_methods([Method::GET, Method::POST, Method::PUT])
-        .allow_headers([AUTHORIZATION, CONTENT_TYPE, HeaderName::from_static("last-event-id")])
+        .allow_headers([AUTHORIZATION, CONTENT_TYPE, LAST_EVENT_ID])
         .expose_headers([RETRY_AFTER])
         .max_age(Duration::from_secs(3600)))
 }

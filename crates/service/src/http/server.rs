@@ -13,21 +13,25 @@ use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use rustls::pki_types::pem::{self, PemObject};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tallyline_link::{Slot, Slots, tcp};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
+use tokio_util::task::AbortOnDropHandle;
 
+use super::HttpConfig;
+use super::certificate::Certificate;
 use super::guard::{BodyLimit, Guard, MAX_BODY_BYTES};
-use super::{HttpConfig, TlsFiles};
-use crate::{ConfigError, Shutdown, read_private};
+use crate::Shutdown;
 
-/// How long a client may take over a handshake or a request's headers, sit idle, or be unreachable.
+/// How long a client may take over a handshake, or be unreachable.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// How long a connection may go without a whole request's headers. A balancer answers 502 if a node closes one just as it is used,
+/// so the node must outwait it. Most wait 60 s, and some 10 minutes. While the server is full, an idle one gives way much sooner.
+const IDLE: Duration = Duration::from_secs(75);
+const PROXY_IDLE: Duration = Duration::from_secs(620);
 /// How long requests in progress get at a stop. Live streams never end by themselves, so this is short.
 const GRACE: Duration = Duration::from_secs(1);
 const MAX_BUFFER_BYTES: usize = 64 << 10;
@@ -36,7 +40,7 @@ const MAX_BUFFER_BYTES: usize = 64 << 10;
 pub struct Server {
     config: HttpConfig,
     listener: TcpListener,
-    tls: Option<TlsAcceptor>,
+    certificate: Option<Arc<Certificate>>,
     max_body_bytes: BodyLimit,
     slots: fn(usize) -> Slots,
 }
@@ -49,13 +53,20 @@ impl Server {
                 "`max_connections` is 0, so no client could connect; remove it for the default",
             ));
         }
-        let tls = config.tls.as_ref().map(acceptor).transpose().map_err(io::Error::other)?;
+        let certificate =
+            config.tls.clone().map(Certificate::load).transpose().map_err(io::Error::other)?.map(Arc::new);
         let listener = tcp::listen(config.listen)?;
         // Each connection inherits these.
         tcp::tune(&listener, PATIENCE)?;
         tcp::hold_little(&listener, MAX_BUFFER_BYTES)?;
         config.listen = listener.local_addr()?;
-        Ok(Self { config, listener, tls, max_body_bytes: Box::new(|_| MAX_BODY_BYTES), slots: Slots::new })
+        Ok(Self {
+            config,
+            listener,
+            certificate,
+            max_body_bytes: Box::new(|_| MAX_BODY_BYTES),
+            slots: Slots::new,
+        })
     }
 
     /// For a node that has a route whose requests may be longer than the usual limit.
@@ -87,7 +98,10 @@ impl Server {
 
     /// Serves `routes` until `shutdown`. Handlers may extract `ConnectInfo<SocketAddr>`.
     pub async fn serve(self, routes: Router, shutdown: Shutdown) -> io::Result<()> {
-        let guard = Arc::new(Guard::new(routes, &self.config, self.max_body_bytes)?);
+        let guard =
+            Arc::new(Guard::new(routes, &self.config, self.max_body_bytes, self.certificate.clone())?);
+        let _renewals = (self.certificate.clone())
+            .map(|it| AbortOnDropHandle::new(tokio::spawn(async move { it.follow_renewals().await })));
         let slots = (self.slots)(self.config.max_connections);
         let mut connections = JoinSet::new();
         while let Some(accepted) = shutdown.until(self.listener.accept()).await {
@@ -98,9 +112,15 @@ impl Server {
                 continue;
             };
             super::traffic::count_connection();
-            let Some(slot) = slots.take(client.ip()).map(Arc::new) else { continue };
-            let connection = Connection { client, slot, guard: guard.clone(), shutdown: shutdown.child() };
-            let tls = self.tls.clone();
+            let (slot, idle) = if self.config.proxies.contains(client.ip()) {
+                (slots.take_for_proxy(client.ip()), PROXY_IDLE)
+            } else {
+                (slots.take(client.ip()), IDLE)
+            };
+            let Some(slot) = slot.map(Arc::new) else { continue };
+            let connection =
+                Connection { client, slot, idle, guard: guard.clone(), shutdown: shutdown.child() };
+            let tls = self.certificate.as_deref().map(Certificate::acceptor);
             connections.spawn(async move {
                 tokio::select! {
                     () = connection.slot.lost() => {}
@@ -119,6 +139,7 @@ impl Server {
 struct Connection {
     client: SocketAddr,
     slot: Arc<Slot>,
+    idle: Duration,
     guard: Arc<Guard>,
     shutdown: Shutdown,
 }
@@ -140,7 +161,7 @@ impl Connection {
         let mut connection = pin!(
             http1::Builder::new()
                 .timer(TokioTimer::new())
-                .header_read_timeout(PATIENCE)
+                .header_read_timeout(self.idle)
                 .max_buf_size(MAX_BUFFER_BYTES)
                 .serve_connection(TokioIo::new(stream), service)
         );
@@ -150,28 +171,4 @@ impl Connection {
         connection.as_mut().graceful_shutdown();
         connection.await
     }
-}
-
-fn acceptor(files: &TlsFiles) -> Result<TlsAcceptor, ConfigError> {
-    let chain =
-        CertificateDer::pem_file_iter(&files.certificate).and_then(Iterator::collect).map_err(|error| {
-            match error {
-                pem::Error::Io(error) => ConfigError::new(&files.certificate, error),
-                // The parser's own error would quote the offending line, and this file may hold the key too.
-                _ => ConfigError::new(&files.certificate, "not a PEM certificate chain"),
-            }
-        })?;
-    let key = PrivateKeyDer::from_pem_slice(read_private(&files.key)?.as_bytes())
-        .map_err(|_| ConfigError::new(&files.key, "not a PEM private key"))?;
-    // Most processors have instructions for SHA-256, and few for the SHA-384 that goes with AES-256. It is a tenth of a handshake.
-    let mut provider = rustls::crypto::aws_lc_rs::default_provider();
-    provider.cipher_suites.sort_by_key(|it| it.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
-    let mut config = rustls::ServerConfig::builder_with_provider(provider.into())
-        .with_safe_default_protocol_versions()
-        .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
-        .map_err(|error| ConfigError::new(&files.certificate, error))?;
-    config.ignore_client_order = true;
-    // The cache holds a few hundred sessions, so a busy server could resume none. Tickets would only cost each client a packet.
-    config.send_tls13_tickets = 0;
-    Ok(Arc::new(config).into())
 }

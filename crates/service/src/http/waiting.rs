@@ -14,11 +14,13 @@ pub(super) struct AwaitedBody {
     body: Body,
     slot: Arc<Slot>,
     _waiting: Option<InUse>,
+    /// The place that a proxy's client holds until it has the whole answer.
+    _share: Option<Slot>,
 }
 
 impl AwaitedBody {
-    pub fn new(body: Body, slot: Arc<Slot>) -> Self {
-        Self { body, slot, _waiting: None }
+    pub fn new(body: Body, slot: Arc<Slot>, share: Option<Slot>) -> Self {
+        Self { body, slot, _waiting: None, _share: share }
     }
 }
 

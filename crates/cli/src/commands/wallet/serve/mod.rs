@@ -142,6 +142,8 @@ fn routes(shop: Shop, token: [u8; 32]) -> Router {
     let mut document = Document::openapi();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", bearer);
+    let monitor = tallyline_service::Monitor::new();
+    monitor.set_ready();
     Router::new()
         .route("/v1/balance", get(payments::balance))
         .route("/v1/payments", post(payments::pay))
@@ -153,7 +155,7 @@ fn routes(shop: Shop, token: [u8; 32]) -> Router {
         .route("/v1/report", get(report::day))
         .route_layer(axum::middleware::map_request_with_state(token, authorize))
         .with_state(Arc::new(shop))
-        .route("/ready", get(async || "ready\n"))
+        .merge(monitor.ready_route())
         .merge(http::openapi(document))
 }
 
