@@ -55,6 +55,8 @@ export interface Page {
   next: string | null;
   /** If it is set, payments issued up to this time may be missing. */
   horizon: number | null;
+  /** The archive may be behind, so the latest payments may be missing. */
+  isPartial?: boolean;
 }
 
 interface Accusation {
@@ -68,24 +70,33 @@ const PAGE_SIZE = "10";
 const get = <T>(path: string) => call<T>("", `/v1/${path}`, { token: pass?.text });
 
 /** An archive that may be behind gives what it holds with its refusal. */
-const held = <T>(path: string) =>
+const held = <T>(path: string, mark?: Partial<T>) =>
   get<T>(path).catch((error: TallylineError) => {
     if (!error.members?.held) throw error;
-    return error.members.held as T;
+    return Object.assign(error.members.held as T & object, mark);
   });
+
+/** A pass that holds gets an answer with no body. */
+async function checkPass(): Promise<void> {
+  const answer = await fetch("/v1/pass", { headers: { authorization: `Bearer ${pass?.text}` } });
+  if (!answer.ok) throw new Error((await answer.json().catch(() => ({}))).detail ?? answer.statusText);
+}
+
+/** What an archive that may be behind has of a list is still worth showing, since every payment in it was made. */
+const listed = (path: string) => held<Page>(path, { isPartial: true });
 
 export const archive = {
   network: () => held<{ file: NetworkFile }>("network"),
   status: () => get<Status>("status"),
-  pass: () => get<object>("pass"),
+  pass: checkPass,
   positions: () => get<{ banks: Position[]; horizon: number | null }>("positions"),
   evidence: () => held<Accusation[]>("evidence"),
   history: (address: string, direction: "incoming" | "outgoing", cursor: string) =>
-    get<Page>(`accounts/${address}/payments?${new URLSearchParams({ direction, cursor, limit: PAGE_SIZE })}`),
+    listed(`accounts/${address}/payments?${new URLSearchParams({ direction, cursor, limit: PAGE_SIZE })}`),
   withReference: (reference: string, cursor: string) =>
-    get<Page>(`payments?${new URLSearchParams({ reference, cursor, limit: PAGE_SIZE })}`),
+    listed(`payments?${new URLSearchParams({ reference, cursor, limit: PAGE_SIZE })}`),
   withLabel: (label: string, cursor: string) =>
-    get<Page>(`payments?${new URLSearchParams({ label, cursor, limit: PAGE_SIZE })}`),
+    listed(`payments?${new URLSearchParams({ label, cursor, limit: PAGE_SIZE })}`),
   votes: (id: string) => get<Votes>(`payments/${encodeURIComponent(id)}/votes`),
   proof: (id: string, kind: "receipt" | "death") => get<{ proof: string }>(`payments/${id}/${kind}`),
   log: (validator: number, from: number, limit: number) =>

@@ -80,8 +80,11 @@ function List({ title, network, sources }: { title: string; network: Network; so
     .flatMap(({ payments }) => payments)
     .map(({ state, payment }) => ({ state, payment: decode(Payment, fromBase64(payment)) }));
   const horizons = pages.flatMap(({ horizon }) => horizon ?? []);
-  const remark =
-    horizons.length > 0 ? incomplete(Math.max(...horizons)) : value && rows.length === 0 && "nothing";
+  const doubts = [
+    ...(horizons.length > 0 ? [incomplete(Math.max(...horizons))] : []),
+    ...(pages.some(({ isPartial }) => isPartial) ? ["possibly incomplete: this archive may be behind"] : []),
+  ];
+  const remark = doubts.join("; ") || (value && rows.length === 0 && "nothing");
   return (
     <section class="matches" aria-label={title}>
       <div class="heading">

@@ -23,6 +23,9 @@ test("a closed network's page shows a stranger ids, and the payee the payment", 
   await page.keyboard.press("Enter");
   await page.getByText("Receipt verified in this browser").waitFor();
   await page.getByText("43.21").first().waitFor();
+  // The second question about the pass is put only once the answer to the first is on the page.
+  for (const _ of [1, 2]) await page.waitForResponse("**/v1/pass");
+  deepEqual(await page.getByRole("region", { name: "Pass" }).getByRole("alert").allTextContents(), []);
   await page.getByText("Forget the pass").click();
   await page.getByText("The archive says: confirmed").waitFor();
 

@@ -354,6 +354,22 @@ describe("the page that a real archive serves", { timeout: 5 * PATIENCE_MS }, ()
     await Promise.all([says("Slow"), shows("Validators", "4 healthy"), shows("Validators", "2 slow")]);
   });
 
+  test("still lists old payments with no quorum, as possibly incomplete", async () => {
+    await devnet.pausing("validator", [0, 1], async () => {
+      for (const [subject, list] of [
+        [wallet.account, "Paid"],
+        ["<b>lunch</b>", "With this reference"],
+      ] as const) {
+        await page.goto(home);
+        await search(subject);
+        await shows(list, "possibly incomplete");
+        await page.reload();
+        await shows(list, "possibly incomplete");
+        ok((await page.getByRole("region", { name: list }).getByRole("link").count()) > 0);
+      }
+    });
+  });
+
   test("does not take the archive's word that a payment is final", async () => {
     const other = await wallet.pay({ payee: await shop(), amount: 1n });
     await rewrite("payments/*/receipt", () => ({ proof: Buffer.from(other.proof).toString("base64") }));

@@ -37,7 +37,7 @@ pub(super) async fn history(
         Direction::Outgoing => context.outgoing(&account, query.above, from, limit),
         Direction::Incoming => context.incoming(&account, from, limit),
     });
-    Ok(Json(History { fresh, ..page.await?.whole()? }))
+    super::whole_or_held(page.await?.map(|page| History { fresh, ..page }))
 }
 
 /// Every confirmed payment to an account with its receipt, as server-sent `payment` events: first those that

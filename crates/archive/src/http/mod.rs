@@ -208,7 +208,7 @@ fn check_cursor(frontend: &Frontend, cursor: HistoryCursor) -> Answer<()> {
     fits.then_some(()).ok_or_else(|| Problem::bad_request("malformed", detail))
 }
 
-/// For signed matter that is of use even if there may be more, or newer.
+/// For an answer that is of use even if there may be more, or newer.
 fn whole_or_held<T: Serialize>(found: Finding<T>) -> Answer<Json<T>> {
     let (held, completeness) = found.partial();
     completeness.map_err(|behind| behind.with("held", &held)).map(|()| Json(held))

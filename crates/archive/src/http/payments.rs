@@ -109,7 +109,11 @@ pub(super) async fn search(
         Search::All(_) | Search::Labelled(_) => false,
     })?;
     let read = async || {
-        frontend.query(Pool::Proofs, |context| context.with_reference(search, from, limit)).await?.whole()
+        let found =
+            frontend.query(Pool::Proofs, |context| context.with_reference(search, from, limit)).await?;
+        let (mut found, completeness) = found.partial();
+        found.0.payments.retain(|status| status.is_seen_by(viewer));
+        completeness.map_err(|behind| behind.with("held", &found.0)).map(|()| found)
     };
     let wait = Wait::up_to(FRESH_WAIT);
     let has_seen_all = query.fresh == Some(true) && frontend.become_fresh().await;
@@ -121,7 +125,6 @@ pub(super) async fn search(
         awaited.retain(|id| undecided.contains(id));
     }
     page.fresh = has_seen_all && awaited.is_empty();
-    page.payments.retain(|status| status.is_seen_by(viewer));
     Ok(Json(page))
 }
 
