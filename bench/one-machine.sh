@@ -47,6 +47,8 @@ options() {
     hot-payer | hot-merchant | hot-gateway | burst | new-payers) echo "$peak --shape $1" ;;
     trickle) echo "--validators 6 --rate 20 --seconds $seconds" ;;
     rate-*) echo "--validators 6 --rate ${1#rate-} --seconds $seconds" ;;
+    real-wide-*) echo "--real-clients --validators 150 --rate ${1#real-wide-} --seconds $seconds" ;;
+    real-*) echo "--real-clients --validators 6 --rate ${1#real-} --seconds $seconds" ;;
     no-fault) echo "--validators 11 --rate $fault_rate --seconds 12" ;;
     kill | pause | cut | empty_disk) fault "kind: \"$1\", validators: [0, 1]" ;;
     old_disk) fault 'kind: "old_disk", validators: [0, 1], snapshot_at_s: 1' ;;

@@ -30,6 +30,7 @@ const LOGS_CREATED_AT_ONCE: usize = 32;
 #[derive(Debug)]
 pub struct Processes {
     program: PathBuf,
+    environment: Vec<(&'static str, std::ffi::OsString)>,
     watchdog: Child,
     started: BTreeMap<NodeId, Process>,
 }
@@ -50,7 +51,14 @@ impl Processes {
         watchdog.args(["-c", WATCHDOG]).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
         let watchdog =
             watchdog.process_group(0).spawn().map_err(|error| Error::Spawn("/bin/sh".into(), error))?;
-        Ok(Self { program, watchdog, started: BTreeMap::new() })
+        Ok(Self { program, environment: Vec::new(), watchdog, started: BTreeMap::new() })
+    }
+
+    /// The same, with these variables set for every node.
+    #[must_use]
+    pub fn with_environment(mut self, environment: Vec<(&'static str, std::ffi::OsString)>) -> Self {
+        self.environment = environment;
+        self
     }
 
     /// Creates the empty logs of the validators and witnesses among `nodes`. This is for a new devnet only: a
@@ -208,7 +216,7 @@ impl Processes {
         let log = File::options().create(true).append(true).open(&node.log).map_err(at(&node.log))?;
         let mut command = Command::new(program);
         command.args(arguments).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log);
-        command.process_group(self.watchdog.id() as i32);
+        command.envs(self.environment.clone()).process_group(self.watchdog.id() as i32);
         command.spawn().map_err(|error| Error::Spawn(program.clone(), error))
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! A run goes through the modules in this order. A [`workload`] says what to pay, and the [`fleet`] pays it, to
 //! the [`nodes`] of a network, while [`faults`] or a [`flood`] strike them. The fleet and each [`payee`] keep a [`history`], which
-//! is put to the [`check`], and their measurements make the [`report`]. The whole [`scheme`] adds real banks, tills and settlement.
+//! is put to the [`check`], and their measurements make the [`report`]. The whole [`scheme`] adds real banks, tills and settlement,
+//! and real [`clients`] take the fleet's place.
 //!
 //! Results go to stdout, and progress to stderr. The exit code is 0 on success, 1 when a check or a payment
 //! fails, and 2 on bad usage.
@@ -10,6 +11,8 @@
 mod bank;
 mod books;
 mod check;
+mod child;
+mod clients;
 mod clock;
 mod commands;
 mod faults;

@@ -76,9 +76,9 @@ pub fn check(folder: &Path, others_paid: bool) -> Result<Verdict, Usage> {
     check_files(files(folder)?, Manifest::load(folder)?, others_paid)
 }
 
-/// Checks one fleet's file alone, while other shards may still be writing theirs beside it.
-pub fn check_fleet(file: PathBuf) -> Result<Verdict, Usage> {
-    check_files(vec![(Role::Fleet, file)], None, true)
+/// Checks one shard's files alone, while other shards may still be writing theirs beside them.
+pub fn check_fleet(files: Vec<PathBuf>) -> Result<Verdict, Usage> {
+    check_files(files.into_iter().map(|file| (Role::Fleet, file)).collect(), None, true)
 }
 
 fn check_files(

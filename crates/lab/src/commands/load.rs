@@ -8,10 +8,9 @@ use tallyline_devnet::Manifest;
 use tallyline_protocol::{Timestamp, wire};
 use tallyline_service::{Shutdown, config, load_network};
 
-use super::options::{LoadOptions, signer};
+use super::options::LoadOptions;
+use super::payers::Funded;
 use crate::clock::{self, parse_unix};
-use crate::fleet::Fleet;
-use crate::history::{Writer, unused_file};
 use crate::nodes::Metered;
 use crate::payee::readers::Readers;
 use crate::report::{Hosted, Part, Report};
@@ -47,7 +46,7 @@ pub struct Args {
     #[arg(long, conflicts_with = "start_at")]
     start_when_told: bool,
     /// Save what the shard did to the books, for `books`
-    #[arg(long, value_name = "FILE", requires = "whole_scheme")]
+    #[arg(long, value_name = "FILE", requires = "scheme")]
     save_books: Option<PathBuf>,
     /// How many full readers to run beside the fleet, for the payee's latency
     #[arg(long, default_value_t = 0, conflicts_with = "shard")]
@@ -70,34 +69,25 @@ pub async fn run(args: Args, json: bool) -> Result<bool> {
     let shared_start = args.start_at.or(args.start_when_told.then_some(Timestamp::ZERO));
     let salt = shared_start.map_or_else(tallyline_protocol::random::value, |start| load.salt(start));
     let keys = args.keys.clone().unwrap_or_else(|| config::resolve(&args.network, "keys"));
-    let mut signer = signer(&network, &keys, salt)?.within(load.within_s);
     let workload = load.workload(args.shard)?;
     let scratch = tempfile::tempdir()?;
     let history = load.history.as_deref().or((!load.no_check).then(|| scratch.path()));
-    let file = history.map(|history| unused_file(history, &format!("fleet-{}", args.shard.index)));
 
     let dir = config::resolve(&args.network, ".");
-    let merchants = load.merchants(&dir, args.shard, &mut signer).await?;
+    let funded = Funded::new(load, (&network, &dir, &keys), (args.shard, salt), history).await?;
     let start_at = if args.start_when_told {
         Some(parse_unix(&super::be_told().await?).map_err(Usage)?)
     } else {
         args.start_at
     };
     let readers = Readers::start(&args.network, args.readers, history, load.sample).await?;
-    let fleet = Fleet::connect(
-        &network,
-        args.shard,
-        load.fleet_options(merchants.as_ref(), signer.passes()),
-        start_at,
-    )
-    .await?;
+    let patience = workload.duration + load.patience_s;
+    let payers = funded.schedule(load, (&network, args.shard, workload), start_at, history).await?;
     if start_at.is_some_and(|start| start < clock::now()) {
         eprintln!("--start-at has passed, so the first payments are late and will count as slow");
     }
-    let nodes = meter_devnet(&dir);
-    let patience = workload.duration + load.patience_s;
-    let presigned = load.presign(workload, signer, start_at)?;
-    let (mut paid, goal) = fleet.pay(presigned, patience, Writer::create(file.as_deref())?).await?;
+    let (nodes, files) = (meter_devnet(&dir), payers.files());
+    let (mut paid, goal, merchants) = payers.pay(patience).await?;
     let save = |part: &Part| args.save.as_ref().map(|path| part.save(path)).transpose();
     // Save the measurements now, since whatever follows may fail, or be cut short.
     save(&Part::Paid(Box::new(paid.clone())))?;
@@ -122,7 +112,7 @@ pub async fn run(args: Args, json: bool) -> Result<bool> {
 
     let verdict = match history {
         Some(history) if args.readers > 0 => Some(crate::check::check(history, true)?),
-        _ => file.map(crate::check::check_fleet).transpose()?,
+        _ => history.map(|_| crate::check::check_fleet(files)).transpose()?,
     };
     paid.violations = verdict.as_ref().map(|verdict| verdict.findings.violations);
     let part = Part::Paid(Box::new(paid));

@@ -9,6 +9,7 @@ mod load;
 mod merge;
 mod options;
 mod overdue;
+mod payers;
 mod plan;
 mod press;
 mod run;
@@ -23,6 +24,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::runtime::Builder;
 
 use crate::faults::wrapper;
+pub use options::signer;
 
 /// Enough to check the receipts of 120,000 payments a second.
 const MAX_THREADS: usize = 8;
@@ -57,6 +59,8 @@ pub enum Command {
     Merge(merge::Args),
     #[command(hide = true)]
     FaultyNode(wrapper::Args),
+    #[command(hide = true)]
+    Clients,
 }
 
 impl Command {
@@ -78,6 +82,10 @@ impl Command {
             }
             Self::Merge(args) => merge::run(args, json)?,
             Self::FaultyNode(args) => block_on(0, wrapper::run(args)).map(|()| true)?,
+            Self::Clients => {
+                let mut storage = None;
+                block_on(MAX_THREADS, crate::clients::worker::run(&mut storage)).map(|()| true)?
+            }
         };
         Ok(ExitCode::from(u8::from(!succeeded)))
     }

@@ -9,20 +9,39 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use clap::value_parser;
 use tallyline_devnet::{Devnet, Plan, Role};
-use tallyline_protocol::{MAX_LIFETIME, Network, SecretKey, Timestamp};
+use tallyline_protocol::{MAX_LIFETIME, Network, SecretKey, Times, Timestamp};
 use tallyline_service::{NodeKeys, Passes};
 
+use crate::clients::Cast;
 use crate::clock::parse_seconds;
 use crate::fleet::{Connect, FleetOptions, Presigned};
+use crate::nodes::certificates;
 use crate::scheme::Merchants;
 use crate::usage::Usage;
 use crate::workload::{BuiltIn, During, Shape, Shard, Signer, Source, Workload};
 
 /// The fleet's customers are spread over at least this many banks.
 pub const BANKS: usize = 12;
+/// Real clients decide these things for themselves.
+const FLEET_ONLY: [&str; 9] = [
+    "mischief_percent",
+    "copies",
+    "uneven_gateways",
+    "spread",
+    "standalone_percent",
+    "connect",
+    "rival_after_s",
+    "split_percent",
+    "within_s",
+];
+const WALLETS: u64 = 14_000_000;
+/// A bank raises an account's floor only from its third payment on, which real wallets are long past. So real phones pay this often.
+const REAL_PHONES_PAY_EVERY_S: f64 = 5.0;
+/// A network of real clients raises a floor this long after its survey, and not an hour.
+const SHORT_FLOOR_AGE_S: u32 = 2;
 
 #[derive(clap::Args)]
-#[command(next_help_heading = "Load")]
+#[command(next_help_heading = "Load", group = clap::ArgGroup::new("scheme").multiple(true))]
 pub struct LoadOptions {
     /// Payments a second, over all shards together
     #[arg(long, requires = "seconds", required_unless_present = "trace", value_parser = positive)]
@@ -33,9 +52,9 @@ pub struct LoadOptions {
     /// Replay a CSV file instead: `at_us,payer,payee,amount,kind[,gateway]`
     #[arg(long, value_name = "FILE", conflicts_with_all = ["rate", "seconds", "shape", "mischief_percent", "scale", "copies"])]
     trace: Option<PathBuf>,
-    /// How many accounts pay
-    #[arg(long, default_value_t = 14_000_000, value_parser = value_parser!(u64).range(1..1 << 40))]
-    wallets: u64,
+    /// How many accounts pay [default: 14000000, or for real clients so many that each pays every 5 s]
+    #[arg(long, value_parser = value_parser!(u64).range(1..1 << 40))]
+    wallets: Option<u64>,
     /// How many accounts are paid
     #[arg(long, default_value_t = 60_000, value_parser = value_parser!(u64).range(1..1 << 40))]
     merchants: u64,
@@ -76,10 +95,19 @@ pub struct LoadOptions {
     #[arg(long, default_value = "3600", value_parser = lifetime)]
     pub within_s: Duration,
     /// Have real banks fund and credit the accounts, merchants hear on real streams and spend again, and the books checked
-    #[arg(long)]
+    #[arg(long, group = "scheme", default_value_if("real_clients", "true", "true"))]
     pub whole_scheme: bool,
-    /// How many merchants have a till, the busiest first
-    #[arg(long, default_value_t = 1000, requires = "whole_scheme")]
+    /// The whole scheme, closed and with TLS, in which the product's own wallet is launched for each payment, and its own till sells
+    #[arg(long, group = "scheme", conflicts_with_all = FLEET_ONLY)]
+    pub real_clients: bool,
+    /// The share of the real phones that are launched half a second before they pay, and so are connected by then
+    #[arg(long, default_value_t = 10.0, value_parser = percent, requires = "real_clients")]
+    ahead_percent: f64,
+    /// Where real phones and tills keep their files, at some 50 kB a phone. It should be in memory
+    #[arg(long, value_name = "DIR", default_value = "/dev/shm", requires = "real_clients")]
+    clients_dir: PathBuf,
+    /// How many merchants have a till, the busiest first. Real clients pay no others
+    #[arg(long, default_value_t = 1000, requires = "scheme")]
     pub tills: usize,
     /// Decides who pays whom, how much and when
     #[arg(long, default_value_t = 1)]
@@ -124,6 +152,9 @@ pub struct NetworkOptions {
     /// Close the network to strangers, so that tills and banks use passes
     #[arg(long)]
     private: bool,
+    /// How long after its survey a floor rises [default: 3600, or 2 for real clients]
+    #[arg(long, value_parser = value_parser!(u32).range(1..))]
+    floor_age_s: Option<u32>,
     /// Set a config key for every node of a role, as in validator.tuning.seal_interval_ms=10
     #[arg(long = "set", value_name = "ROLE.KEY=VALUE")]
     pub settings: Vec<String>,
@@ -158,6 +189,23 @@ impl LoadOptions {
         Merchants::open(&Devnet::open(dir)?, &self.source()?, shard, self.tills, signer).await.map(Some)
     }
 
+    /// What a shard's real clients are to do.
+    pub fn cast(&self, dir: &Path, keys: &Path, shard: Shard, salt: u64) -> Result<Cast, Usage> {
+        if !self.clients_dir.is_dir() {
+            return Err(Usage::in_file(&self.clients_dir, "is not a folder; give --clients-dir"));
+        }
+        Ok(Cast {
+            dir: dir.to_owned(),
+            keys: keys.to_owned(),
+            storage: self.clients_dir.clone(),
+            source: self.source()?,
+            shard,
+            salt,
+            ahead_share: self.ahead_percent / 100.0,
+            sample: self.sample,
+        })
+    }
+
     fn source(&self) -> Result<Source, Usage> {
         Ok(match (&self.trace, self.rate.zip(self.seconds)) {
             (Some(path), _) => Source::Trace(path.clone()),
@@ -165,8 +213,15 @@ impl LoadOptions {
             (None, Some((rate, seconds))) => Source::BuiltIn(BuiltIn {
                 rate,
                 seconds,
-                wallets: self.wallets,
-                merchants: self.merchants,
+                wallets: self.wallets.unwrap_or(match self.real_clients {
+                    true => (rate * REAL_PHONES_PAY_EVERY_S).ceil() as u64,
+                    false => WALLETS,
+                }),
+                merchants: self.merchants.min(if self.real_clients {
+                    self.tills.max(1) as u64
+                } else {
+                    u64::MAX
+                }),
                 shape: self.shape,
                 hot_share: self.hot_percent / 100.0,
                 mischief_share: self.mischief_percent / 100.0,
@@ -203,6 +258,25 @@ impl LoadOptions {
 }
 
 impl NetworkOptions {
+    /// Sets a config key for a role, unless `--set` has.
+    pub fn set_by_default(&mut self, key: &str, value: impl std::fmt::Display) -> bool {
+        let is_unset = !self.settings.iter().any(|setting| setting.starts_with(key));
+        self.settings.extend(is_unset.then(|| format!("{key}={value}")));
+        is_unset
+    }
+
+    /// Makes it the network that real clients meet: closed, with TLS, and with floors that rise.
+    pub fn suit_real_clients(&mut self) {
+        self.private = true;
+        self.floor_age_s.get_or_insert(SHORT_FLOOR_AGE_S);
+        self.set_by_default("bank.pay_back", true);
+        for role in certificates::SERVING_CLIENTS {
+            self.settings.push(certificates::setting(role));
+            // Thousands of phones have one address here. The limit is still counted, so its cost is measured.
+            self.set_by_default(&format!("{}.http.requests_per_second", role.name()), 100_000_000);
+        }
+    }
+
     /// The plan. `at_least` gives the default number of each role a floor.
     pub fn plan(&self, at_least: impl Fn(Role) -> usize) -> Result<Plan, Usage> {
         let count =
@@ -221,6 +295,10 @@ impl NetworkOptions {
             key_only_banks: BANKS.saturating_sub(banks),
             tuning,
             closed: self.private,
+            times: Times {
+                floor_age_s: self.floor_age_s.unwrap_or(Times::default().floor_age_s),
+                ..Times::default()
+            },
             ..Plan::default()
         })
     }

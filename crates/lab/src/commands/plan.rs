@@ -1,19 +1,15 @@
 //! `plan`: a network's folder for several machines. Each machine makes the same one, alone.
 
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use tallyline_devnet::{Devnet, Plan};
+use tallyline_devnet::{Devnet, Plan, Role};
 
 use super::options::NetworkOptions;
+use crate::nodes::certificates;
 use crate::nodes::placement::{Group, place};
 
-/// With its key.
-const CERTIFICATE: &str = "keys/gateways.pem";
 const EXAMPLES: &str = "\
 A run on 68 machines named m0 to m67, where T is a time some way ahead:
 
@@ -47,29 +43,29 @@ pub struct Args {
     /// Decides every key
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// Have gateways serve HTTPS, with a self-signed P-256 certificate
+    /// Have gateways serve HTTPS, with a P-256 certificate from the network's own authority
     // Gain: the load includes what handshakes cost. Off because only the lab's own wallets take that certificate. Turn it on
     // to measure phones, with `load --connect ahead` or `late`. See journal/gateways/real-phones.md.
     #[arg(long)]
     tls: bool,
+    /// Make the network for `load --real-clients`: closed, with TLS, and with floors that rise. Other programs trust its nodes given
+    /// SSL_CERT_FILE=DIR/keys/authority.pem
+    #[arg(long, requires = "banks", conflicts_with = "tls")]
+    real_clients: bool,
     #[command(flatten)]
     network: NetworkOptions,
 }
 
 pub fn run(mut args: Args, json: bool) -> Result<()> {
-    let tls = format!("gateway.http.tls = {{ certificate = '../{CERTIFICATE}', key = '../{CERTIFICATE}' }}");
-    args.network.settings.extend(args.tls.then_some(tls));
+    args.network.settings.extend(args.tls.then(|| certificates::setting(Role::Gateway)));
+    if args.real_clients {
+        args.network.suit_real_clients();
+    }
     let plan = args.network.plan(|_| 0)?;
     let hosts = place(&plan, &args.groups)?;
     let plan = Plan { hosts, base_port: Some(args.base_port), seed: Some(args.seed), ..plan };
     let devnet = Devnet::create(&args.dir, &plan)?;
-    if args.tls {
-        let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
-        let certificate = rcgen::CertificateParams::new(["gateway".to_owned()])?.self_signed(&key)?;
-        let mut file =
-            File::options().write(true).create_new(true).mode(0o600).open(args.dir.join(CERTIFICATE))?;
-        write!(file, "{}{}", certificate.pem(), key.serialize_pem())?;
-    }
+    certificates::issue(&devnet)?;
     let mut by_host = BTreeMap::<_, Vec<_>>::new();
     devnet.nodes().iter().for_each(|node| by_host.entry(&node.host).or_default().push(node.id.to_string()));
     let id = devnet.network().id();

@@ -9,13 +9,12 @@ use anyhow::{Context, Result, bail};
 use tallyline_devnet::{Devnet, Plan, Role};
 use tallyline_service::Shutdown;
 
-use super::options::{BANKS, LoadOptions, NetworkOptions, signer};
+use super::options::{BANKS, LoadOptions, NetworkOptions};
+use super::payers::Funded;
 use crate::faults::Faults;
-use crate::fleet::Fleet;
 use crate::flood::{self, Flood, Forgeries};
-use crate::history::Writer;
 use crate::nodes::driver::Driver;
-use crate::nodes::{Site, archives};
+use crate::nodes::{Site, archives, certificates};
 use crate::payee::Goal;
 use crate::payee::readers::Readers;
 use crate::report::{Part, Report};
@@ -36,6 +35,7 @@ const SEALS_A_SECOND_IN_ALL: u64 = 4000;
 const EXAMPLES: &str = r#"Examples:
   tallyline-lab run --validators 11 --rate 20000 --seconds 20 --json
   tallyline-lab run --validators 6 --rate 5000 --seconds 10 --whole-scheme --banks 4 --tills 2000
+  tallyline-lab run --validators 6 --rate 200 --seconds 20 --real-clients --tills 100
   tallyline-lab run --validators 6 --rate 5000 --seconds 10 --shape hot-payer
   tallyline-lab run --validators 6 --rate 5000 --seconds 10 --flood forged-links
   tallyline-lab run --validators 11 --rate 500 --seconds 10 --mischief-percent 5 --split-percent 30,50
@@ -88,6 +88,7 @@ pub async fn run(mut args: Args, json: bool) -> Result<bool> {
 
     eprintln!("starting {} processes in {}", plan.nodes().count(), folder.path().display());
     let devnet = Devnet::create(folder.path(), &plan)?;
+    certificates::issue(&devnet)?;
     let site = Site::start(devnet.clone(), devnet.nodes().to_vec(), &faults, &BTreeMap::new())?;
     let mut parts = Vec::new();
     let experiment = experiment(&args, &site, &faults, workload, history.as_deref(), &mut parts);
@@ -119,17 +120,16 @@ fn plan(
     const SEAL_INTERVAL: &str = "validator.tuning.seal_interval_ms";
     let seal_interval_ms = u64::from(network.validators) * 1000 / SEALS_A_SECOND_IN_ALL;
     if seal_interval_ms > tallyline_validator::Tuning::default().seal_interval_ms
-        && !network.settings.iter().any(|setting| setting.starts_with(SEAL_INTERVAL))
+        && network.set_by_default(SEAL_INTERVAL, seal_interval_ms)
     {
         eprintln!("so many validators share one disk that each seals only every {seal_interval_ms} ms");
-        network.settings.push(format!("{SEAL_INTERVAL}={seal_interval_ms}"));
     }
     // Each validator would otherwise take the whole machine for its own.
-    const THREADS: &str = "validator.tuning.verify_threads";
-    if !network.settings.iter().any(|setting| setting.starts_with(THREADS)) {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let threads = tallyline_validator::Tuning::threads_for(cores / usize::from(network.validators));
-        network.settings.push(format!("{THREADS}={threads}"));
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let threads = tallyline_validator::Tuning::threads_for(cores / usize::from(network.validators));
+    network.set_by_default("validator.tuning.verify_threads", threads);
+    if load.real_clients {
+        network.suit_real_clients();
     }
     let plan = network.plan(|role| match role {
         Role::Gateway => (2 + (workload.rate() / PAYMENTS_A_GATEWAY) as usize).max(faults.needed(role) + 1),
@@ -153,31 +153,25 @@ async fn experiment(
 ) -> Result<()> {
     let (devnet, load) = (&site.devnet, &args.load);
     site.wait_ready(clock::now() + START_PATIENCE).await?;
-    let mut signer = signer(devnet.network(), &devnet.dir().join("keys"), load.seed)?.within(load.within_s);
-    let merchants = load.merchants(devnet.dir(), Shard::WHOLE, &mut signer).await?;
+    let (network, keys) = (devnet.network(), devnet.dir().join("keys"));
+    let funded =
+        Funded::new(load, (network, devnet.dir(), &keys), (Shard::WHOLE, load.seed), history).await?;
     let bookkeeper = if load.whole_scheme { Some(Bookkeeper::start(devnet).await?) } else { None };
     let readers = Readers::start(&devnet.network_file(), args.readers, history, load.sample).await?;
-    let fleet = Fleet::connect(
-        devnet.network(),
-        Shard::WHOLE,
-        load.fleet_options(merchants.as_ref(), signer.passes()),
-        None,
-    )
-    .await?;
 
     let last_fault = faults.last_change(workload.duration + FAULTS_OUTLAST_LOAD_BY);
     let patience = workload.duration.max(last_fault) + load.patience_s;
-    let forge = |kind| load.workload(Shard::WHOLE).map(|same| (kind, Forgeries::new(same, signer.clone())));
+    let forge =
+        |kind| load.workload(Shard::WHOLE).map(|same| (kind, Forgeries::new(same, funded.signer.clone())));
     let flood = args.flood.map(forge).transpose()?;
     let archived_before = archives::confirmed(site).await?;
-    let presigned = load.presign(workload, signer, None)?;
+    let payers = funded.schedule(load, (network, Shard::WHOLE, workload), None, history).await?;
     let attackers = args.attackers.unwrap_or(usize::MAX);
     let flood =
-        flood.map(|(kind, forged)| Flood::start(kind, attackers, devnet, forged.dated(presigned.start())));
+        flood.map(|(kind, forged)| Flood::start(kind, attackers, devnet, forged.dated(payers.start())));
     let flood = flood.transpose()?;
-    let driver = Driver::start(site, faults, presigned.start(), last_fault)?;
-    let writer = Writer::create(history.map(|history| history.join("fleet-0.jsonl")).as_deref())?;
-    let (paid, goal) = fleet.pay(presigned, patience, writer).await?;
+    let driver = Driver::start(site, faults, payers.start(), last_fault)?;
+    let (paid, goal, merchants) = payers.pay(patience).await?;
     parts.push(Part::Paid(Box::new(paid.clone())));
     parts.extend(flood.map(Flood::finish).map(Part::Flooded));
     let tills_part = parts.len();

@@ -1,7 +1,7 @@
 //! Outcomes on their way to the tracker. Each is timed where it is verified, so a wait for the tracker is no latency.
 
 use crate::clock;
-use crate::history::LaterRound;
+use crate::history::{Event, LaterRound};
 use crate::workload::Kind;
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -19,7 +19,7 @@ pub(super) type Holes = (PaymentId, usize, Vec<Range>);
 
 /// What a verified receipt says of its payment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Finality {
+pub struct Finality {
     pub timestamp: Timestamp,
     pub sway: Sway,
     pub later: Option<LaterRound>,
@@ -42,7 +42,7 @@ impl Finality {
 
 /// The outcome of one submission, stamped with the time as soon as it was verified.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct News {
+pub struct News {
     pub id: PaymentId,
     pub at: Timestamp,
     pub confirmation: Option<Finality>,
@@ -70,14 +70,25 @@ impl News {
     }
 
     /// A proof that has just been verified.
-    pub fn of(network: &Network, id: PaymentId, fate: Fate) -> Self {
+    pub fn of(network: &Network, id: PaymentId, fate: &Fate) -> Self {
         let nothing = Self::new(id, clock::now(), None);
         match fate {
-            Fate::Paid(paid) => {
-                Self { confirmation: Some(Finality::of(paid.confirmation, || paid.receipt)), ..nothing }
-            }
+            Fate::Paid(paid) => Self {
+                confirmation: Some(Finality::of(paid.confirmation, || paid.receipt.clone())),
+                ..nothing
+            },
             Fate::Dead(proof) => Self { death: proof.verify(network).ok(), ..nothing },
         }
+    }
+
+    /// Its proof, as a line of the history.
+    pub fn event(&self) -> Option<Event> {
+        let &Self { id, at: at_us, confirmation, death, .. } = self;
+        let receipt =
+            |Finality { timestamp, sway, later }| Event::Receipt { id, timestamp, sway, at_us, later };
+        let death =
+            death.map(|it| Event::Death { id, round: it.round().0, timestamp: it.timestamp(), at_us });
+        confirmation.map(receipt).or(death)
     }
 
     pub fn has_proof(&self) -> bool {

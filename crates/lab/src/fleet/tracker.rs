@@ -11,12 +11,11 @@ use tallyline_protocol::{Payment, PaymentId, Range, Timestamp};
 
 use super::holes::HoleFiller;
 use super::inquiries::{self, Inquiries};
-use super::news::Finality;
 use super::splitter::Side;
 use super::{FleetOptions, News};
 use crate::clock;
 use crate::history::{Event, Sampler, Stage};
-use crate::report::{Paid, Timed};
+use crate::report::Paid;
 use crate::workload::{Kind, Signed};
 
 /// When a `resend` is sent again, and an honest payment that was turned away.
@@ -344,13 +343,9 @@ impl Tracker {
         }
     }
 
-    fn record_proof(&mut self, signed: &Signed, &News { id, at: at_us, confirmation, death, .. }: &News) {
+    fn record_proof(&mut self, signed: &Signed, news: &News) {
         if self.sampler.keeps(&signed.payment.terms) {
-            let receipt =
-                |Finality { timestamp, sway, later }| Event::Receipt { id, timestamp, sway, at_us, later };
-            let death =
-                death.map(|it| Event::Death { id, round: it.round().0, timestamp: it.timestamp(), at_us });
-            self.events.extend(confirmation.map(receipt).or(death));
+            self.events.extend(news.event());
         }
     }
 
@@ -368,17 +363,14 @@ impl Tracker {
             let terms = &signed.payment.terms;
             self.paid.books.transfer(terms);
             if kind.is_honest() && terms.payer != terms.payee && with_tills.contains(&terms.payee.key) {
-                self.paid.to_tills.insert(signed.id);
-                self.paid.timed.extend(Timed::of(signed.id, at));
+                self.paid.count_for_a_till(signed.id, at);
             }
         }
         news.admitted_at.into_iter().for_each(|since| self.paid.admitted.record(at.since(since)));
         self.paid.tally.double_spends_confirmed += u64::from(kind == Kind::DoubleSpend);
         if kind.is_honest() {
-            self.paid.tally.honest_confirmed += 1;
+            self.paid.count_confirmed(due, at);
             self.sampler.count(Stage::Confirmed, signed.id, &signed.payment.terms);
-            self.paid.seconds.entry(clock::second_of(due)).or_default().waits.record(at.since(due));
-            *self.paid.completed.entry(clock::second_of(at)).or_default() += 1;
         }
         if standalone {
             self.paid.standalone.record(at.since(due));

@@ -30,8 +30,8 @@ pub async fn catch_up(site: &Site, paid: &Paid, before: u64, may_lack_votes: boo
 }
 
 /// A client for [`wait_for`].
-pub fn client() -> reqwest::Result<reqwest::Client> {
-    reqwest::Client::builder().no_proxy().timeout(STUCK_AFTER).build()
+pub fn client() -> Result<reqwest::Client> {
+    Ok(super::certificates::own_client()?)
 }
 
 fn running(site: &Site) -> impl Iterator<Item = &Node> {
@@ -40,7 +40,7 @@ fn running(site: &Site) -> impl Iterator<Item = &Node> {
 
 /// What an archive says of itself.
 pub async fn status(client: &reqwest::Client, archive: &Node) -> reqwest::Result<Status> {
-    client.get(format!("{}/v1/status", archive.http)).send().await?.json().await
+    client.get(format!("{}/v1/status", archive.http)).timeout(STUCK_AFTER).send().await?.json().await
 }
 
 async fn count(client: &reqwest::Client, archive: &Node) -> u64 {

@@ -4,6 +4,7 @@
 //! library in a [wrapper](crate::faults::wrapper).
 
 pub mod archives;
+pub mod certificates;
 pub mod driver;
 pub mod meter;
 pub mod placement;
@@ -56,7 +57,8 @@ impl Site {
         faults: &Faults,
         offsets_ms: &BTreeMap<usize, i64>,
     ) -> Result<Arc<Self>> {
-        let mut processes = Processes::new(tallyline()?)?;
+        let mut processes =
+            Processes::new(tallyline()?)?.with_environment(certificates::environment(devnet.dir()));
         let marker = |node: &Node| node.log.with_extension(CREATED);
         processes.create_logs(nodes.iter().filter(|node| !marker(node).exists()))?;
         faults.publish(devnet.dir())?;
@@ -160,7 +162,7 @@ impl State {
 
 /// Reads a delivery node's metrics at the end of each second, until the site has stopped.
 async fn count_deliveries(site: Weak<Site>, node: Node) -> Option<()> {
-    let (probe, mut before) = (Probe::new(), NodeCounts::default());
+    let (probe, mut before) = (Probe::taking_any_certificate(), NodeCounts::default());
     loop {
         let second = clock::second_of(clock::now());
         clock::sleep_until(Timestamp::ZERO + Duration::from_secs(second + 1)).await;

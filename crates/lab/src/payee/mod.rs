@@ -229,7 +229,8 @@ impl Payee {
 
     fn handle(&mut self, now: Timestamp, event: Event) {
         let is_aside = |seen: &Seen| {
-            is_signed_by_a_bank(&self.network, seen) || seen.payment().terms.reference.as_bytes() == ONWARD
+            is_signed_by_a_bank(&self.network, seen)
+                || seen.payment().terms.reference.as_bytes().starts_with(ONWARD)
         };
         // The funding of the whole scheme's accounts would be most of the history.
         if event.seen().is_some_and(|seen| seen.payment().terms.issued_at < self.since && is_aside(seen)) {

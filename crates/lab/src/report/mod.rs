@@ -2,6 +2,7 @@
 //!
 //! A latency of `None`, or `null`, is infinite: that quantile falls among payments that were never answered.
 
+mod clients;
 mod costs;
 mod latency;
 mod legs;
@@ -21,6 +22,7 @@ use tallyline_protocol::Timestamp;
 use crate::check::Verdict;
 use crate::clock::second_of;
 use crate::flood::Flooded;
+pub use clients::{Clients, Played, Traffic};
 use costs::{ByRole, Costs};
 pub use latency::Latencies;
 pub use parts::{Archived, Hosted, Paid, Part, Restart, Sample, Samples, Second, Tally, Watched};
@@ -221,9 +223,7 @@ impl Window {
 fn summarise_seconds(fleets: &[&Paid], start: Timestamp) -> Vec<SecondSummary> {
     let mut seconds = BTreeMap::<u64, Second>::new();
     for (second, part) in fleets.iter().flat_map(|fleet| &fleet.seconds) {
-        let total = seconds.entry(second - second_of(start)).or_default();
-        total.due += part.due;
-        total.waits.absorb(&part.waits);
+        seconds.entry(second - second_of(start)).or_default().absorb(part);
     }
     let summary = |(at_s, Second { due, waits })| SecondSummary {
         at_s,

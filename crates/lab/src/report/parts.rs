@@ -7,8 +7,9 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{PaymentId, Timestamp};
 
-use super::Latencies;
+use super::{Latencies, Played};
 use crate::books::{Books, Payments};
+use crate::clock::second_of;
 use crate::flood::Flooded;
 use crate::history::prefix;
 use crate::usage::Usage;
@@ -210,6 +211,47 @@ impl Part {
     }
 }
 
+impl Paid {
+    /// An honest payment that was `due` then has got its receipt `at` this time.
+    pub fn count_confirmed(&mut self, due: Timestamp, at: Timestamp) {
+        self.tally.honest_confirmed += 1;
+        self.seconds.entry(second_of(due)).or_default().waits.record(at.since(due));
+        *self.completed.entry(second_of(at)).or_default() += 1;
+    }
+
+    /// Such a payment went to a merchant that has a till.
+    pub fn count_for_a_till(&mut self, id: PaymentId, at: Timestamp) {
+        self.to_tills.insert(id);
+        self.timed.extend(Timed::of(id, at));
+    }
+
+    /// Adds what another process of the same shard measured.
+    pub fn absorb(&mut self, other: &Self) {
+        self.end = self.end.max(other.end);
+        other.seconds.iter().for_each(|(at, second)| self.seconds.entry(*at).or_default().absorb(second));
+        for (counts, more) in [(&mut self.completed, &other.completed), (&mut self.died, &other.died)] {
+            more.iter().for_each(|(at, count)| *counts.entry(*at).or_default() += count);
+        }
+        self.standalone.absorb(&other.standalone);
+        self.admitted.absorb(&other.admitted);
+        self.lateness.absorb(&other.lateness);
+        self.receipt_bytes = self.receipt_bytes.max(other.receipt_bytes);
+        self.books.absorb(&other.books);
+        self.to_tills = self.to_tills.union(other.to_tills);
+        self.timed.extend(&other.timed);
+        self.tally = self.tally + other.tally;
+        self.process = self.process.beside(&other.process);
+    }
+}
+
+impl Second {
+    /// Adds other payments that were due in the same second.
+    pub fn absorb(&mut self, other: &Self) {
+        self.due += other.due;
+        self.waits.absorb(&other.waits);
+    }
+}
+
 impl std::ops::Add for Tally {
     type Output = Self;
     fn add(self, other: Self) -> Self {
@@ -247,6 +289,19 @@ impl Samples {
         through.filter(|sample| sample.0 >= from).map(|sample| sample.2).max().unwrap_or(0)
     }
 
+    /// This process's use and another's together.
+    fn beside(&self, other: &Self) -> Self {
+        let longer = if self.0.len() < other.0.len() { other } else { self };
+        let both = |&Sample(at, ..): &Sample| {
+            Sample(
+                at,
+                (self.cpu_us_by(at) + other.cpu_us_by(at)) as u64,
+                self.peak_rss(at, at) + other.peak_rss(at, at),
+            )
+        };
+        Self(longer.0.iter().map(both).collect())
+    }
+
     fn cpu_us_by(&self, time: Timestamp) -> f64 {
         let next = self.0.partition_point(|sample| sample.0 <= time);
         match (self.0[..next].last(), self.0.get(next)) {
@@ -271,7 +326,7 @@ pub struct Timed(pub u64, pub Timestamp);
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct TimedSale(pub Timed, pub Timestamp, pub Option<usize>);
 
-/// Some of a delivery node's metrics, or what they grew by in one second.
+/// Some of a node's metrics, or what they grew by in some time.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeCounts(BTreeMap<String, f64>);
 
@@ -283,12 +338,19 @@ impl Timed {
 }
 
 impl NodeCounts {
-    /// Reads the counters and the histograms' sums from a node's `/metrics`.
+    /// Reads the counters and the histograms' sums from a delivery node's `/metrics`.
     pub fn parse(metrics: &str) -> Self {
+        Self::of(metrics, "tallyline_delivery_", |name| {
+            ["_total", "_sum", "_count"].iter().any(|end| name.ends_with(end))
+        })
+    }
+
+    /// Reads the wanted ones of the metrics whose names have this prefix, which it leaves out.
+    pub fn of(metrics: &str, prefix: &str, is_wanted: impl Fn(&str) -> bool) -> Self {
         let count = |line: &str| {
-            let (name, value) = line.strip_prefix("tallyline_delivery_")?.split_once(' ')?;
-            let grows = ["_total", "_sum", "_count"].iter().any(|end| name.ends_with(end));
-            grows.then_some((name.to_owned(), value.parse().ok()?))
+            let (name, value) =
+                line.strip_prefix(prefix)?.split_once(' ').filter(|(name, _)| is_wanted(name))?;
+            Some((name.to_owned(), value.parse().ok()?))
         };
         Self(metrics.lines().filter_map(count).collect())
     }
@@ -300,6 +362,10 @@ impl NodeCounts {
             *self.0.entry(name.clone()).or_default() +=
                 if is_new { *value } else { value - before.get(name) };
         }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&str, f64)> {
+        self.0.iter().map(|(name, value)| (name.as_str(), *value))
     }
 
     pub fn get(&self, name: &str) -> f64 {
@@ -330,6 +396,9 @@ pub struct Sold {
     pub due: u64,
     pub heard: Heard,
     pub spent: Spent,
+    /// What real clients measured besides, if they played.
+    #[serde(default)]
+    pub clients: Option<Played>,
 }
 
 /// The honest payments that tills verified.
@@ -368,6 +437,25 @@ pub struct Balanced {
 }
 
 impl Sold {
+    /// Adds what another process of the same shard measured.
+    pub fn absorb(&mut self, other: &Self) {
+        self.tills += other.tills;
+        self.accounts += other.accounts;
+        self.funding_ms = self.funding_ms.max(other.funding_ms);
+        self.deposits.absorb(&other.deposits);
+        self.due += other.due;
+        self.heard.absorb(&other.heard);
+        self.spent.begun += other.spent.begun;
+        self.spent.confirmed += other.spent.confirmed;
+        self.spent.books.absorb(&other.spent.books);
+        other
+            .spent
+            .waits
+            .iter()
+            .for_each(|(at, waits)| self.spent.waits.entry(*at).or_default().absorb(waits));
+        other.clients.iter().for_each(|it| self.clients.get_or_insert_default().absorb(it));
+    }
+
     /// All that this shard did to the books, given what its fleet paid.
     pub fn books(&self, paid: &Paid) -> Books {
         let mut books = self.deposits.clone();

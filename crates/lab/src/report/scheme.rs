@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use super::legs::Way;
 use super::parts::{Balanced, Heard, Sold};
-use super::{Hosted, Latencies, Paid, Quantiles};
+use super::{Clients, Hosted, Latencies, Paid, Played, Quantiles};
 use crate::books::Payments;
 
 /// What a report adds for the whole scheme.
@@ -46,6 +46,9 @@ pub struct Scheme {
     /// Whether every account's balance and every bank's settled position is right to the cent, if that was checked.
     pub books_balance: Option<bool>,
     pub books: Option<Balanced>,
+    /// What real clients asked and were told, if they played.
+    #[serde(flatten)]
+    pub clients: Option<Clients>,
 }
 
 impl Scheme {
@@ -69,6 +72,12 @@ impl Scheme {
         let by_shard = BTreeMap::from_iter(shards.iter().map(|sold| (sold.shard, p99_ms(sold))));
         let paid = fleets.iter().fold(Payments::default(), |all, fleet| all.union(fleet.to_tills));
         let is_whole = fleets.iter().all(|fleet| fleet.shard.count == fleets.len() as u64);
+        let mut played = None::<Played>;
+        shards.iter().flat_map(|sold| &sold.clients).for_each(|it| played.get_or_insert_default().absorb(it));
+        let payments = is_whole.then(|| fleets.iter().map(|fleet| fleet.tally.honest_confirmed).sum());
+        // Real clients pay only their own shard's tills. The fleet's shard has not the receipts of the other shards' payers.
+        let tills_agree =
+            if is_whole || played.is_some() { heard.payments == paid } else { heard.payments.count == due };
         Some(Self {
             banks,
             tills: shards.iter().map(|sold| sold.tills).sum(),
@@ -82,8 +91,7 @@ impl Scheme {
             requests_paid: heard.requests_paid,
             till_over_1s: waits.count_above(Duration::from_secs(1)) + due.saturating_sub(waits.count()),
             till_p99_ms_by_second: heard.waits.values().map(|waits| waits.quantile_ms(0.99, 0)).collect(),
-            // One shard alone has not the receipts of the other shards' payers.
-            tills_agree: if is_whole { heard.payments == paid } else { heard.payments.count == due },
+            tills_agree,
             credit_p99_ms: credit_latency.p99_ms,
             credit_latency,
             spent_again,
@@ -92,6 +100,7 @@ impl Scheme {
             funding_ms: shards.iter().map(|sold| sold.funding_ms).max()?,
             books_balance: books.as_ref().map(|books| books.differences.is_empty()),
             books,
+            clients: played.map(|played| Clients::of(played, payments)),
         })
     }
 
@@ -99,5 +108,6 @@ impl Scheme {
         self.tills_agree
             && self.spent_again_confirmed == self.spent_again
             && self.books_balance != Some(false)
+            && self.clients.as_ref().is_none_or(Clients::is_success)
     }
 }

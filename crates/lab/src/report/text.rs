@@ -2,7 +2,7 @@
 
 use std::fmt::{Display, Formatter, Result};
 
-use super::{Archived, ByRole, Quantiles, Reader, Report, Scheme};
+use super::{Archived, ByRole, Clients, Quantiles, Reader, Report, Scheme};
 use crate::check::{Endings, Verdict, Waits};
 
 impl Display for Report {
@@ -20,7 +20,14 @@ impl Display for Report {
         }
         self.scheme.iter().try_for_each(|scheme| scheme.fmt(f))?;
         writeln!(f, "sent late by  {}", self.fleet_lateness)?;
-        writeln!(f, "extra copies  {} hedges, {} retries, {} busy", tally.hedges, tally.retries, tally.busy)?;
+        // Real wallets do not tell their caller of these.
+        if self.scheme.as_ref().is_none_or(|scheme| scheme.clients.is_none()) {
+            writeln!(
+                f,
+                "extra copies  {} hedges, {} retries, {} busy",
+                tally.hedges, tally.retries, tally.busy
+            )?;
+        }
         if tally.hole_fills > 0 {
             writeln!(f, "hole fills    {} payments", tally.hole_fills)?;
         }
@@ -74,6 +81,7 @@ impl Display for Scheme {
             self.credit_latency
         )?;
         writeln!(f, "funding       {banks} banks opened {accounts} accounts in {} ms", self.funding_ms)?;
+        self.clients.iter().try_for_each(|clients| clients.fmt(f))?;
         match &self.books {
             None => writeln!(f, "books         not checked"),
             Some(books) if books.differences.is_empty() => {
@@ -81,6 +89,54 @@ impl Display for Scheme {
             }
             Some(books) => books.differences.iter().try_for_each(|it| writeln!(f, "BOOKS DIFFER  {it}")),
         }
+    }
+}
+
+impl Display for Clients {
+    fn fmt(&self, f: &mut Formatter<'_>) -> Result {
+        let Self {
+            requests_expired,
+            requests_unpaid,
+            new_allowances,
+            payments_with_known,
+            payments_with_floor,
+            ..
+        } = self;
+        writeln!(f, "cold start    {}\nconnected     {}", self.cold_latency, self.connected_latency)?;
+        writeln!(f, "opening       {}", self.opening_latency)?;
+        writeln!(
+            f,
+            "expiry        {}; {requests_expired} of {requests_unpaid} unpaid requests",
+            self.expiry_latency
+        )?;
+        writeln!(
+            f,
+            "payments with {new_allowances} a new allowance, {payments_with_known} a `known`, {payments_with_floor} a floor"
+        )?;
+        if let Some(traffic) = &self.traffic {
+            writeln!(f, "floors        {} raised, after {} surveys", traffic.floors_raised, traffic.surveys)?;
+            for (role, requests) in &traffic.requests_per_payment {
+                let connections = traffic.connections_per_payment[role];
+                writeln!(f, "one {role:9} {requests} requests and {connections} connections a payment")?;
+                traffic.routes_per_payment[role]
+                    .iter()
+                    .try_for_each(|(route, mean)| writeln!(f, "  {mean:11.4} {route}"))?;
+            }
+        }
+        if self.till_unsure > 0 {
+            writeln!(f, "unsure        tills could not vouch for {} payments", self.till_unsure)?;
+        }
+        for (name, incidents) in [("errors", &self.client_errors), ("WRONG ANSWERS", &self.wrong_answers)] {
+            if incidents.count > 0 {
+                writeln!(
+                    f,
+                    "{name:13} {}, such as:\n  {}",
+                    incidents.count,
+                    incidents.examples.join("\n  ")
+                )?;
+            }
+        }
+        Ok(())
     }
 }
 

@@ -13,6 +13,7 @@ use tallyline_service::api::bank::{AccountState, Accounts};
 use tallyline_service::api::client;
 
 use crate::books::Balances;
+use crate::nodes::certificates::own_client;
 
 const PATIENCE: Duration = Duration::from_secs(60);
 /// A bank that was frozen in the middle of an answer is asked again after this long.
@@ -41,7 +42,7 @@ impl Banks {
         let network = devnet.network().clone();
         let urls = network.banks().map_while(|(_, bank)| bank.http.clone());
         let doors = urls.enumerate().map(|(index, url)| Ok((url, devnet.operator_token(index)?)));
-        Ok(Self { doors: doors.collect::<Result<_>>()?, network, client: client::new()? })
+        Ok(Self { doors: doors.collect::<Result<_>>()?, network, client: own_client()? })
     }
 
     pub fn indexes(&self) -> impl ExactSizeIterator<Item = BankIndex> + use<> {

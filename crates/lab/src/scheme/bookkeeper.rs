@@ -117,6 +117,7 @@ impl Statements {
     async fn add(&mut self) -> Result<()> {
         let mut settle = tokio::process::Command::new(&self.program);
         settle.args(["settle", "--json", "--network"]).arg(self.devnet.network_file());
+        settle.envs(crate::nodes::certificates::environment(self.devnet.dir()));
         settle.arg("--keys").arg(Devnet::auditor_file(self.devnet.dir()));
         let output = settle
             .arg("--statements")

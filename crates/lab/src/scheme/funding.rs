@@ -69,7 +69,7 @@ pub async fn fund(
 }
 
 async fn fund_some(banks: Arc<Banks>, mut some: Vec<Customer>) -> Result<Vec<(u64, Allowance)>> {
-    banks.order(some[0].account.bank, some.iter().flat_map(orders).collect()).await?;
+    banks.order(some[0].account.bank, some.iter().map(orders).collect()).await?;
     some.retain(|customer| customer.pays);
     let banks = &banks;
     let allowance = |Customer { number, account, funds, .. }| async move {
@@ -80,11 +80,23 @@ async fn fund_some(banks: Arc<Banks>, mut some: Vec<Customer>) -> Result<Vec<(u6
     stream::iter(some).map(allowance).buffer_unordered(PAYERS_AT_ONCE).try_collect().await
 }
 
-fn orders(&Customer { account, funds, .. }: &Customer) -> impl Iterator<Item = String> + use<> {
-    let deposit = move |part: u64| {
+fn orders(Customer { account, funds, .. }: &Customer) -> String {
+    opening(account) + &deposits(account, "funds", *funds)
+}
+
+/// The line of the order that opens an account.
+pub fn opening(account: &Account) -> String {
+    format!("{}\n", json!({ "open": account }))
+}
+
+/// The lines of the orders that deposit `funds`. Each deposit to an account needs another `name`.
+pub fn deposits(account: &Account, name: &str, funds: u64) -> String {
+    let deposit = |part: u64| {
         let amount = (funds - part * MAX_DEPOSIT).min(MAX_DEPOSIT);
-        json!({ "deposit": account, "name": format!("funds-{part}"), "amount": amount.to_string() })
+        format!(
+            "{}\n",
+            json!({ "deposit": account, "name": format!("{name}-{part}"), "amount": amount.to_string() })
+        )
     };
-    let deposits = (0..funds.div_ceil(MAX_DEPOSIT)).map(deposit);
-    std::iter::once(json!({ "open": account })).chain(deposits).map(|order| format!("{order}\n"))
+    (0..funds.div_ceil(MAX_DEPOSIT)).map(deposit).collect()
 }

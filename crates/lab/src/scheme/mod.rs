@@ -8,7 +8,7 @@ mod bookkeeper;
 mod customers;
 mod funding;
 mod onward;
-mod room;
+pub mod room;
 mod tills;
 
 use std::sync::Arc;
@@ -30,10 +30,12 @@ use crate::clock;
 use crate::report::{Heard, Sold};
 use crate::usage::Usage;
 use crate::workload::{Shard, Signer, Source};
-use banks::Banks;
+pub use banks::Banks;
 pub use bookkeeper::Bookkeeper;
 use customers::Customers;
+pub use funding::{deposits, opening};
 use onward::{Onward, Takings};
+pub use tills::probe;
 
 /// The merchants have threads of their own, so that they do not delay the payers' receipts.
 const MAX_THREADS: usize = 8;
@@ -103,7 +105,13 @@ impl Merchants {
             Onward::start(network.clone(), banks, signer.clone(), &customers.suppliers, shard)
         };
         let heard: Vec<Arc<Mutex<Heard>>> = (0..STRIPES).map(|_| Arc::default()).collect();
-        handle.spawn(tills::probe(heard[own.first().map_or(0, |(rank, _)| rank % STRIPES)].clone()));
+        let busiest = heard[own.first().map_or(0, |(rank, _)| rank % STRIPES)].clone();
+        handle.spawn(probe(move |late| {
+            let mut heard = busiest.lock();
+            if heard.payments.count > 0 {
+                heard.lateness.record(late);
+            }
+        }));
         let shared = Watcher::new(network.clone())?;
         let connect = async |(rank, &(number, _)): (usize, &(u64, u64))| {
             let is_alone = rank % ALONE_ONE_IN == ALONE_ONE_IN / 2;

@@ -11,13 +11,24 @@ const FILES_BESIDE_TILLS: usize = 512;
 
 /// Checks this process's limit for its `own` tills, and the delivery nodes' for `all`. It takes them to have the same limit on open files.
 pub fn check(devnet: &Devnet, own: usize, all: usize) -> anyhow::Result<()> {
-    let open_files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
-    let open_files = open_files.map_or(usize::MAX, |limit| limit as usize);
+    let open_files = open_files();
     let most = open_files.saturating_sub(FILES_BESIDE_TILLS) / STREAMS_A_TILL;
     if own > most {
         let advice = "raise `ulimit -n`, give fewer --tills, or use more shards";
         anyhow::bail!(Usage(format!("{open_files} open files are enough for only {most} tills: {advice}")));
     }
+    check_nodes(devnet, own, all)
+}
+
+/// How many files this process may have open.
+pub fn open_files() -> usize {
+    rustix::process::getrlimit(rustix::process::Resource::Nofile)
+        .current
+        .map_or(usize::MAX, |limit| limit as usize)
+}
+
+/// Checks only the delivery nodes' limit.
+pub fn check_nodes(devnet: &Devnet, own: usize, all: usize) -> anyhow::Result<()> {
     let Some(node) = devnet.nodes().iter().find(|node| node.id.role == Role::Delivery) else { return Ok(()) };
     let (http, nodes) = (tallyline_delivery::Config::load(&node.config)?.http, devnet.plan().delivery);
     let (room, for_one_address) = Slots::in_most_descriptors(http.max_connections).room();

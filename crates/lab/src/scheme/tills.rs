@@ -57,14 +57,11 @@ pub async fn serve(
     }
 }
 
-/// Records how late the tills' threads wake a task, from their first payment on.
-pub async fn probe(heard: Arc<Mutex<Heard>>) {
+/// Tells `record`, again and again, how late this runtime's threads wake a task.
+pub async fn probe(record: impl Fn(Duration)) {
     loop {
         let due = Instant::now() + PROBE_EVERY;
         tokio::time::sleep_until(due.into()).await;
-        let mut heard = heard.lock();
-        if heard.payments.count > 0 {
-            heard.lateness.record(due.elapsed());
-        }
+        record(due.elapsed());
     }
 }

@@ -69,7 +69,7 @@ pub struct Shard {
 }
 
 /// Where rows come from.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Source {
     /// A shape of our own.
     BuiltIn(BuiltIn),
@@ -109,7 +109,7 @@ impl Kind {
     }
 
     /// The same as the label of a payment request, with which the request's reference begins.
-    fn label(self, row: u64) -> String {
+    pub fn label(self, row: u64) -> String {
         format!("L{}-{row}", self as u8)
     }
 

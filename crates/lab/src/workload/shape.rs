@@ -4,6 +4,7 @@ use std::str::FromStr;
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
+use serde::{Deserialize, Serialize};
 
 use super::{Kind, Row};
 
@@ -14,7 +15,7 @@ const BUSY_PAYERS_SHARE: f64 = 0.1;
 const LARGEST_AMOUNT: u64 = 50_000;
 
 /// How built-in load is spread over payers, payees, gateways and time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
 pub enum Shape {
     /// A few payers and payees are far busier than the rest.
     Uneven,
@@ -35,7 +36,7 @@ pub enum Shape {
 }
 
 /// A value that holds for part of a load, written `FROM_S..TO_S=VALUE`.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct During {
     from_us: u64,
     to_us: u64,
@@ -58,7 +59,7 @@ impl FromStr for During {
 }
 
 /// The description of a built-in load.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct BuiltIn {
     /// Payments a second, over all shards.
     pub rate: f64,

@@ -18,7 +18,7 @@ use super::{Kind, Order, scatter};
 const REMEMBERED_PAYEES: usize = 1 << 17;
 /// In the whole scheme, all payments but one in so many answer a request.
 const UNREQUESTED_ONE_IN: u64 = 10;
-/// The reference with which a merchant spends its takings.
+/// How the references begin of payments that are no part of the load, as when a merchant spends its takings.
 pub const ONWARD: &[u8] = b"takings";
 
 /// A payment that is ready to send.

@@ -1,8 +1,10 @@
 //! Running the program.
 
-use std::process::{Command, Output};
+use std::io::{BufRead, BufReader};
+use std::process::{Child, Command, Output, Stdio};
 
 use parking_lot::{Mutex, MutexGuard};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -45,5 +47,28 @@ impl Lab {
         let (stdout, stderr) = (String::from_utf8(stdout).unwrap(), String::from_utf8_lossy(&stderr));
         assert_eq!(status.code(), Some(code), "{line}\n{stderr}\n{stdout}");
         serde_json::from_str(stdout.lines().last().unwrap()).unwrap()
+    }
+}
+
+/// A command in the background, which a failing test does not leave behind.
+pub struct Background(pub Child);
+
+impl Background {
+    pub fn start(lab: &Lab, line: &str) -> Self {
+        Self(lab.command(line).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap())
+    }
+
+    /// Waits until it says that it is ready.
+    pub fn ready(&mut self) {
+        assert_eq!(BufReader::new(self.0.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap(), "ready");
+    }
+}
+
+impl Drop for Background {
+    fn drop(&mut self) {
+        if let Ok(None) = self.0.try_wait() {
+            let _ = kill_process(Pid::from_child(&self.0), Signal::TERM);
+            let _ = self.0.wait();
+        }
     }
 }

@@ -1,31 +1,10 @@
 //! The commands for several machines, with loopback addresses standing in for them.
 
-use std::io::{BufRead, BufReader};
-use std::process::{Child, Stdio};
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use rustix::process::{Pid, Signal, kill_process};
 use tallyline_devnet::{Devnet, Plan, Role};
 
-use crate::lab::Lab;
-
-/// A command in the background, which a failing test does not leave behind.
-struct Background(Child);
-
-impl Background {
-    fn start(lab: &Lab, line: &str) -> Self {
-        Self(lab.command(line).stdout(Stdio::piped()).spawn().unwrap())
-    }
-}
-
-impl Drop for Background {
-    fn drop(&mut self) {
-        if let Ok(None) = self.0.try_wait() {
-            let _ = kill_process(Pid::from_child(&self.0), Signal::TERM);
-            let _ = self.0.wait();
-        }
-    }
-}
+use crate::lab::{Background, Lab};
 
 #[test]
 fn witnesses_go_on_another_machine_of_their_validators_group() {
@@ -78,9 +57,7 @@ fn machines_that_plan_alone_form_one_network_and_their_shards_merge() {
             &format!("host --dir net{n} --host 127.0.0.{n} --skew 0=2000 --save host{n}.json"),
         )
     });
-    for host in &mut hosts {
-        assert_eq!(BufReader::new(host.0.stdout.take().unwrap()).lines().next().unwrap().unwrap(), "ready");
-    }
+    hosts.iter_mut().for_each(Background::ready);
 
     let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 2;
     let load = "load --network net1/network.toml --rate 100 --seconds 2 --patience-s 120";

@@ -2,6 +2,7 @@
 //!
 //! Nothing here asserts a speed. A fault may cost time, so the tests ask only for every answer and no wrong one.
 
+mod clients;
 mod faults;
 mod lab;
 mod machines;

@@ -1,0 +1,123 @@
+//! Real clients: the product's own wallet, launched anew for each payment, and the product's own till.
+//!
+//! Nothing here decides what to send or when to send it again. [`phones`] and [`shops`] make the calls that `tallyline pay` and
+//! `tallyline wallet serve` make, so a change in the wallet crate changes the benchmark.
+//!
+//! A [`Crowd`] shares a shard's merchants among processes, since a till takes many open files. Each process, a [`worker`], writes its
+//! [`script`], has its accounts funded, plays each [`sale`] when it is due, and notes what happened in its [`ledger`]. Meanwhile the
+//! nodes count their [`traffic`].
+
+mod ledger;
+mod phones;
+mod sale;
+mod script;
+mod shops;
+mod traffic;
+pub mod worker;
+
+use std::num::NonZero;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use futures_util::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use tallyline_devnet::Devnet;
+use tallyline_protocol::Timestamp;
+
+use crate::child::Child;
+use crate::clock;
+use crate::history::unused_file;
+use crate::report::{Paid, Sold};
+use crate::scheme::room;
+use crate::usage::Usage;
+use crate::workload::{Shard, Source};
+pub use script::LEAD;
+
+/// A till has about 25 files and connections open. As many again are left for the phones of its customers.
+const FILES_A_TILL: usize = 50;
+const CORES_A_PROCESS: usize = 4;
+
+/// What all of a shard's processes are to do.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Cast {
+    /// The network's folder.
+    pub dir: PathBuf,
+    /// The folder with the banks' keys.
+    pub keys: PathBuf,
+    /// Where phones and tills keep their files.
+    pub storage: PathBuf,
+    pub source: Source,
+    pub shard: Shard,
+    /// Decides the accounts' keys.
+    pub salt: u64,
+    /// The share of the phones that are launched a moment before they pay.
+    pub ahead_share: f64,
+    /// The history holds one account in this many.
+    pub sample: NonZero<u64>,
+}
+
+/// One shard's processes, with their accounts funded and their tills open.
+pub struct Crowd {
+    devnet: Devnet,
+    shard: Shard,
+    workers: Vec<Child>,
+    /// The files of the history that they write.
+    pub files: Vec<PathBuf>,
+}
+
+impl Crowd {
+    /// Starts the processes, and waits until all are ready.
+    pub async fn gather(cast: Cast, history: Option<&Path>) -> Result<Self> {
+        let devnet = Devnet::open(&cast.dir)?;
+        if !devnet.network().is_closed() || devnet.plan().banks == 0 || devnet.plan().archives == 0 {
+            bail!(Usage(
+                "real clients need a closed network with banks and archives: give `plan --real-clients`"
+                    .into()
+            ));
+        }
+        let merchants = script::merchants(&cast.source)?;
+        let tills = script::share_of(&merchants, cast.shard).len();
+        room::check_nodes(&devnet, tills, merchants.len())?;
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let count = (cores / CORES_A_PROCESS)
+            .min(tills)
+            .max((tills * FILES_A_TILL).div_ceil(room::open_files()))
+            .max(1);
+        eprintln!("{count} processes open {tills} tills, and have each phone make its first payment");
+        let (mut workers, mut files) = (Vec::new(), Vec::new());
+        for index in 0..count {
+            let history = history.map(|it| unused_file(it, &format!("fleet-{}.{index}", cast.shard.index)));
+            files.extend(history.clone());
+            let part = Shard { index: index as u64, count: count as u64 };
+            let mut worker =
+                Child::spawn("a process of clients", &cast.dir, |command| command.arg("clients"))?;
+            worker.tell(&serde_json::to_string(&worker::Role { cast: cast.clone(), part, history })?).await;
+            workers.push(worker);
+        }
+        try_join_all(workers.iter_mut().map(Child::next_line)).await?;
+        Ok(Self { devnet, shard: cast.shard, workers, files })
+    }
+
+    /// Plays the load from `start`, and waits for its ends until `patience` after that.
+    pub async fn pay(mut self, start: Timestamp, patience: Duration) -> Result<(Paid, Sold)> {
+        eprintln!("the load starts in {:.1} s", start.since(clock::now()).as_secs_f64());
+        let cue = serde_json::to_string(&worker::Cue { start, give_up_at: start + patience })?;
+        let playing = try_join_all(self.workers.iter_mut().map(async |worker| {
+            worker.tell(&cue).await;
+            anyhow::Ok(serde_json::from_str::<(Paid, Sold)>(&worker.next_line().await?)?)
+        }));
+        // Nodes count all shards' requests, so only one shard asks them.
+        let nodes = if self.shard.index == 0 { self.devnet.nodes() } else { &[] };
+        let (parts, traffic) = traffic::during(nodes, start, playing).await;
+        try_join_all(self.workers.into_iter().map(Child::end)).await?;
+        let mut parts = parts?.into_iter();
+        let (mut paid, mut sold) = parts.next().expect("there is a process");
+        for (more_paid, more_sold) in parts {
+            paid.absorb(&more_paid);
+            sold.absorb(&more_sold);
+        }
+        sold.clients.get_or_insert_default().traffic = traffic;
+        Ok((paid, sold))
+    }
+}

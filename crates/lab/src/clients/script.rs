@@ -1,0 +1,190 @@
+//! Which merchants and sales one process plays, and which phone pays each. It does no I/O.
+//!
+//! A customer reads a request from the till's screen, so a phone plays in the process of the till that it pays. Every process reads
+//! the whole load, and so comes to the same division without asking the others.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use foldhash::HashMap;
+
+use crate::usage::Usage;
+use crate::workload::{Shard, Source, scatter};
+
+/// A till opens a request this long before it is paid.
+pub const LEAD: Duration = Duration::from_secs(1);
+/// A phone is launched at most this often. A payer who is busier than that gets more phones, each with an account of its own.
+const BETWEEN_LAUNCHES_US: u64 = 1_000_000;
+const PLAIN_BILL_ONE_IN: u64 = 10;
+const EXPIRING_ONE_IN: u64 = 20;
+const NEW_ALLOWANCE_ONE_IN: u64 = 10;
+
+/// A merchant's number, and how many payments it is due.
+pub type Merchant = (u64, u64);
+
+/// One process's part of the load.
+#[derive(Debug, Default)]
+pub struct Script {
+    /// The numbers of its merchants.
+    pub shops: Vec<u64>,
+    pub phones: Vec<Funds>,
+    /// By due time.
+    pub sales: Vec<Sale>,
+}
+
+/// What a phone's account is given, in two deposits.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Funds {
+    /// The phone has an allowance for this much when the load begins.
+    pub known: u64,
+    /// This is deposited later, so the first payment that needs it must ask the bank.
+    pub unknown: u64,
+}
+
+/// A payment, or a request that nobody pays.
+#[derive(Clone, Copy, Debug)]
+pub struct Sale {
+    /// The number of its row in the whole load.
+    pub row: u64,
+    pub at_us: u64,
+    /// A place in [`Script::shops`].
+    pub shop: usize,
+    pub amount: u64,
+    pub is_requested: bool,
+    /// A place in [`Script::phones`], unless the request is left to expire.
+    pub phone: Option<usize>,
+}
+
+/// Every merchant of the load, busiest first. It refuses rows that the product's wallet would never sign.
+pub fn merchants(source: &Source) -> Result<Vec<Merchant>, Usage> {
+    let mut due = HashMap::<u64, u64>::default();
+    if let Source::BuiltIn(load) = source {
+        due.extend((0..load.merchants).map(|number| (number, 0)));
+    }
+    for row in source.rows()? {
+        let row = row?;
+        if !row.kind.is_honest() || row.amount == 0 {
+            return Err(Usage("real clients make only honest payments, of amounts above zero".into()));
+        }
+        *due.entry(row.payee).or_default() += 1;
+    }
+    let mut merchants = Vec::from_iter(due);
+    merchants.sort_unstable_by_key(|&(number, due)| (Reverse(due), number));
+    Ok(merchants)
+}
+
+/// The merchants of one part. Each, busiest first, goes to the part that has least to do. An idle till counts as one payment.
+pub fn share_of(merchants: &[Merchant], part: Shard) -> Vec<Merchant> {
+    let mut parts = BinaryHeap::from_iter((0..part.count).map(|index| Reverse((0, index))));
+    let is_own = |&(_, due): &Merchant| {
+        let Reverse((work, index)) = &mut *parts.peek_mut().expect("there is a part");
+        *work += due + 1;
+        *index == part.index
+    };
+    merchants.iter().copied().filter(is_own).collect()
+}
+
+impl Script {
+    /// The script of one `part` of a `shard`.
+    pub fn write(source: &Source, shard: Shard, part: Shard) -> Result<Self, Usage> {
+        let all = merchants(source)?;
+        let own = share_of(&share_of(&all, shard), part);
+        let shops: HashMap<u64, usize> = own.iter().map(|it| it.0).zip(0..).collect();
+        let due = |merchants: &[Merchant]| merchants.iter().map(|it| it.1).sum::<u64>().max(1) as f64;
+        // Each process has its share of the wallets, so that a wallet pays as often however many processes there are.
+        let wallets = match source {
+            Source::BuiltIn(load) => (load.wallets as f64 * due(&own) / due(&all)).ceil() as u64,
+            Source::Trace(_) => u64::MAX,
+        };
+        let mut script = Self { shops: own.iter().map(|it| it.0).collect(), ..Self::default() };
+        let mut payers = HashMap::<u64, Vec<(usize, u64)>>::default();
+        for (number, row) in (0u64..).zip(source.rows()?) {
+            let row = row?;
+            let Some(&shop) = shops.get(&row.payee) else { continue };
+            let (is_requested, needs_allowance) = (
+                !(number + 1).is_multiple_of(PLAIN_BILL_ONE_IN),
+                scatter(number).is_multiple_of(NEW_ALLOWANCE_ONE_IN),
+            );
+            let phone =
+                script.choose(payers.entry(row.payer % wallets).or_default(), row.at_us, needs_allowance);
+            let Funds { known, unknown } = &mut script.phones[phone];
+            let funds = if needs_allowance || *unknown > 0 { unknown } else { known };
+            *funds = funds.saturating_add(row.amount);
+            let sale = Sale {
+                row: number,
+                at_us: row.at_us,
+                shop,
+                amount: row.amount,
+                is_requested,
+                phone: Some(phone),
+            };
+            script.sales.push(sale);
+            if is_requested && scatter(!number).is_multiple_of(EXPIRING_ONE_IN - 1) {
+                script.sales.push(Sale { phone: None, ..sale });
+            }
+        }
+        Ok(script)
+    }
+
+    /// One of a payer's `phones`, which are listed with the times of their last launches. An allowance covers all that was deposited
+    /// before the load, so a phone needs a new one only once. For a second such payment, a new phone takes its place.
+    fn choose(&mut self, phones: &mut Vec<(usize, u64)>, at_us: u64, needs_allowance: bool) -> usize {
+        let rested = phones.iter().position(|&(_, last_us)| last_us + BETWEEN_LAUNCHES_US <= at_us);
+        let rested = rested.map(|place| phones.remove(place).0);
+        let phone =
+            rested.filter(|&it| !needs_allowance || self.phones[it].unknown == 0).unwrap_or_else(|| {
+                self.phones.push(Funds::default());
+                self.phones.len() - 1
+            });
+        phones.push((phone, at_us));
+        phone
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::workload::{BuiltIn, During, Shape};
+
+    #[test]
+    fn the_parts_together_play_each_row_once_and_in_the_promised_mix() {
+        let source = Source::BuiltIn(BuiltIn {
+            rate: 1000.0,
+            seconds: 40.0,
+            wallets: 5000,
+            merchants: 300,
+            shape: Shape::Uneven,
+            hot_share: 0.0,
+            mischief_share: 0.0,
+            scale: During::default(),
+            copies: During::default(),
+            is_funded_exactly: true,
+            seed: 1,
+        });
+        let (mut rows, mut shops, mut requests, mut unpaid, mut refreshes) = (Vec::new(), 0, 0, 0, 0);
+        for (shard, part) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+            let [shard, part] = [shard, part].map(|index| Shard { index, count: 2 });
+            let mut script = Script::write(&source, shard, part).unwrap();
+            let (before, mut last_us) = (rows.len(), HashMap::default());
+            for Sale { row, at_us, amount, is_requested, phone, .. } in script.sales {
+                (requests, unpaid) =
+                    (requests + u64::from(is_requested), unpaid + u64::from(phone.is_none()));
+                let Some(phone) = phone else { continue };
+                rows.push(row);
+                assert!(last_us.insert(phone, at_us).is_none_or(|last| last + BETWEEN_LAUNCHES_US <= at_us));
+                let Funds { known, unknown } = &mut script.phones[phone];
+                if *known < amount {
+                    (*known, refreshes) = (*known + std::mem::take(unknown), refreshes + 1);
+                }
+                *known -= amount;
+            }
+            assert!(script.phones.iter().all(|left| left.known + left.unknown == 0));
+            assert!((9900..10_100).contains(&(rows.len() - before)));
+            shops += script.shops.len();
+        }
+        rows.sort_unstable();
+        assert_eq!((rows, shops, requests - unpaid), (Vec::from_iter(0..40_000), 300, 36_000));
+        assert!((19..=21).contains(&(requests / unpaid)) && (3800..4200).contains(&refreshes));
+    }
+}
