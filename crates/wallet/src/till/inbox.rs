@@ -6,6 +6,7 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use tallyline_protocol::{Account, Network};
 use tallyline_service::amendments::once_learned_blocking;
@@ -22,12 +23,15 @@ pub struct Inbox {
     folder: PathBuf,
     network: Arc<Network>,
     account: Account,
+    /// Whether another process may put a receipt here, which a running till learns only by looking.
+    pub(super) is_shared: Arc<AtomicBool>,
 }
 
 impl Inbox {
     /// The inbox of the till of `account` under `folder`.
     pub fn new(folder: impl AsRef<Path>, network: Arc<Network>, account: Account) -> Self {
-        Self { folder: super::home(folder.as_ref(), &network, account).join("inbox"), network, account }
+        let folder = super::home(folder.as_ref(), &network, account).join("inbox");
+        Self { folder, network, account, is_shared: Arc::new(true.into()) }
     }
 
     /// Verifies a receipt and saves it durably. The till takes it at once if it is open, or else when it is next opened.

@@ -1,13 +1,14 @@
 //! The task that saves what a till hears, from the network and from its inbox.
 
 use std::convert::Infallible;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 
 use super::store::{Saved, TillStore};
-use super::{Inbox, Requests};
+use super::{Inbox, Requests, Till};
 use crate::disk::Proven;
 use crate::queue::Source;
 use crate::{Confirmed, Cursors, Error, Heard, POLL, Paid, Watch};
@@ -54,6 +55,15 @@ pub(super) async fn pass_on(mut watch: Watch, arrivals: mpsc::Sender<Arrival>) {
     }
 }
 
+impl Till {
+    /// Stops looking every 50 ms for receipts that other processes have put in the [`Inbox`]. [`Self::accept`] still works.
+    // Gain: a thousand idle tills in one program save about 3 cores. Off because `tallyline wallet accept` hands a running till its
+    // receipts that way. Turn it on where one program runs many tills and nothing else uses their folders. See journal/testing/real-clients.md.
+    pub fn stop_polling_inbox(&self) {
+        self.inbox.is_shared.store(false, Relaxed);
+    }
+}
+
 impl Recorder {
     /// It stops for good at the first failure: the streams have gone past what that lost, so no later cursor may be saved.
     pub async fn run(mut self, failed: oneshot::Sender<Error>) {
@@ -96,7 +106,7 @@ impl Recorder {
             tokio::select! {
                 1.. = self.arrivals.recv_many(&mut arrivals, MAX_UNSAVED) => {}
                 Some(caller) = self.looks.recv() => *waiting = Some(caller),
-                () = tokio::time::sleep(POLL) => {}
+                () = tokio::time::sleep(POLL), if self.inbox.is_shared.load(Relaxed) => {}
             }
         }
     }
