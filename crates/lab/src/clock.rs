@@ -21,6 +21,11 @@ pub async fn sleep_until(time: Timestamp) {
     tokio::time::sleep(time.since(now())).await;
 }
 
+/// The time that is `span` earlier than `time`.
+pub fn before(time: Timestamp, span: Duration) -> Timestamp {
+    Timestamp(time.0.saturating_sub(span.as_micros() as u64))
+}
+
 /// The second since the Unix epoch in which `time` falls.
 pub fn second_of(time: Timestamp) -> u64 {
     time.0 / MICROS_A_SECOND

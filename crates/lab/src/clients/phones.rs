@@ -29,6 +29,14 @@ pub struct Launched<'a> {
     _room: SemaphorePermit<'a>,
 }
 
+struct OnDrop<F: Fn()>(F);
+
+impl<F: Fn()> Drop for OnDrop<F> {
+    fn drop(&mut self) {
+        self.0();
+    }
+}
+
 impl Phones {
     pub fn new(network: Arc<Network>, folder: PathBuf, count: usize, open_files: usize) -> Self {
         let file = network.file();
@@ -53,8 +61,13 @@ impl Phones {
 }
 
 impl Launched<'_> {
-    /// Pays a bill, and tells `signed` of its first payment before that has ended. Paying the same bill again makes no second payment.
-    pub async fn pay(&self, bill: Bill, signed: impl FnOnce(PaymentId, &Payment)) -> Result<Fate, Error> {
+    /// Pays a bill, and tells `signed` of its payments, perhaps more than once. Paying the same bill again makes no second payment.
+    pub async fn pay(&self, bill: Bill, signed: impl Fn(PaymentId, &Payment)) -> Result<Fate, Error> {
+        // The run may give up at any point, and a payment that is missing from its history would count as one that nobody sent.
+        let _in_any_case = OnDrop(|| {
+            let payments = self.wallet.payments_for(bill.payee, bill.reference);
+            payments.iter().flatten().for_each(|it| signed(it.id, &it.payment));
+        });
         let pending = self.wallet.start(bill).await;
         let id = pending.signed().await?;
         signed(id, &self.wallet.payment(id)?.payment);

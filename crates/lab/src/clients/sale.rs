@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures_util::future::OptionFuture;
 use parking_lot::Mutex;
 use tallyline_protocol::{Account, Amount, Payment, PaymentId, PaymentRequest, Reference, Timestamp};
 use tallyline_wallet::{Bill, Disposition, Error, Fate, POLL, RequestState, Standing};
@@ -11,9 +12,9 @@ use tokio::time::sleep;
 
 use super::ledger::Ledger;
 use super::phones::Phones;
-use super::script::{LEAD, Sale};
+use super::script::Sale;
 use super::shops::{Shop, Took};
-use crate::clock;
+use crate::clock::{self, before};
 use crate::workload::{Kind, ONWARD, scatter};
 
 /// The default of `wallet serve`.
@@ -24,6 +25,8 @@ const SHORT_LIFETIME: Duration = Duration::from_secs(2);
 const WAIT: Duration = Duration::from_secs(60);
 /// How long before it pays a phone is launched, if it is launched ahead.
 const AHEAD: Duration = Duration::from_millis(500);
+/// How long before the payment a shop begins to wait for it. A till that waits reads its disk 40 times a second, and asks no node more.
+const ASKED_AHEAD: Duration = Duration::from_millis(100);
 /// After an error, a customer or a shop tries the same again this much later.
 const AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// A shop spends its takings after one payment in so many.
@@ -40,7 +43,7 @@ pub struct Stage {
 }
 
 impl Stage {
-    /// Plays a sale that is `due` then. Call it [`LEAD`] earlier.
+    /// Plays a sale that is `due` then. Call it [`LEAD`](super::LEAD) earlier.
     pub async fn play(self: Arc<Self>, sale: Sale, due: Timestamp) {
         let (shop, amount) = (&self.shops[sale.shop], Amount(sale.amount));
         let Some(phone) = sale.phone else { return self.leave_unpaid(shop, sale).await };
@@ -52,7 +55,10 @@ impl Stage {
             }
         };
         let took = shop.expect(bill.reference);
-        let told = async { if sale.is_requested { Some(self.outcome(shop, &label).await) } else { None } };
+        let told = OptionFuture::from(sale.is_requested.then_some(async {
+            clock::sleep_until(before(due, ASKED_AHEAD)).await;
+            self.outcome(shop, &label).await
+        }));
         let is_ahead = (scatter(scatter(sale.row)) as f64) < self.ahead_share * u64::MAX as f64;
         let (paid, told) = tokio::join!(self.pay(phone, bill, due, is_ahead), told);
         let state = paid.map_or(RequestState::Expired, RequestState::Paid);
@@ -118,8 +124,7 @@ impl Stage {
 
     /// Launches a phone, pays, and returns the payment unless it died.
     async fn pay(&self, phone: usize, bill: Bill, due: Timestamp, is_ahead: bool) -> Option<PaymentId> {
-        let launch_at = Timestamp(due.0 - u64::from(is_ahead) * AHEAD.min(LEAD).as_micros() as u64);
-        clock::sleep_until(launch_at).await;
+        clock::sleep_until(if is_ahead { before(due, AHEAD) } else { due }).await;
         let sent = Mutex::new(Vec::new());
         let note = |id, payment: &Payment| {
             if !sent.lock().contains(&id) {

@@ -44,6 +44,7 @@ impl Shop {
     ) -> Result<Arc<Self>> {
         Wallet::create(&folder, account.bank, &key)?;
         let mut till = Till::open(folder.join("till"), network.clone(), account, Mark::START)?;
+        till.stop_polling_inbox();
         let (requests, (spent, expected)) = (till.requests().clone(), Default::default());
         requests.use_applicant(Applicant::of_signer(account, &key));
         requests.use_key(&key);
@@ -79,8 +80,11 @@ impl Shop {
             received += terms.amount.0;
             ledger.lock().sold.heard.payments.insert(id);
             let sale = self.expected.lock().remove(terms.reference.as_bytes());
-            if sale.is_none_or(|sale| sale.send(Took { taking, at: clock::now(), received }).is_err()) {
-                ledger.lock().handle_wrong(format!("a till reported {id}, which no sale was waiting for"));
+            match sale {
+                Some(sale) => _ = sale.send(Took { taking, at: clock::now(), received }),
+                None => ledger
+                    .lock()
+                    .handle_wrong(format!("a till reported {id}, which is of no sale, or a sale's second")),
             }
         }
     }

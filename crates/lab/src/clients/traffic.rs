@@ -24,7 +24,7 @@ pub async fn during<T>(
 ) -> (T, BTreeMap<String, NodeCounts>) {
     let (probe, (end, ended)) = (Probe::taking_any_certificate(), watch::channel(false));
     let follow = async |node: &Node| {
-        clock::sleep_until(Timestamp(start.0 - 3 * LEAD.as_micros() as u64 / 2)).await;
+        clock::sleep_until(clock::before(start, 3 * LEAD / 2)).await;
         let (mut before, mut counts, mut ended) = (None, NodeCounts::default(), ended.clone());
         loop {
             let is_last = *ended.borrow();

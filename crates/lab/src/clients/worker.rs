@@ -158,7 +158,7 @@ async fn play(stage: Arc<Stage>, script: &Script, Cue { start, give_up_at }: Cue
     for &sale in &script.sales {
         let due = start + Duration::from_micros(sale.at_us);
         if due > clock::now() + LEAD {
-            sleep(due.since(clock::now() + LEAD)).await;
+            clock::sleep_until(clock::before(due, LEAD)).await;
         }
         sales.spawn(stage.clone().play(sale, due));
         while sales.try_join_next().is_some() {}
