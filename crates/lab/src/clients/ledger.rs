@@ -42,6 +42,7 @@ impl Ledger {
                 self.clients().unpaid += 1;
             }
         }
+        self.clients().busiest_till = script.busiest;
         self.sold.due = self.paid.tally.honest;
     }
 

@@ -76,7 +76,7 @@ impl Crowd {
                     .into()
             ));
         }
-        let merchants = script::merchants(&cast.source)?;
+        let merchants = script::Market::new(&cast.source, cast.shard.count)?.merchants;
         let tills = script::share_of(&merchants, cast.shard).len();
         room::check_nodes(&devnet, tills, merchants.len())?;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);

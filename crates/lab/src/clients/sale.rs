@@ -61,12 +61,15 @@ impl Stage {
         }));
         let is_ahead = (scatter(scatter(sale.row)) as f64) < self.ahead_share * u64::MAX as f64;
         let (paid, told) = tokio::join!(self.pay(phone, bill, due, is_ahead), told);
-        let state = paid.map_or(RequestState::Expired, RequestState::Paid);
-        if let Some((Standing { state: shown, .. }, _)) = told.filter(|(it, _)| it.state != state) {
+        let agrees = |state| match state {
+            RequestState::Paid(named) => paid.is_some() && named.is_none_or(|named| Some(named) == paid),
+            state => paid.is_none() && state == RequestState::Expired,
+        };
+        if let Some((Standing { state, .. }, _)) = told.filter(|(it, _)| !agrees(it.state)) {
             return self
                 .ledger
                 .lock()
-                .handle_wrong(format!("the sale {label} is {state:?}, and its till says {shown:?}"));
+                .handle_wrong(format!("{paid:?} paid the sale {label}, and its till says {state:?}"));
         }
         let Some(id) = paid else { return };
         let Ok(Took { taking, at, received }) = took.await else { return };
@@ -81,7 +84,9 @@ impl Stage {
                 format!("{id} is {:?} to its till, and {returned:?} has gone back", taking.disposition);
             return self.ledger.lock().handle_wrong(what);
         }
-        let is_sure = returned.is_some() && taking.disposition == right;
+        let is_sure = returned.is_some()
+            && taking.disposition == right
+            && told.is_none_or(|(it, _)| it.payment().is_some());
         self.ledger.lock().handle_told(taking.paid.confirmation, due, told_at, (sale.is_requested, is_sure));
         if sale.row % SPEND_ONE_IN == 1 {
             self.spend(shop, received, due).await;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 
 use crate::usage::Usage;
-use crate::workload::{Shard, Source, scatter};
+use crate::workload::{Row, Shard, Source, scatter};
 
 /// A till opens a request this long before it is paid.
 pub const LEAD: Duration = Duration::from_secs(1);
@@ -19,6 +19,8 @@ const BETWEEN_LAUNCHES_US: u64 = 1_000_000;
 const PLAIN_BILL_ONE_IN: u64 = 10;
 const EXPIRING_ONE_IN: u64 = 20;
 const NEW_ALLOWANCE_ONE_IN: u64 = 10;
+/// A branch has its merchant's number, with its own from this bit up.
+const BRANCH_BIT: u32 = 44;
 
 /// A merchant's number, and how many payments it is due.
 pub type Merchant = (u64, u64);
@@ -28,6 +30,8 @@ pub type Merchant = (u64, u64);
 pub struct Script {
     /// The numbers of its merchants.
     pub shops: Vec<u64>,
+    /// How many payments the busiest of them is due.
+    pub busiest: u64,
     pub phones: Vec<Funds>,
     /// By due time.
     pub sales: Vec<Sale>,
@@ -56,22 +60,62 @@ pub struct Sale {
     pub phone: Option<usize>,
 }
 
-/// Every merchant of the load, busiest first. It refuses rows that the product's wallet would never sign.
-pub fn merchants(source: &Source) -> Result<Vec<Merchant>, Usage> {
-    let mut due = HashMap::<u64, u64>::default();
-    if let Source::BuiltIn(load) = source {
-        due.extend((0..load.merchants).map(|number| (number, 0)));
-    }
-    for row in source.rows()? {
-        let row = row?;
-        if !row.kind.is_honest() || row.amount == 0 {
-            return Err(Usage("real clients make only honest payments, of amounts above zero".into()));
+/// A load's rows and merchants, as they are played on so many shards.
+///
+/// A till plays in one shard, and so do all its customers. A merchant who takes more than one shard's share is therefore split into
+/// branches, each with an account and a till of its own.
+pub struct Market<'a> {
+    source: &'a Source,
+    /// How many branches each of those has.
+    branches: HashMap<u64, u64>,
+    /// Every merchant and branch, busiest first.
+    pub merchants: Vec<Merchant>,
+}
+
+impl<'a> Market<'a> {
+    /// It refuses rows that the product's wallet would never sign.
+    pub fn new(source: &'a Source, shards: u64) -> Result<Self, Usage> {
+        let mut market = Self { source, branches: HashMap::default(), merchants: Vec::new() };
+        market.count()?;
+        let share = due(&market.merchants).div_ceil(shards);
+        let too_busy = market.merchants.iter().take_while(|it| it.1 > share);
+        market.branches = too_busy.map(|&(number, due)| (number, due.div_ceil(share))).collect();
+        if !market.branches.is_empty() {
+            market.count()?;
         }
-        *due.entry(row.payee).or_default() += 1;
+        Ok(market)
     }
-    let mut merchants = Vec::from_iter(due);
-    merchants.sort_unstable_by_key(|&(number, due)| (Reverse(due), number));
-    Ok(merchants)
+
+    /// Each row, with its number.
+    fn rows(&self) -> Result<impl Iterator<Item = Result<(u64, Row), Usage>>, Usage> {
+        Ok((0u64..).zip(self.source.rows()?).map(|(number, row)| {
+            let row = row?;
+            let branch = self.branches.get(&row.payee).map_or(0, |count| scatter(number ^ row.payer) % count);
+            Ok((number, Row { payee: row.payee ^ branch << BRANCH_BIT, ..row }))
+        }))
+    }
+
+    fn count(&mut self) -> Result<(), Usage> {
+        let mut due = HashMap::<u64, u64>::default();
+        if let Source::BuiltIn(load) = self.source {
+            due.extend((0..load.merchants).map(|number| (number, 0)));
+        }
+        for row in self.rows()? {
+            let (_, row) = row?;
+            if !row.kind.is_honest() || row.amount == 0 {
+                return Err(Usage("real clients make only honest payments, of amounts above zero".into()));
+            }
+            *due.entry(row.payee).or_default() += 1;
+        }
+        self.merchants = Vec::from_iter(due);
+        self.merchants.sort_unstable_by_key(|&(number, due)| (Reverse(due), number));
+        Ok(())
+    }
+}
+
+/// How many payments these merchants are due, and at least one.
+fn due(merchants: &[Merchant]) -> u64 {
+    merchants.iter().map(|it| it.1).sum::<u64>().max(1)
 }
 
 /// The merchants of one part. Each, busiest first, goes to the part that has least to do. An idle till counts as one payment.
@@ -88,19 +132,24 @@ pub fn share_of(merchants: &[Merchant], part: Shard) -> Vec<Merchant> {
 impl Script {
     /// The script of one `part` of a `shard`.
     pub fn write(source: &Source, shard: Shard, part: Shard) -> Result<Self, Usage> {
-        let all = merchants(source)?;
-        let own = share_of(&share_of(&all, shard), part);
+        let market = Market::new(source, shard.count)?;
+        let own = share_of(&share_of(&market.merchants, shard), part);
         let shops: HashMap<u64, usize> = own.iter().map(|it| it.0).zip(0..).collect();
-        let due = |merchants: &[Merchant]| merchants.iter().map(|it| it.1).sum::<u64>().max(1) as f64;
         // Each process has its share of the wallets, so that a wallet pays as often however many processes there are.
         let wallets = match source {
-            Source::BuiltIn(load) => (load.wallets as f64 * due(&own) / due(&all)).ceil() as u64,
+            Source::BuiltIn(load) => {
+                (load.wallets as f64 * due(&own) as f64 / due(&market.merchants) as f64).ceil() as u64
+            }
             Source::Trace(_) => u64::MAX,
         };
-        let mut script = Self { shops: own.iter().map(|it| it.0).collect(), ..Self::default() };
+        let mut script = Self {
+            shops: own.iter().map(|it| it.0).collect(),
+            busiest: own.first().map_or(0, |it| it.1),
+            ..Self::default()
+        };
         let mut payers = HashMap::<u64, Vec<(usize, u64)>>::default();
-        for (number, row) in (0u64..).zip(source.rows()?) {
-            let row = row?;
+        for row in market.rows()? {
+            let (number, row) = row?;
             let Some(&shop) = shops.get(&row.payee) else { continue };
             let (is_requested, needs_allowance) = (
                 !(number + 1).is_multiple_of(PLAIN_BILL_ONE_IN),
@@ -147,9 +196,8 @@ mod tests {
     use super::*;
     use crate::workload::{BuiltIn, During, Shape};
 
-    #[test]
-    fn the_parts_together_play_each_row_once_and_in_the_promised_mix() {
-        let source = Source::BuiltIn(BuiltIn {
+    fn load() -> Source {
+        Source::BuiltIn(BuiltIn {
             rate: 1000.0,
             seconds: 40.0,
             wallets: 5000,
@@ -161,7 +209,21 @@ mod tests {
             copies: During::default(),
             is_funded_exactly: true,
             seed: 1,
-        });
+        })
+    }
+
+    #[test]
+    fn many_shards_have_equal_work_though_one_merchant_takes_an_eighth() {
+        let (source, count) = (load(), 40);
+        let merchants = Market::new(&source, count).unwrap().merchants;
+        assert!(
+            (0..count).all(|index| (900..1100).contains(&due(&share_of(&merchants, Shard { index, count }))))
+        );
+    }
+
+    #[test]
+    fn the_parts_together_play_each_row_once_and_in_the_promised_mix() {
+        let source = load();
         let (mut rows, mut shops, mut requests, mut unpaid, mut refreshes) = (Vec::new(), 0, 0, 0, 0);
         for (shard, part) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
             let [shard, part] = [shard, part].map(|index| Shard { index, count: 2 });

@@ -29,6 +29,7 @@ pub struct Played {
     pub with_known: u64,
     pub with_floor: u64,
     pub unsure: u64,
+    pub busiest_till: u64,
     pub errors: Incidents,
     pub wrong_answers: Incidents,
     /// What each node counted, by its name. Only the first shard has it.
@@ -65,6 +66,8 @@ pub struct Clients {
     pub payments_with_floor: u64,
     /// The payments of which a till could not tell whether any had gone back, or whether the shop keeps them.
     pub till_unsure: u64,
+    /// How many payments the busiest till was due.
+    pub busiest_till_payments: u64,
     /// The errors that wallets and tills gave. Each time the same was tried again a second later.
     pub client_errors: Incidents,
     /// The answers of tills that contradict what payers did. Any of them fails the run.
@@ -97,6 +100,7 @@ impl Played {
         self.with_known += other.with_known;
         self.with_floor += other.with_floor;
         self.unsure += other.unsure;
+        self.busiest_till = self.busiest_till.max(other.busiest_till);
         self.errors.absorb(&other.errors);
         self.wrong_answers.absorb(&other.wrong_answers);
         self.traffic.extend(other.traffic.clone());
@@ -133,6 +137,7 @@ impl Clients {
             payments_with_known: played.with_known,
             payments_with_floor: played.with_floor,
             till_unsure: played.unsure,
+            busiest_till_payments: played.busiest_till,
             client_errors: played.errors,
             wrong_answers: played.wrong_answers,
         }

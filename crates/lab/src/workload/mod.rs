@@ -116,8 +116,8 @@ impl Kind {
     /// The kind of the fleet's payment that has this reference.
     pub fn of(reference: &Reference) -> Option<Self> {
         let kind = match *reference.as_bytes() {
-            [b'L', kind, _, _, _, _, _, _] => kind,
             [b'L', digit @ b'0'..=b'9', b'-', ..] => digit - b'0',
+            [b'L', kind, _, _, _, _, _, _] => kind,
             _ => return None,
         };
         Self::ALL.get(usize::from(kind)).copied()

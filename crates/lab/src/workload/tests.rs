@@ -127,3 +127,10 @@ fn a_bad_trace_is_refused_before_anything_is_sent() {
     assert!(trace("0,1,2,3,pay\n").is_err());
     assert_eq!(trace(&format!("{HEADER},gateway\r\n0,1,2,3,pay\r\n")).unwrap().len(), 1);
 }
+
+#[test]
+fn a_label_of_any_length_shows_its_kind() {
+    for row in [0, 10_000, u32::MAX.into()] {
+        assert_eq!(Kind::of(&Reference::new(Kind::Hedge.label(row).as_bytes()).unwrap()), Some(Kind::Hedge));
+    }
+}
