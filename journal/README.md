@@ -58,6 +58,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [A batch's repeated rows](wallets/repeated-rows.md): payee, amount and time in place of 900 lines about spelling.
 - [Bills that went back](wallets/bills-that-went-back.md): why a repeated bill asks the archives, and what that costs.
 - [A balance beside another device](wallets/balance-beside-another-device.md): the bank first, and no later limit.
+- [No skips](wallets/no-skips.md): a wallet whose history is lost says so, and its bank moves the money.
 - [Wallets and tills that do not age](wallets/quick-clients.md): an index that can be thrown away, shared votes, and files of payments.
 - [The payer, the till and the SDK near their limits](wallets/clients-near-their-limits.md): timing stages where profiles are flat.
 - [A checkout that ends definitely](wallets/checkout.md): why the till decides, and how it pays back once across backups. *Partly superseded.*

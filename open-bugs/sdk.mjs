@@ -15,7 +15,6 @@ else if(p[2]=="sales"&&q.method=="PUT")a={...await till.request({amount:BigInt(b
 else if(p[2]=="sales"){const o=await till.outcome(p[3],{signal});a={state:o.state,payment:o.id,returned:o.returned}}
 else if(p[4])a={id:(await wallet.refund(p[3],{number:+p[5],amount:b.amount?BigInt(b.amount):undefined},{signal})).id};
 else if(p[2]=="payments")a={id:(await wallet.pay({payee:b.to,amount:BigInt(b.amount),reference:b.reference,withinMs:b.within_s&&b.within_s*1000},{signal})).id};
-else if(p[2]=="skip")a={n:await wallet.skipLostHistory({signal})};
 else if(p[2]=="cancel")a={n:await wallet.cancel(p[3],{signal})};
 else if(p[2]=="fate")a={n:await wallet.fate(p[3],{signal})};
 else if(p[2]=="holdup")a={h:till.holdup(p[3])};

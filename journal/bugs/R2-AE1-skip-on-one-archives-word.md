@@ -1,5 +1,7 @@
 # A wallet gave up its history on one archive's word
 
+*Superseded: [wallets no longer skip lost history](../wallets/no-skips.md).*
+
 **Found by** a tester of the clients (a model).
 
 **How it showed.** A wallet ran `wallet restore --skip-lost-history` while one archive of three listed nothing, and the other two were down or 1.2 s away.

@@ -1,5 +1,7 @@
 # After lost history, a wallet that lacks its own receipts cannot pay
 
+*Superseded: [wallets no longer skip lost history](../wallets/no-skips.md).*
+
 **Open.** Found by a tester of the clients (a model).
 
 **How it shows.** Every archive has lost history, and the bank has kept its disks. A wallet is restored from its key, or has never heard of a pay-back from its account.

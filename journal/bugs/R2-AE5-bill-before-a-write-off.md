@@ -1,5 +1,7 @@
 # A bill that was tried just before a write-off stays pending
 
+*Superseded: [wallets no longer skip lost history](../wallets/no-skips.md).*
+
 **Open.** Found by a tester of the clients (a model).
 
 **How it shows.** A pay-back is lost with history, and the wallet signs a bill on its points. After the `went-back:` deposit and the wallet's skip, other bills are paid and the balance is right.

@@ -16,8 +16,15 @@ An answer that rests on a payment which this call did not sign passes through on
 | What if too few archives answer? | The batch said `confirmed`, with a warning. That is a wrong answer whenever the payment has gone back, and programs read no warnings. | `unknown`, with the payment's id. |
 | May a payment that was pending when the call began skip the check? | Its receipt's timestamp could show that it became final only now. But that compares two clocks, and a slow one would let an old payment pass. | No. |
 
+My first version said `returned` as soon as the payment had gone back. A tester paid 100, had it refunded, paid the bill with 90, and repeated the 100: the wallet advised a new reference for a bill that was paid.
+So before it says `returned`, a wallet now reads what its other devices have paid, and names such a payment with `reference_taken`.
+
 The cost is that a *repeated* bill needs a majority of the archives, where it needed none. A first payment still needs none, and the receipt of a payment can still be had by its id with no archive.
-Where the archives have lost the time of a payment, nobody can ever rule out a pay-back, so its bill stays `unknown`. Five tests against scripted archives had to be given the route that lists pay-backs.
+Where the archives have lost the time of a payment, nobody can ever rule out a pay-back, so its bill stays `unknown`. An end-to-end test that repeated a bill with every archive frozen now expects `unknown` with the same id. The payer's bank could have stood in, since a pay-back raises its limit, but with the archives away it says itself that it may lack credits.
+Five tests against scripted archives had to be given the route that lists pay-backs.
 
 A bill with no reference is not checked, since it names no bill: its retry only finishes what the first call began. Nor does a partial pay-back count, since the payee then still has some of the money.
 At most 16 repeated bills ask at once. Otherwise thousands would queue at the archives, and each would use up its patience there.
+
+Archives give no fresh list of incoming payments, so a batch could take the word of archives that were cut off. Each is now first asked for a fresh list of outgoing payments that is known to be empty, and counts only if it gives one.
+That still misses a pay-back whose votes are just coming in. The run that makes a payment does not wait for such a pay-back either.

@@ -26,7 +26,7 @@ pub enum Entry {
     Released(RangeSet),
     /// Every point below this must be spent or released before the next run.
     Top(Offset),
-    /// On its owner's order, every point below this counts as settled without a proof.
+    /// Every point below this counts as settled without a proof. Only earlier releases wrote it, on the owner's order.
     Skipped(Offset),
     /// A payment of format 1. It counts for its bill, and claims nothing of the line. One that is pending may come again, ended.
     Inherited(Box<Payment>, PaymentState),
@@ -134,6 +134,6 @@ pub struct Opening {
     pub paid: u128,
     /// The other payments that may have a receipt, each with whether the bank still holds its amount back.
     pub unsettled: Vec<(PaymentId, bool)>,
-    /// Whether the owner has given up the receipts that no archive has.
+    /// Whether the owner has given up the receipts that no archive has. Only earlier releases offered that.
     pub is_waived: bool,
 }

@@ -113,7 +113,7 @@ pub enum Wait {
     )]
     History,
     #[error(
-        "the wallet waits for the archives to show what it paid before the network's upgrade; that needs the whole history, and the log of any validator that could still confirm a payment"
+        "the wallet waits for the archives to show what it paid before the network's upgrade; that needs the whole history, and the log of any validator that could still confirm a payment. If that is lost for good, ask the bank to move the money to a new account"
     )]
     OldReceipts,
     #[error("the wallet waits for a quorum of validators to vote on payment {0}")]
@@ -159,6 +159,10 @@ pub enum Declined {
         "payment {0} for this bill was paid back in full, so the payee does not have the money. Nothing more was paid; if the bill is still due, give it a new reference"
     )]
     Returned(PaymentId),
+    #[error(
+        "the archives have lost part of what this account has paid, so this wallet cannot tell which bills are paid, and can pay no more. Use a device that has paid since before the loss, or ask the bank to move the money to a new account. Check the bank's statements before you pay this bill again"
+    )]
+    HistoryLost,
     #[error("{0}; no new bill was signed")]
     Waiting(Wait),
     #[error("payment {0} is dead")]
@@ -233,6 +237,7 @@ impl Declined {
                 | Self::ReferenceTaken(_)
                 | Self::LookAlike { .. }
                 | Self::Returned(_)
+                | Self::HistoryLost
                 | Self::HeldBack(_)
                 | Self::AlreadyPaid(_)
                 | Self::Repeated { .. }

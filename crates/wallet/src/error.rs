@@ -74,8 +74,6 @@ pub enum Error {
     BankUnchecked(tallyline_protocol::BankRefusal),
     #[error("no archive answered: {0}")]
     Archive(#[source] CallError),
-    #[error("history is given up only once every archive has answered, and one has not: {0}")]
-    NotEveryArchive(#[source] CallError),
     #[error("too few archives have shown all that the account has paid; retry later")]
     Unchecked,
     #[error("the till has yet to take all that most archives have for it; retry later")]
@@ -156,7 +154,6 @@ impl Error {
             Self::Bank(CallError::Refused(problem)) if !problem.retry => Retry::No,
             Self::Bank(_) | Self::NotKnownOpen(_) | Self::Archive(_) | Self::InUse(_) => Retry::Later,
             Self::Unchecked
-            | Self::NotEveryArchive(_)
             | Self::TillBehind
             | Self::BankUnchecked(_)
             | Self::DailyLimit { .. }

@@ -3,10 +3,11 @@
 //! An archive can leave anything out, so nothing here is taken for complete. It can only bring payments and proofs that verify.
 
 use std::collections::{BTreeSet, HashMap};
+use std::future::pending;
 use std::time::Duration;
 
 use futures_util::StreamExt;
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tallyline_payer::{Inquiry, Listed, Settlement};
@@ -43,6 +44,8 @@ pub(crate) struct Lists {
     pub payments: Vec<Listed>,
     /// Whether a majority came to the end, and there is no sign that those lack something of this account.
     pub is_checked: bool,
+    /// Whether so many say that they lack some history that the rest are no majority.
+    pub may_be_lost: bool,
     /// Why none came to the end, if none did.
     pub failure: Option<Error>,
 }
@@ -140,34 +143,36 @@ impl Inquirer {
         };
         self.judge_old_payments(reader).await;
         let is_checked = matches!(verdict, Some(Verdict::Absent(_)));
+        let may_be_lost = matches!(&verdict, Some(Verdict::Unknown(it)) if it.why == Why::Lost);
         let failure = match verdict {
             Some(Verdict::Unknown(unknown)) if unknown.heard == 0 => Some(unheard(unknown)),
             _ => None,
         };
-        Lists { payments: payments.into_inner(), is_checked, failure }
+        Lists { payments: payments.into_inner(), is_checked, may_be_lost, failure }
     }
 
-    /// Takes every proof of the line that any archive has, and fails unless each has answered. One honest archive may be the
-    /// only one with a proof, so no majority will do.
-    pub(crate) async fn exhaust_line(&self, account: Account, reader: &impl LineReader) -> Result<(), Error> {
-        let archives = self.each_archive();
+    /// If a majority of the archives have skipped lost history: how many of the account's points its bank knows to be settled, and what
+    /// a majority then list, once they have given every proof that they have.
+    pub(crate) async fn read_past_a_hole(
+        &self,
+        account: Account,
+        reader: &impl LineReader,
+    ) -> Option<(u128, Vec<Listed>)> {
+        let (listed, payments) = (self.each_archive(), Mutex::new(Vec::new()));
+        let has_skipped =
+            async |archive: &Archive<'_>| self.skipped_until(archive).await.map(|_| Coverage::ALL).ok_or(());
+        archives::ask_word(Need::ANY, listed.iter().map(&has_skipped), pending::<()>()).await.absent()?;
+        // The bank comes first, so that the fresh lists have every payment which it has counted.
+        let settled = self.settled_at_bank(account).await?;
         let read = async |archive: &Archive<'_>| {
-            if reader.wants_old().0 {
-                self.read_old_receipts(archive, account, reader).await?;
-            }
-            // An archive that is still catching up refuses the list, and may hold proofs back until then.
-            self.read_list(archive, account, reader.known(), false).await?;
-            self.read_settled(archive, account, reader).await
+            self.read_settled(archive, account, reader).await?;
+            let (list, coverage) = self.read_list(archive, account, reader.known(), true).await?;
+            payments.lock().extend(list);
+            Ok::<_, CallError>(coverage)
         };
-        loop {
-            let known = reader.known();
-            let lists = try_join_all(Vec::from_iter(archives.iter().map(&read))).await;
-            lists.map_err(Error::NotEveryArchive)?.first().ok_or(Error::NoArchive)?;
-            // Otherwise one may have filled the hole at which another stopped.
-            if reader.known() == known {
-                return Ok(());
-            }
-        }
+        let visits = listed.iter().map(&read);
+        archives::ask_word(Need::ANY.fresh(), visits, sleep(3 * PATIENCE)).await.absent()?;
+        Some((settled, payments.into_inner()))
     }
 
     /// Whether an archive's horizon hides nothing of an account: it comes from a skip of lost history, and so will never go, and
@@ -180,25 +185,29 @@ impl Inquirer {
         reader: &impl LineReader,
     ) -> bool {
         let settled = async {
-            let request = self.http().await.ok()?.get(format!("{}/v1/status", archive.url));
-            let status: Status = call(request, PATIENCE).await.ok()?;
-            let has_skipped = status.validators.iter().any(|log| log.whole_since.is_some());
-            (has_skipped && Some(horizon) <= status.horizon).then_some(())?;
-            match self.ask_bank(&account, "").await {
-                Ok((_, said)) => Some(
-                    said.paid
-                        .saturating_add(said.withdrawn)
-                        .saturating_add(said.released)
-                        .max(said.floor.into()),
-                ),
-                // Of a frozen or closed account, it says only that.
-                Err(Error::Bank(CallError::Refused(it))) => {
-                    it.extensions.get("settled")?.as_str()?.parse().ok()
-                }
-                Err(_) => None,
-            }
+            self.skipped_until(archive).await.filter(|&until| horizon <= until)?;
+            self.settled_at_bank(account).await
         };
         matches!(timeout(PROMISED, settled).await, Ok(Some(settled)) if settled <= reader.known().0.into())
+    }
+
+    /// An archive's horizon, if it says that it has skipped lost history.
+    async fn skipped_until(&self, archive: &Archive<'_>) -> Option<Timestamp> {
+        let request = self.http().await.ok()?.get(format!("{}/v1/status", archive.url));
+        let status: Status = call(request, PATIENCE).await.ok()?;
+        status.horizon.filter(|_| status.validators.iter().any(|log| log.whole_since.is_some()))
+    }
+
+    /// How many points of the account's line its bank knows to be settled.
+    async fn settled_at_bank(&self, account: Account) -> Option<u128> {
+        match self.ask_bank(&account, "").await {
+            Ok((_, said)) => Some(
+                said.paid.saturating_add(said.withdrawn).saturating_add(said.released).max(said.floor.into()),
+            ),
+            // Of a frozen or closed account, it says only that.
+            Err(Error::Bank(CallError::Refused(it))) => it.extensions.get("settled")?.as_str()?.parse().ok(),
+            Err(_) => None,
+        }
     }
 
     /// Whether verified receipts show that its payee has paid a payment back in full. A no needs a majority of the archives.

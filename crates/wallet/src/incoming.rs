@@ -6,7 +6,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tallyline_poll::{Answer, Coverage, Need, Verdict};
 use tallyline_protocol::{Account, MAX_ISSUED_AHEAD, PayBack, Payment, PaymentId, Terms, Timestamp};
-use tallyline_service::api::archive::State;
+use tallyline_service::api::archive::{History, State};
 use tallyline_service::api::client::CallError;
 use tallyline_service::archives;
 use tokio::sync::Notify;
@@ -39,7 +39,7 @@ impl Inquirer {
         since: Timestamp,
         most: usize,
     ) -> Result<(Vec<(PaymentId, Terms)>, bool), Error> {
-        let (listed, is_whole) = self.listed_incoming(account, since, most).await;
+        let (listed, is_whole) = self.listed_incoming(account, since, most, false).await;
         let verify = async |Listing { id, .. }| {
             Ok::<_, Error>(self.receipt(id).await?.map(|paid| (id, paid.receipt.payment().terms)))
         };
@@ -49,28 +49,38 @@ impl Inquirer {
         Ok((found, is_whole))
     }
 
-    /// The same as the archives list them. No archive gives a fresh list of incoming payments, so it may be some seconds old.
+    /// The same as the archives list them. If it `wants_fresh` lists, only those archives count which have first shown that they are
+    /// level with the validators. Such a list can lack only a payment whose votes were still coming in.
     pub(crate) async fn listed_incoming(
         &self,
         account: Account,
         since: Timestamp,
         most: usize,
+        wants_fresh: bool,
     ) -> (BTreeSet<Listing>, bool) {
         let (listed, found, finished) = (self.each_archive(), Mutex::new(BTreeSet::new()), Notify::new());
         let visit = async |archive: &Archive<'_>| {
+            let is_fresh = wants_fresh && Self::is_level(archive, account).await?;
             let (list, coverage) = self.list_incoming(archive, account, since, most).await?;
             found.lock().extend(list);
             finished.notify_one();
-            Ok(Answer::Nothing(coverage))
+            Ok(Answer::Nothing(Coverage { is_fresh, ..coverage }))
         };
         // A liar's list may never end, so the others have only so long once one has.
         let stalled = async {
             finished.notified().await;
             while timeout(PATIENCE, finished.notified()).await.is_ok() {}
         };
-        let verdict: Verdict<(), CallError> =
-            archives::ask(Need::since(since), listed.iter().map(&visit), stalled).await;
+        let need = if wants_fresh { Need::since(since).fresh() } else { Need::since(since) };
+        let verdict: Verdict<(), CallError> = archives::ask(need, listed.iter().map(&visit), stalled).await;
         (found.into_inner(), verdict.absent().is_some())
+    }
+
+    /// An archive checks that it is level with the validators only for a list of outgoing payments, so this asks for an empty one.
+    async fn is_level(archive: &Archive<'_>, account: Account) -> Result<bool, CallError> {
+        let path =
+            format!("accounts/{account}/payments?direction=outgoing&above={}&limit=1&fresh=true", u64::MAX);
+        archive.get::<History>(&path).await.map(|it| it.fresh)
     }
 
     /// An archive lists the payment that it saw last first.

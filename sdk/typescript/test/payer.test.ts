@@ -228,15 +228,10 @@ test("a floor does not stand in for the proofs that an archive leaves out", () =
   equal(wallet.pay({ reference: "rent" }), rent);
 });
 
-test("its owner can give up the proofs below the floor, but not a pending payment there", () => {
-  const [wallet, other] = [new Subject(), new Subject()];
-  const pending = other.pay();
-  for (const it of [wallet, other]) it.payer.allow({ ...ALLOWANCE, floor: 20n });
-  throws(() => other.payer.handleHistoryLost(), { wait: { for: "payment", id: pending } });
-  deepEqual(
-    [wallet.payer.handleHistoryLost(), wallet.payer.handleHistoryLost()],
-    [{ start: 0n, end: 20n }, undefined],
-  );
+test("a journal in which an earlier release skipped lost history pays on from there", () => {
+  const wallet = new Subject();
+  wallet.payer.allow({ ...ALLOWANCE, floor: 20n });
+  wallet.payer.record({ skipped: "20" });
   for (const it of [new Subject(wallet.journal), wallet]) {
     it.list();
     const { offset, known } = it.terms(it.pay());

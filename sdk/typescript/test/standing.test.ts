@@ -89,6 +89,15 @@ describe("a call that gets no receipt", { timeout: 5 * PATIENCE_MS }, () => {
     await rejects(cutOff.pay(slip), { code: "unknown", id });
   });
 
+  test("names the payment by which another device has replaced one that went back", async () => {
+    const [key, shop] = [await devnet.customer(), await devnet.wallet(await devnet.customer())];
+    const [phone, rent] = [await devnet.wallet(key), { payee: shop.account, amount: 9n, reference: "rent" }];
+    const wrong = await phone.pay(rent);
+    await shop.refund(wrong, { number: 1 });
+    const { id } = await (await devnet.wallet(key, { journal: inMemory() })).pay({ ...rent, amount: 8n });
+    await rejects(phone.pay(rent), { code: "reference_taken", message: new RegExp(id) });
+  });
+
   test("counts no deposit in a balance without another device's payment before it", async (t) => {
     const key = await devnet.customer();
     let answer: ((isChecked: boolean) => void) | undefined;
@@ -319,7 +328,11 @@ describe("a call that gets no receipt", { timeout: 5 * PATIENCE_MS }, () => {
       "the bank has it",
       async () => (await fetchTotals(devnet.network, tablet.account)).counted,
     );
-    await rejects(tablet.balance(), { code: "no_archive" });
+    await rejects(tablet.balance(), { code: "history_lost" });
+    // It signs on points that are spent, and no gateway says so.
+    const gateways = [await liar(t, () => {})];
+    const laptop = await devnet.wallet(key, { journal: inMemory(), archives, gateways });
+    await rejects(laptop.pay(bill(7n, "tea")), { code: "history_lost", retry: false });
     await devnet.order("PUT", `${tablet.account}/frozen`);
     await rejects((await devnet.wallet(key, { journal: inMemory(), archives })).pay(bill(5n, "rent")), {
       code: "unknown",

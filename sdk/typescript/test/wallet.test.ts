@@ -1,6 +1,6 @@
 import { deepEqual, equal, notEqual, ok, rejects } from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { readFileSync, writeFileSync } from "node:fs";
+import { cpSync, readFileSync, writeFileSync } from "node:fs";
 import type { ServerResponse } from "node:http";
 import { after, before, describe, type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -20,8 +20,11 @@ import {
   SecretKey,
   type Votes,
   verifyFate,
+  Wallet,
 } from "@tallyline/sdk";
+import { FileJournal } from "@tallyline/sdk/node";
 import { post } from "../src/client/http.js";
+import { treasuryOf } from "../src/protocol/account.js";
 import { paymentId } from "../src/protocol/payment.js";
 import { proofFile } from "../src/protocol/proof.js";
 import { Devnet, eventually, inMemory, PATIENCE_MS, promisedMs, TALLYLINE } from "./devnet.js";
@@ -143,14 +146,21 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     deepEqual([await wallet.balance(), wallet.payments.length], [940n, 7]);
   });
 
-  test("gives up history only once every archive has answered", async (t) => {
-    let isUp = false;
-    const last = await liar(t, (response) => says(isUp ? 200 : 503, isUp ? EMPTY : {})(response));
-    const archives = [await liar(t, says(200, EMPTY)), await liar(t, says(200, EMPTY)), last];
-    const wallet = await devnet.wallet(await devnet.customer(), { archives });
-    await rejects(wallet.skipLostHistory(), { code: "no_archive" });
-    isUp = true;
-    equal(await wallet.skipLostHistory(), 0n);
+  test("opens the journal in which an earlier release skipped lost history", async (t) => {
+    const [sample, folder] = [new URL("../../../upgrade/skipped/", import.meta.url), `${devnet.dir}/skipped`];
+    cpSync(new URL("sdk", sample), folder, { recursive: true });
+    const read = (name: string) => readFileSync(new URL(name, sample), "utf8");
+    const key = new SecretKey(read("wallet/key.toml").match(/secret = "(\w+)"/)?.[1] as string);
+    const [network, silent] = [Network.fromToml(read("network.toml")), [await liar(t, says(502, ""))]];
+    const journal = await FileJournal.open(`${folder}/w`);
+    const wallet = await Wallet.open({ network, key, bank: 0, journal, gateways: silent, archives: [] });
+    t.after(() => wallet.close());
+    // It had skipped the 200 points below its floor, so it needs no proofs for them.
+    await wallet.prepare({ payee: treasuryOf(wallet.account), amount: 1n });
+    deepEqual(
+      wallet.payments.map(({ payment }) => payment.terms.offset),
+      [200n],
+    );
   });
 
   test("learns its balance while it keeps cancelling", async (t) => {

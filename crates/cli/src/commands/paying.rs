@@ -145,6 +145,9 @@ impl Paying {
             Error::Declined(Declined::Returned(id)) if self.json => {
                 println!("{}", json!({"error": "returned", "id": id}))
             }
+            Error::Declined(Declined::HistoryLost) if self.json => {
+                println!("{}", json!({"error": "history_lost"}))
+            }
             Error::Declined(Declined::HeldBack(id)) if self.json => {
                 println!("{}", json!({"error": "held_back", "id": id}))
             }

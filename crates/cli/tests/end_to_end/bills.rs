@@ -195,6 +195,12 @@ fn a_bill_that_went_back_is_neither_called_paid_nor_paid_again() {
     assert_eq!((status, &problem["code"]), (409, &json!("returned")));
     rig.assert_spendable("alice", START);
 
+    let corrected = rig.run(&line.replace("alice", "laptop").replace("9", "8")).json()["id"].clone();
+    let refusal = eventually("the archives answer", || {
+        Some(rig.run(line).stderr).filter(|it| !it.contains("ask again"))
+    });
+    assert!(refusal.contains(corrected.as_str().unwrap()) && !refusal.contains("new reference"), "{refusal}");
+
     rig.kill(Role::Archive, 0..3);
     assert_eq!(said(&rig, "alice"), json!({"error": "unknown", "id": id}));
 }

@@ -56,7 +56,13 @@ fn a_wallet_pays_a_bill_once_while_any_or_all_archives_are_frozen() {
             let line =
                 format!("pay --dir . --from alice --to bob --amount 1 --json --reference bill-{bills}");
             let paid = rig.run(&line).json();
-            assert_eq!(rig.run(&line).json()["id"], paid["id"]);
+            // Only a majority of the archives can show that the payment has not gone back since.
+            let again = rig.run(&line).expect(if archive == 0 { 0 } else { 1 });
+            let again: serde_json::Value = serde_json::from_str(&again.stdout).unwrap();
+            assert_eq!(
+                (&again["id"], again["error"].as_str()),
+                (&paid["id"], (archive > 0).then_some("unknown"))
+            );
             (paid["elapsed_ms"].as_f64().unwrap() < 3000.0).then_some(())
         });
     }

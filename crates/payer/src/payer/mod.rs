@@ -72,6 +72,7 @@ pub struct Payer {
     is_resumed: bool,
     /// Whether it is working to end those that are called off.
     is_cancelling: bool,
+    is_history_lost: bool,
     /// Confirmed payments that their payees have paid back in full.
     returned: BTreeSet<PaymentId>,
     /// Those that it is asking about.
@@ -104,6 +105,7 @@ impl Payer {
             progressed_at: Timestamp::ZERO,
             is_resumed: false,
             is_cancelling: false,
+            is_history_lost: false,
             returned: BTreeSet::new(),
             asked_returned: BTreeSet::new(),
             unsaved: Vec::new(),
@@ -243,6 +245,11 @@ impl Payer {
     pub fn payments_for(&self, payee: Account, reference: Reference) -> Vec<OutgoingPayment> {
         let alive = self.line.alive(Dossier::of(payee, &reference));
         alive.filter(|it| it.payment.terms.reference == reference).copied().collect()
+    }
+
+    /// The payments of a dossier that are not dead.
+    pub fn payments_in(&self, dossier: Option<Dossier>) -> Vec<OutgoingPayment> {
+        self.line.alive(dossier).copied().collect()
     }
 
     /// The open cancels that overlap the payment `id`.

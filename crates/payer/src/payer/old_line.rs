@@ -63,14 +63,6 @@ impl Payer {
         }
     }
 
-    /// Gives up the receipts that are missing, and returns how much they paid.
-    pub(super) fn waive_old_receipts(&mut self) -> Option<u128> {
-        let opening = self.line.old.opening.clone().filter(|_| self.line.old.is_short())?;
-        let missing = opening.paid.saturating_sub(self.line.old.paid);
-        self.handle_opening(Opening { is_waived: true, ..opening }, &[]);
-        Some(missing)
-    }
-
     /// The pending payment of format 1 that a bill with no reference may repeat.
     pub(super) fn repeated_old_payment(&self, bill: &crate::Bill) -> Option<PaymentId> {
         self.line.old.pending.iter().copied().find(|&id| bill.may_repeat(&self.line.payment(id).terms))

@@ -10,7 +10,7 @@ use tallyline_protocol::{Amount, MAX_ISSUED_AHEAD, Offset, PaymentId, Range, Ran
 
 use super::Payer;
 use crate::line::covers;
-use crate::{Action, Declined, Entry, Now, PaymentState, Task, Ticket, Wait};
+use crate::{Action, Declined, Entry, Listed, Now, PaymentState, Task, Ticket, Wait};
 
 /// A gateway may invent holes, so each route's are filled only this often, and only so many.
 const FILL_PAUSE: Duration = Duration::from_millis(200);
@@ -58,17 +58,25 @@ impl Payer {
         Ok(())
     }
 
-    /// The owner says that the proofs below the floor are lost for good. A bill that was paid there may now be paid again.
-    /// Returns the points that are given up, if any. Receipts of format 1 go first, and stand for as many points from 0.
-    pub fn handle_history_lost(&mut self) -> Option<Range> {
-        if let Some(missing) = self.waive_old_receipts() {
-            return Some(Range::below(Offset(missing.try_into().unwrap_or(u64::MAX))));
+    /// A majority of the archives have lost history for good. The bank has said that so many points are `settled`, and those archives
+    /// have then given all their proofs, and `listed` the rest. If that leaves points unexplained, nobody will ever prove them, so no
+    /// bill can be signed or be known to be unpaid. Every task that pays or cancels then fails.
+    pub fn handle_hole(&mut self, settled: u128, listed: &[Listed]) {
+        let voted = listed.iter().filter(|it| it.has_a_yes).map(|it| it.payment.terms.range());
+        let explained =
+            RangeSet::from(Vec::from_iter(voted.chain(self.line.settled.ranges().iter().copied())));
+        self.is_history_lost =
+            self.line.known() < self.line.floor() || u128::from(explained.amount().0) < settled;
+        if self.is_history_lost {
+            for ticket in self.jobs.all_but_looks() {
+                self.answer(ticket, Err(Declined::HistoryLost));
+            }
         }
-        let lost =
-            Some(Range { start: self.line.known(), end: self.line.floor() }).filter(|it| !it.is_empty())?;
-        self.record(Entry::Skipped(lost.end), None);
-        self.handle_doubt();
-        Some(lost)
+    }
+
+    /// Whether [`Self::handle_hole`] last found points that nothing explains.
+    pub fn is_history_lost(&self) -> bool {
+        self.is_history_lost
     }
 
     /// A gateway says that validators vote on nothing more until these holes are filled.

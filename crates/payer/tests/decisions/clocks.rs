@@ -74,6 +74,16 @@ fn a_clock_that_is_slow_or_fast_costs_one_payment_and_the_bill_is_paid_in_time()
 }
 
 #[test]
+fn a_bill_that_was_compared_with_recent_payments_by_a_fast_clock_must_be_compared_again() {
+    let mut world = World::new();
+    let mut phone = world.device();
+    phone.clock_is_ahead_s = 6 * 86_400;
+    let bill = Bill { compared_with: Some(phone.payer.learned()), ..world.bill(10, "rent") };
+    assert_eq!(world.perform(&mut phone, Task::Pay(bill)), Err(Declined::Outdated));
+    assert_eq!(world.paid(), Vec::new());
+}
+
+#[test]
 fn a_payment_and_a_cancel_that_are_dated_ahead_hold_up_no_bill_once_the_clock_is_right() {
     for is_cancelled in [false, true] {
         let mut world = World::new();

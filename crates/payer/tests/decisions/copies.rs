@@ -143,12 +143,21 @@ fn a_floor_does_not_stand_in_for_the_payments_below_it() {
     let mut backup = world.device();
     assert_eq!(world.pay(&mut backup, 10, "rent"), Err(Declined::Waiting(Wait::Proofs(range(0, 10)))));
     assert_eq!(backup.payer.payments(), []);
-    let mut ordered = backup.clone();
-    assert_eq!([(); 2].map(|()| ordered.payer.handle_history_lost()), [Some(range(0, 10)), None]);
     world.archive_lies = false;
     assert_eq!(world.pay(&mut backup, 10, "rent"), Ok(rent));
-    world.assert_nothing_is_stuck(&mut ordered);
-    assert_eq!(world.reopen(&ordered.log).payer.outgoing(rent), None, "its owner has given that up");
+}
+
+#[test]
+fn a_hole_in_history_fails_a_bill_only_if_the_bank_counts_points_that_nothing_explains() {
+    let mut world = World::new();
+    let (mut phone, mut tablet) = (world.device(), world.device());
+    let tea = world.strand(&mut tablet, 20, "tea");
+    let listed = |has_a_yes| [Listed { payment: tablet.payment(tea), has_a_yes }];
+    let (ticket, _) = world.sign(&mut phone, Task::Pay(world.bill(30, "rent")));
+    phone.payer.handle_hole(20, &listed(true));
+    assert!(phone.payer.wait(ticket).is_some());
+    phone.payer.handle_hole(20, &listed(false));
+    assert_eq!(world.finish(&mut phone, ticket), Err(Declined::HistoryLost));
 }
 
 #[test]

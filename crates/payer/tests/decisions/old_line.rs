@@ -51,9 +51,9 @@ fn a_payer_must_know_what_is_held_back() {
 }
 
 #[test]
-fn receipts_that_the_owner_gives_up_are_not_awaited_again_and_end_no_payment() {
+fn receipts_that_were_given_up_with_an_earlier_release_are_not_awaited_again_and_end_no_payment() {
     let (mut payer, opening, [.., (unsent, _)]) = upgraded();
-    assert_eq!(payer.handle_history_lost().unwrap().amount(), Amount(10));
+    payer.handle_opening(Opening { is_waived: true, ..opening.clone() }, &[]);
     payer.handle_opening(opening, &[]);
     assert!(!payer.is_behind());
     assert_eq!(payer.outgoing(unsent).unwrap().state, PaymentState::Pending);

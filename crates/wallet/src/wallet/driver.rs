@@ -300,6 +300,9 @@ async fn list(shared: Arc<Shared>, question: ListQuestion) {
         (Instant::now(), state.looked_at > state.checked_at)
     };
     let lists = shared.inquirer.read_line(shared.account, &*shared, question.is_repeat, wants_fresh).await;
+    if lists.may_be_lost {
+        look_for_a_hole(&shared).await;
+    }
     let listing = Listing { payments: lists.payments, is_whole: lists.failure.is_none() };
     shared.tell(|state, now| {
         if lists.failure.is_some() && shared.inquirer.passes.is_shut_out() {
@@ -309,6 +312,13 @@ async fn list(shared: Arc<Shared>, question: ListQuestion) {
         state.checked_at = (wants_fresh && lists.is_checked).then_some(asked_at).or(state.checked_at);
         state.payer.handle_listing(now, question, listing);
     });
+}
+
+/// Tells the payer what the archives still have of its line, if they have lost history for good.
+async fn look_for_a_hole(shared: &Shared) {
+    if let Some((settled, listed)) = shared.inquirer.read_past_a_hole(shared.account, shared).await {
+        shared.tell(|state, _| state.payer.handle_hole(settled, &listed));
+    }
 }
 
 /// What the bank says of the account.
@@ -359,6 +369,8 @@ async fn ask_bank(shared: Arc<Shared>) {
 async fn ask_news(shared: Arc<Shared>) {
     let (_, time) = tokio::join!(shared.inquirer.learn_amendments(), shared.inquirer.time());
     shared.tell(|state, now| state.payer.handle_news(now, News { network: shared.inquirer.amended(), time }));
+    // A payment gets no votes on points that are spent, and never ends if the receipt of that spending is lost.
+    look_for_a_hole(&shared).await;
 }
 
 /// Tells the payer whether a payment has been paid back in full, and returns the same.

@@ -23,8 +23,8 @@ use shared::{Shared, State};
 use storage::{Storage, Wanted};
 use tallyline_payer::{Dossier, Entry, Payer, Task};
 use tallyline_protocol::{
-    Account, Amount, Applicant, BankIndex, BankRefusal, Network, PaymentId, PaymentRequest, Range, SecretKey,
-    Terms, Timestamp, random, wire,
+    Account, Amount, Applicant, BankIndex, BankRefusal, Network, PaymentId, PaymentRequest, SecretKey, Terms,
+    Timestamp, random, wire,
 };
 use tallyline_service::Passes;
 use tallyline_service::amendments::Amendments;
@@ -207,6 +207,9 @@ impl Wallet {
         self.refusal_by_bank().map_or(Ok(()), Err)?;
         let balance = {
             let payer = &self.shared.state.lock().payer;
+            if !is_checked && payer.is_history_lost() {
+                return Err(Declined::HistoryLost.into());
+            }
             let (balance, rise) = (payer.balance(), limit(payer).saturating_sub(earlier));
             let spendable = Amount(balance.spendable.0.saturating_sub(rise));
             let unchecked = !is_checked || payer.is_behind();
@@ -256,15 +259,6 @@ impl Wallet {
         self.shared.tell(|state, _| state.payer.handle_doubt());
         self.look().await?;
         Pending::new(self, Task::Restore).end().await.map(drop)
-    }
-
-    /// Gives up the part of the line below the bank's floor that no archive can prove, and returns it. The wallet can then pay
-    /// again, **even a bill that was paid there**. It fails unless every archive answers.
-    pub async fn skip_lost_history(&self) -> Result<Option<Range>, Error> {
-        self.refresh().await?;
-        self.shared.inquirer.exhaust_line(self.shared.account, &*self.shared).await?;
-        let lost = self.shared.tell(|state, _| state.payer.handle_history_lost());
-        self.save().await.map(|()| lost)
     }
 
     /// Sees every payment to its end, cancels what dead or lost ones left behind, and waits for the bank to give that back.

@@ -105,12 +105,22 @@ impl Pending {
     /// Passes on the bill's payment, unless it is final, is not this call's own, and has or may have gone back.
     pub(super) async fn unless_returned(&self, id: PaymentId) -> Result<PaymentId, Error> {
         let names_a_bill = matches!(self.task, Task::Pay(bill) if bill.reference != Reference::EMPTY);
-        if names_a_bill && !self.has_signed(id) && self.wallet.payment(id)?.state == PaymentState::Confirmed {
-            let check = async || self.wallet.not_kept(&[id].into()).await?.remove(&id).map_or(Ok(()), Err);
+        if names_a_bill && !self.has_signed(id) {
             // It is boxed to keep the future of a bill that is simply paid small.
-            Box::pin(self.is_kept.get_or_try_init(check)).await?;
+            Box::pin(self.check_kept(id)).await?;
         }
         Ok(id)
+    }
+
+    async fn check_kept(&self, id: PaymentId) -> Result<(), Error> {
+        let unread = |error| Error::History(Arc::new(error));
+        if self.wallet.payment(id).map_err(unread)?.state != PaymentState::Confirmed {
+            return Ok(());
+        }
+        let ask = async || {
+            self.wallet.not_kept(&[id].into()).await.map_err(unread)?.remove(&id).map_or(Ok(()), Err)
+        };
+        self.is_kept.get_or_try_init(ask).await.copied()
     }
 
     async fn final_payment(&self) -> Result<PaymentId, Error> {

@@ -19,8 +19,9 @@ impl Wallet {
             return Ok((BTreeSet::new(), true));
         }
         // A question for each of a million payments would take hours, so the account's incoming list says which are worth one.
-        let (listed, mut is_whole) =
-            inquirer.listed_incoming(self.account(), self.earliest_pay_back(ids).await?, usize::MAX).await;
+        let (listed, mut is_whole) = inquirer
+            .listed_incoming(self.account(), self.earliest_pay_back(ids).await?, usize::MAX, true)
+            .await;
         let originals = listed.into_iter().filter_map(|it| it.pays_back).filter(|id| ids.contains(id));
         let ask =
             async |id| Ok::<_, Error>((id, inquirer.is_returned(&self.payment(id)?.payment.terms).await));

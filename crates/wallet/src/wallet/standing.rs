@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
-use tallyline_payer::{PreparedTask, Task};
-use tallyline_protocol::PaymentId;
+use tallyline_payer::{Dossier, PreparedTask, Task};
+use tallyline_protocol::{PaymentId, Terms};
 use tokio::time::timeout;
 
 use super::Wallet;
@@ -39,8 +39,8 @@ impl Wallet {
     }
 
     /// For confirmed payments that earlier calls or other devices have made: why each that does not count as paying its bill does
-    /// not. That is [`Declined::Returned`], or [`Error::Unknown`] if too few archives can rule that out. Every answer to a repeated
-    /// bill passes through here.
+    /// not. That is [`Declined::Returned`]; or [`Declined::ReferenceTaken`] if the bill has since been paid in another amount; or
+    /// [`Error::Unknown`] if too few archives can say. Every answer to a repeated bill passes through here.
     pub async fn not_kept(&self, ids: &BTreeSet<PaymentId>) -> Result<BTreeMap<PaymentId, Error>, Error> {
         let _turn = self.questions.acquire().await.expect("it is never closed");
         let (returned, is_sure) = match ids.first().filter(|_| ids.len() == 1) {
@@ -50,15 +50,42 @@ impl Wallet {
             }
             None => self.returned(ids).await?,
         };
-        let doubt = |id| Error::Unknown {
-            rival: Some(id),
-            cause: Box::new(Declined::Waiting(Wait::PayBacks(id)).into()),
+        let doubt = |id| match self.shared.inquirer.passes.is_shut_out() {
+            true => Error::ShutOut,
+            false => Error::Unknown {
+                rival: Some(id),
+                cause: Box::new(Declined::Waiting(Wait::PayBacks(id)).into()),
+            },
         };
-        let why = |&id: &PaymentId| match returned.contains(&id) {
-            true => Some((id, Declined::Returned(id).into())),
-            false => (!is_sure).then(|| (id, doubt(id))),
-        };
-        Ok(ids.iter().filter_map(why).collect())
+        let mut not_kept = BTreeMap::from_iter(ids.iter().filter(|_| !is_sure).map(|&id| (id, doubt(id))));
+        // Whoever hears that a bill went back may pay it anew, so no other device must have done that already.
+        let is_informed = !returned.is_empty() && self.glance(Instant::now()).await && !self.is_behind();
+        for id in returned {
+            let why = match self.replacement(id).await? {
+                Some(other) => Declined::ReferenceTaken(other).into(),
+                None if is_informed => Declined::Returned(id).into(),
+                None => doubt(id),
+            };
+            not_kept.insert(id, why);
+        }
+        Ok(not_kept)
+    }
+
+    /// Another payment for the same bill that is not dead, and is not known to have gone back.
+    async fn replacement(&self, id: PaymentId) -> Result<Option<PaymentId>, Error> {
+        let Terms { payee, reference, .. } = self.payment(id)?.payment.terms;
+        let dossier = Dossier::of(payee, &reference);
+        let alive = self
+            .shared
+            .recalling(Wanted::Dossiers(dossier.as_slice()), |state, _| state.payer.payments_in(dossier))?;
+        for other in alive.into_iter().filter(|it| it.id != id) {
+            if other.state.is_open()
+                || ask_returned(self.shared.clone(), other.payment.terms).await != Some(true)
+            {
+                return Ok(Some(other.id));
+            }
+        }
+        Ok(None)
     }
 
     /// Where each of some thousands of bills stands, by what the archives have said `since` then. It signs nothing, and leaves it to

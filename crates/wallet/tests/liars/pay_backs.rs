@@ -234,3 +234,19 @@ async fn only_a_fresh_list_shows_that_a_wrong_amount_was_kept() {
         assert_eq!(matches!(error, Error::Unknown { .. }), !fresh, "{error}");
     }
 }
+
+#[tokio::test]
+async fn only_an_archive_that_is_level_shows_that_many_payments_were_kept() {
+    for fresh in [true, false] {
+        let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
+        let nothing = serde_json::json!({"payments": [], "caught_up_to": 9, "fresh": fresh});
+        let mut file = with_bank(&sample, 0).await;
+        file.archives = vec![archive_at(serve(nothing.to_string()).await)];
+        let (wallet, mut ids) = (shop(&sample, folder.path(), file).await, Vec::new());
+        for bill in [b"tea", b"gas"].map(|it| tallyline_protocol::Reference::new(it).unwrap()) {
+            ids.push(wallet.pay(sample.account(1), Amount(5), bill).await.unwrap().confirmation.id());
+        }
+        let doubted = wallet.not_kept(&ids.into_iter().collect()).await.unwrap();
+        assert_eq!(doubted.len(), if fresh { 0 } else { 2 });
+    }
+}

@@ -1,11 +1,29 @@
 //! An archive whose lists have a horizon for good.
 
-use std::sync::atomic::AtomicBool;
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
 
 use serde_json::json;
-use tallyline_protocol::{Grant, Offset, Range};
+use tallyline_protocol::{Grant, Offset};
+use tallyline_wallet::Declined;
 
 use super::*;
+
+/// It has skipped lost history if it gives a `whole_since`.
+async fn archive_with_a_horizon(whole_since: Option<u64>, fresh: bool) -> ServiceInfo {
+    let log = json!({
+        "index": 0, "name": "", "connected": true, "next": 0, "head": 9, "whole_since": whole_since,
+        "gap_count": 0, "gaps": [], "evidence": [],
+    });
+    // One answer serves as its status, its proofs and its list.
+    let answer = json!({
+        "ready": true, "now": 9, "caught_up_to": 9, "horizon": 7, "past_perfect": 0, "confirmed": 0, "dead": 0,
+        "payments_per_second": 0, "open_bundles": 0, "validators": [log],
+        "payments": [], "next": null, "proofs": [], "to": "0", "more": false, "fresh": fresh,
+    });
+    archive_at(serve(answer.to_string()).await)
+}
 
 #[tokio::test]
 async fn an_archive_that_has_skipped_counts_unless_it_lags_or_the_bank_knows_of_a_payment_that_it_lacks() {
@@ -17,20 +35,10 @@ async fn an_archive_that_has_skipped_counts_unless_it_lags_or_the_bank_knows_of_
         (Some(5), 0, false, false),
     ];
     for (whole_since, paid, fresh, counts) in cases {
-        let log = json!({
-            "index": 0, "name": "", "connected": true, "next": 0, "head": 9, "whole_since": whole_since,
-            "gap_count": 0, "gaps": [], "evidence": [],
-        });
-        // One answer serves as its status, its proofs and its list.
-        let answer = json!({
-            "ready": true, "now": 9, "caught_up_to": 9, "horizon": 7, "past_perfect": 0, "confirmed": 0, "dead": 0,
-            "payments_per_second": 0, "open_bundles": 0, "validators": [log],
-            "payments": [], "next": null, "proofs": [], "to": "0", "more": false, "fresh": fresh,
-        });
         let (state, mut file) =
             (AccountState { paid, ..account_state(&sample, 0) }, sample.network.file().clone());
         file.banks[0].http = Some(serve(serde_json::to_string(&state).unwrap()).await);
-        file.archives = vec![archive_at(serve(answer.to_string()).await)];
+        file.archives = vec![archive_with_a_horizon(whole_since, fresh).await];
         let (folder, network) = (tempfile::tempdir().unwrap(), Arc::new(Network::new(file).unwrap()));
         Wallet::create(&folder, sample.account(0).bank, &sample.wallet(0)).unwrap();
         let wallet = Wallet::open(&folder, network, WalletOptions::default()).await.unwrap();
@@ -42,35 +50,45 @@ async fn an_archive_that_has_skipped_counts_unless_it_lags_or_the_bank_knows_of_
     }
 }
 
+/// With a floor, the wallet waits for proofs. With none, it signs on points that are spent, and gets no votes.
 #[tokio::test]
-async fn history_is_given_up_only_once_every_archive_has_answered() {
-    let (sample, is_up) = (Sample::new(1, 6), Arc::new(AtomicBool::new(false)));
-    let grant = Grant { floor: Offset(200), ..Grant::up_to(Sample::LIMIT) };
-    let account = sample.account(0);
-    let signature = grant.sign(&sample.network, &sample.banks[account.bank.as_usize()], &account).signature;
-    let state =
-        AccountState { floor: 200, paid: 200, signature: Some(signature), ..account_state(&sample, 0) };
-    let nothing = json!({
-        "caught_up_to": 9, "payments": [], "next": null, "proofs": [], "to": "0", "more": false, "fresh": true,
-    });
-    let (answers, answer) = (is_up.clone(), nothing.to_string());
-    let last = Router::new().fallback(async move || {
-        answers.load(Ordering::Relaxed).then_some(answer).ok_or(Problem::unavailable("catching_up", "later"))
-    });
-    let mut file = sample.network.file().clone();
-    file.banks[0].http = Some(serve(serde_json::to_string(&state).unwrap()).await);
-    let urls = [serve(nothing.to_string()).await, serve(nothing.to_string()).await, serve_routes(last).await];
-    file.archives =
-        Vec::from_iter((0..).zip(urls).map(|(index, url)| ServiceInfo {
-            link_key: sample.archive_key(index).public(),
-            ..archive_at(url)
-        }));
-    let (folder, network) = (tempfile::tempdir().unwrap(), Arc::new(Network::new(file).unwrap()));
-    Wallet::create(&folder, account.bank, &sample.wallet(0)).unwrap();
-    let wallet = Wallet::open(&folder, network, WalletOptions::default()).await.unwrap();
+async fn a_wallet_that_lacks_what_the_archives_have_lost_refuses_to_pay() {
+    for floor in [200, 0] {
+        let sample = Sample::new(1, 6);
+        let (account, grant) =
+            (sample.account(0), Grant { floor: Offset(floor), ..Grant::up_to(Sample::LIMIT) });
+        let signature =
+            grant.sign(&sample.network, &sample.banks[account.bank.as_usize()], &account).signature;
+        let state =
+            AccountState { floor, paid: 200, signature: Some(signature), ..account_state(&sample, 0) };
+        let mut file = sample.network.file().clone();
+        file.banks[0].http = Some(serve(serde_json::to_string(&state).unwrap()).await);
+        file.archives = vec![archive_with_a_horizon(Some(5), true).await];
+        let (folder, network) = (tempfile::tempdir().unwrap(), Arc::new(Network::new(file).unwrap()));
+        Wallet::create(&folder, account.bank, &sample.wallet(0)).unwrap();
+        let routes = vec![gateway_by_frame(|_| Vec::new()).await];
+        let options = WalletOptions { routes, patience: PATIENCE, ..WalletOptions::default() };
+        let wallet = Wallet::open(&folder, network, options).await.unwrap();
+        let paying = wallet.pay(sample.account(1), Amount(5), Reference::new(b"rent").unwrap());
+        let paid = timeout(PATIENCE, paying).await.unwrap().map(drop);
+        for refused in [paid, wallet.restore().await, wallet.refresh().await.map(drop)] {
+            assert!(matches!(refused, Err(Error::Declined(Declined::HistoryLost))), "{refused:?}");
+        }
+    }
+}
 
-    let refused = wallet.skip_lost_history().await;
-    assert!(matches!(refused, Err(Error::NotEveryArchive(_))), "{refused:?}");
-    is_up.store(true, Ordering::Relaxed);
-    assert_eq!(wallet.skip_lost_history().await.unwrap(), Some(Range::below(Offset(200))));
+#[tokio::test]
+async fn a_wallet_that_skipped_history_with_an_earlier_release_still_opens() {
+    let (sample, scratch) =
+        (Path::new(env!("CARGO_MANIFEST_DIR")).join("../../upgrade/skipped"), tempfile::tempdir().unwrap());
+    let folder = scratch.path().join("wallet");
+    assert!(Command::new("cp").arg("-r").args([&sample.join("wallet"), &folder]).status().unwrap().success());
+    std::fs::set_permissions(folder.join("key.toml"), Permissions::from_mode(0o600)).unwrap();
+    let mut file = tallyline_service::load_network(sample.join("network.toml")).unwrap().file().clone();
+    file.archives.clear();
+    let routes = vec![gateway_by_frame(|_| Vec::new()).await];
+    let options = WalletOptions { routes, resume: false, ..WalletOptions::default() };
+    let wallet = Wallet::open(&folder, Arc::new(Network::new(file).unwrap()), options).await.unwrap();
+    // Of a limit of 1,000, it has skipped 200 points.
+    assert_eq!((wallet.saved_entries(), wallet.balance().spendable), (14, Amount(800)));
 }

@@ -100,6 +100,11 @@ export class BillTask implements Task {
     return this.#reference.length > 0;
   }
 
+  /** The payments to its payee that are not dead, and have its reference or one that looks like it. */
+  get payments(): OutgoingPayment[] {
+    return this.ledger.about(this.#subject);
+  }
+
   /** Whether this payment for the bill is an earlier call's or another device's, and so may have gone back since. */
   repeats(id: Hex): boolean {
     return this.#known.includes(id) || this.ledger.adopted.has(id);

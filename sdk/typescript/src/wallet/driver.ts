@@ -20,14 +20,14 @@ import { isCancel, paymentId } from "../protocol/payment.js";
 import { checkFate, type Fate, type Settlement } from "../protocol/proof.js";
 import { type Range, total } from "../protocol/range.js";
 import type { SecretKey } from "../protocol/signature.js";
-import { exhaustHistory, fetchHead, type HistoryReader, readHistory } from "./history.js";
+import { fetchHead, type HistoryReader, hasHole, readHistory } from "./history.js";
 import { added, type Ledger, type LedgerEntry } from "./ledger.js";
 import { readMostOldReceipts } from "./old-history.js";
 import { heldBack } from "./old-line.js";
 import type { OutgoingPayment } from "./outgoing.js";
 import { MAX_RUN_BILLS, type Now, Payer, type Task, type Unsigned } from "./payer.js";
 import { Store } from "./store.js";
-import { NotSigned, type Wait } from "./wait.js";
+import { historyLost, NotSigned, type Wait } from "./wait.js";
 
 /** How many transfers are on their way one by one, and how many cancels. */
 const WINDOW = 16;
@@ -88,11 +88,15 @@ export class Driver {
   readonly patienceMs: number;
   /** By the bank's last word, it may lack money that came by this time. */
   horizon: bigint | undefined;
+  /** Whether the last reading showed that nobody will ever prove some of the account's points. */
+  isHistoryLost = false;
   /** How many calls are under way that allow a cancel to be signed. */
   signers = 0;
   readonly #courier: Courier;
   readonly #open = new Scope();
   readonly #waiters = new Set<Waiter>();
+  /** The callers who wait for the end of a payment. */
+  readonly #followers = new Set<Pick<Waiter, "reject">>();
   /** The pending payments whose ends are sought, each with the time when its bill was first sent, if it has been. */
   readonly #wanted = new Map<Hex, { firstSentMs?: number; callers: ((fate?: Fate) => void)[] }>();
   readonly #deliveries = new Map<Hex, { scope: Scope; sinceMs: number }>();
@@ -182,7 +186,11 @@ export class Driver {
     }
     if (outgoing.state === "pending") {
       this.ensureOpen();
-      fate = await new Promise<Fate | undefined>((resolve) => this.want(id, firstSentMs).push(resolve));
+      const follower = { reject: (_: unknown) => {} };
+      fate = await new Promise<Fate | undefined>((resolve, reject) => {
+        this.#followers.add(Object.assign(follower, { reject }));
+        this.want(id, firstSentMs).push(resolve);
+      }).finally(() => this.#followers.delete(follower));
       if (!fate) this.ensureOpen();
     }
     await this.store.saved();
@@ -221,15 +229,20 @@ export class Driver {
     return this.#read(PATIENCE_MS, true);
   }
 
-  exhaustHistory(): Promise<void> {
-    return exhaustHistory(this.archives, this.#reader(PATIENCE_MS), this.#open.signal);
-  }
-
   async #read(patienceMs: number, wantsFresh: boolean): Promise<boolean> {
     const askedMs = performance.now();
     const { doubts } = this.payer;
     const reader = this.#reader(patienceMs);
-    const { isHeard, isChecked } = await readHistory(this.archives, reader, wantsFresh, this.#open.signal);
+    const { isHeard, isChecked, mayBeLost } = await readHistory(
+      this.archives,
+      reader,
+      wantsFresh,
+      this.#open.signal,
+    );
+    this.isHistoryLost =
+      mayBeLost && (await hasHole(this.archives, reader, this.#open.signal).catch(() => false));
+    if (this.isHistoryLost)
+      for (const { reject } of [...this.#waiters, ...this.#followers]) reject(historyLost());
     if (isHeard || this.archives.length === 0) this.payer.handleListEnd(doubts);
     else if (this.store.passes.isShutOut)
       for (const { reject } of this.#waiters) reject(new TallylineError("other_key", OTHER_KEY));

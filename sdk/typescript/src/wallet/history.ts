@@ -1,17 +1,17 @@
 // What a wallet learns of its own line from the archives. An archive can leave anything out, so nothing here is taken for
 // complete. It can only bring payments and proofs that verify.
 
-import { ask, callWhenFree, hasSkipped } from "../client/archives.js";
+import { ask, callWhenFree, hasSkipped, haveSkipped } from "../client/archives.js";
 import { fetchSettled } from "../client/bank.js";
 import { cursorFrom, fromBase64 } from "../client/http.js";
-import { ALL, type Coverage, type Covering, common, coverageOf } from "../client/poll.js";
+import { ALL, type Coverage, type Covering, common, coverageOf, type Need } from "../client/poll.js";
 import { until } from "../client/time.js";
 import { ensure } from "../error.js";
 import { verifyAllowance } from "../protocol/allowance.js";
 import { decode, type Hex } from "../protocol/codec.js";
 import { isTransfer, Payment, paymentId, rangeOf, verifyPayment } from "../protocol/payment.js";
 import type { Paid } from "../protocol/proof.js";
-import { greatest } from "../protocol/range.js";
+import { greatest, joined, type Range, total } from "../protocol/range.js";
 import type { Ledger } from "./ledger.js";
 import { judgeOldPayments, readOldLine } from "./old-history.js";
 import { Patience } from "./patience.js";
@@ -27,6 +27,9 @@ const REVOKING_FROM = 1n << 63n;
 
 /** A page of proofs, which settle every point from the one that was asked for up to `to`. */
 type Settled = { proofs: string[]; to: string; more: boolean };
+
+/** `mayBeLost` says that so many archives lack some history that the rest are no majority. */
+type Read = { isHeard: boolean; isChecked: boolean; mayBeLost: boolean };
 
 export interface HistoryReader extends ProofReader {
   ledger: Pick<Ledger, "known" | "settled" | "has" | "get" | "old" | "allowance">;
@@ -49,38 +52,42 @@ export async function readHistory(
   wallet: HistoryReader,
   wantsFresh: boolean,
   signal: AbortSignal,
-): Promise<{ isHeard: boolean; isChecked: boolean }> {
-  const read = await readLine(archives, wallet, wantsFresh, signal);
+): Promise<Read> {
+  const need = { since: 0, ...(wantsFresh && { fresh: "required" as const }) };
+  const read = await readLine(archives, wallet, need, signal);
   await judgeOldPayments(archives, wallet, signal);
   return read;
 }
 
-/** Takes every proof that any archive has, and throws unless each has answered. One honest archive may be the only one with a proof. */
-export async function exhaustHistory(
+/**
+ * Whether nobody will ever prove some of the account's points: a majority of the archives have skipped lost history, and the bank
+ * knows of more settled points than the wallet's proofs and their lists explain.
+ */
+export async function hasHole(
   archives: readonly string[],
   wallet: HistoryReader,
   signal: AbortSignal,
-): Promise<void> {
-  // One archive may fill the hole at which another stopped.
-  for (let known: bigint | undefined; known !== wallet.ledger.known; ) {
-    known = wallet.ledger.known;
-    for (const archive of archives) {
-      const { isHeard } = await readLine([archive], wallet, false, signal);
-      ensure(
-        isHeard,
-        "no_archive",
-        `history is given up only once every archive has answered, and ${archive} has not`,
-      );
-    }
-  }
+): Promise<boolean> {
+  if (!(await haveSkipped(archives, 0n, signal))) return false;
+  // The bank comes first, so that the fresh lists have every payment which it has counted.
+  const [{ network, account, ledger }, voted] = [wallet, [] as Range[]];
+  const settled = await fetchSettled(network, account, signal);
+  const onListed = (id: Hex, payment: Payment) => {
+    voted.push(rangeOf(payment.terms));
+    wallet.onListed(id, payment);
+  };
+  const { isChecked } = await readLine(archives, { ...wallet, onListed }, { fresh: "required" }, signal);
+  const isBelowFloor = ledger.known < (ledger.allowance?.floor ?? 0n);
+  return isChecked && (isBelowFloor || total(voted.reduce(joined, ledger.settled)) < settled);
 }
 
 async function readLine(
   archives: readonly string[],
   wallet: HistoryReader,
-  wantsFresh: boolean,
+  need: Need,
   signal: AbortSignal,
-): Promise<{ isHeard: boolean; isChecked: boolean }> {
+): Promise<Read> {
+  const wantsFresh = need.fresh === "required";
   // One timer serves all the archives, since checking the proofs of one keeps this thread from hearing the others.
   const patience = new Patience(signal, wallet.patienceMs);
   const onProgress = patience.renew;
@@ -108,7 +115,6 @@ async function readLine(
       isDone = await turn;
     }
   };
-  const need = { since: 0, ...(wantsFresh && { fresh: "required" as const }) };
   const verdict = await ask(archives, need, patience.signal, async (archive, signal) => {
     // A wallet that has yet to hear from its bank asks for format 1 just in case, and carries on without an answer.
     await readOldLine(archive, reader, signal, onProgress).catch((error) => {
@@ -121,8 +127,12 @@ async function readLine(
       mayBeSpared && (await isSpared(archive, listed.wholeSince - 1, reader, signal).catch(() => false));
     return spared ? { ...listed, wholeSince: 0 } : listed;
   }).finally(patience.end);
-  if (verdict.is !== "unknown") return { isHeard: true, isChecked: true };
-  return { isHeard: verdict.heard > 0, isChecked: verdict.why === "no_archive" };
+  if (verdict.is !== "unknown") return { isHeard: true, isChecked: true, mayBeLost: false };
+  return {
+    isHeard: verdict.heard > 0,
+    isChecked: verdict.why === "no_archive",
+    mayBeLost: verdict.why === "lost",
+  };
 }
 
 /** Where the account's highest transfer ends, as far as most archives will say. */

@@ -40,6 +40,7 @@ export type LedgerEntry =
   | { allowance: string }
   | { top: string }
   /** The owner has given up the proofs below this point. */
+  /** Every point below this counts as settled without a proof. Only earlier releases wrote it, on the owner's order. */
   | { skipped: string }
   | { behind: boolean };
 

@@ -40,7 +40,7 @@ import { type Added, added, claimOf, type Ledger, type LedgerEntry, subjectOf } 
 import { heldBack, type Opening } from "./old-line.js";
 import type { OutgoingPayment } from "./outgoing.js";
 import { isClaim, isKnock, type Knock, Turns } from "./turns.js";
-import { NotSigned, type Wait } from "./wait.js";
+import type { Wait } from "./wait.js";
 
 /** The most bills in a run. The protocol allows 4,096, but these fit in one request, and hold this thread only briefly. */
 export const MAX_RUN_BILLS = 512;
@@ -345,19 +345,6 @@ export class Payer {
     this.#upsets++;
     this.#randomRun = undefined;
     if (!this.ledger.isBehind) this.record({ behind: true });
-  }
-
-  /** The owner says that the proofs below the floor are lost for good. Returns the points that are given up, if any. */
-  handleHistoryLost(): Range | undefined {
-    const { known, allowance, transfers, cancels } = this.ledger;
-    const lost = { start: known, end: allowance?.floor ?? 0n };
-    if (lost.end <= lost.start) return undefined;
-    // A pending payment there would pass for dead, which nothing has proved.
-    const open = [...transfers, ...cancels].find((it) => overlap(claimOf(it), lost));
-    if (open) throw new NotSigned({ for: "payment", id: open.id });
-    this.record({ skipped: String(lost.end) });
-    this.handleDoubt();
-    return lost;
   }
 
   /** If the bank has a later key, the payments died of the old one's end, which is no sign that the key has paid elsewhere. */

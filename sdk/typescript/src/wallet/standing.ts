@@ -10,6 +10,7 @@ const NO_CLAIM = [
   "timed_out",
   "closed",
   "held_back",
+  "history_lost",
   "reference_taken",
   "look_alike",
   "repeated",

@@ -17,6 +17,15 @@ export class NotSigned extends TallylineError {
   }
 }
 
+/** No wait can end, since nobody can prove what became of some of the account's money. */
+export const historyLost = () =>
+  new TallylineError(
+    "history_lost",
+    "the archives have lost part of what this account has paid, so this wallet cannot tell which bills are paid, and can pay no more. " +
+      "Use a device that has paid since before the loss, or ask the bank to move the money to a new account. " +
+      "Check the bank's statements before you pay this bill again",
+  );
+
 /** In words that follow "waits for". */
 export function describeWait(wait: Wait): string {
   switch (wait.for) {

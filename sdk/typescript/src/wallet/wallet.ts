@@ -22,7 +22,7 @@ import type { OutgoingPayment } from "./outgoing.js";
 import type { Task } from "./payer.js";
 import { type Refund, RefundTask } from "./refunds.js";
 import { conclude, notSignedIfLate, unknownIfUnsaved } from "./standing.js";
-import type { Wait } from "./wait.js";
+import { historyLost, type Wait } from "./wait.js";
 
 export interface WalletOptions extends DriverOptions {
   /** The index of the account's bank, if the account is the key's own. */
@@ -140,7 +140,7 @@ export class Wallet {
     await driver.askBank(signal);
     // Money that comes in later may follow a payment that the archives did not show, and would give a balance that the account never had.
     const { paidIn } = payer;
-    if (!(await until(driver.look(), signal))) throw noArchive();
+    if (!(await until(driver.look(), signal))) throw driver.isHistoryLost ? historyLost() : noArchive();
     // Wait for the payments that are past their deadlines. They are about to end, and may well leave their money in the account.
     const { time } = payer.corrected(now());
     const isEnding = ({ id, payment }: OutgoingPayment) =>
@@ -166,7 +166,7 @@ export class Wallet {
   async pay(bill: Bill, waiting: Waiting = {}): Promise<Paid> {
     const task = this.#taskFor(bill, false);
     const paid = await this.#complete(task, () => this.#checkBill(task, waiting), waiting);
-    if (task.repeats(paid.id)) await this.#ensureKept(paid.id, waiting.signal);
+    if (task.repeats(paid.id)) await this.#ensureKept(task, paid.id, waiting.signal);
     return paid;
   }
 
@@ -255,7 +255,7 @@ export class Wallet {
       const id = await this.#checkBill(task, waiting)
         .then(() => this.#sign(task, waiting))
         .catch((error) => conclude(driver, task, error, sinceMs, waiting.signal));
-      if (task.repeats(id)) await this.#ensureKept(id, waiting.signal);
+      if (task.repeats(id)) await this.#ensureKept(task, id, waiting.signal);
       await this.#handOver(id);
       return id;
     });
@@ -297,24 +297,6 @@ export class Wallet {
     driver.payer.handleDoubt();
     await this.#refresh(waiting);
     await this.reclaim(waiting);
-  }
-
-  /**
-   * Gives up the part of the line below the bank's floor that no archive can prove, and returns how many points that is. The wallet can
-   * then pay again, **even a bill that was paid there**. It throws `no_archive` unless every archive answers, and
-   * `not_signed` while a payment that it knows of is pending there.
-   */
-  async skipLostHistory({ signal }: Waiting = {}): Promise<bigint> {
-    const [driver, { payer, store }] = [this.#driver, this.#driver];
-    ensure(driver.archives.length > 0, "no_archive", "there is no archive to ask for the history");
-    driver.ensureOpen();
-    await this.#learnOfAmendments(this.account, signal);
-    await driver.askBank(signal);
-    await until(driver.exhaustHistory(), signal);
-    driver.ensureOpen();
-    const lost = payer.handleHistoryLost();
-    await store.saved();
-    return lost ? total([lost]) : 0n;
   }
 
   /**
@@ -383,18 +365,28 @@ export class Wallet {
   }
 
   /** Every answer to a repeated bill passes through here. It throws if the bill's final payment has gone back, or may have. */
-  async #ensureKept(id: Hex, signal?: AbortSignal): Promise<void> {
-    const { state, payment } = this.#driver.ledger.get(id);
-    if (state !== "confirmed") return;
-    const returned = await this.#questions
-      .run(() => this.returned(id, { signal }))
-      .catch((error) => {
-        if (notSignedIfLate(error, signal) === error) throw error;
-        return null;
-      });
-    const doubt = "too few archives have shown whether that payment has been paid back";
-    if (returned === null) throw new Unknown(new TallylineError("no_archive", doubt, true), id);
-    if (returned < payment.terms.amount) return;
+  async #ensureKept(task: BillTask, id: Hex, signal?: AbortSignal): Promise<void> {
+    const driver = this.#driver;
+    const doubt = () => {
+      const cause = "too few archives have shown whether that payment has been paid back";
+      return new Unknown(new TallylineError("no_archive", cause, true), id, driver.store.passes.isShutOut);
+    };
+    const hasGoneBack = async ({ id, state, payment }: OutgoingPayment) => {
+      if (state !== "confirmed") return false;
+      const returned = await this.#questions
+        .run(() => this.returned(id, { signal }))
+        .catch((error) => (notSignedIfLate(error, signal) === error ? Promise.reject(error) : null));
+      if (returned === null) throw doubt();
+      return returned >= payment.terms.amount;
+    };
+    if (!(await hasGoneBack(driver.ledger.get(id)))) return;
+    // Whoever hears that a bill went back may pay it anew, so no other device must have done that already.
+    const isInformed = await driver.glance(performance.now(), signal);
+    for (const other of task.payments) {
+      const isGone = other.id === id || (await hasGoneBack(other));
+      ensure(isGone, "reference_taken", `payment ${other.id} is for the same bill, but another amount`);
+    }
+    if (!isInformed) throw doubt();
     const message = `payment ${id} for this bill was paid back in full, so the payee does not have the money. Nothing more was paid; if the bill is still due, give it a new reference`;
     throw new TallylineError("returned", message, false, { id });
   }

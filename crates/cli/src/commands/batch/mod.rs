@@ -163,6 +163,9 @@ impl Payroll<'_> {
         for (at, id) in paid {
             self.statuses[at] = match not_kept.as_ref().map(|it| it.get(&id)) {
                 Ok(None) => continue,
+                Ok(Some(Error::Declined(Declined::ReferenceTaken(other)))) => Status::Failed(format!(
+                    "it was paid back in full, and payment {other} has since paid this bill in another amount"
+                )),
                 Ok(Some(Error::Declined(_))) => Status::Failed(format!(
                     "it was paid back in full; if it is due, and has not been paid since, give it a new reference. Its payment was {id}"
                 )),
@@ -321,6 +324,7 @@ fn status(network: &Network, error: Error) -> Status {
         | Error::BankUnchecked(_)
         | Error::Declined(Declined::Frozen | Declined::OtherKey) => Status::NotSigned(why(error)),
         Error::Declined(_) if error.retry() == Retry::Later => Status::NotSigned(why(error)),
+        Error::Declined(Declined::HistoryLost) => Status::Unknown(why(error)),
         Error::Declined(_) => Status::Failed(why(error)),
         error => Status::Unknown(why(error)),
     }

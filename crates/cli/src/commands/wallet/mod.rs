@@ -75,13 +75,7 @@ pub enum Args {
     /// Get back the money that dead or lost payments left behind
     Reclaim(SendArgs),
     /// After putting back a backup: learn what this key has paid
-    Restore {
-        #[command(flatten)]
-        send_args: SendArgs,
-        /// Give up what every archive has lost below the account's floor. The wallet may then pay a bill from that time again
-        #[arg(long)]
-        skip_lost_history: bool,
-    },
+    Restore(SendArgs),
     /// Take a receipt that a payer has handed over, and see it into the archives so that the bank credits it
     Accept {
         #[command(flatten)]
@@ -163,14 +157,8 @@ pub async fn run(args: Args) -> Result<()> {
             wallet.reclaim().await.map_err(|error| explain(wallet.network(), error))?;
             balance(&send_args.common, &wallet).await
         }
-        Args::Restore { send_args, skip_lost_history } => {
+        Args::Restore(send_args) => {
             let wallet = send_args.open(true).await?;
-            if skip_lost_history && let Some(lost) = wallet.skip_lost_history().await? {
-                let amount = wallet.network().currency().format(lost.amount());
-                eprintln!(
-                    "The wallet will never know which bills {amount} of its past spending paid. Do not ask it to pay those again."
-                );
-            }
             wallet.restore().await.map_err(|error| explain(wallet.network(), error))?;
             send_args.see_out(&wallet, unsettled(&wallet)).await?;
             balance(&send_args.common, &wallet).await
@@ -227,7 +215,7 @@ async fn balance(common: &CommonArgs, wallet: &Wallet) -> Result<()> {
     }
     if balance.unchecked {
         eprintln!(
-            "This may be too high: too few archives answered, so it may lack what another device has paid, or this one since a backup."
+            "This may be too high: too few archives have shown all that the account has paid, so it may lack what another device has paid, or this one since a backup."
         );
     }
     let mut json = json!(balance);

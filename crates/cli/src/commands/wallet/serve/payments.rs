@@ -103,7 +103,7 @@ impl Payment {
 /// The account, and what it can spend.
 #[utoipa::path(get, path = "/v1/balance", responses(
     (status = 200, description = "The balance", body = Balance),
-    (status = "default", description = "`account_frozen`, `account_closed`, `other_key` or `unavailable`", body = Problem, content_type = "application/problem+json"),
+    (status = "default", description = "`account_frozen`, `account_closed`, `other_key`, `history_lost` or `unavailable`", body = Problem, content_type = "application/problem+json"),
 ))]
 pub async fn balance(State(shop): Shared) -> Result<Json<Balance>, Problem> {
     let wallet = shop.wallet()?;
@@ -121,7 +121,7 @@ pub async fn balance(State(shop): Shared) -> Result<Json<Balance>, Problem> {
 #[utoipa::path(post, path = "/v1/payments", params(Waiting), request_body = NewPayment, responses(
     (status = 200, description = "The payment is final", body = Outgoing),
     (status = 202, description = "It is signed and may still go through. Ask again", body = Outgoing),
-    (status = "default", description = "`insufficient`, `daily_limit`, `reference_taken`, `look_alike`, `returned`, `expired`, `dead`, `not_signed`, or `unknown` if too few archives show whether it is paid", body = Problem, content_type = "application/problem+json"),
+    (status = "default", description = "`insufficient`, `daily_limit`, `reference_taken`, `look_alike`, `returned`, `history_lost`, `expired`, `dead`, `not_signed`, or `unknown` if too few archives show whether it is paid", body = Problem, content_type = "application/problem+json"),
 ))]
 pub async fn pay(
     State(shop): Shared,

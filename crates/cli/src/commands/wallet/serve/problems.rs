@@ -41,6 +41,7 @@ impl Shop {
                 Declined::ReferenceTaken(_) => (StatusCode::CONFLICT, "reference_taken"),
                 Declined::LookAlike { .. } => (StatusCode::CONFLICT, "look_alike"),
                 Declined::Returned(_) => (StatusCode::CONFLICT, "returned"),
+                Declined::HistoryLost => (StatusCode::CONFLICT, "history_lost"),
                 Declined::Expired => (StatusCode::CONFLICT, "expired"),
                 Declined::TooMuch { .. } => (StatusCode::CONFLICT, "too_much"),
                 Declined::NotRefundable => (StatusCode::CONFLICT, "not_refundable"),
