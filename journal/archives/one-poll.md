@@ -64,6 +64,8 @@ The servers had more: the bank's floors, statements, health and held amounts, th
 | A poll that carries each archive's data | Every caller would pay for a type parameter that only the till's marks need. The till judges a second time, on the answers in hand. |
 | A typed client in the poll's crate | It would bring HTTP into the simulator. The wallet has one (`archive.rs`), with one pager in place of five. |
 
+The simulator's devices and shops count with the same code. With a poll that one archive decides, seed 41 of the wallets' runs fails, as a poll then rules out a payment that has a receipt.
+
 Answers can be given to a poll later, again, or from memory, and a visit may begin with a pause. So asking on a timer, or a majority first, needs no change to the rule.
 
 ## Wrong guesses

@@ -3,6 +3,7 @@
 use std::sync::LazyLock;
 use std::time::Duration;
 
+use tallyline_poll::Coverage;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{Account, Amount, PayBack, PaymentId, PaymentRequest, Reference, Terms, Timestamp};
 use tallyline_wallet::{Findings, Reach, VoteTimes};
@@ -148,8 +149,14 @@ impl Ledger {
     pub fn ask(&self, over: Option<&PaymentRequest>, searched: Vec<Reference>, dice: &mut Dice) -> Findings {
         let mut answers = dice.shuffled(self.archives.into_iter().filter(|it| it.is_up));
         answers.truncate(2);
-        let honest = answers.iter().filter(|it| !it.lies).map(|it| it.caught_up_to);
-        let (least, most) = (honest.clone().min().filter(|_| answers.len() == 2), honest.max());
+        // The liar says that it has everything, and shows nothing.
+        let covers = |it: &Archive| match it.lies {
+            true => Coverage::ALL,
+            false => Coverage::new(None, it.caught_up_to, it.caught_up_to == self.now),
+        };
+        let each = [0, 1, 2].map(|at| answers.get(at).map(covers).map(|it| (it, it.complete_until)));
+        let reach = Reach::judge(Reach::need(Timestamp::ZERO), &each);
+        let most = answers.iter().filter(|it| !it.lies).map(|it| it.caught_up_to).max();
         let shown = self.entries.iter().filter(|it| Some(it.confirmed_at) < most);
         let votes = |it: &Entry| VoteTimes::at(it.confirmed_at);
         let mut shown = Vec::from_iter(shown.map(|it| (it.id, it.terms, votes(it))));
@@ -159,14 +166,10 @@ impl Ledger {
         Findings {
             shown,
             is_heard: !answers.is_empty(),
-            reach: least.map(|time| Reach {
-                payments: time,
-                marks: time,
-                is_whole: true,
-                is_fresh: time == self.now,
-            }),
+            reach,
             searched,
-            has_expired: over.is_some_and(|it| least > Some(it.expires_at) && is_unpaid(it)),
+            has_expired: over
+                .is_some_and(|it| reach.map(|it| it.payments) > Some(it.expires_at) && is_unpaid(it)),
         }
     }
 }

@@ -30,6 +30,7 @@ pub struct Findings {
 
 /// How far every archive of a majority has come. It is made only by a poll, in [`Reach::judge`].
 #[derive(Clone, Copy, Debug)]
+#[non_exhaustive]
 pub struct Reach {
     /// They have listed the payments and pay-backs from before this time.
     pub payments: Timestamp,
