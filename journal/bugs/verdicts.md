@@ -14,7 +14,7 @@ A reviewer (a model) read each claim that no fix is possible. Where that only sh
 | [KL5](R2-KL5-skip-does-not-ask-the-gone.md) | A skip gives up what a validator still has. | Fixed |
 | [KL6](R2-KL6-ready-with-rot.md) | A validator or witness is ready with rot inside a file. | Fixed |
 | [KL7](R2-KL7-old-or-missing-record-of-drafts.md) | An old record of signed drafts replaces a damaged one. | Fixed |
-| [KL8](R2-KL8-lost-request-secret.md) | A shop that has lost its request secret forgets its sales. | Fixed, but **open** for a code that only the lost secret could explain: `lost-secret-keeps-a-payment-of-the-wrong-amount` |
+| [KL8](R2-KL8-lost-request-secret.md) | A shop that has lost its request secret forgets its sales. | Fixed: the label is refused until [the merchant decides](../wallets/lost-secrets.md). |
 | [KL9](R2-KL9-requests-on-one-disk.md) | A till's open requests are on one disk. | Fixed for money. A lost request that is opened again gets a new code. |
 | [KL10](R2-KL10-replaced-key-pays-after-a-skip.md) | After a bank's skip, a replaced key pays, and a balance is too high. | The key is fixed. No fix is possible for the balance, since no copy of the payments exists. |
 | [KL11](R2-KL11-account-after-a-stolen-bank-key.md) | An account on which the thief of a bank's key has signed is unusable. | **Open:** `an_account_on_which_a_thief…` |
@@ -30,7 +30,7 @@ A reviewer (a model) read each claim that no fix is possible. Where that only sh
 |---|---|---|
 | [KW1](R2-KW1-forgotten-payment-never-ends.md) | A reader never calls a forgotten payment dead. | Fixed |
 | [KW2](R2-KW2-forgotten-range-below-past-perfect.md) | A forgotten payment's range starts below a past-perfect time. | Fixed |
-| [KW3](R2-KW3-tills-name-different-payments.md) | Two tills name different payments for one sale. | Fixed for money. No fix is possible for which is named first. |
+| [KW3](R2-KW3-tills-name-different-payments.md) | Two tills name different payments for one sale. | Fixed, but [**open**](../wallets/naming-a-payment.md) while each has heard of only one: `two_tills_that_have_each_heard_of_one_payment_name_the_same` |
 | [KW4](R2-KW4-payment-in-doubt-has-no-horizon.md) | After a skip, a payment in doubt has no horizon. | Fixed |
 | [KW5](R2-KW5-old-balance-with-no-warning.md) | A wallet on a snapshot shows an old balance. | Fixed |
 | [KW6](R2-KW6-old-copy-says-open.md) | A till from a backup calls a paid sale open. | Fixed |
