@@ -21,8 +21,9 @@ async def ask_bank(session: Session, account: str, method="GET", path="", body=N
     url = f"{session.network.banks[bank]}/v1/accounts/{account}{path}"
     token = None if notes.get("stranger") else session.tokens[bank]
     answer = await call(method, url, body, token, timeout_s=ANSWER_S + OVERTIME_S * notes.get("last", 0))
-    if (method, path, answer.status) == ("GET", "", 503):
-        # While most archives are away the operator is refused, unless it asks for what the books have so far.
+    if (method, path, answer.status) == ("GET", "", 503) and not notes.get("last"):
+        # While most archives are away the operator is refused, unless it asks for what the books have so far. The last
+        # read of an account gets no second try, so a bank that goes on refusing is seen.
         answer = await call(method, f"{url}?fresh=false", body, token, timeout_s=ANSWER_S)
     if notes.get("last"):
         session.finished_accounts.add(account)

@@ -96,10 +96,7 @@ async fn long_poll<F: Future<Output = Answer<Turn>>>(
 ) -> Answer<Response> {
     let mut cursor = parse_cursor(query.cursor.as_deref())?;
     let wait = Duration::from_millis(query.wait_ms.unwrap_or(DEFAULT_WAIT_MS).min(MAX_WAIT_MS).into());
-    let (began, fresh) = (
-        Instant::now(),
-        query.fresh && frontend.roll_call.catch_up(&frontend.store, Duration::from_secs(2)).await,
-    );
+    let (began, fresh) = (Instant::now(), query.fresh && frontend.become_fresh().await);
     loop {
         let turn = turn().await?;
         let ((page, has_news), readiness) =
