@@ -11,11 +11,11 @@ Each bug's own entry has more.
 - **`pay` with no reference,** killed between printing its result and exiting, pays anew when it is run again.
 - **For the first 10 s of a cut,** an archive or a bank gives old answers to questions that do not ask for `fresh`.
 - **An order that changes nothing** and names a stale `replaces` counts as a copy, and fences nothing.
-- **A falsely dated vote** between two runs of `settle --until` can make them differ.
+- **A hidden, backdated vote** between two runs of `settle --until` [can make them differ](../readers/false-dates-and-cut-offs.md).
 - **Two tills with the key** that open one label in one second make the same request once in a million times. Only one of them then knows of giving it up.
 - **While an archive is down,** the SDK gives no balance at a bank that has started meanwhile. With all of them down, a bank that crashed while it cancelled its own payments does not start.
 - **Delivery nodes** hedge only for the nodes that were listed at their start.
-- **Passes of `5de9e3f4`** are voided by no removal, and one in 60,000 gets 503 at a delivery node until it is renewed.
+- **Passes of `5de9e3f4`** seem to count removals once in 60,000. No removal voids such a one, and it gets 503 at a delivery node until it is renewed.
 - **`member check`** knows another member's key only where `public.toml` is in the folder.
 - **If damage covers every header after a fork,** a bank still mends those records from its other journal.
 - **A lost pay-back** still blocks a wallet whose attempt at it had died (W4).
