@@ -358,6 +358,7 @@ describe("the page that a real archive serves", { timeout: 5 * PATIENCE_MS }, ()
     await devnet.pausing("validator", [0, 1], async () => {
       for (const [subject, list] of [
         [wallet.account, "Paid"],
+        [wallet.account, "Received"],
         ["<b>lunch</b>", "With this reference"],
       ] as const) {
         await page.goto(home);

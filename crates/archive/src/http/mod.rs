@@ -204,7 +204,8 @@ fn parse_cursor<T: FromStr<Err: Display> + Default>(text: Option<&str>) -> Answe
 /// For a list of incoming payments, whose order is the journal's.
 fn check_cursor(frontend: &Frontend, cursor: HistoryCursor) -> Answer<()> {
     let detail = "the cursor is not from this archive's journal, which may have been replaced; start again without one";
-    let fits = frontend.recollect(|store| cursor.fits(&store.summary.read().runs)).whole()?;
+    let fits =
+        frontend.recollect(|store| cursor.fits(&store.summary.read().runs)).whole_unless(|&fits| fits)?;
     fits.then_some(()).ok_or_else(|| Problem::bad_request("malformed", detail))
 }
 
