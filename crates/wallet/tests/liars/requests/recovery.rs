@@ -340,3 +340,18 @@ async fn a_snapshot_that_is_handed_a_returned_payment_vouches_for_nothing_and_ke
     until(async || shop.state(&request).await == paid_by(&sale)).await;
     shop.assert_paid_back(&[&other]);
 }
+
+#[tokio::test]
+async fn a_till_with_no_wallet_does_not_call_a_request_of_format_1_expired() {
+    let shop = Shop::new().await;
+    let (secret, payee) = (shop.wallet.request_secret(), shop.sample.account(0));
+    let reference = RequestReference::old(&secret, PRICE, "tea");
+    let request = PaymentRequest { payee, amount: PRICE, reference, expires_at: Timestamp(1) };
+    let order = tallyline_wallet::Order::inherited(&request, None).into_iter();
+    tallyline_wallet::import::orders(shop.folder.path(), &shop.network, payee, order).unwrap();
+    shop.show(0..3, &[]);
+    let standing = shop.terminal(shop.folder.path(), secret).standing(reference).await.unwrap();
+    assert_eq!((standing.state, standing.holdup), (RequestState::Open, Some(Holdup::Wallet)));
+    assert_eq!(shop.requests().outcome(reference).await.unwrap(), RequestState::Expired);
+    assert_eq!(shop.wallet.payments().unwrap().len(), 1, "with its wallet, it marks the expiry");
+}
