@@ -133,6 +133,7 @@ fn every_payment_ends_and_no_money_is_made_or_stuck() {
         "receipts handed in",
         "requests expired",
         "requests paid",
+        "starts with an archive excused",
         "unlogged noes",
         "yeses above a floor",
     ] {
