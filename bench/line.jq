@@ -4,7 +4,7 @@
 #   us     CPU a payment in one validator/witness/gateway/reader/archive/the load generator
 #   cores  of the busiest validator/reader
 #   MiB    of a validator/reader/archive
-#   till   with real clients: the till's p50/p99, then the p99 from a cold start/when connected, and what the clients' threads were late by
+#   till   with real clients: the till's p50/p99, then the p99 from a cold start/when connected/with a new allowance, and what the clients' threads were late by
 #   each   with real clients: µs of a bank/a delivery node, and the requests/connections of an archive and of a gateway
 #   splits the payments that took a later round, and their payers' p50/p99/slowest wait for a proof
 #   dead   the honest payments that died of their deadlines, and over how many seconds the proofs came
@@ -21,7 +21,7 @@ def slow_until: [.seconds[] | select(.due > 0 and (.max_ms // infinite) > 1000) 
   "cores \([.busiest_cores | .validator, .reader | tostring] | join("/"))",
   "MiB \(list(.rss_mib | .validator, .reader, .archive | if . then round else . end))",
   (if .requests_per_payment then
-    "till \(list(.till_latency | .p50_ms, .p99_ms)) \(list(.cold_latency.p99_ms, .connected_latency.p99_ms)) \(.till_lateness.p99_ms | brief)",
+    "till \(list(.till_latency | .p50_ms, .p99_ms)) \(list(.cold_latency.p99_ms, .connected_latency.p99_ms, .allowance_latency.p99_ms)) \(.till_lateness.p99_ms | brief)",
     "each \(list(.cpu_us_per_payment | .bank, .delivery))",
     list(.requests_per_payment.archive, .connections_per_payment.archive),
     list(.requests_per_payment.gateway, .connections_per_payment.gateway),

@@ -93,7 +93,9 @@ impl Ledger {
         self.paid.count_confirmed(due, at);
         let clients = self.clients();
         if was_ahead { &mut clients.connected } else { &mut clients.cold }.record(at.since(due));
-        clients.new_allowances += u64::from(has_new_allowance);
+        if has_new_allowance {
+            clients.new_allowances.record(at.since(due));
+        }
         clients.with_known += u64::from(terms.known > Offset(0));
         clients.with_floor += u64::from(terms.allowance.floor > Offset(0));
     }

@@ -77,7 +77,8 @@ impl Crowd {
             ));
         }
         let merchants = script::Market::new(&cast.source, cast.shard.count)?.merchants;
-        let tills = script::share_of(&merchants, cast.shard).len();
+        let own = script::share_of(&merchants, cast.shard);
+        let tills = own.len();
         room::check_nodes(&devnet, tills, merchants.len())?;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let count = (cores / CORES_A_PROCESS)
@@ -87,11 +88,17 @@ impl Crowd {
         eprintln!("{count} processes open {tills} tills, and have each phone make its first payment");
         let (mut workers, mut files) = (Vec::new(), Vec::new());
         for index in 0..count {
+            let part = Shard { index: index as u64, count: count as u64 };
+            // More threads than a process needs cost an eighth more CPU in waking each other.
+            let threads = (cores as u64 * script::due(&script::share_of(&own, part)))
+                .div_ceil(script::due(&own))
+                .max(2);
             let history = history.map(|it| unused_file(it, &format!("fleet-{}.{index}", cast.shard.index)));
             files.extend(history.clone());
-            let part = Shard { index: index as u64, count: count as u64 };
-            let mut worker =
-                Child::spawn("a process of clients", &cast.dir, |command| command.arg("clients"))?;
+            let mut worker = Child::spawn("a process of clients", &cast.dir, |command| {
+                // Each launch would otherwise fault in again the memory that the last one gave back.
+                command.args(["clients", &threads.to_string()]).env("MIMALLOC_PURGE_DELAY", "-1")
+            })?;
             worker.tell(&serde_json::to_string(&worker::Role { cast: cast.clone(), part, history })?).await;
             workers.push(worker);
         }

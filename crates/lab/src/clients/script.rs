@@ -114,7 +114,7 @@ impl<'a> Market<'a> {
 }
 
 /// How many payments these merchants are due, and at least one.
-fn due(merchants: &[Merchant]) -> u64 {
+pub fn due(merchants: &[Merchant]) -> u64 {
     merchants.iter().map(|it| it.1).sum::<u64>().max(1)
 }
 

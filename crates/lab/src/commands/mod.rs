@@ -60,7 +60,7 @@ pub enum Command {
     #[command(hide = true)]
     FaultyNode(wrapper::Args),
     #[command(hide = true)]
-    Clients,
+    Clients { threads: usize },
 }
 
 impl Command {
@@ -82,9 +82,9 @@ impl Command {
             }
             Self::Merge(args) => merge::run(args, json)?,
             Self::FaultyNode(args) => block_on(0, wrapper::run(args)).map(|()| true)?,
-            Self::Clients => {
+            Self::Clients { threads } => {
                 let mut storage = None;
-                block_on(MAX_THREADS, crate::clients::worker::run(&mut storage)).map(|()| true)?
+                block_on(threads, crate::clients::worker::run(&mut storage)).map(|()| true)?
             }
         };
         Ok(ExitCode::from(u8::from(!succeeded)))

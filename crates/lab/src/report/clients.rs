@@ -25,7 +25,8 @@ pub struct Played {
     /// How many requests were left unpaid, and how long after its expiry a till said so of each.
     pub unpaid: u64,
     pub expiries: Latencies,
-    pub new_allowances: u64,
+    /// The waits of the phones that had to fetch a new allowance, which are among the first two as well.
+    pub new_allowances: Latencies,
     pub with_known: u64,
     pub with_floor: u64,
     pub unsure: u64,
@@ -59,8 +60,9 @@ pub struct Clients {
     pub requests_unpaid: u64,
     pub requests_expired: u64,
     pub expiry_latency: Quantiles,
-    /// The payments for which a phone had to fetch a new allowance.
+    /// The payments for which a phone had to fetch a new allowance, and their payers' waits.
     pub new_allowances: u64,
+    pub allowance_latency: Quantiles,
     /// The payments whose `known` is above zero, and those whose allowance has a floor above zero.
     pub payments_with_known: u64,
     pub payments_with_floor: u64,
@@ -96,7 +98,7 @@ impl Played {
         self.openings.absorb(&other.openings);
         self.expiries.absorb(&other.expiries);
         self.unpaid += other.unpaid;
-        self.new_allowances += other.new_allowances;
+        self.new_allowances.absorb(&other.new_allowances);
         self.with_known += other.with_known;
         self.with_floor += other.with_floor;
         self.unsure += other.unsure;
@@ -133,7 +135,8 @@ impl Clients {
             requests_unpaid: played.unpaid,
             requests_expired: played.expiries.count(),
             expiry_latency: Quantiles::of(&played.expiries, played.unpaid),
-            new_allowances: played.new_allowances,
+            new_allowances: played.new_allowances.count(),
+            allowance_latency: Quantiles::of(&played.new_allowances, 0),
             payments_with_known: played.with_known,
             payments_with_floor: played.with_floor,
             till_unsure: played.unsure,

@@ -103,6 +103,7 @@ impl Display for Clients {
             ..
         } = self;
         writeln!(f, "cold start    {}\nconnected     {}", self.cold_latency, self.connected_latency)?;
+        writeln!(f, "new allowance {}", self.allowance_latency)?;
         writeln!(f, "opening       {}", self.opening_latency)?;
         writeln!(
             f,
