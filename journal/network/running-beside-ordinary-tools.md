@@ -33,7 +33,7 @@ A link tried a name's addresses one after another within 2 s, so a first address
 - Addresses now race as in RFC 8305, 200 ms apart, with the families taking turns. The HTTP client already did much the same.
 - The first plan was to take the lookup out of the 2 s. That mends links, but every HTTP call has a patience of its own, mostly 1 to 3 s, and each abandoned lookup holds a blocking thread. So a lookup now belongs to no caller. There is one at a time for each name, and its answer serves the next attempt. A later caller waits 50 ms for a new answer, and then goes on with the last. A failed lookup replaces the last answer, so an address is not used long after its name has gone.
 - A resolver library would have bypassed the system's own order of sources, which operators rely on.
-- `status` asks each node once, so it looks all names up first.
+- That was not enough for commands, which may ask a server only once: with slow lookups, `pay` and `wallet balance` still gave up on the bank. So `status` looks all names up first. A wallet's command starts on those of its bank and the archives, and waits only for the first, so that one bad name delays no payment.
 - `member init` made a node with a host name listen on IPv4 alone. It now listens on both families.
 
 ## Stderr

@@ -9,6 +9,7 @@ mod output;
 mod commands;
 mod evidence;
 mod exit;
+mod hosts;
 mod log_source;
 mod membership;
 mod overdue;

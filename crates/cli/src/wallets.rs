@@ -80,7 +80,8 @@ impl WalletLocation {
 
     pub async fn open(&self, network: &Arc<Network>, options: WalletOptions) -> Result<Wallet> {
         // A key file that cannot be used is bad usage, and only its own error type says so.
-        tallyline_wallet::Identity::load(&self.folder())?;
+        let account = tallyline_wallet::Identity::load(&self.folder())?.account();
+        crate::hosts::look_up_for_wallet(network, account.bank).await;
         let deadline = Instant::now() + LOCK_WAIT;
         loop {
             match Wallet::open(self.folder(), network.clone(), options.clone()).await {

@@ -9,11 +9,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
-use reqwest::Url;
 use serde::Serialize;
 use serde_json::json;
 use tallyline_devnet::Probe;
-use tallyline_link::{connect, look_up};
+use tallyline_link::connect;
 use tallyline_poll::is_majority;
 use tallyline_protocol::wire::{Description, FromValidator, Greeting, MAX_FRAME_BYTES, Start, ToValidator};
 use tallyline_protocol::{
@@ -72,7 +71,7 @@ struct WitnessCell {
 
 pub async fn run(args: Args) -> Result<()> {
     let amendments = Amendments::new(Arc::new(load_network(&args.network)?));
-    look_up_hosts(&amendments.network()).await;
+    crate::hosts::look_up_all(&amendments.network()).await;
     amendments.catch_up().await;
     let (network, probe) = (&*amendments.network(), &Probe::new());
     let file = network.file();
@@ -142,19 +141,6 @@ pub async fn run(args: Args) -> Result<()> {
     let how = if sealing < quorum { "" } else { " in the usual way" };
     ensure!(obstacles.is_empty(), "wallets cannot pay{how}: {}", obstacles.join(", and "));
     Ok(())
-}
-
-/// A slow name server would use up each node's time to answer, and every node would seem to be down.
-async fn look_up_hosts(network: &Network) {
-    let (file, banks) = (network.file(), network.banks().filter_map(|(_, bank)| bank.http.clone()));
-    let services = || file.gateways.iter().chain(&file.archives);
-    let links = file.validators.iter().map(|it| &it.address).chain(services().map(|it| &it.address));
-    let apis =
-        services().map(|it| &it.http).chain(file.delivery.iter().map(|it| &it.http)).cloned().chain(banks);
-    let urls = Vec::from_iter(
-        links.map(|it| format!("link://{it}")).chain(apis).filter_map(|it| Url::parse(&it).ok()),
-    );
-    join_all(urls.iter().filter_map(Url::domain).map(look_up)).await;
 }
 
 impl Row {
