@@ -12,4 +12,7 @@
 | Wait again when the excused archive returns | Every other archive would turn unready at that moment. It is copied all the same. |
 | Count an empty disk towards the majority | With one dead and one wiped of three, a single copy is left, and `/ready` should say so. |
 
+**A wrong guess.** At first an empty archive had to copy a majority. A tester (a model) then added a successor beside a dead archive of three, and it was never ready, since two of four are no majority.
+It is enough that every majority includes one that it has copied. That differs only for an even number of archives. `an_empty_archive_must_copy_one_of_every_majority` has the numbers.
+
 **What it gives up.** An archive on an old disk, beside a dead one that alone had a side of some validator's fork, lists no evidence of that fork, and no unconfirmed payment that only that side had.

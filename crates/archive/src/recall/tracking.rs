@@ -194,14 +194,22 @@ async fn watch(
     }
 }
 
-/// A minority of the archives may be dead for good, and must keep no other from being ready or from answering in full. This archive counts
-/// towards the majority unless it is known to have lost its disk.
 fn excuse_a_failed_minority(store: &Store, sources: &[Source], report_of: impl Fn(&Source) -> Report) {
     let listed = store.listing.borrow().file().archives.len();
-    let counts_itself = sources.len() < listed && !store.journal.is_refilling();
     let copied = sources.iter().filter(|it| report_of(it).is_copied).count();
-    if is_majority(copied + usize::from(counts_itself), listed) {
+    let is_listed = sources.len() < listed;
+    if has_copied_enough(copied, listed, is_listed, store.journal.is_refilling()) {
         sources.iter().filter(|it| it.report.get().has_failed).for_each(|it| it.is_excused.set(true));
+    }
+}
+
+/// A minority of the archives may be dead for good, and must keep no other from being ready or from answering in full. A listed archive
+/// counts itself towards the majority. On an empty disk it cannot, and must have copied one archive of every majority.
+fn has_copied_enough(copied: usize, listed: usize, is_listed: bool, is_refilling: bool) -> bool {
+    if is_listed && is_refilling {
+        !is_majority(listed - copied, listed)
+    } else {
+        is_majority(copied + usize::from(is_listed), listed)
     }
 }
 
@@ -227,6 +235,14 @@ fn update_horizons(store: &Store, open: &mut Vec<PaymentId>) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The fourth of four may be the successor of a dead archive.
+    #[test]
+    fn an_empty_archive_must_copy_one_of_every_majority() {
+        let needed = |listed, is_empty| (0..listed).find(|&it| has_copied_enough(it, listed, true, is_empty));
+        assert_eq!([2, 3, 4, 5].map(|listed| needed(listed, false)), [1, 1, 2, 2].map(Some));
+        assert_eq!([2, 3, 4, 5].map(|listed| needed(listed, true)), [1, 2, 2, 3].map(Some));
+    }
 
     #[test]
     fn an_archive_that_is_first_heard_of_during_a_start_is_awaited() {
