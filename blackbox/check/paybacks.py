@@ -69,6 +69,14 @@ def a_request_ends_once_and_is_paid_only_by_a_right_and_timely_payment(h: Histor
                 yield f"{line['reference']} expired early"
 
 
+@check("D33")
+def a_paid_request_names_its_payment_in_the_end(h: History):
+    """The last question comes once all that is unwanted has gone back, and is repeated through a fault."""
+    for *_, last in _requests(h).values():
+        if last["state"] == "paid" and not last["id"]:
+            yield f"{last['reference']} is paid, and names no payment"
+
+
 @check("D33", STUCK)
 def what_paid_no_request_goes_back_and_what_paid_one_stays(h: History):
     naming, outcomes = _naming(h), set()

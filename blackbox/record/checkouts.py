@@ -101,6 +101,10 @@ class Shop:
             await self._ask_all()
         await self.purse.wallet("watch", timeout_s=1)
         await self._ask_all()
+        # A new process names a payment only while most archives answer.
+        until = now() + PATIENCE_S * SECOND
+        while now() < until and any(it["state"] == "paid" and not it["id"] for it in self.requests.values()):
+            await self._ask_all()
 
     def longest_life_s(self, attempt: int) -> float:
         """Once the story is overdue anyway, a till is left alone for long enough, however slow the machine."""

@@ -117,6 +117,11 @@ def no_requests_outcome_changes(h: Bulk) -> Iterator[str]:
             yield f"{key}: {before}, {outcome}"
 
 
+@check("D33")
+def each_paid_request_names_its_payment_in_the_end(h: Bulk) -> Iterator[str]:
+    yield from (f"{key} names no payment" for key, last in dict(outcomes(h)).items() if last == ("paid", None))
+
+
 @check("D33", STUCK)
 def each_request_ends_and_its_money_is_kept_or_returned(h: Bulk) -> Iterator[str]:
     backs, last = pay_backs(h), dict(outcomes(h))

@@ -451,6 +451,11 @@ def a_request_opens_again(h):
     say_of_a_request(h, "order", "expired", "open")
 
 
+@by("each_paid_request_names_its_payment_in_the_end")
+def a_sale_never_names_its_payment(h):
+    say_of_a_request(h, "order", "open", "paid")
+
+
 @by("each_request_ends_and_its_money_is_kept_or_returned")
 def a_shop_keeps_a_late_payment(h):
     h.events["outgoing"].append({"payment": (sale := own(h)["payment"])})

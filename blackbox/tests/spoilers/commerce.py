@@ -159,6 +159,11 @@ def a_paid_request_expires(h):
     call_expired(h, a_sale(h))
 
 
+@caught_by("a_paid_request_names_its_payment_in_the_end", "checkouts")
+def a_paid_request_names_no_payment(h):
+    h.events["command"].append({"action": "request", "at": 2**62, "lines": [a_sale(h) | {"id": None}]})
+
+
 @caught_by("a_request_ends_once_and_is_paid_only_by_a_right_and_timely_payment", "checkouts")
 def a_till_that_has_forgotten_nothing_is_undecided(h):
     line = a_sale(h) | {"state": "undecided", "id": None}
