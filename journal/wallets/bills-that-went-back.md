@@ -19,6 +19,8 @@ An answer that rests on a payment which this call did not sign passes through on
 My first version said `returned` as soon as the payment had gone back. A tester paid 100, had it refunded, paid the bill with 90, and repeated the 100: the wallet advised a new reference for a bill that was paid.
 So before it says `returned`, a wallet now reads what its other devices have paid, and names such a payment with `reference_taken`.
 
+It also gave up after one question, so a bill that was repeated just after the archives had restarted was `unknown`. It now asks for as long as the wallet's patience lasts.
+
 The cost is that a *repeated* bill needs a majority of the archives, where it needed none. A first payment still needs none, and the receipt of a payment can still be had by its id with no archive.
 Where the archives have lost the time of a payment, nobody can ever rule out a pay-back, so its bill stays `unknown`. An end-to-end test that repeated a bill with every archive frozen now expects `unknown` with the same id. The payer's bank could have stood in, since a pay-back raises its limit, but with the archives away it says itself that it may lack credits.
 Five tests against scripted archives had to be given the route that lists pay-backs.

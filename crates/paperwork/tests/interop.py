@@ -78,7 +78,10 @@ def check(folder: Path) -> None:
         ids = [f"{version}/{number}" for number in range(len(AMOUNTS))]
         (folder / "in.xml").write_bytes(initiation(version, ids))
         files = "--batch in.xml --directory ibans.csv --report out.xml"
-        run(folder, f"pay --dir net --from alice {files} --new-since {time.time_ns() // 1000}")
+        run(
+            folder,
+            f"pay --dir net --from alice {files} --new-since {time.time_ns() // 1000}",
+        )
         text, judge = (
             (folder / "out.xml").read_text(),
             NEAREST_SCHEMA.get(answer, answer),

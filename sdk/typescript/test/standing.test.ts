@@ -85,7 +85,7 @@ describe("a call that gets no receipt", { timeout: 5 * PATIENCE_MS }, () => {
     await rejects((await devnet.wallet(key, { journal: inMemory() })).pay(slip), returned);
     await eventually("nothing more is paid", async () => (await wallet.balance()) === 1000n);
     await wallet.close();
-    const cutOff = await devnet.wallet(key, { archives: [await liar(t, says(502, ""))] });
+    const cutOff = await devnet.wallet(key, { archives: [await liar(t, says(502, ""))], patienceMs: 500 });
     await rejects(cutOff.pay(slip), { code: "unknown", id });
   });
 

@@ -1,17 +1,19 @@
 //! Asking the archives before a bill is called unpaid, a repeated one paid, or a list whole. Any wallet may be an old copy, or one of several devices.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tallyline_payer::{Dossier, PreparedTask, Task};
 use tallyline_protocol::{PaymentId, Terms};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Wallet;
 use super::driver::ask_returned;
 use super::storage::Wanted;
 use crate::inquiry::PATIENCE;
 use crate::{Bill, BillState, Declined, Error, OutgoingPayment, Wait};
+
+const ASK_AGAIN: Duration = Duration::from_millis(500);
 
 /// One such question. Thousands of bills may fail together, and they share it.
 #[derive(Clone, Copy)]
@@ -42,13 +44,14 @@ impl Wallet {
     /// not. That is [`Declined::Returned`]; or [`Declined::ReferenceTaken`] if the bill has since been paid in another amount; or
     /// [`Error::Unknown`] if too few archives can say. Every answer to a repeated bill passes through here.
     pub async fn not_kept(&self, ids: &BTreeSet<PaymentId>) -> Result<BTreeMap<PaymentId, Error>, Error> {
-        let _turn = self.questions.acquire().await.expect("it is never closed");
-        let (returned, is_sure) = match ids.first().filter(|_| ids.len() == 1) {
-            Some(&id) => {
-                let is_returned = ask_returned(self.shared.clone(), self.payment(id)?.payment.terms).await;
-                (BTreeSet::from_iter(is_returned.and_then(|it| it.then_some(id))), is_returned.is_some())
+        let (began, _turn) = (Instant::now(), self.questions.acquire().await.expect("it is never closed"));
+        // Archives that have just started cannot say yet, so they are asked for as long as a bill waits for anything else.
+        let (returned, is_sure) = loop {
+            let (returned, is_sure) = self.ask_which_returned(ids).await?;
+            if is_sure || began.elapsed() >= self.patience || self.shared.inquirer.passes.is_shut_out() {
+                break (returned, is_sure);
             }
-            None => self.returned(ids).await?,
+            sleep(ASK_AGAIN).await;
         };
         let doubt = |id| match self.shared.inquirer.passes.is_shut_out() {
             true => Error::ShutOut,
@@ -69,6 +72,16 @@ impl Wallet {
             not_kept.insert(id, why);
         }
         Ok(not_kept)
+    }
+
+    /// As [`Self::returned`], but one payment needs only one question.
+    async fn ask_which_returned(
+        &self,
+        ids: &BTreeSet<PaymentId>,
+    ) -> Result<(BTreeSet<PaymentId>, bool), Error> {
+        let Some(&id) = ids.first().filter(|_| ids.len() == 1) else { return self.returned(ids).await };
+        let is_returned = ask_returned(self.shared.clone(), self.payment(id)?.payment.terms).await;
+        Ok((BTreeSet::from_iter(is_returned.and_then(|it| it.then_some(id))), is_returned.is_some()))
     }
 
     /// Another payment for the same bill that is not dead, and is not known to have gone back.

@@ -5,7 +5,7 @@ import { fetchReceipt, GLANCE_MS, haveSkipped, noArchive, PATIENCE_MS } from "..
 import { fetchCredit } from "../client/bank.js";
 import { fetchPayBacks, type PayBacks, returnedBy } from "../client/search.js";
 import { Queue } from "../client/slices.js";
-import { backoffMs, Scope, until, type Waiting } from "../client/time.js";
+import { backoffMs, pause, Scope, until, type Waiting } from "../client/time.js";
 import { Closed, Died, ensure, TallylineError, TimedOut, Unknown } from "../error.js";
 import { type Account, accountOf, parseAccount, parseAddress } from "../protocol/account.js";
 import type { Hex } from "../protocol/codec.js";
@@ -366,18 +366,22 @@ export class Wallet {
 
   /** Every answer to a repeated bill passes through here. It throws if the bill's final payment has gone back, or may have. */
   async #ensureKept(task: BillTask, id: Hex, signal?: AbortSignal): Promise<void> {
-    const driver = this.#driver;
+    const [driver, endMs] = [this.#driver, performance.now() + this.#driver.patienceMs];
     const doubt = () => {
       const cause = "too few archives have shown whether that payment has been paid back";
       return new Unknown(new TallylineError("no_archive", cause, true), id, driver.store.passes.isShutOut);
     };
     const hasGoneBack = async ({ id, state, payment }: OutgoingPayment) => {
       if (state !== "confirmed") return false;
-      const returned = await this.#questions
-        .run(() => this.returned(id, { signal }))
-        .catch((error) => (notSignedIfLate(error, signal) === error ? Promise.reject(error) : null));
-      if (returned === null) throw doubt();
-      return returned >= payment.terms.amount;
+      // Archives that have just started cannot say yet, so they are asked for as long as a bill waits for anything else.
+      for (let failures = 0; ; await pause(backoffMs(failures++), signal ?? new AbortController().signal)) {
+        const returned = await this.#questions
+          .run(() => this.returned(id, { signal }))
+          .catch((error) => (notSignedIfLate(error, signal) === error ? Promise.reject(error) : null));
+        if (returned !== null) return returned >= payment.terms.amount;
+        if (performance.now() > endMs || signal?.aborted || driver.store.passes.isShutOut) throw doubt();
+        driver.ensureOpen();
+      }
     };
     if (!(await hasGoneBack(driver.ledger.get(id)))) return;
     // Whoever hears that a bill went back may pay it anew, so no other device must have done that already.
