@@ -1,5 +1,7 @@
 # The whole scheme as the benchmark
 
+Its payers and tills are the lab's own. [Real clients](real-clients.md) have since taken its place as the measure of what users can be served.
+
 **Problem.** The published 120,000 a second had no bank, till or settlement in it. The fleet signed its own allowances, and one full
 reader stood for every payee. Measured apart, tills could be served at 2,800 a second, so the headline said nothing of half the main job.
 
