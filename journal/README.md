@@ -20,6 +20,8 @@ These decisions shape the system as it is today.
 10. [Closed networks](network/closed-networks.md): hiding payments from strangers, who can still check their order.
 11. [The upgrade](endings/upgrade.md): changing the format without losing anything stored.
 12. [The whole scheme as the benchmark](testing/whole-scheme.md), and [simulating money](endings/simulating-money.md): how speed and safety are judged.
+13. [One poll of the archives](archives/one-poll.md): the only rule that may say that something did not happen.
+14. [Where the time goes](measurements/where-the-time-goes.md): each phase of a payment at full size, and why the slowest validators are slowest.
 
 The rest of this page lists the entries by subject, with the superseded ones last in each. [bugs/](bugs) has one entry for each bug that was found: how it showed, its cause, its fix and its test.
 
@@ -50,6 +52,16 @@ The rest of this page lists the entries by subject, with the superseded ones las
 
 ## Wallets and tills
 
+- [Repeated rows](wallets/repeated-rows.md): a batch compares payee, amount and time, and no spellings.
+- [Bills that went back](wallets/bills-that-went-back.md): why a receipt does not show that a repeated bill is paid.
+- [A balance beside another device](wallets/balance-beside-another-device.md): why the bank is asked before the archives.
+- [No skips](wallets/no-skips.md): a wallet that lacks lost history moves to a new account.
+- [Naming a payment](wallets/naming-a-payment.md): when a paid sale may say which payment paid it.
+- [A deadline decides](wallets/a-deadline-decides.md): whether a payment for one code of a sale pays another.
+- [Pay-backs in parts](wallets/first-part-turns-down.md): returning a duplicate that is above the daily limit.
+- [Lost secrets](wallets/lost-secrets.md): the merchant decides what a till cannot know.
+- [Twin requests](wallets/twin-requests.md): two attempts at tills that draw the same request, which both lost.
+- [The example checkout](wallets/checkout-orders-put-aside.md): keeping an order that is still undecided.
 - [Delivery nodes](wallets/delivery.md): how receipts reach 60,000 tills and 150 banks, and two collapses under overload.
 - [Delivery nodes hedge for one another](wallets/hedging.md): the tills' tail was the slowest node.
 - [Taking turns](wallets/taking-turns.md): how a slow device gets a quicker one with the same key to pause.
@@ -105,6 +117,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 
 ## Validators and witnesses
 
+- [Excused archives](validators/excused-archives.md): restarting beside a dead archive without risking a fork, with an exhaustive model.
 - [The witness](validators/witness.md): restarting on an old or empty disk without ever signing twice. *Partly superseded.*
 - [A witness that keeps no payments](validators/slim-witness.md): half the bytes, loss notices, the probes at full size, and one clock for batches and seals. *Partly superseded: a witness keeps every body again.*
 - [Repairing the log](validators/mending-the-log.md): whose a folder is, finding damage in time, and voting before a refill is over.
@@ -123,6 +136,8 @@ The rest of this page lists the entries by subject, with the superseded ones las
 
 ## Links, floods and joining
 
+- [Beside ordinary tools](network/running-beside-ordinary-tools.md): caches, proxies, name servers, renewed certificates and log collectors.
+- [Passes with no archive](network/passes-with-no-archive.md): who may say that a pass still holds.
 - [Links](network/links.md): TLS 1.3 with raw keys, and what the fan-out costs.
 - [Versions and liveness](network/versions-and-liveness.md): refusing another version, and telling a quiet peer from a dead one.
 - [Readiness and repair](network/readiness-and-repair.md): the rules behind the operator's procedures.
@@ -152,6 +167,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 
 ## Archives and their storage
 
+- [One poll](archives/one-poll.md): twenty copies of "a majority says so", how they differed, and what replaced them.
 - [Storage](archives/archive-storage.md): one journal, and an index that is a function of it. *Partly superseded.*
 - [Completeness](archives/completeness.md): when an archive may say that something is missing.
 - [Latency](archives/archive-latency.md): why statuses and tills waited, and what is still missed. *Partly superseded.*
@@ -168,6 +184,12 @@ The rest of this page lists the entries by subject, with the superseded ones las
 
 ## Banks, audit and settlement
 
+- [Orders name their generation](banks/orders-name-their-generation.md): why a delayed unfreeze cannot undo a freeze.
+- [A poll for each read](banks/a-poll-for-each-read.md): no timer says that the books are fresh.
+- [Leaving a lost line](banks/leaving-a-lost-line.md): a bank that lacks lost history is added anew.
+- [Unproven tails](banks/unproven-tails.md): when one copy of a journal may mend the other.
+- [A line that is listed twice](banks/a-line-that-is-listed-twice.md): why given statements are left as they are.
+- [False dates](readers/false-dates-and-cut-offs.md): when a cut-off is refused, and what a liar can still do.
 - [The bank's ledger](banks/bank-ledger.md): crediting exactly once from archives that may lie. *Partly superseded.*
 - [A bounded ledger](banks/bounded-ledger.md): void points beyond a limit, payments that would fill a line, and stuck payments in a settlement. *Partly superseded.*
 - [Paying back](banks/paying-back.md): returning what is sent to an account that is not open, once, with nothing to remember. *Partly superseded.*
@@ -183,6 +205,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 
 ## Testing
 
+- [The quick test](testing/quick-test.md): what a newcomer runs, and what it leaves to the full one.
 - [The simulator](testing/simulator.md): what it found, the seeds run, and the planted bugs.
 - [Fuzzing](testing/fuzzing.md): the targets, their runs and their findings.
 - [Three ways to test the whole](testing/ways-of-testing.md): one scripted validator, one liar and one model of a power cut, and what stays beside them.

@@ -20,7 +20,7 @@ fn the_walk_through_works() {
     // The walk-through starts at the top of a clone in which the first command has been run.
     let clone = tempfile::tempdir().unwrap();
     std::fs::create_dir(clone.path().join("target")).unwrap();
-    std::os::unix::fs::symlink(Path::new(TALLYLINE).parent().unwrap(), clone.path().join("target/release"))
+    std::os::unix::fs::symlink(Path::new(TALLYLINE).parent().unwrap(), clone.path().join("target/debug"))
         .unwrap();
     // `status` gives each node only a few seconds, which a busy machine can miss.
     let patiently = |line: &str| {
