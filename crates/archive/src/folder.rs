@@ -155,7 +155,7 @@ mod tests {
 
     use tallyline_link::{Listener, connect};
     use tallyline_protocol::sample::Sample;
-    use tallyline_protocol::{Bundle, SealHeader, SecretKey, Term, wire};
+    use tallyline_protocol::{Bundle, Seal, SealHeader, SecretKey, Term, wire};
     use tallyline_service::HttpConfig;
     use tallyline_store::FaultyDisk;
     use tokio::time::timeout;
@@ -252,23 +252,45 @@ mod tests {
         assert_eq!(folder.start().unwrap(), (1, true));
     }
 
+    /// Opens a folder whose index cannot be built, since the journal's first sector cannot be read. So whatever seals are found were found
+    /// beforehand. Also returns the newest seal of validator 2.
+    fn seals_found_before_indexing(data: &Path) -> (watch::Sender<NewestSeals>, Seal) {
+        let (sample, disk, mut heads) = (Sample::new(1, 6), FaultyDisk::new(), vec![None; 6]);
+        let journal = Arc::new(Journal::open(Arc::new(disk.clone())).unwrap());
+        let mut appender = journal.append_from(Address(0), 1024).unwrap();
+        for _ in 0..10 {
+            for (validator, head) in (0..).zip(&mut heads) {
+                let record = sample.record(validator, head.as_ref(), Sample::EPOCH, Vec::new());
+                appender.append(&Entry::Record(Cow::Borrowed(head.insert(record))));
+                appender.write().unwrap();
+            }
+        }
+        journal.sync().unwrap();
+        disk.lose_sector("0000000000000000.journal", 0);
+        fs::create_dir(data.join("index")).unwrap();
+
+        let (network, seals) = (Arc::new(sample.network), watch::Sender::default());
+        let disk = |_: &Path| -> Result<Arc<dyn Disk>> { Ok(Arc::new(disk.clone())) };
+        let opened = open_on(&disk, &network, &config(data), &SalvagePlan::default(), &seals);
+        assert!(matches!(opened, Err(Error::UnreadableJournal)));
+        (seals, heads[2].as_ref().unwrap().seal)
+    }
+
+    #[test]
+    fn no_seal_is_told_early_beside_a_damaged_journal_that_may_have_a_newer_one() {
+        let data = tempfile::tempdir().unwrap();
+        fs::create_dir(data.path().join("damaged-1")).unwrap();
+        assert_eq!(*seals_found_before_indexing(data.path()).0.borrow(), None);
+    }
+
     #[tokio::test]
     async fn a_validator_is_told_its_newest_seal_before_a_lost_index_is_built() {
-        let (sample, data) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
-        let record = sample.record(2, None, Sample::EPOCH, Vec::new());
-        let disk = RealDisk::open(data.path().join("journal")).unwrap();
-        let mut appender =
-            Arc::new(Journal::open(Arc::new(disk)).unwrap()).append_from(Address(0), 1 << 20).unwrap();
-        appender.append(&Entry::Record(Cow::Borrowed(&record)));
-        appender.write().unwrap();
-        drop(appender);
-        let (network, config, seals) =
-            (Arc::new(sample.network), config(data.path()), watch::Sender::default());
-        drop(open(&network, &config, &SalvagePlan::default(), &seals).unwrap());
+        let data = tempfile::tempdir().unwrap();
+        let (seals, newest) = seals_found_before_indexing(data.path());
+        assert!(seals.borrow().is_some());
 
-        // The writer and its index are gone, so only what was found beforehand can answer.
         let key = SecretKey::generate();
-        let listener = Listener::bind(config.listen, &key, wire::MAX_FRAME_BYTES).await.unwrap();
+        let listener = Listener::bind(config(data.path()).listen, &key, wire::MAX_FRAME_BYTES).await.unwrap();
         let ask = async {
             let address = listener.local_addr().to_string();
             let link = connect(&address, &key.public(), None, wire::MAX_FRAME_BYTES).await.unwrap();
@@ -279,7 +301,7 @@ mod tests {
         tokio::select! {
             never = newest_seals::serve(&listener, &seals) => match never {},
             answer = timeout(Duration::from_secs(60), ask) => {
-                assert_eq!(answer.unwrap(), wire::FromArchive::NewestSeal(Some(Box::new(record.seal))));
+                assert_eq!(answer.unwrap(), wire::FromArchive::NewestSeal(Some(Box::new(newest))));
             }
         }
     }
