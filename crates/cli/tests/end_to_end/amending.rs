@@ -49,7 +49,7 @@ pub fn enact(rig: &Rig, change: &str) -> Ran {
     })
 }
 
-/// Pays bob in bursts until it is told to stop, and returns how often. Every payment must be confirmed.
+/// Pays bob in bursts, from the offset of `terms`, until it is told to stop, and returns how often. Every payment must be confirmed.
 #[tokio::main(flavor = "current_thread")]
 pub async fn keep_paying(network: Arc<Network>, terms: Terms, stop: Arc<AtomicBool>) -> u64 {
     const BURST: u64 = 100;
@@ -59,7 +59,8 @@ pub async fn keep_paying(network: Arc<Network>, terms: Terms, stop: Arc<AtomicBo
     let mut slowest = Duration::ZERO;
     while !stop.load(Ordering::Relaxed) {
         pace.tick().await;
-        let sign = |offset| Terms { offset: Offset(offset), ..terms }.sign(&network, &payer).into();
+        let sign =
+            |offset| Terms { offset: Offset(terms.offset.0 + offset), ..terms }.sign(&network, &payer).into();
         let (goal, began) = (paid + BURST, std::time::Instant::now());
         courier.submit((paid..goal).map(sign)).unwrap();
         while paid < goal {

@@ -61,7 +61,10 @@ fn every_validator_changes_its_key_under_load() {
     let mut reader = Background::start(rig.devnet.dir(), "follow --network network.toml --json");
     let (mut events, load) = (reader.events(), SteadyLoad::start(&rig));
     pay(&rig, "before");
-    let unchanged = SystemClock.now();
+    // Both cut-offs precede every change of key. Payments may be in flight at the first, and none is at the second.
+    let busy = SystemClock.now();
+    let (paid_first, quiet) = (load.finish(), SystemClock.now());
+    let load = SteadyLoad::resume(&rig, paid_first);
     for (step, validator) in [0, 1, 2, 3, 4, 5, 0].into_iter().enumerate() {
         let seat = || validator..validator + 1;
         publish_new_key(&rig, validator);
@@ -84,7 +87,7 @@ fn every_validator_changes_its_key_under_load() {
         pay(&rig, &format!("after-{step}"));
         (step % 3 == 0).then(|| rig.run(SETTLE).expect(0));
     }
-    let (paid, ended) = (load.finish(), SystemClock.now());
+    let (paid, ended) = (paid_first + load.finish(), SystemClock.now());
     await_balance(&rig, "bob", OPENING_DEPOSIT.0 + paid + 8 * 7);
     let is_past = |event: &serde_json::Value| {
         event["event"] == "past_perfect" && event["timestamp"].as_u64() > Some(ended.0)
@@ -108,11 +111,22 @@ fn every_validator_changes_its_key_under_load() {
             (rig.run(&format!("{SETTLE} --check --from {source}")).code == Some(0)).then_some(())
         });
     }
-    let hashes = ["validators", "archive-0", "archive-1"].map(|source| {
-        rig.run(&format!("{SETTLE}-{source} --from {source} --until {unchanged} --json")).json()["hash"]
-            .clone()
-    });
-    assert!(hashes.iter().all(|hash| *hash == hashes[0]), "{hashes:?}");
+    for cut_off in [busy, quiet] {
+        let settle = |source| {
+            rig.run(&format!("{SETTLE}-{source}-{cut_off} --from {source} --until {cut_off} --json"))
+        };
+        let whole = settle("network").json();
+        assert!(cut_off == busy || whole["payments"].as_u64() > Some(paid_first), "{whole}");
+        for source in ["validators", "archive-0", "archive-1"] {
+            let ran = settle(source);
+            // These sources leave out an archive, whose word is needed about a payment that was nearly final at the cut-off.
+            if cut_off == busy && ran.stderr.contains("has given no answer about payment") {
+                ran.expect(1);
+            } else {
+                assert_eq!(ran.json()["hash"], whole["hash"], "{source} until {cut_off}");
+            }
+        }
+    }
     rig.assert_audit(paid + 8);
     for archive in 0..3 {
         let url = format!("{}/v1/evidence", rig.node(Archive.node(archive)).http);

@@ -16,7 +16,12 @@ pub struct SteadyLoad(Arc<AtomicBool>, JoinHandle<u64>);
 
 impl SteadyLoad {
     pub fn start(rig: &Rig) -> Self {
-        let (network, terms) = (load_network(rig.devnet.network_file()).unwrap(), rig.terms(0, 1));
+        Self::resume(rig, 0)
+    }
+
+    /// Goes on after an earlier load, which has `paid` so many.
+    pub fn resume(rig: &Rig, paid: u64) -> Self {
+        let (network, terms) = (load_network(rig.devnet.network_file()).unwrap(), rig.terms(paid, 1));
         let (bank, payee) = (
             rig.devnet.keys(Role::Bank.node(0)).unwrap().signing,
             rig.devnet.customers().unwrap()[1].account,
