@@ -3,6 +3,8 @@
 use reqwest::Method;
 use serde_json::{Value, json};
 use tallyline_devnet::OPENING_DEPOSIT;
+use tallyline_payer::Dossier;
+use tallyline_protocol::Reference;
 
 use crate::program::{Background, eventually};
 use crate::rig::Rig;
@@ -40,10 +42,14 @@ impl Shop {
     }
 
     fn assert_ends_at(mut self, rig: &Rig, bill: &Value) {
-        let _it_may_end_first = rig.runtime.block_on(async {
+        let answer = rig.runtime.block_on(async {
             let request = tallyline_service::api::client::new().unwrap().post(self.url + "/v1/payments");
             request.bearer_auth(&self.token).json(bill).send().await
         });
+        match answer {
+            Ok(answer) => assert_eq!(answer.status(), 503),
+            Err(error) => eprintln!("The server may have ended before it answered: {error:?}"),
+        }
         assert_eq!(self.server.wait(), Some(1));
     }
 
@@ -107,7 +113,11 @@ fn a_server_whose_index_is_damaged_ends_and_then_pays_no_bill_again() {
     for file in std::fs::read_dir(rig.devnet.wallet("alice").join("index")).unwrap().map(Result::unwrap) {
         std::fs::write(file.path(), vec![1; file.metadata().unwrap().len() as usize]).unwrap();
     }
-    let bill = json!({"to": rig.devnet.customers().unwrap()[1].account, "amount": 2, "reference": "wage-0"});
+    // The server holds each file's last page in memory, and rightly answers from that. So this is the bill whose row comes first.
+    let bob = rig.devnet.customers().unwrap()[1].account;
+    let wages = (0..1000).map(|number| format!("wage-{number}"));
+    let first = wages.min_by_key(|it| Dossier::of(bob, &Reference::new(it.as_bytes()).unwrap()));
+    let bill = json!({"to": bob, "amount": 2, "reference": first});
     shop.assert_ends_at(&rig, &bill);
     assert_eq!(Shop::start(&rig, "alice").ask(&rig, Method::POST, "/v1/payments", bill).0, 200);
     rig.assert_spendable("alice", START - 2000);
