@@ -61,3 +61,5 @@ By arithmetic, 120,000 a second needs at least 430 cores of clients after those 
 
 - A run that gave up under overload reported up to 170 wrong answers and 352 violations. It took each taking of an abandoned sale for a wrong answer, and could drop a phone before its payment was in the history. With both mended, four more collapses showed none of either.
 - Readers lacked exactly 1,000 of 20,000 payments. The label `L0-10009` has eight bytes, and was read as the fleet's binary reference.
+
+The trial that cut the requests is kept as [a patch](real-clients-trial.patch). It leaves faults unguarded, and is only for measuring the generator.
