@@ -83,10 +83,10 @@ class Wallet:
 
     def pay(self, payee: Account, amount: int, reference: bytes, deadline: int) -> Confirmed | Dead:
         """Returns the bill's receipt, or the last payment's proof of death once it is too late for another."""
-        death, deaths = None, 0
+        death, deaths, fresh = None, 0, False
         self.learn_keys()
         while True:
-            allowance = self.catch_up()
+            allowance = self.catch_up(fresh)
             receipts = (proof for proof in self.proofs.values() if isinstance(proof, Confirmed))
             earlier = [it for it in receipts if (it.payment.payee, it.payment.reference) == (payee, reference)]
             for proof in sorted(earlier, key=lambda it: it.payment.amount != amount):
@@ -101,6 +101,9 @@ class Wallet:
                 if self.given_back < sum(end - start for start, end in self.released):
                     self.pause(0.1, "the bank to give back what was cancelled")
                     continue
+                if not fresh:
+                    fresh = True
+                    continue
                 raise Refused(f"The account can spend only {max(0, allowance.limit - self.known)} now.")
             ending = self.finish(self.sign(allowance, payee, (self.known, self.known + amount), reference, deadline))
             if isinstance(ending, Confirmed):
@@ -108,10 +111,10 @@ class Wallet:
             death, deaths = ending, deaths + 1
             self.pause(min(1, 0.025 * 2**deaths), "another device")
 
-    def catch_up(self) -> Allowance:
+    def catch_up(self, fresh: bool = False) -> Allowance:
         """Ends every open payment and settles the line below it, so that the next payment has no rival."""
         while True:
-            allowance = self.allowance()
+            allowance = self.allowance(fresh)
             if sum(self.read_line(url) for url in self.network.urls["archives"]):
                 for payment in list(self.payments.values()):
                     if not payment.is_cancel and payment.end > self.known:
@@ -142,11 +145,12 @@ class Wallet:
                         amounts[back.id(self.network)] = back.amount
         return sum(amounts.values())
 
-    def allowance(self) -> Allowance:
+    def allowance(self, fresh: bool = False) -> Allowance:
+        """A fresh one waits for the bank to poll the archives. Only such a one is a reason to refuse."""
         url = self.network.urls["banks"][self.account.bank]
         while True:
             with untrusted(url):
-                answer = self.ask(f"{url}/v1/accounts/{self.account}")
+                answer = self.ask(f"{url}/v1/accounts/{self.account}?fresh={str(fresh).lower()}")
                 require("limit" in answer, answer.get("code"))
                 if int(answer.get("paid_before") or 0) or answer.get("unsettled"):
                     raise Refused("This account has paid in format 1. This wallet cannot read which bills those were.")
@@ -155,6 +159,8 @@ class Wallet:
                 allowance = Allowance(limit, floor, signer, generation, term, bytes.fromhex(answer["signature"]))
                 allowance.check(self.network, self.account)
                 if (signer or self.account.key) != public_key(self.seed):
+                    if not fresh:
+                        return self.allowance(True)
                     raise Refused(REPLACED)
                 self.given_back = int(answer["released"])
                 return allowance

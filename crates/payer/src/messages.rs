@@ -34,7 +34,10 @@ pub enum Action {
     /// [`crate::Payer::handle_listing`].
     List(ListQuestion),
     /// Ask the bank for the allowance. The answer is [`crate::Payer::handle_bank`].
-    AskBank,
+    AskBank {
+        /// Whether the bank must first poll the archives. Only such an answer can show that money is lacking.
+        fresh: bool,
+    },
     /// Ask the archives for amendments and the time. The answer is [`crate::Payer::handle_news`].
     AskNews,
     /// Ask the archives whether this confirmed payment has been paid back in full. The answer is [`crate::Payer::handle_returned`].

@@ -200,7 +200,7 @@ impl Inquirer {
 
     /// How many points of the account's line its bank knows to be settled.
     async fn settled_at_bank(&self, account: Account) -> Option<u128> {
-        match self.ask_bank(&account, "").await {
+        match self.ask_bank(&account, true).await {
             Ok((_, said)) => Some(
                 said.paid.saturating_add(said.withdrawn).saturating_add(said.released).max(said.floor.into()),
             ),

@@ -129,7 +129,7 @@ impl Inquirer {
 
     /// The account's current allowance.
     pub async fn allowance(&self, account: &Account) -> Result<Allowance, Error> {
-        self.ask_bank(account, "").await.map(|(allowance, _)| allowance)
+        self.ask_bank(account, true).await.map(|(allowance, _)| allowance)
     }
 
     /// A payment's fate, if any archive can prove it within a second.
@@ -140,7 +140,8 @@ impl Inquirer {
     /// The allowance of a payment's payee, once that includes the payment.
     pub async fn credit(&self, paid: &Paid) -> Result<Allowance, Error> {
         let (id, terms) = (paid.confirmation.id(), paid.receipt.payment().terms);
-        match self.ask_bank(&terms.payee, &format!("/credits/{id}?issued_at={}", terms.issued_at.0)).await {
+        let path = format!("/credits/{id}?issued_at={}&fresh=false", terms.issued_at.0);
+        match self.get_account(&terms.payee, &path).await {
             Err(Error::Bank(CallError::Refused(problem))) if problem.code == "not_credited" => {
                 Err(Error::NotCredited(id))
             }
@@ -258,12 +259,17 @@ impl Inquirer {
         self.amended().file().archives.clone()
     }
 
-    /// The allowance, and the rest of the bank's answer, which nothing proves.
+    /// The allowance, and the rest of the bank's answer, which nothing proves. A `fresh` answer waits for the bank to poll the
+    /// archives, so ask for one only to show a balance or to rely on what the books lack.
     pub(crate) async fn ask_bank(
         &self,
         account: &Account,
-        path: &str,
+        fresh: bool,
     ) -> Result<(Allowance, AccountState), Error> {
+        self.get_account(account, if fresh { "" } else { "?fresh=false" }).await
+    }
+
+    async fn get_account(&self, account: &Account, path: &str) -> Result<(Allowance, AccountState), Error> {
         let request = self.http().await.map_err(Error::Bank)?.get(self.at_bank(account, path)?);
         let state: AccountState = self.passes.call(request, PATIENCE).await.map_err(Error::Bank)?;
         if self.network.keys_of_bank(account.bank).iter().all(|&(term, _)| term != state.term) {
@@ -276,7 +282,7 @@ impl Inquirer {
 
     /// Gives votes to their payer's bank, and returns the total that it then says it has released.
     pub(crate) async fn hand_to_bank(&self, votes: &VoidVotes) -> Result<u128, Error> {
-        let url = self.at_bank(&votes.endorsement.payment.terms.payer, "/releases")?;
+        let url = self.at_bank(&votes.endorsement.payment.terms.payer, "/releases?fresh=false")?;
         let release = Release { votes: Base64(wire::encode(votes)) };
         let request = self.http().await.map_err(Error::Bank)?.post(url).json(&release);
         Ok(self.passes.call::<AccountState>(request, PATIENCE).await.map_err(Error::Bank)?.released)

@@ -326,7 +326,7 @@ describe("a call that gets no receipt", { timeout: 5 * PATIENCE_MS }, () => {
     await (await devnet.wallet(key)).pay(bill(5n, "rent"));
     await eventually(
       "the bank has it",
-      async () => (await fetchTotals(devnet.network, tablet.account)).counted,
+      async () => (await fetchTotals(devnet.network, tablet.account, { fresh: true })).counted,
     );
     await rejects(tablet.balance(), { code: "history_lost" });
     // It signs on points that are spent, and no gateway says so.

@@ -18,6 +18,7 @@ import {
   Network,
   Payment,
   SecretKey,
+  Till,
   type Votes,
   verifyFate,
   Wallet,
@@ -210,6 +211,45 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     equal((await fetchAllowance(network, account)).horizon, 7n);
     answer = { ...old, horizon: undefined };
     deepEqual([await reopened.balance(), reopened.horizon], [1500n, undefined]);
+  });
+
+  test("has its bank poll the archives for a balance or a refusal, and for no payment or sale", async () => {
+    const polls = async () => {
+      const metrics = await (await fetch(`${devnet.node("bank", 0).http}/metrics`)).text();
+      return Number(/^tallyline_bank_polled_reads_total (\d+)$/m.exec(metrics)?.[1]);
+    };
+    const [key, before] = [await devnet.customer(), await polls()];
+    const wallet = await devnet.wallet(key);
+    await wallet.pay(bill(100n));
+    const till = await Till.open({
+      network: devnet.network,
+      account: wallet.account,
+      journal: inMemory(),
+      wallet,
+    });
+    await till.request({ amount: 5n, reference: "tea" }).finally(() => till.close());
+    deepEqual([(await polls()) - before, wallet.horizon], [0, undefined]);
+    await rejects(wallet.pay(bill(901n)), { code: "insufficient" });
+    const refused = await polls();
+    ok(refused > before);
+    equal(await wallet.balance(), 900n);
+    ok((await polls()) > refused);
+  });
+
+  test("refuses nothing for want of a credit that its bank's poll finds", async (t) => {
+    const [key, bank] = [await devnet.customer(), devnet.node("bank", 0).http];
+    const account = accountOf(0, key.publicKey);
+    const old = await call<object>(bank, `/v1/accounts/${account}?fresh=false`);
+    await devnet.order("PUT", `${account}/deposits/more`, { amount: "500" });
+    const current = await call<object>(bank, `/v1/accounts/${account}`);
+    const late = await liar(t, (response) =>
+      says(200, response.req.url?.endsWith("fresh=false") ? old : current)(response),
+    );
+    const file = readFileSync(`${devnet.dir}/network.toml`, "utf8");
+    const wallet = await devnet.wallet(key, {
+      network: Network.fromToml(file.replace(`"${bank}"`, `"${late}"`)),
+    });
+    await wallet.pay(bill(1500n));
   });
 
   test("gives a balance under a horizon that spares credits, as while a validator is down", async (t) => {

@@ -85,10 +85,9 @@ pub async fn state(
     let key = api.key_of(&account)?;
     let is_operator = api.token.is_in(&headers);
     let knowledge = match fresh {
-        Some(false) => api.knowledge_without_a_poll()?,
-        _ if is_operator => api.current_knowledge().await?,
+        None | Some(true) if is_operator => api.current_knowledge().await?,
         // A holder needs its allowance even while every archive is down.
-        _ => api.knowledge().await?,
+        _ => api.knowledge_to_show(key, fresh, is_operator).await?,
     };
     api.show(knowledge, key, is_operator)
 }
@@ -101,6 +100,7 @@ pub async fn state(
         Address,
         ("id" = String, Path, description = "The payment's id", pattern = "^[0-9a-fA-F]{64}$"),
         CreditQuery,
+        AccountQuery,
     ),
     responses(
         (status = 200, description = "The payment has been credited to the account", body = AccountState),
@@ -113,23 +113,26 @@ pub async fn credit(
     headers: HeaderMap,
     Path((account, id)): Path<(String, PaymentId)>,
     Query(CreditQuery { issued_at }): Query<CreditQuery>,
+    Query(AccountQuery { fresh }): Query<AccountQuery>,
 ) -> Result<Json<AccountState>, Problem> {
-    let key = api.key_of(&account)?;
-    let knowledge = api.knowledge().await?;
+    let (key, is_operator) = (api.key_of(&account)?, api.token.is_in(&headers));
+    let is_credited = async || {
+        let _turn = api.lookups.acquire().await;
+        api.bank.with(move |writer| writer.teller.books.is_credited(&key, issued_at, &id)).await
+    };
+    api.check_caught_up()?;
+    let needs_poll = fresh != Some(false) || !is_credited().await?;
+    let knowledge = api.knowledge_to_show(key, Some(needs_poll), is_operator).await?;
     // First see that the opening has taken effect. Until then, a superseded process of this bank could still pay this payment
     // back.
     let standing = api.standing(knowledge, key)?;
     if Some(issued_at) <= standing.paid_back_until && standing.revoked_below < OPENING {
         _ = api.carry_out(key, Request::OPEN).await?;
     }
-    let turn = api.lookups.acquire().await;
-    let is_credited =
-        api.bank.with(move |writer| writer.teller.books.is_credited(&key, issued_at, &id)).await?;
-    drop(turn);
-    if !is_credited {
+    if !is_credited().await? {
         return Err(not_credited(knowledge.horizon));
     }
-    api.show(knowledge, key, api.token.is_in(&headers))
+    api.show(knowledge, key, is_operator)
 }
 
 /// It has the same `horizon` as the account's totals.
@@ -147,7 +150,7 @@ fn not_credited(horizon: Option<Timestamp>) -> Problem {
 #[utoipa::path(
     post,
     path = "/v1/accounts/{account}/releases",
-    params(Address),
+    params(Address, AccountQuery),
     request_body = Release,
     responses(
         (status = 200, description = "The votes have been counted, now or earlier", body = AccountState),
@@ -160,15 +163,16 @@ pub async fn release(
     headers: HeaderMap,
     Path(account): Path<String>,
     ConnectInfo(client): ConnectInfo<SocketAddr>,
+    Query(AccountQuery { fresh }): Query<AccountQuery>,
     Json(Release { votes }): Json<Release>,
 ) -> Result<Json<AccountState>, Problem> {
-    let key = api.key_of(&account)?;
+    let (key, is_operator) = (api.key_of(&account)?, api.token.is_in(&headers));
     let votes: VoidVotes =
         wire::decode(&votes.0).map_err(|error| Problem::bad_request("malformed", error))?;
     if votes.endorsement.payment.terms.payer != (Account { bank: api.bank.index, key }) {
         return Err(Problem::bad_request("malformed", "the votes are for another account's payment"));
     }
-    let knowledge = api.knowledge().await?;
+    let knowledge = api.knowledge_to_show(key, fresh, is_operator).await?;
     api.standing(knowledge, key)?;
     let (turn, network) = (api.checking.take(client.ip(), key).await, api.bank.network.clone());
     let (void, _turn) =
@@ -176,5 +180,5 @@ pub async fn release(
     let invalid = |error| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "invalid_proof", Retry::No, error);
     let fact = Fact::from(&void.map_err(invalid)?);
     api.bank.with(|writer| writer.take([fact])).await?;
-    api.show(knowledge, key, api.token.is_in(&headers))
+    api.show(knowledge, key, is_operator)
 }

@@ -216,6 +216,19 @@ impl Api {
         knowledge.check_current().map(|()| knowledge)
     }
 
+    /// Polls before an account is shown, unless `fresh` is false. Even then it polls before a refusal that may not be for good.
+    async fn knowledge_to_show(
+        &self,
+        key: PublicKey,
+        fresh: Option<bool>,
+        to_operator: bool,
+    ) -> Result<Knowledge, Problem> {
+        let knowledge = self.knowledge_without_a_poll()?;
+        let state = self.bank.directory.standing(&key).map(|it| it.control.state);
+        let would_refuse = state.is_none_or(|it| it == State::Frozen && !to_operator);
+        if fresh == Some(false) && !would_refuse { Ok(knowledge) } else { self.knowledge().await }
+    }
+
     /// For an answer that claims nothing about what the books lack.
     fn knowledge_without_a_poll(&self) -> Result<Knowledge, Problem> {
         self.follower.knowledge_without_a_poll().map_err(catching_up)

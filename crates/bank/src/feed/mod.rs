@@ -63,6 +63,7 @@ pub struct Follower {
     /// The number of the latest read.
     questions: watch::Sender<Question>,
     polls: watch::Sender<Polls>,
+    polled_reads: Counter,
     bad_pages: Counter,
     archive_proofs: Counter,
     node_changes: Counter,
@@ -97,6 +98,8 @@ impl Follower {
             archive_proofs: monitor
                 .counter("bank_archive_proofs", "Payments whose proofs came in an archive's feed"),
             node_changes: monitor.counter("bank_node_changes", "Times that the bank left a delivery node"),
+            polled_reads: monitor
+                .counter("bank_polled_reads", "Requests that waited for a poll of the archives"),
             bad_pages: monitor.counter("bank_bad_pages", "Pages of a feed with an item that did not verify"),
             health: Arc::new(Mutex::new(Health::new(
                 &bank.network,
@@ -156,6 +159,7 @@ impl Follower {
     /// Polls the archives, and says how far the books are then complete. It fails, with the reason, until the bank has first caught up.
     pub async fn knowledge(&self) -> Result<Knowledge, &'static str> {
         self.health.lock().check_caught_up()?;
+        self.polled_reads.inc();
         let (mut polls, mut question) = (self.polls.subscribe(), 0);
         self.questions.send_modify(|latest| {
             *latest += 1;

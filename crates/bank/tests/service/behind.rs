@@ -120,6 +120,8 @@ async fn reads_that_come_together_share_a_poll_and_one_that_wants_no_poll_causes
     polls();
     let at_once = call::<AccountState>(rig.http.get(rig.url(0) + "?fresh=false"), PATIENCE).await.unwrap();
     assert_eq!((at_once.horizon.is_some(), polls()), (true, 0));
+    let unknown = call::<AccountState>(rig.http.get(rig.url(3) + "?fresh=false"), PATIENCE).await;
+    assert_eq!(code(unknown), "unknown_account");
     futures_util::future::try_join_all((0..200).map(|_| rig.state(0))).await.unwrap();
     assert!((1..=20).contains(&polls()));
 }

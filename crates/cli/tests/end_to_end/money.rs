@@ -167,6 +167,35 @@ fn thousands_in_flight_are_each_credited_once_while_gateways_archives_and_banks_
 }
 
 #[test]
+fn a_bank_polls_the_archives_for_a_balance_or_a_refusal_and_for_no_payment() {
+    let rig = Rig::whole();
+    let polls = || [0, 1].map(|bank| rig.metric(Role::Bank, bank, "bank_polled_reads_total"));
+    let before = polls();
+    // Alice has no allowance yet.
+    rig.pay("--amount 100").expect(0);
+    assert_eq!(polls(), before);
+
+    // Her saved allowance is too low for the next payment.
+    rig.run("pay --dir . --from bob --to alice --amount 300").expect(0);
+    let url = format!(
+        "{}/v1/accounts/{}",
+        rig.node(Role::Bank.node(0)).http,
+        rig.devnet.customers().unwrap()[0].account
+    );
+    let read = || rig.runtime.block_on(async { call::<AccountState>(rig.http().get(&url), PATIENCE).await });
+    eventually("she is credited", || read().ok().filter(|it| it.received == 300));
+    let before = polls();
+    rig.pay(&format!("--amount {}", START + 150)).expect(0);
+    assert_eq!(polls(), before);
+
+    assert!(rig.pay("--amount 51").expect(1).stderr.contains("only 0.50 EUR can be spent"));
+    let refused = polls();
+    assert!(refused[0] > before[0]);
+    rig.assert_spendable("alice", 50);
+    assert!(polls()[0] > refused[0]);
+}
+
+#[test]
 fn a_new_customer_is_funded_and_keeps_the_deposit_when_the_banks_disk_is_lost() {
     let mut rig = Rig::whole();
     let account = rig.wallet("carol", "create --bank 0").remove(0)["account"].take();

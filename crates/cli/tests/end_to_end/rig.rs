@@ -116,6 +116,17 @@ impl Rig {
         self.runtime.block_on(Probe::new().ready(&node.http))
     }
 
+    /// One of a node's metrics, or 0 if it does not give it.
+    pub fn metric(&self, role: Role, index: usize, name: &str) -> u64 {
+        let text = self
+            .runtime
+            .block_on(Probe::new().metrics(&self.node(role.node(index)).http))
+            .unwrap_or_default();
+        text.lines()
+            .find_map(|line| line.strip_prefix(&format!("tallyline_{name} "))?.parse().ok())
+            .unwrap_or(0)
+    }
+
     /// Waits for a node to stop by itself with an error, and returns that.
     #[track_caller]
     pub fn last_words(&mut self, id: NodeId) -> String {

@@ -23,6 +23,12 @@ pub(super) struct Bank {
     /// While the allowance is doubted: the question that will settle that, and the steady time at which it is used anyway.
     pub doubt: Option<(u64, Timestamp)>,
     last: BankAnswer,
+    /// Whether the next question must be fresh, since a task still lacks money after an answer.
+    wants_fresh: bool,
+    /// Whether the latest question was fresh.
+    is_fresh: bool,
+    /// The last fresh question that it has answered with an allowance.
+    freshly_answered: u64,
     released: Option<u128>,
     /// How many of the newest releases have been handed over since it fell short.
     handed: usize,
@@ -37,6 +43,9 @@ impl Bank {
             horizon: None,
             doubt: None,
             last: BankAnswer::Silent,
+            wants_fresh: false,
+            is_fresh: false,
+            freshly_answered: 0,
             released: None,
             handed: 0,
             counted: None,
@@ -53,6 +62,13 @@ impl Bank {
         if self.doubt.is_some() {
             self.question.want();
         }
+    }
+
+    /// The question to ask now, if any.
+    pub fn poll(&mut self, now: Timestamp) -> Option<Action> {
+        self.question.poll(now)?;
+        self.is_fresh = self.wants_fresh;
+        Some(Action::AskBank { fresh: self.is_fresh })
     }
 
     /// Whether it has answered the question `serial`, or a later one, with an allowance.
@@ -77,7 +93,11 @@ impl Payer {
     /// The answer to [`Action::AskBank`].
     pub fn handle_bank(&mut self, now: Now, answer: BankAnswer) {
         self.bank.question.handle_answer(now.steady);
-        self.handle_account(answer);
+        self.bank.wants_fresh = false;
+        if self.bank.is_fresh && matches!(answer, BankAnswer::Account { .. }) {
+            self.bank.freshly_answered = self.bank.question.next_serial() - 1;
+        }
+        self.handle_account(answer, self.bank.is_fresh);
     }
 
     /// The bank gives this key no pass to a closed network, so no task that waits for its turn will get one.
@@ -87,12 +107,15 @@ impl Payer {
         }
     }
 
-    /// An answer from the bank that the payer did not ask for.
-    pub fn handle_account(&mut self, answer: BankAnswer) {
+    /// An answer from the bank that the payer did not ask for. One that is not fresh always has a horizon, which says nothing.
+    pub fn handle_account(&mut self, answer: BankAnswer, is_fresh: bool) {
         self.bank.last = answer;
         self.jobs.review_all();
         let BankAnswer::Account { allowance, released, horizon } = answer else { return };
-        (self.bank.released, self.bank.horizon) = (Some(released), horizon);
+        self.bank.released = Some(released);
+        if is_fresh {
+            self.bank.horizon = horizon;
+        }
         self.handle_allowance(allowance);
         if self.bank.owed(self.line.released.amount()).0 == 0 {
             self.bank.handed = 0;
@@ -154,7 +177,8 @@ impl Payer {
         }
     }
 
-    fn is_signer_of(&self, allowance: &Allowance) -> bool {
+    /// Whether an allowance is for this key.
+    pub fn is_signer_of(&self, allowance: &Allowance) -> bool {
         allowance.signer.unwrap_or(self.account.key) == self.signer.key.public()
     }
 
@@ -168,13 +192,15 @@ impl Payer {
         job.wait = Some(if is_owed && lacking > 0 { Wait::Release } else { Wait::Bank });
         let (since, serial) = *job.short.get_or_insert((now.steady, self.bank.question.next_serial()));
         let is_late = now.steady.since(since) >= PATIENCE;
+        self.bank.wants_fresh |= !is_owed && self.bank.question.has_answered(serial);
+        let is_checked = self.bank.freshly_answered >= serial;
         let declined = match self.bank.last {
             _ if !self.bank.question.has_answered(serial) => return,
             BankAnswer::Refused => Declined::NoAllowance,
             BankAnswer::Frozen => Declined::Frozen,
             BankAnswer::Closed => Declined::Closed,
             BankAnswer::Silent if is_late => Declined::NoAllowance,
-            BankAnswer::Account { .. } if (is_late || is_pay_back) && !is_owed => {
+            BankAnswer::Account { .. } if (is_late || is_pay_back) && !is_owed && is_checked => {
                 Declined::Insufficient { spendable: self.balance().spendable }
             }
             _ => return,

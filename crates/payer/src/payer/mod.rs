@@ -338,8 +338,8 @@ impl Payer {
             let is_repeat = self.list.age(now) >= PROMISED || self.signer.tries > 2;
             self.act(Action::List(ListQuestion { from: self.line.known(), serial, is_repeat }));
         }
-        if self.bank.question.poll(now).is_some() {
-            self.act(Action::AskBank);
+        if let Some(action) = self.bank.poll(now) {
+            self.act(action);
         }
         if self.news.poll(now).is_some() {
             self.act(Action::AskNews);

@@ -304,7 +304,7 @@ fn no_run_of_clones_old_copies_and_late_payments_pays_a_bill_twice_or_strands_mo
 fn run_while_the_bank_hangs(world: &mut World, device: &mut Device, steps: usize) {
     for _ in 0..steps {
         world.step(device);
-        device.questions.retain(|it| !matches!(it, Action::AskBank));
+        device.questions.retain(|it| !matches!(it, Action::AskBank { .. }));
     }
 }
 
@@ -315,7 +315,7 @@ fn a_revoked_allowance_costs_one_payment_although_archives_answer_before_the_ban
     world.generation = Generation(1);
     let ticket = world.ask(&mut device, Task::Pay(world.bill(1, "tea")));
     run_while_the_bank_hangs(&mut world, &mut device, 5);
-    device.questions.push(Action::AskBank);
+    device.questions.push(Action::AskBank { fresh: false });
     assert!(world.finish(&mut device, ticket).is_ok());
     assert_eq!(device.payer.payments().len(), 2);
 }
@@ -366,7 +366,7 @@ fn another_devices_cancel_above_an_unsent_payment_counts_once_in_the_balance() {
     let listing = Listing { payments: vec![Listed { payment, has_a_yes: true }], is_whole: true };
     let question = ListQuestion { from: laptop.payer.known(), serial: 0, is_repeat: false };
     laptop.payer.handle_listing(world.now(&laptop), question, listing);
-    laptop.questions.push(Action::AskBank);
+    laptop.questions.push(Action::AskBank { fresh: false });
     world.answer_questions(&mut laptop);
     let Balance { spendable, unclaimed, .. } = laptop.payer.balance();
     assert_eq!((laptop.payer.allowance().unwrap().limit.0, spendable.0, unclaimed.0), (150, 100, 1));

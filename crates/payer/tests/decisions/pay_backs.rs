@@ -78,6 +78,15 @@ fn of_two_payments_for_one_order_one_stays_in_one_run_or_at_two_tills() {
 }
 
 #[test]
+fn nothing_is_refused_for_want_of_a_credit_that_the_banks_poll_finds() {
+    let mut world = World::new();
+    (world.deposit, world.uncredited) = (10, 90);
+    let mut shop = world.device();
+    world.perform(&mut shop, duplicate(&world, 0)).unwrap();
+    assert_eq!(world.uncredited, 0);
+}
+
+#[test]
 fn a_pay_back_that_the_saved_allowance_does_not_cover_asks_the_bank() {
     let mut world = World::new();
     world.deposit = 10;

@@ -39,6 +39,8 @@ pub struct World {
     pub network: Arc<Network>,
     pub now: Timestamp,
     pub deposit: u64,
+    /// Money that the bank finds only when it polls the archives.
+    pub uncredited: u64,
     /// So much of that is left out of the allowance, as by a daily limit.
     pub withheld: u64,
     pub floor: u64,
@@ -104,6 +106,7 @@ impl World {
             network: Arc::new(sample.network.clone()),
             sample,
             now: Sample::EPOCH,
+            uncredited: 0,
             deposit: 100,
             withheld: 0,
             floor: 0,
@@ -125,7 +128,7 @@ impl World {
     /// A device of wallet 0 that has its allowance, and no sign that the key has paid.
     pub fn device(&mut self) -> Device {
         let mut device = self.reopen(&[]);
-        device.payer.handle_account(self.bank());
+        device.payer.handle_account(self.bank(), true);
         self.advance(&mut device);
         device
     }
@@ -280,7 +283,12 @@ impl World {
                         Listing { payments, is_whole: self.archive_is_up },
                     );
                 }
-                Action::AskBank => device.payer.handle_bank(now, self.bank()),
+                Action::AskBank { fresh } => {
+                    if fresh {
+                        self.deposit += std::mem::take(&mut self.uncredited);
+                    }
+                    device.payer.handle_bank(now, self.bank())
+                }
                 Action::AskNews => {
                     let time = self.archive_is_up.then_some(self.now);
                     device.payer.handle_news(now, News { network: self.network.clone(), time });

@@ -151,7 +151,8 @@ pub struct Unsettled {
 #[into_params(parameter_in = Query)]
 pub struct AccountQuery {
     /// The bank first polls the archives, for at most 2 s, unless this is false. It then answers at once, and with a `horizon`, which
-    /// suits a client that wants only the allowance or the `generation`.
+    /// suits a client that wants only the allowance or the `generation`. It still polls before it answers `unknown_account`,
+    /// `account_frozen` or `not_credited`.
     pub fresh: Option<bool>,
 }
 

@@ -28,7 +28,7 @@ impl Closure {
         let (mut answer, is_closed, inquirer) =
             (self.is_closed.subscribe(), self.is_closed.clone(), inquirer.clone());
         let ask = async move {
-            let refusal = inquirer.ask_bank(&account, "").await.err();
+            let refusal = inquirer.ask_bank(&account, false).await.err();
             let says_so =
                 matches!(refusal, Some(Error::Bank(CallError::Refused(it))) if it.code == "account_closed");
             is_closed.send_modify(|it| *it |= says_so);

@@ -157,17 +157,17 @@ impl Requests {
         if let Some(until) = self.on_disk(|files| Ok(files.paid_back_until())).await? {
             return Ok(*self.paid_back_until.get_or_init(|| until));
         }
-        Ok(self.ask_bank().await?.1)
+        Ok(self.ask_bank(false).await?.1)
     }
 
     /// Whether the account has had another key than its first. The bank is asked only until it has once said so.
     pub(super) async fn has_later_key(&self) -> Result<bool, Error> {
-        Ok(self.on_disk(|files| Ok(files.has_later_key())).await? || self.ask_bank().await?.0)
+        Ok(self.on_disk(|files| Ok(files.has_later_key())).await? || self.ask_bank(true).await?.0)
     }
 
     /// Both of those.
-    async fn ask_bank(&self) -> Result<(bool, Option<Timestamp>), Error> {
-        let (allowance, state) = self.inquirer.ask_bank(&self.account, "").await?;
+    async fn ask_bank(&self, fresh: bool) -> Result<(bool, Option<Timestamp>), Error> {
+        let (allowance, state) = self.inquirer.ask_bank(&self.account, fresh).await?;
         let (has_later_key, until) = (allowance.signer.is_some(), state.paid_back_until);
         // If they cannot be saved, the bank is asked again.
         if has_later_key {

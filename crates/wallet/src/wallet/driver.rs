@@ -163,7 +163,7 @@ impl Driver {
                 Action::Send { .. } | Action::Withdraw(_) | Action::Fill { .. } => for_courier.push(action),
                 Action::Inquire(inquiry) => _ = self.errands.spawn(inquire(shared(), *inquiry)),
                 Action::List(question) => _ = self.errands.spawn(list(shared(), question)),
-                Action::AskBank => _ = self.errands.spawn(ask_bank(shared())),
+                Action::AskBank { fresh } => _ = self.errands.spawn(ask_bank(shared(), fresh)),
                 Action::AskNews => _ = self.errands.spawn(ask_news(shared())),
                 Action::AskReturned(terms) => {
                     _ = self.errands.spawn(ask_returned(shared(), *terms).map(drop))
@@ -322,8 +322,12 @@ async fn look_for_a_hole(shared: &Shared) {
 }
 
 /// What the bank says of the account.
-pub(super) async fn account(shared: &Shared) -> Result<BankAnswer, Error> {
-    let (allowance, said) = shared.inquirer.ask_bank(&shared.account, "").await?;
+pub(super) async fn account(shared: &Shared, fresh: bool) -> Result<BankAnswer, Error> {
+    let (mut allowance, mut said) = shared.inquirer.ask_bank(&shared.account, fresh).await?;
+    // An allowance for another key is a reason to refuse.
+    if !fresh && !shared.state.lock().payer.is_signer_of(&allowance) {
+        (allowance, said) = shared.inquirer.ask_bank(&shared.account, true).await?;
+    }
     if let Some(paid) = said.paid_before {
         if shared.state.lock().payer.doubts_old_total(paid, said.lost_history_before) {
             shared.inquirer.read_most_old_receipts(shared.account, shared).await?;
@@ -337,7 +341,8 @@ pub(super) async fn account(shared: &Shared) -> Result<BankAnswer, Error> {
     }
     shared.state.lock().daily_limit = said.daily_limit.map(Amount);
     let counted = said.paid.saturating_add(said.withdrawn);
-    if said.daily_limit.is_some()
+    if fresh
+        && said.daily_limit.is_some()
         && shared.state.lock().payer.handle_counted(counted)
         && let Some(forwarding) = shared.forwarding.get().and_then(|it| it.upgrade())
     {
@@ -348,8 +353,8 @@ pub(super) async fn account(shared: &Shared) -> Result<BankAnswer, Error> {
     Ok(BankAnswer::Account { allowance, released: said.released, horizon })
 }
 
-async fn ask_bank(shared: Arc<Shared>) {
-    let (answer, failure) = match account(&shared).await {
+async fn ask_bank(shared: Arc<Shared>, fresh: bool) {
+    let (answer, failure) = match account(&shared, fresh).await {
         Ok(answer) => (answer, None),
         Err(Error::Bank(CallError::Refused(problem))) if problem.code == "account_frozen" => {
             (BankAnswer::Frozen, None)

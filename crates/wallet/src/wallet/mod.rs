@@ -200,7 +200,7 @@ impl Wallet {
     /// It also says whether there is no sign that the bank has raised the limit meanwhile.
     async fn read_balance(&self) -> Result<(Balance, bool), Error> {
         let limit = |payer: &Payer| payer.allowance().map_or(0, |it| it.limit.0);
-        let asked = self.ask_bank().await;
+        let asked = self.hear_bank(true).await;
         let earlier = limit(&self.shared.state.lock().payer);
         let is_checked = self.look().await?;
         asked?;
@@ -222,10 +222,14 @@ impl Wallet {
         self.save().await.map(|()| balance)
     }
 
-    /// Asks only the bank for the allowance.
+    /// Asks only the bank for the allowance. That may lack the latest credits, so use [`Self::refresh`] to show a balance.
     pub async fn ask_bank(&self) -> Result<(), Error> {
-        let answer = driver::account(&self.shared).await?;
-        self.shared.tell(|state, _| state.payer.handle_account(answer));
+        self.hear_bank(false).await
+    }
+
+    async fn hear_bank(&self, fresh: bool) -> Result<(), Error> {
+        let answer = driver::account(&self.shared, fresh).await?;
+        self.shared.tell(|state, _| state.payer.handle_account(answer, fresh));
         Ok(())
     }
 

@@ -28,14 +28,24 @@ export function fetchAllowance(
   return ask(network, account, "", { signal });
 }
 
-/** The allowance, and the total that the bank says it has released, which nothing proves. */
-export function fetchTotals(network: Network, account: Account, signal?: AbortSignal): Promise<Totals> {
-  return askTotals(network, account, "", { signal });
+/** A `fresh` answer waits for the bank to poll the archives. Any other has a `horizon` that says nothing. */
+export type Freshness = { fresh: boolean; signal?: AbortSignal };
+
+/**
+ * The allowance, and the total that the bank says it has released, which nothing proves. Ask for a fresh answer only to show a
+ * balance or to rely on what the books lack.
+ */
+export function fetchTotals(
+  network: Network,
+  account: Account,
+  { fresh, signal }: Freshness,
+): Promise<Totals> {
+  return askTotals(network, account, fresh ? "" : "?fresh=false", { signal });
 }
 
 /** How much of the account's line the bank knows to be spent or released. It says that of a frozen or closed account too. */
 export function fetchSettled(network: Network, account: Account, signal?: AbortSignal): Promise<bigint> {
-  return fetchTotals(network, account, signal).then(
+  return fetchTotals(network, account, { fresh: true, signal }).then(
     ({ allowance, counted, released }) => greatest(allowance.floor, counted + released),
     (error) =>
       /^[0-9]{1,39}$/.test(error?.members?.settled) ? BigInt(error.members.settled) : Promise.reject(error),
@@ -45,7 +55,7 @@ export function fetchSettled(network: Network, account: Account, signal?: AbortS
 /** Gives votes to their payer's bank, which may not have seen them, and returns its totals once it has counted them. */
 export function handToBank(network: Network, votes: VoidVotes, signal?: AbortSignal): Promise<Totals> {
   const body = { votes: base64.encode(encode(VoidVotes, votes)) };
-  return askTotals(network, votes.endorsement.payment.terms.payer, "/releases", { body, signal });
+  return askTotals(network, votes.endorsement.payment.terms.payer, "/releases?fresh=false", { body, signal });
 }
 
 type Totals = {
@@ -70,7 +80,7 @@ export async function fetchCredit(
   { id, payment: { terms } }: Paid,
   signal?: AbortSignal,
 ): Promise<Allowance> {
-  const path = `/credits/${id}?issued_at=${terms.issuedAt}`;
+  const path = `/credits/${id}?issued_at=${terms.issuedAt}&fresh=false`;
   return (await askTotals(network, terms.payee, path, { signal })).allowance;
 }
 

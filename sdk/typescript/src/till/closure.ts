@@ -23,9 +23,11 @@ export class Closure {
   async isKnown(): Promise<boolean> {
     if (performance.now() - this.#askedAtMs < ASK_EVERY_MS) return this.#isClosed;
     this.#askedAtMs = performance.now();
-    const answer = fetchTotals(this.network, this.account, this.signal).catch((error) => {
-      this.#isClosed ||= error?.code === "account_closed";
-    });
+    const answer = fetchTotals(this.network, this.account, { fresh: false, signal: this.signal }).catch(
+      (error) => {
+        this.#isClosed ||= error?.code === "account_closed";
+      },
+    );
     const scope = new Scope(this.signal).endAfter(WAIT_MS);
     await until(answer, scope.signal)
       .catch(() => {})

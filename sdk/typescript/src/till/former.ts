@@ -3,7 +3,7 @@
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import { askWord } from "../client/archives.js";
-import { fetchTotals } from "../client/bank.js";
+import { type Freshness, fetchTotals } from "../client/bank.js";
 import { ALL } from "../client/poll.js";
 import { search } from "../client/search.js";
 import type { Account } from "../protocol/account.js";
@@ -25,9 +25,9 @@ export interface BankWord {
 export async function fetchBankWord(
   network: Network,
   account: Account,
-  signal: AbortSignal,
+  freshness: Freshness,
 ): Promise<BankWord> {
-  const { paidBackUntil, allowance } = await fetchTotals(network, account, signal);
+  const { paidBackUntil, allowance } = await fetchTotals(network, account, freshness);
   return { paidBackUntil, ...(allowance.signer !== null && { hasLaterKey: true }) };
 }
 

@@ -463,7 +463,9 @@ export class Till {
     for (const stray of this.#requests.straysOf(label)) {
       const word = isKeyLater
         ? undefined
-        : await briefly((signal) => fetchBankWord(network, account, signal)).catch(() => undefined);
+        : await briefly((signal) => fetchBankWord(network, account, { fresh: true, signal })).catch(
+            () => undefined,
+          );
       if (word && !word.hasLaterKey) return;
       if (await this.#judge.hasGoneBack(stray, this.#scope.signal)) continue;
       const advice = "if it did, the sale is paid; otherwise refund it, or use another label";
@@ -521,7 +523,9 @@ export class Till {
     if (this.#bankSaid) return this.#bankSaid.paidBackUntil;
     const { network, account } = this.#options;
     const scope = new Scope(this.#scope.signal).endAfter(PATIENCE_MS);
-    const word = await fetchBankWord(network, account, scope.signal).finally(scope.end);
+    const word = await fetchBankWord(network, account, { fresh: false, signal: scope.signal }).finally(
+      scope.end,
+    );
     this.#ensureOpen();
     if (!this.#bankSaid) this.#writer.write(word).catch(() => {});
     this.#bankSaid ??= word;

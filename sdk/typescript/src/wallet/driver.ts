@@ -5,7 +5,7 @@
 import { base64 } from "@scure/base";
 import { fetchAmendments } from "../client/amendments.js";
 import { fetchTime, PATIENCE_MS } from "../client/archives.js";
-import { fetchTotals } from "../client/bank.js";
+import { type Freshness, fetchTotals } from "../client/bank.js";
 import { Courier, type CourierOptions } from "../client/courier.js";
 import { FIRST_DEADLINE_MS } from "../client/retry.js";
 import { inSlices, nextTurn, SLICE, Turnstile } from "../client/slices.js";
@@ -86,7 +86,7 @@ export class Driver {
   readonly payer: Payer;
   readonly store: Store;
   readonly patienceMs: number;
-  /** By the bank's last word, it may lack money that came by this time. */
+  /** By the bank's last fresh word, it may lack money that came by this time. */
   horizon: bigint | undefined;
   /** Whether the last reading showed that nobody will ever prove some of the account's points. */
   isHistoryLost = false;
@@ -176,7 +176,7 @@ export class Driver {
     const outgoing = this.ledger.get(id);
     let fate: Fate | undefined;
     if (this.ledger.old.pending.has(outgoing)) {
-      await this.askBank(this.#open.signal);
+      await this.askBank({ fresh: true, signal: this.#open.signal });
       await this.readHistory(PATIENCE_MS);
       await this.clear(
         () => (this.ledger.old.awaitsArchives(id) ? { for: "old_receipts" } : undefined),
@@ -290,18 +290,21 @@ export class Driver {
     return this.#courier.connect(signal);
   }
 
-  async askBank(signal?: AbortSignal): Promise<void> {
+  async askBank({ fresh, signal }: Freshness): Promise<void> {
     const tasks = [...this.#waiters].flatMap(({ task }) => task ?? []);
-    const { allowance, released, horizon, opening, lostHistoryBefore, dailyLimit } =
-      await this.#fetchTotals(signal);
+    const { allowance, released, horizon, opening, lostHistoryBefore, dailyLimit } = await this.#fetchTotals({
+      fresh,
+      signal,
+    });
     const isOurs =
       this.payer.isSignerOf(allowance) || allowance.generation <= (this.ledger.allowance?.generation ?? -1n);
+    if (!isOurs && !fresh) return this.askBank({ fresh: true, signal });
     ensure(isOurs, "other_key", OTHER_KEY);
     if (opening && this.ledger.old.doubts(opening, lostHistoryBefore))
       await readMostOldReceipts(this.archives, this.#reader(PATIENCE_MS), signal ?? this.#open.signal);
     if (opening) this.payer.handleOpening(opening);
-    this.payer.handleBank(allowance, released, tasks, dailyLimit);
-    this.horizon = horizon;
+    this.payer.handleBank(allowance, released, tasks, dailyLimit, fresh);
+    if (fresh) this.horizon = horizon;
     void this.store.releases.handleWord(released, total(this.ledger.released), this.#open.signal);
     this.wake();
   }
@@ -310,14 +313,16 @@ export class Driver {
    * A bank counts a daily limit from what its books show as spent. If a bill waits for money and that is too little, the bank and the
    * archives may have lost payments. So they get the receipts again, and a moment to count them.
    */
-  async #fetchTotals(signal?: AbortSignal): ReturnType<typeof fetchTotals> {
+  async #fetchTotals({ fresh, signal }: Freshness): ReturnType<typeof fetchTotals> {
     const ask = () =>
-      this.store.passes.showFor(signal, (signal) => fetchTotals(this.options.network, this.account, signal));
+      this.store.passes.showFor(signal, (signal) =>
+        fetchTotals(this.options.network, this.account, { fresh, signal }),
+      );
     const { spent } = this.ledger;
     let totals = await ask();
     const isShort =
       totals.dailyLimit !== undefined && totals.counted < spent && totals.counted !== this.#counted;
-    if (!isShort || ![...this.#waiters].some(({ wait }) => needsBank(wait))) return totals;
+    if (!fresh || !isShort || ![...this.#waiters].some(({ wait }) => needsBank(wait))) return totals;
     this.#counted = totals.counted;
     this.store.offerAgain();
     for (let tries = 0; tries < RECOUNTS && totals.counted < spent; tries++) {
@@ -560,8 +565,12 @@ export class Driver {
   async #askBankForWaiters(): Promise<void> {
     this.#askedAbout = this.payer.allowanceDoubt;
     let isBarred = false;
+    // A task that still waits for the bank after one answer is about to be refused.
+    const fresh = this.#front().some(
+      ({ task, wait }) => task && wait?.for === "bank" && this.payer.hasAskedBank(task),
+    );
     try {
-      await this.askBank(this.#open.signal);
+      await this.askBank({ fresh, signal: this.#open.signal });
     } catch (error) {
       isBarred = error instanceof TallylineError && REFUSALS.includes(error.code);
       const isPassing = error instanceof TallylineError && error.retry;

@@ -121,6 +121,8 @@ export class Payer {
   #bank: { limit: bigint; released: bigint; dailyLimit?: bigint } | undefined;
   /** The tasks that the bank has answered since they began. */
   readonly #askedBank = new WeakSet<Task>();
+  /** Those of them for which the bank has polled the archives. No other is refused on its word. */
+  readonly #askedFresh = new WeakSet<Task>();
   /** When each task was last found to lack nothing but its turn, and how much it would pay. */
   readonly #queued = new WeakMap<Task, { atMs: number; amount: bigint }>();
   /** The run that payments with no reference may still join. It is never saved. */
@@ -481,10 +483,22 @@ export class Payer {
   }
 
   /** The bank's verified answer to a question that was asked for `tasks`. */
-  handleBank(allowance: Allowance, released: bigint, tasks: Task[] = [], dailyLimit?: bigint): void {
+  handleBank(
+    allowance: Allowance,
+    released: bigint,
+    tasks: Task[] = [],
+    dailyLimit?: bigint,
+    fresh = true,
+  ): void {
     this.allow(allowance);
     this.#bank = { limit: allowance.limit, released, dailyLimit };
     for (const task of tasks) this.#askedBank.add(task);
+    for (const task of fresh ? tasks : []) this.#askedFresh.add(task);
+  }
+
+  /** Whether the bank has answered a question that was asked for this task. */
+  hasAskedBank(task: Task): boolean {
+    return this.#askedBank.has(task);
   }
 
   /** The bank has answered, or failed to answer, a question that was asked after this doubt arose. */
@@ -563,7 +577,7 @@ export class Payer {
     this.#queued.delete(task);
     const judgement = task.judge(now, plan.bySubject);
     const old = this.#oldPaymentOf(judgement);
-    if (old && !this.#askedBank.has(task)) return { wait: { for: "bank" } };
+    if (old && !this.#askedFresh.has(task)) return { wait: { for: "bank" } };
     if (old)
       return this.ledger.old.awaitsArchives(old)
         ? { wait: { for: "old_receipts" } }
@@ -601,6 +615,7 @@ export class Payer {
   #lackMoney(task: Task, amount: bigint, left: bigint): Step {
     if (!this.#askedBank.has(task)) return { wait: { for: "bank" } };
     if (amount <= left + this.returning) return { wait: { for: "release" } };
+    if (!this.#askedFresh.has(task)) return { wait: { for: "bank" } };
     const spendable = greatest(left + this.returning, 0n);
     const dailyLimit = this.#bank?.dailyLimit;
     const today =

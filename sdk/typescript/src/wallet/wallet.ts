@@ -101,7 +101,7 @@ export class Wallet {
   }
 
   /**
-   * Set while the balance may be too low, because the bank last said that it may lack money which came by this time.
+   * Set while the balance may be too low, because at the last `balance` or refusal the bank said that it may lack money which came by this time.
    */
   get horizon(): bigint | undefined {
     return this.#driver.horizon;
@@ -137,7 +137,7 @@ export class Wallet {
     const [driver, { ledger, payer }] = [this.#driver, this.#driver];
     driver.ensureOpen();
     await this.#learnOfAmendments(this.account, signal);
-    await driver.askBank(signal);
+    await driver.askBank({ fresh: true, signal });
     // Money that comes in later may follow a payment that the archives did not show, and would give a balance that the account never had.
     const { paidIn } = payer;
     if (!(await until(driver.look(), signal))) throw driver.isHistoryLost ? historyLost() : noArchive();
@@ -238,7 +238,7 @@ export class Wallet {
    */
   async requestSecret({ signal }: Waiting = {}): Promise<Hex> {
     await this.#learnOfAmendments(this.account, signal);
-    await this.#driver.askBank(signal);
+    await this.#driver.askBank({ fresh: false, signal });
     return requestSecrets.get(this) as Hex;
   }
 
@@ -306,7 +306,7 @@ export class Wallet {
   async reclaim({ signal }: Waiting = {}): Promise<void> {
     const [driver, { payer, ledger }] = [this.#driver, this.#driver];
     await this.#learnOfAmendments(this.account, signal);
-    await driver.askBank(signal);
+    await driver.askBank({ fresh: false, signal });
     await this.#signing(() => driver.clear(() => payer.wait(now()), true, signal));
     // Wait only for what is released by now, or a wallet that keeps cancelling would wait for ever.
     const released = total(ledger.released);
@@ -327,7 +327,7 @@ export class Wallet {
 
   async #putInLog(reference: Uint8Array, signal: AbortSignal): Promise<void> {
     const [driver, { payer, ledger }] = [this.#driver, this.#driver];
-    if (!ledger.allowance) await driver.askBank(signal);
+    if (!ledger.allowance) await driver.askBank({ fresh: false, signal });
     const unlessLost = (error: TallylineError) => {
       if (error.code !== "released") throw error;
       return undefined;
@@ -344,7 +344,7 @@ export class Wallet {
     const allowance = await driver.store.passes.showFor(signal, (signal) =>
       soon(() => fetchCredit(this.#network, original, signal), signal),
     );
-    if (!driver.ledger.allowance) await driver.askBank(signal);
+    if (!driver.ledger.allowance) await driver.askBank({ fresh: false, signal });
     driver.payer.allow(allowance);
   }
 
@@ -359,7 +359,7 @@ export class Wallet {
     // Check the history and the clock before calling the bill expired. An old journal would say that nothing was paid, and a fast
     // clock that the time is up.
     if (payer.corrected(now()).time + LEAST_LIFETIME > task.expiresAt) {
-      const opening = ledger.allowance ?? driver.askBank(signal).catch(() => {});
+      const opening = ledger.allowance ?? driver.askBank({ fresh: false, signal }).catch(() => {});
       await until(Promise.all([driver.readHistory(GLANCE_MS), driver.checkClock(), opening]), signal);
     }
   }

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use tallyline_devnet::{OPENING_DEPOSIT, Plan, Probe, Role};
+use tallyline_devnet::{OPENING_DEPOSIT, Plan, Role};
 use tallyline_protocol::{
     Account, Allowance, Amount, Network, NetworkFile, PROMISED, Payment, PaymentId, Reference, Round, Terms,
     sample,
@@ -56,23 +56,12 @@ impl Scene {
 
     fn wait_for_gateways(&self, node: usize) {
         eventually("the node hears both gateways", || {
-            (self.metric(Role::Delivery, node, "delivery_gateways") == 2).then_some(())
+            (self.rig.metric(Role::Delivery, node, "delivery_gateways") == 2).then_some(())
         });
     }
 
     fn file(&self) -> NetworkFile {
         self.rig.devnet.network().file().clone()
-    }
-
-    fn metric(&self, role: Role, index: usize, name: &str) -> u64 {
-        let text = self
-            .rig
-            .runtime
-            .block_on(Probe::new().metrics(&self.rig.node(role.node(index)).http))
-            .unwrap_or_default();
-        text.lines()
-            .find_map(|line| line.strip_prefix(&format!("tallyline_{name} "))?.parse().ok())
-            .unwrap_or(0)
     }
 
     /// Puts a front before each of these URLs.
@@ -184,8 +173,9 @@ fn proofs_come_once_from_one_node_and_the_archives_give_none() {
     let archives = scene.intercept(file.archives.iter_mut().map(|it| &mut it.http));
     let (record, order) = (scene.watch(&file), scene.order(&file));
     record.has(&scene.pay(25));
-    let sent =
-        |rank: usize, what| scene.metric(Role::Delivery, order[rank], &format!("delivery_{what}_sent_total"));
+    let sent = |rank: usize, what| {
+        scene.rig.metric(Role::Delivery, order[rank], &format!("delivery_{what}_sent_total"))
+    };
     eventually("the second node has named them", || (sent(0, "ids") + sent(1, "ids") >= 100).then_some(()));
     // On a busy machine the first node can be late with a few, which then come twice.
     assert!((100..150).contains(&(sent(0, "receipts") + sent(1, "receipts"))));
@@ -229,7 +219,7 @@ fn the_second_node_sends_unasked_what_a_paused_one_owes() {
             Scene::of(Plan { delivery: 2, closed, banks: 0, key_only_banks: 2, ..Plan::default() });
         let file = scene.file();
         let (record, order) = (scene.watch(&file), scene.order(&file));
-        let of_second = |scene: &Scene, name| scene.metric(Role::Delivery, order[1], name);
+        let of_second = |scene: &Scene, name| scene.rig.metric(Role::Delivery, order[1], name);
         eventually("it hears the first", || (of_second(&scene, "delivery_peers") == 1).then_some(()));
         scene.rig.processes.pause(Role::Delivery.node(order[0])).unwrap();
         record.has(&scene.pay(10));
@@ -247,7 +237,7 @@ fn once_a_crowd_has_fetched_what_its_node_hides_the_other_tills_get_it_with_no_r
     let (order, network) = (scene.order(&file), scene.rig.devnet.network().clone());
     let source =
         Source { http, passes, url: &file.delivery[order[1]].http, audience: Audience::Account(scene.shop) };
-    let of_second = |scene: &Scene, name| scene.metric(Role::Delivery, order[1], name);
+    let of_second = |scene: &Scene, name| scene.rig.metric(Role::Delivery, order[1], name);
     eventually("it hears the first", || (of_second(&scene, "delivery_peers") == 1).then_some(()));
     // This till gets nothing from its lead, which tells the second node that it has sent everything.
     let lead = Some(file.delivery[order[0]].link_key.to_string());
@@ -305,7 +295,7 @@ fn a_busy_shop_that_changes_nodes_gets_its_backlog_by_the_stream() {
     fronts[order[0]].behave(Conduct::Hides);
     scene.flood(6000);
     eventually("the shop has them all", || (record.0.lock().unwrap().len() == 6004).then_some(()));
-    assert!(scene.metric(Role::Delivery, order[1], "delivery_fetches_total") <= 2);
+    assert!(scene.rig.metric(Role::Delivery, order[1], "delivery_fetches_total") <= 2);
 }
 
 #[test]
@@ -376,7 +366,7 @@ fn a_node_delivers_what_no_gateway_has_sent_and_what_ends_in_a_later_round() {
         eventually("this node has it too", || fetch(Audience::Account(scene.shop))).verify(&network).unwrap();
     assert!(parcel.receipt(network.quorum(), 0).verify(&network).unwrap().round() > Round::FIRST);
     assert_eq!(fetch(Audience::Account(loser.terms.payee)), None);
-    assert_eq!(scene.metric(Role::Delivery, 0, "delivery_from_gateways_total"), 0);
+    assert_eq!(scene.rig.metric(Role::Delivery, 0, "delivery_from_gateways_total"), 0);
 }
 
 #[test]
@@ -451,7 +441,7 @@ fn with_a_misled_bank() -> (Scene, Vec<Arc<Front>>) {
 fn a_bank_leaves_a_node_that_hides_its_payments_behind_a_flood_of_old_ones() {
     let (scene, fronts) = with_a_misled_bank();
     let pay = || drop(scene.rig.run("pay --dir . --from alice --to bob --amount 1").expect(0));
-    let changes = || scene.metric(Role::Bank, 1, "bank_node_changes_total");
+    let changes = || scene.rig.metric(Role::Bank, 1, "bank_node_changes_total");
     eventually("a node has passed on a parcel", || {
         pay();
         fronts.iter().any(|front| front.parcels.load(SeqCst) > 0).then_some(())
@@ -537,7 +527,7 @@ fn a_node_that_can_hold_almost_nothing_says_so_and_no_payment_is_skipped() {
     eventually("the first payments have been dropped", || {
         scene.payee.block_on(first_page(Some(before.cursor.clone()))).gap.then_some(())
     });
-    assert!(!before.gap && scene.metric(Role::Delivery, 0, "delivery_held_bytes") <= 1 << 20);
+    assert!(!before.gap && scene.rig.metric(Role::Delivery, 0, "delivery_held_bytes") <= 1 << 20);
     eventually("the shop has them all", || {
         (record.0.lock().unwrap().len() >= paid.len() + 3000).then_some(())
     });

@@ -235,7 +235,7 @@ impl Device {
             }
             Action::Inquire(inquiry) => self.memory.replies.push((arrival, asker.inquire(*inquiry))),
             Action::List(question) => self.memory.replies.push((arrival, asker.list(question))),
-            Action::AskBank => self.memory.replies.push((arrival, asker.ask_bank())),
+            Action::AskBank { .. } => self.memory.replies.push((arrival, asker.ask_bank())),
             Action::AskNews => self.memory.replies.push((arrival, asker.ask_news())),
             // No simulated bill is corrected after a pay-back.
             Action::AskReturned(terms) => {
