@@ -50,9 +50,18 @@ impl RollCall {
 
     /// Whether a read that begins after this returns sees every payment that was confirmed before it was called.
     pub async fn catch_up(&self, store: &Store, patience: Duration) -> bool {
+        self.hold_logs(logs_that_see_all(self.quorum), store, patience).await
+    }
+
+    /// Whether the archive is level with a whole quorum of the logs. With fewer it may see a payment and never confirm it.
+    pub async fn catch_up_with_a_quorum(&self, store: &Store, patience: Duration) -> bool {
+        self.hold_logs(self.quorum.size(), store, patience).await
+    }
+
+    async fn hold_logs(&self, needed: usize, store: &Store, patience: Duration) -> bool {
         self.questions.send_modify(|count| *count += 1);
         let (question, began) = (*self.questions.borrow(), Instant::now());
-        let (needed, mut ends) = (logs_that_see_all(self.quorum), vec![None; self.quorum.validators()]);
+        let mut ends = vec![None; self.quorum.validators()];
         while began.elapsed() < patience {
             sleep(POLL).await;
             let (calls, summary) = (self.calls.lock().clone(), store.summary.read());

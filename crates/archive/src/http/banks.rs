@@ -18,7 +18,7 @@ use super::{Answer, MAX_WAIT_MS, parse, parse_cursor};
 use crate::completeness::Finding;
 use crate::cursor::Cursor;
 use crate::error::Result;
-use crate::frontend::{Frontend, Pool};
+use crate::frontend::{FRESH_WAIT, Frontend, Pool};
 use crate::query::QueryContext;
 
 const DEFAULT_WAIT_MS: u32 = 10_000;
@@ -96,7 +96,9 @@ async fn long_poll<F: Future<Output = Answer<Turn>>>(
 ) -> Answer<Response> {
     let mut cursor = parse_cursor(query.cursor.as_deref())?;
     let wait = Duration::from_millis(query.wait_ms.unwrap_or(DEFAULT_WAIT_MS).min(MAX_WAIT_MS).into());
-    let (began, fresh) = (Instant::now(), query.fresh && frontend.become_fresh().await);
+    let began = Instant::now();
+    // A feed lists only confirmed payments, so it is not enough to have seen them all.
+    let fresh = query.fresh && frontend.roll_call.catch_up_with_a_quorum(&frontend.store, FRESH_WAIT).await;
     loop {
         let turn = turn().await?;
         let ((page, has_news), readiness) =

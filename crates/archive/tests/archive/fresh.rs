@@ -1,7 +1,7 @@
 //! Answers that lack nothing from before their question, however briefly the archive has lagged.
 
 use tallyline_protocol::{ProofFile, Reference, Terms};
-use tallyline_service::api::archive::{History, PaymentStatus, Proof};
+use tallyline_service::api::archive::{FeedPage, History, PaymentStatus, Proof};
 use tallyline_service::api::text::Base64;
 
 use crate::rig::{Rig, eventually};
@@ -37,6 +37,35 @@ async fn no_fresh_list_lacks_a_payment_that_had_a_receipt() {
 
     rig.committee.logs.iter().for_each(|log| log.go_away());
     assert_eq!(fresh(&outgoing).await, None);
+}
+
+/// Whether the payee's bank is given a fresh feed that lacks a payment with a receipt. The archive has four of its five votes, and
+/// cannot reach the first `away` validators.
+async fn a_fresh_feed_lacks_a_payment(away: usize) -> bool {
+    let rig = Rig::new().await;
+    let _archive = rig.start(0).await;
+    let path = format!("/v1/banks/{}/feed?fresh=true&wait_ms=0", rig.account(1).bank);
+    let is_fresh = async || rig.get::<FeedPage>(&path).await.is_ok_and(|page| page.fresh);
+    eventually("the feed is fresh", async || is_fresh().await.then_some(())).await;
+    rig.committee.logs[..away].iter().for_each(|log| log.go_away());
+    rig.stamp(&[rig.payment(0, 1, 0, 1)], 2..6, &[]);
+    let mut was_fresh = false;
+    for _ in 0..5 {
+        was_fresh |= is_fresh().await;
+    }
+    was_fresh
+}
+
+#[tokio::test]
+async fn no_feed_is_fresh_while_too_few_logs_are_in_reach_to_confirm_a_payment() {
+    assert!(!a_fresh_feed_lacks_a_payment(2).await);
+}
+
+/// An open bug. It lasts until the sixth validator, to which the archive sends the payment, has voted.
+#[tokio::test]
+#[should_panic(expected = "a fresh feed lacks the payment")]
+async fn no_feed_is_fresh_while_a_log_that_is_out_of_reach_may_complete_a_receipt() {
+    assert!(!a_fresh_feed_lacks_a_payment(1).await, "a fresh feed lacks the payment");
 }
 
 #[tokio::test]

@@ -53,7 +53,7 @@ pub struct FeedPage {
     /// If not null, the archive has lost history, and this may be incomplete. See its status.
     #[schema(value_type = Option<u64>)]
     pub horizon: Option<Timestamp>,
-    /// Whether the validators have shown, since the question came, that the archive has seen every payment that had a receipt by then.
+    /// Whether the validators have shown, since the question came, that the archive is level with a quorum of their logs.
     /// It is false unless that was asked for. A payment is listed once all its votes are here, which may be a moment later.
     #[serde(default)]
     pub fresh: bool,
