@@ -27,7 +27,7 @@ Its answer counts for every number that was taken before it asked. `feed/polls.r
 - I first gave the operator a horizon too. The promise is that a node which is behind waits or refuses, so the operator gets 503. But an unfreeze needs the account's `generation` even while the archives are down, and so `fresh=false` exists.
 
 **Costs.** A read takes a roll call and two requests to an archive, where it took none. A deposit or a withdrawal waits for a poll before it is signed, and any other order only before it is answered.
-Archives of an earlier release never say `fresh`, so until most are upgraded the operator's reads are refused.
+Archives of an earlier release never say `fresh`, so until most are upgraded the operator's reads are refused. See "The order of upgrades" below.
 
 **What stays.** A roll call shows that an archive has *seen* each final payment, and it lists a payment only once it has a quorum of its votes. So a read can miss a payment whose last vote is still on its way to the archives,
 or whose last vote a liar keeps out of its log. The bank credits it when it comes.
@@ -35,3 +35,44 @@ or whose last vote a liar keeps out of its log. The bank credits it when it come
 **A message that misled.** After a power cut, restarted archives give a horizon until they have heard every validator and each other. Banks then said that "an archive has lost history". A feed does not say why it has a horizon, so the bank now says only that.
 
 **Tests.** `the_first_read_after_any_kind_of_cut…`, `a_read_without_a_horizon_has_every_payment…` and `reads_that_come_together_share_a_poll…` in the bank's service tests, and `a_bank_that_restarts_beside_a_dead_archive…` on a real network.
+
+## No poll on a payment's path
+
+**The problem.** I had made the poll the default, and left the clients as they were. So a wallet that needed a new allowance waited for a roll call in the middle of paying, and each till caused one every minute.
+That was estimated, not measured, at 300 to 600 ms with 150 validators, for one payment in ten. An allowance is signed, and is safe however old it is. Only a balance, or a reason to refuse, needs the poll.
+
+| Option | Verdict |
+|---|---|
+| Make no poll the default | Older wallets would get a horizon on every balance, and the SDK's `balance()` would always throw. |
+| The wallet says how much it needs, and the bank polls if the limit is lower | It saves a round trip before a refusal, but adds a parameter, and tells the bank of payments that are never made. |
+| The wallet asks at once, and asks again fresh before *every* refusal | My first plan. With no poll an unknown account is `catching_up`, so each of three wallets and two tills would need the same list of codes to repeat. |
+| **The wallet asks at once. The bank polls by itself before its own refusals, and the wallet asks fresh before those that it derives** | Chosen. |
+
+- The bank polls before `unknown_account`, `account_frozen` and `not_credited`, whatever the request says. A closing is for good, so it needs no poll, and a till still hears of it within its 250 ms.
+- A wallet derives two refusals: too little money, and an allowance for another key. A task that is still short after one answer makes the next question fresh, and only a fresh answer can end it. Waiting for a release needs no poll.
+- An answer with no poll always has a horizon. A wallet ignores that one, or every payment would leave its balance marked as incomplete.
+- Only a fresh answer makes a wallet with a daily limit offer its receipts again, since the bank's total always trails a little otherwise.
+- These stay fresh, since they rely on what the books lack: how much of a line is settled, whether an account has never had another key, and the public `fetchAllowance` and `Inquirer::allowance`.
+- Banks of `5de9e3f4` and `71bb985d` read no query on these routes but `issued_at`, and ignore the rest.
+
+**Costs.** A refusal for lack of money takes one more request. Wallets of earlier releases still wait for the poll. A payment that follows its credit at once may still need one.
+
+**Tests.** `a_bank_polls_the_archives_for_a_balance_or_a_refusal_and_for_no_payment` and its twin in the SDK count `bank_polled_reads_total` at real banks. `nothing_is_refused_for_want_of_a_credit…` and its twin have a credit that only a poll finds.
+
+## The order of upgrades
+
+The manual had banks upgraded before archives. A tester (a model) followed it from `71bb985d`: from a bank's upgrade until most archives', which are other members' and may take days, every `balance()` of the SDK threw, and the operator's reads got 503.
+With the archives first, every step was clean, so that is now the order. Taking an older archive's word without a roll call would have let a cut-off one give old balances again, and would be code that only serves old programs.
+One case must keep the old order: [passes of `5de9e3f4`](../network/passes-with-no-archive.md) are void on a closed network that has removed a node.
+
+## A roll call that sees a payment, and cannot confirm it
+
+A tester stopped one validator of six, and cut the archives off from another. They held four of a receipt's five votes, the roll call passed with its 2β + 1 logs, and for 9 s the payee's bank gave the old balance with no horizon.
+I had counted that under "a last vote on its way", but the vote was not on its way at all.
+
+| Option | Verdict |
+|---|---|
+| **A feed is fresh only with a quorum of the logs** | Chosen. An archive with fewer stops ending its feeds after 10 s anyway, so this only makes it say so at once. A poll now waits for the 120th of 150 logs and not the 61st, which no payment waits for. |
+| Wait for the end of each of the bank's undecided payments, as a search does | Exact, and not built. A search has an index of its few payments, but nothing lists a bank's undecided ones. And anyone could leave a payment a vote short to deny a whole bank its balances, so the horizon would have to be one account's. |
+
+What stays is a receipt with one vote in a log that is out of reach, while a validator that is in reach has yet to vote. `no_feed_is_fresh_while_a_log_that_is_out_of_reach…` pins it.
