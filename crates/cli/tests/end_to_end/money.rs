@@ -600,6 +600,6 @@ fn showing_a_balance_signs_nothing_and_says_when_no_archive_has_checked_it() {
 
     rig.kill(Role::Archive, 0..rig.devnet.plan().archives);
     let ran = rig.run("wallet balance --dir . --name alice --json");
-    assert!(ran.stderr.contains("too few archives answered"), "{ran:?}");
+    assert!(ran.stderr.contains("too few archives have shown"), "{ran:?}");
     assert_eq!(ran.json()["unchecked"], true);
 }

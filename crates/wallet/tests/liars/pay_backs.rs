@@ -86,7 +86,7 @@ async fn a_refund_that_the_wallet_cannot_afford_does_not_wait_for_money() {
     asked.store(0, Ordering::Relaxed);
     let refund = wallet.begin_refund(&paid(&sample, sample.terms(1, 0, 0, 5), 1), Refund::default()).await;
     assert!(matches!(refund, Err(Error::Declined(Declined::Insufficient { spendable: Amount(4) }))));
-    assert_eq!(asked.load(Ordering::Relaxed), 2, "once for the credit, and once for the allowance");
+    assert_eq!(asked.load(Ordering::Relaxed), 3, "for the credit, for the allowance, and for a fresh one");
 }
 
 #[tokio::test]
