@@ -39,7 +39,8 @@ or whose last vote a liar keeps out of its log. The bank credits it when it come
 ## No poll on a payment's path
 
 **The problem.** I had made the poll the default, and left the clients as they were. So a wallet that needed a new allowance waited for a roll call in the middle of paying, and each till caused one every minute.
-That was estimated, not measured, at 300 to 600 ms with 150 validators, for one payment in ten. An allowance is signed, and is safe however old it is. Only a balance, or a reason to refuse, needs the poll.
+With `--real-clients` on 32 cores, one payment in ten needed one. It took 103 to 126 ms at the median with 6 validators, and 200 to 225 ms with 150, where other payments took 23 ms. The p99 of all payments rose from about 40 ms to about 190 ms.
+I have counted the polls since the change, and have not timed it again. An allowance is signed, and is safe however old it is. Only a balance, or a reason to refuse, needs the poll.
 
 | Option | Verdict |
 |---|---|
