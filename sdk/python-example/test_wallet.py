@@ -171,7 +171,7 @@ class Devnet(unittest.TestCase):
     def test_a_new_key_pays_from_the_old_account(self):
         paid, alice = self.python_pays(100, "rent"), self.device().account
         key = self.run_program(TALLYLINE, "wallet", "create", "--dir", self.dir, "--name", "new", "--account", alice)
-        self.order("signer", key=key.split()[0])
+        self.order("signer?replaces=1", key=key.split()[0])
         rent, gas = (self.device("new").pay(self.bob, *bill, now() + HOUR) for bill in ((100, b"rent"), (7, b"gas")))
         self.assertEqual((rent.payment.id(self.network).hex(), type(gas), gas.payment.payer), (paid, Confirmed, alice))
         self.assertRaisesRegex(Refused, "another key", self.python_pays, 1, "tea")
