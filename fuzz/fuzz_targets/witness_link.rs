@@ -31,7 +31,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     }
     if let Some(replies) = decode::<Vec<FromWitness>>(bytes) {
         let mut chain = chain();
-        let (mut reconciler, _) = Reconciler::start(Phase::Starting, &chain);
+        let (mut reconciler, _) = Reconciler::start(Phase::Starting, &chain, false);
         for reply in replies {
             match reconciler.handle(&mut chain, reply) {
                 Ok(Step::Send(_)) => {}
