@@ -1,7 +1,7 @@
 # The promises against a record with dead archives, at 9248b818
 
 A model that wrote none of the product ran this. **Every run that ended had exact books, and no confirmed payment was lost or taken back.** On the new programs none was paid twice.
-No promise of time was shown to hold: each run had four cores of a machine whose load average was 140 to 470.
+No promise of time was shown to hold: each run had four cores of a machine whose load average, when we looked, was 67 to 470.
 
 ## The record
 
