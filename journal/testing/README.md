@@ -74,3 +74,4 @@ These entries record what was tried against the system, and what that found. [Th
 - [The promises against a record with dead archives](record-at-9248b818.md), at `9248b818`: exact books, nine finds, and no judgement of time.
 - [Features together](features-together.md): five stories at once, through an upgrade, new keys and cuts.
 - [Two tests that failed once, and one that was weak](two-failures-and-a-weak-test.md): a page held in memory, a cut-off under load, and the answer to validators during a rebuild.
+- [Excused archives with the other features](excused-archives-with-other-features.md): a successor that was never ready, and a verdict on the changed fault tests.
