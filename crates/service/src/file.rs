@@ -18,13 +18,18 @@ const PRIVATE: u32 = 0o600;
 pub fn write_atomic(path: impl AsRef<Path>, contents: impl AsRef<[u8]>) -> io::Result<()> {
     let path = path.as_ref();
     match path.canonicalize() {
-        Ok(file) if file.is_file() => write(&file, contents.as_ref(), PUBLIC, NamedTempFile::persist),
+        Ok(file) if file.is_file() => replace(&file, contents.as_ref()),
         _ if path.symlink_metadata().is_ok() => std::fs::write(path, contents),
-        _ => write(path, contents.as_ref(), PUBLIC, NamedTempFile::persist),
+        _ => replace(path, contents.as_ref()),
     }
 }
 
-/// Like [`write_atomic`], for a file that only its owner may read.
+/// Puts a new file in the place of whatever has that name, durably. A node mends its own files so, since what is there may be unusable.
+pub(crate) fn replace(path: &Path, contents: &[u8]) -> io::Result<()> {
+    write(path, contents, PUBLIC, NamedTempFile::persist)
+}
+
+/// Like [`write_atomic`], for a file that only its owner may read. It follows no symbolic link.
 pub fn write_private(path: impl AsRef<Path>, contents: impl AsRef<[u8]>) -> io::Result<()> {
     write(path.as_ref(), contents.as_ref(), PRIVATE, NamedTempFile::persist)
 }

@@ -14,7 +14,7 @@ use sha2::{Digest, Sha256};
 use tallyline_protocol::{Drafts, wire};
 
 use super::{FOLDER, read_from_disk, save};
-use crate::write_atomic;
+use crate::file::replace;
 
 const FILE: &str = "signed";
 /// It is outside the folder, so that it stays when that is removed or put back.
@@ -49,7 +49,7 @@ fn merge_reading(
         } else if lock.is_some() {
             let bytes = wire::encode(&drafts);
             let file = [&Sha256::digest(&bytes)[..], &bytes].concat();
-            write_atomic(&spare, &file).and_then(|()| save(&folder, FILE, &file))?;
+            replace(&spare, &file).and_then(|()| save(&folder, FILE, &file))?;
             return Ok(drafts);
         }
         // A running validator and the command that signs may both be here, so the file is read again under a lock.

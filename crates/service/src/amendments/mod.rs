@@ -33,7 +33,7 @@ use tokio::sync::{OnceCell, watch};
 use tokio::task::spawn_blocking;
 
 pub use self::amended::Amended;
-use crate::{Problem, write_atomic};
+use crate::Problem;
 
 /// Within a node's data folder.
 const FOLDER: &str = "amendments";
@@ -311,5 +311,5 @@ fn read_from_disk(path: &Path) -> io::Result<Vec<u8>> {
 fn save(folder: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
     std::fs::create_dir_all(folder)?;
     std::fs::File::open(folder.join(".."))?.sync_all()?;
-    write_atomic(folder.join(name), contents)
+    crate::file::replace(&folder.join(name), contents)
 }
