@@ -49,9 +49,7 @@ async fn receipt_at(rig: &Rig, archive: usize, payment: &Payment, query: &str) -
 async fn remove_the_first(rig: &Rig, told: usize) {
     let subject = Subject::Node { role: NodeRole::Archive, address: None };
     let listing = Amendment::of_key(rig.network(), subject, rig.network().file().archives[0].link_key);
-    let removal = rig.committee.sample.signed(Amendment { suspended: true, ..listing });
-    let request = rig.http.post(format!("{}/v1/amendments", rig.committee.url(told))).json(&removal);
-    request.send().await.unwrap().json::<Amended>().await.unwrap();
+    amend(rig, told, Amendment { suspended: true, ..listing }).await;
 }
 
 async fn becomes_ready(rig: &Rig) {
@@ -244,6 +242,49 @@ async fn a_removed_archive_acknowledges_nothing_after_a_restart() {
     assert_eq!(post(&rig, &receipt).await.map_err(|problem| problem.status), Err(503));
 }
 
+/// Tells one archive of a further one, which never starts.
+async fn add_a_dead_archive(rig: &Rig, told: usize) {
+    let nowhere = crate::committee::free_port();
+    let subject = Subject::Node { role: NodeRole::Archive, address: Some(nowhere.to_string()) };
+    let listing = Amendment::of_key(rig.network(), subject, SecretKey::generate().public());
+    let listing = Amendment { name: "east".into(), http: Some(format!("http://{nowhere}")), ..listing };
+    amend(rig, told, listing).await;
+}
+
+async fn amend(rig: &Rig, told: usize, amendment: Amendment) {
+    let request = rig.http.post(format!("{}/v1/amendments", rig.committee.url(told)));
+    let answer = request.json(&rig.committee.sample.signed(amendment)).send().await.unwrap();
+    answer.json::<Amended>().await.unwrap();
+}
+
+/// Starts the first of the `founders` on a disk from before a dead archive was added, while the others run.
+async fn start_from_before_an_addition(founders: usize) -> (Rig, Vec<impl Sized>) {
+    let rig = Rig::silent_with_archives(founders).await;
+    rig.start_heartbeats(0..6);
+    let mut archives = Vec::from_iter((0..founders).map(|it| rig.spawn(it)));
+    pay(&rig, 0);
+    for archive in 0..founders {
+        rig.catch_up(archive).await;
+    }
+    archives.remove(0).stop();
+    add_a_dead_archive(&rig, 1).await;
+    archives.push(rig.start(0).await);
+    lacks_archives(&rig, 1).await;
+    (rig, archives)
+}
+
+#[tokio::test]
+async fn an_archive_that_missed_an_addition_does_not_count_itself() {
+    let (rig, _archives) = start_from_before_an_addition(2).await;
+    assert!(!is_ready(&rig).await, "it is ready, though the added archive may have the only receipt");
+}
+
+#[tokio::test]
+async fn an_archive_that_missed_the_addition_of_a_dead_fourth_becomes_ready() {
+    let (rig, _archives) = start_from_before_an_addition(3).await;
+    becomes_ready(&rig).await;
+}
+
 /// Starts the first archive while the second is down, and only then tells it of a third, which stays down.
 async fn waits_for_an_archive_that_it_hears_of_late(has_lost_its_disk: bool) {
     let rig = Rig::new().await;
@@ -255,11 +296,7 @@ async fn waits_for_an_archive_that_it_hears_of_late(has_lost_its_disk: bool) {
         std::fs::remove_dir_all(rig.data(0)).unwrap();
     }
     let _archive = rig.start(0).await;
-    let nowhere = crate::committee::free_port();
-    let subject = Subject::Node { role: NodeRole::Archive, address: Some(nowhere.to_string()) };
-    let listing = Amendment::of_key(rig.network(), subject, SecretKey::generate().public());
-    let listing = Amendment { name: "east".into(), http: Some(format!("http://{nowhere}")), ..listing };
-    rig.post::<Amended>("/v1/amendments", &rig.committee.sample.signed(listing)).await.unwrap();
+    add_a_dead_archive(&rig, 0).await;
     lacks_archives(&rig, 2).await;
     let _other = rig.start(1).await;
     lacks_archives(&rig, 1).await;

@@ -74,8 +74,12 @@ impl Rig {
     }
 
     pub async fn silent() -> Self {
+        Self::silent_with_archives(2).await
+    }
+
+    pub async fn silent_with_archives(archives: usize) -> Self {
         let folder = tempfile::tempdir().unwrap();
-        let committee = Committee::start(folder.path(), VALIDATORS.into(), 2, CHECKPOINT_KIB).await;
+        let committee = Committee::start(folder.path(), VALIDATORS.into(), archives, CHECKPOINT_KIB).await;
         Self { committee, http: reqwest::Client::builder().no_proxy().build().unwrap(), folder }
     }
 
