@@ -77,3 +77,9 @@ I had counted that under "a last vote on its way", but the vote was not on its w
 | Wait for the end of each of the bank's undecided payments, as a search does | Exact, and not built. A search has an index of its few payments, but nothing lists a bank's undecided ones. And anyone could leave a payment a vote short to deny a whole bank its balances, so the horizon would have to be one account's. |
 
 What stays is a receipt with one vote in a log that is out of reach, while a validator that is in reach has yet to vote. `no_feed_is_fresh_while_a_log_that_is_out_of_reach…` pins it.
+
+## Left open
+
+- **Slow lines.** A poll takes four round trips. A tester with one archive dead saw reads take 1.2 s at 300 ms, and every one get 503 at 600 ms. No answer is wrong, but before the poll such a bank answered.
+  The 2 s cannot simply grow, since older wallets wait only 3 s. I have not tried a longer wait for the operator alone, or reading both feeds in one request.
+- **Under load** a poll's time is spread evenly over 200 ms. That is the pause between pages of ids (`IDS_EVERY`), so it may be waiting for those. Nobody has checked.
