@@ -7,7 +7,7 @@ import unittest
 from pathlib import Path
 
 from upgrade import sample
-from upgrade.devnet import Devnet, Json
+from upgrade.devnet import Devnet, Json, until
 
 FACTS = sample.facts()
 ACCOUNTS = FACTS["accounts"]
@@ -41,6 +41,17 @@ class Case(unittest.TestCase):
 
     def request(self, label: str, *more: object, name: str = "bob") -> Json:
         return self.net.wallet(name, "request", "--amount", 500, "--reference", label, *more)[-1]
+
+    def payment_of(self, label: str, *more: object) -> str:
+        """The payment of a request that is paid. Naming it takes fresh lists from a majority of the archives."""
+
+        def ask() -> str | None:
+            answer = self.request(label, *more)
+            self.assertEqual(answer["state"], "paid")
+            payment: str | None = answer["id"]
+            return payment
+
+        return until("the request names its payment", ask)
 
     def from_key(self, name: str) -> str:
         wallets = self.net.folder / "wallets"

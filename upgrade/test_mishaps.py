@@ -232,7 +232,7 @@ class Wallets(Closed):
             self.net.wallet(name, "migrate")
         self.assertEqual(self.net.wallet("alice", "pay", "--request", FACTS["requests"][2]["uri"])[-1]["id"], sale)
         self.assertEqual(self.net.wallet("bob", "wallet", "watch", "--count", 6), takings)
-        self.assertEqual(self.request("open")["id"], sale)
+        self.assertEqual(self.payment_of("open"), sale)
 
     def test_a_request_that_the_old_program_left_in_an_upgraded_till_is_taken_in(self) -> None:
         [path] = self.net.folder.glob(f"wallets/bob/till/*/requests/{b'open'.hex()}.request")

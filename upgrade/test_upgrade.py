@@ -150,7 +150,7 @@ class Devnets(Case):
             self.assertEqual(now, now | before)
         sold, expired, unpaid = FACTS["requests"]
         paid = self.net.wallet("cancels", "pay", "--request", unpaid["uri"])[-1]
-        self.assertEqual(self.request("open", "--wait")["id"], paid["id"])
+        self.assertEqual(self.payment_of("open", "--wait"), paid["id"])
         for amount, request in ((500, unpaid), (500, sold), (500, expired)):
             self.pay("unsent", amount, request["reference"])
         self.pay("waits", 499, sold["reference"])
@@ -229,7 +229,7 @@ class Devnets(Case):
         self.upgrade_and_start()
         late = self.pay("unsent", 500, FACTS["requests"][2]["reference"])
         self.assertEqual(self.net.wallet("bob", "wallet", "watch", "--count", 6)[-1]["disposition"], "doubtful")
-        self.assertEqual(self.request("open").get("id"), late["id"])
+        self.assertEqual(self.payment_of("open"), late["id"])
         self.assertEqual(self.net.wallet("bob", "wallet", "watch", "--count", 6)[-1]["disposition"], "paid")
         other = self.from_key("bob")
         until("the other till knows", lambda: self.request("open", name=other).get("id") == late["id"])

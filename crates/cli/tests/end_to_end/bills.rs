@@ -107,23 +107,31 @@ fn a_cancelled_refund_counts_for_nothing_and_a_bill_that_is_refunded_in_full_can
     let mut rig = Rig::whole();
     let wrong = rig.pay("--amount 1000 --reference sale").json()["id"].take();
     rig.assert_spendable("bob", START + 1000);
-    let refund = |rig: &Rig, more| {
-        rig.run(&format!("refund --dir . --name bob --json --payment {} {more}", wrong.as_str().unwrap()))
+    let refund = |rig: &Rig, more: &str| {
+        rig.run(&format!("refund --json --payment {} {more}", wrong.as_str().unwrap()))
     };
-    rig.with_no_way_to_pay(|rig| {
-        let mistyped: Value =
-            serde_json::from_str(&refund(rig, "--amount 900 --timeout-s 0").expect(1).stdout).unwrap();
-        rig.run(&format!(
-            "wallet cancel {} --dir . --name bob --timeout-s 0",
-            mistyped["id"].as_str().unwrap()
-        ))
-        .expect(1);
+
+    // Bob alone is cut off. If the validators were paused, a closed network's archives would soon refuse him the sale's receipt.
+    let mut file = rig.devnet.network().file().clone();
+    for (index, validator) in file.validators.iter_mut().enumerate() {
+        validator.address = format!("127.0.0.1:{}", rig.node(Role::Validator.node(index)).spare_port);
+    }
+    std::fs::write(rig.devnet.dir().join("cut-off.toml"), toml::to_string(&file).unwrap()).unwrap();
+    rig.kill(Role::Gateway, 0..2);
+    let cut_off = "--network cut-off.toml --wallet wallets/bob --timeout-s 0";
+    let mistyped = eventually("the refund is signed", || {
+        let said = refund(&rig, &format!("--amount 900 {cut_off}")).expect(1).stdout;
+        serde_json::from_str::<Value>(&said).ok()?["id"].as_str().map(str::to_owned)
     });
-    refund(&rig, "--amount 200").expect(0);
+    rig.run(&format!("wallet cancel {mistyped} {cut_off}")).expect(1);
+    rig.restart(Role::Gateway, 0..2);
+    rig.wait_ready();
+
+    refund(&rig, "--dir . --name bob --amount 200").expect(0);
     rig.assert_spendable("alice", START - 800);
     assert!(rig.pay("--amount 600 --reference sale").expect(1).stderr.contains("paid back in full"));
 
-    refund(&rig, "").expect(0);
+    refund(&rig, "--dir . --name bob").expect(0);
     rig.assert_spendable("alice", START);
     let right = [(); 2].map(|()| rig.pay("--amount 600 --reference sale").json()["id"].take());
     assert_eq!(right[0], right[1]);

@@ -41,9 +41,19 @@ impl Rig {
     }
 
     /// Waits until a request is no longer open, with no till running.
-    fn answer(&self, label: &str) -> Value {
+    fn outcome_of(&self, label: &str) -> Value {
         let ask = || self.request(&format!("--reference {label}")).json();
         eventually("the request is not open", || Some(ask()).filter(|it| it["state"] != "open"))
+    }
+
+    /// The same, and then until a paid request names its payment.
+    fn answer(&self, label: &str) -> Value {
+        match self.outcome_of(label) {
+            it if it["state"] == "paid" && it["id"].is_null() => {
+                named(|| self.request(&format!("--reference {label}")).json())
+            }
+            it => it,
+        }
     }
 
     /// Asks until the archives answer in time.
@@ -86,10 +96,12 @@ impl Rig {
         self.send_to_bob(self.payment_to_bob(offset, amount, reference))
     }
 
-    /// On a slow machine it may die of its deadline, which [`before_the_expiry`] notices.
+    /// On a slow machine it may miss its deadline, which [`before_the_expiry`] notices. If the deadline splits the vote, only the
+    /// archives can end the payment, and they may be down, so no final answer is awaited after that time.
     fn send_to_bob(&self, payment: Payment) -> String {
-        let outcome = self.submit(0, &payment);
-        assert!(outcome.is_ok() || SystemClock.now() > payment.terms.deadline, "{outcome:?}");
+        let is_late = || SystemClock.now() > payment.terms.deadline;
+        let outcome = self.submit_unless(0, &payment, |why| why.code == "split" && is_late());
+        assert!(outcome.is_ok() || is_late(), "{outcome:?}");
         payment.id(self.devnet.network()).to_string()
     }
 
@@ -149,6 +161,15 @@ impl Rig {
     }
 }
 
+/// Asks about a paid request until it names its payment, which takes fresh lists from a majority of the archives. It must stay paid.
+fn named(ask: impl Fn() -> Value) -> Value {
+    eventually("the request names its payment", || {
+        let answer = ask();
+        assert_eq!(answer["state"], "paid");
+        Some(answer).filter(|it| !it["id"].is_null())
+    })
+}
+
 fn text(value: &Value) -> &str {
     value.as_str().unwrap()
 }
@@ -190,8 +211,7 @@ fn a_request_is_paid_once_and_what_is_wrong_or_comes_twice_goes_back_though_the_
 
     let wrong = rig.pay_bob(0, 99, reference(&request));
     let paid = rig.pay_request(&request, "").json();
-    let outcome = rig.request(&format!("{order} --wait")).json();
-    assert_eq!((text(&outcome["state"]), &outcome["id"]), ("paid", &paid["id"]));
+    assert_eq!(named(|| rig.request(&format!("{order} --wait")).json())["id"], paid["id"]);
     assert_eq!(rig.pay_request(&request, "").json()["id"], paid["id"]);
 
     let twice: Vec<_> = (1..6).map(|at| rig.pay_bob(100 * at, 100, reference(&request))).collect();
@@ -557,7 +577,7 @@ fn a_sale_that_was_refunded_before_the_till_heard_of_it_shows_that_after_a_resto
     rig.assert_paid_back(&[(&unheard, 100)]);
     rig.restore_bob();
     assert_eq!(
-        eventually("it says so", || Some(rig.answer("cake")).filter(|it| it["returned"] == 100))["id"],
+        eventually("it says so", || Some(rig.outcome_of("cake")).filter(|it| it["returned"] == 100))["id"],
         unheard
     );
 }
@@ -614,7 +634,7 @@ fn a_payment_is_refunded_by_hand_while_there_is_no_quorum() {
     eventually("it is signed", || refund(&rig, 2).stdout.contains("timed_out").then_some(()));
     rig.restart(Role::Validator, 0..2);
     rig.wait_ready();
-    assert_eq!(rig.answer("tea")["state"], "paid");
+    assert_eq!(rig.outcome_of("tea")["state"], "paid");
     assert_eq!(refund(&rig, 100).json()["number"], 1);
     rig.assert_paid_back(&[(&again, 100)]);
 }
@@ -693,7 +713,7 @@ fn no_outcome_changes_when_a_backup_is_put_back() {
 
     rig.restore_bob();
     // Until one of the cake's two payments has gone back, another till could keep either.
-    let [tea, cake] = ["tea", "cake"].map(|it| rig.answer(it));
+    let (tea, cake) = (rig.answer("tea"), rig.outcome_of("cake"));
     assert_eq!((text(&tea["id"]), text(&cake["state"])), (&*sales[0], "paid"));
     assert!(cake["id"].is_null() || cake["id"] == sales[1], "{cake}");
     let _till = rig.till();
@@ -743,7 +763,7 @@ fn of_two_right_payments_one_is_kept_though_a_snapshot_hears_them_in_the_other_o
     rig.wallet("bob", "accept second --timeout-s 0");
     rig.restart(Role::Archive, 0..3);
     rig.wallet("bob", "watch --count 2");
-    eventually("it names the one that stays", || (rig.answer("tea")["id"] == first).then_some(()));
+    eventually("it names the one that stays", || (rig.outcome_of("tea")["id"] == first).then_some(()));
     rig.wallet("bob", "restore");
     rig.assert_paid_back(&[(text(&second["id"]), 100)]);
 }
@@ -806,7 +826,7 @@ fn two_hundred_terminals_share_an_account_and_each_sale_is_one_payment() {
         let line =
             format!("request --dir . --name counter-{number} --amount 5 --reference sale-{number} --json");
         let id = rig.pay_bob(5 * number, 5, reference(&rig.run(&line).json()));
-        assert_eq!(rig.run(&format!("{line} --wait")).json()["id"], id);
+        assert_eq!(named(|| rig.run(&format!("{line} --wait")).json())["id"], id);
     };
     std::thread::scope(|scope| {
         (0..4).for_each(|first| _ = scope.spawn(move || (first..TERMINALS).step_by(4).for_each(sell)));

@@ -67,9 +67,20 @@ impl Rig {
 
     /// Posts a payment again for as long as the gateway says that a retry may help, and not that its range is taken.
     pub fn submit(&self, gateway: usize, payment: &Payment) -> Result<Confirmation, Problem> {
+        self.submit_unless(gateway, payment, |_| false)
+    }
+
+    /// The same, but it also stops at a refusal that `is_enough`.
+    pub fn submit_unless(
+        &self,
+        gateway: usize,
+        payment: &Payment,
+        is_enough: impl Fn(&Problem) -> bool,
+    ) -> Result<Confirmation, Problem> {
         eventually("the gateway has a final answer", || {
-            Some(self.runtime.block_on(self.post(gateway, payment)))
-                .filter(|it| !matches!(it, Err(why) if why.retry && why.code != "overlaps"))
+            Some(self.runtime.block_on(self.post(gateway, payment))).filter(
+                |it| !matches!(it, Err(why) if why.retry && why.code != "overlaps" && !is_enough(why)),
+            )
         })
     }
 
