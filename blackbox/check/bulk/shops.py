@@ -94,7 +94,7 @@ def each_till_shows_each_payment_once_with_its_terms(h: Bulk) -> Iterator[str]:
         yield from (f"{name} shows other terms for {it['id']}" for it in false)
 
 
-def outcomes(h: Bulk) -> list[tuple[tuple[str, bytes], tuple[str, str]]]:
+def outcomes(h: Bulk) -> list[tuple[tuple[str, bytes], tuple[str, Any]]]:
     """All that the shops said of requests, in order: the payee and reference, and the state and the payment."""
     lines = (line for it in _commands(h) if it.get("request") for line in it["lines"] if "state" in line and h.log)
     return [((line["payee"], line["reference"].encode()), (line["state"], line["id"])) for line in lines]
