@@ -1,11 +1,11 @@
 //! A payment to an account that is not open goes back or is that account's, and never both.
 
 use proptest::prelude::*;
-use tallyline_bank::books::{Movement, OPENING};
+use tallyline_bank::books::{Fact, Movement, OPENING};
 use tallyline_bank::teller::{Change, Phase, Refused, Request, State};
-use tallyline_protocol::{Account, Amount, BankIndex, PayBack, PaymentId, Terms, Timestamp};
+use tallyline_protocol::{Account, Amount, BankIndex, PayBack, PaymentId, Reference, Terms, Timestamp};
 
-use crate::world::{CAROL, NOBODY, Process, World, deposit};
+use crate::world::{CAROL, NOBODY, Process, World, deposit, entry};
 
 fn original_of(terms: &Terms) -> Option<PaymentId> {
     PayBack::from_reference(&terms.reference).map(|it| it.original)
@@ -427,5 +427,54 @@ proptest! {
             let is_credited = last.teller.books.is_credited(&world.sample.account(wallet).key, issued_at, &id).unwrap();
             prop_assert_eq!(is_credited, pay_backs == 0);
         }
+    }
+}
+
+/// An earlier release has made a `went-back:` deposit to Carol, which this one cannot make. A process then starts on its disks.
+fn after_an_old_went_back_deposit(world: &mut World, disks: &Process, id: PaymentId, amount: u64) -> Process {
+    let last = *world.log.iter().filter(|it| it.payer.is_treasury()).max_by_key(|it| it.offset).unwrap();
+    let (offset, payee) = (last.range().end, world.sample.account(CAROL));
+    let reference = Reference::new(format!("went-back:{id}").as_bytes()).unwrap();
+    let terms = Terms { offset, known: offset, payee, amount: Amount(amount), reference, ..last };
+    world.log.push(terms);
+    let mut disks = disks.clone();
+    disks.teller.handle_fact(world.now, Fact::Confirmed(entry(&world.sample, &terms))).unwrap();
+    world.start(Some(&disks))
+}
+
+/// `d` is the old deposit, `p` the payment turning up, and `b` its pay-back turning up.
+#[test]
+fn a_lost_payment_that_went_back_funds_just_its_pay_back_whatever_turns_up_and_when() {
+    for steps in ["d", "dp", "db", "pd", "bd", "dpb", "dbp", "pdb", "pbd", "bdp", "bpd"] {
+        let mut world = World::new();
+        let mut bank = world.start(None);
+        let paid @ (_, id) = world.pay(1, CAROL, 400);
+        let payment = *world.log.last().unwrap();
+        world.run(&mut bank, 2);
+        let pay_back = *world.log.iter().find(|it| is_pay_back(it)).unwrap();
+        world.order(&mut bank, CAROL, Request::OPEN).unwrap();
+        world.pay(1, CAROL, 30);
+        world.log.retain(|it| *it != payment);
+        let mut bank = world.start_after_an_old_skip(None, 1);
+        for request in [Request::OPEN, deposit("first", 1000)] {
+            world.order(&mut bank, CAROL, request).unwrap();
+        }
+        for step in steps.chars() {
+            let found = Fact::Confirmed(entry(&world.sample, if step == 'p' { &payment } else { &pay_back }));
+            match step {
+                'd' => bank = after_an_old_went_back_deposit(&mut world, &bank, id, 400),
+                _ => _ = bank.teller.handle_fact(world.now, found).unwrap(),
+            }
+        }
+        assert_eq!(world.order(&mut bank, CAROL, deposit(&id.to_string(), 400)), Err(Refused::PaidBack));
+        let standing = world.standing(&bank, CAROL);
+        let held = if steps.contains('b') { 30 } else { 430 };
+        assert_eq!((standing.limit().0, standing.balance(), standing.held), (1430, 1000, held), "{steps}");
+        assert_eq!((standing.deposited, standing.received), (1000, 430), "{steps}");
+        let floor = if steps.find('b').is_some_and(|at| Some(at) < steps.find('d')) { 0 } else { 400 };
+        assert_eq!(standing.floor.0, floor, "{steps}");
+        let all = Request::Move(Movement::Withdrawal, "all".to_owned(), Amount(1000));
+        assert_eq!(world.order(&mut bank, CAROL, all), Ok(()), "{steps}");
+        assert!(!is_carols(&world, &bank, paid));
     }
 }
