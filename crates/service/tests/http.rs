@@ -363,3 +363,33 @@ async fn a_node_is_unready_while_its_certificate_has_expired_and_serves_a_renewe
     tokio::time::timeout(Duration::from_secs(60), renewed).await.unwrap();
     assert!(shows("certificate_expiry_seconds 4102444800").await);
 }
+
+#[tokio::test]
+async fn a_renewed_certificate_is_served_only_once_it_is_valid() {
+    let (folder, monitor) = (tempfile::tempdir().unwrap(), Monitor::new());
+    let files = TlsFiles { certificate: folder.path().join("cert.pem"), key: folder.path().join("key.pem") };
+    let issue = |valid_from: Duration, year| {
+        let (mut draft, key) = (rcgen::CertificateParams::default(), rcgen::KeyPair::generate().unwrap());
+        draft.not_before = rcgen::date_time_ymd(1970, 1, 1) + valid_from;
+        draft.not_after = rcgen::date_time_ymd(year, 1, 1);
+        write_atomic(&files.certificate, draft.self_signed(&key).unwrap().pem()).unwrap();
+        write_private(&files.key, key.serialize_pem()).unwrap();
+    };
+    let now = || std::time::UNIX_EPOCH.elapsed().unwrap();
+    issue(Duration::ZERO, 2099);
+    let url =
+        start(HttpConfig { tls: Some(files.clone()), ..config() }, &monitor).await.replace("http", "https");
+    let valid_from = Duration::from_secs(now().as_secs() + 5);
+    issue(valid_from, 2100);
+
+    let client = Client::builder().no_proxy().tls_danger_accept_invalid_certs(true);
+    let client = client.pool_max_idle_per_host(0).build().unwrap();
+    let metrics = async || client.get(format!("{url}/metrics")).send().await.unwrap().text().await.unwrap();
+    let renewed = async {
+        while !metrics().await.contains("certificate_expiry_seconds 4102444800") {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), renewed).await.unwrap();
+    assert!(now() >= valid_from, "it was served before any client would accept it");
+}

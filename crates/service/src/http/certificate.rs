@@ -30,6 +30,7 @@ pub(crate) struct Expiry(pub UnixTime);
 
 struct Served {
     acceptor: TlsAcceptor,
+    valid_from: Option<UnixTime>,
     expiry: Expiry,
 }
 
@@ -54,8 +55,9 @@ impl Certificate {
     }
 
     /// Serves each new pair of files. One that cannot be used, as when only the first of the two has been written, changes nothing.
+    /// It is tried again at each reading, since a certificate that is not valid yet will become so.
     pub async fn follow_renewals(&self) -> Infallible {
-        let mut last_seen = None;
+        let (mut in_use, mut last_error) = (None, None);
         loop {
             tokio::time::sleep(REREAD).await;
             let files = self.files.clone();
@@ -63,20 +65,30 @@ impl Certificate {
             else {
                 continue;
             };
-            if last_seen.as_ref() != Some(&seen)
-                && let Err(error) =
-                    last_seen.insert(seen).as_ref().map_err(Clone::clone).and_then(|it| self.renew(it))
+            let renewed = seen.and_then(|pair| {
+                if in_use.as_ref() != Some(&pair) {
+                    self.renew(&pair)?;
+                    in_use = Some(pair);
+                }
+                Ok(())
+            });
+            if let Err(error) = &renewed
+                && last_error.as_ref() != Some(error)
             {
                 tracing::warn!(
                     error,
                     "the certificate's files cannot be used, so the earlier one is still served"
                 );
             }
+            last_error = renewed.err();
         }
     }
 
     fn renew(&self, pair: &Pair) -> Result<(), String> {
         let new = pair.parse(&self.files).map_err(|error| error.to_string())?;
+        if Some(UnixTime::now()) < new.valid_from {
+            return Err(ConfigError::new(&self.files.certificate, "it is not valid yet").to_string());
+        }
         let mut served = self.served.lock();
         if new.expiry.has_passed() && !served.expiry.has_passed() {
             return Err(ConfigError::new(&self.files.certificate, "it has expired").to_string());
@@ -91,17 +103,19 @@ impl Expiry {
     pub fn has_passed(self) -> bool {
         UnixTime::now() > self.0
     }
+}
 
-    /// Asks the verifier that clients use to judge the certificate at the end of time. Its refusal gives the date.
-    fn of(certificate: &CertificateDer) -> Result<Self, rustls::Error> {
-        let (parsed, never) =
-            (ParsedCertificate::try_from(certificate)?, UnixTime::since_unix_epoch(Duration::MAX));
-        match verify_server_cert_signed_by_trust_anchor(&parsed, &RootCertStore::empty(), &[], never, &[]) {
-            Err(rustls::Error::InvalidCertificate(CertificateError::ExpiredContext {
-                not_after, ..
-            })) => Ok(Self(not_after)),
-            verdict => verdict.map(|()| Self(never)),
-        }
+/// Asks the verifier that clients use to judge the certificate at `time`. If it is not valid then, the refusal gives the nearest
+/// time at which it is.
+fn valid_nearest(certificate: &CertificateDer, time: Duration) -> Result<UnixTime, rustls::Error> {
+    let (parsed, time) = (ParsedCertificate::try_from(certificate)?, UnixTime::since_unix_epoch(time));
+    match verify_server_cert_signed_by_trust_anchor(&parsed, &RootCertStore::empty(), &[], time, &[]) {
+        Err(rustls::Error::InvalidCertificate(refusal)) => match refusal {
+            CertificateError::ExpiredContext { not_after, .. } => Ok(not_after),
+            CertificateError::NotValidYetContext { not_before, .. } => Ok(not_before),
+            refusal => Err(refusal.into()),
+        },
+        verdict => verdict.map(|()| time),
     }
 }
 
@@ -120,7 +134,9 @@ impl Pair {
         let key = PrivateKeyDer::from_pem_slice(self.key.as_bytes())
             .map_err(|_| ConfigError::new(&files.key, "not a PEM private key"))?;
         let unusable = |error| ConfigError::new(&files.certificate, error);
-        let expiry = Expiry::of(&chain[0]).map_err(unusable)?;
+        let expiry = Expiry(valid_nearest(&chain[0], Duration::MAX).map_err(unusable)?);
+        // A certificate that is valid from the start of time is refused for another reason: no issuer is trusted here.
+        let valid_from = valid_nearest(&chain[0], Duration::ZERO).ok();
         // Most processors have instructions for SHA-256, and few for the SHA-384 that goes with AES-256. It is a tenth of a handshake.
         let mut provider = rustls::crypto::aws_lc_rs::default_provider();
         provider.cipher_suites.sort_by_key(|it| it.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
@@ -131,6 +147,6 @@ impl Pair {
         config.ignore_client_order = true;
         // The cache holds a few hundred sessions, so a busy server could resume none. Tickets would only cost each client a packet.
         config.send_tls13_tickets = 0;
-        Ok(Served { acceptor: Arc::new(config).into(), expiry })
+        Ok(Served { acceptor: Arc::new(config).into(), valid_from, expiry })
     }
 }
