@@ -46,10 +46,11 @@ def a_posted_receipt_brings_a_lost_payment_back_once(h: History):
     """The steps are: nothing posted, a receipt one vote short, the receipt, and the receipt again.
 
     The bank has lost all record of what it paid back, so it must refuse to answer, and never call the payment credited.
+    Its events must have the payment from the first true receipt on, and only once.
     """
     for event in h.events["brought back"]:
-        seen = [(step["state"] == "confirmed", step["bank"]) for step in event["steps"]]
-        if seen != [(False, 503)] * 2 + [(True, 503)] * 2:
+        seen = [(step["state"] == "confirmed", step["bank"], step["booked"]) for step in event["steps"]]
+        if seen != [(False, 503, [])] * 2 + [(True, 503, [event["amount"]])] * 2:
             yield f"a payment of {event['amount']} went through {event['steps']}"
 
 

@@ -115,12 +115,21 @@ def lose_all_history(rig: Rig) -> None:
     rig.journal.write("rebuilt", nodes=[str(mirrored)], before=before, after=mirrors.standings(rig, mirrored))
     events = _ask("GET", f"{bereft.http}/v1/events", None, token)
     rig.journal.write("bank's horizon", lacks=lost.payment.issued_at, horizon=events.body.get("horizon"))
-    _ask("POST", f"{archive.http}/v1/receipts", {"proof": kept.receipt()})
-    _bring_back(rig, lost, archive, bereft)
+    for _ in range(2):
+        _ask("POST", f"{archive.http}/v1/receipts", {"proof": kept.receipt()})
+    _bring_back(rig, lost, archive, bereft, token)
     rig.journal.write("rebuilt", nodes=[str(mirrored)], before=before, after=mirrors.standings(rig, mirrored))
 
 
-def _bring_back(rig: Rig, lost: Pieces, archive: Node, bank: Node) -> None:
+def _events(bank: Node, token: str) -> list[dict]:
+    """All that the bank tells its core system."""
+    pages = [_ask("GET", f"{bank.http}/v1/events", None, token).body]
+    while pages[-1]["more"]:
+        pages.append(_ask("GET", f"{bank.http}/v1/events?after={pages[-1]['next']}", None, token).body)
+    return [event for page in pages for event in page["events"]]
+
+
+def _bring_back(rig: Rig, lost: Pieces, archive: Node, bank: Node, token: str) -> None:
     payment, steps = lost.payment, []
     for proof in (None, lost.one_vote_short().receipt(), lost.receipt(), lost.receipt()):
         if proof:
@@ -128,5 +137,6 @@ def _bring_back(rig: Rig, lost: Pieces, archive: Node, bank: Node) -> None:
             time.sleep(1)
         status = _ask("POST", f"{archive.http}/v1/payments/lookup", {"payment": encoded(payment)})
         account = _ask("GET", f"{bank.http}/v1/accounts/{payment.payee}")
-        steps.append({"state": status.body.get("state"), "bank": account.status})
+        booked = [int(it["amount"]) for it in _events(bank, token) if it["id"] == payment.id]
+        steps.append({"state": status.body.get("state"), "bank": account.status, "booked": booked})
     rig.journal.write("brought back", amount=payment.amount, steps=steps)

@@ -60,11 +60,23 @@ def an_archive_hides_its_hole(h):
 
 
 def bring_back(h: History) -> list[dict]:
-    steps = [{"state": state, "bank": 503} for state in ["pending"] * 2 + ["confirmed"] * 2]
+    seen = [("pending", 0)] * 2 + [("confirmed", 1)] * 2
+    steps = [{"state": state, "bank": 503, "booked": [7] * n} for state, n in seen]
     return passing(h, BACK, "brought back", amount=7, steps=steps)["steps"]
 
 
 @caught_by(BACK := "a_posted_receipt_brings_a_lost_payment_back_once")
+def a_receipt_posted_twice_is_counted_twice(h):
+    bring_back(h)[3]["booked"].append(7)
+
+
+@caught_by(BACK)
+def a_receipt_never_reaches_the_bank(h):
+    for step in bring_back(h):
+        step["booked"] = []
+
+
+@caught_by(BACK)
 def a_receipt_posted_twice_is_forgotten(h):
     bring_back(h)[3]["state"] = "pending"
 
