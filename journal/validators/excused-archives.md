@@ -48,6 +48,33 @@ A restart of the witness while its validator is down, and a pause of both, are o
   An archive that lies can bring that about, by answering until the power cut and not after it.
 - **A fork,** if the copies excuse an archive, that archive alone ends up with a newer seal, and it is out of reach at the restore.
 
+## The simulator met the wait
+
+Of 500 fresh seeds with wallets, four ended with "validator N has not come back". In each, the third archive never runs, and a validator and its witness stop together in the network's first second.
+The traces show that the newest entry excused nobody, that both live archives answered after the restart, and that the dead one alone was awaited.
+
+| Seed | Validator | Began to sign | Both stopped | Its questions before that |
+|---|---|---|---|---|
+| 500284 | 2 | 153 ms | 532 ms | One, when no archive had a seal of the new log |
+| 500296 | 3 | 274 ms | 668 ms | Four, and never more than one archive had a seal |
+| 500381 | 5 | 133 ms | 510 ms | One, when no archive had a seal |
+| 500402 | 0 | 331 ms | 573 ms | One, when no archive had a seal |
+
+Seed 500381 failed with a bank too, and 500284 and 500402 with a plot, after the same early power cuts.
+
+So no majority had been seen in step, and this is the wait above: the archive died before the validator signed. The real validator, which asks once a second, would wait too.
+The simulator was wrong to demand a return with nobody acting. The product is unchanged.
+
+The simulator's operator now vouches for the disks, as the manual says, once the network has healed. It does so only for an honest validator that awaits nothing but an archive which never ran, and that has never
+signed an entry after a second round of questions in which a majority showed a seal. That is counted apart from `Attendance`, so a validator that fails to excuse, or forgets its excuse, gets no help.
+The judge is unchanged: the validator must still come back, and must not fork. With a planted bug that writes no excuse, 11 of the first 100 seeds fail.
+
+| Option | Why not |
+|---|---|
+| Wake the simulated validator every 100 ms to ask. It now asks only when something else wakes it. | It already asks more often than the real one. That might hide three of the seeds, but not 500296. |
+| Count an empty archive as in step with a young log | It shortens the window and cannot close it, and it excuses on the word of archives that have never shown that they follow. |
+| Begin the faults later, or drop such a validator from the judge | The first loses every fault at a first start. The second stops checking that it recovers, and three or seven of nine validators waited in two of these seeds. |
+
 ## Attempts to remove the wait
 
 | Go on without the missing archive if | Why not |

@@ -141,6 +141,19 @@ fn every_payment_ends_and_no_money_is_made_or_stuck() {
     }
 }
 
+/// When the seeds were chosen, one archive never ran, and a validator and its witness lost power in their first second.
+#[test]
+fn a_validator_that_had_no_time_to_excuse_a_dead_archive_comes_back_on_its_operators_word() {
+    let scenarios = [500_284, 500_296, 500_381, 500_402]
+        .map(|seed| Scenario::with_wallets(seed, None))
+        .into_iter()
+        .chain([500_284, 500_402].map(|seed| Scenario::with_a_plot(seed, None)))
+        .chain([Scenario::with_a_bank(500_381, None)]);
+    let runs: Vec<_> =
+        scenarios.map(|it| run(it, false).unwrap_or_else(|violation| panic!("{violation}"))).collect();
+    assert!(runs.iter().any(|run| run.counts.contains_key("starts on the operator's word")));
+}
+
 /// Without later rounds, about one of these seeds in twelve strands money.
 #[test]
 fn devices_that_split_the_vote_with_no_fault_strand_nothing() {

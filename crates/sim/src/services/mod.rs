@@ -27,6 +27,8 @@ pub(crate) struct Services {
     pub newest_seals: BTreeMap<(usize, ValidatorIndex), Seal>,
     /// The archives that a validator has found out of reach while it was signing.
     pub once_missed: BTreeSet<(usize, ValidatorIndex)>,
+    /// The validators that have signed an entry which was bound to excuse any archive that has never run.
+    pub had_time_to_excuse: BTreeSet<ValidatorIndex>,
     /// Every payment of a holder and every honest vote on it, from the moment of signing. The lying validators' votes are here
     /// too, both ways in each round, and in no log.
     pub overheard: Ledger,
@@ -49,6 +51,7 @@ impl Services {
             expiries: BTreeMap::new(),
             newest_seals: BTreeMap::new(),
             once_missed: BTreeSet::new(),
+            had_time_to_excuse: BTreeSet::new(),
             overheard: ledger(),
             books: scenario.holders.iter().map(|holder| (holder.account, Books::default())).collect(),
         }
