@@ -68,11 +68,8 @@ impl Rig {
         })
     }
 
-    /// While most archives are down, it is what the books have so far, with a horizon.
     pub fn account(&self, account: Account) -> AccountState {
-        let read = self.as_operator(account.bank.as_usize(), Method::GET, &format!("accounts/{account}"));
-        let current = self.runtime.block_on(async { call(read, PATIENCE).await });
-        current.unwrap_or_else(|_| self.order(Method::GET, account, "?fresh=false", json!({})).unwrap())
+        self.order(Method::GET, account, "", json!({})).unwrap()
     }
 }
 

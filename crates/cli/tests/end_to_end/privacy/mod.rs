@@ -10,6 +10,7 @@ use reqwest::Method;
 use serde_json::{Value, json};
 use tallyline_devnet::{NodeId, Plan, Role};
 use tallyline_protocol::{Account, BundleRoot, Payment, PaymentId, ProofFile, SecretKey};
+use tallyline_service::api::bank::AccountState;
 use tallyline_wallet::Wallet;
 
 use crate::program::{Background, PATIENCE, Ran, command, eventually, finish};
@@ -115,8 +116,12 @@ impl Scene {
     }
 
     fn order(&self, account: Account, path: &str, body: Value) {
+        self.order_over(&self.rig.account(account), account, path, body);
+    }
+
+    fn order_over(&self, state: &AccountState, account: Account, path: &str, body: Value) {
         let (bank, path) = (account.bank.as_usize(), format!("/v1/accounts/{account}{path}"));
-        let path = format!("{path}?replaces={}", self.rig.account(account).generation);
+        let path = format!("{path}?replaces={}", state.generation);
         let token = self.rig.devnet.operator_token(bank).unwrap();
         let answer = self.ask(Role::Bank.node(bank), Method::PUT, &path, Some(token.trim()), Some(&body));
         assert_eq!(answer.status, 200, "{}", answer.json());
@@ -282,8 +287,10 @@ fn ends_with_no_archive(scene: &mut Scene, change: impl FnOnce(&mut Scene)) -> b
     scene.rig.runtime.block_on(async { tokio::time::timeout(promised, stream.bytes()).await }).is_ok()
 }
 
+/// The archives are down, so the bank can show only what its books have so far.
 fn give_bob_a_new_key(scene: &mut Scene) {
-    scene.order(scene.bob, "/signer", json!({"key": SecretKey::generate().public()}));
+    let state = scene.rig.order(Method::GET, scene.bob, "?fresh=false", json!({})).unwrap();
+    scene.order_over(&state, scene.bob, "/signer", json!({"key": SecretKey::generate().public()}));
 }
 
 #[test]
