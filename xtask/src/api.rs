@@ -29,7 +29,8 @@ pub fn test() -> Result<()> {
         let http = node.and_then(|node| node["http"].as_str()).context("the devnet lacks a node")?;
         let mut check = Command::new(&schemathesis);
         check.arg("--config-file").arg(root().join("xtask/schemathesis.toml"));
-        check.args(["run", "--checks", "all", &format!("{http}/openapi.json")]).current_dir(dir);
+        // Every check is on by default. Naming them here would override the config file's exceptions.
+        check.args(["run", &format!("{http}/openapi.json")]).current_dir(dir);
         check.env("OPERATOR_TOKEN", fs::read_to_string(dir.join("keys/bank-0.token"))?.trim());
         for (variable, field) in [("PAYMENT_ID", "id"), ("PAYER", "payer"), ("PAYEE", "payee")] {
             check.env(variable, paid[field].as_str().context("the payment's report lacks a field")?);
