@@ -40,7 +40,7 @@ or whose last vote a liar keeps out of its log. The bank credits it when it come
 
 **The problem.** I had made the poll the default, and left the clients as they were. So a wallet that needed a new allowance waited for a roll call in the middle of paying, and each till caused one every minute.
 With `--real-clients` on 32 cores, one payment in ten needed one. It took 103 to 126 ms at the median with 6 validators, and 200 to 225 ms with 150, where other payments took 23 ms. The p99 of all payments rose from about 40 ms to about 190 ms.
-I have counted the polls since the change, and have not timed it again. An allowance is signed, and is safe however old it is. Only a balance, or a reason to refuse, needs the poll.
+[Timed in turn](../measurements/real-clients-ceiling.md#without-the-poll-for-an-allowance), the payer's p99 fell from about 190 ms to 36. An allowance is signed, and is safe however old it is. Only a balance, or a reason to refuse, needs the poll.
 
 | Option | Verdict |
 |---|---|

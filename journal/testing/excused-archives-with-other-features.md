@@ -63,3 +63,5 @@ So were a listener on `[::]`, mapped addresses, and a client that forges `X-Forw
 | The black box's receipt that is posted twice | Weaker. Its bank now refuses every read, so it no longer shows that the payment counts once. |
 | `Rig::account` of the end-to-end tests | Weaker. It reads with `?fresh=false` after any failure, so only the tests that ask for no horizon would see a bank that refuses reads. |
 | The rehearsal's lost history | Weaker. It loses one of the bank's disks and not both, so nothing rehearses adding an upgraded bank anew. |
+
+The fault scripts and the recorder needed changes for `replaces` and the other new interfaces. [A patch](adapted-fault-scripts.patch) keeps them all.
