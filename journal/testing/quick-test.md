@@ -13,3 +13,5 @@ On two cores of a crowded machine, once compiled, it took 116 s: 96 for the rule
 It leaves out the tests inside source files, and everything that needs Node or Python.
 
 The full test now runs one lane for each six cores, since four lanes of real networks on two cores only made time-outs. A failed run ends with the lines in which any of the four runners names a failed test.
+
+Building the demo from nothing in the `dev` profile took 41 CPU-minutes beside other work, and a release build of every program 48. So the profile saves little by itself: the gain is what the demo and the test share.
