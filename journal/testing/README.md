@@ -72,6 +72,7 @@ These entries record what was tried against the system, and what that found. [Th
 - [Every promise against a record of requests](record-at-52014893.md), at `52014893`: seven finds, and no loss.
 - [Every promise against a record of requests](record-at-d0e2f22f.md), at `d0e2f22f`: one find, and no loss.
 - [The promises against a record with dead archives](record-at-9248b818.md), at `9248b818`: exact books, nine finds, and no judgement of time.
+- [The record and the fault scripts after the last fixes](record-at-cbe6ef05.md), at `cbe6ef05`: exact books, two wrong events, and which changed tests are weaker.
 - [Features together](features-together.md): five stories at once, through an upgrade, new keys and cuts.
 - [Two tests that failed once, and one that was weak](two-failures-and-a-weak-test.md): a page held in memory, a cut-off under load, and the answer to validators during a rebuild.
 - [Excused archives with the other features](excused-archives-with-other-features.md): a successor that was never ready, and a verdict on the changed fault tests.
