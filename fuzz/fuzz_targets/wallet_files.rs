@@ -30,7 +30,8 @@ async fn check_wallet() -> Result<(), Error> {
 
 async fn check_till(patience: Duration) -> Result<(), Error> {
     let bob = Wallet::account_in(DEVNET.wallet("bob"))?;
-    let mut till = Till::open(DEVNET.wallet("till"), DEVNET.network().clone(), bob, tallyline_wallet::Mark::START)?;
+    let mut till =
+        Till::open(DEVNET.wallet("till"), DEVNET.network().clone(), bob, tallyline_wallet::Mark::START)?;
     for amount in PAID {
         let Ok(Ok(taking)) = timeout(patience, till.next()).await else { break };
         assert_eq!(taking.paid.receipt.payment().terms.amount, Amount(amount));
