@@ -13,8 +13,10 @@ use tallyline_protocol::{PaymentId, ServiceInfo, Timestamp};
 use tallyline_service::api::archive::MAX_CURSOR_BYTES;
 use tallyline_service::api::delivery::{MAX_WANTED, PATIENCE};
 use tallyline_service::{Clock, SystemClock};
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use crate::handing_in;
 use crate::intake::{Conversation, Intake};
 use crate::metrics::Counted;
 use crate::shelf::RECENT;
@@ -42,18 +44,23 @@ struct Following<'a> {
     cursor: String,
     /// The payments that were missing when they were named, and when each list's are fetched.
     waiting: VecDeque<(Instant, Vec<PaymentId>)>,
+    /// When the archive last had nothing more to name.
+    listed: watch::Sender<Instant>,
 }
 
 pub(crate) async fn follow(intake: Intake, archive: ServiceInfo, rank: u32) {
     let (head_start, (cursor, waiting)) =
         (HEAD_START + STAGGER * MOST_STAGGERS.min(rank), Default::default());
-    intake.keep_linked(&archive, Following { intake: &intake, rank, head_start, cursor, waiting }).await;
+    let (listed, changes) = watch::channel(Instant::now());
+    let following = Following { intake: &intake, rank, head_start, cursor, waiting, listed };
+    tokio::join!(intake.keep_linked(&archive, following), handing_in::run(&intake, &archive, rank, changes));
 }
 
 impl Conversation for Following<'_> {
     async fn hold(&mut self, mut link: (Receiver, Sender)) -> Result<Infallible, Error> {
         let (Intake { metrics, .. }, mut heard) = (self.intake, None);
         loop {
+            let asked_at = Instant::now();
             let question =
                 ToArchive::Confirmed { cursor: self.cursor.clone(), since: SystemClock.now() - RECENT };
             let FromArchive::Confirmed { ids, issued_at, cursor, more } = ask(&mut link, &question).await?
@@ -67,10 +74,12 @@ impl Conversation for Following<'_> {
                 sleep(self.head_start).await;
             }
             let due = self.waiting.partition_point(|(due, _)| *due <= Instant::now());
-            self.fetch(&mut link, self.waiting.range(..due).flat_map(|(_, ids)| ids).copied().collect())
-                .await?;
+            let mut ids = Vec::from_iter(self.waiting.range(..due).flat_map(|(_, ids)| ids).copied());
+            self.fetch(&mut link, ids.clone()).await?;
+            self.intake.shelf.handle_named(self.rank, &mut ids);
             self.waiting.drain(..due);
             if !more {
+                self.listed.send_replace(asked_at);
                 sleep(POLL).await;
             }
         }
@@ -80,7 +89,7 @@ impl Conversation for Following<'_> {
 impl Following<'_> {
     fn handle_list(&mut self, mut ids: Vec<PaymentId>, issued_at: Timestamp) {
         let Intake { shelf, skips, .. } = self.intake;
-        ids.retain(|id| !shelf.holds(id));
+        shelf.handle_named(self.rank, &mut ids);
         let is_skipped = ids.len() > FEW && self.may_have_forgotten(issued_at);
         if skips.lock().handle_list(Instant::now(), self.rank, is_skipped) {
             shelf.leave_gap();
@@ -135,6 +144,8 @@ mod tests {
     use std::sync::Arc;
 
     use tallyline_protocol::sample::Sample;
+    use tallyline_service::Passes;
+    use tallyline_service::api::client;
     use tallyline_service::api::delivery::{Audience, Threads};
 
     use super::*;
@@ -150,10 +161,11 @@ mod tests {
             let (shelf, network) = (Arc::new(Shelf::new(1 << 20)), sample.network.clone().into());
             let mut reading =
                 shelf.read(Audience::Account(sample.account(1)), None, Carries::Proofs, Instant::now());
-            let intake =
-                Intake::new(network, sample.wallet(0), shelf, Metrics::new().into(), Threads::Blocking);
+            let (metrics, calling) = (Metrics::new().into(), (client::new().unwrap(), Passes::NONE));
+            let intake = Intake::new(network, sample.wallet(0), calling, shelf, metrics, Threads::Blocking);
+            let listed = watch::Sender::new(Instant::now());
             let (head_start, cursor, waiting) = Default::default();
-            let mut following = Following { intake: &intake, rank: 0, head_start, cursor, waiting };
+            let mut following = Following { intake: &intake, rank: 0, head_start, cursor, waiting, listed };
             following.handle_list(vec![PaymentId([1; 32]); count], SystemClock.now() - age);
             assert_eq!((!following.waiting.is_empty(), reading.page(None).0.gap), (is_fetched, !is_fetched));
         }

@@ -8,7 +8,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tallyline_link::{Backoff, Error, Receiver, Sender, connect};
 use tallyline_protocol::{KnownCertificates, Network, Parcel, ParcelError, SecretKey, ServiceInfo};
 use tallyline_service::api::delivery::{BATCHED_AT_ONCE, Batches, MAX_PAGE_BYTES, Threads};
-use tallyline_service::{Clock, SystemClock};
+use tallyline_service::{Clock, Passes, SystemClock};
 
 use crate::metrics::Metrics;
 use crate::shelf::Shelf;
@@ -24,6 +24,8 @@ pub(crate) struct Intake {
     pub skips: Arc<parking_lot::Mutex<Skips>>,
     shelving: Arc<Shelving>,
     pub identity: SecretKey,
+    pub http: reqwest::Client,
+    pub passes: Passes,
     pub shelf: Arc<Shelf>,
     pub metrics: Arc<Metrics>,
 }
@@ -37,6 +39,7 @@ impl Intake {
     pub fn new(
         network: Arc<Network>,
         identity: SecretKey,
+        (http, passes): (reqwest::Client, Passes),
         shelf: Arc<Shelf>,
         metrics: Arc<Metrics>,
         threads: Threads,
@@ -57,7 +60,7 @@ impl Intake {
             parcels.into_iter().zip(known.verify_each(&network, &lists)).map(shelve).collect()
         });
         let skips = Arc::new(Skips::new(Instant::now()).into());
-        Self { fetching: Arc::default(), skips, shelving, identity, shelf, metrics }
+        Self { fetching: Arc::default(), skips, shelving, identity, http, passes, shelf, metrics }
     }
 
     /// Holds the conversation on one link after another.

@@ -1,7 +1,8 @@
 //! A delivery node: it hears every bundle's receipts once, and cuts them up for tens of thousands of tills and banks.
 //!
 //! Gateways send it each bundle as they confirm it. Archives name every confirmed payment, and the node fetches from them
-//! whatever no gateway has brought. It verifies all of that, and keeps the last minute in memory.
+//! whatever no gateway has brought. It verifies all of that, and keeps the last minute in memory. In turn it hands in
+//! to each archive whatever that has not named.
 //!
 //! Every node hears everything, so any node can serve any account. Clients spread themselves over the nodes by a hash of their
 //! account, and each node does the `hedging` for others that are late. A node is trusted with nothing and stores nothing: clients verify each receipt, and check at the archives that
@@ -10,6 +11,7 @@
 mod archives;
 mod config;
 mod gateways;
+mod handing_in;
 mod hedging;
 mod http;
 mod intake;
@@ -72,10 +74,14 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
 
     let shelf = Arc::new(Shelf::new(config.memory_mib.get().saturating_mul(1 << 20)));
     let metrics = Arc::new(Metrics::new());
-    let intake =
-        |threads| Intake::new(network.clone(), identity.clone(), shelf.clone(), metrics.clone(), threads);
+    let (amendments, http) = (Amendments::new(network.clone()), client::new()?);
+    let passes = Passes::of_member(network.clone(), identity.clone()).shunning_removed(amendments.clone());
+    let intake = |threads| {
+        let calling = (http.clone(), passes.clone());
+        Intake::new(network.clone(), identity.clone(), calling, shelf.clone(), metrics.clone(), threads)
+    };
     // Hearing has threads of its own. Behind thousands of streams it would miss bundles, and fetching those costs far more.
-    let (mut running, amendments) = (Vec::new(), Amendments::new(network.clone()));
+    let mut running = Vec::new();
     let mut own_thread = |name| {
         OwnThread::start(name, &mut Builder::new_current_thread())
             .map(|it| running.push_mut(it).handle().clone())
@@ -84,11 +90,10 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
         (0..(threads() - 1).clamp(1, MAX_HEARING_THREADS).min(network.file().gateways.len()).max(1))
             .map(|_| Ok((own_thread("hear")?, intake(Threads::Own))))
             .collect::<std::io::Result<_>>()?;
-    let (upkeep, intake, http) = (own_thread("upkeep")?, intake(Threads::Blocking), client::new()?);
+    let (upkeep, intake) = (own_thread("upkeep")?, intake(Threads::Blocking));
     upkeep.spawn(sources::follow(amendments.clone(), hearing, intake.clone()));
     upkeep.spawn(keep_up(intake, Handle::current()));
     let peers = hedging::peers(&network, &identity);
-    let passes = Passes::of_member(network.clone(), identity).shunning_removed(amendments.clone());
     upkeep.spawn(hedging::run(
         network.clone(),
         peers.clone(),

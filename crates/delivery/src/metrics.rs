@@ -21,6 +21,7 @@ pub(crate) struct Metrics {
     pub streams: Gauge,
     pub from_gateways: Counter,
     pub from_archives: Counter,
+    pub handed_in: Counter,
     pub false_parcels: Counter,
     pub receipts_sent: Counter,
     pub receipts_hedged: Counter,
@@ -52,6 +53,8 @@ impl Metrics {
             from_gateways: monitor.counter("delivery_from_gateways", "Payments that a gateway brought first"),
             from_archives: monitor
                 .counter("delivery_from_archives", "Payments that had to be fetched from an archive"),
+            handed_in: monitor
+                .counter("delivery_handed_in", "Payments handed in to an archive that had not named them"),
             false_parcels: monitor.counter(
                 "delivery_false_parcels",
                 "Times that a gateway or an archive sent what did not verify",

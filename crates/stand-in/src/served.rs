@@ -1,14 +1,16 @@
 //! Scripted validators on real links.
 
 use std::collections::{HashMap, VecDeque};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use tallyline_link::{Link, Listener, Result};
 use tallyline_protocol::sample::{Sample, key};
-use tallyline_protocol::wire::{self, MAX_FRAME_BYTES, Start, ToValidator};
-use tallyline_protocol::{Body, Bundle, BundleRoot, Network, SignedAmendment, Stamp, Timestamp};
+use tallyline_protocol::wire::{self, Answer, FromValidator, MAX_FRAME_BYTES, Start, ToValidator};
+use tallyline_protocol::{
+    Body, Bundle, BundleRoot, Network, Sequence, SignedAmendment, Stamp, Timestamp, Vote,
+};
 use tokio::sync::watch;
 
 use crate::{Signer, Validator};
@@ -57,14 +59,16 @@ pub struct Served {
     validator: Mutex<Validator>,
     bodies: Bodies,
     is_away: AtomicBool,
+    /// Signs the votes that it hides, if it does.
+    hider: OnceLock<Signer>,
     grown: watch::Sender<()>,
 }
 
 impl Served {
     /// One with an empty log.
     pub fn new(signer: Signer, bodies: &Bodies) -> Arc<Self> {
-        let (validator, (is_away, grown)) = (Validator::new(signer).into(), Default::default());
-        Arc::new(Self { validator, bodies: bodies.clone(), is_away, grown })
+        let (validator, (is_away, hider, grown)) = (Validator::new(signer).into(), Default::default());
+        Arc::new(Self { validator, bodies: bodies.clone(), is_away, hider, grown })
     }
 
     /// The validator. Followers do not notice changes until the next seal.
@@ -95,6 +99,11 @@ impl Served {
         self.is_away.store(false, SeqCst);
     }
 
+    /// From now on it gives whoever submits a bundle a yes that its log will never show.
+    pub fn vote_in_secret(&self, signer: Signer) {
+        _ = self.hider.set(signer);
+    }
+
     /// Serves one client until it leaves.
     pub async fn serve(self: Arc<Self>, link: Link) -> Result<()> {
         let (mut requests, mut answers) = link.split();
@@ -108,6 +117,11 @@ impl Served {
                     // An archive that does not name the record it needs gets none.
                     ToValidator::Follow(Start::Before(_)) => continue,
                     ToValidator::GetAmendments(_) => return answers.send(&Vec::<SignedAmendment>::new()).await,
+                    ToValidator::Submit(bundle, _) if let Some(Signer { network, index, key }) = self.hider.get() => {
+                        let seal = (*index, Sequence(u32::MAX.into()), self.lock().time());
+                        let vote = Some(Vote::sign(network, key, seal, &Stamp { bundle, ballot: Default::default() }));
+                        vec![FromValidator::Answer(Answer { bundle, vote, earlier: Vec::new(), refusals: Vec::new() }.into())]
+                    }
                     request => self.lock().answer(request, &mut cursor, |root| self.bodies.0.read().0.get(root).cloned()),
                 },
                 _ = grown.changed(), if cursor.is_some() => Vec::new(),

@@ -20,6 +20,7 @@
 mod accounts;
 mod amendments;
 mod banks;
+mod handed_in;
 mod held;
 mod lines;
 mod logs;
@@ -83,6 +84,7 @@ type Answer<T> = Result<T, Problem>;
         payments::endorsement,
         payments::lookup,
         payments::import,
+        handed_in::take,
         accounts::history,
         accounts::incoming,
         receipts::follow,
@@ -132,6 +134,7 @@ pub(crate) fn routes(
         .route("/v1/payments/{id}/votes", get(payments::votes))
         .route("/v1/payments/{id}/endorsement", get(payments::endorsement))
         .route("/v1/receipts", post(payments::import))
+        .route("/v1/parcels", post(handed_in::take).layer(Extension(handed_in::Desk::default())))
         .route("/v1/accounts/{account}/payments", get(accounts::history))
         .route("/v1/accounts/{account}/incoming", get(accounts::incoming))
         .route("/v1/accounts/{account}/receipts", get(receipts::follow).post(receipts::of_account))

@@ -17,10 +17,11 @@ use crate::refill::answer;
 use crate::rig::{Rig, eventually};
 
 /// None of these says that anything is missing, or has ended.
-const EXEMPT: [&str; 7] = [
+const EXEMPT: [&str; 8] = [
     "get /v1/status",
     "get /v1/accounts/{account}/incoming",
     "post /v1/amendments",
+    "post /v1/parcels",
     "post /v1/payments",
     "post /v1/payments/batch",
     "post /v1/receipts",

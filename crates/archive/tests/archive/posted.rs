@@ -2,9 +2,10 @@
 
 use tallyline_archive::Config;
 use tallyline_link::Listener;
-use tallyline_protocol::wire::{FromArchive, MAX_FRAME_BYTES, ToArchive};
+use tallyline_protocol::wire::{self, FromArchive, MAX_FRAME_BYTES, ToArchive};
 use tallyline_protocol::{
-    Amendment, Endorsement, NodeRole, Part, Payment, ProofFile, Receipt, SecretKey, Stamp, Subject, Timestamp,
+    Amendment, Endorsement, NodeRole, Parcel, Part, Payment, ProofFile, Receipt, ReceiptBatch, SecretKey,
+    Stamp, Subject, Timestamp,
 };
 use tallyline_service::api::archive::{Amended, PaymentStatus, Proof};
 use tallyline_service::api::text::Base64;
@@ -341,4 +342,31 @@ async fn an_archive_on_a_snapshot_waits_for_an_earlier_receipt() {
     let _archive = rig.spawn(0);
     eventually("it is ready", async || ask().await.error_for_status().ok()).await;
     assert_eq!(last_vote(&receipt_at(&rig, 1, &payment, "").await.unwrap()), last_vote(&timely));
+}
+
+#[tokio::test]
+async fn a_parcel_is_taken_only_if_it_holds_and_the_archive_is_level_with_the_logs() {
+    let rig = Rig::silent_with_archives(1).await;
+    let (heartbeats, _archive) = (rig.start_heartbeats(0..6), rig.start(0).await);
+    let hand_in = async |Receipt(Endorsement { payment, parts })| {
+        let parcel = Parcel::new(&ReceiptBatch::of_one(rig.id(&payment), parts).unwrap(), [&payment]);
+        let post = rig.http.post(format!("{}/v1/parcels", rig.committee.url(0)));
+        post.body(wire::encode(&parcel)).send().await.unwrap().status().as_u16()
+    };
+    let taken_up = async |receipt: &Receipt| {
+        eventually("it is level", async || Some(hand_in(receipt.clone()).await).filter(|&it| it != 503)).await
+    };
+    let [first, second] = [77, 78].map(|payer| with_a_hidden_vote(&rig, rig.payment(payer, 1, 0, 1)));
+    let mut forged = first.clone();
+    forged.0.parts[0].votes[4].timestamp.0 += 1;
+    assert_eq!(taken_up(&forged).await, 422);
+    assert!(receipt_at(&rig, 0, first.payment(), "").await.is_none());
+    assert_eq!(taken_up(&first).await, 204);
+    assert!(receipt_at(&rig, 0, first.payment(), "").await.is_some());
+    assert_eq!(taken_up(&forged).await, 204, "the votes of a payment that it has are not looked at");
+
+    heartbeats.abort();
+    eventually("it is behind", async || (hand_in(first.clone()).await == 503).then_some(())).await;
+    assert_eq!(hand_in(second.clone()).await, 503);
+    assert!(receipt_at(&rig, 0, second.payment(), "").await.is_none());
 }

@@ -69,6 +69,11 @@ impl Liar {
         )
     }
 
+    /// From now on gateways get such a vote for each bundle. It takes no part in later rounds.
+    pub fn vote_in_secret(&self) {
+        self.logs.iter().for_each(|log| log.vote_in_secret(self.signer.clone()));
+    }
+
     /// Stamps these roots under one new seal in both logs, and says that it has lost each, which held these ids at this time.
     pub fn lose(&self, losses: &[(BundleRoot, Vec<PaymentId>, Timestamp)]) {
         let now = SystemClock.now();

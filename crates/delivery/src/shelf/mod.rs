@@ -13,14 +13,14 @@ use std::hash::{BuildHasher, Hash};
 use std::ops::Range;
 use std::str::FromStr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use foldhash::quality::RandomState;
 use parking_lot::{Mutex, MutexGuard};
 use tallyline_protocol::{Parcel, PaymentId, VerifiedParcel};
-use tallyline_service::api::delivery::{Audience, FULL_PAGE_BYTES, MAX_WANTED, Page};
+use tallyline_service::api::delivery::{Audience, FULL_PAGE_BYTES, MAX_HANDED_IN, MAX_WANTED, Page};
 use tokio::sync::Notify;
 
 /// A stream with no cursor starts this far back. That covers a client's move from one node to another.
@@ -61,6 +61,8 @@ struct Held {
     heard: Instant,
     parcel: Parcel,
     keys: Vec<(PaymentId, [Option<Audience>; 3])>,
+    /// For each payment, the [`archive_bit`]s of the archives that have named it.
+    named_by: Box<[AtomicU32]>,
 }
 
 /// One payment of a parcel.
@@ -176,8 +178,8 @@ impl Shelf {
             return 0;
         }
         let heard = order.parcels.back().map_or(now, |last| last.heard.max(now));
-        let (held, mut woken) =
-            (Arc::new(Held { first, heard, parcel: Parcel { certificates, payments }, keys }), Vec::new());
+        let (parcel, named_by) = (Parcel { certificates, payments }, keys.iter().map(|_| 0.into()).collect());
+        let (held, mut woken) = (Arc::new(Held { first, heard, parcel, keys, named_by }), Vec::new());
         for (index, (id, _)) in held.keys.iter().enumerate() {
             self.by_id.lock(id).insert(*id, Item(held.clone(), index));
             for audience in held.audiences(index) {
@@ -213,7 +215,7 @@ impl Shelf {
         };
         let is_owed =
             |it: &Listener| owed.iter().any(|owed| it.lead() == Some(owed.lead) && it.draw < owed.share);
-        let end = held.first + held.keys.len() as u64;
+        let end = held.end();
         for till in held.keys.iter().filter_map(|(_, [till, ..])| till.as_ref()) {
             let mut lists = self.lists.lock(till);
             let streams = lists.get_mut(till).into_iter().flat_map(|list| &mut list.streams);
@@ -230,6 +232,39 @@ impl Shelf {
 
     pub fn holds(&self, id: &PaymentId) -> bool {
         self.by_id.lock(id).contains_key(id)
+    }
+
+    /// Notes that the archive of this rank has named these payments, and leaves in `ids` those that are not held.
+    pub fn handle_named(&self, rank: u32, ids: &mut Vec<PaymentId>) {
+        let note =
+            |Item(held, index): &Item| held.named_by[*index].fetch_or(archive_bit(rank), Ordering::Relaxed);
+        ids.retain(|id| self.by_id.lock(id).get(id).map(note).is_none());
+    }
+
+    /// Moves `next` on to the first payment that was heard by then and that this archive has not named. Returns a parcel of it and
+    /// a few more of the kind, and the number after the last of them.
+    pub fn unnamed(&self, rank: u32, next: &mut u64, heard_by: Instant) -> Option<(Parcel, u64)> {
+        loop {
+            let held = {
+                let Order { parcels, .. } = &*self.order.lock();
+                let held = parcels.get(parcels.partition_point(|held| held.end() <= *next));
+                held.filter(|held| held.heard <= heard_by)?.clone()
+            };
+            let is_unnamed =
+                |&index: &usize| held.named_by[index].load(Ordering::Relaxed) & archive_bit(rank) == 0;
+            let rest = next.saturating_sub(held.first) as usize..held.keys.len();
+            let unnamed = Vec::from_iter(rest.filter(is_unnamed).take(MAX_HANDED_IN));
+            let Some(&last) = unnamed.last() else {
+                *next = held.end();
+                continue;
+            };
+            let Parcel { certificates, payments } = &held.parcel;
+            let payments = unnamed.into_iter().map(|index| payments[index].clone()).collect();
+            return Some((
+                Parcel { certificates: certificates.clone(), payments },
+                held.first + last as u64 + 1,
+            ));
+        }
     }
 
     pub fn holdings(&self, now: Instant) -> Holdings {
@@ -317,6 +352,11 @@ impl Shelf {
             list.remove();
         }
     }
+}
+
+/// Beyond 32 archives, some share a bit. One of those that lacks a receipt then copies it from the others.
+fn archive_bit(rank: u32) -> u32 {
+    1u32.rotate_left(rank)
 }
 
 /// Where the first item with this number or a higher one is.
@@ -422,6 +462,11 @@ impl Listener {
 impl Held {
     fn audiences(&self, index: usize) -> impl Iterator<Item = Audience> {
         self.keys[index].1.into_iter().flatten().chain((index == 0).then_some(Audience::Nodes))
+    }
+
+    /// The number after its last payment.
+    fn end(&self) -> u64 {
+        self.first + self.keys.len() as u64
     }
 
     fn bytes(&self) -> usize {

@@ -176,3 +176,27 @@ fn a_skip_shows_one_gap_to_each_stream_and_cursor_from_before_it() {
         assert!(!reading.page(None).0.gap && !scene.read(scene.till(1), Some(&page.cursor)).page(None).0.gap);
     }
 }
+
+#[test]
+fn an_archive_is_offered_what_it_has_not_named_once_and_by_the_bundle() {
+    let mut scene = Scene::new(1 << 20);
+    let (mut named, _) = scene.add((0..3).map(|offset| (1, offset)));
+    let (large, _) = scene.add((3..100).map(|offset| (1, offset)));
+    let overdue = scene.now;
+    scene.now += RECENT;
+    scene.add([(1, 100)]);
+    named.extend([large[1], PaymentId([7; 32])]);
+    scene.shelf.handle_named(1, &mut named);
+    assert_eq!(named, [PaymentId([7; 32])], "only what is not held is left");
+    let offers = |rank| {
+        let mut next = 0;
+        Vec::from_iter(std::iter::from_fn(|| {
+            let parcel;
+            (parcel, next) = scene.shelf.unnamed(rank, &mut next, overdue)?;
+            Some(scene.proved(&Page { parcels: vec![parcel], ..Page::default() }))
+        }))
+    };
+    let unnamed = [&large[..1], &large[2..]].concat();
+    assert_eq!(offers(1), Vec::from_iter(unnamed.chunks(MAX_HANDED_IN)));
+    assert_eq!(offers(0).concat().len(), 100);
+}

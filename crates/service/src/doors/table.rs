@@ -75,6 +75,7 @@ pub const ARCHIVE: Table = &[
     ("GET", "/v1/banks/{bank}/exceptions", Bank),
     ("POST", "/v1/banks/{bank}/survey", Bank),
     ("POST", "/v1/banks/{bank}/receipts", Bank),
+    ("POST", "/v1/parcels", Members),
     ("GET", "/v1/positions", Members),
     ("GET", "/v1/evidence", Members),
 ];

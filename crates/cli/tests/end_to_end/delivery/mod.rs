@@ -1,6 +1,7 @@
 //! Delivery nodes that die, stall, hide and lie, while payments keep coming. Each payment must reach its payee once.
 
 mod front;
+mod handing_in;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::SeqCst;

@@ -15,7 +15,7 @@
 //! | `POST /v1/releases` | [`Proof`] → [`Filed`], once it is durable |
 //! | `GET /v1/expiry` | [`ExpiryQuery`] → [`RequestState`] |
 //! | `GET /v1/accounts/{account}/incoming` | [`CursorQuery`] → server-sent `payment` events, each an [`Incoming`] |
-//! | `GET`, `POST /v1/accounts/{account}/receipts`; `POST /v1/banks/{bank}/receipts` | See [`super::delivery`] |
+//! | `GET`, `POST /v1/accounts/{account}/receipts`; `POST /v1/banks/{bank}/receipts`, `/v1/parcels` | See [`super::delivery`] |
 //! | `GET /v1/banks/{bank}/feed`, `…/exceptions` | [`FeedQuery`] → [`FeedPage`] |
 //! | `POST /v1/banks/{bank}/survey` | [`Survey`] → [`Surveyed`] |
 //! | `GET /v1/bundles/{root}` | [`BundleBody`] |

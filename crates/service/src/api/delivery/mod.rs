@@ -6,6 +6,7 @@
 //! | `GET /v1/banks/{bank}/receipts` | The same, from a delivery node only. An archive has the bank's feed. |
 //! | `POST` to either | Up to [`MAX_WANTED`] ids, end to end → one [`Page`] with the receipts of the first few that are held |
 //! | `GET /v1/parcels` | From a delivery node, a stream that names the first payment of each parcel that it has sent out |
+//! | `POST /v1/parcels` | To an archive, one [`Parcel`] of up to [`MAX_HANDED_IN`] payments that it has not named |
 //!
 //! A page is a big-endian `u32` length, and then that many bytes in the wire encoding. Cursors belong to the server that gave them.
 
@@ -35,6 +36,8 @@ pub use crate::http::PAGES;
 
 /// The most ids on one page, and in one request for receipts.
 pub const MAX_WANTED: usize = wire::MAX_RECEIPT_REQUESTS;
+/// The most payments in a parcel that is handed in to an archive.
+pub const MAX_HANDED_IN: usize = 64;
 /// A server adds no parcel to a page that has reached this length.
 pub const FULL_PAGE_BYTES: usize = 512 << 10;
 /// No honest page comes near this length.
