@@ -10,7 +10,7 @@ fn every_tills_word_agrees_with_the_money() {
             tallyline_sim::shops::run(seed, false).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
         run.counts.into_iter().for_each(|(what, times)| *counts.entry(what).or_default() += times);
     }
-    assert!(counts.len() == 7 && counts.values().all(|&seeds| seeds >= 100), "{counts:?}");
+    assert!(counts.len() == 8 && counts.values().all(|&seeds| seeds >= 100), "{counts:?}");
 }
 
 #[test]

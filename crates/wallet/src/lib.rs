@@ -42,7 +42,7 @@ pub use tallyline_payer::{
 };
 pub use till::{
     Disposition, Findings, Holdup, Inbox, Learned, OldEnd, Opener, Order, Reach, RequestState, Requests,
-    Returned, Standing, Taking, Takings, Terminal, Till, VoteTimes, sale,
+    Returned, Standing, Taking, Takings, Terminal, Till, VoteTimes, is_news, sale,
 };
 pub use wallet::{Pending, Wallet, WalletOptions};
 pub(crate) use watch::Listed;

@@ -153,9 +153,9 @@ test("the archives check the last node until a second is back", () => {
   const [sound, lane] = roles.lanes as [Source, Source];
   sound.state = "level";
   const holds = [1, 2, 3].map(() => {
-    roles.handleEnd(lane, "down");
+    roles.handleState(lane, "down");
     return roles.holdsArchives;
   });
-  lane.state = "level";
+  roles.handleState(lane, "level");
   deepEqual([...holds, roles.holdsArchives], [false, false, true, false]);
 });

@@ -185,11 +185,10 @@ test("the lab's real clients ask what the command line asks, and the SDK asks no
   const lab = alike()[0] as Counts;
   ok(lab["gateway POST /v1/payments"], "the counters show no payment");
 
-  // The SDK's till asks less than Rust's. Only it asks for the archives' status, once in ten seconds however much it sells.
+  deepEqual(lab["archive GET /v1/payments"], undefined, "a till searches for an ordinary sale");
+
   const isCovered = (sdk: Counts) =>
-    Object.entries(sdk).every(
-      ([route, count]) => count <= (lab[route] ?? 0) || route === "archive GET /v1/status",
-    );
+    Object.entries(sdk).every(([route, count]) => count <= (lab[route] ?? 0));
   while (!seen.sdk.some(isCovered)) {
     ok(seen.sdk.length < MOST_SALES, `the SDK asks more than the lab: ${JSON.stringify(seen, null, 1)}`);
     seen.sdk.push(await saleWithTheSdk());

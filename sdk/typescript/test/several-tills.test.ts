@@ -9,6 +9,7 @@ import { BankOperator, call, Network, parseRequest, SecretKey, Till, type TillOp
 import { JournalWriter } from "../src/journal/journal.js";
 import { payBackOf } from "../src/protocol/payback.js";
 import { oldReferenceOf } from "../src/protocol/request.js";
+import { Roles } from "../src/till/roles.js";
 import { Devnet, eventually, inMemory, PATIENCE_MS, TALLYLINE } from "./devnet.js";
 import { liar, says } from "./liar.js";
 
@@ -426,6 +427,59 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
     equal(await returnedOf(till), null);
     more = {};
     await eventually("it knows", async () => (await returnedOf(till)) === 0n);
+  });
+
+  test("an ordinary sale asks nothing, and a later outcome finds a refund", async (t) => {
+    const [{ wallet, terminal }, payer, real] = [await shop(), await customer(), fetch];
+    const till = await open(t, terminal);
+    let searches = 0;
+    t.mock.method(globalThis, "fetch", (url: string, init: RequestInit) => {
+      searches += Number(/\/v1\/(payments\?(label|reference|pays_back)|status)/.test(url));
+      return real(url, init);
+    });
+    // The till asks until it has caught up, and on a busy machine a payment may take too long to pass for new.
+    let sale = { label: "", paid: undefined as Awaited<ReturnType<typeof payer.payRequest>> | undefined };
+    await eventually("a sale asks nothing", async () => {
+      const label = `${sale.label}x`;
+      searches = 0;
+      const { uri } = await till.request({ amount: 1n, reference: label });
+      const [outcome, paid] = await Promise.all([till.outcome(label, patiently()), payer.payRequest(uri)]);
+      sale = { label, paid };
+      ok(outcome.state === "paid" && outcome.id === paid.id);
+      return searches === 0 && outcome.returned === 0n;
+    });
+    ok(sale.paid);
+    await wallet.refund(sale.paid);
+    const later = await till.outcome(sale.label, patiently());
+    ok(later.state === "paid" && later.returned !== 0n);
+  });
+
+  test("an outcome asks about a payment that it hears late, or by a slow clock", async (t) => {
+    const [archives, shift] = [await archivesThatSay(t, () => ({ fresh: false })), clock(t)];
+    for (const ms of [5000, -60_000]) {
+      const till = await open(t, { ...(await shop()).terminal, archives });
+      t.mock.getter(Roles.prototype, "isAbreast", () => true);
+      const [{ uri }, payer] = [await till.request(TEA), await customer()];
+      shift.ms = Math.min(ms, 0);
+      const returned = returnedOf(till);
+      shift.ms = 0;
+      const { proof } = await payer.payRequest(uri);
+      shift.ms = ms;
+      await till.accept(proof);
+      equal(await returned, null);
+      shift.ms = 0;
+    }
+  });
+
+  test("a till that has caught up asks about a label that was paid under format 1", async (t) => {
+    const { terminal } = await shop();
+    const reference = oldReferenceOf(terminal.requestSecret, TEA.amount, "tea");
+    await devnet.archived((await (await customer()).pay({ ...TEA, payee: terminal.account, reference })).id);
+    const till = await open(t, terminal);
+    await till.next(patiently());
+    t.mock.getter(Roles.prototype, "isAbreast", () => true);
+    await till.request({ ...TEA, expiresInMs: 1 });
+    equal((await till.outcome("tea", patiently())).state, "paid");
   });
 
   test("gives no figure for a part that has gone back, on lists that are not fresh", async (t) => {

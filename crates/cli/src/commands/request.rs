@@ -3,15 +3,16 @@
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use qrcode::QrCode;
 use qrcode::render::{svg, unicode};
 use serde_json::json;
-use tallyline_protocol::{Amount, Network, PaymentRequest, Timestamp};
+use tallyline_protocol::{Amount, Network, PROMISED, PaymentRequest, Timestamp};
 use tallyline_service::{Clock, SystemClock, write_atomic};
 use tallyline_wallet::{Error, Inquirer, Mark, RequestState, Standing, Till};
+use tokio::time::timeout;
 
 use super::paying::explain;
 use crate::exit::Usage;
@@ -72,8 +73,11 @@ struct Screen<'a> {
 pub async fn run(args: Args) -> Result<()> {
     let (amount, label) = (args.amount, &*args.reference);
     let network = args.location.network()?;
-    let requests = tills::requests(&args.location, &network)?;
-    let mut till = None;
+    let mut till = if args.wait { open_if_free(&args.location, &network).await? } else { None };
+    let requests = match &till {
+        Some(till) => till.requests().clone(),
+        None => tills::requests(&args.location, &network)?,
+    };
     let expires_in = Duration::from_secs(args.expires_in_s.into());
     let opened = match args.expires_at {
         Some(time) => requests.open_until(Amount(amount), label, Timestamp(time), expires_in).await,
@@ -90,6 +94,9 @@ pub async fn run(args: Args) -> Result<()> {
         write_atomic(path, code.render::<svg::Color>().build())
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
+    if till.is_some() {
+        let _or_the_archives_are_asked = timeout(2 * PROMISED, requests.abreast()).await;
+    }
     let mut standing = requests.standing_once_opened(request.reference).await?;
     let mut state = standing.state;
     if state == RequestState::Open && !standing.is_sale_paid() && !args.json {
@@ -100,11 +107,11 @@ pub async fn run(args: Args) -> Result<()> {
     let screen = Screen { network: &network, request, label, json: args.json };
     screen.show(standing);
     if state == RequestState::Open && !standing.is_sale_paid() && args.wait {
-        state = tokio::select! {
-            outcome = requests.outcome(request.reference) => outcome?,
+        standing = tokio::select! {
+            standing = requests.await_standing(request.reference, Duration::MAX) => standing?,
             Err(error) = run_till(&args.location, &network, &mut till) => return Err(error),
         };
-        standing = requests.standing_after(request.reference, state).await?;
+        state = standing.state;
         screen.show(standing);
     } else if state == RequestState::Open && !standing.is_sale_paid() {
         eprintln!("To hear of its payment at once, keep `tallyline wallet watch` running, or add --wait.");
@@ -121,6 +128,14 @@ pub async fn run(args: Args) -> Result<()> {
         RequestState::GivenUp if args.wait => bail!("the sale was given up; use another label"),
         RequestState::Unknown if args.wait => bail!("the request is not known to have been paid"),
         _ => Ok(()),
+    }
+}
+
+/// The till, unless another process has it open.
+async fn open_if_free(location: &WalletLocation, network: &Arc<Network>) -> Result<Option<Till>> {
+    match tills::open(location, network, Mark::START, Some(Instant::now())).await {
+        Err(error) if matches!(error.downcast_ref(), Some(Error::InUse(_))) => Ok(None),
+        till => till.map(Some),
     }
 }
 

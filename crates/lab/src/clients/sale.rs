@@ -25,8 +25,6 @@ const SHORT_LIFETIME: Duration = Duration::from_secs(2);
 const WAIT: Duration = Duration::from_secs(60);
 /// How long before it pays a phone is launched, if it is launched ahead.
 const AHEAD: Duration = Duration::from_millis(500);
-/// How long before the payment a shop begins to wait for it. A till that waits reads its disk 40 times a second, and asks no node more.
-const ASKED_AHEAD: Duration = Duration::from_millis(100);
 /// After an error, a customer or a shop tries the same again this much later.
 const AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// A shop spends its takings after one payment in so many.
@@ -55,10 +53,7 @@ impl Stage {
             }
         };
         let took = shop.expect(bill.reference);
-        let told = OptionFuture::from(sale.is_requested.then_some(async {
-            clock::sleep_until(before(due, ASKED_AHEAD)).await;
-            self.outcome(shop, &label).await
-        }));
+        let told = OptionFuture::from(sale.is_requested.then_some(self.outcome(shop, &label)));
         let is_ahead = (scatter(scatter(sale.row)) as f64) < self.ahead_share * u64::MAX as f64;
         let (paid, told) = tokio::join!(self.pay(phone, bill, due, is_ahead), told);
         let agrees = |state| match state {

@@ -44,7 +44,6 @@ impl Shop {
     ) -> Result<Arc<Self>> {
         Wallet::create(&folder, account.bank, &key)?;
         let mut till = Till::open(folder.join("till"), network.clone(), account, Mark::START)?;
-        till.stop_polling_inbox();
         let (requests, (spent, expected)) = (till.requests().clone(), Default::default());
         requests.use_applicant(Applicant::of_signer(account, &key));
         requests.use_key(&key);
@@ -54,6 +53,7 @@ impl Shop {
         // A till's first sale fetches its pass and makes its database, which a running shop did long ago.
         shop.requests.open_sale(Amount(1), "first", Duration::from_secs(1)).await?;
         tokio::spawn(shop.clone().read_takings(till, ledger));
+        shop.requests.abreast().await;
         Ok(shop)
     }
 

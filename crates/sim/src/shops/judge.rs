@@ -76,6 +76,13 @@ impl Judge {
         self.require(!was_turned_down, "rule 5: a sale names a payment that has gone back");
     }
 
+    /// The till has said, with no question to an archive, that nothing had gone back when its caller asked.
+    pub fn told_unasked(&mut self, id: PaymentId, asked_at: Timestamp, ledger: &Ledger) {
+        self.count("sales that asked nothing");
+        let had_gone_back = ledger.pay_backs(id).any(|(_, it)| it.confirmed_at <= asked_at);
+        self.require(!had_gone_back, "rule 4: a till that asks nothing overlooks a pay-back");
+    }
+
     pub fn told_ruling(&mut self, id: PaymentId, ruling: Ruling, asked_at: Timestamp, ledger: &Ledger) {
         self.is_delivered |= ruling.disposition == Ok(Disposition::Paid);
         self.going_back.extend(ruling.disposition.is_ok_and(Disposition::is_paid_back).then_some(id));

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tallyline_protocol::{Fit, GiveUpStep, PaymentId, PaymentRequest, Terms, Timestamp};
 use tallyline_wallet::sale::{Debt, Sight};
-use tallyline_wallet::{Findings, Learned, Opener, Order, RequestState, VoteTimes};
+use tallyline_wallet::{Findings, Learned, Opener, Order, RequestState, VoteTimes, is_news};
 
 use super::ledger::Entry;
 use super::{SECRET, Town};
@@ -43,6 +43,8 @@ pub(super) struct Till {
     backup: Disk,
     answer: Option<Answer>,
     mark: Option<Mark>,
+    /// The request for which a caller waits, and since when.
+    awaited: Option<(PaymentRequest, Timestamp)>,
 }
 
 fn fit(terms: &Terms) -> Fit {
@@ -53,7 +55,7 @@ impl Till {
     pub fn new(has_key: bool, dice: &mut Dice) -> Self {
         let opener = Opener { folder: dice.seed().into(), run: dice.seed().into() };
         let (disk, backup) = Default::default();
-        Self { has_key, opener, memory: dice.seed(), disk, backup, answer: None, mark: None }
+        Self { has_key, opener, memory: dice.seed(), disk, backup, answer: None, mark: None, awaited: None }
     }
 
     /// Another till, on a copy of this one's folder.
@@ -65,7 +67,10 @@ impl Till {
         match town.dice.roll(0..=99) {
             0..8 => self.open(town),
             8..25 => {
-                town.dice.shuffled(town.ledger.takings()).into_iter().take(1).for_each(|it| self.take(it))
+                for entry in town.dice.shuffled(town.ledger.takings()).into_iter().take(1) {
+                    self.take(entry);
+                    self.answer_unasked(entry, town);
+                }
             }
             25..50 if !self.disk.requests.is_empty() => self.ask(town.dice.pick(&self.disk.requests), town),
             50..85 => self.hear(town, true),
@@ -78,7 +83,7 @@ impl Till {
 
     /// Perhaps on a disk that was rolled back in place, or with no orders.
     fn restart(&mut self, town: &mut Town) {
-        (self.opener.run, self.answer, self.mark) = (town.dice.seed().into(), None, None);
+        (self.opener.run, self.answer, self.mark, self.awaited) = (town.dice.seed().into(), None, None, None);
         match town.dice.roll(0..=5) {
             0 | 1 => self.disk = self.backup.clone(),
             2 => (self.disk, self.opener.folder) = (Disk::default(), town.dice.seed().into()),
@@ -97,6 +102,7 @@ impl Till {
         self.disk.order.open(&request, opener).expect("there is one price");
         self.disk.requests.push(request);
         town.requests.push(request);
+        self.awaited = Some((request, town.ledger.now));
     }
 
     fn take(&mut self, entry: Entry) {
@@ -108,8 +114,23 @@ impl Till {
         }
     }
 
+    /// Answers the caller who waits, if this payment makes the sale an ordinary one. A real till does so only while it hears all
+    /// payments. This one may lack any of the others, as if its delivery nodes hid them.
+    fn answer_unasked(&mut self, Entry { id, confirmed_at, .. }: Entry, town: &mut Town) {
+        let (Some((request, asked_at)), now) = (self.awaited, town.ledger.now) else { return };
+        let news = is_news(confirmed_at, asked_at, now).then_some(id);
+        if let Some(state @ RequestState::Paid(_)) =
+            self.disk.order.unasked(&request, self.opener.run, now, news)
+        {
+            town.judge.told_state(self.memory, &request, state, &town.ledger);
+            town.judge.told_sale(state, asked_at, &town.ledger);
+            town.judge.told_unasked(id, asked_at, &town.ledger);
+        }
+    }
+
     fn ask(&mut self, request: PaymentRequest, town: &mut Town) {
         let asked_at = town.ledger.now;
+        self.awaited = Some((request, asked_at));
         let over = Some(&request).filter(|it| asked_at >= it.expires_at);
         let findings = town.ledger.ask(over, self.disk.order.in_doubt(self.opener.run), &mut town.dice);
         self.answer = Some(Answer { request, asked_at, findings });

@@ -13,6 +13,12 @@ use super::sale::{GivingUp, Lifetime, RequestState, Sight, Verdict};
 /// round trip.
 pub(super) const FRESH: Duration = Duration::from_secs(2);
 
+/// Whether a payment that was `confirmed_at` this time came after its caller `asked_at` that one, and has only just come. Nothing
+/// of it had gone back at that moment of the call, so nobody need be asked. A clock that is out by more than [`FRESH`] says no.
+pub fn is_news(confirmed_at: Timestamp, asked_at: Timestamp, now: Timestamp) -> bool {
+    asked_at <= confirmed_at && confirmed_at < now + FRESH && now.since(confirmed_at) < FRESH
+}
+
 /// The archives' answers to one question.
 #[derive(Clone, Debug, Default)]
 pub struct Findings {

@@ -53,7 +53,10 @@ impl Requests {
             order.handle_given_up(&reference);
             Ok(())
         };
-        Ok(self.files.orders.update(&key(&reference)?, done).await?.state(&request))
+        let key = key(&reference)?;
+        let order = self.files.orders.update(&key, done).await?;
+        self.hearing.ring(&key, None);
+        Ok(order.state(&request))
     }
 
     async fn decide(&self, request: PaymentRequest, deadline: Timestamp) -> Result<(), Error> {

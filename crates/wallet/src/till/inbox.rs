@@ -6,7 +6,6 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use tallyline_protocol::{Account, Network};
 use tallyline_service::amendments::once_learned_blocking;
@@ -23,18 +22,16 @@ pub struct Inbox {
     folder: PathBuf,
     network: Arc<Network>,
     account: Account,
-    /// Whether another process may put a receipt here, which a running till learns only by looking.
-    pub(super) is_shared: Arc<AtomicBool>,
 }
 
 impl Inbox {
     /// The inbox of the till of `account` under `folder`.
     pub fn new(folder: impl AsRef<Path>, network: Arc<Network>, account: Account) -> Self {
         let folder = super::home(folder.as_ref(), &network, account).join("inbox");
-        Self { folder, network, account, is_shared: Arc::new(true.into()) }
+        Self { folder, network, account }
     }
 
-    /// Verifies a receipt and saves it durably. The till takes it at once if it is open, or else when it is next opened.
+    /// Verifies a receipt and saves it durably. The till takes it within half a second if it is open, or else when it is next opened.
     pub fn put(&self, file: &[u8]) -> Result<Paid, Error> {
         let paid = once_learned_blocking(&self.network, || Paid::to(&self.account, &self.network, file))
             .map_err(Error::NotPaid)?;
@@ -68,6 +65,11 @@ impl Inbox {
         }
         save(payments)?;
         paths.into_iter().try_for_each(fs::remove_file).map_err(failed)
+    }
+
+    /// Whether there may be a receipt to take.
+    pub(super) fn has_any(&self) -> bool {
+        !self.list().is_ok_and(|paths| paths.is_empty())
     }
 
     fn list(&self) -> io::Result<Vec<PathBuf>> {

@@ -12,12 +12,10 @@ use tallyline_service::{Clock, SystemClock};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
-use super::findings::FRESH;
+use super::findings::{FRESH, is_news};
 use super::order::{Order, Returned};
-use super::order_files::is_damage;
 use super::sale::{Awaits, Debt, Disposition, Ruling, Sight};
-use super::store::Saved;
-use super::{Requests, VoteTimes, secrets};
+use super::{Requests, VoteTimes};
 use crate::retry::PROMISED;
 use crate::{Error, Paid, PaymentState, Wallet};
 
@@ -86,7 +84,7 @@ impl Requests {
         let made = made.iter().filter(|it| it.state == PaymentState::Confirmed);
         let returns = made.filter_map(|it| Returned::of(it.id, &it.payment.terms)).collect();
         self.add_returns(&mut case, returns).await?;
-        self.taken.notify_waiters();
+        case.key.inspect(|key| self.hearing.ring(key, None));
         Ok(())
     }
 
@@ -133,10 +131,10 @@ impl Requests {
         patience: Duration,
     ) -> Result<Ruling, Error> {
         let mut case = self.case_of(paid, order).await?;
-        let (confirmed_at, now) = (paid.confirmation.timestamp(), SystemClock.now());
+        let confirmed_at = paid.confirmation.timestamp();
         let is_since_start = self.was_running_at(confirmed_at);
         let began_at = company.map_or(self.started_at, |it| it.began_at);
-        let is_new = is_since_start && began_at <= confirmed_at && now.since(confirmed_at) < FRESH;
+        let is_new = is_since_start && is_news(confirmed_at, began_at, SystemClock.now());
         let has_none = (is_new && !company.is_some_and(|it| it.has_waited))
             || !case.terms.can_be_paid_back()
             || (company.is_some_and(|it| it.is_large)
@@ -247,29 +245,6 @@ impl Requests {
             order = self.files.orders.update(&key, add).await?;
         }
         Ok(Case { id, terms, fit, key: Some(key), order })
-    }
-
-    /// Adds the right payments to their orders, and those that fit no secret. An order that is damaged says so when it is used, and not here. It blocks.
-    pub(super) fn take(&self, payments: &[Saved]) -> Result<(), Error> {
-        let (secrets, network, mut changes) = (self.files.secrets(), self.inquirer.network(), Vec::new());
-        for Saved { proven, .. } in payments.iter().filter(|_| !secrets.is_empty()) {
-            let terms = &proven.payment().terms;
-            let fit = secrets::fit(&secrets, &self.account, terms);
-            if matches!(fit, Fit::Right | Fit::Unrelated)
-                && let Some(key) = Order::key_of(&terms.reference)
-            {
-                changes.push((key, move |order: &mut Order| {
-                    let votes = VoteTimes::of(network, &proven.paid(network));
-                    order.handle_payment(proven.id(), terms, fit, votes, self.run);
-                    Ok(())
-                }));
-            }
-        }
-        if changes.is_empty() {
-            return Ok(());
-        }
-        let orders = self.files.orders.update_all(changes).unwrap_or_else(|error| vec![Err(error)]);
-        orders.into_iter().filter_map(Result::err).find(|error| !is_damage(error)).map_or(Ok(()), Err)
     }
 
     /// Whether the bank has ruled out that it pays this payment back. Both times that are compared are some payment's own

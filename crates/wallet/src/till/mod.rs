@@ -12,6 +12,7 @@ mod checked_files;
 mod closure;
 mod findings;
 mod giving_up;
+mod hearing;
 mod inbox;
 mod judging;
 mod mending;
@@ -37,7 +38,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
 pub use archives::Holdup;
-pub use findings::{Findings, Learned, Reach};
+pub use findings::{Findings, Learned, Reach, is_news};
 pub use inbox::Inbox;
 pub use order::{OldEnd, Opener, Order, Returned};
 use pay_backs::PayBacks;
@@ -99,19 +100,11 @@ impl Till {
         let (mut tasks, cursors) = (JoinSet::new(), store.cursors()?);
         let watch = watcher.showing(requests.inquirer.passes.clone()).watch(account, cursors.clone());
         let (reachable, listed) = (watch.reachable(), watch.listed());
-        tasks.spawn(recorder::pass_on(watch, arrived));
+        tasks.spawn(async { _ = recorder::pass_on(watch, arrived).await });
         let inbox = Inbox::new(folder, network.clone(), account);
         let ((failed, failure), (look, looks)) = (oneshot::channel(), mpsc::channel(1));
-        let recorder = Recorder {
-            store: Arc::downgrade(&store),
-            inbox: inbox.clone(),
-            requests: requests.clone(),
-            cursors,
-            arrivals,
-            looks,
-            counted,
-        };
-        tasks.spawn(recorder.run(failed));
+        let recorder = Recorder::new(Arc::downgrade(&store), inbox.clone(), requests.clone(), counted);
+        tasks.spawn(recorder.run(cursors, arrivals, looks, failed));
         tasks.spawn(amendments.refresh());
         // Asked now, so that the first payment need not wait for the bank.
         let early = requests.clone();

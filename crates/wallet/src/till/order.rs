@@ -132,7 +132,7 @@ pub struct Order {
     /// endings stand, so these still count. A row has them next.
     #[serde(skip)]
     came: Vec<(PaymentId, Timestamp)>,
-    /// Payments that name the label, and fitted no secret when they came. A row has them last.
+    /// Payments that name the label, and fitted no secret when they came, or no request of format 1. A row has them last.
     #[serde(skip)]
     pub(super) strays: Vec<(PaymentId, Terms)>,
 }
@@ -337,7 +337,7 @@ impl Order {
     pub(super) fn lacks(&self, id: PaymentId, terms: &Terms, fit: Fit) -> bool {
         match self.fit(id, terms, fit) {
             Fit::Right => !self.holds(id),
-            Fit::Unrelated if RequestReference::parse(&terms.reference).is_some() => {
+            Fit::Unrelated if Self::key_of(&terms.reference).is_some() => {
                 self.strays.len() < MAX_STRAYS && self.strays.iter().all(|it| it.0 != id)
             }
             _ => false,
@@ -394,6 +394,32 @@ impl Order {
     /// Where a request stands, by what is saved.
     pub fn state(&self, request: &PaymentRequest) -> RequestState {
         self.verdict(request, Lifetime::Unseen, Sight::Disk).state
+    }
+
+    /// Whether it has just one request, which this `run` need not doubt, and no payment but the right ones.
+    pub(super) fn is_plain(&self, run: u128) -> bool {
+        let is_alone = self.requests.len() == 1 && self.strays.is_empty() && self.returns.is_empty();
+        is_alone && self.old.is_none() && !self.is_given_up && self.in_doubt(run).is_empty()
+    }
+
+    /// Where a request stands at a till that hears all payments, if the sale is ordinary. It is then open and in time, or has been
+    /// paid by its only payment, which is the caller's [`news`](super::is_news). Nothing has gone back.
+    pub fn unasked(
+        &self,
+        request: &PaymentRequest,
+        run: u128,
+        now: Timestamp,
+        news: Option<PaymentId>,
+    ) -> Option<RequestState> {
+        let state = self.verdict(request, Lifetime::Unseen, Sight::Whole).state;
+        let is_ordinary = match (state, &self.payments[..]) {
+            (RequestState::Open, []) => now < request.expires_at,
+            (RequestState::Paid(_), [(id, terms)]) => {
+                news == Some(*id) && terms.reference == request.reference
+            }
+            _ => false,
+        };
+        (is_ordinary && self.is_plain(run)).then_some(state)
     }
 
     /// The judgement of a request's sale.

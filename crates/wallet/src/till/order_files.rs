@@ -81,6 +81,11 @@ impl OrderFiles {
         self.note(ACCOUNT_OPEN).unwrap_or_default().as_chunks().0.to_vec()
     }
 
+    /// Whether there are any.
+    pub fn has_secrets(&self) -> bool {
+        !self.secrets().is_empty()
+    }
+
     /// Adds these to them. None is ever dropped, since its requests may be asked about for as long as the account lasts.
     pub fn add_secrets(&self, secrets: &[[u8; 32]]) -> Result<(), Error> {
         if secrets.iter().all(|it| self.secrets().contains(it)) {

@@ -18,7 +18,7 @@ use tokio::task::spawn_blocking;
 
 use super::checked_files::{at, checked, with_checksum};
 use super::order::Order;
-use crate::Error;
+use crate::{Error, Mark};
 
 const FOLDER: &str = "orders";
 const FILE: &str = "orders/orders.sqlite";
@@ -160,6 +160,21 @@ impl OrderTable {
         Ok(orders)
     }
 
+    /// The mark before which the orders have heard of every taking. It is saved with them, so it goes back if they do. It blocks.
+    pub(super) fn taken(&self) -> Option<Mark> {
+        let connections = self.home.join(FILE).exists().then(|| self.connect().ok())??;
+        let mark =
+            connections.reader.lock().query_row("SELECT mark FROM taken", (), |row| row.get::<_, String>(0));
+        mark.ok()?.parse().ok()
+    }
+
+    /// Saves that mark, if there are orders. It blocks.
+    pub(super) fn set_taken(&self, mark: Mark) {
+        let upsert = "INSERT INTO taken VALUES (0, ?1) ON CONFLICT (id) DO UPDATE SET mark = ?1";
+        let _or_the_takings_are_read_again =
+            self.connections.get().map(|it| it.writer.lock().execute(upsert, [mark.to_string()]));
+    }
+
     /// Keeps out every other process that asks for the same. It makes the till's folder if need be.
     pub fn lock(&self) -> Result<File, Error> {
         DataFolder::Till.claim(&self.home).map_err(Error::Folder)?;
@@ -227,7 +242,8 @@ impl OrderTable {
              PRAGMA wal_autocheckpoint = 16384; PRAGMA wal_checkpoint;
              CREATE TABLE IF NOT EXISTS orders (stem TEXT PRIMARY KEY, body BLOB NOT NULL) STRICT;
              CREATE INDEX IF NOT EXISTS second ON orders (stem);
-             CREATE TABLE IF NOT EXISTS commits (id INTEGER PRIMARY KEY, count INTEGER NOT NULL) STRICT",
+             CREATE TABLE IF NOT EXISTS commits (id INTEGER PRIMARY KEY, count INTEGER NOT NULL) STRICT;
+             CREATE TABLE IF NOT EXISTS taken (id INTEGER PRIMARY KEY, mark TEXT NOT NULL) STRICT",
         );
         let connections = writer.and_then(|writer| {
             Ok(Connections { reader: connect("")?, writer, note, identities: self.identities() })

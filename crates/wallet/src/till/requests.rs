@@ -13,12 +13,12 @@ use tallyline_protocol::{
 };
 use tallyline_service::amendments::Amendments;
 use tallyline_service::{Clock, Passes, SystemClock};
-use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 
 use super::RequestState;
 use super::archives::{Archives, Holdup};
 use super::closure::Closure;
+use super::hearing::Hearing;
 use super::order::{Opener, Order};
 use super::order_files::OrderFiles;
 use super::secrets::Secrets;
@@ -42,8 +42,7 @@ pub struct Requests {
     /// See [`Self::paid_back_until`]. Each taking that names no request needs it, so it is read from the disk only once.
     paid_back_until: Arc<OnceLock<Option<Timestamp>>>,
     closure: Arc<Closure>,
-    /// Wakes those who wait for outcomes when a till in this process has taken payments.
-    pub(super) taken: Arc<Notify>,
+    pub(super) hearing: Arc<Hearing>,
     /// By the references of the requests that are held up.
     pub(super) holdups: Arc<Mutex<BTreeMap<Vec<u8>, Holdup>>>,
 }
@@ -74,7 +73,7 @@ impl Requests {
             secrets: Arc::default(),
             paid_back_until: Arc::default(),
             closure: Arc::default(),
-            taken: Arc::default(),
+            hearing: Arc::default(),
             holdups: Arc::default(),
         }
     }

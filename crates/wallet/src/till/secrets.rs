@@ -113,7 +113,7 @@ impl Requests {
     /// Fails if one of these payments may have paid its label under a secret that the shop has lost, and has not gone back. Only
     /// that secret says what its code asked for, so the merchant must decide. An account that has had only one key has lost none.
     pub(super) async fn refuse_if_doubtful(&self, strays: &[(PaymentId, Terms)]) -> Result<(), Error> {
-        for &(id, terms) in strays {
+        for &(id, terms) in strays.iter().filter(|(_, it)| RequestReference::parse(&it.reference).is_some()) {
             if self.fit(&terms).await? != Fit::Unrelated || !self.has_later_key().await.unwrap_or(true) {
                 continue;
             }

@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
+use futures_util::future::BoxFuture;
 use tallyline_link::Backoff;
 use tallyline_protocol::{
     Amount, Fit, MAX_LIFETIME, PaymentId, PaymentRequest, Reference, RequestReference, Timestamp,
 };
 use tallyline_service::{Clock, SystemClock};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::archives::{Holdup, Question};
+use super::hearing::Attention;
 use super::requests::key;
 use super::sale::{Lifetime, Sight, Verdict};
 use super::{Findings, Learned, Order, RequestState, Requests, secrets};
@@ -71,19 +73,6 @@ impl Requests {
         Ok(standing)
     }
 
-    /// The same for a request that has just been opened. A new till may learn only now that its label has a
-    /// [doubtful payment](Error::DoubtfulPayment), and the code must then not be shown.
-    pub async fn standing_once_opened(&self, reference: Reference) -> Result<Standing, Error> {
-        let standing = self.standing(reference).await?;
-        if standing.state == RequestState::Open {
-            let (request, Order { mut strays, .. }) = self.read(reference).await?;
-            // A stranger must not be able to spoil an open sale for less than its price.
-            strays.retain(|(_, terms)| terms.amount == request.amount);
-            self.refuse_if_doubtful(&strays).await?;
-        }
-        Ok(standing)
-    }
-
     /// The standing of a request that has just had this [outcome](Self::outcome).
     pub async fn standing_after(&self, reference: Reference, state: RequestState) -> Result<Standing, Error> {
         let (request, order) = self.read(reference).await?;
@@ -106,17 +95,16 @@ impl Requests {
         self.holdups.lock().get(reference.as_bytes()).copied()
     }
 
-    /// Waits until a request is no longer open. Before its expiry, only a running till brings news of a payment. It returns that the
-    /// request is open only if another has paid [its sale](Standing::sale), so that there is nothing to wait for.
-    pub async fn outcome(&self, reference: Reference) -> Result<RequestState, Error> {
-        let (request, order) = self.read(reference).await?;
-        let mut known = self.known(&order, &request);
+    /// [`Self::outcome`] for a sale that is not ordinary.
+    pub(super) fn ask_for_outcome(&self, reference: Reference) -> BoxFuture<'_, Result<RequestState, Error>> {
+        Box::pin(self.ask_and_listen(reference))
+    }
+
+    async fn ask_and_listen(&self, reference: Reference) -> Result<RequestState, Error> {
+        let request = self.read(reference).await?.0;
         let from_the_till = async {
-            while !ends_the_wait(&known, &request) {
-                let _or_another_process_runs_the_till = timeout(POLL, self.taken.notified()).await;
-                known = self.known(&self.read(reference).await?.1, &request);
-            }
-            Ok(known.state)
+            let ends = |order: &Order| ends_the_wait(&self.known(order, &request), &request);
+            Ok(self.known(&self.await_order(&request, ends).await?, &request).state)
         };
         let outcome = tokio::select! {
             biased;
@@ -143,9 +131,25 @@ impl Requests {
                 patience *= 2;
             }
             backoff.wait().await;
-            while !is_due(&self.read(request.reference).await?.1, request) {
-                sleep(POLL).await;
+            self.await_order(request, |order| is_due(order, request)).await?;
+        }
+    }
+
+    /// Waits until something `holds` of a request's order, or of the time.
+    async fn await_order(
+        &self,
+        request: &PaymentRequest,
+        holds: impl Fn(&Order) -> bool,
+    ) -> Result<Order, Error> {
+        let mut bell = self.hearing.bell(&key(&request.reference)?);
+        loop {
+            let order = self.read(request.reference).await?.1;
+            if holds(&order) {
+                return Ok(order);
             }
+            let longest = if self.hearing.is(Attention::Absent) { POLL } else { PROMISED };
+            let left = Some(request.expires_at.since(SystemClock.now())).filter(|it| !it.is_zero());
+            let _or_nothing_has_rung = timeout(left.unwrap_or(longest).min(longest), bell.rung()).await;
         }
     }
 
@@ -221,7 +225,10 @@ impl Requests {
                 Ok(())
             };
             self.point_to(key, &order, &findings).await?;
-            order = self.files.orders.update(key, teach).await?;
+            let taught = self.files.orders.update(key, teach).await?;
+            if std::mem::replace(&mut order, taught) != order {
+                self.hearing.ring(key, None);
+            }
             let mut learned = findings.conclude(&order, &request, asked_at);
             // The archives' word is not needed for a payment that came while the till was running.
             if learned.verdict.sale == RequestState::Paid(None) {

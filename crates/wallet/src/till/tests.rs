@@ -158,16 +158,9 @@ async fn a_till_that_could_not_save_a_payment_moves_no_cursor_past_it() {
     let requests = Requests::new(disk.path(), network.clone(), sample.account(1));
     let (inbox, counted) = (Inbox::new(disk.path(), network, sample.account(1)), watch::Sender::new(1));
     let (failed, failure) = oneshot::channel();
-    let recorder = Recorder {
-        store: Arc::downgrade(&store),
-        inbox,
-        requests,
-        cursors: store.cursors().unwrap(),
-        arrivals,
-        looks: mpsc::channel(1).1,
-        counted,
-    };
-    let recording = tokio::spawn(recorder.run(failed));
+    let recorder = Recorder::new(Arc::downgrade(&store), inbox, requests, counted);
+    let recording =
+        tokio::spawn(recorder.run(store.cursors().unwrap(), arrivals, mpsc::channel(1).1, failed));
     disk.fill(0);
     for arrival in arrivals_of(paid(&sample, 1)) {
         _ = arrived.send(arrival).await;

@@ -89,10 +89,24 @@ struct Shared {
     audience: Audience,
     ids: Mutex<HeardIds>,
     roles: watch::Sender<Roles>,
-    reachable: watch::Sender<usize>,
+    signals: Signals,
     /// Held for a fetch or a check, so that several sources that name the same payments do not all send them.
     fetching: tokio::sync::Mutex<()>,
     heard: mpsc::Sender<Heard>,
+}
+
+/// What a watch tells of its sources. These outlast a change in the lists of nodes.
+#[derive(Clone, Default)]
+struct Signals {
+    reachable: watch::Sender<usize>,
+    is_abreast: watch::Sender<bool>,
+}
+
+impl Signals {
+    fn show(&self, roles: &Roles) {
+        self.reachable.send_if_modified(|it| std::mem::replace(it, roles.reachable()) != *it);
+        self.is_abreast.send_if_modified(|it| std::mem::replace(it, roles.is_abreast()) != *it);
+    }
 }
 
 impl Watcher {
@@ -135,7 +149,7 @@ impl Watcher {
     /// Follows `account` from `cursors`. With none it starts at the account's first payment. Needs a Tokio runtime.
     pub fn watch(&self, account: Account, cursors: Cursors) -> Watch {
         let (sender, heard) = mpsc::channel(MAX_UNTAKEN);
-        let (shared, tasks) = self.start(account, &cursors, sender, watch::Sender::default());
+        let (shared, tasks) = self.start(account, &cursors, sender, Signals::default());
         Watch { account, heard, cursors, shared: watch::Sender::new(shared), tasks }
     }
 
@@ -145,19 +159,19 @@ impl Watcher {
         account: Account,
         cursors: &Cursors,
         heard: mpsc::Sender<Heard>,
-        reachable: watch::Sender<usize>,
+        signals: Signals,
     ) -> (Arc<Shared>, JoinSet<()>) {
         let network = self.amendments.network();
         let file = network.file();
         let roles = Roles::new(file.delivery.len(), file.archives.len(), account.key.0[0].into());
         let seats = Vec::from_iter(roles.seats());
-        reachable.send_replace(roles.reachable());
+        signals.show(&roles);
         let shared = Arc::new(Shared {
             watcher: self.clone(),
             network: network.clone(),
             audience: Audience::Account(account),
             ids: Mutex::new(HeardIds::new(file.archives.len())),
-            reachable,
+            signals,
             roles: watch::Sender::new(roles),
             fetching: tokio::sync::Mutex::default(),
             heard,
@@ -181,7 +195,7 @@ impl Watch {
     pub async fn next(&mut self) -> Heard {
         loop {
             let shared = self.shared.borrow().clone();
-            let Shared { watcher, network, heard: sender, reachable, .. } = &*shared;
+            let Shared { watcher, network, heard: sender, signals, .. } = &*shared;
             tokio::select! {
                 Some(heard) = self.heard.recv() => {
                     if let Heard::Cursor { archive, cursor } = &heard {
@@ -191,7 +205,7 @@ impl Watch {
                 }
                 () = watcher.amendments.relisted(network) => {
                     self.listed().hurry();
-                    let (shared, tasks) = watcher.start(self.account, &self.cursors, sender.clone(), reachable.clone());
+                    let (shared, tasks) = watcher.start(self.account, &self.cursors, sender.clone(), signals.clone());
                     self.tasks = tasks;
                     self.shared.send_replace(shared);
                 }
@@ -210,7 +224,17 @@ impl Watch {
 
     /// How many of its delivery nodes and archives have not failed since they last answered.
     pub fn reachable(&self) -> watch::Receiver<usize> {
-        self.shared.borrow().reachable.subscribe()
+        self.shared.borrow().signals.reachable.subscribe()
+    }
+
+    /// Whether it [is abreast](Roles::is_abreast), once the payments that are [waiting](Self::waiting) have been taken.
+    pub(crate) fn abreast(&self) -> watch::Receiver<bool> {
+        self.shared.borrow().signals.is_abreast.subscribe()
+    }
+
+    /// How often [`Self::next`] would answer at once.
+    pub(crate) fn waiting(&self) -> usize {
+        self.heard.len()
     }
 
     /// Ends once each delivery node and archive has been read to its end or has failed, and not all have failed. Payments must be
@@ -251,7 +275,7 @@ impl Shared {
         self.roles.send_if_modified(|roles| {
             let before = roles.clone();
             change(roles);
-            self.reachable.send_if_modified(|count| std::mem::replace(count, roles.reachable()) != *count);
+            self.signals.show(roles);
             *roles != before
         });
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tallyline_poll::is_majority;
 use tallyline_service::api::delivery::{ARCHIVE_GRACE, GRACE};
 use tokio::time::Instant;
 
@@ -47,6 +48,8 @@ struct Source {
     read_at: Option<Instant>,
     /// How many of its streams have failed since one was level. It is counted only as far as it matters.
     failures: usize,
+    /// Whether it has been level, with no break in the watch's hearing since.
+    is_read: bool,
 }
 
 /// How a source's stream stands.
@@ -119,6 +122,12 @@ impl Roles {
         self.seats().filter(|&seat| self.source(seat).state != State::Down).count()
     }
 
+    /// Whether the watch has yielded all that a majority of the archives had, and has gone on hearing since.
+    pub fn is_abreast(&self) -> bool {
+        let archives = &self.archives.sources;
+        is_majority(archives.iter().filter(|it| it.is_read).count(), archives.len())
+    }
+
     pub fn is_caught_up(&self) -> bool {
         self.reachable() > 0 && self.seats().all(|seat| self.source(seat).read_at.is_some())
     }
@@ -130,7 +139,7 @@ impl Roles {
 
     /// A stream that was opened at `opened_at` has come to `state`.
     pub fn handle_state(&mut self, seat: Seat, state: State, opened_at: Instant) {
-        let listed_nodes = self.listed_nodes;
+        let (listed_nodes, was_deaf) = (self.listed_nodes, self.is_deaf());
         let (group, index) = self.group_of(seat);
         let source = &mut group.sources[index];
         source.failures = match state {
@@ -142,6 +151,18 @@ impl Roles {
         if matches!(state, State::Level | State::Down) {
             source.read_at = Some(opened_at);
         }
+        source.is_read |= state == State::Level;
+        if self.is_deaf() {
+            self.archives.sources.iter_mut().for_each(|it| it.is_read = false);
+        } else if was_deaf && matches!(seat, Seat::Node(_)) {
+            self.handle_gap();
+        }
+    }
+
+    /// The delivery nodes may have left something out, which only the archives have.
+    pub fn handle_gap(&mut self) {
+        self.summons += 1;
+        self.archives.sources.iter_mut().for_each(|it| it.is_read &= it.state == State::Level);
     }
 
     /// This source has proved a payment that the lead had not brought in time.
@@ -165,6 +186,10 @@ impl Roles {
 
     pub fn handle_hurry(&mut self, now: Instant) {
         self.hurried_at = Some(now);
+    }
+
+    fn is_deaf(&self) -> bool {
+        !self.has_a_node() && self.archives.sources.iter().all(|it| it.state != State::Level)
     }
 
     fn has_a_node(&self) -> bool {
@@ -199,5 +224,27 @@ mod tests {
             roles.holds_archives()
         });
         assert_eq!(holds, [false, false, true, true, false]);
+    }
+
+    #[test]
+    fn a_watch_is_abreast_from_reading_most_archives_until_it_may_have_missed_something() {
+        let (mut roles, now) = (Roles::new(2, 3, 0), Instant::now());
+        let read = |roles: &mut Roles| {
+            let each = [0, 1].map(|archive| {
+                roles.handle_state(Seat::Archive(archive), State::Level, now);
+                roles.handle_state(Seat::Archive(archive), State::Closed, now);
+                roles.is_abreast()
+            });
+            assert_eq!(each, [false, true]);
+        };
+        read(&mut roles);
+        roles.handle_gap();
+        read(&mut roles);
+        roles.handle_state(Seat::Node(0), State::Down, now);
+        assert!(roles.is_abreast());
+        roles.handle_state(Seat::Node(1), State::Down, now);
+        roles.handle_state(Seat::Node(1), State::Level, now);
+        assert_eq!(roles.summons, 2);
+        read(&mut roles);
     }
 }

@@ -154,7 +154,7 @@ impl<'a> Stream<'a> {
             self.set_state(State::Open);
         }
         if gap {
-            self.shared.change(|roles| roles.summons += 1);
+            self.shared.change(Roles::handle_gap);
         }
         Ok(Waiting { due, ids, cursor, more })
     }

@@ -58,7 +58,7 @@ interface Topic {
 }
 
 /** It doubles whenever it is used up, so that slow archives hold nothing up for good. */
-export class Patience {
+class Patience {
   #ms = GLANCE_MS;
 
   async spendOn<T>(work: (patienceMs: number) => Promise<T>): Promise<T> {
@@ -67,6 +67,15 @@ export class Patience {
     if (performance.now() - began >= this.#ms / 2) this.#ms = Math.min(2 * this.#ms, SLOWEST_ARCHIVE_MS);
     return result;
   }
+}
+
+/** One caller's wait for a request's outcome. */
+interface Call {
+  request: PaymentRequest;
+  askedAtMs: number;
+  /** Whether the order had no payment then. */
+  wasUnpaid: boolean;
+  patience: Patience;
 }
 
 export class Judge {
@@ -132,13 +141,28 @@ export class Judge {
     return debt();
   }
 
+  beginCall(request: PaymentRequest): Call {
+    const wasUnpaid = this.till.requests.orderOf(utf8ToBytes(request.reference)).payments.length === 0;
+    return { request, askedAtMs: Date.now(), wasUnpaid, patience: new Patience() };
+  }
+
+  /** The only payment of an ordinary sale, if it was made during the call. Nothing of it had gone back then, so nobody need be asked. */
+  async #news({ request, askedAtMs, wasUnpaid }: Call): Promise<Hex | undefined> {
+    const { requests, returns, receiptOf } = this.till;
+    const payments = () => requests.orderOf(utf8ToBytes(request.reference)).payments;
+    const [first] = wasUnpaid ? payments() : [];
+    const paid =
+      first && referenceText(first.terms.reference) === request.reference && (await receiptOf(first.id));
+    if (!paid || paid.timestamp < askedAtMs * 1000 || this.#ownSight(paid) !== "whole") return undefined;
+    const isAlone = payments().length === 1 && returns.payBacksOf(paid.id).size === 0;
+    return isAlone && requests.isPlain(request) ? paid.id : undefined;
+  }
+
   /** How a request has ended, unless it is open. If only its expiry is left to prove, that is begun. */
-  async outcome(
-    request: PaymentRequest,
-    patience: Patience,
-    signal: AbortSignal,
-  ): Promise<Outcome | undefined> {
-    const [{ requests, returns }, { reference, amount, expiresAt }] = [this.till, request];
+  async outcome(call: Call, signal: AbortSignal): Promise<Outcome | undefined> {
+    const [{ requests, returns }, { request, patience }] = [this.till, call];
+    const [{ reference, amount, expiresAt }, news] = [request, await this.#news(call)];
+    if (news) return { state: "paid", id: news, returned: 0n };
     const order = () => requests.orderOf(utf8ToBytes(reference));
     const isInDoubt = () => order().givingUpOf(reference) === "possible";
     const [known, isOver] = [order().verdict(request), BigInt(Date.now()) * 1000n >= expiresAt];

@@ -81,6 +81,8 @@ export interface Surroundings extends Omit<Inquirer, "isWanted"> {
   /** A failure shows when the journal is next waited for. */
   save: (entry: RequestEntry) => void;
   payBacksOf: (id: Hex) => PayBacks;
+  /** Whether the till has every payment that a search of the archives would find. */
+  isAbreast: () => boolean;
   /** Has a cancel with this reference confirmed. A terminal cannot. */
   putInLog: ((reference: Uint8Array, signal: AbortSignal) => Promise<void>) | undefined;
 }
@@ -90,7 +92,7 @@ export class Requests {
   readonly #inquiries = new Map<string, { inquiry: Inquiry; scope: Scope }>();
   /** Every secret that the till has had, by which it recognises the requests of the account's earlier keys too. */
   readonly secrets = new Set<Hex>();
-  /** The payments that look like a request's, and that no secret had made when they came. */
+  /** The payments that look like a request's of either format, and that no secret had made when they came. */
   readonly #strays: RowList<{ id: Hex; terms: string; cameAt?: number; number: number; isEarly: boolean }>;
   readonly #ofThisRun = new Set<string | undefined>();
 
@@ -192,9 +194,24 @@ export class Requests {
     this.#record({ request: reference, amount: String(amount), former });
     if (expiresAt === undefined) this.#ofThisRun.add(reference);
     if (this.#ofThisRun.size > MAX_OWN) this.#ofThisRun.delete(this.#ofThisRun.values().next().value);
-    const scope = new Scope(this.till.signal).endAfter(PATIENCE_MS);
-    this.#inBackground(this.#recall(this.get(reference), scope.signal).finally(scope.end));
-    return this.get(reference);
+    const request = this.get(reference);
+    if (this.#mayHaveFormerSale(request)) {
+      const scope = new Scope(this.till.signal).endAfter(PATIENCE_MS);
+      this.#inBackground(this.#recall(request, scope.signal).finally(scope.end));
+    }
+    return request;
+  }
+
+  /** Whether the till hears all payments, and the request's order has no other request, nothing in doubt and nothing of format 1. */
+  isPlain(request: PaymentRequest): boolean {
+    const order = this.orderOf(utf8ToBytes(request.reference));
+    return order.requests.length === 1 && order.inDoubt.length === 0 && !this.#mayHaveFormerSale(request);
+  }
+
+  #mayHaveFormerSale({ reference }: PaymentRequest): boolean {
+    const { old, sought } = this.orderOf(utf8ToBytes(reference));
+    const isNamed = sought !== undefined && this.till.rows.has(`strays of ${stemIn(utf8ToBytes(sought))}`);
+    return !this.till.isAbreast() || old !== undefined || isNamed;
   }
 
   /** Whether this run chose the request's expiry, so that nobody could have paid it before the till started. */
@@ -212,8 +229,8 @@ export class Requests {
     isEarly: boolean = this.secrets.size === 0,
   ): void {
     const fit = this.#fitOf({ id, terms });
-    const stem = parseReference(terms.reference)?.stem;
-    if (fit === "unrelated" && stem) {
+    const stem = stemIn(terms.reference);
+    if (fit === "unrelated" && stem !== OLD) {
       const places = [...this.#placesOfStrays(stem), this.#strays.length].slice(0, MAX_STRAYS);
       this.till.rows.set(`strays of ${stem}`, JSON.stringify(places));
       this.#strays.push({ id, terms: base64.encode(encode(Terms, terms)), cameAt, number, isEarly });
@@ -357,7 +374,8 @@ export class Requests {
   async #recall(request: PaymentRequest, signal: AbortSignal): Promise<boolean> {
     const formerNow = () => this.orderOf(utf8ToBytes(request.reference)).sought;
     const former = formerNow();
-    const sales = former ? await findFormerSales(this.till, request, former, signal) : [];
+    const mustAsk = former && this.#mayHaveFormerSale(request);
+    const sales = mustAsk ? await findFormerSales(this.till, request, former, signal) : [];
     const sale = sales?.[0];
     if (sale && !signal.aborted && formerNow()) {
       const terms = base64.encode(encode(Terms, sale.terms));

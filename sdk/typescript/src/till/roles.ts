@@ -1,5 +1,7 @@
 // Which of a till's sources sends proofs, and which are read at all. Nothing here does I/O.
 
+import { isMajority } from "../client/poll.js";
+
 /** How long the source of proofs has to bring a payment that another source has named. */
 export const GRACE_MS = 200;
 /** The same if an archive has named it. A delivery node first waits for the gateway, and then fetches it for all its clients. */
@@ -20,6 +22,8 @@ export interface Source {
   state: "closed" | "open" | "level" | "down";
   /** Whether some stream of its has been level. */
   wasRead?: boolean;
+  /** Whether it has been level, with no break in the till's hearing since. */
+  isRead?: boolean;
   /** How many of its streams have failed since one was level. */
   failures?: number;
 }
@@ -57,13 +61,17 @@ export class Roles {
    * it can have, so that the death of one among many sends no tills to the archives.
    */
   get holdsArchives(): boolean {
-    const isStranded = ({ state, failures = 0 }: Source): boolean =>
-      state !== "level" && failures >= this.nodes.length;
+    const isStranded = ({ failures = 0 }: Source): boolean => failures >= this.nodes.length;
     return this.lanes.length < 2 || !this.#hasNode || this.lanes.some(isStranded);
   }
 
   get isCutOff(): boolean {
     return !this.#hasNode && this.archives.every(({ state }) => state === "down");
+  }
+
+  /** Whether the till has taken all that a majority of the archives had, and has gone on hearing since. */
+  get isAbreast(): boolean {
+    return isMajority(this.archives.filter((it) => it.isRead).length, this.archives.length);
   }
 
   /** The URL of the node whose late proofs this source is to send. */
@@ -82,10 +90,19 @@ export class Roles {
     return source.isArchive && source.wasRead && !this.holdsArchives ? ARCHIVE_GRACE_MS : GRACE_MS;
   }
 
-  /** A stream of this source's has ended. */
-  handleEnd(source: Source, state: "closed" | "down"): void {
-    source.failures = (source.state === "level" ? 0 : (source.failures ?? 0)) + Number(state === "down");
+  handleState(source: Source, state: Source["state"]): void {
+    const wasDeaf = this.#isDeaf;
+    source.failures = state === "level" ? 0 : (source.failures ?? 0) + Number(state === "down");
     source.state = state;
+    if (state === "level") source.wasRead = source.isRead = true;
+    if (this.#isDeaf) for (const archive of this.archives) archive.isRead = false;
+    else if (wasDeaf && !source.isArchive) this.handleGap();
+  }
+
+  /** The delivery nodes may have left something out, which only the archives have. */
+  handleGap(): void {
+    this.summons++;
+    for (const archive of this.archives) archive.isRead &&= archive.state === "level";
   }
 
   /** This source has proved a payment that the lead had not brought in time. */
@@ -106,6 +123,10 @@ export class Roles {
     const from = to === "next" ? this.nodes.indexOf(lane.url) + 1 : 0;
     const isFree = (url: string) => this.lanes.every((other) => other === lane || other.url !== url);
     [lane.url, lane.cursor] = [[...this.nodes.slice(from), ...this.nodes].find(isFree) ?? lane.url, ""];
+  }
+
+  get #isDeaf(): boolean {
+    return !this.#hasNode && this.archives.every(({ state }) => state !== "level");
   }
 
   get #hasNode(): boolean {

@@ -87,8 +87,8 @@ export class Stream {
       signal,
     )) {
       const [page, dueAt] = [decode(Page, frame), performance.now() + watch.roles.graceMs(source)];
-      if (source.state !== "level") source.state = "open";
-      watch.roles.summons += Number(page.gap);
+      if (source.state !== "level") watch.roles.handleState(source, "open");
+      if (page.gap) watch.roles.handleGap();
       watch.handleChange();
       const ids = [...page.ids, ...(await this.#take(page.parcels))];
       const passed = Promise.resolve(waiting.at(-1)).then(async () => {
@@ -112,7 +112,7 @@ export class Stream {
     if (wasFirst && source.state === "level") watch.roles.handleOvertaking(source, performance.now());
     source.cursor = cursor;
     if (source.isArchive) watch.handleListed(source, ids);
-    if (!more) [source.state, source.wasRead] = ["level", true];
+    if (!more) watch.roles.handleState(source, "level");
     watch.handleChange();
   }
 

@@ -184,11 +184,11 @@ export class Streams implements Watch {
       const hadServed = isOutage && hasAnswered() && performance.now() > began + STEADY_MS;
       // A cursor that cannot be read would stop the stream for ever.
       if (refusesCursor(error)) source.cursor = "";
-      this.roles.handleEnd(source, "down");
+      this.roles.handleState(source, "down");
       this.listener.onSetback?.(source.url, error);
       return hadServed ? "broken" : "failed";
     } finally {
-      if (hasAnswered()) this.roles.handleEnd(source, "closed");
+      if (hasAnswered()) this.roles.handleState(source, "closed");
       if (!signal.aborted) this.handleChange();
     }
   }

@@ -28,7 +28,7 @@ import { laterKeys, noteWriters, requestSecrets, type Wallet } from "../wallet/w
 import { Closure } from "./closure.js";
 import type { Holdup } from "./findings.js";
 import { type BankWord, fetchBankWord } from "./former.js";
-import { Judge, type Outcome, Patience } from "./judging.js";
+import { Judge, type Outcome } from "./judging.js";
 import { type Order, type RequestEntry, Requests } from "./requests.js";
 import { Returns } from "./returns.js";
 import type { Disposition } from "./sale.js";
@@ -90,7 +90,7 @@ type Saved = { id: Hex; mark: string; line: number; payer?: string };
 
 const PAY_BACKS = "pay-backs";
 /** Names what the index's rows hold. An index that has other rows is made again. */
-const ROWS = "orders by every secret, with what was saved as paid, and strays by label";
+const ROWS = "orders by every secret, with what was saved as paid, and strays of both formats by label";
 /** How many verified receipts are kept in memory, since each is needed a few times soon after it comes. */
 const MAX_VERIFIED = 64;
 /** A timer does not notice that the clock has been set, or that the machine has slept. */
@@ -183,6 +183,7 @@ export class Till {
       },
       putInLog: wallet && noteWriters.get(wallet),
       payBacksOf: (id) => this.#returns.payBacksOf(id),
+      isAbreast: () => this.#streams.roles.isAbreast,
       onFound: async (paid) => void (await this.#take(paid, false)),
     });
     this.#judge = new Judge({
@@ -264,15 +265,17 @@ export class Till {
   /**
    * Waits until a request is no longer open. It is named by its order's reference or its own. It is `paid` once the till has the
    * receipt of a right payment for its order, and `expired` once a majority of the archives have signed that it can get none.
-   * It asks the archives each time what has gone back.
+   *
+   * `returned` is as of some moment of this call. So call it before the customer pays: the till then needs no question to an archive.
+   * About any earlier payment it asks them.
    */
   async outcome(reference: string, { signal }: Waiting = {}): Promise<Outcome> {
     const request = this.#requests.get(reference);
-    const [scope, patience] = [new Scope(this.#scope.signal), new Patience()];
+    const [scope, call] = [new Scope(this.#scope.signal), this.#judge.beginCall(request)];
     try {
       for (;;) {
         const changed = this.#changed;
-        const outcome = await until(this.#judge.outcome(request, patience, scope.signal), signal);
+        const outcome = await until(this.#judge.outcome(call, scope.signal), signal);
         await this.#writer.saved();
         this.#ensureOpen();
         if (outcome) return printable(outcome);
@@ -458,7 +461,7 @@ export class Till {
       const scope = new Scope(this.#scope.signal).endAfter(PATIENCE_MS);
       return work(scope.signal).finally(scope.end);
     };
-    if (isKeyLater && !this.#streams.roles.archives.some((it) => it.wasRead))
+    if (isKeyLater && !this.#streams.roles.isAbreast)
       await briefly((signal) => this.#requests.seekStrays(label, amount, signal));
     for (const stray of this.#requests.straysOf(label)) {
       const word = isKeyLater

@@ -1,5 +1,6 @@
 //! Payment requests, against archives that are down, lag, hide or lie, and tills whose disks go back.
 
+mod asking;
 mod lost_secrets;
 mod naming;
 mod polls;
@@ -10,10 +11,13 @@ mod twins;
 use std::collections::HashMap;
 
 use axum::Json;
+use axum::response::IntoResponse;
 use axum::routing::get;
+use futures_util::StreamExt;
 use parking_lot::Mutex;
 use tallyline_protocol::{Expiry, PayBack, PaymentRequest, RequestReference, Stamp, Timestamp};
 use tallyline_service::api::archive::{self, Awaited, History, Proof};
+use tallyline_service::api::delivery::Page;
 use tallyline_service::{Clock, SystemClock};
 use tallyline_wallet::{Disposition, Holdup, Paid, RequestState, Requests};
 
@@ -45,6 +49,10 @@ struct Shown {
     horizon: Option<Timestamp>,
     /// Whether it has a stream of takings, which then ends at once.
     has_empty_stream: bool,
+    /// Whether it has a stream that stays open, and gives each of the receipts.
+    streams: bool,
+    /// How many pages of searches it has been asked for.
+    searches: usize,
     /// If present, it gives the receipts anew for each search.
     source: Option<Arc<dyn Fn() -> Vec<Receipt> + Send + Sync>>,
 }
@@ -66,6 +74,7 @@ fn archive_routes(sample: &Sample, index: usize, shown: &Arc<Mutex<Shown>>) -> R
     let (own, listed) = (sample.clone(), shown.clone());
     let list = async move |Query(query): Parameters| {
         let (mut shown, at) = (listed.lock(), query.get("cursor").map_or(0, |it| it.parse().unwrap()));
+        shown.searches += 1;
         if let Some(source) = shown.source.clone() {
             shown.receipts = source();
         }
@@ -127,10 +136,22 @@ fn archive_routes(sample: &Sample, index: usize, shown: &Arc<Mutex<Shown>>) -> R
             })
         })
     };
-    let own = shown.clone();
+    let (network, own) = (sample.network.clone(), shown.clone());
     let stream = async move || {
-        let page = tallyline_service::api::delivery::Page::default();
-        own.lock().has_empty_stream.then_some(page).ok_or(axum::http::StatusCode::NOT_FOUND)
+        let (shown, parcel) = (own.clone(), move |it: &Receipt| {
+            let batch = ReceiptBatch::of_one(it.payment().id(&network), it.0.parts.clone()).unwrap();
+            Parcel::new(&batch, [it.payment()])
+        });
+        let pages = futures_util::stream::repeat(()).then(|()| tokio::time::sleep(tallyline_wallet::POLL));
+        let pages = pages.map(move |()| Page {
+            parcels: shown.lock().receipts.iter().map(&parcel).collect(),
+            ..Page::default()
+        });
+        match *own.lock() {
+            Shown { streams: true, .. } => Ok(Page::stream(pages)),
+            Shown { has_empty_stream: true, .. } => Ok(Page::default().into_response()),
+            _ => Err(axum::http::StatusCode::NOT_FOUND),
+        }
     };
     let (sample, shown) = (sample.clone(), shown.clone());
     let expiry = async move |Query(query): Parameters| {

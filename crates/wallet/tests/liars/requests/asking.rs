@@ -1,0 +1,112 @@
+//! When a running till asks the archives, and when it need not.
+
+use tallyline_wallet::Standing;
+
+use super::*;
+
+impl Shop {
+    /// The archives have these payments, and give them in their streams too.
+    pub(super) fn stream(&self, payments: &[&Paid]) {
+        for archive in &self.archives {
+            let mut shown = archive.lock();
+            (shown.is_up, shown.streams) = (true, true);
+            shown.receipts.extend(payments.iter().map(|it| it.receipt.clone()));
+        }
+    }
+
+    /// How many searches the archives have answered since this was last called.
+    pub(super) fn searches(&self) -> usize {
+        self.archives.iter().map(|it| std::mem::take(&mut it.lock().searches)).sum()
+    }
+
+    pub(super) async fn till_abreast(&self) -> Till {
+        self.requests().terminal().await.unwrap();
+        self.stream(&[]);
+        let till = self.till();
+        timeout(PATIENCE, till.requests().abreast()).await.unwrap();
+        till
+    }
+
+    /// How a sale ends for a caller who is waiting when the archives get this payment.
+    async fn while_waiting(&self, till: &Till, paid: impl FnOnce() -> Paid) -> Standing {
+        let waiting = till.requests().await_sale("tea", PATIENCE);
+        let (standing, ()) = tokio::join!(biased; waiting, async { self.stream(&[&paid()]) });
+        standing.unwrap().1
+    }
+}
+
+#[tokio::test]
+async fn an_ordinary_sale_asks_nothing_and_a_later_question_finds_a_refund() {
+    let shop = Shop::new().await;
+    let till = shop.till_abreast().await;
+    let (request, opened) = till.requests().open_sale(PRICE, "tea", LONG).await.unwrap();
+    assert_eq!(till.requests().await_sale("tea", Duration::ZERO).await.unwrap().1, opened);
+    let sale = shop.pay(1, &request, right);
+    let standing = shop.while_waiting(&till, || shop.just_confirmed(sale.clone())).await;
+    assert_eq!((opened.state, standing.state), (RequestState::Open, paid_by(&sale)));
+    assert_eq!((standing.returned, shop.searches()), (Some(Amount(0)), 0));
+
+    shop.wallet.receipt(shop.wallet.begin_refund(&sale, Default::default()).await.unwrap()).await.unwrap();
+    shop.show(0..3, &[&sale]);
+    let returned = till.requests().await_sale("tea", PATIENCE).await.unwrap().1.returned;
+    assert_ne!(returned, Some(Amount(0)));
+}
+
+#[tokio::test]
+async fn a_payment_that_is_heard_late_or_by_a_slow_clock_is_asked_about() {
+    for dated in [SystemClock.now() - Duration::from_millis(1), SystemClock.now() + LONG] {
+        let shop = Shop::new().await;
+        let till = shop.till_abreast().await;
+        let request = till.requests().open_sale(PRICE, "tea", LONG).await.unwrap().0;
+        shop.archives.iter().for_each(|it| it.lock().is_cut_off = true);
+        let paid = || shop.confirmed_at(shop.pay(1, &request, right), |_| dated);
+        let standing = shop.while_waiting(&till, paid).await;
+        assert_eq!((standing.is_sale_paid(), standing.returned), (true, None));
+    }
+}
+
+#[tokio::test]
+async fn a_till_whose_orders_are_lost_or_rolled_back_does_not_open_a_paid_label_again() {
+    for is_lost in [true, false] {
+        let shop = Shop::new().await;
+        shop.requests().open(PRICE, "cake", LONG).await.unwrap();
+        let roll_back = shop.snapshot_of_orders();
+        shop.take(&[&shop.pay(1, &shop.open(LONG).await, right)]).await;
+        let orders = files(shop.folder.path()).into_iter().find(|it| it.ends_with("orders.sqlite")).unwrap();
+        if is_lost {
+            std::fs::remove_dir_all(orders.parent().unwrap()).unwrap()
+        } else {
+            roll_back()
+        }
+        // This till pays nothing back, so only its recorder reads the takings. No archive shows the payment.
+        shop.stream(&[]);
+        let till =
+            Till::open(&shop.folder, shop.network.clone(), shop.sample.account(0), Mark::START).unwrap();
+        timeout(PATIENCE, till.requests().abreast()).await.unwrap();
+        assert!(till.requests().open_sale(PRICE, "tea", LONG).await.unwrap().1.is_sale_paid());
+    }
+}
+
+#[tokio::test]
+async fn a_label_that_was_paid_under_its_reference_of_format_1_is_asked_about() {
+    let shop = Shop::new().await;
+    let other = shop.requests().open(PRICE, "cake", LONG).await.unwrap();
+    let former = RequestReference::old(&shop.wallet.request_secret(), PRICE, "tea");
+    let sale = shop.pay(1, &other, |terms| terms.reference = former);
+    shop.stream(&[&sale]);
+    let till = shop.till_abreast().await;
+    until(async || till.requests().open_sale(PRICE, "tea", LONG).await.unwrap().1.is_sale_paid()).await;
+}
+
+#[tokio::test]
+async fn a_till_that_most_archives_have_not_caught_up_asks_them() {
+    let shop = Shop::new().await;
+    let elsewhere = tempfile::tempdir().unwrap();
+    let lane = shop.terminal(elsewhere.path(), shop.requests().terminal().await.unwrap().request_secret);
+    let sale = shop.pay(1, &lane.open(PRICE, "tea", LONG).await.unwrap(), right);
+    shop.show(1..3, &[&sale]);
+    *shop.archives[0].lock() = Shown { is_up: true, streams: true, ..Shown::default() };
+    let till = shop.till();
+    assert!(timeout(Duration::from_secs(1), till.requests().abreast()).await.is_err());
+    until(async || till.requests().open_sale(PRICE, "tea", LONG).await.unwrap().1.is_sale_paid()).await;
+}
