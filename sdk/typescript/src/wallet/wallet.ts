@@ -22,7 +22,7 @@ import type { OutgoingPayment } from "./outgoing.js";
 import type { Task } from "./payer.js";
 import { type Refund, RefundTask } from "./refunds.js";
 import { conclude, notSignedIfLate, unknownIfUnsaved } from "./standing.js";
-import { historyLost, type Wait } from "./wait.js";
+import { historyLost, NotSigned, type Wait } from "./wait.js";
 
 export interface WalletOptions extends DriverOptions {
   /** The index of the account's bank, if the account is the key's own. */
@@ -419,7 +419,9 @@ export class Wallet {
       if (ledger.calledOff.get(id) === "owner" || performance.now() > giveUpMs)
         throw new Died(id, fate.proof);
       id = await this.#sign(task, waiting).catch((error) => {
-        throw error?.code === "expired" ? new Died(fate.id, fate.proof) : error;
+        // Patience can also run out between two tries, and that is the same ending.
+        const keptDying = error instanceof NotSigned && giveUpMs < Infinity && !waiting.signal?.aborted;
+        throw keptDying || error?.code === "expired" ? new Died(fate.id, fate.proof) : error;
       });
     }
   }
