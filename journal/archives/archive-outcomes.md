@@ -29,7 +29,7 @@ stop at a confirmed payment, misses a cancel that spans many.
 
 ## Telling
 
-**Cursors name the run that issued them.** One epoch for each disk, the first plan, misses a disk that was rolled back:
+**Cursors name the run that issued them,** and now [a date](dated-cursors.md) too. One epoch for each disk, the first plan, misses a disk that was rolled back:
 the epoch is the same, and the addresses now hold other things. With runs, a cursor is cut back to the last point on
 which both journals agree. It also means that nothing waits for a sync, except the acknowledgement that lets
 validators prune.

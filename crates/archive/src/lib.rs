@@ -20,6 +20,7 @@ mod caches;
 mod completeness;
 mod config;
 mod cursor;
+mod dates;
 mod disk;
 pub mod endings;
 mod error;

@@ -100,6 +100,11 @@ impl ReviewQueue {
         self.schedules.keys().copied().collect()
     }
 
+    /// The first bundle that it holds from this address on.
+    pub fn first_from(&self, address: Address) -> Option<Address> {
+        self.schedules.range(address..).next().map(|(&bundle, _)| bundle)
+    }
+
     /// A bundle with open payments, the newest `issued_at` this time, got a stamp.
     pub fn handle_stamp(&mut self, bundle: Address, issued_at: Timestamp, sponsors: Sponsors, now: Duration) {
         let due = now + SHORTEST_WAIT;

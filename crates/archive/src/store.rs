@@ -9,6 +9,7 @@ use tokio::sync::watch;
 
 use crate::address::Address;
 use crate::caches::{Announcements, Certificates, KnownConfirmed};
+use crate::dates::Vouched;
 use crate::disk::summary::Summary;
 use crate::disk::{Index, Journal, account_tag};
 use crate::recent::Recent;
@@ -28,6 +29,7 @@ pub(crate) struct Store {
     pub summary: RwLock<Summary>,
     /// How far it had caught up when it last announced the quorums in its logs. The summary's heads move a moment before that.
     pub announced_up_to: Mutex<Timestamp>,
+    pub vouched: RwLock<Vouched>,
     pub recent: RwLock<Recent>,
     pub recall: RwLock<Recall>,
     pub needed: Mutex<Needed>,
@@ -90,6 +92,7 @@ impl Store {
             salvaged_seals: Mutex::default(),
             index,
             summary: RwLock::new(summary),
+            vouched: RwLock::default(),
             recent: RwLock::default(),
             recall: RwLock::default(),
             needed: Mutex::default(),

@@ -17,6 +17,8 @@ pub(crate) struct Recall {
     pub unheard: Unheard,
     /// The validators that are connected, and whose logs are not level yet.
     pub arriving: ValidatorSet,
+    /// Whether so many logs are level that they show every confirmed payment.
+    pub sees_all: bool,
     /// Whether a quorum of the logs is level.
     pub has_quorum: bool,
     /// Whether it has since asked the other nodes for amendments, which may list more archives.
@@ -51,6 +53,11 @@ pub(crate) struct Unheard {
 }
 
 impl Recall {
+    /// Whether every log has been level since the start.
+    pub fn has_every_log(&self) -> bool {
+        self.has_quorum && self.unheard.logs.is_empty()
+    }
+
     /// When the latest payment was issued that is open here, and may have been confirmed.
     pub fn latest_unlisted(&self) -> Option<Timestamp> {
         self.horizons.values().max().copied().max(self.in_doubt)

@@ -22,13 +22,14 @@ use super::losses::Losses;
 use super::table::{Layered, Table, Value};
 use super::{Checkpoint, Direction, Outcome, Search, VoidReport};
 use crate::address::{Address, Bitmap, Location, without};
+use crate::dates::Date;
 use crate::error::{Error, Result};
 use crate::tally::{BundleTally, HeldBallot, News, Trust};
 
-pub(crate) const TABLES: u8 = 23;
+pub(crate) const TABLES: u8 = 24;
 /// What a checkpoint starts with. An index that has another is built again. Raise the number whenever a key, a value, the
 /// checkpoint, or the rule for which rows exist changes.
-const LAYOUT: &[u8] = b"archive index 9\n";
+const LAYOUT: &[u8] = b"archive index 10\n";
 
 #[cfg(test)]
 thread_local! {
@@ -79,6 +80,8 @@ pub(crate) struct Index {
     pub imported: Table<1, ()>,
     /// Root; an imported receipt that has votes on that bundle, with its payment's position in the bundle.
     named: Table<5, ()>,
+    /// Date → the entry with which the journal's front reached it.
+    pub fronts: Table<1, Address>,
 }
 
 /// A payment in its payer's list. Its numbers are kept as differences, which are short.
@@ -216,6 +219,7 @@ impl Index {
             once_ruled_out: Table::new(&disk, 20),
             imported: Table::new(&disk, 17),
             named: Table::new(&disk, 18),
+            fronts: Table::new(&disk, 23),
             disk,
         }
     }
@@ -337,6 +341,11 @@ impl Index {
         let validator = u64::from(validator.0);
         let rows = self.logs.scan([validator, from.0]..=[validator, u64::MAX], Direction::Ascending, 1)?;
         Ok(rows.first().map(|&([_, held], address)| (Sequence(held), address)))
+    }
+
+    /// Where the front reached this date, if it has. All that is announced before that was confirmed earlier.
+    pub fn first_dated(&self, date: Date) -> Result<Option<Address>> {
+        Ok(self.fronts.scan([date.0]..=[u64::MAX], Direction::Ascending, 1)?.pop().map(|(_, first)| first))
     }
 
     /// How many tallies are held in memory for the next checkpoint. A late stamp brings a whole one back.
@@ -706,6 +715,7 @@ impl Index {
             &self.parked,
             &self.imported,
             &self.named,
+            &self.fronts,
             &self.tallies,
         ]
     }

@@ -26,7 +26,7 @@ use tokio::task::JoinHandle;
 pub(crate) use self::skipping::Leave;
 use self::skipping::Skipping;
 use self::stalls::Stalls;
-use crate::completeness::LogReport;
+use crate::completeness::{LogReport, logs_that_see_all};
 use crate::endings::Transmit;
 use crate::error::Result;
 use crate::metrics::{Contact, Metrics};
@@ -232,6 +232,7 @@ impl Following {
         drop(summary);
         let mut recall = self.store.recall.write();
         (recall.unheard.logs, recall.arriving) = (unheard, arriving);
+        recall.sees_all = quorum.validators() - unheard.len() >= logs_that_see_all(quorum);
         // Stop updating this once a quorum is level. A validator that is first reached much later says nothing of when the
         // archive started.
         if !had_quorum {

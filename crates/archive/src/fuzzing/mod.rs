@@ -116,7 +116,7 @@ impl Fixture {
         let (mut context, Script { confirmed, void, steps, .. }) = (QueryContext::new(store), &self.script);
         let (payee, mut records) = (self.sample.account(999), 0);
         let history = context.incoming(&payee, Default::default(), 500)?;
-        let (page, _) = context.feed(BankIndex(0), Default::default())?;
+        let (page, _) = context.feed(BankIndex(0), Default::default(), Default::default())?;
         let (exceptions, _) = context.exceptions(BankIndex(0), Default::default())?;
         context.stream(&payee, Default::default())?;
         context.outgoing(&self.sample.account(0), Some(Offset(0)), Default::default(), 500)?;

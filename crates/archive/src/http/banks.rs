@@ -37,9 +37,14 @@ pub(super) async fn feed(
 ) -> Answer<Response> {
     let bank = known_bank(&frontend, &amendments, bank)?;
     let turn = || turns.take(client, Kind::Feed(bank));
-    let only_ids = query.ids;
+    // A cursor that cannot be read says nothing, which only holds the date back.
+    let (only_ids, exceptions) = (query.ids, parse_cursor(query.exceptions.as_deref()).unwrap_or_default());
     let read = |context: &mut QueryContext, cursor| {
-        if only_ids { context.feed_of_ids(bank, cursor) } else { context.feed(bank, cursor) }
+        if only_ids {
+            context.feed_of_ids(bank, cursor, exceptions)
+        } else {
+            context.feed(bank, cursor, exceptions)
+        }
     };
     long_poll(&frontend, Pool::Feeds, turn, query, read).await
 }

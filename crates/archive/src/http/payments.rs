@@ -318,6 +318,12 @@ pub(super) async fn import(
     let payment = *receipt.payment();
     // Nearly always the logs have shown every vote, and the writer need not be troubled.
     if frontend.read(Pool::Proofs, |store| QueryContext::new(store).adds_anything(&receipt)).await?.held() {
+        if frontend.store.is_too_early_for(&receipt) {
+            return Err(Problem::unavailable(
+                "catching_up",
+                "it is copying the logs, and has yet to reach this payment",
+            ));
+        }
         frontend.write(|reply| Input::Receipt(Box::new(receipt.clone()), reply)).await?;
     }
     let is_dropped = frontend.read_votes(Pool::Proofs, |context| {

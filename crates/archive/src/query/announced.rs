@@ -11,7 +11,7 @@ use tallyline_service::api::delivery::{MAX_WANTED, Page};
 use super::QueryContext;
 use crate::address::{Address, Location};
 use crate::caches::Announced;
-use crate::cursor::Cursor;
+use crate::cursor::{Cursor, Unlisted};
 use crate::disk::{Direction, account_tag};
 use crate::error::Result;
 use crate::store::Store;
@@ -43,7 +43,7 @@ impl Store {
 
     /// The answer to [`wire::ToArchive::Confirmed`].
     pub fn all_confirmed(&self, cursor: Option<Cursor>, since: Timestamp) -> Result<wire::FromArchive> {
-        let (from, end) = self.unread(cursor.unwrap_or_default());
+        let unlisted @ Unlisted { from, end, .. } = self.unlisted(cursor.unwrap_or_default())?;
         let from = if cursor.is_some() { from } else { self.first_outcome_since(since, end)? };
         let (listed, next) = self.announced((from, end), |_| true)?;
         let mut times = Vec::from_iter(listed.iter().map(|it| it.issued_at));
@@ -51,7 +51,7 @@ impl Store {
         Ok(wire::FromArchive::Confirmed {
             ids: listed.iter().map(|it| it.id).collect(),
             issued_at: times.get(times.len() / 2).copied().unwrap_or_default(),
-            cursor: self.cursor(next).to_string(),
+            cursor: unlisted.cursor(next).to_string(),
             more: next < end,
         })
     }
@@ -95,7 +95,7 @@ impl Store {
 impl QueryContext<'_> {
     /// The ids of the next payments that an account's tills get.
     pub fn takings(&mut self, payee: &Account, cursor: Cursor) -> Result<Page> {
-        let (tag, (from, end)) = (account_tag(payee), self.store.unread(cursor));
+        let (tag, unlisted @ Unlisted { from, end, .. }) = (account_tag(payee), self.store.unlisted(cursor)?);
         let rows = self.store.index.incoming.scan(
             [tag, from.0]..=[tag, end.0 - 1],
             Direction::Ascending,
@@ -108,7 +108,7 @@ impl QueryContext<'_> {
         }
         Ok(Page {
             ids: rows.into_iter().take(MAX_WANTED).filter_map(|(_, id)| id).collect(),
-            cursor: self.store.cursor(next).to_string(),
+            cursor: unlisted.cursor(next).to_string(),
             more: next < end,
             ..Page::default()
         })

@@ -8,7 +8,7 @@ use tallyline_service::api::text::Base64;
 
 use super::{Contents, QueryContext};
 use crate::address::{Address, Location};
-use crate::cursor::Cursor;
+use crate::cursor::{Cursor, Unlisted};
 use crate::disk::{Direction, Entry};
 use crate::error::{Error, Result};
 use crate::known_payment::Judgement;
@@ -34,45 +34,29 @@ struct Page {
     proof_bytes: usize,
 }
 
-impl Store {
-    /// From where a cursor resumes, up to the end of what may be served.
-    pub fn unread(&self, cursor: Cursor) -> (Location, Location) {
-        let summary = self.summary.read();
-        (summary.runs.resume(cursor, summary.end), summary.end.location(0))
-    }
-
-    pub fn cursor(&self, location: Location) -> Cursor {
-        self.summary.read().runs.cursor(location)
-    }
-
-    /// The cursor after all that has been announced so far.
-    pub fn newest_cursor(&self) -> Cursor {
-        let summary = self.summary.read();
-        summary.runs.cursor(summary.end.location(0))
-    }
-}
-
-impl QueryContext<'_> {
-    /// The page after `cursor`, and whether there is anything on it.
-    pub fn feed(&mut self, bank: BankIndex, cursor: Cursor) -> Result<(FeedPage, bool)> {
-        self.raise_horizon(bank);
-        let (from, end) = self.store.unread(cursor);
-        let mut page = Page::default();
-        let next = self.fill(&mut page, bank, from, end)?;
-        self.finish(page, next, end)
+impl<'a> QueryContext<'a> {
+    /// The page after `cursor`, and whether there is anything on it. The bank has read its exceptions up to `exceptions`.
+    pub fn feed(&mut self, bank: BankIndex, cursor: Cursor, exceptions: Cursor) -> Result<(FeedPage, bool)> {
+        let (unlisted, mut page) = (self.unlisted(bank, cursor, exceptions)?, Page::default());
+        let next = self.fill(&mut page, bank, unlisted.from, unlisted.end)?;
+        self.finish(page, unlisted.cursor(next), next < unlisted.end)
     }
 
     /// The same, with the payments only named.
-    pub fn feed_of_ids(&mut self, bank: BankIndex, cursor: Cursor) -> Result<(FeedPage, bool)> {
-        self.raise_horizon(bank);
-        let unread @ (_, end) = self.store.unread(cursor);
-        let (listed, next) = self.store.announced(unread, |banks| banks.contains(&bank))?;
+    pub fn feed_of_ids(
+        &mut self,
+        bank: BankIndex,
+        cursor: Cursor,
+        exceptions: Cursor,
+    ) -> Result<(FeedPage, bool)> {
+        let unlisted @ Unlisted { from, end, .. } = self.unlisted(bank, cursor, exceptions)?;
+        let (listed, next) = self.store.announced((from, end), |banks| banks.contains(&bank))?;
         let named = Vec::from_iter(listed.iter().filter(|it| !it.is_scattered).map(|it| it.id));
-        let (page, _) = self.finish(Page::default(), next, end)?;
+        let (page, _) = self.finish(Page::default(), unlisted.cursor(next), next < end)?;
         Ok((FeedPage { named: Some(Base64(wire::encode(&named))), ..page }, !named.is_empty()))
     }
 
-    /// The same for the bank's exceptions.
+    /// The same for the bank's exceptions. Each journal has its own votes for a void payment, so these cursors have no date.
     pub fn exceptions(&mut self, bank: BankIndex, cursor: Cursor) -> Result<(FeedPage, bool)> {
         self.raise_horizon(bank);
         self.horizon = self.horizon.max(self.store.recall.read().exceptions_horizon(bank));
@@ -80,11 +64,19 @@ impl QueryContext<'_> {
         for row in self.store.index.exceptions.walk([bank, from.0]..=[bank, end.0 - 1]) {
             let location = Location(row?.0[1]);
             if page.is_full() {
-                return self.finish(page, location, end);
+                return self.finish(page, self.store.cursor(location), true);
             }
             self.add_exception(&mut page, location)?;
         }
-        self.finish(page, end, end)
+        self.finish(page, self.store.cursor(end), false)
+    }
+
+    fn unlisted(&mut self, bank: BankIndex, cursor: Cursor, exceptions: Cursor) -> Result<Unlisted<'a>> {
+        self.raise_horizon(bank);
+        let (unlisted, (from, _)) = (self.store.unlisted(cursor)?, self.store.unread(exceptions));
+        let unread = [bank.0.into(), from.0]..=[bank.0.into(), u64::MAX];
+        let first = self.store.index.exceptions.scan(unread, Direction::Ascending, 1)?.pop();
+        Ok(unlisted.lacking_from(first.map(|([_, location], ())| Location(location))))
     }
 
     /// It must come before the feed's end is read, so that a payment in doubt is either covered or before that end.
@@ -110,12 +102,12 @@ impl QueryContext<'_> {
         Ok(())
     }
 
-    fn finish(&self, page: Page, next: Location, end: Location) -> Result<(FeedPage, bool)> {
+    fn finish(&self, page: Page, next: Cursor, more: bool) -> Result<(FeedPage, bool)> {
         let has_news = !page.payments.is_empty() || page.proof_bytes > 0;
         let records = page.records.into_values().collect();
         let page = FeedPage {
-            cursor: self.store.cursor(next).to_string(),
-            more: next < end,
+            cursor: next.to_string(),
+            more,
             caught_up_to: self.announced_up_to,
             horizon: self.horizon,
             fresh: false,

@@ -156,12 +156,12 @@ impl QueryContext<'_> {
     /// The next confirmed payments to an account, oldest first, and the cursor to go on from, if there may be more. Deposits are
     /// left out, since they are no takings.
     pub fn stream(&mut self, payee: &Account, cursor: Cursor) -> Result<(Vec<Incoming>, Option<Cursor>)> {
-        let (tag, (from, end)) = (account_tag(payee), self.store.unread(cursor));
-        let range = [tag, from.0]..=[tag, end.0 - 1];
+        let (tag, unlisted) = (account_tag(payee), self.store.unlisted(cursor)?);
+        let range = [tag, unlisted.from.0]..=[tag, unlisted.end.0 - 1];
         let rows = self.store.index.incoming.scan(range, Direction::Ascending, STREAM_PAYMENTS)?;
         let (mut payments, mut last) = (Vec::new(), None);
         for ([_, location], _) in rows {
-            let cursor = *last.insert(self.store.cursor(Location(location).next()));
+            let cursor = *last.insert(unlisted.cursor(Location(location).next()));
             let payment = self.announced(Location(location))?;
             if payment.terms.payee == *payee && payment.terms.payer != Account::treasury(payee.bank) {
                 let known = self.with_votes(payment)?;

@@ -24,6 +24,7 @@ mod searches;
 #[cfg(test)]
 mod tests;
 mod thread;
+mod vouching;
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,7 +34,7 @@ use std::time::Duration;
 
 pub(crate) use salvage::{Remainder, Stall};
 use tallyline_protocol::{
-    Ballot, Bundle, BundleRoot, Evidence, Network, Part, PaymentId, Receipt, Record, Round, Terms,
+    Ballot, Bundle, BundleRoot, Evidence, Kind, Network, Part, PaymentId, Receipt, Record, Round, Terms,
 };
 use tallyline_reader::Followed;
 pub(crate) use thread::Input;
@@ -42,8 +43,10 @@ use self::doubts::Doubts;
 use self::ended_lots::EndedLots;
 pub(crate) use self::searches::Found;
 use self::searches::Searches;
+use self::vouching::Vouching;
 use crate::address::{Address, Bitmap};
 use crate::background;
+use crate::dates::Date;
 use crate::disk::{Appender, Checkpoint, Entry, Outcome, Payments, Stamped};
 use crate::endings::Proposer;
 use crate::error::{Error, Result};
@@ -68,6 +71,7 @@ pub(crate) struct Writer {
     /// The payments that a review had no time for.
     unfinished: BTreeMap<Address, Bitmap>,
     ended_lots: EndedLots,
+    vouching: Vouching,
     /// The latest time that the writer has been given.
     now: Duration,
 }
@@ -229,6 +233,9 @@ impl Indexer {
                 for index in positions.iter() {
                     let payment = contents.payments().get(index).ok_or(Error::DamagedJournal(address.0))?;
                     let id = contents.id(index, &self.store.network);
+                    if payment.terms.kind() == Kind::Old {
+                        self.store.summary.write().has_unended_old = true;
+                    }
                     self.touched.extend(self.store.index.rule_out(
                         self.store.network.quorum(),
                         bundle.location(index),
@@ -381,11 +388,26 @@ impl Indexer {
             assert!(summary.lacks(seal), "the follower never goes back in a log");
             summary.add_seal(seal);
         }
+        if let Some(&(first, _)) = records.first()
+            && records.iter().any(|(_, record)| Date::of(record.seal.header.timestamp) > summary.front)
+        {
+            let date = Date::of_votes(self.store.network.quorum(), summary.head_times());
+            drop(summary);
+            self.raise_front(first, date);
+        }
         Ok(())
+    }
+
+    fn raise_front(&mut self, address: Address, date: Date) {
+        if date > self.store.summary.read().front {
+            self.store.index.fronts.insert([([date.0], address)]);
+            self.store.summary.write().front = date;
+        }
     }
 
     /// It goes straight to the review queue, since its payment may have other copies.
     fn apply_receipt(&mut self, source: Address, receipt: &Receipt) {
+        self.raise_front(source, Date::of_receipt(self.store.network.quorum(), receipt));
         let mut tally = BundleTally::new(&[*receipt.payment()], self.store.network.quorum());
         tally.verdicts.awaits_logs.insert(0);
         let (id, round) = (receipt.payment().id(&self.store.network), receipt.0.round());

@@ -94,7 +94,7 @@ impl Writer {
 
         let appender = journal.append_from(end, JOURNAL_FILE_BYTES)?;
         let opened = Entry::Opened { network: store.network.id(), run: tallyline_protocol::random::value() };
-        let ((searches, unfinished, ended_lots, now), proposer) =
+        let ((searches, unfinished, ended_lots, vouching, now), proposer) =
             (Default::default(), Proposer::new(store.network.clone(), None));
         let mut writer = Self {
             store,
@@ -105,6 +105,7 @@ impl Writer {
             searches,
             unfinished,
             ended_lots,
+            vouching,
             now,
         };
         writer.commit(&[opened])?;

@@ -85,6 +85,7 @@ impl Writer {
             && index.tally(bundle, BundleTally::needs_review)?
         {
             index.parked.insert([([bundle.0], ())]);
+            self.vouching.handle_parked(bundle);
         }
         if next.is_some() || !has_room {
             return Ok(next);

@@ -100,6 +100,7 @@ impl Writer {
             if upkeep_at <= Instant::now() {
                 upkeep_at = Instant::now() + IDLE_TICK;
                 self.handle_live(*metrics.live.lock());
+                self.vouch()?;
             }
             let input = inputs.recv_timeout(if has_more { Duration::ZERO } else { IDLE_TICK });
             let received = Instant::now();

@@ -14,7 +14,7 @@ use tallyline_service::{Clock, SystemClock};
 use crate::faults::{acknowledged_and_pruned, pay};
 use crate::process::Process;
 use crate::recall::has_copied;
-use crate::rig::{Rig, eventually};
+use crate::rig::{Bank, Rig, eventually};
 
 /// The status and the body of the first archive's answer.
 pub async fn answer(rig: &Rig, path: &str) -> (u16, Value) {
@@ -222,4 +222,23 @@ async fn a_refilled_archive_is_not_ready_until_it_has_the_receipts_that_were_pos
     eventually("it is ready", async || is_ready(rig.request("/ready").send().await.ok()?).then_some(()))
         .await;
     assert_eq!(rig.state(&payment).await, State::Confirmed);
+}
+
+#[tokio::test]
+async fn a_bank_that_has_read_the_feed_does_not_read_it_again_from_a_new_disk() {
+    let (rig, mut bank) = (Rig::new().await, Bank { index: 1, ..Bank::default() });
+    let (archive, _other) = (rig.start(0).await, rig.start(1).await);
+    pay(&rig, 0);
+    let past = SystemClock.now().0 / 1_000_000 + 2;
+    let date = |bank: &Bank| bank.cursor.split('-').nth(2).map(|hex| u64::from_str_radix(hex, 16).unwrap());
+    rig.follow_feed(&mut bank, |bank| date(bank) >= Some(past)).await;
+    let (old, payment) = (std::mem::take(&mut bank.confirmed), rig.payment(900, 1, 0, 1));
+    assert!(!old.is_empty());
+
+    drop(archive);
+    rig.stamp(&[payment], 0..6, &[]);
+    fs::remove_dir_all(rig.data(0)).unwrap();
+    let _archive = rig.spawn(0);
+    rig.follow_feed(&mut bank, |bank| !bank.confirmed.is_empty()).await;
+    assert_eq!(bank.confirmed, [rig.id(&payment)]);
 }

@@ -56,12 +56,21 @@ impl Pages {
 
     /// The name under which the feed's cursor is saved.
     pub fn name(&self) -> String {
-        format!("{}/{}", self.archive.link_key, self.kind.route())
+        self.name_of(self.kind)
+    }
+
+    fn name_of(&self, kind: Kind) -> String {
+        format!("{}/{}", self.archive.link_key, kind.route())
     }
 
     pub async fn fetch(&self, query: &FeedQuery) -> Result<FeedPage, CallError> {
+        let mut query = query.clone();
+        // A poll saves no cursor, and has a read waiting.
+        if self.kind == Kind::Credits && !query.fresh {
+            query.exceptions = self.bank.cursor(self.name_of(Kind::Exceptions)).await.ok().flatten();
+        }
         let url = format!("{}/v1/banks/{}/{}", self.archive.http, self.bank.index, self.kind.route());
-        let answer = self.bank.passes.open(self.http.get(url).query(query).timeout(REQUEST_TIMEOUT)).await?;
+        let answer = self.bank.passes.open(self.http.get(url).query(&query).timeout(REQUEST_TIMEOUT)).await?;
         let page: FeedPage = client::read(answer, MAX_FEED_PAGE_BYTES).await?;
         let too_long = || CallError::Malformed("its cursor is too long".to_owned());
         (page.cursor.len() <= MAX_CURSOR_BYTES).then_some(page).ok_or_else(too_long)

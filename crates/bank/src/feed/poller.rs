@@ -69,7 +69,7 @@ impl Poller {
     async fn read(&self, pages: &Pages, fresh: bool) -> Result<Option<Coverage>> {
         let (bank, mut is_fresh) = (&self.follower.bank, false);
         let cursor = bank.cursor(pages.name()).await?;
-        let mut query = FeedQuery { cursor, wait_ms: Some(0), ids: true, fresh };
+        let mut query = FeedQuery { cursor, wait_ms: Some(0), ids: true, fresh, exceptions: None };
         loop {
             let Ok(page) = pages.fetch(&query).await else { return Ok(None) };
             // Ids cost little. But a backlog of exceptions would be verified twice, so that is left to the feed's follower.

@@ -11,6 +11,7 @@ use tallyline_protocol::{
 use super::entry::Outcome;
 use crate::address::Address;
 use crate::cursor::Runs;
+use crate::dates::Date;
 
 const MAX_GAPS_SHOWN: usize = 16;
 
@@ -29,6 +30,10 @@ pub(crate) struct Summary {
     pub copied: BTreeMap<String, String>,
     /// The imported receipts of later rounds that await the logs. They do not name the bundles of their payments' first round.
     pub later_receipts: BTreeMap<PaymentId, Address>,
+    /// Nothing that has been announced has a later date.
+    pub front: Date,
+    /// Whether a payment of format 1 has ever been ruled out. It may only have lacked votes.
+    pub has_unended_old: bool,
 }
 
 /// What is known of one validator.
@@ -77,6 +82,8 @@ impl Summary {
             dead: 0,
             copied: BTreeMap::new(),
             later_receipts: BTreeMap::new(),
+            front: Date::NONE,
+            has_unended_old: false,
         }
     }
 

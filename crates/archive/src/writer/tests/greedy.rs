@@ -120,7 +120,12 @@ fn a_payment_with_each_vote_in_another_bundle_is_credited_apart_from_the_rest() 
     let payment = stage.sample.payment(1, 0, 0, 1);
     (0..9).for_each(|it| stage.stamp([it], &[payment, stage.sample.payment(10 + u64::from(it), 1, 0, 1)]));
     stage.wait();
-    assert!(!QueryContext::new(&stage.writer.store).feed(BankIndex(0), Default::default()).unwrap().1);
+    assert!(
+        !QueryContext::new(&stage.writer.store)
+            .feed(BankIndex(0), Default::default(), Default::default())
+            .unwrap()
+            .1
+    );
     let mut bank = Bank::default();
     bank.read(&stage.writer);
     assert_eq!(bank.confirmed, [payment.id(&stage.sample.network)]);
@@ -180,7 +185,8 @@ fn pages_beside_a_padder(others: u16) -> Vec<usize> {
     }
     let (mut cursor, mut confirmed, mut sizes) = (Default::default(), 0, Vec::new());
     while confirmed < 40 {
-        let (page, _) = QueryContext::new(&stage.writer.store).feed(BankIndex(0), cursor).unwrap();
+        let (page, _) =
+            QueryContext::new(&stage.writer.store).feed(BankIndex(0), cursor, Default::default()).unwrap();
         confirmed += page.verify(&stage.sample.network).unwrap().confirmed.len();
         sizes.push(page.extract.0.len());
         cursor = page.cursor.parse().unwrap();

@@ -38,7 +38,7 @@ fn the_same_logs_give_the_same_rows_until_the_layout_is_raised() {
             String::from_utf8_lossy(view.note()).lines().next().unwrap(),
             u64::from_be_bytes(digest.as_chunks().0[0])
         ),
-        ("archive index 9", 9_323_786_004_832_808_352),
+        ("archive index 10", 14_830_206_550_817_911_592),
         "raise LAYOUT unless only the journal or the script has changed, and then update this pair"
     );
 }

@@ -2,6 +2,7 @@
 //! half way.
 
 mod agreement;
+mod dates;
 mod endings;
 mod greedy;
 mod hedging;
@@ -26,6 +27,7 @@ use tallyline_protocol::{
     BankIndex, Bundle, Part, PaymentId, ProofFile, Record, Stamp, ValidatorIndex, ValidatorSet, Vote, wire,
 };
 use tallyline_reader::Followed;
+use tallyline_service::api::archive::FeedPage;
 use tallyline_store::drill::Snapshot;
 use tallyline_store::{Disk, FaultyDisk, File};
 
@@ -37,7 +39,7 @@ use crate::fuzzing::script::{VALIDATORS, feed, review, script, void_votes};
 use crate::query::QueryContext;
 
 /// A bank that keeps its cursor whatever happens to the archive.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Bank {
     cursors: [Cursor; 2],
     confirmed: Vec<PaymentId>,
@@ -68,14 +70,22 @@ impl Writer {
 
 impl Bank {
     fn read(&mut self, writer: &Writer) {
-        for (cursor, read) in self.cursors.iter_mut().zip([QueryContext::feed, QueryContext::exceptions]) {
-            let (page, _) = read(&mut QueryContext::new(&writer.store), BankIndex(0), *cursor).unwrap();
-            let feed = page.verify(&writer.store.network).unwrap();
-            self.confirmed.extend(feed.confirmed.iter().map(|(confirmation, _)| confirmation.id()));
-            self.void.extend(void_votes(&feed.void));
-            *cursor = page.cursor.parse().unwrap();
-            assert!(!page.more);
-        }
+        self.read_feed(writer);
+        let read = QueryContext::new(&writer.store).exceptions(BankIndex(0), self.cursors[1]);
+        self.cursors[1] = self.take(writer, &read.unwrap().0);
+    }
+
+    fn read_feed(&mut self, writer: &Writer) {
+        let read = QueryContext::new(&writer.store).feed(BankIndex(0), self.cursors[0], self.cursors[1]);
+        self.cursors[0] = self.take(writer, &read.unwrap().0);
+    }
+
+    fn take(&mut self, writer: &Writer, page: &FeedPage) -> Cursor {
+        let feed = page.verify(&writer.store.network).unwrap();
+        self.confirmed.extend(feed.confirmed.iter().map(|(confirmation, _)| confirmation.id()));
+        self.void.extend(void_votes(&feed.void));
+        assert!(!page.more);
+        page.cursor.parse().unwrap()
     }
 }
 
@@ -135,7 +145,7 @@ fn a_list_that_is_read_between_a_record_and_its_announcement_is_not_caught_up_pa
     for is_announced in [false, true] {
         let (mut context, payee) = (QueryContext::new(&writer.store), sample.account(1));
         let list = context.incoming(&payee, Default::default(), 10).unwrap();
-        let (feed, has_news) = context.feed(payee.bank, Cursor::default()).unwrap();
+        let (feed, has_news) = context.feed(payee.bank, Cursor::default(), Cursor::default()).unwrap();
         assert_eq!([!list.payments.is_empty(), has_news], [is_announced; 2]);
         assert_eq!(
             [list.caught_up_to, feed.caught_up_to].map(|time| time >= Sample::EPOCH),

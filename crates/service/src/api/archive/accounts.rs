@@ -108,7 +108,7 @@ impl History {
 #[into_params(parameter_in = Query)]
 pub struct CursorQuery {
     /// The id of the last event handled, or `now`. Without it the stream starts at the account's first payment.
-    #[param(pattern = "^(now|[0-9a-f]{1,16}-[0-9a-f]{1,16})?$")]
+    #[param(pattern = "^(now|[0-9a-f]{1,16}(-[0-9a-f]{1,16}){1,2})?$")]
     pub cursor: Option<String>,
 }
 

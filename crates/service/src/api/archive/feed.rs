@@ -26,8 +26,11 @@ const MAX_PROOFS: usize = 1 << 16;
 #[into_params(parameter_in = Query)]
 pub struct FeedQuery {
     /// The cursor of the last page handled. Without it the feed starts at its beginning.
-    #[param(pattern = "^([0-9a-f]{1,16}-[0-9a-f]{1,16})?$")]
+    #[param(pattern = "^([0-9a-f]{1,16}(-[0-9a-f]{1,16}){1,2})?$")]
     pub cursor: Option<String>,
+    /// For the feed, the saved cursor of the same archive's exceptions. Without it, a bank may have to read the feed again from its
+    /// first exception on, if the archive loses its disk.
+    pub exceptions: Option<String>,
     /// How long to wait if there is nothing new: 10,000 unless told, and never over 25,000.
     #[param(format = "uint32", maximum = 4294967295u32)]
     pub wait_ms: Option<u32>,

@@ -66,7 +66,7 @@ pub enum Audience {
 pub struct StreamQuery {
     /// The cursor of the last page handled. Without it an archive starts at the account's first payment, and a delivery
     /// node with the ids of the last few seconds.
-    #[param(pattern = "^([0-9a-f]{1,16}-[0-9a-f]{1,16})?$")]
+    #[param(pattern = "^([0-9a-f]{1,16}(-[0-9a-f]{1,16}){1,2})?$")]
     pub cursor: Option<String>,
     /// Whether to send only the payments' ids.
     #[serde(default)]
