@@ -5,6 +5,7 @@
 #
 # A case is one of the names below, or a quoted string of options for `tallyline-lab run`. The programs are taken
 # from $PROGRAMS, by default the current folder's target/release, so this script can measure another checkout.
+# Cases that begin with `real-` and name a fault run at $REAL_RATE, which should be 80% of what the machine carries.
 # Each run's whole report and log are left in $REPORTS.
 set -euo pipefail
 
@@ -12,6 +13,7 @@ programs=${PROGRAMS:-target/release}
 reports=${REPORTS:-target/reports}
 seconds=${SECONDS_TO_RUN:-10}
 fault_rate=${FAULT_RATE:-30000}
+real_rate=${REAL_RATE:-300}
 here=$(dirname "$0")
 
 # Faults strike 11 validators, of which two may fail, from the third second to the sixth.
@@ -36,7 +38,27 @@ restarts() {
         "--sample 500 --set validator.retention_s=10 --faults $reports/faults.json"
 }
 
+# Real clients meet the faults that a jq program lists, among six validators, of which one may fail. Further words are options.
+# `stalls` freezes a node about half of the time, for 20 to 380 ms at once. `each` repeats a fault.
+real() {
+    jq -n 'def roles: {gateway: "entry_points", delivery: "deliveries", archive: "archives", bank: "banks",
+            validator: "validators", witness: "witnesses"};
+        def node($role; $index): {(roles[$role] // error("no such role: \($role)")): [$index]};
+        def during($kind; $at_s; $for_s): . + {$kind, $at_s, $for_s};
+        def stalls($from; $to; $phase): range(($to - $from) * 2) as $turn
+            | during("pause"; $from + $turn / 2 + ($turn * 7 + $phase) % 11 / 100; 0.02 + ($turn * 5 + $phase) % 9 * 0.045);
+        def each($kind; $from; $to; $every; $for_s): range($from; $to; $every) as $at_s | during($kind; $at_s; $for_s);
+        '"[$1]" >"$reports/faults.json" || exit 2
+    echo "--real-clients --validators 6 --gateways 4 --rate $real_rate --faults $reports/faults.json ${*:2}"
+}
+
+# Two validators are away from the third second to the given one, and a quarter of the gateways die meanwhile for good.
+outage() {
+    real "({validators: [0, 1]} | during(\"$1\"; 3; $2 - 3)), {entry_points: [0], kind: \"kill\", at_s: 4}" --seconds $(($2 + 10))
+}
+
 options() {
+    local bursting="--seconds 16 --shape hot-merchant --hot-percent 30 --scale 6..9=1.25"
     local peak="--validators 6 --rate 120000 --seconds $seconds"
     local splits="--validators 150 --rate 500 --seconds 12 --mischief-percent 4 --split-percent 10,20,21,30,39,40,50,61,79"
     case $1 in
@@ -47,6 +69,34 @@ options() {
     hot-payer | hot-merchant | hot-gateway | burst | new-payers) echo "$peak --shape $1" ;;
     trickle) echo "--validators 6 --rate 20 --seconds $seconds" ;;
     rate-*) echo "--validators 6 --rate ${1#rate-} --seconds $seconds" ;;
+    # These three take a role: gateway, delivery, archive, bank, validator or witness. The node is back for the last 3 s.
+    real-kill-*) real "node(\"${1##*-}\"; 0) | during(\"kill\"; 3; 6)" --seconds 12 ;;
+    real-hang-*) real "node(\"${1##*-}\"; 0) | during(\"pause\"; 3; 6)" --seconds 12 ;;
+    real-stutter-*) real "node(\"${1##*-}\"; 0) | stalls(3; 9; 0)" --seconds 12 ;;
+    real-no-fault) real empty --seconds 12 ;;
+    real-outage) outage pause 8 ;;
+    real-outage-kill) outage kill 8 ;;
+    real-outage-long) outage pause 33 ;;
+    # The quorum goes four times, for a second and a half each time.
+    real-outages) real '{validators: [0, 1]} | each("pause"; 1.5; 11; 3; 1.5)' "$bursting" ;;
+    # A gateway, a delivery node and an archive crash every three seconds.
+    real-flapping) real '{entry_points: [0], deliveries: [0], archives: [0]} | each("kill"; 2; 14; 3; 1)' "$bursting" ;;
+    # One node of each role stutters, each at times of its own. The validator is needed, because another is dead.
+    real-limping)
+        real '{validators: [5], kind: "kill", at_s: 1},
+            (["gateway", "delivery", "archive", "bank", "validator"] | to_entries[] as {$key, $value}
+                | node($value; 0) | stalls(2; 14; $key * 3))' "$bursting"
+        ;;
+    # Every gateway, delivery node and archive is restarted in turn, as in an upgrade.
+    real-rolling)
+        real '{gateway: 4, delivery: 2, archive: 3} | to_entries[] as {$key, $value} | range($value) as $index
+            | node($key; $index) | during("kill"; 2 + $index * 12 / $value; 1)' "$bursting"
+        ;;
+    # A validator hides its votes from half of its clients, while a gateway, a delivery node and an archive hang.
+    real-hiding)
+        real '({validators: [0]} | during("withhold"; 1; 14)),
+            ({entry_points: [0], deliveries: [0], archives: [0]} | during("pause"; 5; 6))' "$bursting"
+        ;;
     real-wide-*) echo "--real-clients --validators 150 --rate ${1#real-wide-} --seconds $seconds" ;;
     real-*) echo "--real-clients --validators 6 --rate ${1#real-} --seconds $seconds" ;;
     no-fault) echo "--validators 11 --rate $fault_rate --seconds 12" ;;

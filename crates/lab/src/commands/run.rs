@@ -171,6 +171,8 @@ async fn experiment(
         flood.map(|(kind, forged)| Flood::start(kind, attackers, devnet, forged.dated(payers.start())));
     let flood = flood.transpose()?;
     let driver = Driver::start(site, faults, payers.start(), last_fault)?;
+    let returns = faults.quorum_returns(network.quorum()).filter(|&time| time <= last_fault);
+    parts.extend(returns.map(|time| Part::QuorumReturned(payers.start() + time)));
     let (paid, goal, merchants) = payers.pay(patience).await?;
     parts.push(Part::Paid(Box::new(paid.clone())));
     parts.extend(flood.map(Flood::finish).map(Part::Flooded));

@@ -62,6 +62,10 @@ impl Kind {
         matches!(self, Kill | KillEntryPoint | Reboot | PowerLoss | OldDisk { .. } | EmptyDisk)
     }
 
+    pub(super) fn silences(self) -> bool {
+        self.kills() || matches!(self, Self::Pause | Self::Cut)
+    }
+
     pub(super) fn reaches_inside(self) -> bool {
         self == Self::PowerLoss || !(self.kills() || self == Self::Pause)
     }

@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tallyline_devnet::{NodeId, Plan, Role};
-use tallyline_protocol::Network;
+use tallyline_protocol::{Network, Quorum};
 
 use crate::history::{Manifest, Outage};
 use crate::usage::Usage;
@@ -147,6 +147,20 @@ impl Faults {
     pub fn struck_at(&self, time: Duration) -> BTreeSet<u16> {
         let lasting = self.0.iter().filter(|fault| fault.ends().is_none_or(|end| time < end));
         lasting.flat_map(Fault::targets).filter(keeps_a_log).map(|node| node.index as u16).collect()
+    }
+
+    /// When the last outage ends, if these faults ever silence so many validators that the rest are no quorum.
+    /// A validator that was killed counts as back when it is started again, before it can vote.
+    pub fn quorum_returns(&self, quorum: Quorum) -> Option<Duration> {
+        let silencing = Vec::from_iter(self.0.iter().filter(|fault| fault.kind.silences()));
+        let is_out_until = |time: &Duration| {
+            let lasting = |it: &&&Fault| it.begins() < *time && it.ends().is_none_or(|end| *time <= end);
+            let silent = silencing.iter().filter(lasting).flat_map(|it| it.targets()).filter(keeps_a_log);
+            BTreeSet::from_iter(silent.map(|node| node.index)).len() > quorum.validators() - quorum.size()
+        };
+        let last =
+            silencing.iter().map(|fault| fault.ends().unwrap_or(Duration::MAX)).filter(is_out_until).max();
+        last.filter(|&time| time < Duration::MAX)
     }
 
     /// What the checker must know of these faults. The clocks of `skewed` were wrong from the outset.

@@ -53,6 +53,21 @@ fn unknown_fields_are_ignored_and_other_mistakes_are_not() {
 }
 
 #[test]
+fn the_quorum_returns_when_the_last_outage_of_more_than_f_ends() {
+    let returns = |more: &str| {
+        let first = r#"{"at_s": 1, "for_s": 4, "kind": "pause", "validators": [0], "entry_points": [1]}"#;
+        let faults = Faults::parse(&format!("[{first}, {more}]")).unwrap();
+        faults.quorum_returns(Quorum::most_tolerant(6).unwrap()).map(|time| time.as_secs())
+    };
+    assert_eq!(returns(r#"{"at_s": 2, "for_s": 1, "kind": "kill", "witnesses": [1]}"#), Some(3));
+    assert_eq!(returns(r#"{"at_s": 2, "kind": "cut", "validators": [1]}"#), Some(5));
+    assert_eq!(returns(r#"{"at_s": 2, "for_s": 1, "kind": "kill", "witnesses": [0]}"#), None);
+    assert_eq!(returns(r#"{"at_s": 5, "for_s": 1, "kind": "kill", "validators": [1]}"#), None);
+    assert_eq!(returns(r#"{"at_s": 2, "for_s": 1, "kind": "slow", "delay_ms": 5, "validators": [1]}"#), None);
+    assert_eq!(returns(r#"{"at_s": 2, "kind": "kill", "validators": [1, 2]}"#), None);
+}
+
+#[test]
 fn conditions_hold_for_the_named_validator_for_just_so_long() {
     let faults = fault(r#""kind": "skew", "offset_ms": -2000"#).unwrap();
     let skew = |node, us| Schedule::new(&faults, node, Some(Timestamp::ZERO)).at(Timestamp(us)).skew_us;

@@ -8,6 +8,7 @@ mod latency;
 mod legs;
 mod parts;
 mod reader;
+mod recovery;
 mod scheme;
 #[cfg(test)]
 mod tests;
@@ -29,6 +30,7 @@ pub use parts::{Archived, Hosted, Paid, Part, Restart, Sample, Samples, Second, 
 pub use parts::{Balanced, Heard, Sold, Spent};
 pub use parts::{NodeCounts, Timed, TimedSale};
 pub use reader::Reader;
+use recovery::Recovery;
 pub use scheme::Scheme;
 
 /// What a run measured.
@@ -48,6 +50,8 @@ pub struct Report {
     pub over_200ms: u64,
     /// Honest payments that took over a second, or for ever.
     pub over_1s: u64,
+    /// The waits of new payments after the last outage, if the faults made one.
+    pub after_outage: Option<Recovery>,
     /// From due time to the verified receipt, for stand-alone wallets alone.
     pub standalone_latency: Quantiles,
     /// For the same wallets, from their first request that no gateway refused. It leaves out those with no receipt.
@@ -124,7 +128,7 @@ impl Report {
     /// Adds up the parts of one run.
     pub fn merge(parts: &[Part], check: Option<Verdict>) -> Self {
         let (mut fleets, mut watchers, mut hosts, mut archives) = (vec![], vec![], vec![], vec![]);
-        let (mut flood, mut merchants, mut books) = (None, vec![], None);
+        let (mut flood, mut merchants, mut books, mut returned) = (None, vec![], None, None);
         parts.iter().for_each(|part| match part {
             Part::Paid(paid) => fleets.push(&**paid),
             Part::Watched(watched) => watchers.push(&**watched),
@@ -133,6 +137,7 @@ impl Report {
             Part::Flooded(flooded) => flood = Some(flooded.clone()),
             Part::Sold(sold) => merchants.push(&**sold),
             Part::Balanced(balanced) => books = Some(balanced.clone()),
+            Part::QuorumReturned(at) => returned = Some(*at),
         });
         let start = fleets.iter().map(|fleet| fleet.start).min().unwrap_or_default();
         let window = Window { start, end: fleets.iter().map(|fleet| fleet.end).max().unwrap_or_default() };
@@ -159,6 +164,7 @@ impl Report {
             worst_second_p99_ms: worst(seconds.iter().map(|summary| summary.payer.p99_ms)),
             over_200ms: all.count_above(Duration::from_millis(200)) + tally.honest - tally.honest_confirmed,
             over_1s: all.count_above(Duration::from_secs(1)) + tally.honest - tally.honest_confirmed,
+            after_outage: returned.map(|at| Recovery::of(&fleets, &merchants, start, at)),
             standalone_latency: Quantiles::of_all(fleets.iter().map(|it| &it.standalone), tally.standalone),
             admitted_latency: Quantiles::of_all(fleets.iter().map(|fleet| &fleet.admitted), 0),
             payee_p99_ms: worst(readers.iter().map(|reader| reader.payee.p99_ms)),

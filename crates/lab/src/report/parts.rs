@@ -33,6 +33,8 @@ pub enum Part {
     Sold(Box<Sold>),
     /// The bookkeeper's.
     Balanced(Balanced),
+    /// When the faults last gave the network its quorum back.
+    QuorumReturned(Timestamp),
 }
 
 /// What a fleet measured.

@@ -33,6 +33,19 @@ fn an_unanswered_payment_is_infinitely_slow() {
 }
 
 #[test]
+fn the_waits_after_an_outage_leave_out_the_backlog_and_count_what_a_till_never_heard() {
+    let after = |due| {
+        let heard = Heard { waits: [(100, waits([3000])), (101, waits([9]))].into(), ..Heard::default() };
+        let sold = Part::Sold(Box::new(Sold { due, heard, ..Sold::default() }));
+        let returned = Part::QuorumReturned(START + Duration::from_secs(1));
+        let parts = [fleet(0, 1, waits([2000])), fleet(1, 1, waits([7])), sold, returned];
+        let Recovery { at_s, payer, till, .. } = Report::merge(&parts, None).after_outage.unwrap();
+        (at_s, payer.max_ms, till.unwrap().max_ms)
+    };
+    assert_eq!([after(2), after(3)], [(1, Some(7.0), Some(9.0)), (1, Some(7.0), None)]);
+}
+
+#[test]
 fn the_payee_is_the_slowest_reader_and_what_it_missed_counts() {
     let reader =
         |waits| Part::Watched(Box::new(Watched { payee: [(100, waits)].into(), ..Watched::default() }));

@@ -2,7 +2,7 @@
 
 use std::fmt::{Display, Formatter, Result};
 
-use super::{Archived, ByRole, Clients, Quantiles, Reader, Report, Scheme};
+use super::{Archived, ByRole, Clients, Quantiles, Reader, Recovery, Report, Scheme};
 use crate::check::{Endings, Verdict, Waits};
 
 impl Display for Report {
@@ -19,6 +19,10 @@ impl Display for Report {
             writeln!(f, "stand-alone   {}; receipts of {bytes} bytes", self.standalone_latency)?;
         }
         self.scheme.iter().try_for_each(|scheme| scheme.fmt(f))?;
+        if let Some(Recovery { at_s, due, payer, till }) = &self.after_outage {
+            writeln!(f, "after outage  {due} payments were due from second {at_s}\n  payer       {payer}")?;
+            till.iter().try_for_each(|till| writeln!(f, "  till        {till}"))?;
+        }
         writeln!(f, "sent late by  {}", self.fleet_lateness)?;
         // Real wallets do not tell their caller of these.
         if self.scheme.as_ref().is_none_or(|scheme| scheme.clients.is_none()) {
