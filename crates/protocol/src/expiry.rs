@@ -3,6 +3,8 @@
 //! An archive signs the request and the heads of α logs. That says: it holds those logs whole, bodies included, from 30 s
 //! before the request's lifetime until after its expiry, and every right payment with a yes in them is dead. A payment that can
 //! be confirmed has more than n − α honest yeses from before its deadline, so any α logs show one of them.
+//!
+//! A *brief* statement quotes no heads, and says more: no payment at all for the request's label and amount is confirmed.
 
 use std::collections::BTreeSet;
 
@@ -30,7 +32,7 @@ pub struct Expiry {
     pub amount: Amount,
     /// Its reference, which holds its expiry and its lifetime.
     pub reference: Reference,
-    /// A seal from after the expiry, of each log that the archive has read.
+    /// A seal from after the expiry, of each log that the archive has read. A [brief](Self::is_brief) statement has none.
     #[serde(deserialize_with = "at_most::<MAX_VALIDATORS, _, _>")]
     pub heads: Vec<Seal>,
 }
@@ -74,6 +76,11 @@ impl Expiry {
         Self { payee: request.payee, amount: request.amount, reference: request.reference, heads }
     }
 
+    /// Whether it also says that the archive has no confirmed payment for the request's label and amount.
+    pub fn is_brief(&self) -> bool {
+        self.heads.is_empty()
+    }
+
     /// Signs it with an archive's link key.
     pub fn sign(self, network: &Network, archive: &SecretKey) -> SignedExpiry {
         let signature = archive.sign(Domain::Expiry, &self.digest(network));
@@ -90,8 +97,8 @@ impl Expiry {
 }
 
 impl SignedExpiry {
-    /// Checks that a listed archive says this of `request`, with a quorum's seals from after the expiry. Returns the archive's
-    /// position in the network file.
+    /// Checks that a listed archive says this of `request`, briefly or with a quorum's seals from after the expiry. Returns
+    /// the archive's position in the network file.
     pub fn verify(&self, network: &Network, request: &PaymentRequest) -> Result<usize, ExpiryError> {
         let (Self { expiry, .. }, needed) = (self, network.quorum().size());
         if expiry.request() != Some(*request) {
@@ -115,7 +122,7 @@ impl SignedExpiry {
         if let Some(&failed) = SignatureCheck::failures(&checks).first() {
             return Err(ProofError::BadSignature(expiry.heads[failed].header.validator).into());
         }
-        if logs.len() < needed {
+        if logs.len() < needed && !expiry.is_brief() {
             return Err(ProofError::TooFewVotes { held: logs.len(), needed }.into());
         }
         Ok(archive)

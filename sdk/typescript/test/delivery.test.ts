@@ -154,8 +154,17 @@ test("the archives check the last node until a second is back", () => {
   sound.state = "level";
   const holds = [1, 2, 3].map(() => {
     roles.handleState(lane, "down");
-    return roles.holdsArchives;
+    return roles.holds("archive");
   });
   roles.handleState(lane, "level");
-  deepEqual([...holds, roles.holdsArchives], [false, false, true, false]);
+  deepEqual([...holds, roles.holds("archive")], [false, false, true, false]);
+});
+
+test("the first archive that answers checks the last node", () => {
+  const roles = new Roles(["a", "b"], ["x", "y", "z"]);
+  const held = () => roles.archives.filter(({ url }) => roles.holds(url));
+  for (const _ of "ab") roles.handleState(roles.lanes[1] as Source, "down");
+  const before = held();
+  roles.handleState(before[0] as Source, "down");
+  deepEqual([before.length, held().length], [1, 2]);
 });

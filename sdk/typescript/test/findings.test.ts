@@ -47,6 +47,20 @@ test("a statement does not count until its archive has shown the order's other p
   equal(await judge(t, [FIRST, SECOND], {}), "archives");
 });
 
+test("a brief statement needs no search", async (t) => {
+  const [, brief] = cases("expiries.jsonl").find(({ name }) => name === "a brief statement").statements;
+  const statement = base64.encode(hex.decode(brief));
+  const archives = [
+    await liar(t, says(200, { state: "expired", statement })),
+    await liar(t, (response) =>
+      says(200, response.req.url?.startsWith("/v1/expiry") ? FIRST : NOTHING)(response),
+    ),
+  ];
+  const till = { network, nodes: { archives }, isWanted: () => true, onFound: async () => {} };
+  const signal = AbortSignal.timeout(20_000);
+  equal(await new Inquiry(till, parseRequest(network, given.uri)).proveExpiry(signal, () => {}), true);
+});
+
 test("a request that a pending payment or a lack of validators holds back says so", async (t) => {
   deepEqual(
     [await judge(t, [open("payment")]), await judge(t, [open("validators")])],

@@ -482,6 +482,30 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
     equal((await till.outcome("tea", patiently())).state, "paid");
   });
 
+  test("a new till asks about no sale of its backlog but the one that was refunded", async (t) => {
+    const [{ wallet, terminal }, payer, real] = [await shop(), await customer(), fetch];
+    const bill = (at: number) => ({ payee: wallet.account, amount: 2n, reference: `tea-${at}` });
+    const sales = await Promise.all(Array.from({ length: 60 }, (_, at) => payer.pay(bill(at))));
+    const refund = await wallet.refund(sales[0] as (typeof sales)[0], { amount: 1n });
+    for (const { id } of [...sales, refund]) await devnet.archived(id);
+    const asked = new Set<string | undefined>();
+    t.mock.method(globalThis, "fetch", (url: string, init: RequestInit) => {
+      asked.add(url.match(/pays_back=(\w+)/)?.[1]);
+      return real(url, init);
+    });
+    // On a busy machine a survey may take too long, and the till then asks about each taking.
+    await eventually("one survey answers", async () => {
+      const till = await open(t, terminal);
+      for (const { proof } of sales) await till.accept(proof);
+      asked.clear();
+      for (let left = 50; left > 0; left--) {
+        const { id, returned } = await till.next(patiently());
+        ok(returned === null || returned === (id === sales[0]?.id ? 1n : 0n));
+      }
+      return [...asked].every((id) => id === undefined || id === sales[0]?.id);
+    });
+  });
+
   test("gives no figure for a part that has gone back, on lists that are not fresh", async (t) => {
     const { wallet, terminal } = await shop();
     const archives = await archivesThatSay(t, () => ({ fresh: false }));

@@ -25,10 +25,20 @@ pub(super) async fn expiry(
     let request = PaymentRequest::named(query.payee, query.amount, query.reference)
         .ok_or_else(|| Problem::bad_request("malformed", "the reference is not that of a payment request"))?;
     let wait = Wait::new(query.wait_ms);
+    let has_passed = || {
+        let summary = frontend.store.summary.read();
+        let heads = summary.validators.iter().filter_map(|log| log.head.as_ref());
+        heads.filter(|it| it.header.timestamp > request.expires_at).count()
+            >= frontend.store.network.quorum().size()
+    };
     loop {
+        // A till asks at the very moment of the expiry, which the logs reach a little later. Waiting for that takes no thread and no disk.
+        if query.brief {
+            while !has_passed() && wait.pause().await {}
+        }
         // An expiry rests on the seals that it quotes, so the archive may sign one before it is ready.
         let (state, completeness) = frontend
-            .query(Pool::Proofs, |context| context.request_state(&request, &identity))
+            .query(Pool::Proofs, |context| context.request_state(&request, &identity, query.brief))
             .await?
             .partial();
         let RequestState::Open { waits_for } = state else { return Ok(Json(state)) };

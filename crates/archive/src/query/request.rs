@@ -1,6 +1,6 @@
 //! Where a payment request stands: gathering what [`endings::expiry`] decides from.
 
-use tallyline_protocol::{PaymentRequest, SecretKey, Timestamp, ValidatorIndex, wire};
+use tallyline_protocol::{Expiry, PaymentRequest, SecretKey, Timestamp, ValidatorIndex, wire};
 use tallyline_service::api::archive::{Awaited, RequestState};
 use tallyline_service::api::text::Base64;
 
@@ -15,8 +15,14 @@ const MAX_LOSSES_READ: usize = 64;
 const ROWS_PER_PAYMENT: usize = 16;
 
 impl QueryContext<'_> {
-    /// The statement that it has expired, signed with the archive's `identity`, or why there is none.
-    pub fn request_state(&mut self, request: &PaymentRequest, identity: &SecretKey) -> Result<RequestState> {
+    /// The statement that it has expired, signed with the archive's `identity`, or why there is none. It `is_brief` only if
+    /// the archive knows no payment at all for the request's label and amount.
+    pub fn request_state(
+        &mut self,
+        request: &PaymentRequest,
+        identity: &SecretKey,
+        mut is_brief: bool,
+    ) -> Result<RequestState> {
         // The heads are read first, so that the index has every vote below them.
         let (logs, mut right, mut judged) = (self.held_logs(request.expires_at)?, Vec::new(), Vec::new());
         let tag = search_tag(&Search::Paying(request.reference, request.payee, request.amount));
@@ -26,6 +32,7 @@ impl QueryContext<'_> {
             if read * ROWS_PER_PAYMENT + self.work >= self.max_rows {
                 return Err(Error::LongSearch);
             }
+            is_brief = false;
             if let Some(known) = self.find_at(row?.1)?.filter(|it| request.may_be_paid_by(&it.payment.terms))
             {
                 judged.push((known.payment.terms, self.judge(&known)?.tally));
@@ -38,9 +45,12 @@ impl QueryContext<'_> {
         }
         let open = |waits_for| RequestState::Open { waits_for };
         Ok(match endings::expiry(self.quorum, request, &logs, judged) {
-            Ok(expiry) => RequestState::Expired {
-                statement: Base64(wire::encode(&expiry.sign(&self.store.network, identity))),
-            },
+            Ok(expiry) => {
+                let expiry = if is_brief { Expiry::of(request, Vec::new()) } else { expiry };
+                RequestState::Expired {
+                    statement: Base64(wire::encode(&expiry.sign(&self.store.network, identity))),
+                }
+            }
             Err(NotExpired::Paid(position)) => RequestState::Paid { proof: self.receipt(&right[position])? },
             Err(NotExpired::TooFewLogs) => open(Awaited::Validators),
             Err(NotExpired::LostHistory) => open(Awaited::History),

@@ -145,6 +145,7 @@ fn a_request_whose_payment_died_half_voted_expires_at_every_archive() {
     outlive(&payment);
     rig.restart(Role::Archive, 0..3);
     let query = ExpiryQuery {
+        brief: false,
         payee: request.payee,
         amount: request.amount,
         reference: request.reference,

@@ -46,12 +46,14 @@ fn expiries() {
     let forged = SignedExpiry { archive: SAMPLE.archive_key(1).public(), ..statement(0, |_| ()) };
     let cases = [
         case("two of three archives", "ok", true, statement(2, |it| it.heads.reverse())),
+        case("a brief statement", "ok", true, statement(1, |it| it.heads.clear())),
         case("one archive twice", "ok", false, statement(0, |it| it.heads.reverse())),
         case("a stranger", "unknown_archive", false, statement(3, |_| ())),
         case("in another's name", "forged", false, forged),
         bad("another amount", "other_request", |it| it.amount.0 += 1),
         bad("another payee", "other_request", |it| it.payee = SAMPLE.account(2)),
         bad("a head short", "too_few_votes", |it| it.heads.truncate(8)),
+        bad("one head", "too_few_votes", |it| it.heads.truncate(1)),
         bad("a head twice", "repeated_validator", |it| it.heads[8] = it.heads[0]),
         bad("a forged head", "bad_signature", |it| it.heads[8].header.timestamp.0 += 1),
         bad("a head at the expiry", "early", |it| {

@@ -4,32 +4,31 @@
 //! or lying costs nothing.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures_util::future::{try_join_all, try_join3};
 use parking_lot::Mutex;
 use tallyline_link::Backoff;
-use tallyline_poll::{Answer, Coverage, Need, reached_by_majority};
+use tallyline_poll::{Answer, Coverage, reached_by_majority};
 use tallyline_protocol::{
-    Account, Expired, Fit, GiveUpStep, Kind, MAX_LIFETIME, PROMISED, PayBack, Payment, PaymentId,
-    PaymentRequest, Reference, RequestReference, SignedExpiry, Terms, Timestamp, wire,
+    Account, Expired, Fit, GiveUpStep, PROMISED, PayBack, PaymentId, PaymentRequest, Reference,
+    RequestReference, SignedExpiry, Terms, Timestamp, wire,
 };
-use tallyline_service::amendments::Amendments;
-use tallyline_service::api::archive::{Awaited, RequestState, State};
+use tallyline_service::api::archive::{Awaited, RequestState};
 use tallyline_service::api::client::CallError;
-use tallyline_service::{Clock, Passes, SystemClock, archives};
-use tokio::time::{Instant, sleep};
+use tallyline_service::archives;
+use tokio::sync::oneshot;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
 
-use super::findings::{FRESH, Findings, Reach};
+use super::findings::{Findings, Reach};
 use super::order::Order;
 use super::{VoteTimes, secrets};
 use crate::archive::{Archive, PAGE, lie};
 use crate::{Inquirer, Paid};
-
-/// An account that has paid more pages than this lately is not surveyed.
-const MAX_SURVEYED_PAGES: usize = 8;
 
 /// Why a request is still open, though it may have ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
@@ -50,19 +49,10 @@ pub enum Holdup {
 }
 
 pub(super) struct Archives {
-    inquirer: Inquirer,
+    inquirer: Arc<Inquirer>,
     account: Account,
-    survey: tokio::sync::Mutex<Option<Survey>>,
-}
-
-/// A look through the account's own latest payments.
-struct Survey {
-    asked_at: Timestamp,
-    ended_at: Instant,
-    /// It has every pay-back of what was confirmed from this time on.
-    since: Timestamp,
-    /// The payments that those name, if a majority of the archives answered.
-    originals: Option<BTreeSet<PaymentId>>,
+    /// Questions about expiries go on when a majority has answered, since hanging up on the last archive would lose its connection.
+    expiries: Mutex<JoinSet<()>>,
 }
 
 /// The confirmed payments that the archives have shown so far. They count even if the question is cut short.
@@ -82,6 +72,8 @@ pub(super) struct Question<'a> {
     pub in_doubt: &'a [Reference],
     /// Whether to ask if the request has expired.
     pub is_over: bool,
+    /// Whether nothing is sought but the label's payments, so that a brief statement leaves nothing to search for.
+    pub is_plain: bool,
     /// An archive's answer counts only once it has all of the order's payments to beyond this time.
     pub beyond: Timestamp,
     pub patience: Duration,
@@ -97,8 +89,8 @@ struct Visit<'a> {
 }
 
 impl Archives {
-    pub fn new(amendments: Amendments, account: Account, passes: Passes) -> Self {
-        Self { inquirer: Inquirer::knowing(amendments).showing(passes), account, survey: Default::default() }
+    pub fn new(inquirer: Arc<Inquirer>, account: Account) -> Self {
+        Self { inquirer, account, expiries: Mutex::default() }
     }
 
     /// Asks for what the order lacks. If too few answer, it also says why.
@@ -120,8 +112,13 @@ impl Archives {
                 blame(Holdup::Validators);
             }
             let statement = statement.ok()?;
-            // Search only after getting the statement, so that no payment can be confirmed unseen between the two.
-            let (mut coverage, marks) = visit.search(question, &is_heard).await.ok()?;
+            let (mut coverage, marks) = match &statement {
+                Ok(Some(it)) if question.is_plain && it.expiry.is_brief() => {
+                    (Coverage::new(None, request.expires_at, false), request.expires_at)
+                }
+                // Search only after getting the statement, so that no payment can be confirmed unseen between the two.
+                _ => visit.search(question, &is_heard).await.ok()?,
+            };
             let statement = statement.map_err(blame).ok()?;
             if is_over && !is_old {
                 // An archive signs only if it holds the request's whole lifetime, whatever else it has lost.
@@ -170,28 +167,6 @@ impl Archives {
         Findings { shown: shown.collect(), is_heard: is_heard.into_inner(), reach, ..Findings::default() }
     }
 
-    /// Whether a majority has just said, and not before `began_at`, that nothing pays back this payment.
-    /// One question serves every payment for a second, so a till that has fallen behind catches up as fast as it takes payments.
-    pub async fn has_no_returns(&self, paid: &Paid, began_at: Timestamp) -> bool {
-        // The survey reads only the line of format 2.
-        if paid.receipt.payment().terms.kind() == Kind::Old {
-            return false;
-        }
-        let (mut survey, time) = (self.survey.lock().await, paid.confirmation.timestamp());
-        if survey.as_ref().is_none_or(|it| it.ended_at.elapsed() >= PROMISED || it.asked_at < began_at) {
-            let (shown, asked_at) = (Shown::default(), SystemClock.now());
-            let since = Timestamp(time.0.saturating_sub(MAX_LIFETIME.as_micros() as u64));
-            let (visits, originals) = (self.visits(&shown, PROMISED), Mutex::new(BTreeSet::new()));
-            let answers = Vec::from_iter(visits.iter().map(|visit| visit.paid_back_since(since, &originals)));
-            let need = Need::since(since).until(asked_at - FRESH).fresh();
-            let verdict = archives::ask_word(need, answers, sleep(PROMISED)).await;
-            let originals = verdict.absent().map(|_| originals.into_inner());
-            *survey = Some(Survey { asked_at, ended_at: Instant::now(), since, originals });
-        }
-        let originals = survey.as_ref().filter(|it| it.since <= time).and_then(|it| it.originals.as_ref());
-        originals.is_some_and(|originals| !originals.contains(&paid.confirmation.id()))
-    }
-
     fn visits<'a>(&'a self, shown: &'a Shown, patience: Duration) -> Vec<Visit<'a>> {
         let mut listed = self.inquirer.each_archive();
         listed.iter_mut().for_each(|it| it.patience = patience);
@@ -231,8 +206,10 @@ impl Visit<'_> {
         let (network, PaymentRequest { payee, amount, reference, .. }) =
             (&self.archives.inquirer.amended(), request);
         let (reference, wait_ms) = (hex::encode(reference.as_bytes()), self.archive.patience.as_millis() / 3);
-        let path = format!("expiry?payee={payee}&amount={amount}&reference={reference}&wait_ms={wait_ms}");
-        Ok(match self.archive.get(&path).await? {
+        let path = format!(
+            "expiry?payee={payee}&amount={amount}&reference={reference}&wait_ms={wait_ms}&brief=true"
+        );
+        Ok(match self.get_to_the_end(path).await? {
             RequestState::Expired { statement } => {
                 let is_its_own = |it: &SignedExpiry| {
                     it.verify(network, request)
@@ -253,6 +230,24 @@ impl Visit<'_> {
                 Err(Holdup::Payment)
             }
         })
+    }
+
+    /// Asks in a task of its own, which does not end with the question.
+    async fn get_to_the_end(&self, path: String) -> Result<RequestState, CallError> {
+        let (inquirer, (reply, answer)) = (self.archives.inquirer.clone(), oneshot::channel());
+        let (url, patience) = (self.archive.url.clone(), self.archive.patience);
+        let ask = async move {
+            if let Some(mut archive) = inquirer.each_archive().into_iter().find(|it| it.url == url) {
+                archive.patience = patience;
+                let _the_question_has_ended = reply.send(archive.get(&path).await);
+            }
+        };
+        {
+            let mut tasks = self.archives.expiries.lock();
+            while tasks.try_join_next().is_some() {}
+            tasks.spawn(ask);
+        }
+        answer.await.unwrap_or(Err(CallError::Silent))
     }
 
     /// Makes all of a question's searches, again and again until the archive has come as far as the question needs.
@@ -376,34 +371,6 @@ impl Visit<'_> {
             found = self.find(&fresh, order, is_ours) => Ok(found?.1),
             never = Box::pin(meanwhile) => never,
         }
-    }
-
-    /// Adds the payments that the account has paid back since this time, and fails if too many pages would have to be read. The list starts
-    /// at the highest range. Whatever lies below a confirmed payment was signed before that was confirmed. That
-    /// holds within one line only, so `above` leaves out format 1's.
-    async fn paid_back_since(
-        &self,
-        since: Timestamp,
-        originals: &Mutex<BTreeSet<PaymentId>>,
-    ) -> Result<Coverage, CallError> {
-        let path = format!(
-            "accounts/{}/payments?direction=outgoing&above=0&fresh=true&limit={PAGE}",
-            self.archives.account
-        );
-        let mut pages = self.archive.pages(path);
-        for _ in 0..MAX_SURVEYED_PAGES {
-            let mut is_past = false;
-            for (Payment { terms, .. }, listed) in pages.next().await?.unwrap_or_default() {
-                originals.lock().extend(PayBack::from_reference(&terms.reference).map(|it| it.original));
-                is_past |= listed.state == State::Confirmed
-                    && !terms.is_self_payment()
-                    && listed.timestamp.is_some_and(|it| it < since);
-            }
-            if is_past || pages.has_ended {
-                return Ok(pages.coverage);
-            }
-        }
-        Err(lie("its list is too long to survey"))
     }
 
     /// Fetches the receipts of the wanted payments of a search, but for those that the order holds, and returns their ids.

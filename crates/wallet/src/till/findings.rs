@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tallyline_poll::{Answer, Coverage, Need, Poll, Verdict as PollVerdict};
+use tallyline_poll::{Absent, Answer, Coverage, Need, Poll, Verdict as PollVerdict};
 use tallyline_protocol::{Fit, GiveUpStep, PaymentId, PaymentRequest, Reference, Terms, Timestamp};
 
 use super::VoteTimes;
@@ -34,7 +34,7 @@ pub struct Findings {
     pub has_expired: bool,
 }
 
-/// How far every archive of a majority has come. It is made only by a poll, in [`Reach::judge`].
+/// How far every archive of a majority has come. It is made only from a poll.
 #[derive(Clone, Copy, Debug)]
 #[non_exhaustive]
 pub struct Reach {
@@ -52,6 +52,12 @@ impl Reach {
     /// What a till needs of the archives for a question about what was issued from `since` on. Only the pay-backs need freshness.
     pub fn need(since: Timestamp) -> Need {
         Need::since(since).preferably_fresh()
+    }
+
+    /// From a poll for one list that has pay-backs and marks alike, and needed it whole.
+    pub(super) fn of_one_list(majority: &Absent) -> Self {
+        let Coverage { complete_until, is_fresh, .. } = majority.coverage();
+        Self { payments: complete_until, marks: complete_until, is_whole: true, is_fresh }
     }
 
     /// From each listed archive's answer, if it gave one: what its lists cover, and how far it has listed the marks.
@@ -116,13 +122,7 @@ impl Findings {
                 None => order.handle_payment(*id, terms, fit(terms), *votes, run),
             }
         }
-        for reference in &self.searched {
-            if !self.deadlines(GiveUpStep::Decision, reference).is_empty() {
-                order.handle_given_up(reference);
-            }
-        }
-        let paid_at = order.paid_at();
-        order.rule_out(run, |reference| self.may_be_decided(reference, paid_at));
+        self.teach_marks(order, run);
         if self.reach.is_some() {
             order.handle_history(&Vec::from_iter(self.shown.iter().map(|&(id, terms, _)| (id, terms))));
         }
@@ -132,6 +132,17 @@ impl Findings {
         if self.has_expired && !may_be_given_up {
             order.handle_expired(request);
         }
+    }
+
+    /// Adds only what they show of giving up.
+    pub(super) fn teach_marks(&self, order: &mut Order, run: u128) {
+        for reference in &self.searched {
+            if !self.deadlines(GiveUpStep::Decision, reference).is_empty() {
+                order.handle_given_up(reference);
+            }
+        }
+        let paid_at = order.paid_at();
+        order.rule_out(run, |reference| self.may_be_decided(reference, paid_at));
     }
 
     /// What the order comes to, once it has been [taught](Self::teach).

@@ -137,8 +137,7 @@ impl Requests {
         let is_new = is_since_start && is_news(confirmed_at, began_at, SystemClock.now());
         let has_none = (is_new && !company.is_some_and(|it| it.has_waited))
             || !case.terms.can_be_paid_back()
-            || (company.is_some_and(|it| it.is_large)
-                && Box::pin(self.archives.has_no_returns(paid, began_at)).await);
+            || (company.is_some_and(|it| it.is_large) && Box::pin(self.survey(&mut case, began_at)).await?);
         let sight = match (has_none, is_since_start) {
             (true, _) => Sight::Whole,
             (_, true) => Sight::Current,
@@ -163,6 +162,23 @@ impl Requests {
             ruling.disposition = Ok(Disposition::Doubtful);
         }
         Ok(ruling)
+    }
+
+    /// Whether a survey that was made after `began_at` shows that nothing of the payment has gone back. The order also learns from
+    /// it that its request was not given up.
+    pub(super) async fn survey(&self, case: &mut Case, began_at: Timestamp) -> Result<bool, Error> {
+        let (run, findings) =
+            (self.run, self.surveyor.clear(&self.inquirer, case.id, &case.terms, began_at).await);
+        let Some(findings) = findings else { return Ok(false) };
+        if let Some(key) = case.key.as_ref().filter(|_| !case.order.in_doubt(run).is_empty()) {
+            let teach = move |order: &mut Order| {
+                findings.teach_marks(order, run);
+                Ok(())
+            };
+            case.order = self.files.orders.update(key, teach).await?;
+            self.hearing.ring(key, None);
+        }
+        Ok(true)
     }
 
     /// Asks the archives for the payment's pay-backs, or for all of its order if those are not enough to judge it by.

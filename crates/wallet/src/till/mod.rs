@@ -28,6 +28,7 @@ mod selling;
 mod shared_wallet;
 mod standing;
 pub(crate) mod store;
+mod survey;
 mod takings;
 mod terminal;
 #[cfg(test)]

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tallyline_protocol::{Amount, PayBack, PaymentId, Terms};
+use tallyline_protocol::{Amount, PayBack, PaymentId, Terms, Timestamp};
 use tallyline_service::api::client::CallError;
 
 use super::sale::{Debt, Ruling, Sight};
@@ -41,6 +41,10 @@ impl PayBacks {
         let mut returned = None;
         loop {
             let mut case = self.requests.case(id, terms, None, votes).await?;
+            // Each sale of the account's other tills may have been given up, so one question must answer for many.
+            if case.ruling(Sight::Disk).debt == Debt::Unknown {
+                Box::pin(self.requests.survey(&mut case, Timestamp::ZERO)).await?;
+            }
             if is_settled(case.ruling(Sight::Disk)) {
                 return Ok(());
             }

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures_util::future::OptionFuture;
 use parking_lot::Mutex;
 use tallyline_protocol::{
     Account, Amount, Network, PaymentRequest, Reference, RequestError, RequestReference, Timestamp, pasted,
@@ -23,6 +24,7 @@ use super::order::{Opener, Order};
 use super::order_files::OrderFiles;
 use super::secrets::Secrets;
 use super::shared_wallet::SharedWallet;
+use super::survey::Surveyor;
 use crate::{Declined, Error, Inquirer, PASS_FILE, Wallet};
 
 /// A till's payment requests. Any number of processes may use them at once, and any number of tills may share an account.
@@ -35,6 +37,7 @@ pub struct Requests {
     pub(super) wallet: Arc<SharedWallet>,
     pub(super) archives: Arc<Archives>,
     pub(super) inquirer: Arc<Inquirer>,
+    pub(super) surveyor: Arc<Surveyor>,
     pub(super) started_at: Timestamp,
     /// See [`Opener::run`](super::Opener::run).
     pub(super) run: u128,
@@ -62,12 +65,14 @@ impl Requests {
         let passes =
             Passes::of_account_later(network.clone(), account, file, move || own.clone().applicant())
                 .shunning_removed(amendments.clone());
+        let inquirer = Arc::new(Inquirer::knowing(amendments).showing(passes));
         Self {
             account,
             files: Arc::new(OrderFiles::new(home)),
             wallet,
-            archives: Arc::new(Archives::new(amendments.clone(), account, passes.clone())),
-            inquirer: Arc::new(Inquirer::knowing(amendments).showing(passes)),
+            archives: Arc::new(Archives::new(inquirer.clone(), account)),
+            inquirer,
+            surveyor: Arc::default(),
             started_at: SystemClock.now(),
             run: u128::from_be_bytes(random::value()),
             secrets: Arc::default(),
@@ -133,19 +138,18 @@ impl Requests {
 
     /// The request with this very reference, or else the latest one with this label.
     pub async fn find(&self, label: &str) -> Result<PaymentRequest, Error> {
-        if let Some((request, _)) = self.find_old(label).await? {
+        let (given, label) = (label, pasted::label(label));
+        let order = self.files.orders.read(&RequestReference::stem_of(&label)).await?;
+        if let Some((request, _)) = self.find_old(given, &order).await? {
             return Ok(request);
         }
-        let label = pasted::label(label);
         if let Some(reference) = Reference::new(label.as_bytes()) {
             match self.read(reference).await {
                 Err(Error::UnknownRequest) => {}
                 found => return Ok(found?.0),
             }
         }
-        let stem = RequestReference::stem_of(&label);
-        let latest = self.files.orders.read(&stem).await?.latest();
-        Ok(self.read(latest.ok_or(Error::UnknownRequest)?).await?.0)
+        order.latest().and_then(|it| self.request_in(&order, it)).ok_or(Error::UnknownRequest)
     }
 
     /// The latest `issued_at` of a payment that the bank can have paid back. The bank is asked only until it has once answered.
@@ -192,7 +196,9 @@ impl Requests {
         lifetime: Duration,
         is_exact: bool,
     ) -> Result<PaymentRequest, Error> {
-        let held = self.find_old(label).await?;
+        let stem = RequestReference::stem_of(&pasted::label(label)).to_string();
+        let order = self.files.orders.read(&stem).await?;
+        let held = self.find_old(label, &order).await?;
         if let Some((old, ref order)) = held {
             if old.amount != amount {
                 return Err(Error::RequestTaken(old.amount));
@@ -209,8 +215,6 @@ impl Requests {
         let lifetime_s = u32::try_from(lifetime.as_micros().div_ceil(1_000_000).max(1))
             .map_err(|_| RequestError::Malformed("expires_at"))?;
         let new = PaymentRequest::new(&secret, self.account, amount, &label, expires_at, lifetime_s)?;
-        let stem = RequestReference::stem_of(&label);
-        let order = self.files.orders.read(&stem).await?;
         if order.latest().is_none() && self.closure.is_known(&self.inquirer, self.account).await {
             return Err(Declined::Closed.into());
         }
@@ -222,33 +226,33 @@ impl Requests {
         Ok(PaymentRequest::named(self.account, amount, reference).expect("a till made the reference"))
     }
 
-    /// The request of format 1 with this label, unless the label has been opened anew. That format took a label just as it was given.
-    async fn find_old(&self, given: &str) -> Result<Option<(PaymentRequest, Order)>, Error> {
+    /// The request of format 1 with this label, unless the label's `new` order has one. That format took a label just as it was given.
+    async fn find_old(&self, given: &str, new: &Order) -> Result<Option<(PaymentRequest, Order)>, Error> {
+        if new.latest().is_some() {
+            return Ok(None);
+        }
         let (label, orders) = (pasted::label(given), &self.files.orders);
         let mut old = orders.read(&Order::old_key(given)).await?.latest();
         if old.is_none() && label != given {
             old = orders.read(&Order::old_key(&label)).await?.latest();
         }
-        match old {
-            Some(old) if orders.read(&RequestReference::stem_of(&label)).await?.latest().is_none() => {
-                self.read(old).await.map(Some)
-            }
-            _ => Ok(None),
-        }
+        OptionFuture::from(old.map(|old| self.read(old))).await.transpose()
     }
 
     /// A request that this till has opened, and its order.
     pub(super) async fn read(&self, reference: Reference) -> Result<(PaymentRequest, Order), Error> {
         let order = self.files.orders.read(&key(&reference)?).await?;
-        let expires_at = RequestReference::parse(&reference).map(|it| it.expires_at).or(order.old_expiry());
-        let request = order.amount_of(&reference).zip(expires_at);
-        let request = request.map(|(amount, expires_at)| PaymentRequest {
+        Ok((self.request_in(&order, reference).ok_or(Error::UnknownRequest)?, order))
+    }
+
+    fn request_in(&self, order: &Order, reference: Reference) -> Option<PaymentRequest> {
+        let expires_at = RequestReference::parse(&reference).map(|it| it.expires_at).or(order.old_expiry())?;
+        Some(PaymentRequest {
             payee: self.account,
-            amount,
+            amount: order.amount_of(&reference)?,
             reference,
             expires_at,
-        });
-        Ok((request.ok_or(Error::UnknownRequest)?, order))
+        })
     }
 }
 

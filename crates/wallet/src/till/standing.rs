@@ -206,12 +206,17 @@ impl Requests {
             let is_open = before.state == RequestState::Open && !before.is_claimed;
             let is_over = may_end && is_open && asked_at >= request.expires_at;
             let in_doubt = &order.in_doubt(run);
+            let is_plain = is_over
+                && self.hearing.is(Attention::Abreast)
+                && order.is_plain(run)
+                && self.has_no_former_sale(&order).await?;
             let question = Question {
                 request: &request,
                 order: &order,
                 secrets: &secrets,
                 in_doubt,
                 is_over,
+                is_plain,
                 beyond,
                 patience,
             };

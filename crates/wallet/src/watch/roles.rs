@@ -100,18 +100,23 @@ impl Roles {
         match seat {
             _ if self.lead() == seat => Duration::ZERO,
             _ if !matches!(self.source(self.lead()).state, State::Open | State::Level) => Duration::ZERO,
-            Seat::Archive(_) if !self.holds_archives() && self.source(seat).read_at.is_some() => {
+            Seat::Archive(archive) if !self.holds(archive) && self.source(seat).read_at.is_some() => {
                 ARCHIVE_GRACE
             }
             _ => GRACE,
         }
     }
 
-    /// Whether the archives' streams stay open. They do unless two delivery nodes can check each other. A lane first tries every
-    /// node that it can have, so that the death of one among many sends no tills to the archives.
-    pub fn holds_archives(&self) -> bool {
-        let is_stranded = |lane: &Source| lane.failures >= self.listed_nodes;
-        self.listed_nodes < 2 || !self.has_a_node() || self.nodes.sources.iter().any(is_stranded)
+    /// Whether this archive's stream stays open. None does while two delivery nodes can check each other, and a lane first tries
+    /// every node that it can have. The last node is then checked by the account's first archive that answers, so that each archive
+    /// gets only its share of the tills.
+    pub fn holds(&self, archive: usize) -> bool {
+        let Group { sources, lead, .. } = &self.archives;
+        let mut earlier = (*lead..sources.len()).chain(0..*lead).take_while(|&it| it != archive);
+        let is_stranded = self.nodes.sources.iter().any(|lane| lane.failures >= self.listed_nodes);
+        self.listed_nodes < 2
+            || !self.has_a_node()
+            || (is_stranded && earlier.all(|it| sources[it].state == State::Down))
     }
 
     pub fn rank(&self, lane: usize) -> usize {
@@ -134,7 +139,7 @@ impl Roles {
 
     /// Whether there is no use in waiting for this archive to list what was heard at that time.
     pub fn has_read_since(&self, archive: usize, time: Instant) -> bool {
-        self.holds_archives() || self.archives.sources[archive].read_at.max(self.hurried_at) >= Some(time)
+        self.holds(archive) || self.archives.sources[archive].read_at.max(self.hurried_at) >= Some(time)
     }
 
     /// A stream that was opened at `opened_at` has come to `state`.
@@ -216,12 +221,21 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_first_archive_that_answers_checks_the_last_node() {
+        let (mut roles, now) = (Roles::new(2, 3, 2), Instant::now());
+        (0..2).for_each(|_| roles.handle_state(Seat::Node(1), State::Down, now));
+        assert_eq!([0, 1, 2].map(|it| roles.holds(it)), [false, false, true]);
+        roles.handle_state(Seat::Archive(2), State::Down, now);
+        assert_eq!([0, 1, 2].map(|it| roles.holds(it)), [true, false, true]);
+    }
+
+    #[test]
     fn the_archives_check_the_last_node_until_a_second_is_back() {
         let (mut roles, now) = (Roles::new(3, 3, 0), Instant::now());
         roles.handle_state(Seat::Node(0), State::Level, now);
         let holds = [State::Down, State::Down, State::Down, State::Open, State::Level].map(|state| {
             roles.handle_state(Seat::Node(1), state, now);
-            roles.holds_archives()
+            roles.holds(0)
         });
         assert_eq!(holds, [false, false, true, true, false]);
     }

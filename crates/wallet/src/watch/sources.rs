@@ -78,10 +78,10 @@ pub(super) async fn follow_archive(shared: Arc<Shared>, index: usize, mut cursor
                 random::within(Duration::ZERO..retry_after)
             }
         };
-        let is_needed = |roles: &Roles| roles.holds_archives() || roles.summons != summons;
+        let is_needed = |roles: &Roles| roles.holds(index) || roles.summons != summons;
         drop(timeout(pause, roles.wait_for(is_needed)).await);
         // Keep visits some time apart, since a delivery node can cause any number of summonses.
-        if !roles.borrow().holds_archives() {
+        if !roles.borrow().holds(index) {
             sleep(Backoff::LONGEST.saturating_sub(began.elapsed())).await;
         }
     }

@@ -118,16 +118,16 @@ impl<'a> Stream<'a> {
                     return Ok(Ending::NewRole);
                 }
             }
-            let (lead, holds_archives) = {
+            let (lead, is_a_visit) = {
                 let roles = roles.borrow_and_update();
                 renew_at = (roles.hedged_by(seat) != hedged)
                     .then(|| renew_at.unwrap_or_else(|| now + random::within(RENEWED_AFTER)));
-                (roles.lead(), roles.holds_archives())
+                (roles.lead(), matches!(seat, Seat::Archive(it) if !roles.holds(it)))
             };
             if (lead == seat) != proves || renew_at.is_some_and(|at| at <= now) {
                 return Ok(Ending::NewRole);
             }
-            if let Some(end) = end.take_if(|_| matches!(seat, Seat::Archive(_)) && !holds_archives) {
+            if let Some(end) = end.take_if(|_| is_a_visit) {
                 return Ok(end);
             }
             let due = waiting.front().map(|page| page.due).or(renew_at);

@@ -12,7 +12,8 @@ import { ANSWER_WITHIN_MS, cursorFrom, fromBase64 } from "./http.js";
 import { ALL, type Coverage, type Covering, common, coverageOf } from "./poll.js";
 import { pause, Scope } from "./time.js";
 
-const PAGE = 500;
+/** The most payments that an archive puts on a page. */
+export const PAGE = 500;
 /** The pause between pages, so that a liar's endless pages cost little. */
 const BETWEEN_PAGES_MS = 20;
 

@@ -17,6 +17,9 @@ const BoundExpiry = struct({ network: hash, expiry: Expiry });
 export const SignedExpiry = struct({ expiry: Expiry, archive: hash, signature });
 export type SignedExpiry = Decoded<typeof SignedExpiry>;
 
+/** A brief statement quotes no heads, and also says that nothing has paid the request's label and amount. */
+export const isBrief = ({ expiry }: Pick<SignedExpiry, "expiry">): boolean => expiry.heads.length === 0;
+
 /** Checks a statement, and returns its archive's position in the network file. */
 export function verifyExpiry(
   network: Network,
@@ -54,6 +57,10 @@ export function verifyExpiry(
   }
   for (const head of expiry.heads) verifySeal(network, head);
   const { size } = network.quorum;
-  ensure(logs.size >= size, "too_few_votes", `${logs.size} logs are too few: ${size} are needed`);
+  ensure(
+    logs.size >= size || isBrief({ expiry }),
+    "too_few_votes",
+    `${logs.size} logs are too few: ${size} are needed`,
+  );
   return index;
 }

@@ -6,15 +6,16 @@ import { call, fromBase64 } from "../client/http.js";
 import type { Nodes } from "../client/nodes.js";
 import { ALL, Poll, type Verdict } from "../client/poll.js";
 import { type Search, search } from "../client/search.js";
-import { backoffMs, pause, Scope } from "../client/time.js";
+import { backoffMs, pause, Scope, until } from "../client/time.js";
 import type { Account } from "../protocol/account.js";
 import { decode, type Hex } from "../protocol/codec.js";
-import { SignedExpiry, verifyExpiry } from "../protocol/expiry.js";
+import { isBrief, SignedExpiry, verifyExpiry } from "../protocol/expiry.js";
 import type { Network } from "../protocol/network.js";
 import type { Terms } from "../protocol/payment.js";
 import { type Paid, voidsIn } from "../protocol/proof.js";
 import { least } from "../protocol/range.js";
 import { type PaymentRequest, parseReference } from "../protocol/request.js";
+import { quickly } from "../protocol/signature.js";
 
 /** How long an archive is asked to wait for a request to end. */
 const LONG_POLL_MS = 1000;
@@ -74,6 +75,8 @@ export interface Inquirer {
   /** Whether it is a right payment that the till lacks. */
   isWanted: (id: Hex, terms: Terms) => boolean;
   onFound: (paid: Paid) => Promise<void>;
+  /** Aborts when the till closes. */
+  signal?: AbortSignal;
   onSetback?: (server: string, error: unknown) => void;
 }
 
@@ -162,16 +165,18 @@ export class Inquiry {
       amount,
       reference: hex.encode(reference),
       wait_ms: String(LONG_POLL_MS),
+      brief: "true",
     });
-    const answer = await call<Answer>(archive, `/v1/expiry?${query}`, { signal });
+    // The call goes on when a majority has answered, since hanging up on the last archive would lose its connection.
+    const asked = call<Answer>(archive, `/v1/expiry?${query}`, { signal: this.till.signal ?? signal });
+    const answer = await until(asked, signal);
     if (answer.state === "open" && answer.waits_for !== "history") return String(answer.waits_for);
+    const statement =
+      answer.state === "expired" ? decode(SignedExpiry, fromBase64(answer.statement)) : undefined;
     const signer =
-      answer.state === "expired"
-        ? network.archives[
-            verifyExpiry(network, this.request, decode(SignedExpiry, fromBase64(answer.statement)))
-          ]
-        : undefined;
-    await search(network, archive, { ...this.till, query: orderQuery(this.request) }, signal);
+      statement && network.archives[await quickly(() => verifyExpiry(network, this.request, statement))];
+    if (!statement || !isBrief(statement))
+      await search(network, archive, { ...this.till, query: orderQuery(this.request) }, signal);
     if (signer === undefined) return answer.state === "open" ? "history" : "archives";
     this.#signers.add(signer.link_key);
     return undefined;

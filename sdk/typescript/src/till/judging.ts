@@ -20,6 +20,7 @@ import type { OrderRecord, Received } from "./order.js";
 import type { Requests } from "./requests.js";
 import type { Returns } from "./returns.js";
 import { type Debt, type Disposition, isRuledOut, type Sight, vouchedFor } from "./sale.js";
+import { Surveyor } from "./survey.js";
 
 /** For so long the takings wait at a second payment for one of the two to go back. The till with the key may be off. */
 const PAY_BACK_WAIT_MS = 10_000;
@@ -80,6 +81,7 @@ interface Call {
 
 export class Judge {
   readonly #archives: Archives;
+  readonly #surveyor: Surveyor;
   readonly #startedAtMs = Date.now();
   /** By the validators' clocks, the till was running by then. */
   #runningByMs = Infinity;
@@ -88,11 +90,13 @@ export class Judge {
 
   constructor(private readonly till: Surroundings) {
     this.#archives = new Archives(till.nodes);
+    this.#surveyor = new Surveyor(till.nodes, till.account);
   }
 
   /** What to tell the shop of a payment. It asks the archives as little as it must, and waits for them if it needs them. */
   async taking(
     paid: Paid,
+    isOfBacklog: boolean,
     signal: AbortSignal,
   ): Promise<{ disposition: Disposition; returned: bigint | null }> {
     const [{ requests }, received, patience] = [
@@ -100,8 +104,9 @@ export class Judge {
       { id: paid.id, terms: paid.payment.terms },
       new Patience(),
     ];
+    const isKnown = this.#ownSight(paid) === "whole" || (isOfBacklog && (await this.#survey(paid, signal)));
     const unasked = requests.rulingOn(received, "whole");
-    if (unasked.disposition && this.#ownSight(paid) === "whole")
+    if (unasked.disposition && isKnown)
       return { disposition: unasked.disposition, returned: unasked.returned };
     for (let asked = 0; ; await pause(Math.min(backoffMs(asked++), GLANCE_MS), signal)) {
       const heard = await patience.spendOn((ms) => this.#askAbout(received, ms, signal));
@@ -118,6 +123,19 @@ export class Judge {
       if (performance.now() - this.#waiting.sinceMs >= PAY_BACK_WAIT_MS)
         return { disposition: "doubtful", returned };
     }
+  }
+
+  /** Whether a survey shows that nothing of a payment has gone back. Its order also learns that its request was not given up. */
+  async #survey(paid: Paid, signal: AbortSignal): Promise<boolean> {
+    const [{ network, requests }, { terms }] = [this.till, paid.payment];
+    const caughtUpTo = await this.#surveyor.clear({ id: paid.id, terms }, signal);
+    if (caughtUpTo === undefined) return false;
+    const [order, reference = ""] = [requests.orderPaidBy(terms), referenceText(terms.reference)];
+    const isInDoubt =
+      order.givingUpOf(reference) === "possible" && order.payments.some(({ id }) => id === paid.id);
+    if (isInDoubt && isRuledOut(heldAt(network, paid), [], caughtUpTo))
+      requests.handleGivingUp(reference, "ruled_out");
+    return true;
   }
 
   /** Whether receipts show that all of a payment has gone back. */

@@ -76,7 +76,6 @@ export interface Surroundings extends Omit<Inquirer, "isWanted"> {
   secret: Hex | undefined;
   /** It has each order by its label's stem. */
   rows: Rows;
-  /** Aborts when the till closes. */
   signal: AbortSignal;
   /** A failure shows when the journal is next waited for. */
   save: (entry: RequestEntry) => void;

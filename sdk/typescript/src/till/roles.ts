@@ -57,12 +57,16 @@ export class Roles {
   }
 
   /**
-   * Whether the archives' streams stay open. They do unless two delivery nodes can check each other. A lane first tries every node that
-   * it can have, so that the death of one among many sends no tills to the archives.
+   * Whether this archive's stream stays open. None does while two delivery nodes can check each other, and a lane first tries every
+   * node that it can have. The last node is then checked by the till's first archive that answers, so that each archive gets only its
+   * share of the tills.
    */
-  get holdsArchives(): boolean {
-    const isStranded = ({ failures = 0 }: Source): boolean => failures >= this.nodes.length;
-    return this.lanes.length < 2 || !this.#hasNode || this.lanes.some(isStranded);
+  holds(url: string): boolean {
+    const first = this.archives.indexOf(this.#leadArchive as Source);
+    const inTurn = [...this.archives.slice(first), ...this.archives.slice(0, first)];
+    const checks = inTurn.find((it) => it.url === url || it.state !== "down")?.url === url;
+    const isStranded = this.lanes.some(({ failures = 0 }) => failures >= this.nodes.length);
+    return this.lanes.length < 2 || !this.#hasNode || (isStranded && checks);
   }
 
   get isCutOff(): boolean {
@@ -87,7 +91,7 @@ export class Roles {
   /** How long a payment that this source names is left for another to bring. */
   graceMs(source: Source): number {
     if (this.lead === source || (this.lead?.state !== "open" && this.lead?.state !== "level")) return 0;
-    return source.isArchive && source.wasRead && !this.holdsArchives ? ARCHIVE_GRACE_MS : GRACE_MS;
+    return source.isArchive && source.wasRead && !this.holds(source.url) ? ARCHIVE_GRACE_MS : GRACE_MS;
   }
 
   handleState(source: Source, state: Source["state"]): void {

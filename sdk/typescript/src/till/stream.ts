@@ -93,7 +93,7 @@ export class Stream {
       const ids = [...page.ids, ...(await this.#take(page.parcels))];
       const passed = Promise.resolve(waiting.at(-1)).then(async () => {
         await this.#pass({ ...page, ids }, dueAt);
-        if (!source.isArchive || watch.roles.holdsArchives) return;
+        if (!source.isArchive || watch.roles.holds(source.url)) return;
         if (!page.more || ids.length === 0) end(page.more ? "behind" : "read");
       });
       passed.catch(fail);

@@ -90,7 +90,7 @@ export class Streams implements Watch {
     const heardAt = listing?.payments.get(id);
     if (!listing) return false;
     if (typeof heardAt === "number")
-      await this.when(() => this.roles.holdsArchives || listing.readAt >= heardAt, signal);
+      await this.when(() => this.roles.holds(archive) || listing.readAt >= heardAt, signal);
     const isListed = listing.payments.get(id) === "listed";
     listing.payments.delete(id);
     return isListed;
@@ -163,11 +163,12 @@ export class Streams implements Watch {
       if (ending !== "read") await pause(backoffMs(failures++), signal);
       const retryMs = Math.random() * Math.min(VISIT_EVERY_MS, LEAST_VISIT_MS * 2 ** failures);
       const rest = new Scope(signal).endAfter(ending === "read" ? restMs : retryMs);
-      await this.when(() => this.roles.holdsArchives || this.roles.summons !== summons, rest.signal).finally(
-        rest.end,
-      );
+      await this.when(
+        () => this.roles.holds(archive.url) || this.roles.summons !== summons,
+        rest.signal,
+      ).finally(rest.end);
       if (ending === "read") restMs = VISIT_EVERY_MS;
-      if (!this.roles.holdsArchives)
+      if (!this.roles.holds(archive.url))
         await pause(Math.max(0, began + LEAST_VISIT_MS - performance.now()), signal);
     }
   }

@@ -93,6 +93,8 @@ const PAY_BACKS = "pay-backs";
 const ROWS = "orders by every secret, with what was saved as paid, and strays of both formats by label";
 /** How many verified receipts are kept in memory, since each is needed a few times soon after it comes. */
 const MAX_VERIFIED = 64;
+/** While more takings than this wait for the caller, one question to the archives answers for all. */
+const BACKLOG = 8;
 /** A timer does not notice that the clock has been set, or that the machine has slept. */
 const LOOK_AT_CLOCK_MS = 1000;
 const START = `0-${"0".repeat(32)}`;
@@ -440,7 +442,8 @@ export class Till {
   }
 
   async #describe(paid: Paid, signal: AbortSignal): Promise<Pick<Taking, "disposition" | "returned">> {
-    const { disposition, returned } = await this.#judge.taking(paid, signal).catch((error) => {
+    const isOfBacklog = this.#takings.length - this.#next > BACKLOG;
+    const { disposition, returned } = await this.#judge.taking(paid, isOfBacklog, signal).catch((error) => {
       this.#ensureOpen();
       throw error;
     });

@@ -15,7 +15,7 @@ use tallyline_service::api::archive::{
 
 use super::Bank;
 use super::incomplete::Stage;
-use crate::disk::Search;
+use crate::disk::{Search, search_tag};
 use crate::query::QueryContext;
 
 impl Stage {
@@ -76,14 +76,18 @@ impl Stage {
     /// Whether the request is paid, or else has provably expired, unless it is open.
     fn outcome(&self, request: &PaymentRequest) -> Result<bool, Awaited> {
         match QueryContext::new(&self.writer.store)
-            .request_state(request, &self.sample.archive_key(0))
+            .request_state(request, &self.sample.archive_key(0), true)
             .unwrap()
         {
             RequestState::Open { waits_for } => Err(waits_for),
             RequestState::Paid { .. } => Ok(true),
             RequestState::Expired { statement } => {
-                Expired::verify(&self.sample.network, request, &[wire::decode(&statement.0).unwrap()])
-                    .unwrap();
+                let statements = [wire::decode(&statement.0).unwrap()];
+                Expired::verify(&self.sample.network, request, &statements).unwrap();
+                let tag = search_tag(&Search::Paying(request.reference, request.payee, request.amount));
+                let mut payments =
+                    self.writer.store.index.references.walk([tag, 0, 0]..=[tag, u64::MAX, u64::MAX]);
+                assert_eq!(statements[0].expiry.is_brief(), payments.next().is_none());
                 Ok(false)
             }
         }
@@ -308,6 +312,7 @@ fn an_expiry_waits_for_another_codes_payment_unless_that_could_outlive_it() {
 fn a_request_expires_once_a_quorum_of_logs_has_passed_it_and_every_right_payment_is_dead() {
     let mut stage = Stage::new();
     let [unpaid, stray, split, late] = ["unpaid", "stray", "split", "late"].map(|label| stage.request(label));
+    let unseen = stage.request("unseen");
     stage.stamp(0..1, &[stage.pay(0, &stray)]);
     stage.stamp(0..3, &[stage.pay(2, &split), stage.pay(3, &late)]);
     let overdue =
@@ -319,6 +324,7 @@ fn a_request_expires_once_a_quorum_of_logs_has_passed_it_and_every_right_payment
     // The last log may hold a second yes, and a liar may have cast a third.
     stage.search_later(0..5, b"and then five");
     assert_eq!([unpaid, stray].map(|it| stage.outcome(&it)), [Ok(false), Err(Awaited::Payment)]);
+    assert_eq!(stage.outcome(&unseen), Ok(false));
     stage.wait();
     assert_eq!(
         [stray, split, late].map(|it| stage.outcome(&it)),

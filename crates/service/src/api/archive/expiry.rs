@@ -22,6 +22,9 @@ pub struct ExpiryQuery {
     /// How long to wait while it is open: not at all unless told, and never over 25,000.
     #[param(format = "uint32", maximum = 4294967295u32)]
     pub wait_ms: Option<u32>,
+    /// Whether a statement with no heads is wanted, which the archive gives if nothing has paid this label and amount.
+    #[serde(default)]
+    pub brief: bool,
 }
 
 /// What one archive says of a payment request.

@@ -1,6 +1,7 @@
 //! When a running till asks the archives, and when it need not.
 
-use tallyline_wallet::Standing;
+use tallyline_protocol::GiveUpStep;
+use tallyline_wallet::{Standing, Taking};
 
 use super::*;
 
@@ -109,4 +110,46 @@ async fn a_till_that_most_archives_have_not_caught_up_asks_them() {
     let till = shop.till();
     assert!(timeout(Duration::from_secs(1), till.requests().abreast()).await.is_err());
     until(async || till.requests().open_sale(PRICE, "tea", LONG).await.unwrap().1.is_sale_paid()).await;
+}
+
+#[tokio::test]
+async fn an_expiry_takes_no_search_unless_an_archive_has_a_payment_for_the_label() {
+    let shop = Shop::new().await;
+    let till = shop.till_abreast().await;
+    let expire = async |label| {
+        till.requests().open(PRICE, label, Duration::ZERO).await.unwrap();
+        assert_eq!(till.requests().await_sale(label, PATIENCE).await.unwrap().1.state, RequestState::Expired);
+        shop.searches()
+    };
+    assert_eq!(expire("tea").await, 0);
+    shop.stream(&[&shop.pay(1, &till.requests().find("tea").await.unwrap(), late)]);
+    assert!(expire("cake").await >= 2);
+}
+
+#[tokio::test]
+async fn a_backlog_of_another_tills_sales_takes_no_search_but_for_one_that_was_given_up() {
+    let shop = Shop::new().await;
+    let (elsewhere, wallet) = (tempfile::tempdir().unwrap(), shop.wallet.clone());
+    let other = Requests::new(&elsewhere, shop.network.clone(), shop.sample.account(0));
+    other.use_wallet(move || std::future::ready(Ok(wallet.clone())));
+    let mut till =
+        Till::open(&shop.folder, shop.network.clone(), shop.sample.account(0), Mark::START).unwrap();
+    till.requests().use_secret(shop.wallet.request_secret()).unwrap();
+    let mut requests = Vec::new();
+    for payer in 1..=400 {
+        requests.push(other.open_revocable(PRICE, &format!("tea-{payer}"), LONG).await.unwrap());
+        let paid =
+            shop.confirmed_at(shop.pay(payer, requests.last().unwrap(), right), |_| SystemClock.now() - LONG);
+        till.accept(&shop.file(&paid)).await.unwrap();
+    }
+    let marks = [GiveUpStep::Notice, GiveUpStep::Decision]
+        .map(|step| shop.pay(0, &requests[1], |terms| terms.reference = step.mark(&requests[1].reference)));
+    shop.show(0..3, &marks.each_ref());
+    for number in 0..64 {
+        let Taking { disposition, returned, .. } = timeout(PATIENCE, till.next()).await.unwrap().unwrap();
+        assert_eq!(disposition, if number == 1 { Disposition::GivenUp } else { Disposition::Paid });
+        assert!(number == 1 || returned == Some(Amount(0)));
+    }
+    let searches = shop.searches();
+    assert!(searches < 64 * 4, "{searches} pages of searches, where one sale takes at least 16");
 }

@@ -160,7 +160,8 @@ fn archive_routes(sample: &Sample, index: usize, shown: &Arc<Mutex<Shown>>) -> R
         let (shown, reference) =
             (shown.lock(), Reference::new(&hex::decode(&query["reference"]).unwrap()).unwrap());
         let request = PaymentRequest::named(sample.account(0), PRICE, reference).unwrap();
-        let heads = (0..QUORUM)
+        let is_brief = query.contains_key("brief") && shown.streams && shown.receipts.is_empty();
+        let heads = (0..if is_brief { 0 } else { QUORUM })
             .map(|validator| sample.record(validator, None, request.expires_at + LONG, Vec::new()).seal);
         let key = sample.archive_key(shown.signs_as.unwrap_or(index) as u64);
         let statement =
