@@ -32,7 +32,7 @@ mod version;
 pub use awaited::Awaited;
 pub use backoff::Backoff;
 pub use error::{Error, Result};
-pub use link::{Link, connect, connect_to_anyone, is_in_reach};
+pub use link::{Link, connect, connect_telling, connect_to_anyone, is_in_reach};
 pub use listener::{AccessList, Listener};
 pub use names::look_up;
 pub use outbox::{Drain, Outbox, PushError, outbox};

@@ -40,6 +40,16 @@ pub async fn connect(
     connect_as(VERSION, address, Some(expect), identity, max_frame).await
 }
 
+/// [`connect`] anonymously, and calls `reached` once the peer's machine has taken the call, before the handshake.
+pub async fn connect_telling(
+    address: &str,
+    expect: &PublicKey,
+    max_frame: usize,
+    reached: impl FnOnce(),
+) -> Result<Link> {
+    open(VERSION, address, (Some(expect), None), max_frame, reached).await
+}
+
 /// Connects anonymously to whoever answers at `address`. It is only for a public question whose answer proves itself.
 pub async fn connect_to_anyone(address: &str, max_frame: usize) -> Result<Link> {
     connect_as(VERSION, address, None, None, max_frame).await
@@ -52,12 +62,23 @@ pub(crate) async fn connect_as(
     identity: Option<&SecretKey>,
     max_frame: usize,
 ) -> Result<Link> {
+    open(own_version, address, (expect, identity), max_frame, || {}).await
+}
+
+async fn open(
+    own_version: u32,
+    address: &str,
+    (expect, identity): (Option<&PublicKey>, Option<&SecretKey>),
+    max_frame: usize,
+    reached: impl FnOnce(),
+) -> Result<Link> {
     // Set up TLS before dialling. The first set-up in a process is slow, and the server's deadline runs from the connection.
     let connector = TlsConnector::from(tls::client(expect, identity, own_version));
     let socket = reach(address).await.map_err(|error| match error.kind() {
         io::ErrorKind::TimedOut => Error::TimedOut,
         _ => Error::Io(error),
     })?;
+    reached();
     let peer_address = socket.peer_addr()?;
     let name = ServerName::from(peer_address.ip());
     let handshake = connector.connect(name, prepare(socket)?);

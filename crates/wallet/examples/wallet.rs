@@ -23,6 +23,9 @@ pub(crate) async fn run(devnet: &Path, bill: &str) -> Result<(), Box<dyn std::er
     let wallet = Wallet::open(devnet.join("wallets/alice"), network, WalletOptions::default()).await?;
     let bob = Wallet::account_in(devnet.join("wallets/bob"))?;
 
+    // An app does this when the payer opens the scanner, so that the payment waits for no handshake.
+    wallet.connect().await;
+
     // The reference names the bill. Kill this program anywhere and run it again: the bill is paid once.
     let bill = Reference::new(bill.as_bytes()).ok_or("a reference has at most 36 bytes")?;
     let paid = wallet.pay(bob, Amount(350), bill).await?;

@@ -28,8 +28,8 @@ mod wallet;
 mod watch;
 
 pub use courier::{
-    Confirmed, Counts, Courier, CourierOptions, Dead, Deliveries, Delivery, Dispatcher, Full, Outcome, Route,
-    Submission, VerifiedDeaths,
+    Confirmed, Counts, Courier, CourierOptions, Dead, Deliveries, Delivery, Dialling, Dispatcher, Full,
+    LinkOrder, Outcome, Route, Submission, VerifiedDeaths,
 };
 pub use error::Error;
 pub use identity::Identity;

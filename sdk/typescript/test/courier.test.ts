@@ -201,3 +201,41 @@ test("a stall does not turn a wallet to a gateway that hangs", async (t) => {
   while (tookMs.length < 3) tookMs.push(await timed(serversThatTake(t, { a: 25, b: 450 })(courier)));
   deepEqual(tookMs, [450, 25, 25], "nor to a slow one that was first to answer after it");
 });
+
+test("a wallet learns that its line is slow from a second gateway, and then sends one copy", async (t) => {
+  const timed = virtualTime(t);
+  /** The requests of three launches, each of which pays once. */
+  const launches = async (payMs: number, readyMs: number) => {
+    const [requests, pay] = [[] as string[][], serversThatTake(t, { a: payMs, b: payMs })];
+    const { fetch } = globalThis;
+    t.mock.method(globalThis, "fetch", (url: string) => {
+      requests.at(-1)?.push(url.replace("/v1/payments?attempt=", " "));
+      if (!url.endsWith("/ready")) return fetch(url);
+      return new Promise((resolve) => setTimeout(() => resolve(new Response("")), readyMs));
+    });
+    let coldMs = 0;
+    const memory = {
+      recall: () => coldMs,
+      keep: (ms: number) => {
+        coldMs = ms;
+      },
+    };
+    while (requests.push([]) <= 3) {
+      await timed(pay(new Courier(network, { gateways: ["a", "b"], archives: [] }, memory)));
+      await timed(new Promise((resolve) => setTimeout(resolve, 1000)));
+    }
+    return [requests.map((it) => it.length), coldMs];
+  };
+  deepEqual(await launches(950, 900), [[5, 1, 1, 0], 900]);
+  deepEqual(await launches(950, 25), [[5, 5, 5, 0], 0], "slow validators, or a liar, make no hedge later");
+});
+
+test("connecting ahead passes a gateway that hangs", async (t) => {
+  const [timed, urls] = [virtualTime(t), [] as string[]];
+  t.mock.method(globalThis, "fetch", (url: string) => {
+    urls.push(url);
+    return url === "b/ready" ? Promise.resolve(new Response("")) : new Promise(() => {});
+  });
+  const tookMs = await timed(new Courier(network, { gateways: ["a", "b", "c"], archives: [] }).connect());
+  deepEqual([urls, tookMs], [["a/ready", "b/ready"], 500]);
+});

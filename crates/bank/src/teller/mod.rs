@@ -196,6 +196,7 @@ impl<R: Rows> Teller<R> {
             Outcome::Contested | Outcome::Overlaps => self.handle_contested(id),
             // An account's quota of holes does not bind the bank.
             Outcome::Holes { .. } => {}
+            Outcome::Overdue => {}
             Outcome::Invalid(reason) => unreachable!("the bank has signed an invalid payment: {reason}"),
         }
         Ok(())

@@ -1,43 +1,85 @@
-//! What every kind of route shares: its queue, telling the dispatcher that it is connected, and verifying its replies.
+//! What every kind of route shares: its task and queue, telling the dispatcher that it is connected, and verifying its replies.
 
 use std::sync::Arc;
 
 use tallyline_protocol::wire::{Attempt, FromGateway};
 use tallyline_protocol::{Payment, ProofError};
 use tokio::sync::mpsc;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::{Shared, VerifiedDeaths};
+use super::{Shared, VerifiedDeaths, last_resort};
+
+/// How many frames may wait for one route.
+const MAX_QUEUED_FRAMES: usize = 4096;
 
 pub(super) type Queue = mpsc::Receiver<(Attempt, Vec<Payment>)>;
 
-/// Tells the dispatcher that a route is connected, until it is dropped.
-pub(super) struct Connected<'a> {
-    index: usize,
-    shared: &'a Shared,
+/// The way to a route's task, which ends when this is dropped.
+#[derive(Debug)]
+pub(super) struct Frames {
+    pub queue: mpsc::Sender<(Attempt, Vec<Payment>)>,
+    _running: DropGuard,
 }
 
-impl<'a> Connected<'a> {
-    pub fn new(index: usize, queue: &mut Queue, shared: &'a Shared) -> Self {
+/// A route, as its task sees it.
+pub(super) struct Line {
+    pub index: usize,
+    pub shared: Arc<Shared>,
+    hung_up: CancellationToken,
+}
+
+/// Tells the dispatcher that a route is connected, until it is dropped.
+pub(super) struct Connected<'a>(&'a Line);
+
+impl Line {
+    pub fn start(index: usize, shared: &Shared) -> Frames {
+        let ((frames, queue), hung_up) = (mpsc::channel(MAX_QUEUED_FRAMES), shared.stopped.child_token());
+        let itself = shared.itself.upgrade().expect("the caller has it");
+        let line = Self { index, shared: itself, hung_up: hung_up.clone() };
+        shared.runtime.spawn(hung_up.clone().run_until_cancelled_owned(async move {
+            match line.shared.routes.get(index) {
+                Some(route) => route.run(&line, queue).await,
+                None => Box::pin(last_resort::run(&line, queue)).await,
+            }
+        }));
+        Frames { queue: frames, _running: hung_up.drop_guard() }
+    }
+
+    pub fn connected(&self, queue: &mut Queue) -> Connected<'_> {
         // What was queued for an earlier connection has taken another route by now.
         while queue.try_recv().is_ok() {}
-        shared.set_connected(index, true);
-        Self { index, shared }
+        self.report(true);
+        self.shared.remember_handshake();
+        Connected(self)
+    }
+
+    /// A line that has been hung up on says nothing, since its route may have another by now.
+    pub fn report(&self, is_connected: bool) {
+        self.shared.decide(|dispatcher, now| {
+            match is_connected {
+                _ if self.hung_up.is_cancelled() => {}
+                true => dispatcher.handle_connected(now, self.index),
+                false => dispatcher.handle_disconnected(now, self.index),
+            }
+            self.shared.connected.send_replace(dispatcher.connected());
+        });
     }
 }
 
 impl Drop for Connected<'_> {
     fn drop(&mut self) {
-        self.shared.set_connected(self.index, false);
+        self.0.report(false);
     }
 }
 
-pub(super) fn take_reply(reply: FromGateway, index: usize, shared: &Shared) -> Result<(), ProofError> {
+pub(super) fn take_reply(reply: FromGateway, line: &Line) -> Result<(), ProofError> {
+    let (index, shared) = (line.index, &line.shared);
     match reply {
-        FromGateway::Receipts(batch) if shared.dispatcher.lock().awaits(&batch) => {
+        FromGateway::Receipts(batch) if shared.state.lock().dispatcher.awaits(&batch) => {
             let batch = Arc::new(batch.verify(&shared.network)?);
             shared.decide(|dispatcher, now| dispatcher.handle_receipts(now, index, &batch));
         }
-        FromGateway::Deaths(batch) if shared.dispatcher.lock().awaits(&batch.0) => {
+        FromGateway::Deaths(batch) if shared.state.lock().dispatcher.awaits(&batch.0) => {
             let deaths = Arc::new(VerifiedDeaths::new(&shared.network, batch)?);
             shared.decide(|dispatcher, now| dispatcher.handle_deaths(now, index, &deaths));
         }

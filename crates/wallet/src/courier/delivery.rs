@@ -25,6 +25,22 @@ pub struct CourierOptions {
     pub last_resort: bool,
     /// Whether what befalls one payment may choose another's route. The simulator turns it off where one courier stands for many wallets.
     pub compares_routes: bool,
+    /// Which routes it connects.
+    pub dialling: Dialling,
+    /// Whether to report [`Outcome::Overdue`].
+    pub tells_overdue: bool,
+}
+
+/// Which routes a courier connects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Dialling {
+    /// All of them, all the time. That suits a server that sends many payments.
+    Always,
+    /// One, and others only while a copy needs them. That suits a wallet.
+    OnDemand {
+        /// How long a link has taken to connect from here, if that is known.
+        handshake: Option<Duration>,
+    },
 }
 
 impl Default for CourierOptions {
@@ -36,6 +52,8 @@ impl Default for CourierOptions {
             stop_on_overlaps: true,
             last_resort: false,
             compares_routes: true,
+            dialling: Dialling::Always,
+            tells_overdue: false,
         }
     }
 }
@@ -84,6 +102,9 @@ pub enum Outcome {
     Overlaps,
     /// A gateway says the same, to a courier that does not [stop on that](CourierOptions::stop_on_overlaps). It is time to ask an archive.
     Contested,
+    /// The gateways have not kept their promise, so it is time to ask the archives. It comes at most once, if it is
+    /// [asked for](CourierOptions::tells_overdue), and always before a proof that no gateway has brought.
+    Overdue,
     /// Validators want cancels of these ranges [sent](super::Courier::resend) first. The courier goes on trying.
     Holes {
         /// The route that says so.
@@ -96,7 +117,7 @@ pub enum Outcome {
 impl Outcome {
     /// Whether the courier has finished with the payment.
     pub fn is_final(&self) -> bool {
-        !matches!(self, Self::Contested | Self::Holes { .. })
+        !matches!(self, Self::Contested | Self::Overdue | Self::Holes { .. })
     }
 }
 

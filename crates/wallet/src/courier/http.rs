@@ -3,7 +3,6 @@
 use std::convert::Infallible;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use reqwest::Client;
 use reqwest::header::{ACCEPT, CONTENT_TYPE};
 use tallyline_link::Backoff;
 use tallyline_protocol::wire::{self, Attempt, FromGateway, MAX_FRAME_BYTES};
@@ -12,65 +11,57 @@ use tallyline_relay::TIMEOUT;
 use tallyline_service::api::BINARY;
 use tallyline_service::api::client::{self, CallError};
 use tallyline_service::api::gateway::{SubmitQuery, failure, proof_of_death};
-use tokio::time::sleep;
 
-use super::Shared;
-use super::connection::{Connected, Queue, take_reply};
-use crate::retry;
+use super::connection::{Line, Queue, take_reply};
 
 /// The most requests that are under way at once. Each takes a connection.
 const MAX_REQUESTS: usize = 64;
 
-/// Carries the route's payments whenever the gateway answers over HTTP. The link gets a head start, and ends this once it is up.
-pub(super) async fn carry(
-    gateway: &ServiceInfo,
-    index: usize,
-    queue: &mut Queue,
-    shared: &Shared,
-) -> Infallible {
-    sleep(retry::SILENCE).await;
+/// Carries the route's payments whenever the gateway answers over HTTP.
+pub(super) async fn carry(gateway: &ServiceInfo, line: &Line, queue: &mut Queue) -> Infallible {
     let mut backoff = Backoff::new();
     loop {
-        if let Err(error) = carry_until_failure(gateway, index, queue, shared).await {
-            tracing::debug!(gateway = gateway.name, %error, "cannot use a gateway over HTTP");
-        }
+        carry_once(gateway, line, queue).await;
         backoff.wait().await;
     }
 }
 
-async fn carry_until_failure(
-    gateway: &ServiceInfo,
-    index: usize,
-    queue: &mut Queue,
-    shared: &Shared,
-) -> Result<(), CallError> {
-    let client = shared.http.get_or_try_init(async || client::new()).await?;
+/// The same, until the first failure.
+pub(super) async fn carry_once(gateway: &ServiceInfo, line: &Line, queue: &mut Queue) {
+    if let Err(error) = carry_until_failure(gateway, line, queue).await {
+        tracing::debug!(gateway = gateway.name, %error, "cannot use a gateway over HTTP");
+    }
+}
+
+async fn carry_until_failure(gateway: &ServiceInfo, line: &Line, queue: &mut Queue) -> Result<(), CallError> {
+    let client = line.shared.http.get_or_try_init(async || client::new()).await?;
     client::open(client.head(format!("{}/v1/network", gateway.http)).timeout(2 * TIMEOUT)).await?;
     tracing::info!(
         gateway = gateway.name,
         "a gateway's link is out of reach, so payments go to it over HTTP"
     );
-    let _connected = Connected::new(index, queue, shared);
+    let _connected = line.connected(queue);
     stream::poll_fn(|context| queue.poll_recv(context))
         .flat_map(|(attempt, payments)| stream::iter(payments).map(move |payment| Ok((attempt, payment))))
         .try_for_each_concurrent(MAX_REQUESTS, |(attempt, payment)| async move {
             // HTTP has no sign of life before the answer, so the route must not be taken for silent meanwhile.
-            shared.decide(|dispatcher, _| dispatcher.handle_alive(index));
-            post(client, gateway, attempt, &payment, (index, shared)).await
+            line.shared.decide(|dispatcher, _| dispatcher.handle_alive(line.index));
+            post(gateway, attempt, &payment, line).await
         })
         .await
 }
 
-/// Submits one payment, verifies the answer, and tells the dispatcher.
-async fn post(
-    client: &Client,
-    gateway: &ServiceInfo,
+/// Submits one payment to a gateway or an archive, verifies the answer, and tells the dispatcher.
+pub(super) async fn post(
+    server: &ServiceInfo,
     attempt: Attempt,
     payment: &Payment,
-    (index, shared): (usize, &Shared),
+    line: &Line,
 ) -> Result<(), CallError> {
+    let (index, shared) = (line.index, &line.shared);
+    let client = shared.http.get_or_try_init(async || client::new()).await?;
     let (network, id) = (&shared.network, payment.id(&shared.network));
-    let request = client.post(format!("{}/v1/payments", gateway.http)).query(&SubmitQuery { attempt });
+    let request = client.post(format!("{}/v1/payments", server.http)).query(&SubmitQuery { attempt });
     let request = request.header(CONTENT_TYPE, BINARY).header(ACCEPT, BINARY).body(wire::encode(payment));
     let proof = match client::open(request.timeout(2 * TIMEOUT)).await {
         Ok(answer) => client::body(answer, MAX_FRAME_BYTES).await?.into(),
@@ -95,7 +86,7 @@ async fn post(
         _ => return Err(malformed("it is neither a receipt nor a proof of death")),
     };
     let batch = ReceiptBatch::of_one(id, receipt.0.parts).map_err(malformed)?;
-    take_reply(FromGateway::Receipts(batch), index, shared).map_err(malformed)
+    take_reply(FromGateway::Receipts(batch), line).map_err(malformed)
 }
 
 fn malformed(error: impl ToString) -> CallError {

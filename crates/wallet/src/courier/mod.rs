@@ -4,44 +4,52 @@
 //! checking a receipt, so a submission reaches its link's queue on the caller's own thread, and each route
 //! verifies its receipts on a task of its own.
 //!
-//! It adds to the retry rule, though safety needs none of this. If a link is not up within 200 ms, it uses that gateway's HTTP API
-//! until it is. From an age of 400 ms, each copy that does not rely on the gateways also goes straight to the validators. It has 512
+//! It adds to the retry rule, though safety needs none of this. A wallet's courier [dials on demand](dialler). If a link is out of reach, it uses
+//! that gateway's HTTP API. From an age of 400 ms, each copy that does not rely on the gateways also goes to [the last resort](last_resort). It has 512
 //! backlog copies under way, the expired last, and more while their proofs come within 500 ms. They keep to one gateway for 4 s, so that they share
 //! votes. It sends no hedge to a gateway that has been slow or busy since the payment left.
 
 mod backlog;
 mod connection;
 mod delivery;
+mod dialler;
 mod dispatcher;
 mod http;
+mod last_resort;
 mod route;
 mod routes;
 mod timers;
 
-use std::sync::Arc;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Instant;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
-pub use delivery::{Confirmed, Counts, CourierOptions, Dead, Delivery, Outcome, Submission, VerifiedDeaths};
+use connection::{Frames, Line};
+pub use delivery::{
+    Confirmed, Counts, CourierOptions, Dead, Delivery, Dialling, Outcome, Submission, VerifiedDeaths,
+};
+pub use dialler::LinkOrder;
 pub use dispatcher::Dispatcher;
+use foldhash::HashMap;
 use parking_lot::Mutex;
 pub use route::Route;
-use tallyline_protocol::wire::{Attempt, Failure};
-use tallyline_protocol::{Network, Payment, PaymentId, Timestamp};
+use tallyline_protocol::wire::Failure;
+use tallyline_protocol::{Network, PROMISED, Payment, PaymentId, Timestamp};
+use tallyline_relay::{INTERVAL, SLACK};
 use tallyline_service::amendments::Amendments;
 use tallyline_service::{Clock, SystemClock};
+use tokio::runtime::Handle;
 use tokio::sync::{Notify, OnceCell, SetOnce, mpsc, watch};
-use tokio::task::JoinSet;
-
-/// How many frames may wait for one route.
-const MAX_QUEUED_FRAMES: usize = 4096;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 /// Delivers payments until each has a final outcome. It stops when its last clone is dropped.
 #[derive(Clone, Debug)]
 pub struct Courier {
     shared: Arc<Shared>,
     max_in_flight: usize,
-    _tasks: Arc<JoinSet<()>>,
+    _running: Arc<DropGuard>,
 }
 
 /// The stream of a courier's news.
@@ -59,49 +67,103 @@ pub struct Full;
 #[derive(Debug)]
 struct Shared {
     network: Arc<Network>,
-    dispatcher: Mutex<Dispatcher>,
+    routes: Vec<Route>,
+    is_on_demand: bool,
+    state: Mutex<State>,
     started: Instant,
-    /// One queue for each route, and then the last resort's.
-    frames: Vec<mpsc::Sender<(Attempt, Vec<Payment>)>>,
     /// Bounded by `unread`, which counts a submission until its outcome has been taken from here.
     news: mpsc::UnboundedSender<Vec<Delivery>>,
     unread: Arc<AtomicUsize>,
     connected: watch::Sender<usize>,
-    has_timers: Notify,
+    has_earlier_timer: Notify,
     amendments: SetOnce<Amendments>,
-    /// Made when a gateway is first tried over HTTP.
+    /// Made when a server is first tried over HTTP.
     http: OnceCell<reqwest::Client>,
+    /// The file that keeps the time of a handshake between launches, and the time that it has.
+    remembered: Option<Mutex<(PathBuf, Option<Duration>)>>,
+    // What it takes to start a line's task from any thread.
+    itself: Weak<Self>,
+    runtime: Handle,
+    stopped: CancellationToken,
+}
+
+#[derive(Debug)]
+struct State {
+    dispatcher: Dispatcher,
+    /// The routes that have a task. The last resort is numbered after the others.
+    lines: HashMap<usize, Frames>,
+    /// When the timers are next looked at.
+    wakes_at: Option<Timestamp>,
 }
 
 impl Courier {
-    /// Starts connecting to every route. Needs a Tokio runtime.
+    /// Starts connecting: to every route, or to one if it [dials on demand](Dialling::OnDemand). Needs a Tokio runtime.
     pub fn start(network: Arc<Network>, routes: Vec<Route>, options: CourierOptions) -> (Self, Deliveries) {
-        let (mut frames, queues): (Vec<_>, Vec<_>) =
-            routes.iter().map(|_| mpsc::channel(MAX_QUEUED_FRAMES)).unzip();
-        let (to_last_resort, last_resort) = mpsc::channel(MAX_QUEUED_FRAMES);
-        frames.push(to_last_resort);
+        Self::start_with(network, routes, options, None)
+    }
+
+    /// Starts one that dials on demand, and keeps in `file` how long a handshake takes from here. Without that, a wallet that has
+    /// just been launched could not tell a slow line from a gateway that hangs. A file that is lost or damaged costs a connection or two.
+    pub fn remembering(
+        network: Arc<Network>,
+        routes: Vec<Route>,
+        options: CourierOptions,
+        file: PathBuf,
+    ) -> (Self, Deliveries) {
+        let milliseconds =
+            std::fs::read_to_string(&file).ok().and_then(|text| text.trim().parse::<u16>().ok());
+        let handshake = milliseconds.map(|it| Duration::from_millis(it.into()));
+        let options = CourierOptions { dialling: Dialling::OnDemand { handshake }, ..options };
+        Self::start_with(network, routes, options, Some((file, handshake).into()))
+    }
+
+    fn start_with(
+        network: Arc<Network>,
+        routes: Vec<Route>,
+        options: CourierOptions,
+        remembered: Option<Mutex<(PathBuf, Option<Duration>)>>,
+    ) -> (Self, Deliveries) {
         let (news, received) = mpsc::unbounded_channel();
-        let max_in_flight = options.max_in_flight;
-        let shared = Arc::new(Shared {
-            dispatcher: Mutex::new(Dispatcher::new(network.clone(), routes.len(), options)),
+        let (max_in_flight, is_on_demand) = (options.max_in_flight, options.dialling != Dialling::Always);
+        let dispatcher = Dispatcher::new(network.clone(), routes.len(), options);
+        let shared = Arc::new_cyclic(|itself| Shared {
+            state: Mutex::new(State { dispatcher, lines: HashMap::default(), wakes_at: None }),
             network,
+            routes,
+            is_on_demand,
             started: Instant::now(),
-            frames,
             news,
             unread: Arc::default(),
             connected: watch::Sender::new(0),
-            has_timers: Notify::new(),
+            has_earlier_timer: Notify::new(),
             amendments: SetOnce::new(),
             http: OnceCell::new(),
+            remembered,
+            itself: itself.clone(),
+            runtime: Handle::current(),
+            stopped: CancellationToken::new(),
         });
-        let mut tasks = JoinSet::new();
-        tasks.spawn(route::as_last_resort(routes.len(), last_resort, shared.clone()));
-        for (index, (route, queue)) in routes.into_iter().zip(queues).enumerate() {
-            tasks.spawn(route.run(index, queue, shared.clone()));
+        if is_on_demand {
+            shared.decide(Dispatcher::handle_connect_ahead);
+        } else {
+            shared
+                .state
+                .lock()
+                .lines
+                .extend((0..shared.routes.len()).map(|it| (it, Line::start(it, &shared))));
         }
-        tasks.spawn(shared.clone().keep_time());
+        tokio::spawn(shared.stopped.clone().run_until_cancelled_owned(shared.clone().keep_time()));
         let deliveries = Deliveries { news: received, unread: shared.unread.clone() };
-        (Self { shared, max_in_flight, _tasks: Arc::new(tasks) }, deliveries)
+        (Self { _running: shared.stopped.clone().drop_guard().into(), shared, max_in_flight }, deliveries)
+    }
+
+    /// Connects to the gateway that the next payment will use, or to another if that one is out of reach. It returns once there is a link, or
+    /// after two seconds at most, and says which. Payments do not need it.
+    pub async fn connect(&self) -> bool {
+        if self.shared.is_on_demand {
+            self.shared.decide(Dispatcher::handle_connect_ahead);
+        }
+        timeout(2 * PROMISED, self.wait_connected(1)).await.is_ok()
     }
 
     /// On a closed network, a gateway that these amendments remove is sent nothing more. The last resort adds new keys to them,
@@ -137,7 +199,8 @@ impl Courier {
 
     /// Stops sending a payment, which then gets no outcome. Copies that have left may still confirm it.
     pub fn withdraw(&self, id: PaymentId) {
-        let submissions = self.shared.dispatcher.lock().handle_withdrawal(id);
+        let mut submissions = 0;
+        self.shared.decide(|dispatcher, _| submissions = dispatcher.handle_withdrawal(id));
         self.shared.unread.fetch_sub(submissions, Ordering::Relaxed);
     }
 
@@ -148,7 +211,7 @@ impl Courier {
 
     /// What has been done so far.
     pub fn counts(&self) -> Counts {
-        self.shared.dispatcher.lock().counts()
+        self.shared.state.lock().dispatcher.counts()
     }
 }
 
@@ -163,56 +226,76 @@ impl Deliveries {
 }
 
 impl Shared {
+    /// Far from zero, so that a payment's age can be taken from it.
+    fn now(&self) -> Timestamp {
+        Timestamp(1 << 52) + self.started.elapsed()
+    }
+
     /// Gives the dispatcher an input, and carries out what it decides.
     fn decide(&self, input: impl FnOnce(&mut Dispatcher, Timestamp)) {
-        let mut dispatcher = self.dispatcher.lock();
-        // Far from zero, so that a payment's age can be taken from it.
-        let now = Timestamp(1 << 52) + self.started.elapsed();
-        let was_idle = dispatcher.is_idle();
-        input(&mut dispatcher, now);
+        let mut state = self.state.lock();
+        let (State { dispatcher, lines, wakes_at }, now) = (&mut *state, self.now());
+        input(dispatcher, now);
         while let Some((route, attempt, payments)) = dispatcher.poll_send() {
-            if let Err(refused) = self.frames[route].try_send((attempt, payments)) {
+            if route == self.routes.len() {
+                lines.entry(route).or_insert_with(|| Line::start(route, self));
+            }
+            if let Some(Err(refused)) = lines.get(&route).map(|it| it.queue.try_send((attempt, payments))) {
                 let busy = |payment: &Payment| {
                     (payment.id(&self.network), Failure::Busy { retry_after_ms: u16::MAX })
                 };
                 dispatcher.handle_failures(now, route, refused.into_inner().1.iter().map(busy).collect());
             }
         }
-        let news = dispatcher.poll_deliveries();
-        drop(dispatcher);
-        if was_idle {
-            self.has_timers.notify_one();
+        while let Some(order) = dispatcher.poll_link_order() {
+            match order {
+                LinkOrder::Dial(route) => lines.insert(route, Line::start(route, self)),
+                LinkOrder::HangUp(route) => lines.remove(&route),
+            };
+            self.connected.send_replace(dispatcher.connected());
         }
+        if let Some(due) =
+            dispatcher.poll_timeout().filter(|&due| wakes_at.is_none_or(|at| due + INTERVAL < at))
+        {
+            *wakes_at = Some(due);
+            self.has_earlier_timer.notify_one();
+        }
+        let news = dispatcher.poll_deliveries();
+        // Send under the lock, so that a payment's final news is its last.
         if !news.is_empty() {
             let _nobody_is_listening = self.news.send(news);
         }
     }
 
-    fn set_connected(&self, route: usize, connected: bool) {
-        self.decide(|dispatcher, now| {
-            match connected {
-                true => dispatcher.handle_connected(now, route),
-                false => dispatcher.handle_disconnected(now, route),
-            }
-            self.connected.send_replace(dispatcher.connected());
-        });
+    /// Saves the time of a handshake if that has changed by more than noise, so an ordinary launch writes nothing.
+    fn remember_handshake(&self) {
+        let (Some(remembered), Some(took)) = (&self.remembered, self.state.lock().dispatcher.handshake())
+        else {
+            return;
+        };
+        let (file, saved) = &mut *remembered.lock();
+        if saved.is_none_or(|saved| saved.abs_diff(took) > SLACK) {
+            *saved = Some(took);
+            let _the_next_launch_measures_it_again = std::fs::write(file, took.as_millis().to_string());
+        }
     }
 
-    /// Looks at the timers at intervals while there are any, which wakes a busy courier once for many.
+    /// Sleeps until a timer is due, but for an interval at least, which wakes a busy courier once for many.
     async fn keep_time(self: Arc<Self>) {
         loop {
-            self.has_timers.notified().await;
-            while !self.dispatcher.lock().is_idle() {
-                let mut is_behind = false;
-                self.decide(|dispatcher, now| {
-                    dispatcher.handle_timeout(now);
-                    is_behind = dispatcher.poll_timeout().is_some_and(|due| due <= now);
-                });
-                if is_behind {
-                    tokio::task::yield_now().await
-                } else {
-                    tokio::time::sleep(tallyline_relay::INTERVAL).await
-                }
+            self.decide(Dispatcher::handle_timeout);
+            let (due, now) = {
+                let mut state = self.state.lock();
+                state.wakes_at = state.dispatcher.poll_timeout();
+                (state.wakes_at, self.now())
+            };
+            match due {
+                Some(due) if due <= now => tokio::task::yield_now().await,
+                Some(due) => tokio::select! {
+                    () = sleep(due.since(now).max(INTERVAL)) => {}
+                    () = self.has_earlier_timer.notified() => {}
+                },
+                None => self.has_earlier_timer.notified().await,
             }
         }
     }

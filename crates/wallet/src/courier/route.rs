@@ -4,21 +4,21 @@ use std::sync::Arc;
 
 use futures_util::FutureExt;
 use tallyline_link::{Backoff, Link, Receiver, Sender};
-use tallyline_protocol::wire::{self, FromGateway, LONGEST_BACKOFF, MAX_FRAME_BYTES, ToGateway};
-use tallyline_protocol::{
-    MAX_BUNDLE_PAYMENTS, Network, PROMISED, ProofError, ReceiptBatch, ServiceInfo, Topic,
-};
+use tallyline_protocol::wire::{self, FromGateway, MAX_FRAME_BYTES, ToGateway};
+use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, Network, ProofError, ReceiptBatch, ServiceInfo, Topic};
 use tallyline_relay::{OUTAGE, Relay, Replies};
-use tokio::time::timeout;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
 
-use super::connection::{Connected, Queue, take_reply};
+use super::connection::{Line, Queue, take_reply};
 use super::{Shared, http};
+use crate::retry::SILENCE;
 
 /// Receipts that have already arrived are verified together, up to this many bundles.
 const MAX_POOLED_CERTIFICATES: usize = 8;
 
 /// A way to the validators.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub enum Route {
     /// Through a gateway: by its link, or over HTTP while that is out of reach.
     Gateway(ServiceInfo),
@@ -46,22 +46,24 @@ impl Route {
         Self::Direct(Relay::start(network, None))
     }
 
-    pub(super) async fn run(self, index: usize, mut queue: Queue, shared: Arc<Shared>) {
+    pub(super) async fn run(&self, line: &Line, mut queue: Queue) {
         let given = match self {
             Self::Gateway(gateway) => gateway,
-            Self::Direct(relay) => return through_relay(relay, index, queue, &shared).await,
+            Self::Direct(relay) => return Box::pin(through_relay(relay, line, queue)).await,
         };
         let mut listed = Some(given.clone());
         loop {
             let carry = async {
                 match &listed {
-                    Some(gateway) => through_gateway(gateway, index, &mut queue, &shared).await,
+                    Some(gateway) if line.shared.is_on_demand => once(gateway, line, &mut queue).await,
+                    Some(gateway) => Box::pin(through_gateway(gateway, line, &mut queue)).await,
+                    None if line.shared.is_on_demand => line.report(false),
                     None => std::future::pending().await,
                 }
             };
             listed = tokio::select! {
                 biased;
-                entry = relisting(&given, index, listed.as_ref(), &shared) => entry,
+                entry = relisting(given, line.index, listed.as_ref(), &line.shared) => entry,
                 () = carry => return,
             };
         }
@@ -91,26 +93,68 @@ async fn relisting(
     entry(&amended.wait_for(|now| entry(now).as_ref() != before).await.expect("`shared` has the sender"))
 }
 
-async fn through_gateway(gateway: &ServiceInfo, index: usize, queue: &mut Queue, shared: &Shared) {
+/// Keeps a gateway connected. Its link gets a head start over HTTP, and takes over once it is up.
+async fn through_gateway(gateway: &ServiceInfo, line: &Line, queue: &mut Queue) {
     let mut backoff = Backoff::new();
     loop {
         let link = tokio::select! {
             link = dial(gateway, &mut backoff) => link,
-            never = http::carry(gateway, index, queue, shared) => match never {},
+            never = sleep(SILENCE).then(|()| http::carry(gateway, line, queue)) => match never {},
         };
         // A gateway that was paused has had its kernel drop our bytes, and TCP would back off for as long again. So it is dialled afresh.
-        let (silent, (receiver, sender)) = (link.unanswered_for(OUTAGE), link.split());
-        let connected = Connected::new(index, queue, shared);
-        let Err(error) = tokio::select! {
-            biased;
-            ended = send(sender, queue) => ended,
-            ended = receive(receiver, index, shared, &mut backoff) => ended,
-            error = silent => Err(error.into()),
-        };
-        drop(connected);
-        tracing::info!(gateway = gateway.name, %error, "lost a gateway");
+        let silent = link.unanswered_for(OUTAGE);
+        carry(gateway, link, (line, queue), &mut backoff, silent).await;
         backoff.wait().await;
     }
+}
+
+/// Connects a gateway once. HTTP is tried only if the link's port is out of reach: a gateway that takes the call and is slow to
+/// answer is short of time, and a second handshake would add to that.
+async fn once(gateway: &ServiceInfo, line: &Line, queue: &mut Queue) {
+    let (reached, failed) = (Notify::new(), Notify::new());
+    let dial = async {
+        let tell = || reached.notify_one();
+        match tallyline_link::connect_telling(&gateway.address, &gateway.link_key, MAX_FRAME_BYTES, tell)
+            .await
+        {
+            Ok(link) => return link,
+            Err(error) => tracing::debug!(gateway = gateway.name, %error, "cannot reach a gateway"),
+        }
+        line.report(false);
+        failed.notify_one();
+        std::future::pending().await
+    };
+    let over_http = async {
+        let patience = SILENCE + line.shared.state.lock().dispatcher.handshake().unwrap_or_default() / 2;
+        if timeout(patience, reached.notified()).await.is_ok() {
+            failed.notified().await;
+        }
+        Box::pin(http::carry_once(gateway, line, queue)).await;
+    };
+    let mut dial = std::pin::pin!(dial);
+    let link = tokio::select! {
+        link = &mut dial => link,
+        () = over_http => dial.await,
+    };
+    carry(gateway, link, (line, queue), &mut Backoff::new(), std::future::pending()).await;
+}
+
+/// Carries the route's payments on a link until that ends or is `silent`.
+async fn carry(
+    gateway: &ServiceInfo,
+    link: Link,
+    (line, queue): (&Line, &mut Queue),
+    backoff: &mut Backoff,
+    silent: impl Future<Output = tallyline_link::Error>,
+) {
+    let ((receiver, sender), _connected) = (link.split(), line.connected(queue));
+    let Err(error) = tokio::select! {
+        biased;
+        ended = send(sender, queue) => ended,
+        ended = receive(receiver, line, backoff) => ended,
+        error = silent => Err(error.into()),
+    };
+    tracing::info!(gateway = gateway.name, %error, "lost a gateway");
 }
 
 async fn dial(gateway: &ServiceInfo, backoff: &mut Backoff) -> Link {
@@ -123,11 +167,11 @@ async fn dial(gateway: &ServiceInfo, backoff: &mut Backoff) -> Link {
     }
 }
 
-async fn through_relay(relay: Relay, index: usize, mut queue: Queue, shared: &Shared) {
+async fn through_relay(relay: &Relay, line: &Line, mut queue: Queue) {
     let mut backoff = Backoff::new();
     loop {
         let (submitter, replies) = relay.session();
-        shared.set_connected(index, true);
+        line.report(true);
         let send = async {
             while let Some((attempt, payments)) = queue.recv().await {
                 submitter.submit(attempt, payments).await;
@@ -135,45 +179,16 @@ async fn through_relay(relay: Relay, index: usize, mut queue: Queue, shared: &Sh
         };
         tokio::select! {
             () = send => {},
-            () = take_replies(replies, index, shared) => {},
-            () = pass_on_amendments(&relay, shared) => {},
+            () = take_replies(replies, line) => {},
+            () = pass_on_amendments(relay, &line.shared) => {},
         }
-        shared.set_connected(index, false);
+        line.report(false);
         backoff.wait().await;
     }
 }
 
-/// Links to the validators take their seats for strangers, so these last only while copies keep coming.
-pub(super) async fn as_last_resort(index: usize, mut queue: Queue, shared: Arc<Shared>) {
-    while let mut next @ Some(_) = queue.recv().await {
-        tracing::info!("no gateway helps, so payments go straight to the validators");
-        let relay = Relay::start(shared.network.clone(), None);
-        let (submitter, replies) = relay.session();
-        let send = async {
-            // Until it has a quorum of links, a relay refuses payments whose deadlines are near.
-            let quorum = shared.network.quorum().size();
-            _ = timeout(PROMISED, relay.watch_connected().wait_for(|&links| links >= quorum)).await;
-            while let Some((attempt, payments)) = next {
-                submitter.submit(attempt, payments).await;
-                next = timeout(2 * LONGEST_BACKOFF, queue.recv()).await.unwrap_or(None);
-            }
-        };
-        // A validator with a new link key cannot be dialled until that is known.
-        let learn = async {
-            shared.amendments.wait().await.catch_up().await;
-            std::future::pending().await
-        };
-        tokio::select! {
-            () = send => {},
-            () = take_replies(replies, index, &shared) => {},
-            () = learn => {},
-            () = pass_on_amendments(&relay, &shared) => {},
-        }
-    }
-}
-
 /// Never ends. The relay may be all that a validator which has missed an amendment can hear from.
-async fn pass_on_amendments(relay: &Relay, shared: &Shared) {
+pub(super) async fn pass_on_amendments(relay: &Relay, shared: &Shared) {
     let mut amended = shared.amendments.wait().await.watch();
     loop {
         let known = amended.borrow_and_update().clone();
@@ -182,8 +197,8 @@ async fn pass_on_amendments(relay: &Relay, shared: &Shared) {
     }
 }
 
-async fn take_replies(mut replies: Replies, index: usize, shared: &Shared) {
-    while replies.next().await.is_some_and(|reply| take_reply(reply, index, shared).is_ok()) {}
+pub(super) async fn take_replies(mut replies: Replies, line: &Line) {
+    while replies.next().await.is_some_and(|reply| take_reply(reply, line).is_ok()) {}
 }
 
 async fn send(mut sender: Sender, queue: &mut Queue) -> Result<std::convert::Infallible, Ended> {
@@ -199,8 +214,7 @@ async fn send(mut sender: Sender, queue: &mut Queue) -> Result<std::convert::Inf
 
 async fn receive(
     mut receiver: Receiver,
-    index: usize,
-    shared: &Shared,
+    line: &Line,
     backoff: &mut Backoff,
 ) -> Result<std::convert::Infallible, Ended> {
     loop {
@@ -212,10 +226,10 @@ async fn receive(
         {
             match waiting? {
                 FromGateway::Receipts(more) => pool(batch, more),
-                other => take_reply(other, index, shared)?,
+                other => take_reply(other, line)?,
             }
         }
-        take_reply(reply, index, shared)?;
+        take_reply(reply, line)?;
         backoff.reset();
         // A batch takes about a millisecond to verify, and payments may be waiting to leave.
         tokio::task::yield_now().await;

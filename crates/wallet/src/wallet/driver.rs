@@ -246,6 +246,7 @@ impl Driver {
                 }
                 Outcome::Dead(dead) => payer.handle_fate(now, Fate::Dead(dead.proof(network))),
                 Outcome::Contested | Outcome::Overlaps => payer.handle_refusal(now, id),
+                Outcome::Overdue => {}
                 Outcome::Holes { route, holes } => payer.handle_holes(now, route, &holes),
                 Outcome::Invalid(reason) => {
                     tracing::error!(%id, %reason, "the wallet's log holds an invalid payment")

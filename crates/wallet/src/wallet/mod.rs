@@ -55,12 +55,14 @@ pub struct Wallet {
     questions: Arc<Semaphore>,
     _driver: Arc<AbortOnDropHandle<()>>,
     _refreshing: Arc<AbortOnDropHandle<()>>,
+    courier: Courier,
 }
 
 /// How a wallet reaches the network.
 #[derive(Clone)]
 pub struct WalletOptions {
-    /// The ways to the validators. Without any, the network file's gateways, and the validators themselves while none of those answers.
+    /// The ways to the validators, which are all kept connected and share the payments. Without any, one of the network file's gateways at a
+    /// time, and an archive or the validators themselves while none of those answers.
     pub routes: Vec<Route>,
     /// Whether to send unsettled payments again on opening. Turn it off to cancel one.
     pub resume: bool,
@@ -126,8 +128,12 @@ impl Wallet {
             last_resort,
             ..Default::default()
         };
-        let courier = Courier::start(network.clone(), routes, delivery);
+        let courier = match last_resort {
+            true => Courier::remembering(network.clone(), routes, delivery, folder.join("handshake-ms")),
+            false => Courier::start(network.clone(), routes, delivery),
+        };
         courier.0.shun_removed(amendments.clone());
+        let connecting = courier.0.clone();
         let passes = Passes::of_account(
             network.clone(),
             Applicant::of_signer(account, &key),
@@ -184,6 +190,7 @@ impl Wallet {
             questions: Arc::new(Semaphore::new(MAX_QUESTIONS)),
             _refreshing: AbortOnDropHandle::new(tokio::spawn(amendments.refresh())).into(),
             _driver: AbortOnDropHandle::new(driver).into(),
+            courier: connecting,
         })
     }
 
@@ -380,6 +387,12 @@ impl Wallet {
             _closed = saved.wait_for(|_| false) => Error::Stopped,
             damage = self.shared.storage.index.damage() => damage,
         }
+    }
+
+    /// Connects to a gateway, so that the next payment waits for one round trip and not for three. Opening the wallet begins that too, so call this
+    /// when the payer opens the scanner in an app that has been running. It says whether there is a link, after two seconds at most.
+    pub async fn connect(&self) -> bool {
+        self.courier.connect().await
     }
 
     /// What a till makes its requests' references from. It cannot spend.

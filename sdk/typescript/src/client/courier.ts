@@ -14,7 +14,8 @@ import { checkFate, type Fate, type Paid } from "../protocol/proof.js";
 import type { Range } from "../protocol/range.js";
 import { quickly } from "../protocol/signature.js";
 import { learnKeysOnDemand } from "./amendments.js";
-import { call, fromBase64, post, touch } from "./http.js";
+import { Distance, type DistanceMemory } from "./distance.js";
+import { call, fromBase64, post } from "./http.js";
 import { Lateness } from "./lateness.js";
 import { Nodes } from "./nodes.js";
 import {
@@ -25,6 +26,7 @@ import {
   FIRST_DEADLINE_MS,
   fromARandomOne,
   isReasonToWait,
+  PROMISED_MS,
   patienceAfterBusyHedgeMs,
   patienceMs,
   pauseMs,
@@ -54,6 +56,8 @@ export interface DeliveryOptions {
   ageMs?: number;
   /** Fills the holes that validators complain of, through the gateway that told of them. */
   fill?: (holes: Range[], gateway: string) => Promise<unknown>;
+  /** The gateways have not kept their promise. It is called at most once, and always before a proof that no gateway has brought. */
+  onOverdue?: () => void;
 }
 
 /** Payments that are sent in one request. */
@@ -91,11 +95,14 @@ export class Courier {
   /** The order in which gateways are tried, while they are listed. */
   #preferred: readonly string[];
   readonly #lateness = new Lateness();
+  readonly #distance: Distance;
 
   constructor(
     private readonly network: Network,
     private readonly options: CourierOptions = {},
+    memory?: DistanceMemory,
   ) {
+    this.#distance = new Distance(memory);
     this.nodes = new Nodes(network, options);
     this.#preferred = options.gateways ?? fromARandomOne(this.nodes.gateways);
     learnKeysOnDemand(network, options);
@@ -121,18 +128,23 @@ export class Courier {
 
   /**
    * Opens a connection to the gateway that the next payment will use, so that the payment does not wait for the handshakes. If that
-   * gateway is out of reach or not ready, another takes its place. It never throws. A gateway keeps an idle connection for 30 s.
+   * gateway is out of reach, not ready or slow to answer, another takes its place. It never throws. A gateway keeps an idle connection for 30 s.
    */
   async connect(signal?: AbortSignal): Promise<void> {
+    const [scope, tries] = [new Scope(signal), [] as Promise<void>[]];
     for (const gateway of this.#afterALeap(this.#gateways).slice(0, MAX_CONNECTED)) {
-      try {
-        await touch(gateway, "/ready", signal);
-        return this.#prefer(gateway);
-      } catch (error) {
-        if (signal?.aborted) return;
-        this.options.onSetback?.(gateway, error);
-      }
+      const tried = this.#distance.touch(gateway, scope.signal).then(
+        () => {
+          if (!scope.signal.aborted) this.#prefer(gateway);
+          scope.end();
+        },
+        (error) => this.#setback(scope, gateway, error),
+      );
+      tries.push(tried);
+      await Promise.race([tried, pause(FIRST_DEADLINE_MS + this.#distance.leadMs(gateway), scope.signal)]);
+      if (scope.signal.aborted) return;
     }
+    await Promise.all(tries).finally(scope.end);
   }
 
   /** Tries until there is a proof or the signal aborts. Every payment to another account gets one. A cancel may not. */
@@ -141,7 +153,17 @@ export class Courier {
     const scope = new Scope(options.signal);
     const headStart = new Scope(scope.signal);
     if (options.isOld) headStart.end();
-    const delivery = { ...options, id, body: encode(Payment, payment), headStart, signal: scope.signal };
+    let isOverdue = false;
+    const onOverdue = () => {
+      if (!isOverdue && !scope.signal.aborted) options.onOverdue?.();
+      isOverdue = true;
+      headStart.end();
+    };
+    const body = encode(Payment, payment);
+    const delivery = { ...options, id, body, headStart, onOverdue, signal: scope.signal };
+    // With no archive to send a copy to, asking the archives is the only way past a gateway that withholds the proof.
+    if (this.#lastResorts.length === 0 || options.withheld?.())
+      headStart.endAfter(FIRST_DEADLINE_MS + this.#distance.leadMs(this.#gateways[0] ?? ""));
     const asked = new Set<string>();
     const inquire = (resolve: (fate: Fate) => void, reject: (error: unknown) => void) => {
       const askTheRest = () => {
@@ -210,7 +232,9 @@ export class Courier {
     this.network.onRelisting(() => {
       gateways = this.#gateways;
     }, delivery.signal);
-    const started = performance.now() - (delivery.ageMs ?? 0);
+    // The age begins when the first copy is written. No platform tells when that is, so it is estimated.
+    const began = performance.now();
+    const started = began + this.#distance.leadMs(gateways[0] ?? "") - (delivery.ageMs ?? 0);
     const age = () => performance.now() - started;
     const deadlineAges = payments.map(
       ({ terms }) =>
@@ -223,7 +247,8 @@ export class Courier {
     let [isHeard, atArchives] = [false, 0];
     const firstArchive = Math.floor(Math.random() * this.#lastResorts.length);
     let first: { gateway: string; ageMs: number } | undefined;
-    delivery.signal.addEventListener("abort", () => clearTimeout(timer));
+    const overdue = setTimeout(() => delivery.onOverdue?.(), PROMISED_MS - age());
+    delivery.signal.addEventListener("abort", () => [timer, overdue].forEach(clearTimeout));
     return new Promise((resolve) => {
       const schedule = (ms: number) => {
         clearTimeout(timer);
@@ -238,11 +263,12 @@ export class Courier {
         if (awaited === undefined || attempt === "backlog") awaited = copy;
         isAsNew = false;
         const gateway = gateways[copy % gateways.length] ?? "";
-        first ??= { gateway, ageMs: age() };
+        first ??= { gateway, ageMs: Math.max(age(), 0) };
         const archives = reliesOnGateways(age(), isHeard) ? [] : this.#lastResorts;
         const wanted = archivesToAsk(age(), copy, gateways.length, archives.length - atArchives);
         for (let left = Math.min(wanted, archives.length); left > 0; left--) {
           const archive = archives[(firstArchive + atArchives++) % archives.length] ?? "";
+          delivery.onOverdue?.();
           ask(archive, attemptAt(age(), true)).then(resolve, (error) =>
             this.#setback(delivery, archive, error),
           );
@@ -252,6 +278,8 @@ export class Courier {
           resolve(await ask(gateway, attempt));
           // A run takes its time wherever it goes.
           if (payments.length === 1) this.#lateness.note(first.gateway, gateway, age() - first.ageMs);
+          if (payments.length === 1 && copy === 0 && copies > 1)
+            this.#distance.doubt(gateways[1] ?? gateway, performance.now() - began);
           this.#prefer(gateway);
           this.#prefer(this.#lateness.best(this.#gateways.slice(0, MAX_CONNECTED)) ?? gateway);
         } catch (error) {
@@ -281,7 +309,10 @@ export class Courier {
     attempt: Attempt,
   ): Promise<Uint8Array> {
     try {
-      return await post(gateway, `/v1/payments?attempt=${attempt}`, body, signal);
+      return await this.#distance.time(
+        gateway,
+        post(gateway, `/v1/payments?attempt=${attempt}`, body, signal),
+      );
     } catch (error) {
       if (!(error instanceof TallylineError)) throw error;
       if (error.members.code === "dead") return fromBase64(error.members.proof);
@@ -299,7 +330,7 @@ export class Courier {
 
   async #inquire(delivery: Delivery, archive: string): Promise<Fate> {
     const { id, body, signal, withheld, headStart } = delivery;
-    await pause(FIRST_DEADLINE_MS, headStart.signal);
+    await until(new Promise(() => {}), headStart.signal).catch(() => {});
     for (let attempts = 0; ; attempts++) {
       signal.throwIfAborted();
       // Start the pause before asking, so that an archive which has held the request as it was told to is asked again at once.
@@ -311,7 +342,7 @@ export class Courier {
               body: { payment: base64.encode(body) },
               signal,
             }));
-        if (proof) return await checkFate(this.network, id, fromBase64(proof));
+        if (proof) return await checkFate(this.network, id, fromBase64(proof)).finally(delivery.onOverdue);
       } catch (error) {
         this.#setback(delivery, archive, error);
       }

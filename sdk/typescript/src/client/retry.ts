@@ -1,13 +1,15 @@
-// When a payment is sent again (protocol §9). Each copy goes to the next gateway. An age is the time since the first copy.
+// When a payment is sent again (protocol §9). Each copy goes to the next gateway. An age is the time since the first copy was written.
 
 export type Attempt = "first" | "retry" | "backlog";
 
 export const FIRST_DEADLINE_MS = 500;
-const LAST_RESORT_MS = 600;
-const HEDGES_MS = [FIRST_DEADLINE_MS, LAST_RESORT_MS, 700];
+/** The round trip to a gateway that the rule allows for, and the time between two hedges. */
+export const ROUND_MS = 100;
+const LAST_RESORT_MS = FIRST_DEADLINE_MS + ROUND_MS;
+const HEDGES_MS = [FIRST_DEADLINE_MS, LAST_RESORT_MS, LAST_RESORT_MS + ROUND_MS];
 export const PROMISED_MS = 1000;
 const OUTAGE_MS = 2200;
-const LONGEST_BACKOFF_MS = 4000;
+export const LONGEST_BACKOFF_MS = 4000;
 const LONGEST_RETRY_AFTER_MS = 30_000;
 
 const clamp = (value: number, least: number, most: number) => Math.min(Math.max(value, least), most);

@@ -128,7 +128,11 @@ export class Driver {
     private readonly account: Account,
   ) {
     const { network, key } = options;
-    this.#courier = new Courier(network, options);
+    this.#courier = new Courier(network, options, {
+      recall: () => this.store.coldMs,
+      keep: (coldMs) => this.store.keepColdMs(coldMs),
+      signal: this.#open.signal,
+    });
     this.patienceMs = options.patienceMs ?? 30_000;
     const onFailure = (error: unknown) => this.stop(error);
     const onEnd = (id: Hex) => this.#letGo(id);

@@ -25,7 +25,7 @@ import { Releases } from "./releases.js";
 /** All that an archive which hangs can add to closing. */
 const HAND_OVER_MS = 500;
 
-type Entry = LedgerEntry | AmendmentEntry | PassEntry | Progress | { identity: string };
+type Entry = LedgerEntry | AmendmentEntry | PassEntry | Progress | { identity: string } | { coldMs: number };
 
 /** A line that has a receipt, a release or a batch of receipts. Payments with the same votes are asked about by one `sample`. */
 type Owed = { line: number; sample?: Hex };
@@ -49,6 +49,8 @@ export class Store {
   readonly passes: Passes;
   /** Why the journal takes no more entries, once a write has failed. */
   failure: TallylineError | undefined;
+  /** How long a request takes on a new connection, as the courier last said. */
+  coldMs = 0;
   readonly #writer: JournalWriter<Entry>;
   readonly #amendments: SavedAmendments;
   readonly #owed: RowList<Owed>;
@@ -96,6 +98,7 @@ export class Store {
       if ("identity" in entry) before = entry.identity;
       else if ("pass" in entry) this.passes.apply(entry);
       else if ("amendment" in entry) this.#amendments.apply(entry);
+      else if ("coldMs" in entry) this.coldMs = entry.coldMs;
       else if ("queue" in entry) for (const queue of this.#forwarding.all) queue.apply(entry);
       else this.ledger.apply(entry);
       this.#index(entry);
@@ -127,6 +130,11 @@ export class Store {
   /** Writes the amendments that the journal lacks about keys, nodes and this bank. */
   saveAmendments(bank?: number): void {
     for (const news of this.#amendments.takeUnsaved(bank)) this.#write(news).catch(this.options.onFailure);
+  }
+
+  keepColdMs(coldMs: number): void {
+    this.coldMs = coldMs;
+    this.#write({ coldMs }).catch(this.options.onFailure);
   }
 
   /** Resolves once all that has been written so far is durable. */
@@ -178,6 +186,7 @@ export class Store {
       this.#notes.delete(name);
       this.#notes.set(name, entry);
     } else if ("queue" in entry) this.#notes.set(`queue ${entry.queue}`, entry);
+    else if ("coldMs" in entry) this.#notes.set("coldMs", entry);
     else if ("confirmed" in entry) {
       const [line, { confirmed }] = [this.#writer.keep(entry), entry];
       for (const id of confirmed) rows.set(`fate ${id}`, String(line));

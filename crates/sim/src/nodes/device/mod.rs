@@ -146,6 +146,7 @@ impl Device {
                 Fate::Paid(Paid { receipt: it.receipt(&network), confirmation: it.confirmation() })
             }
             Outcome::Dead(dead) => Fate::Dead(dead.proof(&network)),
+            Outcome::Overdue => return,
             Outcome::Contested | Outcome::Overlaps => return payer.handle_refusal(now(context), id),
             Outcome::Holes { route, holes } => {
                 context.judge().count("devices refused for holes");

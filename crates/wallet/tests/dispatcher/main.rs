@@ -1,5 +1,7 @@
 //! The courier's decisions, in virtual time.
 
+mod on_demand;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,0 +1,174 @@
+//! A wallet's courier, which dials only when a copy needs it, among 150 gateways.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tallyline_protocol::sample::Sample;
+use tallyline_protocol::wire::{Attempt, Failure};
+use tallyline_wallet::{CourierOptions, Dialling, Dispatcher, LinkOrder, Outcome};
+
+use crate::Bench;
+
+const GATEWAYS: usize = 150;
+const LAST_RESORT: usize = GATEWAYS;
+/// What the validators take.
+const QUORUM_MS: u64 = 100;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Gateway {
+    Sound,
+    Dead,
+    Hung,
+    /// It gives signs of life, and no proof.
+    Holds,
+    /// It ends each link as soon as it is made.
+    Full,
+    /// It gives this answer to every copy.
+    Refuses(&'static Failure),
+}
+
+enum Event {
+    Link(bool),
+    Alive,
+    Failure(&'static Failure),
+    Receipt,
+}
+
+/// What one launch did, with the times in ms.
+#[derive(Debug, Default)]
+struct Launch {
+    dials: Vec<(u64, usize)>,
+    copies: Vec<(u64, usize, Attempt)>,
+    paid_at: Option<u64>,
+    overdue_at: Option<u64>,
+    /// How many routes it had not hung up on at the end.
+    lines: usize,
+    handshake_ms: u64,
+}
+
+/// Launches a wallet that remembers a handshake of `known_ms`, and pays at once. The `gateway`s are numbered in the order in which they are dialled.
+fn launch(
+    round_trip_ms: u64,
+    known_ms: Option<u64>,
+    for_ms: u64,
+    gateway: impl Fn(usize) -> Gateway,
+) -> Launch {
+    let sample = Sample::new(1, 6).with_gateways(GATEWAYS as u64);
+    let dialling = Dialling::OnDemand { handshake: known_ms.map(Duration::from_millis) };
+    let options = CourierOptions {
+        dialling,
+        last_resort: true,
+        tells_overdue: true,
+        stop_on_overlaps: false,
+        seed: 1234,
+        ..Default::default()
+    };
+    let dispatcher = Dispatcher::new(Arc::new(sample.network.clone()), GATEWAYS, options);
+    let mut bench = Bench { sample, dispatcher, now: Sample::EPOCH, made: 0 };
+    let mut payment = bench.sample.payment(0, 1, 0, 1);
+    payment.terms.deadline = bench.now + Duration::from_secs(86_400);
+    bench.dispatcher.handle_connect_ahead(bench.now);
+    bench.dispatcher.handle_submission(bench.now, payment.id(&bench.sample.network), payment.into());
+    let (mut seen, mut lines, mut events) =
+        (Launch::default(), BTreeMap::new(), Vec::<(u64, usize, Event)>::new());
+    for at in 0..for_ms {
+        for (_, route, event) in Vec::from_iter(events.extract_if(.., |(due, ..)| *due <= at)) {
+            match event {
+                Event::Link(true) => bench.dispatcher.handle_connected(bench.now, route),
+                Event::Link(false) => bench.dispatcher.handle_disconnected(bench.now, route),
+                Event::Alive => bench.dispatcher.handle_alive(route),
+                Event::Failure(failure) => bench.fail(route, &[payment], failure.clone()),
+                Event::Receipt => bench.confirm(route, payment),
+            }
+        }
+        while let Some(order) = bench.dispatcher.poll_link_order() {
+            let (LinkOrder::Dial(route) | LinkOrder::HangUp(route)) = order;
+            events.retain(|it| it.1 != route);
+            lines.remove(&route);
+            if order == LinkOrder::Dial(route) {
+                lines.insert(route, gateway(seen.dials.len()));
+                seen.dials.push((at, route));
+                match lines[&route] {
+                    Gateway::Hung => events.push((at + 5000, route, Event::Link(false))),
+                    Gateway::Dead => events.push((at + round_trip_ms, route, Event::Link(false))),
+                    _ => events.push((at + 2 * round_trip_ms, route, Event::Link(true))),
+                }
+            }
+        }
+        while let Some((route, attempt, _)) = bench.dispatcher.poll_send() {
+            seen.copies.push((at, route, attempt));
+            let answers = match lines.get(&route) {
+                Some(Gateway::Sound) => vec![(50, Event::Alive), (QUORUM_MS, Event::Receipt)],
+                Some(Gateway::Holds) => vec![(50, Event::Alive)],
+                Some(Gateway::Full) => vec![(0, Event::Link(false))],
+                Some(&Gateway::Refuses(failure)) => vec![(0, Event::Failure(failure))],
+                _ => vec![],
+            };
+            events.extend(answers.into_iter().map(|(after, it)| (at + round_trip_ms + after, route, it)));
+        }
+        for outcome in bench.outcomes() {
+            match outcome {
+                Outcome::Confirmed(_) => seen.paid_at = Some(at),
+                Outcome::Overdue => assert_eq!(seen.overdue_at.replace(at), None),
+                _ => {}
+            }
+        }
+        bench.pass(1);
+    }
+    let handshake_ms = bench.dispatcher.handshake().unwrap_or_default().as_millis() as u64;
+    Launch { lines: lines.len(), handshake_ms, ..seen }
+}
+
+/// The first so many gateways that are dialled are `faulty`.
+fn first(count: usize, faulty: Gateway) -> impl Fn(usize) -> Gateway {
+    move |number| if number < count { faulty } else { Gateway::Sound }
+}
+
+#[test]
+fn an_ordinary_payment_takes_one_link_and_one_copy_however_slow_the_line() {
+    for round_trip_ms in [1, 100, 300, 500] {
+        let seen = launch(round_trip_ms, Some(2 * round_trip_ms), 5000, |_| Gateway::Sound);
+        assert_eq!((seen.dials.len(), seen.copies.len(), seen.overdue_at), (1, 1, None), "{seen:?}");
+        assert_eq!(seen.paid_at, Some(3 * round_trip_ms + QUORUM_MS));
+    }
+}
+
+#[test]
+fn a_new_phone_on_a_slow_line_writes_one_copy_to_a_gateway_and_learns_the_line() {
+    let seen = launch(300, None, 5000, |_| Gateway::Sound);
+    assert_eq!(seen.copies.iter().filter(|copy| copy.1 != LAST_RESORT).count(), 1);
+    assert_eq!((seen.dials.len(), seen.lines, seen.handshake_ms), (2, 1, 600), "{seen:?}");
+}
+
+#[test]
+fn one_slow_handshake_does_not_make_later_hedges_late() {
+    assert_eq!(launch(300, Some(10), 5000, |_| Gateway::Sound).handshake_ms, 70);
+}
+
+#[test]
+fn three_gateways_that_fail_in_any_way_cost_no_payment_its_second() {
+    for faulty in
+        [Gateway::Dead, Gateway::Hung, Gateway::Holds, Gateway::Full, Gateway::Refuses(&Failure::NoQuorum)]
+    {
+        for count in 1..=3 {
+            let seen = launch(10, Some(20), 2000, first(count, faulty));
+            assert!(seen.paid_at.is_some_and(|at| at < 1000), "{seen:?}");
+            assert!(seen.dials.len() <= count + 2 && seen.lines == 1, "{seen:?}");
+        }
+    }
+}
+
+#[test]
+fn a_dead_gateway_costs_a_round_trip_and_a_hung_one_a_quarter_of_a_second() {
+    let paid_at = |faulty| launch(10, Some(20), 2000, first(1, faulty)).paid_at.unwrap() - (30 + QUORUM_MS);
+    assert_eq!([Gateway::Dead, Gateway::Hung].map(paid_at), [10, 220]);
+}
+
+#[test]
+fn a_network_that_fails_everywhere_is_not_dialled_from_end_to_end() {
+    for faulty in [Gateway::Dead, Gateway::Hung, Gateway::Holds, Gateway::Full] {
+        let seen = launch(1, Some(2), 1000, |_| faulty);
+        assert!(seen.dials.len() <= 20, "{seen:?}");
+    }
+}
