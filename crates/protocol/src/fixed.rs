@@ -1,10 +1,15 @@
 //! Fixed-length byte strings: raw on the wire, hex in text.
+//!
+//! Serde has no raw array, and passing a byte at a time was most of the cost of decoding and hashing a payment. Postcard writes an
+//! `f64` as its eight bytes, so the bytes pass as those. They are only ever moved, which keeps every bit.
 
 use std::fmt;
 
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serializer};
+
+const WORD: usize = size_of::<f64>();
 
 macro_rules! fixed_bytes {
     ($(#[$doc:meta])* $name:ident[$length:expr]) => {
@@ -52,15 +57,18 @@ pub(crate) fn serialize<S: Serializer, const N: usize>(bytes: &[u8; N], out: S) 
     if out.is_human_readable() {
         return out.serialize_str(&hex::encode(bytes));
     }
-    let mut tuple = out.serialize_tuple(N)?;
-    bytes.iter().try_for_each(|byte| tuple.serialize_element(byte))?;
+    const { assert!(N.is_multiple_of(WORD)) };
+    let mut tuple = out.serialize_tuple(N / WORD)?;
+    for &word in bytes.as_chunks().0 {
+        tuple.serialize_element(&f64::from_le_bytes(word))?;
+    }
     tuple.end()
 }
 
 #[inline]
 pub(crate) fn deserialize<'de, D: Deserializer<'de>, const N: usize>(input: D) -> Result<[u8; N], D::Error> {
     if !input.is_human_readable() {
-        return input.deserialize_tuple(N, Raw);
+        return input.deserialize_tuple(N / WORD, Raw);
     }
     let mut bytes = [0; N];
     hex::decode_to_slice(String::deserialize(input)?, &mut bytes)
@@ -80,9 +88,22 @@ impl<'de, const N: usize> Visitor<'de> for Raw<N> {
     #[inline]
     fn visit_seq<A: SeqAccess<'de>>(self, mut input: A) -> Result<[u8; N], A::Error> {
         let mut bytes = [0; N];
-        for byte in &mut bytes {
-            *byte = input.next_element()?.ok_or_else(|| A::Error::custom("too few bytes"))?;
+        for word in bytes.as_chunks_mut().0 {
+            *word = f64::to_le_bytes(input.next_element()?.ok_or_else(|| A::Error::custom("too few bytes"))?);
         }
         Ok(bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{Digest, encoding};
+
+    #[test]
+    fn bytes_that_would_be_no_number_pass_unchanged() {
+        let not_numbers = [0x7ff0_0000_0000_0001_u64, 0xfff4_0000_0000_0000, u64::MAX, 1 << 63];
+        let digest = Digest(not_numbers.map(u64::to_le_bytes).concat().try_into().unwrap());
+        assert_eq!(encoding::encode(&digest), digest.0[..]);
+        assert_eq!(encoding::decode(&digest.0), Ok(digest));
     }
 }
