@@ -7,10 +7,12 @@ use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 
 use crate::amendment::BankRefusal;
+use crate::clearance::Clearance;
 use crate::compact;
 use crate::encoding::{self, at_most};
 use crate::hash::{BundleRoot, Digest, Domain, PaymentId};
 use crate::invalid::Invalid;
+use crate::known::Known;
 use crate::merkle::{Path, Tree};
 use crate::network::Network;
 use crate::payment::{MAX_PAYMENT_BYTES, Payment, SignatureHash};
@@ -253,63 +255,67 @@ impl Bundle {
 
     /// Checks several bundles with one batch of signatures. A bad bundle does not change another's verdict.
     pub fn verify_each(network: &Network, bundles: Vec<Arc<Self>>) -> Vec<Result<ValidBundle, BundleError>> {
-        Self::verify_unknown(network, bundles, |_, _| false)
+        Self::verify_unknown(network, bundles, |_, _| Known::default())
     }
 
     pub(crate) fn leaves(&self) -> &[Digest] {
         self.tree.leaves()
     }
 
-    /// `is_known` takes a bundle's position and a payment's, and answers for that payment being valid.
+    /// `known` takes a bundle's position and a payment's.
     pub(crate) fn verify_unknown(
         network: &Network,
         bundles: Vec<Arc<Self>>,
-        is_known: impl Fn(usize, usize) -> bool,
+        known: impl Fn(usize, usize) -> Known,
     ) -> Vec<Result<ValidBundle, BundleError>> {
         let mut checks = Vec::with_capacity(bundles.iter().map(|bundle| 2 * bundle.ids.len()).sum());
         let append = |(position, bundle): (usize, &Arc<Self>)| {
             let start = checks.len();
-            let owners =
-                bundle.append_signature_checks(network, &mut checks, |index| is_known(position, index));
+            let owners = bundle.append_signature_checks(network, &mut checks, |index| known(position, index));
             owners.inspect_err(|_| checks.truncate(start)).map(|owners| (start..checks.len(), owners))
         };
         let spans: Vec<_> = bundles.iter().enumerate().map(append).collect();
         let all_hold = SignatureCheck::all_hold(&checks);
-        let verdicts = bundles.into_iter().zip(spans).map(|(bundle, span)| {
+        let verdicts = bundles.iter().zip(spans).enumerate().map(|(position, (bundle, span))| {
             let (span, owners) = span?;
             let checks = &checks[span];
             match (!all_hold).then(|| first_failure(checks)).flatten() {
-                None => Ok(ValidBundle {
-                    bank_refusals: Payment::bank_refusals(network, bundle.payments()),
-                    bundle,
-                }),
+                None => {
+                    Ok(Clearance::of(network, bundle.payments(), |index| known(position, index).allowance))
+                }
                 Some(failed) => Err(BundleError::Invalid {
                     index: owners[failed],
                     reason: Invalid::forged(&checks[failed]),
                 }),
             }
         });
-        verdicts.collect()
+        let verdicts: Vec<_> = verdicts.collect();
+        let all_hold = Clearance::hold_together(verdicts.iter().flatten());
+        let cleared = |(bundle, verdict): (_, Result<Clearance, _>)| {
+            Ok(ValidBundle { bundle, bank_refusals: verdict?.refusals(all_hold) })
+        };
+        bundles.into_iter().zip(verdicts).map(cleared).collect()
     }
 
-    /// Appends the signature checks of each payment that is not known, and returns the payment's position for each.
+    /// Appends the checks of the signatures that validity needs and that are not known, and returns the payment's position for each.
     fn append_signature_checks(
         &self,
         network: &Network,
         checks: &mut Vec<SignatureCheck>,
-        is_known: impl Fn(usize) -> bool,
+        known: impl Fn(usize) -> Known,
     ) -> Result<Vec<u16>, BundleError> {
         let (start, mut owners) = (checks.len(), Vec::with_capacity(2 * self.ids.len()));
         let mut seen = HashSet::with_capacity_and_hasher(self.ids.len(), Default::default());
         for (index, (payment, id)) in (0..).zip(self.payments().iter().zip(&self.ids)) {
-            if !is_known(usize::from(index)) {
-                checks.extend(
-                    payment
-                        .signature_checks(network, *id)
-                        .map_err(|reason| BundleError::Invalid { index, reason })?,
-                );
-                owners.resize(checks.len() - start, index);
+            let invalid = |reason| BundleError::Invalid { index, reason };
+            match known(usize::from(index)) {
+                Known { payment: true, .. } => {}
+                Known { allowance: true, .. } => {
+                    checks.push(payment.own_check(network, *id).map_err(invalid)?)
+                }
+                Known { .. } => checks.extend(payment.signature_checks(network, *id).map_err(invalid)?),
             }
+            owners.resize(checks.len() - start, index);
             if !seen.insert(id) {
                 return Err(BundleError::Repeated { index });
             }

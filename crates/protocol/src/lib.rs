@@ -23,6 +23,7 @@ mod batch;
 mod bounds;
 mod bundle;
 mod by_round;
+mod clearance;
 mod compact;
 mod consent;
 mod currency;

@@ -12,6 +12,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::account::Account;
 use crate::allowance::{Allowance, Grant};
 use crate::amendment::BankRefusal;
+use crate::clearance::Clearance;
 use crate::encoding::{Fields, field, fields};
 use crate::fixed::fixed_bytes;
 use crate::hash::{Digest, Domain, PaymentId};
@@ -21,7 +22,6 @@ use crate::range::Range;
 use crate::reference::Reference;
 use crate::rivals::{Claim, Kind, Run};
 use crate::signature::{PublicKey, SecretKey, Signature, SignatureCheck};
-use crate::topic::Topic;
 use crate::units::{Amount, Offset, Timestamp};
 
 /// No encoded payment is longer than this.
@@ -298,47 +298,23 @@ impl Payment {
         network: &Network,
         id: PaymentId,
     ) -> Result<impl Iterator<Item = SignatureCheck> + use<>, Invalid> {
-        let terms = &self.terms;
-        terms.check(network)?;
-        let own = SignatureCheck {
-            key: terms.signer(),
-            domain: Domain::Payment,
-            digest: Digest(id.0),
-            signature: self.signature,
-        };
+        let (own, terms) = (self.own_check(network, id)?, &self.terms);
         let banks =
             terms.has_founding_allowance(network).then(|| terms.allowance_check(network)).transpose()?;
         Ok([own].into_iter().chain(banks))
     }
 
+    /// Checks the terms, and returns the payer's signature.
+    #[inline]
+    pub(crate) fn own_check(&self, network: &Network, id: PaymentId) -> Result<SignatureCheck, Invalid> {
+        self.terms.check(network)?;
+        let (key, signature) = (self.terms.signer(), self.signature);
+        Ok(SignatureCheck { key, domain: Domain::Payment, digest: Digest(id.0), signature })
+    }
+
     /// Which of these payments a validator that knows `network` refuses because of their banks, by position.
     pub fn bank_refusals(network: &Network, payments: &[Self]) -> Vec<(usize, BankRefusal)> {
-        let (mut refusals, mut checks, mut owners) = (Vec::new(), Vec::new(), Vec::new());
-        for (position, Self { terms, .. }) in payments.iter().enumerate() {
-            if let Err(refusal) = network.clears(terms.payer.bank, terms.payee.bank) {
-                refusals.push((position, refusal));
-            }
-            let (bank, term) = (terms.payer.bank, terms.allowance.term);
-            // This clone must hold the amendment itself, since a validator votes only by those that it has saved.
-            if !term.is_first() && network.amendment(Topic::BankKey(bank, term)).is_none() {
-                refusals.push((position, BankRefusal::UnknownKey));
-            } else if !terms.has_founding_allowance(network) && network.bank(bank).is_some() {
-                match terms.allowance_check(network) {
-                    Ok(check) => {
-                        checks.push(check);
-                        owners.push(position);
-                    }
-                    Err(_) => refusals.push((position, BankRefusal::ForgedAllowance)),
-                }
-            }
-        }
-        let forged = SignatureCheck::failures(&checks).into_iter().map(|failed| owners[failed]);
-        refusals.extend(forged.map(|position| (position, BankRefusal::ForgedAllowance)));
-        // Of a payment's refusals, one that says that the allowance may be forged is kept before any other, since a forger must
-        // learn nothing about the account.
-        refusals.sort_unstable_by_key(|&(position, why)| (position, !why.is_unauthorised()));
-        refusals.dedup_by_key(|&mut (position, _)| position);
-        refusals
+        Clearance::of(network, payments, |_| false).refusals(false)
     }
 
     /// Checks every rule of validity.

@@ -118,6 +118,12 @@ impl BatchLibrary {
     }
 }
 
+#[cfg(test)]
+thread_local! {
+    /// The size of each batch that this thread has checked.
+    pub(crate) static BATCHES: std::cell::RefCell<Vec<usize>> = const { std::cell::RefCell::new(Vec::new()) };
+}
+
 /// "This key signed this hash", not yet checked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SignatureCheck {
@@ -143,6 +149,8 @@ impl SignatureCheck {
     /// repeat. The batch's random weights never show in the verdict.
     #[must_use]
     pub fn all_hold(checks: &[Self]) -> bool {
+        #[cfg(test)]
+        BATCHES.with_borrow_mut(|sizes| sizes.extend((!checks.is_empty()).then_some(checks.len())));
         Self::all_hold_with(BatchLibrary::fastest(), checks)
     }
 

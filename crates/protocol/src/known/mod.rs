@@ -1,12 +1,16 @@
-//! The payments whose signatures have lately been found to hold, so that a second copy is not checked again.
+//! The signatures that have lately been found to hold, so that they are not checked again: those of [allowances], and of payments
+//! that come twice.
 //!
 //! Hedges and retries come just when validators are short of time. A payment is known by its Merkle leaf, which
 //! covers the network, all its terms and both signatures, and so everything that its validity depends on. Only
-//! verification adds a leaf, and forgetting one costs only the check.
+//! verification adds anything, and forgetting costs only the check.
 
+mod allowances;
 pub(crate) mod votes;
 
 use std::sync::{Arc, Mutex, MutexGuard};
+
+use allowances::{Allowances, Fingerprint, Secret};
 
 use crate::bundle::{Bundle, BundleError, ValidBundle};
 use crate::hash::Digest;
@@ -17,12 +21,24 @@ const LEAST_LEAVES: usize = 1 << 18;
 const MOST_LEAVES: usize = 1 << 21;
 const POSITION: u32 = MOST_LEAVES as u32 - 1;
 
-/// The valid payments of the last few seconds. Threads share one, and hold its lock for no signature check.
-#[derive(Debug, Default)]
-pub struct KnownValid(Mutex<Ring>);
+/// The valid payments of the last few seconds, and each account's allowance. Threads share one, and hold its locks for no signature check.
+#[derive(Default)]
+pub struct KnownValid {
+    payments: Mutex<Ring>,
+    allowances: Mutex<Allowances>,
+    secret: Secret,
+}
+
+/// What need not be checked of one payment.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Known {
+    /// It is valid, which says nothing of an allowance under a bank's later key.
+    pub payment: bool,
+    /// Its allowance's signature holds.
+    pub allowance: bool,
+}
 
 /// A hash set would cost every new payment several cache misses. This costs it one, in `slots`.
-#[derive(Debug)]
 struct Ring {
     leaves: Vec<Digest>,
     next: u32,
@@ -39,15 +55,36 @@ impl KnownValid {
         network: &Network,
         bundles: Vec<Arc<Bundle>>,
     ) -> Vec<Result<ValidBundle, BundleError>> {
-        let known: Vec<Vec<bool>> = {
-            let held = self.lock();
-            bundles.iter().map(|bundle| bundle.leaves().iter().map(|leaf| held.has(leaf)).collect()).collect()
+        let fingerprints = |bundle: &Arc<Bundle>| {
+            Vec::from_iter(bundle.payments().iter().map(|it| self.secret.fingerprint(network, &it.terms)))
         };
+        let prints: Vec<_> = bundles.iter().map(fingerprints).collect();
+        let known: Vec<_> =
+            bundles.iter().zip(&prints).map(|(it, prints)| self.look_up(it, prints)).collect();
         let verdicts = Bundle::verify_unknown(network, bundles, |bundle, index| known[bundle][index]);
         let verdicts: Vec<_> = verdicts.into_iter().map(|verdict| verdict.and_then(current)).collect();
-        let mut held = self.lock();
-        verdicts.iter().flatten().flat_map(|valid| valid.leaves()).for_each(|leaf| held.add(leaf));
+        for ((verdict, prints), known) in verdicts.iter().zip(&prints).zip(&known) {
+            verdict.iter().for_each(|valid| self.remember(valid, prints, known));
+        }
         verdicts
+    }
+
+    /// The lookups follow one another closely, so that their waits for memory overlap.
+    fn look_up(&self, bundle: &Bundle, prints: &[Option<Fingerprint>]) -> Vec<Known> {
+        let (payments, allowances) = (self.lock(), lock(&self.allowances));
+        let look_up = |(leaf, print): (_, &Option<_>)| Known {
+            payment: payments.has(leaf),
+            allowance: print.as_ref().is_some_and(|print| allowances.has(print)),
+        };
+        bundle.leaves().iter().zip(prints).map(look_up).collect()
+    }
+
+    fn remember(&self, valid: &ValidBundle, prints: &[Option<Fingerprint>], known: &[Known]) {
+        let (mut payments, mut allowances) = (self.lock(), lock(&self.allowances));
+        valid.leaves().iter().for_each(|leaf| payments.add(leaf));
+        // A valid payment may have a forged allowance, but then it is refused.
+        let is_new = |&index: &usize| !known[index].allowance && valid.bank_refusal(index).is_none();
+        (0..prints.len()).filter(is_new).flat_map(|index| &prints[index]).for_each(|it| allowances.add(it));
     }
 
     /// Grows to hold so many payments, up to two million. It never shrinks.
@@ -61,8 +98,12 @@ impl KnownValid {
     }
 
     fn lock(&self) -> MutexGuard<'_, Ring> {
-        self.0.lock().expect("nothing panics under this lock")
+        lock(&self.payments)
     }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics under this lock")
 }
 
 fn current(bundle: ValidBundle) -> Result<ValidBundle, BundleError> {
