@@ -110,7 +110,7 @@ async fn experiment(args: &Args, devnet: &Devnet, processes: &mut Processes) -> 
     away.iter().try_for_each(|node| processes.restart(node.id))?;
 
     // An archive's counts include the new payments. It is taken to have those that were due a second ago.
-    let (overdue, give_up_at) = (bundles.payments(), back_at + duration + load.patience_s);
+    let (overdue, give_up_at) = (bundles.payments_from(Duration::ZERO), back_at + duration + load.patience_s);
     let expected = |now: Timestamp| {
         overdue + (now.since(back_at + 2 * PROMISED).min(duration).as_secs_f64() * rate) as u64
     };

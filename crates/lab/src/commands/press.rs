@@ -1,6 +1,7 @@
 //! `press`: how much one validator and its witness can take, and which of their threads is the limit.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Result;
 use clap::value_parser;
@@ -10,7 +11,7 @@ use tallyline_protocol::MAX_BUNDLE_PAYMENTS;
 use super::options::{LoadOptions, NetworkOptions, signer};
 use crate::press::{self, Bundles};
 use crate::usage::Usage;
-use crate::workload::Shard;
+use crate::workload::{Shard, Signer};
 use crate::{clock, nodes};
 
 const GATEWAYS: usize = 16;
@@ -37,6 +38,12 @@ pub struct Args {
     /// How many payments a bundle has
     #[arg(long, default_value_t = 256, value_parser = value_parser!(u16).range(1..=MAX_BUNDLE_PAYMENTS as i64))]
     bundle_payments: u16,
+    /// Pay as real wallets do, mostly for requests, and bring a new allowance with one payment in N. Use `--shape in-turn` or `new-payers`
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..))]
+    like_phones: Option<u64>,
+    /// Leave the first seconds out of the costs and times
+    #[arg(long, default_value_t = 0)]
+    warm_up_s: u64,
     /// The first of the nodes' ports [default: any that are free]
     #[arg(long)]
     base_port: Option<u16>,
@@ -60,12 +67,17 @@ pub async fn run(args: Args, json: bool) -> Result<()> {
     let programs = if args.program.is_empty() { vec![nodes::tallyline()?] } else { args.program };
     let (devnet, _folder) = create()?;
     let signer = signer(devnet.network(), &devnet.dir().join("keys"), args.load.salt(clock::now()))?;
+    let signer = args.like_phones.into_iter().fold(signer, Signer::like_phones);
     let workload = args.load.workload(Shard::WHOLE)?;
+    if Duration::from_secs(args.warm_up_s) >= workload.duration {
+        return Err(Usage("--warm-up-s must be shorter than the load".into()).into());
+    }
     eprintln!("signing {} payments", workload.expected_orders);
     let bundles = Bundles::sign(devnet.network(), workload, &signer, args.bundle_payments.into());
     for program in (0..args.repeats).flat_map(|_| &programs) {
         let (devnet, _folder) = create()?;
-        super::print(&press::run(&devnet, program, args.cores.as_deref(), &bundles).await?, json)?;
+        let warm_up = Duration::from_secs(args.warm_up_s);
+        super::print(&press::run(&devnet, program, args.cores.as_deref(), &bundles, warm_up).await?, json)?;
     }
     Ok(())
 }

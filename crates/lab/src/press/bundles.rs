@@ -47,8 +47,8 @@ impl Bundles {
         Self(bundles.into())
     }
 
-    /// How many there are in all.
-    pub fn payments(&self) -> u64 {
-        self.0.iter().map(|bundle| bundle.payments as u64).sum()
+    /// How many payments are in the bundles that are due from this long after the start.
+    pub fn payments_from(&self, due: Duration) -> u64 {
+        self.0.iter().filter(|bundle| bundle.due >= due).map(|bundle| bundle.payments as u64).sum()
     }
 }

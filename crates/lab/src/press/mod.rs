@@ -47,14 +47,20 @@ struct Cost {
     threads_us_per_payment: BTreeMap<String, f64>,
 }
 
-/// Starts `program` as the nodes of `devnet`, other than its gateways, and sends the load.
-pub async fn run(devnet: &Devnet, program: &Path, cores: Option<&str>, bundles: &Bundles) -> Result<Pressed> {
+/// Starts `program` as the nodes of `devnet`, other than its gateways, and sends the load. Only what follows `warm_up` is measured.
+pub async fn run(
+    devnet: &Devnet,
+    program: &Path,
+    cores: Option<&str>,
+    bundles: &Bundles,
+    warm_up: Duration,
+) -> Result<Pressed> {
     let processes = start(devnet, program, cores).await?;
     let gateways = devnet.plan().gateways;
     let links = try_join_all((0..gateways).map(|gateway| greet(devnet, gateway, 0))).await?;
     let meters: Vec<_> = processes.pids().map(|(id, pid)| (id, pid, Metered::start(pid))).collect();
 
-    let (start, payments) = (clock::now(), bundles.payments());
+    let (start, payments) = (clock::now(), bundles.payments_from(Duration::ZERO));
     let relays = links.into_iter().enumerate().map(|(gateway, link)| {
         tokio::spawn(relay(
             link,
@@ -63,6 +69,10 @@ pub async fn run(devnet: &Devnet, program: &Path, cores: Option<&str>, bundles: 
             start,
         ))
     });
+    let relays: Vec<_> = relays.collect();
+    let (warm, measured) = (start + warm_up, bundles.payments_from(warm_up));
+    clock::sleep_until(warm).await;
+    let before: HashMap<_, _> = meters.iter().map(|&(_, pid, _)| (pid, threads::cpu_us(pid))).collect();
     let mut answers = Vec::new();
     for relayed in try_join_all(relays).await? {
         answers.extend(relayed?);
@@ -76,17 +86,25 @@ pub async fn run(devnet: &Devnet, program: &Path, cores: Option<&str>, bundles: 
 
     let cost = |pid, meter: &Metered| {
         let (samples, now) = (meter.samples(), clock::now());
-        let threads = threads::cpu_us(pid).into_iter().map(|(name, us)| (name, us as f64 / payments as f64));
+        let threads = threads::cpu_us(pid).into_iter().map(|(name, us)| {
+            let us = us.saturating_sub(before[&pid].get(&name).copied().unwrap_or(0));
+            (name, us as f64 / measured as f64)
+        });
         Cost {
-            cpu_us_per_payment: samples.cpu_us(start, now) / payments as f64,
+            cpu_us_per_payment: samples.cpu_us(warm, now) / measured as f64,
             peak_rss_mib: samples.peak_rss(start, now) >> 20,
             threads_us_per_payment: threads.filter(|&(_, us)| us >= 0.005).collect(),
         }
     };
     let nodes = meters.iter().map(|(id, pid, meter)| (id.to_string(), cost(*pid, meter))).collect();
-    let latency = judge(devnet.network(), bundles, &answers, start)?;
+    judge(devnet.network(), bundles, &answers)?;
+    let mut latency = Latencies::default();
+    for (at, answered_at, _) in answers.iter().filter(|(at, ..)| bundles.0[*at].due >= warm_up) {
+        let bundle = &bundles.0[*at];
+        latency.record_many(answered_at.since(start + bundle.due).as_micros() as u64, bundle.payments as u64);
+    }
     let [p50_ms, p99_ms, max_ms] =
-        [0.5, 0.99, 1.0].map(|quantile| latency.quantile_ms(quantile, payments).unwrap_or(f64::INFINITY));
+        [0.5, 0.99, 1.0].map(|quantile| latency.quantile_ms(quantile, measured).unwrap_or(f64::INFINITY));
     let votes_per_s = payments as f64 / end.since(start).as_secs_f64();
     Ok(Pressed {
         program: program.into(),
@@ -116,7 +134,7 @@ async fn start(devnet: &Devnet, program: &Path, cores: Option<&str>) -> Result<P
 pub async fn stamp(devnet: &Devnet, validator: usize, bundles: &Bundles) -> Result<()> {
     let (link, start) = (greet(devnet, 0, validator).await?, clock::now());
     let answers = tokio::spawn(relay(link, bundles.clone(), (0..bundles.0.len()).collect(), start)).await??;
-    judge(devnet.network(), bundles, &answers, start).map(drop)
+    judge(devnet.network(), bundles, &answers)
 }
 
 async fn greet(devnet: &Devnet, gateway: usize, validator: usize) -> Result<(Receiver, Sender)> {
@@ -166,19 +184,13 @@ async fn relay(
 }
 
 /// Checks every vote, once the load is over and that costs the validator nothing.
-fn judge(network: &Network, bundles: &Bundles, answers: &[Answered], start: Timestamp) -> Result<Latencies> {
+fn judge(network: &Network, bundles: &Bundles, answers: &[Answered]) -> Result<()> {
     answers.par_iter().try_for_each(|(at, _, answer)| {
         let vote =
             answer.vote.as_ref().filter(|vote| (0..bundles.0[*at].payments).all(|index| vote.covers(index)));
         let vote = vote.with_context(|| format!("an honest payment got no yes: {answer:?}"))?;
         vote.verify(network, &answer.bundle).context("a vote does not hold")
-    })?;
-    let mut latency = Latencies::default();
-    for (at, answered_at, _) in answers {
-        let bundle = &bundles.0[*at];
-        latency.record_many(answered_at.since(start + bundle.due).as_micros() as u64, bundle.payments as u64);
-    }
-    Ok(latency)
+    })
 }
 
 impl fmt::Display for Pressed {

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use tallyline_protocol::{
-    Account, Allowance, Amount, BankIndex, Network, Offset, Payment, PaymentId, PaymentRequest, Range,
-    Reference, Run, Salt, SecretKey, Terms, Timestamp, sample,
+    Account, Allowance, Amount, BankIndex, Generation, Grant, Network, Offset, Payment, PaymentId,
+    PaymentRequest, Range, Reference, Run, Salt, SecretKey, Terms, Timestamp, sample,
 };
 use tallyline_service::Passes;
 
@@ -18,6 +18,9 @@ use super::{Kind, Order, scatter};
 const REMEMBERED_PAYEES: usize = 1 << 17;
 /// In the whole scheme, all payments but one in so many answer a request.
 const UNREQUESTED_ONE_IN: u64 = 10;
+/// What each account has spent before, and how long its requests last, if the load is [like phones'](Signer::like_phones).
+const SPENT_BEFORE: u64 = 1_000_000;
+const REQUEST_LIFETIME: Duration = Duration::from_secs(900);
 /// How the references begin of payments that are no part of the load, as when a merchant spends its takings.
 pub const ONWARD: &[u8] = b"takings";
 
@@ -58,6 +61,8 @@ pub struct Signer {
     payees: HashMap<u64, (Account, [u8; 32])>,
     /// In the whole scheme, what real banks have given each payer.
     allowances: Option<Arc<HashMap<u64, Allowance>>>,
+    /// See [`Self::like_phones`].
+    renewal: Option<u64>,
 }
 
 impl Signer {
@@ -70,12 +75,19 @@ impl Signer {
             salt,
             payees: HashMap::default(),
             allowances: None,
+            renewal: None,
         }
     }
 
     /// Gives each payment a deadline this long after it is due.
     pub fn within(self, lifetime: Duration) -> Self {
         Self { lifetime, ..self }
+    }
+
+    /// Signs what the product's wallets would on an old network: lone payments above a floor, mostly for requests, of which one in
+    /// `renewal` brings a new allowance. Validators must then get each payer's payments in order.
+    pub fn like_phones(self, renewal: u64) -> Self {
+        Self { renewal: Some(renewal), ..self.within(REQUEST_LIFETIME) }
     }
 
     /// What the wallets show on a closed network. They share a bank's pass, since no bank need have opened their accounts.
@@ -126,14 +138,22 @@ impl Signer {
             _ => (&key, bank),
         };
         let from_bank = self.allowances.as_ref().and_then(|allowances| allowances.get(&row.payer));
-        let allowance = match from_bank {
-            Some(allowance) if bank_key.public() == bank.public() => *allowance,
+        let offset = Offset(order.offset + self.renewal.map_or(0, |_| SPENT_BEFORE));
+        let allowance = match (from_bank, self.renewal) {
+            (Some(allowance), _) if bank_key.public() == bank.public() => *allowance,
+            (_, Some(renewal)) => {
+                let renewals = (order.earlier + scatter(row.payer) % renewal) / renewal;
+                let limit = Offset((2 + renewals) * SPENT_BEFORE * renewal.min(100));
+                let grant =
+                    Grant { floor: Offset(SPENT_BEFORE), generation: Generation(1), ..Grant::up_to(limit) };
+                grant.sign(&self.network, bank_key, &payer)
+            }
             _ => Allowance::issue(&self.network, bank_key, &payer, Offset(order.limit)),
         };
-        let is_requested = from_bank.is_some() && number % UNREQUESTED_ONE_IN > 0;
+        let is_requested = (from_bank.is_some() || self.renewal.is_some()) && number % UNREQUESTED_ONE_IN > 0;
         for &rival in if row.kind == Kind::DoubleSpend { &[false, true][..] } else { &[false] } {
             let payee = if rival { self.wallet(row.rivals_payee()).0 } else { payee };
-            let (offset, issued_at) = (Offset(order.offset), start + Duration::from_micros(row.at_us));
+            let issued_at = start + Duration::from_micros(row.at_us);
             let deadline = issued_at + self.lifetime;
             let reference = if is_requested && !rival {
                 let (label, lifetime_s) = (row.kind.label(number), self.lifetime.as_secs() as u32 + 1);
@@ -151,8 +171,8 @@ impl Signer {
             };
             let terms = Terms {
                 amount: Amount(row.amount),
-                known: Offset(0),
-                run: Some(Run(self.unique(!row.payer))),
+                known: self.renewal.map_or(Offset(0), |_| offset),
+                run: self.renewal.is_none().then(|| Run(self.unique(!row.payer))),
                 salt: Salt(self.unique(number)),
                 deadline,
                 reference,
