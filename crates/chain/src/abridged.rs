@@ -63,6 +63,18 @@ impl Abridged {
         (crc32fast::hash(&payload) == self.checksum).then(|| Entry { payload, ..self.rest.clone() })
     }
 
+    /// The same entry with each body changed.
+    pub(crate) fn with_bodies(&self, change: impl FnMut(&Body) -> Option<Body>) -> Option<Self> {
+        let bodies = self.rest.bodies.iter().map(change).collect::<Option<_>>()?;
+        Some(Self { rest: Entry { bodies, ..self.rest.clone() }, ..self.clone() })
+    }
+
+    pub(crate) fn checksum_of_bodies(&self) -> u32 {
+        let mut hasher = crc32fast::Hasher::new();
+        self.rest.bodies.iter().for_each(|body| hasher.update(&body.0));
+        hasher.finalize()
+    }
+
     fn yeses(&self, network: &Network, body: &Body) -> Option<Bytes> {
         let cast = |Payment { terms, .. }: &Payment| Cast {
             id: terms.id(network),

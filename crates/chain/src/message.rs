@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Network, NetworkId, Sequence, Timestamp};
+use tallyline_protocol::{Network, NetworkId, Sequence, Shorthand, Timestamp};
 
 use crate::{Abridged, Entry, EntryHash, Extent, Salt};
 
@@ -54,6 +54,8 @@ pub enum ToWitness {
     Lacks(Range<Sequence>),
     /// [`Self::Append`] of one entry, in fewer bytes.
     AppendAbridged(Box<Abridged>),
+    /// The same with its bodies in the link's [`Shorthand`], and the checksum of those that they stand for.
+    AppendShortened(Box<Abridged>, u32),
 }
 
 impl ToWitness {
@@ -63,6 +65,24 @@ impl ToWitness {
         let Self::Append(entries) = &self else { return self };
         let [entry] = &entries[..] else { return self };
         Abridged::new(entry, salt).map_or(self, |entry| Self::AppendAbridged(Box::new(entry)))
+    }
+
+    /// The same request, without what the witness remembers of this link's earlier ones.
+    #[must_use]
+    pub fn shortened(self, link: &mut Shorthand) -> Self {
+        let Self::AppendAbridged(entry) = &self else { return self };
+        let (short, checksum) = (entry.with_bodies(|body| link.shorten(body)), entry.checksum_of_bodies());
+        short.map_or(self, |short| Self::AppendShortened(Box::new(short), checksum))
+    }
+
+    /// Undoes [`Self::shortened`], for each request of a link in order. One that does not come out as it was stays shortened, and the
+    /// witness refuses it.
+    #[must_use]
+    pub fn expanded(self, link: &mut Shorthand) -> Self {
+        let Self::AppendShortened(short, checksum) = &self else { return self };
+        let entry =
+            short.with_bodies(|body| link.expand(body)).filter(|it| it.checksum_of_bodies() == *checksum);
+        entry.map_or(self, |entry| Self::AppendAbridged(Box::new(entry)))
     }
 
     /// Undoes [`Self::abridged`]. A request that does not come out as it was stays abridged, and the witness refuses it.

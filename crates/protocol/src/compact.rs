@@ -15,15 +15,15 @@ use crate::units::Timestamp;
 /// Starts a compact body. A plain list starts with its count, which is never zero.
 pub(crate) const TAG: u8 = 0;
 
-// Each payment starts with a byte of these flags, which say what it spells out.
-const PAYER_AND_ALLOWANCE: u8 = 1;
-const WHOLE_ALLOWANCE: u8 = 1 << 1;
-const PAYEE: u8 = 1 << 2;
-const RUN: u8 = 1 << 3;
-const KNOWN: u8 = 1 << 4;
-const DEADLINE: u8 = 1 << 5;
-const REFERENCE: u8 = 1 << 6;
-const UNUSED: u8 = 1 << 7;
+// Each payment starts with a byte of these flags, which say what it spells out. `shorthand` walks the same layout.
+pub(crate) const PAYER_AND_ALLOWANCE: u8 = 1;
+pub(crate) const WHOLE_ALLOWANCE: u8 = 1 << 1;
+pub(crate) const PAYEE: u8 = 1 << 2;
+pub(crate) const RUN: u8 = 1 << 3;
+pub(crate) const KNOWN: u8 = 1 << 4;
+pub(crate) const DEADLINE: u8 = 1 << 5;
+pub(crate) const REFERENCE: u8 = 1 << 6;
+pub(crate) const UNUSED: u8 = 1 << 7;
 
 /// `None` unless the payments are all of format 2 and of one network.
 pub(crate) fn encode(payments: &[Payment]) -> Option<Bytes> {
@@ -106,19 +106,45 @@ pub(crate) fn decode(bytes: &[u8]) -> Option<Vec<Payment>> {
 }
 
 #[inline]
-fn put(out: &mut Vec<u8>, is_needed: bool, value: &impl Serialize) {
+pub(crate) fn put(out: &mut Vec<u8>, is_needed: bool, value: &impl Serialize) {
     if is_needed {
         *out = postcard::to_extend(value, std::mem::take(out)).expect("our types always encode");
     }
 }
 
-struct Input<'a>(&'a [u8]);
+pub(crate) struct Input<'a>(pub &'a [u8]);
 
 impl<'a> Input<'a> {
     #[inline]
-    fn take<T: Deserialize<'a>>(&mut self) -> Option<T> {
+    pub fn take<T: Deserialize<'a>>(&mut self) -> Option<T> {
         let value;
         (value, self.0) = postcard::take_from_bytes(self.0).ok()?;
         Some(value)
+    }
+
+    #[inline]
+    pub fn bytes(&mut self, count: usize) -> Option<&'a [u8]> {
+        self.0.split_off(..count)
+    }
+
+    /// Passes over so many numbers, and then so many bytes.
+    #[inline]
+    pub fn skip(&mut self, numbers: usize, bytes: usize) -> Option<()> {
+        (0..numbers).try_for_each(|_| self.take::<u64>().map(drop))?;
+        self.bytes(bytes).map(drop)
+    }
+
+    /// Passes over an optional value of so many bytes.
+    #[inline]
+    pub fn skip_option(&mut self, bytes: usize) -> Option<()> {
+        let is_some: bool = self.take()?;
+        self.skip(0, if is_some { bytes } else { 0 })
+    }
+
+    /// The bytes that `read` passes over.
+    #[inline]
+    pub fn span(&mut self, read: impl FnOnce(&mut Self) -> Option<()>) -> Option<&'a [u8]> {
+        let before = self.0;
+        read(self).map(|()| &before[..before.len() - self.0.len()])
     }
 }

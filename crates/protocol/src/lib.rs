@@ -61,6 +61,7 @@ mod request;
 mod rivals;
 pub mod sample;
 mod seal;
+mod shorthand;
 mod sight;
 mod signature;
 mod stamp;
@@ -117,6 +118,7 @@ pub use release::{MAX_RELEASE_PAYMENTS, Release, ReleaseProof, Void, VoidVotes, 
 pub use request::{Fit, GiveUpStep, PaymentRequest, RequestError, RequestReference};
 pub use rivals::{Claim, Kind, MAX_RUN_BILLS, Run};
 pub use seal::{Gap, MAX_SEAL_STAMPS, Record, Seal, SealHeader, VerifiedRecord};
+pub use shorthand::Shorthand;
 pub use sight::Sight;
 pub use signature::{BatchLibrary, PublicKey, SecretKey, Signature, SignatureCheck};
 pub use stamp::{Ballot, Choice, MAX_BALLOT_DATES, Stamp};

@@ -16,9 +16,9 @@ use crate::timing::MAX_LIFETIME;
 use crate::units::{Amount, Timestamp};
 
 const SCHEME: &str = "tallyline:";
-const BASE32: &[u8; 32] = b"abcdefghijklmnopqrstuvwxyz234567";
+pub(crate) const BASE32: &[u8; 32] = b"abcdefghijklmnopqrstuvwxyz234567";
 /// How many unguessable characters end a request's reference. They are 100 bits.
-const NONCE: usize = 20;
+pub(crate) const NONCE: usize = 20;
 /// So many of them cover the amount. The rest do not, so a till recognises a wrong amount for a request that it has never held.
 const PRICED: usize = 13;
 /// The longest label that a reference holds as it is.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tallyline_chain::{MAX_UNSIGNED, ToWitness};
 use tallyline_link::Receiver;
-use tallyline_protocol::Network;
+use tallyline_protocol::{Network, Shorthand};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
@@ -29,9 +29,9 @@ impl Requests {
             tokio::spawn(async move { request.map(|request| request.restored(&network)) })
         };
         reading.spawn(async move {
-            let mut request = Ok(first);
+            let (mut request, mut shorthand) = (Ok(first), Shorthand::default());
             while request.is_ok() & read.send(restore(request)).await.is_ok() {
-                request = receiver.next().await;
+                request = receiver.next().await.map(|request: ToWitness| request.expanded(&mut shorthand));
             }
         });
         reading.spawn(async move {

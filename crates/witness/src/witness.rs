@@ -98,7 +98,7 @@ impl Witness {
             }
             ToWitness::Discard { from, term } => self.discard(from, term, now),
             // The validator then compares logs, and sends the entry whole.
-            ToWitness::AppendAbridged(_) => Ok(FromWitness::OutOfStep),
+            ToWitness::AppendAbridged(_) | ToWitness::AppendShortened(..) => Ok(FromWitness::OutOfStep),
             ToWitness::Amendments | ToWitness::Signing => Ok(FromWitness::OutOfStep),
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tallyline_chain::{FromWitness, MAX_FRAME_BYTES, Salt, ToWitness, WitnessStatus};
 use tallyline_link::{Backoff, Receiver, Sender, connect};
-use tallyline_protocol::{SecretKey, Sequence};
+use tallyline_protocol::{SecretKey, Sequence, Shorthand};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -148,8 +148,9 @@ async fn send_requests(
     mut sender: Sender,
     salt: Salt,
 ) -> tallyline_link::Result<()> {
+    let mut shorthand = Shorthand::default();
     while let Some(request) = queued.recv().await {
-        sender.send(&request.abridged(salt)).await?;
+        sender.send(&request.abridged(salt).shortened(&mut shorthand)).await?;
     }
     Ok(())
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tallyline_chain::{Entry, FromWitness, Salt, ToWitness};
-use tallyline_protocol::{Bundle, wire};
+use tallyline_protocol::{Bundle, Shorthand, wire};
 use tallyline_validator::rules::Client;
 
 use crate::rig::{Running, Site};
@@ -46,4 +46,19 @@ fn an_entry_that_comes_out_otherwise_is_refused_and_then_sent_whole() {
     site.reconnect(&mut running).unwrap();
     let saved = site.tell_witness(&running, ToWitness::Fetch(entry.sequence()));
     assert_eq!(saved, FromWitness::Entries(vec![entry]));
+}
+
+#[test]
+fn a_witness_that_has_lost_step_with_its_link_saves_nothing() {
+    let mut site = Site::new();
+    let mut running = site.start().unwrap();
+    let entry = mixed_entry(&mut site, &mut running);
+    let [mut near, mut far] = [(); 2].map(|()| Shorthand::default());
+    let abridged = ToWitness::Append(vec![entry.clone()]).abridged(site.identity.salt);
+    let [first, second] = [(); 2].map(|()| abridged.clone().shortened(&mut near));
+    assert!(wire::encode(&second).len() < wire::encode(&first).len());
+
+    assert_eq!(site.tell_witness(&running, second.clone().expanded(&mut far)), FromWitness::OutOfStep);
+    assert_eq!(site.witness.chain().extent().next, entry.sequence());
+    assert_eq!([first, second].map(|request| request.expanded(&mut far)), [abridged.clone(), abridged]);
 }
