@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::time::Instant;
 
 use tallyline_link::{Awaited, Link, Outbox, Receiver, SharedRate, outbox, source};
 use tallyline_protocol::wire::{
@@ -190,10 +191,11 @@ impl Connection {
         proposal: Option<Arc<Proposal>>,
     ) -> Result<(), Hangup> {
         let Self { client, sender, address, .. } = *self;
-        let submission = Submission { client, sender, address, root, body, proposal };
+        let (submission, read_at) =
+            (Submission { client, sender, address, root, body, proposal }, Instant::now());
         allotment.spend(root, submission.cost()).await;
         self.awaited.add(1);
-        self.tell(Event::Submitted(submission)).await
+        self.tell(Event::Submitted(submission, read_at)).await
     }
 
     async fn greet(&self, receiver: &mut Receiver, rate: &SharedRate) -> Result<Answered, Hangup> {

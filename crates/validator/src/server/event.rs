@@ -1,5 +1,7 @@
 //! What clients' links tell the validator's loop.
 
+use std::time::Instant;
+
 use tallyline_protocol::wire::FromValidator;
 use tokio::sync::mpsc;
 
@@ -15,7 +17,8 @@ pub(super) enum Event {
         answers: Answers,
         submits: bool,
     },
-    Submitted(Submission),
+    /// With the time at which it was read.
+    Submitted(Submission, Instant),
     /// A client has nothing to submit.
     StillHere,
     Left(Client, Sender),

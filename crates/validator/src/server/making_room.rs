@@ -32,7 +32,7 @@ pub(super) async fn make_room(
             Some(event) = inbox.recv() => match event {
                 Event::Joined { client, answers, .. } => drop(clients.insert(client, answers)),
                 Event::Left(client, _) => drop(clients.remove(&client)),
-                Event::Submitted(_) | Event::StillHere => {}
+                Event::Submitted(..) | Event::StillHere => {}
                 Event::Failed(failure) => return Err(failure),
             },
             _ = housekeeping.tick() => {

@@ -32,6 +32,8 @@ pub(super) struct Metrics {
     pub(super) free_bytes: Gauge,
     pub(super) clock_alarm: Gauge,
     pub(super) witness_connected: Gauge,
+    pub(super) queue_seconds: Histogram,
+    pub(super) answer_seconds: Histogram,
     pub(super) verify_seconds: Histogram,
     pub(super) sync_seconds: Histogram,
     pub(super) witness_seconds: Histogram,
@@ -88,6 +90,10 @@ impl Metrics {
                 "1 while the wall clock disagrees with the witness's, or the log is ahead of it",
             ),
             witness_connected: monitor.gauge("validator_witness_connected", "1 while the witness is in step"),
+            queue_seconds: monitor
+                .histogram("validator_queue_seconds", "From reading a bundle to the start of its check"),
+            answer_seconds: monitor
+                .histogram("validator_answer_seconds", "From reading a bundle to its answer"),
             verify_seconds: monitor.histogram("validator_verify_seconds", "Checking one batch of bundles"),
             sync_seconds: monitor
                 .histogram("validator_sync_seconds", "From making an entry to its local fsync"),

@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use prometheus_client::metrics::histogram::Histogram;
 use tallyline_chain::{Entry, FromWitness, Salt, ToWitness, WitnessStatus};
 use tallyline_protocol::wire::FromValidator;
-use tallyline_protocol::{KnownValid, ProposalError, PublicKey, Sequence};
+use tallyline_protocol::{BundleRoot, KnownValid, ProposalError, PublicKey, Sequence};
 use tallyline_service::Pulse;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -96,6 +96,8 @@ pub(super) struct Node {
     witness_short_of_room: bool,
     /// When each unpublished entry was made, for the metrics.
     made_at: VecDeque<(Sequence, Instant)>,
+    /// When each unanswered bundle was read, for the same.
+    read_at: HashMap<(Client, BundleRoot), Instant>,
 }
 
 impl Node {
@@ -122,6 +124,7 @@ impl Node {
             clients: HashMap::default(),
             short_of_room: false,
             made_at: VecDeque::new(),
+            read_at: HashMap::default(),
         }
     }
 
@@ -245,6 +248,9 @@ impl Node {
         let salt = self.salt;
         let from_archives = batch.iter().filter(|sent| matches!(sent.sender, Sender::Archive(_)));
         self.from_archives += from_archives.map(|sent| sent.body.cost() as u64).sum::<u64>();
+        for read_at in batch.iter().filter_map(|sent| self.read_at.get(&(sent.client, sent.root))) {
+            self.parts.metrics.queue_seconds.observe(read_at.elapsed().as_secs_f64());
+        }
         self.checking += 1;
         self.parts.intake.handle_busy(self.checking);
         self.work.spawn_blocking(move || {
@@ -258,6 +264,12 @@ impl Node {
 
     fn publish(&mut self, Publication { entry, record, answers, voted }: Publication) {
         let metrics = &self.parts.metrics;
+        let bundles = answers.iter().map(|(client, it)| (*client, it.bundle));
+        for bundle in bundles.chain(voted.iter().map(|(client, _, it)| (*client, it.bundle))) {
+            self.read_at
+                .remove(&bundle)
+                .inspect(|at| metrics.answer_seconds.observe(at.elapsed().as_secs_f64()));
+        }
         metrics.payments.inc_by(entry.head.payments.into());
         metrics.stamps.inc_by(record.stamps.len() as u64);
         metrics.seals.inc();
@@ -295,12 +307,13 @@ impl Node {
     }
 
     fn handle_event(&mut self, event: Event) -> Result<(), Error> {
-        if matches!(event, Event::Submitted(_) | Event::StillHere | Event::Joined { submits: true, .. }) {
+        if matches!(event, Event::Submitted(..) | Event::StillHere | Event::Joined { submits: true, .. }) {
             self.parts.stamper.handle_heard(self.parts.clocks.uptime());
         }
         match event {
             Event::StillHere => return Ok(()),
-            Event::Submitted(submission) => {
+            Event::Submitted(submission, read_at) => {
+                self.read_at.insert((submission.client, submission.root), read_at);
                 self.parts.intake.handle_submission(submission);
                 return Ok(());
             }
@@ -309,6 +322,7 @@ impl Node {
             }
             Event::Left(client, sender) => {
                 self.clients.remove(&client);
+                self.read_at.retain(|&(sender, _), _| sender != client);
                 self.parts.intake.handle_left(client, sender);
             }
             Event::Failed(failure) => return Err(failure),
@@ -366,6 +380,7 @@ impl Node {
                 Err(error) => {
                     tracing::debug!(sender = ?sent.sender, %error, "refused a bundle");
                     self.parts.metrics.bad_bundles.inc();
+                    self.read_at.remove(&(sent.client, sent.root));
                     self.parts.intake.handle_bad_bundle(sent.sender, batch, self.parts.clocks.uptime());
                     self.parts.intake.handle_answer(sent.client, sent.root, None);
                     self.send(sent.client, sent.rejection(error));
