@@ -45,6 +45,7 @@ pub struct Publication {
 
 struct Unsigned {
     entry: Entry,
+    made_at: Duration,
     outcomes: Vec<(Client, BundleRoot, Round, Outcome)>,
 }
 
@@ -182,8 +183,18 @@ impl Stamper {
         may_seal.then_some(if self.waiting.is_empty() && !self.has_new_excuses {
             heartbeat
         } else {
-            self.may_seal_at
+            self.may_seal_at.max(self.spread())
         })
+    }
+
+    /// When the next entry would be evenly spaced, among as many as may be in flight but two. Behind a slow disk or witness they would
+    /// otherwise all leave at once, and the next bundle would wait for the rest of a round trip before its own began.
+    fn spread(&self) -> Duration {
+        let Some((oldest, newest)) = self.unsigned.front().zip(self.unsigned.back()) else {
+            return Duration::ZERO;
+        };
+        newest.made_at
+            + (newest.made_at - oldest.made_at) / self.pace.seals_in_flight.saturating_sub(2).max(1) as u32
     }
 
     /// The next entry, if one is due. The caller writes it to the disk.
@@ -228,7 +239,7 @@ impl Stamper {
         self.memory.tip = header;
         self.last_entry_at = Some(now.uptime);
         self.may_seal_at = now.uptime.max(self.may_seal_at + self.pace.seal_interval);
-        self.unsigned.push_back(Unsigned { entry: entry.clone(), outcomes });
+        self.unsigned.push_back(Unsigned { entry: entry.clone(), made_at: now.uptime, outcomes });
         Some(entry)
     }
 
@@ -244,7 +255,7 @@ impl Stamper {
     /// Signs the oldest unsigned entry, if both copies hold it.
     pub fn poll_publication(&mut self) -> Option<Publication> {
         let durable = self.synced.min(self.witnessed);
-        let Unsigned { entry, outcomes } =
+        let Unsigned { entry, outcomes, .. } =
             self.unsigned.pop_front_if(|oldest| oldest.entry.sequence() < durable)?;
         // The earlier stamps that an answer cites are in this entry or before it, so they are durable too.
         let Identity { network, index, key, .. } = &self.identity;

@@ -1,11 +1,15 @@
 //! Which payments get a vote, and when it is published.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use proptest::prelude::*;
+use tallyline_chain::MAX_UNSIGNED;
+use tallyline_protocol::Bundle;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::Refusal;
+use tallyline_validator::rules::Client;
 
 use crate::rig::{PACE, Site};
 
@@ -42,6 +46,32 @@ fn a_batch_that_comes_early_is_sealed_at_once_but_seals_keep_to_their_rate() {
     };
     let times: Vec<_> = (10..15).map(&mut sealed_after).collect();
     assert_eq!(times, [0, 0, 1, 2, 3].map(|intervals| PACE.seal_interval * intervals));
+}
+
+#[test]
+fn behind_a_distant_witness_seals_leave_evenly() {
+    let mut site = Site::new();
+    site.pace.seals_in_flight = MAX_UNSIGNED as usize;
+    let mut running = site.start().unwrap();
+    let (trip, step) = (Duration::from_millis(300), Duration::from_millis(2));
+    let (mut in_flight, mut sealed_at) = (VecDeque::new(), Vec::new());
+    for payer in 0..1000 {
+        site.wait(step);
+        while let Some((_, entry)) = in_flight.pop_front_if(|(at, _)| *at + trip <= site.now.uptime) {
+            site.save_locally(&mut running, &entry);
+            site.save_at_witness(&mut running, &entry);
+            running.stamper.poll_publication().unwrap();
+        }
+        let bundle = Arc::new(Bundle::new(&site.sample.network, vec![site.sample.payment(payer, 0, 0, 1)]));
+        running.stamper.handle_bundle(Client(1), bundle.verify(&site.sample.network).unwrap());
+        if let Some(entry) = running.stamper.poll_entry(site.now) {
+            in_flight.push_back((site.now.uptime, entry));
+            sealed_at.push(site.now.uptime);
+        }
+    }
+    let later_half = &sealed_at[sealed_at.len() / 2..];
+    let longest = later_half.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap();
+    assert!(longest <= trip / 10, "a bundle could wait {longest:?} for a seal");
 }
 
 #[test]
