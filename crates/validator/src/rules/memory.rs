@@ -293,6 +293,9 @@ impl Memory {
     }
 }
 
+#[cfg(test)]
+mod start_time;
+
 /// The oldest entry whose payments still count as recent.
 fn recent_from(history: &History, payments: usize, now: Timestamp) -> Result<Sequence, Error> {
     let mut from = history.next();
