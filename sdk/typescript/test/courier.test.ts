@@ -5,6 +5,8 @@ import { type TestContext, test } from "node:test";
 import { setImmediate as nextTurn } from "node:timers/promises";
 import { hex } from "@scure/base";
 import { Courier, decode, Network, Payment, verifyProof } from "@tallyline/sdk";
+import { touch } from "../src/client/http.js";
+import { Scope } from "../src/client/time.js";
 import { cases, network, read } from "./vectors.js";
 
 test("a fourth gateway is asked within the second when three hang", async (t) => {
@@ -238,4 +240,20 @@ test("connecting ahead passes a gateway that hangs", async (t) => {
   });
   const tookMs = await timed(new Courier(network, { gateways: ["a", "b", "c"], archives: [] }).connect());
   deepEqual([urls, tookMs], [["a/ready", "b/ready"], 500]);
+});
+
+test("a gateway that is asked whether it is ready is shown no pass", async (t) => {
+  const fetched = t.mock.method(globalThis, "fetch", async () => new Response(""));
+  const passes = {
+    current: () => "secret",
+    vet() {},
+    handleSilence() {},
+    vetted: async () => {},
+    replace: async () => "",
+  };
+  await touch("a", "/ready", new Scope().showing(passes).signal);
+  deepEqual(
+    fetched.mock.calls.map((call) => JSON.stringify(call.arguments).includes("secret")),
+    [false],
+  );
 });

@@ -89,7 +89,8 @@ async function exchange<T>(
 
 /** As `answerTo`, with the signal's pass, and with another if the server wants one. A gateway is shown none. */
 async function reach(base: string, path: string, init: RequestInit): Promise<Response> {
-  const isToGateway = init.method === "POST" && /^\/v1\/payments(\/batch)?(\?|$)/.test(path);
+  const isToGateway =
+    path === "/ready" || (init.method === "POST" && /^\/v1\/payments(\/batch)?(\?|$)/.test(path));
   const passes = init.signal && credentials.get(init.signal);
   if (!passes) return answerTo(base, path, init);
   const send = (pass?: string) => {
