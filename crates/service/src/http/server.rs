@@ -98,6 +98,11 @@ impl Server {
 
     /// Serves `routes` until `shutdown`. Handlers may extract `ConnectInfo<SocketAddr>`.
     pub async fn serve(self, routes: Router, shutdown: Shutdown) -> io::Result<()> {
+        // The caller may be the main thread, which is no worker. There each connection would wake two more threads.
+        AbortOnDropHandle::new(tokio::spawn(self.accept(routes, shutdown))).await?
+    }
+
+    async fn accept(self, routes: Router, shutdown: Shutdown) -> io::Result<()> {
         let guard =
             Arc::new(Guard::new(routes, &self.config, self.max_body_bytes, self.certificate.clone())?);
         let _renewals = (self.certificate.clone())
