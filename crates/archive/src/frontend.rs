@@ -1,6 +1,6 @@
 //! What every request handler shares, and where clients' queries wait for the disk.
 //!
-//! Reads block, so each takes a thread. There are few, in separate pools, so that no flood of one kind of
+//! Reads block, so each takes a thread. They are in separate pools, each with half as many as there are cores, so that no flood of one kind of
 //! question starves another kind, or the writer. In each pool's queue an address has only as many places as there are
 //! threads, so that no flood from one client starves another.
 //!
@@ -9,8 +9,8 @@
 
 use std::convert::Infallible;
 use std::net::IpAddr;
-use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use futures_util::future::OptionFuture;
@@ -29,7 +29,7 @@ use crate::shares::Shares;
 use crate::store::Store;
 use crate::writer::{Input, Stall};
 
-const THREADS_PER_POOL: usize = 2;
+static THREADS_PER_POOL: LazyLock<usize> = LazyLock::new(|| (crate::threads() / 2).max(2));
 /// About a millisecond.
 const SHORT_SEARCH_ROWS: usize = 1024;
 pub(crate) const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -51,6 +51,8 @@ pub(crate) enum Pool {
     Streams,
     /// The same for delivery nodes.
     Delivery,
+    /// The passes of their streams.
+    Passes,
     /// The proofs of accounts' lines.
     Lines,
     /// Banks' surveys of their accounts' lines.
@@ -83,7 +85,7 @@ pub(crate) struct Frontend {
     pub roll_call: Arc<RollCall>,
     /// Whether enough validators have given their amendments, since the start, for the archive to know whether it has been removed.
     pub knows_listing: watch::Sender<bool>,
-    pools: Arc<[Semaphore; 12]>,
+    pools: Arc<[Semaphore; 13]>,
     places: Shares<(IpAddr, Pool)>,
 }
 
@@ -95,7 +97,7 @@ impl Frontend {
         others: Arc<[ServiceInfo]>,
         stalls: Vec<Stall>,
     ) -> Self {
-        let pools = Arc::new(std::array::from_fn(|_| Semaphore::new(THREADS_PER_POOL)));
+        let pools = Arc::new(std::array::from_fn(|_| Semaphore::new(*THREADS_PER_POOL)));
         let roll_call = Arc::new(RollCall::new(store.network.quorum()));
         Self {
             store,
@@ -118,7 +120,7 @@ impl Frontend {
     ) -> std::result::Result<Finding<T>, Problem> {
         let turn = async {
             let place =
-                CLIENT.try_get().ok().map(|client| self.places.enter((client, pool), THREADS_PER_POOL));
+                CLIENT.try_get().ok().map(|client| self.places.enter((client, pool), *THREADS_PER_POOL));
             (OptionFuture::from(place).await, self.pools[pool as usize].acquire().await)
         };
         let _turn = timeout(QUEUE_TIMEOUT, turn).await.map_err(|_| Self::busy())?;
@@ -256,9 +258,9 @@ mod tests {
         };
         // Once all are queued, one thread comes free.
         let mut busy =
-            frontend.pools[Pool::Proofs as usize].acquire_many(THREADS_PER_POOL as u32).await.unwrap();
-        let all = tokio::task::unconstrained(join_all([1; 20].into_iter().chain([2]).map(ask)));
+            frontend.pools[Pool::Proofs as usize].acquire_many(*THREADS_PER_POOL as u32).await.unwrap();
+        let all = tokio::task::unconstrained(join_all([1; 40].into_iter().chain([2]).map(ask)));
         tokio::join!(biased; all, async { drop(busy.split(1)) });
-        assert_eq!(served.lock().iter().position(|&host| host == 2), Some(THREADS_PER_POOL));
+        assert_eq!(served.lock().iter().position(|&host| host == 2), Some(*THREADS_PER_POOL));
     }
 }

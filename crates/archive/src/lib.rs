@@ -52,4 +52,4 @@ mod writer;
 
 pub use config::{Config, DEFAULT_CHECKPOINT_KIB, SkipLostHistory};
 pub use error::Error;
-pub use node::{THREADS, run};
+pub use node::{run, threads};

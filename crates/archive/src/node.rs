@@ -30,7 +30,9 @@ use crate::writer::{Stall, Writer};
 use crate::{Config, folder, http, links, newest_seals, peer, recall, scrubber};
 
 /// The threads that the runtime should have for serving. Following and writing bring their own.
-pub const THREADS: usize = 2;
+pub fn threads() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from).max(2)
+}
 
 /// A batch is a few milliseconds of the logs, or tens of megabytes while catching up.
 const QUEUED_BATCHES: usize = 4;

@@ -42,7 +42,7 @@ pub fn become_archive_if_asked() {
         orphaned.trigger();
     });
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    let runtime = runtime.worker_threads(tallyline_archive::THREADS).enable_all().build().unwrap();
+    let runtime = runtime.worker_threads(tallyline_archive::threads()).enable_all().build().unwrap();
     let ran =
         runtime.block_on(tallyline_archive::run(tallyline_service::config::load(config).unwrap(), shutdown));
     std::process::exit(ran.inspect_err(|error| eprintln!("{error}")).is_err().into());

@@ -82,8 +82,8 @@ pub fn gateway(args: Args) -> Result<()> {
 }
 
 pub fn archive(args: Args) -> Result<()> {
-    use tallyline_archive::{Config, THREADS, run};
-    serve(THREADS, Config::load(&args.config)?, run)
+    use tallyline_archive::{Config, run, threads};
+    serve(threads(), Config::load(&args.config)?, run)
 }
 
 pub fn delivery(args: Args) -> Result<()> {
