@@ -98,11 +98,11 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
         network.clone(),
         peers.clone(),
         http.clone(),
-        passes,
+        passes.clone(),
         shelf.clone(),
         metrics.clone(),
     ));
-    let keeper = AskingArchives { amendments: amendments.clone(), http };
+    let keeper = AskingArchives::start(amendments.clone(), http, passes);
     upkeep.spawn(async move { amendments.follow().await });
     let routes = http::routes(network, shelf, peers, metrics);
     Ok(server.serve(doors::guard(routes, doors::DELIVERY, keeper), shutdown).await?)

@@ -76,6 +76,7 @@ type Answer<T> = Result<T, Problem>;
         status,
         network,
         passes::check,
+        passes::check_each,
         payments::search,
         payments::status,
         payments::receipt,
@@ -115,17 +116,14 @@ pub(crate) fn routes(
     last_resort: &LastResort,
 ) -> Router {
     let monitor = frontend.metrics.monitor.router();
-    let keeper = passes::Revocations {
-        frontend: frontend.clone(),
-        amendments: amendments.clone(),
-        known: Default::default(),
-    };
+    let keeper = passes::Revocations::new(frontend.clone(), amendments.clone());
     let routes = Router::new()
         .route("/", get(async || Html(EXPLORER)))
         .route("/v1/status", get(status))
         // A wallet uses HEAD to see whether it can send payments here.
         .route("/v1/network", get(network).head(async || ()))
         .route("/v1/pass", get(passes::check))
+        .route("/v1/passes", post(passes::check_each).layer(Extension(keeper.clone())))
         .route("/v1/payments", get(payments::search))
         .route("/v1/payments/lookup", post(payments::lookup))
         .route("/v1/payments/{id}", get(payments::status))

@@ -6,13 +6,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
+use axum::{Extension, Json};
 use parking_lot::Mutex;
 use tallyline_protocol::{
     Account, Format, Generation, Holder, Network, Pass, PassError, Payment, REVOKING_FROM, Viewer,
 };
 use tallyline_service::Problem;
 use tallyline_service::amendments::Amendments;
-use tallyline_service::doors::{Keeper, Visitor};
+use tallyline_service::api::archive::{MAX_PASSES, PassStanding};
+use tallyline_service::doors::{Keeper, Visitor, WellSigned};
 use tallyline_service::{Clock, SystemClock};
 
 use super::Answer;
@@ -20,19 +22,22 @@ use crate::disk::line_tag;
 use crate::error::Result;
 use crate::frontend::{Frontend, Pool, QUEUE_TIMEOUT};
 use crate::query::QueryContext;
+use crate::store::Store;
 
 const MAX_REMEMBERED: usize = 1 << 18;
 
+#[derive(Clone)]
 pub(super) struct Revocations {
-    pub frontend: Frontend,
-    pub amendments: Amendments,
+    frontend: Frontend,
+    amendments: Amendments,
+    well_signed: WellSigned,
     /// For each account that has any revoking cancels.
-    pub known: Mutex<HashMap<Account, Known>>,
+    known: Arc<Mutex<HashMap<Account, Known>>>,
 }
 
 /// The highest generation of an account's revoking cancels, when their rows had this hash and so many keys were known.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Known {
+struct Known {
     rows: u64,
     keys: usize,
     generation: Generation,
@@ -45,41 +50,88 @@ pub(super) async fn check(visitor: Visitor) -> Answer<StatusCode> {
     visitor.require_a_pass().map(|()| StatusCode::NO_CONTENT)
 }
 
+/// The same for up to 1,024 passes of others, in order. A delivery node asks this about those of its streams.
+#[utoipa::path(post, path = "/v1/passes", operation_id = "check_passes", request_body = Vec<String>,
+    responses((status = 200, body = Vec<PassStanding>), (status = "default", body = Problem, content_type = "application/problem+json")))]
+pub(super) async fn check_each(
+    Extension(keeper): Extension<Revocations>,
+    Json(texts): Json<Vec<String>>,
+) -> Answer<Json<Vec<PassStanding>>> {
+    if texts.len() > MAX_PASSES {
+        return Err(Problem::bad_request("malformed", format!("send up to {MAX_PASSES} passes")));
+    }
+    let (readiness, network) = (keeper.catch_up().await, keeper.network());
+    let standing = |context: &mut QueryContext, text: &String| {
+        let verified = text.parse().and_then(|pass| Ok((pass, keeper.well_signed.verify(&network, pass)?)));
+        let judged = match verified {
+            Ok((pass, viewer)) => keeper.judge_by_the_log(context, &pass, viewer, &readiness)?,
+            Err(reason) => Ok(Viewer::Stranger(reason)),
+        };
+        Ok(match judged {
+            Ok(Viewer::Stranger(PassError::Revoked)) => PassStanding::Revoked,
+            Ok(Viewer::Stranger(_)) | Err(_) => PassStanding::Unknown,
+            Ok(_) => PassStanding::Holds,
+        })
+    };
+    let read = keeper.frontend.read(Pool::Passes, |store| {
+        let mut context = QueryContext::new(store);
+        texts.iter().map(|text| standing(&mut context, text)).collect()
+    });
+    Ok(Json(read.await?.held()))
+}
+
 impl Keeper for Revocations {
     fn network(&self) -> Arc<Network> {
         self.amendments.network()
     }
 
+    fn well_signed(&self) -> WellSigned {
+        self.well_signed.clone()
+    }
+
     async fn judge(&self, pass: &Pass, viewer: Viewer) -> Answer<Viewer> {
-        let Holder::Account(account, generation) = pass.holder else { return Ok(viewer) };
+        let Holder::Account(..) = pass.holder else { return Ok(viewer) };
         let readiness = self.catch_up().await;
         let read =
-            self.frontend.read(Pool::Status, |store| self.generations(QueryContext::new(store), &account));
-        let (checked, unchecked) = read.await?.held();
-        if generation < checked {
-            return Ok(Viewer::Stranger(PassError::Revoked));
-        }
-        if generation < unchecked {
-            let detail =
-                "an order that may void the pass is signed by a key that this archive has yet to learn";
-            return Err(Problem::unavailable("catching_up", detail));
-        }
-        // The order that voided it may be in history that was skipped.
-        let store = &self.frontend.store;
-        let skipped_to = store.summary.read().skipped_to(store.network.quorum());
-        if let Some(skipped_to) = skipped_to.filter(|&it| pass.issued_from() <= it) {
-            if SystemClock.now() <= skipped_to + Duration::from_secs(60) {
-                let detail = "history was skipped in the last minute, so even a new pass may be void";
-                return Err(Problem::unavailable("catching_up", detail));
-            }
-            return Ok(Viewer::Stranger(PassError::Revoked));
-        }
-        // One vote shows a revocation, so this needs no quorum, and payers can fetch their receipts while there is none.
-        readiness.map(|()| viewer)
+            |store: &Store| self.judge_by_the_log(&mut QueryContext::new(store), pass, viewer, &readiness);
+        self.frontend.read(Pool::Status, read).await?.held()
     }
 }
 
 impl Revocations {
+    pub fn new(frontend: Frontend, amendments: Amendments) -> Self {
+        Self { frontend, amendments, well_signed: WellSigned::default(), known: Arc::default() }
+    }
+
+    /// What a well-signed pass shows. `readiness` is what [`Self::catch_up`] said before the read began.
+    fn judge_by_the_log(
+        &self,
+        context: &mut QueryContext,
+        pass: &Pass,
+        viewer: Viewer,
+        readiness: &Answer<()>,
+    ) -> Result<Answer<Viewer>> {
+        let Holder::Account(account, generation) = pass.holder else { return Ok(Ok(viewer)) };
+        let (checked, unchecked) = self.generations(context, &account)?;
+        let (revoked, behind) = (Ok(Viewer::Stranger(PassError::Revoked)), |detail| {
+            Err(Problem::unavailable("catching_up", detail))
+        });
+        // The order that voided it may be in history that was skipped.
+        let skipped_to = context.store.summary.read().skipped_to(context.quorum);
+        Ok(match skipped_to.filter(|&it| pass.issued_from() <= it) {
+            _ if generation < checked => revoked,
+            _ if generation < unchecked => behind(
+                "an order that may void the pass is signed by a key that this archive has yet to learn",
+            ),
+            Some(skipped_to) if SystemClock.now() <= skipped_to + Duration::from_secs(60) => {
+                behind("history was skipped in the last minute, so even a new pass may be void")
+            }
+            Some(_) => revoked,
+            // One vote shows a revocation, so this needs no quorum, and payers can fetch their receipts while there is none.
+            None => readiness.clone().map(|()| viewer),
+        })
+    }
+
     /// Returns once it would have seen a revocation. While the logs flow, that takes no question.
     async fn catch_up(&self) -> Answer<()> {
         let Frontend { store, metrics, roll_call, .. } = &self.frontend;
@@ -96,7 +148,7 @@ impl Revocations {
     }
 
     /// The highest that a sound order has, and the highest that an honest validator has voted for under a key which is not known here.
-    fn generations(&self, mut context: QueryContext, account: &Account) -> Result<(Generation, Generation)> {
+    fn generations(&self, context: &mut QueryContext, account: &Account) -> Result<(Generation, Generation)> {
         let (tag, network) = (line_tag(account, Format::Two), self.network());
         let range = [tag, REVOKING_FROM.0 + 1, 0]..=[tag, u64::MAX, u64::MAX];
         let rows = || self.frontend.store.index.outgoing.walk(range.clone());

@@ -7,7 +7,7 @@ use tallyline_protocol::{
     Amendment, Amount, BankIndex, Generation, Grant, Holder, NodeRole, Offset, Pass, PaymentRequest,
     REVOKING_FROM, Subject, Term, Terms, Timestamp, wire,
 };
-use tallyline_service::api::archive::{Amended, Proof, Settled};
+use tallyline_service::api::archive::{Amended, PassStanding, Proof, Settled};
 use tallyline_service::api::delivery::Page;
 use tallyline_service::api::text::Base64;
 use tallyline_service::{Clock, SystemClock};
@@ -31,6 +31,14 @@ const EXEMPT: [&str; 8] = [
 fn pass(rig: &Rig, holder: Holder) -> String {
     let bank = if let Holder::Account(account, _) = holder { account.bank } else { BankIndex(0) };
     Pass::issue(rig.network(), &rig.committee.sample.bank_key(bank), holder, SystemClock.now()).to_text()
+}
+
+/// What the archive tells a delivery node about a pass. A false one in the same request changes nothing.
+async fn standing(rig: &Rig, asked: String) -> PassStanding {
+    let path = format!("/v1/passes?pass={}", pass(rig, Holder::Bank(BankIndex(0))));
+    let [unknown, standing]: [PassStanding; 2] = rig.post(&path, &["tlpass.AAAA", &asked]).await.unwrap();
+    assert_eq!(unknown, PassStanding::Unknown);
+    standing
 }
 
 async fn closed_rig() -> Rig {
@@ -74,6 +82,12 @@ async fn assert_every_route_says_so(rig: &Rig) {
         let path = values.iter().fold(path.to_owned(), |path, (name, value)| path.replace(name, value));
         let query = format!("wait_ms=0&from=1000000&reference={reference}&payee={account}&amount=1");
         let url = format!("{}{path}?{query}", rig.committee.url(0));
+        if path == "/v1/passes" {
+            let standing =
+                standing(rig, pass(rig, Holder::Account(rig.account(4), Generation::default()))).await;
+            wrong.extend((standing != PassStanding::Unknown).then(|| format!("{route}: {standing:?}")));
+            continue;
+        }
         let request = match method {
             "get" => rig.http.get(url),
             _ if path.ends_with("/receipts") => rig.http.post(url).body(wire::encode(&rig.id(&payment))),
@@ -181,8 +195,13 @@ async fn an_order_under_a_key_that_comes_later_voids_a_pass_and_a_liars_alone_ho
     let rig = closed_rig().await;
     rig.start_heartbeats(0..6);
     let (_archive, sample, account) = (rig.start(0).await, &rig.committee.sample, rig.account(0));
-    let path = format!("/v1/pass?pass={}", pass(&rig, Holder::Account(account, Generation::default())));
-    let status = async || rig.request(&path).send().await.unwrap().status().as_u16();
+    let shown = pass(&rig, Holder::Account(account, Generation::default()));
+    let status =
+        async || rig.request(&format!("/v1/pass?pass={shown}")).send().await.unwrap().status().as_u16();
+    let stands = async |wanted| {
+        eventually("a node is told", async || (standing(&rig, shown.clone()).await == wanted).then_some(()))
+            .await
+    };
     let (key, mut terms) =
         (tallyline_protocol::sample::key(1, "new", 0), sample.terms(0, 0, REVOKING_FROM.0, 1));
     let grant = Grant { generation: Generation(1), term: Term(1), ..Grant::up_to(terms.range().end) };
@@ -191,15 +210,18 @@ async fn an_order_under_a_key_that_comes_later_voids_a_pass_and_a_liars_alone_ho
     rig.stamp(&order, [5], &[]);
     rig.catch_up(0).await;
     eventually("the pass is taken", async || (status().await == 204).then_some(())).await;
+    stands(PassStanding::Holds).await;
     rig.stamp(&order, 0..5, &[]);
     rig.catch_up(0).await;
     assert_eq!(status().await, 503);
+    assert_eq!(standing(&rig, shown.clone()).await, PassStanding::Unknown);
 
     let old_until = SystemClock.now() + std::time::Duration::from_secs(86_400);
     let subject = Subject::BankKey { bank: account.bank, term: Term(1), replaces: Term::FIRST, old_until };
     let amendment = sample.signed(Amendment::of_key(rig.network(), subject, key.public()));
     rig.post::<Amended>("/v1/amendments", &amendment).await.unwrap();
     assert_eq!(status().await, 401);
+    stands(PassStanding::Revoked).await;
 }
 
 #[tokio::test]

@@ -56,6 +56,11 @@ pub trait Keeper: Send + Sync + 'static {
     /// What a pass opens here, given that it is well signed and shows `viewer`. This is where a revoked one is found out.
     fn judge(&self, pass: &Pass, viewer: Viewer) -> impl Future<Output = Result<Viewer, Problem>> + Send;
 
+    /// What the doors are to remember passes in. A keeper that verifies some itself shares its own.
+    fn well_signed(&self) -> WellSigned {
+        WellSigned::default()
+    }
+
     /// Whether a request is the server's own operator's, whom no door stops.
     fn is_operator(&self, _: &HeaderMap) -> bool {
         false
@@ -80,18 +85,20 @@ pub struct Visitor(pub Viewer);
 struct Doors<K> {
     table: Table,
     keeper: K,
-    well_signed: Mutex<HashSet<(Pass, PublicKey)>>,
+    well_signed: WellSigned,
 }
+
+/// The passes whose signatures have been checked. Its clones share them.
+#[derive(Clone, Default)]
+pub struct WellSigned(Arc<Mutex<HashSet<(Pass, PublicKey)>>>);
 
 /// Puts all of `routes` behind the doors of `table`, if the network is closed.
 pub fn guard(routes: Router, table: Table, keeper: impl Keeper) -> Router {
     if !keeper.network().is_closed() {
         return routes;
     }
-    routes.route_layer(from_fn_with_state(
-        Arc::new(Doors { table, keeper, well_signed: Mutex::default() }),
-        enter,
-    ))
+    let well_signed = keeper.well_signed();
+    routes.route_layer(from_fn_with_state(Arc::new(Doors { table, keeper, well_signed }), enter))
 }
 
 async fn enter<K: Keeper>(
@@ -170,12 +177,19 @@ impl<K: Keeper> Doors<K> {
     }
 
     fn verify(&self, pass: Pass) -> Result<Viewer, PassError> {
+        self.well_signed.verify(&self.keeper.network(), pass)
+    }
+}
+
+impl WellSigned {
+    /// [`Pass::verify`], at the present time.
+    pub fn verify(&self, network: &Network, pass: Pass) -> Result<Viewer, PassError> {
         // Remember each pass with the key that signed it, so that the pass ends when that key does.
-        pass.verify_by(&self.keeper.network(), SystemClock.now(), |check| {
-            let is_known = self.well_signed.lock().contains(&(pass, check.key));
+        pass.verify_by(network, SystemClock.now(), |check| {
+            let is_known = self.0.lock().contains(&(pass, check.key));
             let holds = is_known || check.holds();
             if holds && !is_known {
-                let mut known = self.well_signed.lock();
+                let mut known = self.0.lock();
                 if known.len() >= MAX_REMEMBERED {
                     known.clear();
                 }

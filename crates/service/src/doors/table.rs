@@ -76,6 +76,7 @@ pub const ARCHIVE: Table = &[
     ("POST", "/v1/banks/{bank}/survey", Bank),
     ("POST", "/v1/banks/{bank}/receipts", Bank),
     ("POST", "/v1/parcels", Members),
+    ("POST", "/v1/passes", Members),
     ("GET", "/v1/positions", Members),
     ("GET", "/v1/evidence", Members),
 ];

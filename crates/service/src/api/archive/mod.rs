@@ -18,6 +18,7 @@
 //! | `GET`, `POST /v1/accounts/{account}/receipts`; `POST /v1/banks/{bank}/receipts`, `/v1/parcels` | See [`super::delivery`] |
 //! | `GET /v1/banks/{bank}/feed`, `…/exceptions` | [`FeedQuery`] → [`FeedPage`] |
 //! | `POST /v1/banks/{bank}/survey` | [`Survey`] → [`Surveyed`] |
+//! | `POST /v1/passes` | Passes as text → a [`PassStanding`] for each |
 //! | `GET /v1/bundles/{root}` | [`BundleBody`] |
 //! | `GET /v1/validators/{index}/log` | [`LogQuery`] → [`LogPage`] |
 //! | `GET /v1/amendments`, `…/{topic}`; `POST /v1/amendments` | [`Amended`] topics; one signed amendment; takes one |
@@ -32,6 +33,7 @@ mod accounts;
 mod expiry;
 mod feed;
 mod logs;
+mod passes;
 mod payments;
 mod positions;
 mod settled;
@@ -43,6 +45,7 @@ pub use accounts::{CursorQuery, Direction, History, HistoryQuery, Incoming, Sear
 pub use expiry::{Awaited, ExpiryQuery, RequestState};
 pub use feed::{Feed, FeedError, FeedPage, FeedQuery, MAX_FEED_PAGE_BYTES};
 pub use logs::{Accusation, BundleBody, LogPage, LogQuery};
+pub use passes::{MAX_PASSES, PassStanding};
 pub use payments::{
     Endorsed, GivenProof, Lookup, PaymentStatus, Proof, ReceiptQuery, State, StatusQuery, VeiledStatus,
     VoteEntry, Votes, WaitQuery,
