@@ -1,5 +1,6 @@
 //! The network's side: gateways that make bundles, validators that stamp them, and the truth about each.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed, Ordering::SeqCst};
@@ -18,6 +19,7 @@ use crate::committee::Committee;
 
 pub const VALIDATORS: u16 = 150;
 pub static BUNDLE_PAYMENTS: LazyLock<u64> = LazyLock::new(|| crate::setting("BUNDLE_PAYMENTS", 50));
+pub static BANKS: LazyLock<u64> = LazyLock::new(|| crate::setting("BANKS", 3));
 /// The merchants whose tills listen. Each is paid about once a second at peak.
 pub const TILLS: Range<u64> = 30_000..30_050;
 const WALLETS: u64 = 14_000_000;
@@ -93,7 +95,7 @@ impl Load {
         let load = self.clone();
         std::thread::spawn(move || load.retry(rate / 2, stranded as usize));
         let merchants: Arc<Vec<_>> =
-            Arc::new((0..MERCHANTS).map(|number| self.committee.sample.account(number)).collect());
+            Arc::new((0..MERCHANTS).map(|number| merchant(&self.committee.sample, number)).collect());
         let (began, made) = (Instant::now(), Arc::new(AtomicU64::new(0)));
         for _ in 0..GATEWAYS {
             let (load, merchants, made) = (self.clone(), merchants.clone(), made.clone());
@@ -180,12 +182,16 @@ impl Load {
 static SIGNS_ALL: LazyLock<bool> = LazyLock::new(|| crate::setting("SIGN_ALL", 1) == 1);
 static HAS_REFERENCES: LazyLock<bool> = LazyLock::new(|| crate::setting("REFERENCES", 0) == 1);
 
+pub fn merchant(sample: &Sample, number: u64) -> Account {
+    Account { bank: BankIndex((number % *BANKS) as u16), ..sample.account(number) }
+}
+
 /// Wallets pay in turn, and a few merchants are far busier than the rest.
 fn payment(sample: &Sample, template: Terms, merchants: &[Account], number: u64) -> Payment {
     let merchant = (tallyline_protocol::random::value::<f64>().powi(3) * MERCHANTS as f64) as u64;
     let mut terms = Terms {
         payer: Account {
-            bank: BankIndex((number % 3) as u16),
+            bank: BankIndex((number % *BANKS) as u16),
             key: PublicKey(tallyline_protocol::random::value()),
         },
         payee: merchants[merchant as usize],
@@ -203,7 +209,8 @@ fn payment(sample: &Sample, template: Terms, merchants: &[Account], number: u64)
     }
     let key = sample.wallet(MERCHANTS + number % WALLETS);
     terms.payer.key = key.public();
-    let bank = &sample.banks[terms.payer.bank.as_usize()];
+    let added = || Cow::Owned(sample.bank_key(terms.payer.bank));
+    let bank = &sample.banks.get(terms.payer.bank.as_usize()).map_or_else(added, Cow::Borrowed);
     terms.allowance = Allowance::issue(&sample.network, bank, &terms.payer, Sample::LIMIT);
     terms.sign(&sample.network, &key)
 }
