@@ -56,7 +56,7 @@ real() {
 # A wallet signs only once its last payment has ended, so no phone pays twice here, and no new payment waits for its own backlog.
 outage() {
     real "({validators: [0, 1]} | during(\"$1\"; 3; $2 - 3)), {entry_points: [0], kind: \"kill\", at_s: 4}" \
-        --seconds $(($2 + 10)) --shape new-payers
+        --seconds $(($2 + 10)) --shape new-payers --wallets 14000000
 }
 
 options() {
