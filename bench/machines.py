@@ -106,7 +106,8 @@ class Run:
     def lab(self, command, *options):
         """Starts one of the lab's commands."""
         program = Path(self.scenario.programs or self.args.programs) / "tallyline-lab"
-        return self.spawn(command, [program, command, *options])
+        trust = {"SSL_CERT_FILE": str(self.net / "keys" / "authority.pem")} if self.scenario.real else {}
+        return self.spawn(command, [program, command, *options], env=os.environ | (trust if command != "plan" else {}))
 
     def spawn(self, name, command, env=None):
         with open(self.results / f"{name}-{self.host}.log", "a") as log:
@@ -191,7 +192,7 @@ class Run:
         options += [f"--validators={scenario.validators}", f"--gateways={scenario.gateways}"]
         options += [f"--archives={len(self.layout.archives)}", *(f"--set={setting}" for setting in scenario.set)]
         options += [f"--banks={scenario.banks}", f"--deliveries={len(self.layout.deliveries)}"] * bool(scenario.banks)
-        options += ["--tls"] * scenario.tls
+        options += ["--tls"] * scenario.tls + ["--real-clients"] * scenario.real
         printed, _ = self.lab("plan", *options, *self.layout.plan_options(scenario, speeds)).communicate()
         if not printed:
             sys.exit((self.results / f"plan-{self.host}.log").read_text())
@@ -239,7 +240,8 @@ class Run:
         options.append(f"--presign={math.ceil(scenario.rate / len(loads) * scenario.signed_s)}")
         options.append(f"--save-rivals={self.own_rivals}")
         if scenario.banks:
-            options += ["--whole-scheme", f"--tills={scenario.tills}", f"--save-books={self.folder}/books"]
+            options.append("--real-clients" if scenario.real else "--whole-scheme")
+            options += [f"--tills={scenario.tills}", f"--save-books={self.folder}/books"]
         self.lab("load", *self.recording(), *self.workload(), self.saving("load"), *options)
 
     def get_ready(self):
@@ -449,6 +451,8 @@ def check(args, layout, texts):
             sys.exit(f"{scenario.name} sets the machines' clocks, and needs --may-step-clock")
         if scenario.banks and not (layout.banks and layout.deliveries and layout.archives and len(layout.books) == 1):
             sys.exit("the whole scheme needs a layout with banks, deliveries, archives and one machine for the books")
+        if scenario.real and scenario.record:
+            sys.exit("the recorders have no passes, and so cannot use the closed network of real clients")
         if scenario.flood and not layout.attackers:
             sys.exit(f"{scenario.name} needs a layout with attackers")
         if scenario.record and (len(layout.recorders) < 2 or not layout.archives):

@@ -64,6 +64,8 @@ class Scenario:
     step_ms: int = 0
     #: 1 for gateways to serve HTTPS, which only the lab's own wallets can then use.
     tls: int = 0
+    #: 1 for the whole scheme to have the product's own wallets and tills, on a closed network with TLS.
+    real: int = 0
     #: Further options for `tallyline-lab load` and `host`, and settings for `plan`.
     load: list = field(default_factory=list)
     host: list = field(default_factory=list)
@@ -146,6 +148,8 @@ def catalogue(n, f, gateways):
         killing = fault("kill_entry_point", (), seconds // 2, None, entry_points=[min(3, gateways - 1)])
         return {"seconds": seconds, "host": skews(n, f), "faults": [fault("pause", nearest, at_s, for_s), killing]}
 
+    # Nearly every payment has a phone of its own, so that none waits behind its phone's last.
+    real = {"real": 1, "banks": n, "seconds": 60, "lead_s": 6}
     shapes = {
         "steady": {},
         "trickle": {"rate": 20},
@@ -165,6 +169,15 @@ def catalogue(n, f, gateways):
         "reference": {"seconds": 120},
         "whole-scheme": {"seconds": 20, "banks": n},
         "whole-scheme-paused": {**then_paused, "banks": n},
+        "real": real,
+        "real-frozen": {**real, "host": skews(n, f), "faults": [fault("pause", nearest, EARLY_S, 55)]},
+        "real-rebound": {**real, **rebound, "load": [f"--scale={back_s}..{back_s + 3}=1.5"], "patience_s": 60},
+        # One validator is away for ten minutes, and is then needed.
+        "real-lasting": {
+            **real,
+            "seconds": 630,
+            "faults": [fault("kill", [0], 1, 600), fault("pause", range(1, f + 1), 610, 20)],
+        },
         "wallets-paused": {**then_paused, **wallets},
         "trace": {"patience_s": 60, "catch_up_s": 60},
         "outage": outage,
@@ -237,7 +250,9 @@ def parse(text, validators, gateways):
             raise SystemExit(f"{text}: a scenario has no `{key}`")
         items = json.loads(Path(value).read_text()) if key == "faults" else [value]
         setattr(scenario, key, [*getattr(scenario, key), *items] if kind is list else kind(value))
-    scenario.set = SHARED_ADDRESSES * bool(scenario.banks) + scenario.set
+    if scenario.real and not scenario.banks:
+        raise SystemExit(f"{text}: real clients need `banks`")
+    scenario.set = SHARED_ADDRESSES * bool(scenario.banks and not scenario.real) + scenario.set
     # The last setting of a key wins.
     scenario.set = list({setting.split("=")[0]: setting for setting in scenario.set}.values())
     if name == "trace":
