@@ -148,7 +148,6 @@ def catalogue(n, f, gateways):
         killing = fault("kill_entry_point", (), seconds // 2, None, entry_points=[min(3, gateways - 1)])
         return {"seconds": seconds, "host": skews(n, f), "faults": [fault("pause", nearest, at_s, for_s), killing]}
 
-    # Nearly every payment has a phone of its own, so that none waits behind its phone's last.
     real = {"real": 1, "banks": n, "seconds": 60, "lead_s": 6}
     shapes = {
         "steady": {},
