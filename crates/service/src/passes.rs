@@ -142,6 +142,11 @@ impl Passes {
         if pass.is_some_and(|pass| pass.is_due(SystemClock.now())) {
             pass = Box::pin(shared.renew(&http, pass, (EARLY_PATIENCE, EARLY_PAUSE))).await.ok().or(pass);
         }
+        // The bank would only ask for one. A node is asked all the same, which opens the connection meanwhile.
+        let is_to_bank = matches!(shared.issuer, Issuer::Bank(..)) && shared.known().is_bank(request.url());
+        if pass.is_none() && is_to_bank && shared.network.is_closed() {
+            pass = Some(Box::pin(shared.renew(&http, None, (PATIENCE, PAUSE))).await?);
+        }
         match send(pass).await {
             Err(CallError::Refused(problem)) if problem.code == PASS_NEEDED => {
                 let renewed = Box::pin(shared.renew(&http, pass, (PATIENCE, PAUSE))).await?;

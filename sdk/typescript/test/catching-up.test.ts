@@ -130,7 +130,14 @@ describe("a wallet that catches up", { timeout: 5 * PATIENCE_MS }, () => {
       await eventually("no money is stuck", async () => (await quick.balance()) === funds - paid);
     });
 
-  test("heeds a signal, although its journal is slow to save what it reads", async () => {
+  /** No receipt follows its neighbour, so each is checked and saved by itself, in two lines. */
+  const shuffler = (t: TestContext) =>
+    changing(t, async (page) => ({
+      ...page,
+      proofs: page.proofs.map((proof, at) => page.proofs[at ^ 1] ?? proof),
+    }));
+
+  test("heeds a signal, although its journal is slow to save what it reads", async (t) => {
     const key = await devnet.customer();
     const other = await devnet.wallet(key, { patienceMs: PATIENCE_MS });
     for (let paid = 0; paid < 40; paid++) await other.pay(bill(""));
@@ -140,7 +147,8 @@ describe("a wallet that catches up", { timeout: 5 * PATIENCE_MS }, () => {
       await sleep(200);
       if (lines.push(line) === 20) caller.abort(new DOMException("time is up", "TimeoutError"));
     };
-    const wallet = await devnet.wallet(key, { journal: { ...inMemory(), append }, patienceMs: PATIENCE_MS });
+    const options = { archives: [await shuffler(t)], patienceMs: PATIENCE_MS };
+    const wallet = await devnet.wallet(key, { ...options, journal: { ...inMemory(), append } });
     await rejects(wallet.pay(bill("rent"), caller), { code: /unknown|timed_out/ });
     ok(lines.length < 40, `it waited for ${lines.length - 20} more lines`);
   });
@@ -159,11 +167,7 @@ describe("a wallet that catches up", { timeout: 5 * PATIENCE_MS }, () => {
 
   test("is not kept to the pace of an archive that shuffles its page", async (t) => {
     const [{ key }, lines] = [await afterWages(300), [] as string[]];
-    // No receipt follows its neighbour, so each is checked and saved by itself, in two lines.
-    const shuffling = await changing(t, async (page) => ({
-      ...page,
-      proofs: page.proofs.map((proof, at) => page.proofs[at ^ 1] ?? proof),
-    }));
+    const shuffling = await shuffler(t);
     const later = await changing(t, async (page) => {
       await eventually("the liar is first", async () => lines.some((it) => it.includes('"adopted"')));
       return page;

@@ -13,8 +13,8 @@ use crate::disk::{Entry, account_tag, line_tag};
 use crate::error::{Error, Result};
 use crate::known_payment::{Judgement, KnownPayment};
 
-/// A page ends at whichever of these it reaches first.
-const PAGE_PROOFS: usize = 256;
+/// A page ends at whichever of these it reaches first. Each page costs a new phone a round trip.
+const PAGE_PROOFS: usize = 1024;
 const PAGE_BYTES: usize = 1 << 20;
 
 /// What settles a point.

@@ -130,7 +130,9 @@ impl Payer {
         if matches!(obstacle, Wait::History | Wait::OldReceipts | Wait::Proofs(_) | Wait::Sweep) {
             self.list.want();
         }
-        if obstacle == Wait::History && self.doubted_term.is_some() {
+        // A new device gets its first allowance while it reads.
+        let is_new = self.line.allowance.is_none() && !self.bank.question.has_answered(1);
+        if obstacle == Wait::History && (self.doubted_term.is_some() || is_new) {
             self.bank.question.want();
         }
         if obstacle == Wait::Sweep && !self.cancel(now, &[Range::below(self.line.goal())]) {

@@ -46,7 +46,7 @@ impl Amendments {
     }
 
     /// A bank is never removed.
-    fn is_bank(&self, url: &Url) -> bool {
+    pub(crate) fn is_bank(&self, url: &Url) -> bool {
         let network = self.network();
         let mut roots = network.banks().filter_map(|(_, bank)| root(bank.http.as_ref()?));
         !self.is_node(url) && roots.any(|root| is_under(&root, url))

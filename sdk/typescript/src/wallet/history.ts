@@ -102,7 +102,7 @@ async function readLine(
         const { known } = reader.ledger;
         // Another archive has given the same page meanwhile.
         const isOvertaken = known > lastKnown && known >= BigInt(to);
-        if (isOvertaken || (await steps.next()).done) return true;
+        if (isOvertaken || (await patience.excusing(steps.next())).done) return true;
         lastKnown = reader.ledger.known;
         if (lastKnown > known) onProgress();
         await until(reader.saved(), signal);

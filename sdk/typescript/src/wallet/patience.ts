@@ -1,4 +1,4 @@
-// How long the archives may go without showing a wallet anything new. The time that its own journal takes does not count.
+// How long the archives may go without showing a wallet anything new. The time that its own journal and its checking take does not count.
 
 import { Scope } from "../client/time.js";
 
@@ -23,10 +23,10 @@ export class Patience extends Scope {
   };
 
   /** Stops the clock until `work` ends. */
-  async excusing(work: Promise<void>): Promise<void> {
+  async excusing<T>(work: Promise<T>): Promise<T> {
     if (this.#excuses++ === 0) this.#leftMs -= performance.now() - this.#sinceMs;
     this.#setTimer();
-    await work.finally(() => {
+    return work.finally(() => {
       this.#excuses--;
       this.#setTimer();
     });

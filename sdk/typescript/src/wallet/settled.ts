@@ -1,4 +1,4 @@
-// Taking in an archive's page of proofs. The receipts of one bundle each repeat its votes, which are checked and saved once.
+// Taking in an archive's page of proofs. Consecutive receipts are checked and saved together, and those of one bundle share its votes.
 
 import { equalBytes } from "@noble/curves/utils.js";
 import { fromBase64 } from "../client/http.js";
@@ -6,8 +6,9 @@ import { nextTurn } from "../client/slices.js";
 import { ensure } from "../error.js";
 import type { Account } from "../protocol/account.js";
 import { type ReceiptBatch, verifyBatch } from "../protocol/batch.js";
+import type { Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
-import { isTransfer, paymentId, rangeOf } from "../protocol/payment.js";
+import { isTransfer, type Payment, paymentId, rangeOf } from "../protocol/payment.js";
 import { checkProof, contentOf, type Paid, type Settlement, voidsOf } from "../protocol/proof.js";
 import { covers } from "../protocol/range.js";
 import type { Endorsement } from "../protocol/receipt.js";
@@ -17,6 +18,8 @@ import type { Ledger } from "./ledger.js";
 
 /** So many bytes of proofs are decoded between two turns of the event loop. */
 const SLICE_BYTES = 64 << 10;
+/** About so many different votes are checked and saved at once. That keeps the platform's threads busy, and this one only briefly. */
+const VOTES_TOGETHER = 320;
 
 export interface ProofReader {
   network: Network;
@@ -32,19 +35,23 @@ type Unchecked = { proof: Uint8Array; transfer?: Endorsement };
 
 /** Verifies the proofs that are news, in order. It yields each time that it has given the reader any, and after a slice with no news. */
 export async function* takeProofs(proofs: string[], reader: ProofReader, signal: AbortSignal) {
-  let [alike, bytes] = [[] as Unchecked[], 0];
+  let [together, votes, bytes] = [[] as Unchecked[], 0, 0];
   for (const proof of proofs) {
     signal.throwIfAborted();
-    const next = newsIn(proof, reader);
-    if (alike.length > 0 && !continues(alike.at(-1)?.transfer, next?.transfer))
-      yield await take(alike.splice(0), reader, signal);
-    if (next) alike.push(next);
+    const [last, next] = [together.at(-1)?.transfer, newsIn(proof, reader)];
+    const isAlike = hasVotesOf(last, next?.transfer);
+    if (together.length > 0 && !(continues(last, next?.transfer) && (isAlike || votes < VOTES_TOGETHER))) {
+      yield await take(together.splice(0), reader, signal);
+      votes = 0;
+    }
+    if (next) together.push(next);
+    if (!isAlike) votes += next?.transfer?.parts.flatMap((part) => part.votes).length ?? 0;
     bytes += proof.length;
     if (bytes < SLICE_BYTES) continue;
     bytes = await nextTurn().then(() => 0);
-    if (alike.length === 0) yield;
+    if (together.length === 0) yield;
   }
-  if (alike.length > 0) yield await take(alike, reader, signal);
+  if (together.length > 0) yield await take(together, reader, signal);
 }
 
 function newsIn(text: string, { network, account, ledger }: ProofReader): Unchecked | undefined {
@@ -60,15 +67,18 @@ function newsIn(text: string, { network, account, ledger }: ProofReader): Unchec
   };
 }
 
-/** Whether a transfer starts where another ends, and seems to have its votes. It is then checked against those. */
-function continues(last?: Endorsement, next?: Endorsement): boolean {
+const continues = (last?: Endorsement, next?: Endorsement): boolean =>
+  last !== undefined && next?.payment.terms.offset === rangeOf(last.payment.terms).end;
+
+/** Whether a transfer seems to have the votes of another. It is then checked against those. */
+function hasVotesOf(last?: Endorsement, next?: Endorsement): boolean {
   const isSame = (a: Vote, b: Vote) =>
     a.proof.signature === b.proof.signature &&
     equalBytes(a.ballot.exclusions, b.ballot.exclusions) &&
     (a.proof.kind !== "sealed" || b.proof.kind !== "sealed" || a.proof.path.index === b.proof.path.index);
   return (
     last !== undefined &&
-    next?.payment.terms.offset === rangeOf(last.payment.terms).end &&
+    next !== undefined &&
     pairwise(last.parts, next.parts, (a, b) => pairwise(a.votes, b.votes, isSame))
   );
 }
@@ -79,19 +89,19 @@ const pairwise = <T>(a: T[], b: T[], holds: (a: T, b: T) => boolean) =>
 async function take(alike: Unchecked[], reader: ProofReader, signal: AbortSignal): Promise<void> {
   const [{ network }, transfers] = [reader, alike.flatMap(({ transfer }) => transfer ?? [])];
   if (transfers.length > 1) {
-    const byId = new Map(transfers.map((it) => [paymentId(network, it.payment.terms), it]));
-    const batch = {
-      certificates: [...byId]
-        .slice(0, 1)
-        .flatMap(([id, { parts }]) =>
-          parts.map(({ place, votes }) => ({ bundle: bundleRoot(id, place), votes })),
-        ),
-      entries: [...byId].map(([id, { parts }]) => ({
-        id,
-        places: parts.map(({ place }, certificate) => ({ certificate, place })),
-      })),
-    };
-    const payments = new Map([...byId].map(([id, { payment }]) => [id, payment]));
+    const [batch, payments] = [{ certificates: [], entries: [] } as ReceiptBatch, new Map<Hex, Payment>()];
+    let first = 0;
+    for (const [at, { payment, parts }] of transfers.entries()) {
+      const id = paymentId(network, payment.terms);
+      if (!hasVotesOf(transfers[at - 1], transfers[at])) {
+        first = batch.certificates.length;
+        batch.certificates.push(
+          ...parts.map(({ place, votes }) => ({ bundle: bundleRoot(id, place), votes })),
+        );
+      }
+      batch.entries.push({ id, places: parts.map(({ place }, at) => ({ certificate: first + at, place })) });
+      payments.set(id, payment);
+    }
     const receipts = await quickly(() => verifyBatch(network, batch, payments));
     signal.throwIfAborted();
     return reader.onReceipts(receipts, batch);
