@@ -158,8 +158,9 @@ impl Script {
             let phone =
                 script.choose(payers.entry(row.payer % wallets).or_default(), row.at_us, needs_allowance);
             let Funds { known, unknown } = &mut script.phones[phone];
-            let funds = if needs_allowance || *unknown > 0 { unknown } else { known };
-            *funds = funds.saturating_add(row.amount);
+            // The old allowance falls short by one unit, which gives the wallet the least reason to ask ahead.
+            let lacking = if *unknown > 0 { row.amount } else { needs_allowance.into() };
+            (*known, *unknown) = (known.saturating_add(row.amount - lacking), unknown.saturating_add(lacking));
             let sale = Sale {
                 row: number,
                 at_us: row.at_us,
@@ -172,6 +173,11 @@ impl Script {
             if is_requested && scatter(!number).is_multiple_of(EXPIRING_ONE_IN - 1) {
                 script.sales.push(Sale { phone: None, ..sale });
             }
+        }
+        // An account that ran dry would ask its bank for more, so each keeps as much as it spends.
+        for Funds { known, unknown } in &mut script.phones {
+            let (spent, last) = (known.saturating_add(*unknown), if *unknown > 0 { unknown } else { known });
+            *last = last.saturating_add(spent);
         }
         Ok(script)
     }
@@ -228,7 +234,7 @@ mod tests {
         for (shard, part) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
             let [shard, part] = [shard, part].map(|index| Shard { index, count: 2 });
             let mut script = Script::write(&source, shard, part).unwrap();
-            let (before, mut last_us) = (rows.len(), HashMap::default());
+            let (before, mut last_us, given) = (rows.len(), HashMap::default(), script.phones.clone());
             for Sale { row, at_us, amount, is_requested, phone, .. } in script.sales {
                 (requests, unpaid) =
                     (requests + u64::from(is_requested), unpaid + u64::from(phone.is_none()));
@@ -241,7 +247,7 @@ mod tests {
                 }
                 *known -= amount;
             }
-            assert!(script.phones.iter().all(|left| left.known + left.unknown == 0));
+            assert!(script.phones.iter().zip(given).all(|(left, it)| 2 * left.known == it.known + it.unknown));
             assert!((9900..10_100).contains(&(rows.len() - before)));
             shops += script.shops.len();
         }
