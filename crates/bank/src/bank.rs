@@ -271,6 +271,7 @@ impl Bank {
             horizon,
             horizon_spares_credits,
             paid_back_until,
+            node_changes: self.amendments.node_changes(),
             unsettled: standing
                 .unsettled
                 .iter()

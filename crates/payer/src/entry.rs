@@ -34,7 +34,7 @@ pub enum Entry {
     Opened(Box<Opening>),
 }
 
-/// An entry, and the proof to save with it. Every archive is owed the receipts and the releases among those.
+/// An entry, and the proof to save with it. See [`crate::Payer::poll_surprise`] for those that the archives are owed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Record {
     /// All that [`crate::Payer::replay`] needs.

@@ -10,7 +10,8 @@ use crate::{Declined, Ticket};
 /// Something for the shell to do. All that it rests on has been saved.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
-    /// Send a payment by the retry rule, until it has a proof or is withdrawn.
+    /// Send a payment by the retry rule, until it has a proof or is withdrawn. If that takes too long, call
+    /// [`crate::Payer::handle_overdue`].
     Send {
         /// The payment's id.
         id: PaymentId,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
-use tallyline_protocol::{PROMISED, PaymentId, Timestamp};
+use tallyline_protocol::{PaymentId, Timestamp};
 
 /// How many inquiries may be out at once.
 const MAX_INQUIRIES: usize = 16;
@@ -16,10 +16,12 @@ struct Watched {
     /// Its key in the ordered maps. Those are far quicker with keys that rise than with ids.
     serial: u64,
     since: Timestamp,
-    /// Absent while an inquiry is out.
+    /// Absent while an inquiry is out, and while the payment is left to the courier.
     due: Option<Timestamp>,
     /// Whether a gateway is unlikely to bring its proof.
     is_urgent: bool,
+    /// Whether the courier has it, and has yet to call it overdue. Only the courier knows when it left.
+    is_left_to_courier: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -35,24 +37,43 @@ pub(crate) struct Tracker {
 }
 
 impl Tracker {
-    /// Has the archives asked about a payment, unless it ends as soon as promised.
+    /// Has the archives asked about a payment, unless it ends before it is [overdue](Self::handle_overdue).
     pub fn watch(&mut self, now: Timestamp, id: PaymentId) {
         self.watched.entry(id).or_insert_with(|| {
             self.serials += 1;
-            self.timers.insert((now + PROMISED, self.serials), id);
             self.unheard.insert(self.serials, id);
-            Watched { serial: self.serials, since: now, due: Some(now + PROMISED), is_urgent: false }
+            Watched {
+                serial: self.serials,
+                since: now,
+                due: None,
+                is_urgent: false,
+                is_left_to_courier: true,
+            }
         });
+    }
+
+    /// Has them asked about a watched payment at once, unless they have been.
+    pub fn handle_overdue(&mut self, now: Timestamp, id: PaymentId) {
+        if let Some(watched) = self.watched.get_mut(&id).filter(|it| it.is_left_to_courier) {
+            (watched.is_left_to_courier, watched.due) = (false, Some(now));
+            self.timers.insert((now, watched.serial), id);
+        }
     }
 
     /// Has them asked about a watched payment at once, and then often. Saying so again changes nothing.
     pub fn hurry(&mut self, now: Timestamp, id: PaymentId) {
+        self.handle_overdue(now, id);
         let Some(watched) = self.watched.get_mut(&id).filter(|it| !it.is_urgent) else { return };
         watched.is_urgent = true;
         if let Some(due) = &mut watched.due {
             self.timers.remove(&(std::mem::replace(due, now), watched.serial));
             self.timers.insert((now, watched.serial), id);
         }
+    }
+
+    /// Whether the archives have been asked about a payment, or are about to be.
+    pub fn is_overdue(&self, id: PaymentId) -> bool {
+        self.watched.get(&id).is_some_and(|it| !it.is_left_to_courier)
     }
 
     pub fn handle_ended(&mut self, id: PaymentId) {

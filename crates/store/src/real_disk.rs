@@ -44,6 +44,15 @@ impl RealDisk {
         })
     }
 
+    /// Whether this folder is kept in memory, so that syncing a file in it takes no time.
+    #[cfg_attr(not(target_os = "linux"), allow(unused_variables, reason = "only Linux can tell"))]
+    pub fn is_in_memory(path: &Path) -> bool {
+        #[cfg(target_os = "linux")]
+        return rustix::fs::statfs(path).is_ok_and(|it| it.f_type == TMPFS);
+        #[cfg(not(target_os = "linux"))]
+        false
+    }
+
     /// The path, if it still leads to the folder that is held. Under a disk that was unmounted lies a folder on another disk.
     fn checked_path(&self) -> io::Result<&Path> {
         let found = identity(fs::metadata(&self.path)).map_err(at(&self.path))?;

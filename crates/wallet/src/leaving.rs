@@ -6,7 +6,7 @@ use tallyline_protocol::PROMISED;
 
 use crate::Wallet;
 
-/// All that an archive which hangs can add to a command. The payment has been shown by then.
+/// All that an archive or a bank which hangs can add to a command. The payment has been shown by then.
 pub const HAND_OVER: Duration = Duration::from_millis(500);
 
 /// Once one archive has the receipt, no other keeps a payment that was in time beyond this age. That leaves time to start and to exit.
@@ -19,8 +19,9 @@ pub fn time_to_linger(began: Instant) -> Duration {
 }
 
 impl Wallet {
-    /// Does what is left after a payment that `began` then, before the program exits. Says whether every archive has the receipt.
+    /// Does what is left after a payment that `began` then, before the program exits. After an ordinary one that is nothing.
+    /// Says whether every archive has the proofs that the wallet owes it.
     pub async fn linger(&self, began: Instant) -> bool {
-        self.hand_over_receipts_in_a_hurry(HAND_OVER, time_to_linger(began)).await
+        self.finish_errands(HAND_OVER, time_to_linger(began)).await
     }
 }

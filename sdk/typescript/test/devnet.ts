@@ -5,6 +5,7 @@ import { once } from "node:events";
 import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
+import type { TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import {
@@ -40,6 +41,13 @@ export async function eventually(what: string, holds: () => unknown): Promise<vo
   for (const deadline = Date.now() + PATIENCE_MS; !(await holds()); await sleep(50)) {
     if (Date.now() > deadline) throw new Error(`never happened: ${what}`);
   }
+}
+
+/** Does some work with the machine's clock a day ahead, so that a wallet's checkup is due. No payment could be dated by it. */
+export async function aDayLater<T>(t: TestContext, work: () => Promise<T>): Promise<T> {
+  const { now } = Date;
+  const { mock } = t.mock.method(Date, "now", () => now() + 86_400_000);
+  return work().finally(() => mock.restore());
 }
 
 /** On a busy machine an order may outlast the bank's patience, and is then to be repeated. */
@@ -85,13 +93,15 @@ export class Devnet {
     }
   }
 
+  /** The token of a bank's operator. */
+  token(bank: number): string {
+    return readFileSync(join(this.dir, `keys/bank-${bank}.token`), "utf8").trim();
+  }
+
   /** A new key, with money at a bank. */
   async customer(deposit = 1000n, index = 0): Promise<SecretKey> {
     const key = SecretKey.generate();
-    const bank = new BankOperator(
-      this.network,
-      readFileSync(join(this.dir, `keys/bank-${index}.token`), "utf8"),
-    );
+    const bank = new BankOperator(this.network, this.token(index));
     const account = accountOf(index, key.publicKey);
     await eventually("the account is open", () => bank.openAccount(account).catch(unlessLasting));
     for (let left = deposit; left > 0n; left -= MAX_DEPOSIT) {
@@ -106,7 +116,7 @@ export class Devnet {
 
   /** Gives bank 0 an order about an account, until it is in effect. A change replaces the account's present generation. */
   async order(method: string, path: string, body?: object): Promise<void> {
-    const token = readFileSync(join(this.dir, "keys/bank-0.token"), "utf8").trim();
+    const token = this.token(0);
     const insist = async (path: string, request: object) => {
       let generation: unknown;
       await eventually("the bank has answered", async () => {

@@ -6,8 +6,8 @@ import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { promisify } from "node:util";
-import { Network, Till } from "@tallyline/sdk";
-import { Devnet, eventually, inMemory, PATIENCE_MS, TALLYLINE } from "./devnet.js";
+import { accountOf, call, Network, Till } from "@tallyline/sdk";
+import { aDayLater, Devnet, eventually, inMemory, PATIENCE_MS, TALLYLINE } from "./devnet.js";
 
 async function remove({ dir }: Devnet, nodes: readonly { link_key: string }[]): Promise<void> {
   const run = (line: string) => promisify(execFile)(TALLYLINE, `amendment ${line}`.split(" "), { cwd: dir });
@@ -64,6 +64,19 @@ test("short runs learn of a removal, and then show those nodes no pass, payment 
   ok(toBank);
 
   await remove(devnet, removed);
+  const path = `/v1/accounts/${accountOf(0, payer.publicKey)}?fresh=false`;
+  const atBank = () =>
+    call<{ node_changes: number }>(devnet.node("bank", 0).http, path, { token: devnet.token(0) });
+  await eventually("the phone's bank knows", async () => (await atBank()).node_changes >= removed.length);
+  await aDayLater(t, async () => {
+    const network = founding();
+    const phone = await devnet.wallet(payer, { network, journal: inMemory(lines.phone) });
+    await phone.connect();
+    await eventually("its checkup tells the phone", () =>
+      removed.every(({ http }) => network.hasRemoved(http)),
+    );
+    await phone.close();
+  });
   // Closing does not wait long for the answer, which a busy machine can miss.
   for (let tries = 1; (await shownInASale()) > 0; tries++) ok(tries < 5, "they have not learned of it");
   for (const _ of [1, 2, 3]) equal(await shownInASale(), 0);

@@ -354,14 +354,14 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
       () => paid() === 2 && held.size === bills.length - 2,
     );
     await wallet.close();
-    // The owner, the allowance, the run and two receipts.
-    equal(lines.filter((line) => !line.includes('"unheard"')).length, 5);
+    // The owner, the allowance, the checkup, the run and two receipts.
+    equal(lines.filter((line) => !line.includes('"unheard"')).length, 6);
     return { held, lines };
   };
 
   test("does not let a payment that a gateway held be confirmed beside an old copy's", async (t) => {
     // From an empty journal, and from just before the run was signed.
-    for (const kept of [0, 2]) {
+    for (const kept of [0, 3]) {
       const key = await devnet.customer();
       const { held, lines } = await holdRun(
         t,
@@ -377,7 +377,7 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
 
   test("pays no bill twice from a copy of its journal from any moment of a run", async (t) => {
     const rent = bill(10n, "rent");
-    const copies = Array.from({ length: 6 }, async (_, kept) => {
+    const copies = Array.from({ length: 7 }, async (_, kept) => {
       const key = await devnet.customer();
       const { held, lines } = await holdRun(t, key, [
         bill(5n, "tea"),
@@ -402,7 +402,7 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
           state !== "dead" && Buffer.from(payment.terms.reference).toString() === "rent",
       );
       // A copy that has the run finishes it.
-      deepEqual([rents.map((it) => it.id), await old.balance()], [[id], kept < 3 ? 980n : 930n]);
+      deepEqual([rents.map((it) => it.id), await old.balance()], [[id], kept < 4 ? 980n : 930n]);
     });
     await Promise.all(copies);
   });

@@ -53,6 +53,7 @@ impl Payer {
         let Some(OutgoingPayment { id, is_adopted, payment, .. }) = self.open(confirmation.id()) else {
             return;
         };
+        self.is_surprised |= payment.terms.is_self_payment() || !is_adopted && self.tracker.is_overdue(id);
         self.record(Entry::Confirmed(id), receipt.map(ProofFile::Receipt));
         if !is_adopted {
             self.signer.tries = 0;
@@ -66,6 +67,11 @@ impl Payer {
         for ticket in self.jobs.take_followers(id) {
             self.answer(ticket, Ok(Some(id)));
         }
+    }
+
+    /// The courier says that the gateways have not kept their promise. No archive is asked about a payment that it has until then.
+    pub fn handle_overdue(&mut self, now: Now, id: PaymentId) {
+        self.tracker.handle_overdue(now.steady, id);
     }
 
     /// A gateway says that it can get neither proof. That proves nothing, and only has the archives asked sooner.
@@ -96,6 +102,7 @@ impl Payer {
     pub fn handle_settlement(&mut self, now: Now, settlement: Settlement) {
         match settlement {
             Settlement::Spent(paid) => {
+                // An own payment is now overdue, so the other archives are offered what this one has shown.
                 self.adopt(now, paid.receipt.payment());
                 self.handle_fate(now, Fate::Paid(paid));
             }
@@ -108,6 +115,7 @@ impl Payer {
                         self.handle_seen(now, &void.endorsement.payment.terms);
                     }
                     let deaths = self.deaths_by_release(points, &proof);
+                    self.is_surprised = true;
                     self.record(Entry::Released(points.clone()), Some(ProofFile::Release(proof)));
                     deaths.into_iter().for_each(|proof| self.handle_death(now, proof));
                 }

@@ -100,6 +100,11 @@ impl Payer {
         self.handle_account(answer, self.bank.is_fresh);
     }
 
+    /// Has the bank asked, though nothing waits for its answer.
+    pub fn handle_checkup(&mut self) {
+        self.bank.question.want();
+    }
+
     /// The bank gives this key no pass to a closed network, so no task that waits for its turn will get one.
     pub fn handle_shut_out(&mut self) {
         for ticket in self.jobs.queued.clone() {

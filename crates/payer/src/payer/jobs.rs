@@ -86,6 +86,10 @@ impl Jobs {
         self.all.values().map(Box::as_ref)
     }
 
+    pub fn count(&self) -> usize {
+        self.all.len()
+    }
+
     pub fn all_but_looks(&self) -> BTreeSet<Ticket> {
         self.all.iter().filter(|(_, job)| job.task != Task::Look).map(|(&ticket, _)| ticket).collect()
     }

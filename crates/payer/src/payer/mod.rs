@@ -78,6 +78,8 @@ pub struct Payer {
     /// Those that it is asking about.
     asked_returned: BTreeSet<PaymentId>,
     unsaved: Vec<Record>,
+    /// See [`Self::poll_surprise`].
+    is_surprised: bool,
     saved: u64,
     /// Each with the number of entries that must be saved first.
     actions: VecDeque<(u64, Action)>,
@@ -109,6 +111,7 @@ impl Payer {
             returned: BTreeSet::new(),
             asked_returned: BTreeSet::new(),
             unsaved: Vec::new(),
+            is_surprised: false,
             saved: 0,
             actions: VecDeque::new(),
         }
@@ -161,6 +164,12 @@ impl Payer {
         std::mem::take(&mut self.unsaved)
     }
 
+    /// Whether the records since the last call have a proof that no delivery node may have heard of, and that the archives are therefore
+    /// owed: a release, or the receipt of a cancel, or of an own payment that no gateway answered in time.
+    pub fn poll_surprise(&mut self) -> bool {
+        std::mem::take(&mut self.is_surprised)
+    }
+
     /// So many entries are now durable, in all.
     pub fn handle_saved(&mut self, entries: u64) {
         assert!(entries <= self.line.entries, "only its own entries are saved");
@@ -191,7 +200,12 @@ impl Payer {
 
     /// Whether it has no task.
     pub fn is_idle(&self) -> bool {
-        self.jobs.all().next().is_none()
+        self.tasks() == 0
+    }
+
+    /// How many tasks it has.
+    pub fn tasks(&self) -> usize {
+        self.jobs.count()
     }
 
     /// The account.
@@ -207,6 +221,11 @@ impl Payer {
     /// It has verified a receipt or a release for every point below this.
     pub fn known(&self) -> Offset {
         self.line.known()
+    }
+
+    /// The sum of the account's transfers that it has receipts for.
+    pub fn spent(&self) -> u64 {
+        self.line.spent()
     }
 
     /// For how long it has proved no more of the account's spending. A history of any length is worth waiting for while this is short.

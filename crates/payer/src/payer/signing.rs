@@ -212,8 +212,21 @@ impl Payer {
         plan
     }
 
+    /// Asks for the next allowance while a plan is on its way, if that leaves less than it takes. What is left then halves between two
+    /// such questions, so they are few even if no money comes in.
+    fn ask_ahead(&mut self, plan: &Plan) {
+        let Some(((ticket, _, first), (.., last))) = plan.drafts.first().zip(plan.drafts.last()) else {
+            return;
+        };
+        let is_limit_new = self.bank.question.has_answered(self.jobs.get(*ticket).bank_serial);
+        if !is_limit_new && self.line.limit().0 - last.end.0 < last.end.0 - first.start.0 {
+            self.bank.question.want();
+        }
+    }
+
     fn sign_plan(&mut self, now: Now, plan: Plan, run: Option<Run>) {
         let (known, allowance) = (self.line.known(), self.line.allowance.expect("a plan fits the limit"));
+        self.ask_ahead(&plan);
         let (mut tickets, mut unsigned) = (Vec::new(), Vec::new());
         for (ticket, Draft { payee, reference, issued_at, deadline, .. }, range) in plan.drafts {
             let plain = Terms::new(&self.network, self.account, payee, range, issued_at, allowance);

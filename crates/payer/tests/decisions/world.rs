@@ -69,6 +69,8 @@ pub struct Device {
     pub payer: Payer,
     pub log: Vec<Record>,
     pub sending: BTreeMap<PaymentId, (Payment, Duration)>,
+    /// When the courier will call each of those overdue.
+    overdue_at: BTreeMap<PaymentId, Timestamp>,
     pub answers: BTreeMap<Ticket, Answer>,
     pub questions: Vec<Action>,
     pub clock_is_ahead_s: i64,
@@ -137,8 +139,8 @@ impl World {
         let mut payer =
             Payer::new(self.sample.network.clone().into(), self.sample.account(0), self.sample.wallet(0));
         log.iter().for_each(|record| payer.replay(&record.entry).unwrap());
-        let (sending, answers, questions) = Default::default();
-        Device { payer, log: log.to_vec(), sending, answers, questions, clock_is_ahead_s: 0 }
+        let (sending, overdue_at, answers, questions) = Default::default();
+        Device { payer, log: log.to_vec(), sending, overdue_at, answers, questions, clock_is_ahead_s: 0 }
     }
 
     pub fn now(&self, device: &Device) -> Now {
@@ -231,6 +233,10 @@ impl World {
     /// Lets the device decide and save.
     pub fn advance(&mut self, device: &mut Device) {
         self.draws += 1;
+        let now = self.now(device);
+        for (id, _) in device.overdue_at.extract_if(.., |_, at| *at <= self.now) {
+            device.payer.handle_overdue(now, id);
+        }
         device
             .payer
             .advance(self.now(device), tallyline_protocol::sample::key(0, "random", self.draws).seed());
@@ -239,6 +245,9 @@ impl World {
         while let Some(action) = device.payer.poll_action() {
             match action {
                 Action::Send { payment, age, .. } => {
+                    device
+                        .overdue_at
+                        .insert(payment.id(&self.network), self.now + tallyline_protocol::PROMISED);
                     _ = device.sending.insert(payment.id(&self.network), (*payment, age))
                 }
                 Action::Withdraw(id) => _ = device.sending.remove(&id),

@@ -6,10 +6,11 @@
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
+use tallyline_protocol::Topic;
 use tokio_util::sync::CancellationToken;
 
 use super::Amendments;
-use super::learning::block_on;
+use super::learning::{REFRESH, block_on};
 
 /// How many canvasses this process has under way.
 static UNDER_WAY: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
@@ -26,6 +27,21 @@ pub fn finish_canvasses(patience: Duration) {
 }
 
 impl Amendments {
+    /// The sum of the versions of the amendments that add, move or remove nodes. It rises with each that is learned.
+    pub fn node_changes(&self) -> u64 {
+        let versions = self.network().versions().into_iter();
+        versions.filter(|(topic, _)| matches!(topic, Topic::Node(_))).map(|(_, it)| u64::from(it)).sum()
+    }
+
+    /// Says whether a server with so many [node changes](Self::node_changes) knows of no more. If it does, a canvass begins.
+    pub fn compare_node_changes(&self, theirs: u64) -> bool {
+        let is_current = theirs <= self.node_changes();
+        if !is_current {
+            self.canvass(REFRESH);
+        }
+        is_current
+    }
+
     /// Begins a canvass, unless one has begun `within` this time.
     pub(crate) fn canvass(&self, within: Duration) {
         let mut last = self.0.canvass.lock();

@@ -18,7 +18,7 @@ const PAUSE: Duration = Duration::from_millis(200);
 /// How often a check that lacks a key is repeated.
 const RECHECK: Duration = Duration::from_millis(20);
 /// How often a client that stays open asks what has changed.
-const REFRESH: Duration = Duration::from_secs(60);
+pub(super) const REFRESH: Duration = Duration::from_secs(60);
 
 /// `network` with what the archives add to it. One that hangs costs a second.
 pub async fn latest(network: Arc<Network>) -> Arc<Network> {

@@ -134,6 +134,9 @@ pub struct AccountState {
     /// Its other payments of format 1 that may have a receipt. They are not in `paid_before`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unsettled: Vec<Unsettled>,
+    /// The sum of the versions of the bank's newest amendments about nodes. A client whose own sum is lower has missed one.
+    #[serde(default)]
+    pub node_changes: u64,
 }
 
 /// A payment of format 1 that the last statement of that format lacks, and of which somebody may have a receipt.

@@ -18,6 +18,7 @@ use tallyline_store::Log;
 use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
 
+use super::handing_in::Spending;
 use super::shared::{Callers, Shared, State};
 use super::storage::MAX_UNFILED;
 use crate::disk::Proven;
@@ -29,11 +30,16 @@ pub(super) const MAX_UNFILED_AT_REST: u64 = 512;
 /// Writing so many records takes longer than a sync does. Fewer are written by the thread that decides.
 const LONG_WRITE: usize = 256;
 
+/// So many tasks and outcomes are decided and saved in some tens of microseconds, if the disk is memory.
+const FEW_TASKS: usize = 4;
+
 /// Records, with what must wait until they are durable.
 struct Write {
     log: Log,
     records: Vec<Record>,
     receipts: HashMap<PaymentId, Proven>,
+    /// Whether the archives are owed one of the proofs.
+    is_surprised: bool,
     /// The checkpoint to file afterwards, if one is due, and whether the payer was idle.
     checkpoint: Option<(Checkpoint, bool)>,
     /// Declared after the log so that it is dropped later, since the wallet counts as closed once this is gone.
@@ -76,13 +82,18 @@ impl Driver {
     async fn drive(mut self, log: Log) -> Result<Infallible, Error> {
         (self.log, self.filed) = (Some(log), *self.shared.filed.borrow());
         let (mut news, mut written) = (Vec::new(), None);
+        let is_in_memory = tallyline_store::RealDisk::is_in_memory(&self.shared.folder);
         loop {
-            // A step of a long run takes milliseconds. On one of the runtime's threads, it would keep the courier from checking
-            // receipts meanwhile.
-            self = match spawn_blocking(move || self.step(news, written).map(|()| self)).await {
-                Err(error) if error.is_cancelled() => return std::future::pending().await,
-                stepped => stepped.map_err(|_| Error::Stopped)??,
-            };
+            // A sync, or a step of a long run, takes milliseconds. On one of the runtime's threads, it would keep the courier from
+            // checking receipts meanwhile. Any other step takes less time than handing it to another thread does.
+            if is_in_memory && news.len() + self.shared.state.lock().payer.tasks() <= FEW_TASKS {
+                self.step(news, written)?;
+            } else {
+                self = match spawn_blocking(move || self.step(news, written).map(|()| self)).await {
+                    Err(error) if error.is_cancelled() => return std::future::pending().await,
+                    stepped => stepped.map_err(|_| Error::Stopped)??,
+                };
+            }
             (news, written) = self.wait().await?;
         }
     }
@@ -117,6 +128,7 @@ impl Driver {
                 log,
                 records: payer.poll_unsaved(),
                 receipts: std::mem::take(&mut self.receipts),
+                is_surprised: payer.poll_surprise(),
                 checkpoint,
                 shared: self.shared.clone(),
             }
@@ -134,9 +146,11 @@ impl Driver {
     }
 
     /// Tells everyone that a write is durable, and returns its receipts.
-    fn end_write(&mut self, Write { log, receipts, checkpoint, .. }: Write) -> HashMap<PaymentId, Proven> {
+    fn end_write(&mut self, written: Write) -> HashMap<PaymentId, Proven> {
+        let Write { log, receipts, is_surprised, checkpoint, .. } = written;
         self.shared.state.lock().payer.handle_saved(log.next());
         self.saved.send_if_modified(|saved| std::mem::replace(saved, log.next()) != log.next());
+        self.shared.handle_saved(log.next(), is_surprised);
         self.log = Some(log);
         if let Some((checkpoint, is_idle)) = checkpoint {
             let shared = self.shared.clone();
@@ -163,7 +177,10 @@ impl Driver {
                 Action::Send { .. } | Action::Withdraw(_) | Action::Fill { .. } => for_courier.push(action),
                 Action::Inquire(inquiry) => _ = self.errands.spawn(inquire(shared(), *inquiry)),
                 Action::List(question) => _ = self.errands.spawn(list(shared(), question)),
-                Action::AskBank { fresh } => _ = self.errands.spawn(ask_bank(shared(), fresh)),
+                Action::AskBank { fresh } => {
+                    self.shared.is_asking_bank.send_replace(true);
+                    self.errands.spawn(ask_bank(shared(), fresh));
+                }
                 Action::AskNews => _ = self.errands.spawn(ask_news(shared())),
                 Action::AskReturned(terms) => {
                     _ = self.errands.spawn(ask_returned(shared(), *terms).map(drop))
@@ -246,10 +263,11 @@ impl Driver {
                 }
                 Outcome::Dead(dead) => payer.handle_fate(now, Fate::Dead(dead.proof(network))),
                 Outcome::Contested | Outcome::Overlaps => payer.handle_refusal(now, id),
-                Outcome::Overdue => {}
+                Outcome::Overdue => payer.handle_overdue(now, id),
                 Outcome::Holes { route, holes } => payer.handle_holes(now, route, &holes),
                 Outcome::Invalid(reason) => {
-                    tracing::error!(%id, %reason, "the wallet's log holds an invalid payment")
+                    tracing::error!(%id, %reason, "the wallet's log holds an invalid payment");
+                    payer.handle_overdue(now, id);
                 }
             }
         }
@@ -260,6 +278,9 @@ impl Write {
     /// A crash here loses only payments that nobody has seen, and proofs that can be had again.
     fn save(mut self) -> Result<Self, Error> {
         let records = std::mem::take(&mut self.records);
+        if self.is_surprised {
+            self.shared.handing_in.note_debt();
+        }
         if !records.is_empty() {
             self.shared.inquirer.amendments.keep_keys();
             self.shared.storage.save(&mut self.log, &self.shared.folder, &records, &self.receipts)?;
@@ -323,7 +344,8 @@ async fn look_for_a_hole(shared: &Shared) {
 }
 
 /// What the bank says of the account.
-pub(super) async fn account(shared: &Shared, fresh: bool) -> Result<BankAnswer, Error> {
+pub(super) async fn account(shared: &Arc<Shared>, fresh: bool) -> Result<BankAnswer, Error> {
+    let spending = Spending::of(&shared.state.lock().payer);
     let (mut allowance, mut said) = shared.inquirer.ask_bank(&shared.account, fresh).await?;
     // An allowance for another key is a reason to refuse.
     if !fresh && !shared.state.lock().payer.is_signer_of(&allowance) {
@@ -331,7 +353,7 @@ pub(super) async fn account(shared: &Shared, fresh: bool) -> Result<BankAnswer, 
     }
     if let Some(paid) = said.paid_before {
         if shared.state.lock().payer.doubts_old_total(paid, said.lost_history_before) {
-            shared.inquirer.read_most_old_receipts(shared.account, shared).await?;
+            shared.inquirer.read_most_old_receipts(shared.account, &**shared).await?;
         }
         let filed = said.unsettled.iter().filter_map(|it| shared.payment(it.payment).transpose());
         let filed = filed.collect::<Result<Vec<_>, _>>()?;
@@ -342,12 +364,10 @@ pub(super) async fn account(shared: &Shared, fresh: bool) -> Result<BankAnswer, 
     }
     shared.state.lock().daily_limit = said.daily_limit.map(Amount);
     let counted = said.paid.saturating_add(said.withdrawn);
-    if fresh
-        && said.daily_limit.is_some()
-        && shared.state.lock().payer.handle_counted(counted)
-        && let Some(forwarding) = shared.forwarding.get().and_then(|it| it.upgrade())
-    {
-        forwarding.queues().iter().for_each(|queue| queue.start_over());
+    if fresh && said.daily_limit.is_some() && shared.state.lock().payer.handle_counted(counted) {
+        shared.hand_in_again().await;
+    } else {
+        shared.check_up(spending, &said).await;
     }
     // A wallet gets its own dead payments released, so only a lack of credits can make its balance too low.
     let horizon = said.horizon.filter(|_| !said.horizon_spares_credits);
@@ -366,9 +386,16 @@ async fn ask_bank(shared: Arc<Shared>, fresh: bool) {
         Err(error) if error.retry() == Retry::No => (BankAnswer::Refused, Some(error)),
         Err(error) => (BankAnswer::Silent, Some(error)),
     };
+    // A bank that is only silent is asked again at the next payment. Its customers would otherwise all turn to the archives at once.
+    if !matches!(answer, BankAnswer::Account { .. } | BankAnswer::Silent)
+        && shared.handing_in.is_checkup_due()
+    {
+        shared.hand_in().await;
+    }
     shared.tell(|state, now| {
         state.bank_failure = failure;
         state.payer.handle_bank(now, answer);
+        shared.is_asking_bank.send_replace(false);
     });
 }
 

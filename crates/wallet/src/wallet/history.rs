@@ -34,7 +34,7 @@ impl Wallet {
 
     /// How many entries it has saved. No later payment has a lower [`OutgoingPayment::entry`].
     pub fn saved_entries(&self) -> u64 {
-        *self.saved.borrow()
+        *self.shared.saved.borrow()
     }
 
     /// [`Self::saved_entries`], once those have all that the wallet knows now.

@@ -1,6 +1,7 @@
 //! A key, its log and a courier, behind one handle. The [`Payer`] inside makes every decision.
 
 mod driver;
+mod handing_in;
 mod history;
 mod paying;
 mod pending;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use driver::Driver;
+use handing_in::HandingIn;
 use parking_lot::Mutex;
 pub use pending::Pending;
 use shared::{Shared, State};
@@ -29,11 +31,11 @@ use tallyline_protocol::{
 use tallyline_service::Passes;
 use tallyline_service::amendments::Amendments;
 use tokio::sync::{Notify, Semaphore, watch};
-use tokio::time::{timeout, timeout_at};
+use tokio::time::timeout_at;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::inquiry::{Inquirer, patiently};
-use crate::queue::{Forwarding, Owed, Source, WorkQueue};
+use crate::queue::WorkQueue;
 use crate::{
     Balance, Courier, CourierOptions, Declined, Error, Identity, OutgoingPayment, PASS_FILE, Paid, Route,
 };
@@ -47,10 +49,8 @@ const MAX_QUESTIONS: usize = 16;
 #[derive(Clone)]
 pub struct Wallet {
     shared: Arc<Shared>,
-    saved: watch::Receiver<u64>,
     patience: Duration,
     key: Arc<SecretKey>,
-    forwarding: Arc<Forwarding>,
     /// Limits how many repeated bills ask the archives at once, so that each gets its whole patience.
     questions: Arc<Semaphore>,
     _driver: Arc<AbortOnDropHandle<()>>,
@@ -117,6 +117,8 @@ impl Wallet {
         if log.next() == 0 {
             payer.handle_doubt();
         }
+        let bypasses_gateways = options.routes.iter().any(|route| matches!(route, Route::Direct(_)));
+        let (progress, saved) = watch::channel(log.next());
         let last_resort = options.routes.is_empty();
         let routes = if last_resort { Route::gateways(&network) } else { options.routes };
         // The payer bounds the payments in flight.
@@ -126,6 +128,7 @@ impl Wallet {
             max_in_flight,
             stop_on_overlaps: false,
             last_resort,
+            tells_overdue: true,
             ..Default::default()
         };
         let courier = match last_resort {
@@ -134,15 +137,17 @@ impl Wallet {
         };
         courier.0.shun_removed(amendments.clone());
         let connecting = courier.0.clone();
-        let passes = Passes::of_account(
-            network.clone(),
-            Applicant::of_signer(account, &key),
-            Some(folder.join(PASS_FILE)),
-        )
-        .shunning_removed(amendments.clone());
+        let signer = key.clone();
+        let applicant = move || std::future::ready(Ok(Applicant::of_signer(account, &signer)));
+        let passes =
+            Passes::of_account_later(network.clone(), account, Some(folder.join(PASS_FILE)), applicant)
+                .shunning_removed(amendments.clone());
         let shared = Arc::new(Shared {
             filed: watch::Sender::new(storage.filed()?),
             inquirer: Arc::new(Inquirer::knowing(amendments.clone()).showing(passes)),
+            handing_in: HandingIn::open(&folder, &payer, bypasses_gateways),
+            saved,
+            is_asking_bank: watch::Sender::new(false),
             network,
             account,
             folder,
@@ -151,42 +156,16 @@ impl Wallet {
             changed: Notify::new(),
             glance: Default::default(),
             started: Instant::now(),
-            forwarding: Default::default(),
         });
         if options.resume {
             shared.tell(|state, now| state.payer.handle_resume(now));
         }
-        let (progress, saved) = watch::channel(log.next());
-        let own = Arc::downgrade(&shared);
-        let owed = move |number| {
-            let (shared, own) = (own.upgrade().ok_or(Error::Stopped)?, own.clone());
-            let payment = move |_, id| {
-                let outgoing = own.upgrade().ok_or(Error::Stopped)?.payment(id)?;
-                Ok(outgoing.ok_or(Declined::Unknown(id))?.payment)
-            };
-            Ok(Owed {
-                proof: shared.storage.proofs.stored(number)?,
-                source: Source::Network,
-                payment: Box::new(payment),
-            })
-        };
-        let forwarding = WorkQueue::forwarding(
-            &shared.folder,
-            &shared.inquirer,
-            None,
-            &saved,
-            |done| Some(done.to_string()),
-            owed,
-        );
-        let forwarding = Arc::new(forwarding);
-        shared.forwarding.get_or_init(|| Arc::downgrade(&forwarding));
+        shared.resume_handing_in(log.next());
         let driver = tokio::spawn(Driver::new(shared.clone(), courier, progress).run(log));
         Ok(Self {
             shared,
-            saved,
             patience: options.patience,
             key,
-            forwarding,
             questions: Arc::new(Semaphore::new(MAX_QUESTIONS)),
             _refreshing: AbortOnDropHandle::new(tokio::spawn(amendments.refresh())).into(),
             _driver: AbortOnDropHandle::new(driver).into(),
@@ -291,20 +270,38 @@ impl Wallet {
         self.shared.inquirer.clears(payer.bank, payee.bank).await.err().map(|it| it.reason)
     }
 
-    /// Offers every archive the receipts and releases that it lacks, and says whether each had them within `patience`. Call it before exiting: a
-    /// liar's vote in a receipt may be in no log, and the payee's bank then needs that receipt. What is left goes at the next opening.
-    /// On a closed network it also finishes asking which nodes have been removed.
+    /// Offers every archive the receipts and releases that it lacks, and says whether each had them within `patience`. Call it when a payee
+    /// says that a final payment has not arrived. What is left goes at the next opening. Before an ordinary exit, [`Self::linger`] is enough.
     pub async fn hand_over_receipts(&self, patience: Duration) -> bool {
-        self.hand_over_receipts_in_a_hurry(patience, patience).await
+        self.shared.hand_in().await;
+        self.finish_errands(patience, patience).await
     }
 
-    /// The same for a caller who would like to leave after `hurry`, and does if some archive has the receipts by then.
-    pub async fn hand_over_receipts_in_a_hurry(&self, patience: Duration, hurry: Duration) -> bool {
-        let leave_at = tokio::time::Instant::now() + hurry.min(Duration::from_secs(u32::MAX.into()));
-        let queues = self.forwarding.queues();
-        let handed_over = timeout(patience, WorkQueue::try_each(&queues, leave_at));
-        let canvassed = timeout_at(leave_at, self.shared.inquirer.amendments.canvassed());
-        tokio::join!(handed_over, canvassed).0.unwrap_or(false)
+    /// Waits for the question to the bank, the proofs that are owed, and the canvass, if there are any. It leaves after `hurry` if the bank
+    /// has answered and some archive has the proofs, and else after `patience`. Says whether every archive has what it is owed.
+    pub async fn finish_errands(&self, patience: Duration, hurry: Duration) -> bool {
+        let (shared, began) = (&self.shared, tokio::time::Instant::now());
+        let [leave_at, give_up_at] =
+            [hurry, patience].map(|it| began + it.min(Duration::from_secs(u32::MAX.into())));
+        let hand_in = async || {
+            let Some((entries, queues)) = shared.handing_in.queues() else { return true };
+            let is_done = timeout_at(give_up_at, WorkQueue::try_each(&queues, leave_at)).await == Ok(true);
+            if is_done {
+                shared.blocking(move |it| it.note_paid(entries)).await;
+            }
+            is_done
+        };
+        // The bank's answer may show that more is owed.
+        let hear_bank = async {
+            let mut is_asking = shared.is_asking_bank.subscribe();
+            let was_asking = *is_asking.borrow();
+            let answered = async { is_asking.wait_for(|it| !it).await.is_ok() && self.save().await.is_ok() };
+            was_asking && timeout_at(give_up_at, answered).await == Ok(true)
+        };
+        let (is_done, has_heard) = tokio::join!(hand_in(), hear_bank);
+        let is_done = if has_heard { hand_in().await } else { is_done };
+        _ = timeout_at(leave_at, shared.inquirer.amendments.canvassed()).await;
+        is_done
     }
 
     /// The balance as of the last word from the bank.
@@ -371,7 +368,7 @@ impl Wallet {
     /// program that exits at once after many payments may leave work for the next opening.
     pub async fn close(self) {
         let (entries, mut filed, mut saved) =
-            (*self.saved.borrow(), self.shared.filed.subscribe(), self.saved.clone());
+            (*self.shared.saved.borrow(), self.shared.filed.subscribe(), self.shared.saved.clone());
         tokio::select! {
             _ = filed.wait_for(|&filed| filed + driver::MAX_UNFILED_AT_REST > entries) => {}
             _stopped = saved.wait_for(|_| false) => {}
@@ -382,7 +379,7 @@ impl Wallet {
 
     /// Waits until the wallet must be opened again, since it can save no more or its index is damaged.
     pub async fn failure(&self) -> Error {
-        let mut saved = self.saved.clone();
+        let mut saved = self.shared.saved.clone();
         tokio::select! {
             _closed = saved.wait_for(|_| false) => Error::Stopped,
             damage = self.shared.storage.index.damage() => damage,
@@ -417,6 +414,12 @@ impl Wallet {
     /// Waits until all that the wallet has decided so far is durable.
     async fn save(&self) -> Result<(), Error> {
         let entries = self.shared.tell(|state, _| state.payer.entries());
-        self.saved.clone().wait_for(|&saved| saved >= entries).await.map(drop).map_err(|_| Error::Stopped)
+        self.shared
+            .saved
+            .clone()
+            .wait_for(|&saved| saved >= entries)
+            .await
+            .map(drop)
+            .map_err(|_| Error::Stopped)
     }
 }

@@ -43,6 +43,7 @@ impl Pending {
         let prepared =
             Vec::from_iter(tasks.iter().map(|task| PreparedTask::new(wallet.network(), task.clone())));
         let dossiers: Vec<_> = prepared.iter().flat_map(PreparedTask::dossiers).copied().collect();
+        let is_paying = tasks.iter().any(|task| matches!(task, Task::Pay(_) | Task::PayBack(_)));
         let (began, ticket) = (Instant::now(), Ticket(0));
         let unstarted = |task| {
             let (wallet, progress) = (wallet.clone(), Arc::<Reports>::default());
@@ -63,7 +64,11 @@ impl Pending {
             )
         };
         let (mut all, reporters): (Vec<_>, Vec<_>) = tasks.into_iter().map(unstarted).unzip();
+        let is_checkup_due = is_paying && wallet.shared.handing_in.is_checkup_due();
         let started = wallet.shared.recalling(Wanted::Dossiers(&dossiers), |state, now| {
+            if is_checkup_due {
+                state.payer.handle_checkup();
+            }
             for ((pending, reporter), task) in all.iter_mut().zip(reporters).zip(prepared) {
                 (pending.ticket, pending.entries) =
                     (state.payer.handle_prepared_task(now, task), state.payer.entries());

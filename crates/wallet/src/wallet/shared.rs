@@ -1,7 +1,7 @@
 //! What a wallet's handles and its driver share.
 
 use std::path::PathBuf;
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::Arc;
 use std::time::Instant;
 
 use foldhash::HashMap;
@@ -13,12 +13,12 @@ use tallyline_protocol::{
 use tallyline_service::{Clock, SystemClock};
 use tokio::sync::{Notify, watch};
 
+use super::handing_in::HandingIn;
 use super::progress::Reporter;
 use super::standing::Glance;
 use super::storage::{Storage, Wanted};
 use crate::history::LineReader;
 use crate::old_line::OldLineReader;
-use crate::queue::Forwarding;
 use crate::{Error, Inquirer, OutgoingPayment, PaymentState};
 
 pub(super) struct Shared {
@@ -32,8 +32,11 @@ pub(super) struct Shared {
     pub changed: Notify,
     pub glance: tokio::sync::Mutex<Option<Glance>>,
     pub started: Instant,
-    /// The queues that hand the archives its proofs.
-    pub forwarding: OnceLock<Weak<Forwarding>>,
+    pub handing_in: HandingIn,
+    /// How many entries are durable. It is closed once the driver has stopped.
+    pub saved: watch::Receiver<u64>,
+    /// Whether the payer has a question out with the bank.
+    pub is_asking_bank: watch::Sender<bool>,
     /// How many entries the last checkpoint had that was filed, or could not be. It is dropped after the storage.
     pub filed: watch::Sender<u64>,
 }

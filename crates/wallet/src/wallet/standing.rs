@@ -44,6 +44,10 @@ impl Wallet {
     /// not. That is [`Declined::Returned`]; or [`Declined::ReferenceTaken`] if the bill has since been paid in another amount; or
     /// [`Error::Unknown`] if too few archives can say. Every answer to a repeated bill passes through here.
     pub async fn not_kept(&self, ids: &BTreeSet<PaymentId>) -> Result<BTreeMap<PaymentId, Error>, Error> {
+        // Whoever repeats a bill may have heard from its payee that the money has not come.
+        if !ids.is_empty() {
+            self.shared.hand_in().await;
+        }
         let (began, _turn) = (Instant::now(), self.questions.acquire().await.expect("it is never closed"));
         // Archives that have just started cannot say yet, so they are asked for as long as a bill waits for anything else.
         let (returned, is_sure) = loop {

@@ -3,8 +3,11 @@
 use std::collections::BTreeSet;
 
 use axum::Json;
+use axum::routing::get;
 use parking_lot::Mutex;
+use tallyline_protocol::{DeliveryInfo, Grant, Offset};
 use tallyline_service::api::archive::Proof;
+use tallyline_wallet::Bill;
 
 use super::*;
 
@@ -14,6 +17,8 @@ struct Blind {
     taken: BTreeSet<u64>,
     refused: BTreeSet<u64>,
     offers: usize,
+    /// Of any other kind.
+    questions: usize,
 }
 
 async fn blind_archive(sample: &Sample, refused: &[u64]) -> (ServiceInfo, Arc<Mutex<Blind>>) {
@@ -32,7 +37,13 @@ async fn blind_archive(sample: &Sample, refused: &[u64]) -> (ServiceInfo, Arc<Mu
         blind.taken.insert(offset);
         Ok(Json(disks::status(&sample, receipt.payment())))
     };
-    (archive_at(serve_routes(Router::new().route("/v1/receipts", axum::routing::post(import))).await), blind)
+    let state = blind.clone();
+    let other = async move || {
+        state.lock().questions += 1;
+        axum::http::StatusCode::NOT_FOUND
+    };
+    let routes = Router::new().route("/v1/receipts", axum::routing::post(import)).fallback(other);
+    (archive_at(serve_routes(routes).await), blind)
 }
 
 async fn until_taken(archive: &Mutex<Blind>, offsets: impl IntoIterator<Item = u64>) {
@@ -170,4 +181,115 @@ async fn a_wallet_hands_in_its_receipts_again_if_its_bank_counts_a_daily_limit_w
         () = too_much => {}
         () = until_taken(&blind, [0]) => {}
     }
+}
+
+/// A phone on a network with a delivery node that is given nothing, an archive that has no votes, and a bank that says what the test sets.
+struct Phone {
+    sample: Sample,
+    folder: tempfile::TempDir,
+    network: Arc<Network>,
+    gateway: Route,
+    archive: Arc<Mutex<Blind>>,
+    /// What the bank says, and how often it has been asked.
+    bank: Arc<Mutex<(AccountState, usize)>>,
+}
+
+impl Phone {
+    async fn new() -> Self {
+        let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
+        let ((info, archive), mut file) = (blind_archive(&sample, &[]).await, sample.network.file().clone());
+        let bank = Arc::new(Mutex::new((account_state(&sample, 0), 0)));
+        let asked = bank.clone();
+        let answer = async move || {
+            let (state, questions) = &mut *asked.lock();
+            *questions += 1;
+            Json(state.clone())
+        };
+        file.banks[0].http = Some(serve_routes(Router::new().fallback(get(answer))).await);
+        file.archives.push(info);
+        let (link_key, http) = (SecretKey::generate().public(), "http://127.0.0.1:1".to_owned());
+        file.delivery.push(DeliveryInfo { name: "delivery".to_owned(), link_key, http });
+        Wallet::create(&folder, sample.account(0).bank, &sample.wallet(0)).unwrap();
+        let gateway = voting_gateway(sample.clone(), QUORUM).await;
+        Self { sample, folder, network: Arc::new(Network::new(file).unwrap()), gateway, archive, bank }
+    }
+
+    async fn open(&self) -> Wallet {
+        let options = WalletOptions { routes: vec![self.gateway.clone()], ..WalletOptions::default() };
+        Wallet::open(&self.folder, self.network.clone(), options).await.unwrap()
+    }
+
+    /// Launches the wallet for one payment, and returns how often that asked the bank and the archive.
+    async fn pay(&self, amount: u64) -> (usize, usize) {
+        let wallet = self.open().await;
+        wallet.pay(self.sample.account(1), Amount(amount), Reference::EMPTY).await.unwrap();
+        assert!(wallet.finish_errands(PATIENCE, PATIENCE).await);
+        wallet.close().await;
+        (std::mem::take(&mut self.bank.lock().1), std::mem::take(&mut self.archive.lock().questions))
+    }
+
+    fn sleep_for_a_day(&self) {
+        let path = self.folder.path().join("checkup");
+        let mut note: serde_json::Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+        note["checked_at"] = (note["checked_at"].as_u64().unwrap() - 86_400_000_000).into();
+        std::fs::write(path, note.to_string()).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_relaunched_wallet_asks_only_its_bank_and_only_once_a_day() {
+    let phone = Phone::new().await;
+    assert_eq!([phone.pay(1).await, phone.pay(1).await, phone.pay(1).await], [(1, 0), (0, 0), (0, 0)]);
+    phone.bank.lock().0.paid = 3;
+    phone.sleep_for_a_day();
+    assert_eq!([phone.pay(1).await, phone.pay(1).await], [(1, 0), (0, 0)]);
+    assert_eq!(phone.archive.lock().offers, 0);
+}
+
+#[tokio::test]
+async fn a_checkup_hands_in_the_receipts_that_the_bank_has_not_counted() {
+    let phone = Phone::new().await;
+    phone.pay(2).await;
+    phone.bank.lock().0.paid = 2;
+    for _day in 0..2 {
+        phone.sleep_for_a_day();
+        phone.pay(3).await;
+    }
+    let taken = phone.archive.lock().taken.clone();
+    assert!(taken.contains(&2) && !taken.contains(&0), "{taken:?}");
+}
+
+#[tokio::test]
+async fn a_checkup_asks_for_amendments_until_it_has_as_many_as_the_bank() {
+    let phone = Phone::new().await;
+    phone.bank.lock().0.node_changes = 1;
+    assert_eq!([phone.pay(1).await.1.min(1), phone.pay(1).await.0], [1, 1]);
+}
+
+#[tokio::test]
+async fn a_repeated_bill_hands_its_receipt_in_at_once() {
+    let phone = Phone::new().await;
+    let bill = Bill::new(phone.sample.account(1), Amount(5), Reference::new(b"rent").unwrap());
+    let wallet = phone.open().await;
+    wallet.start(bill).await.paid().await.unwrap();
+    let repeat = async {
+        _ = wallet.start(bill).await.paid().await;
+        std::future::pending().await
+    };
+    tokio::select! {
+        () = repeat => {}
+        () = until_taken(&phone.archive, [0]) => {}
+    }
+}
+
+#[tokio::test]
+async fn the_next_allowance_is_fetched_beside_a_payment_that_leaves_less_than_it_takes() {
+    let phone = Phone::new().await;
+    let (whole, sample) = (phone.bank.lock().0.clone(), &phone.sample);
+    let grant = Grant::up_to(Offset(10));
+    let signature = Some(grant.sign(&sample.network, &sample.banks[0], &sample.account(0)).signature);
+    phone.bank.lock().0 = AccountState { limit: 10, signature, ..whole.clone() };
+    assert_eq!([phone.pay(3).await, phone.pay(3).await], [(1, 0), (0, 0)]);
+    phone.bank.lock().0 = whole;
+    assert_eq!([phone.pay(3).await, phone.pay(30).await], [(1, 0), (0, 0)]);
 }

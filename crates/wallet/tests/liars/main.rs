@@ -123,6 +123,7 @@ fn account_state(sample: &Sample, funded: u64) -> AccountState {
         paid_before: None,
         lost_history_before: false,
         unsettled: Vec::new(),
+        node_changes: 0,
     }
 }
 

@@ -52,6 +52,12 @@ export async function fetchAmendments(
   return !answers.length || answers.some((it) => it.status === "fulfilled" || hasNone(it.reason));
 }
 
+/** The sum of the versions of the amendments that add, move or remove nodes. It rises with each that is learned. */
+export const nodeChanges = (network: Network): number =>
+  network.amendments
+    .filter(({ amendment }) => topicOf(amendment).startsWith("node-"))
+    .reduce((sum, { amendment }) => sum + amendment.version, 0);
+
 /** Takes into `network` every amendment that any of these archives or gateways can prove. It never throws. */
 export async function learnAmendments(
   network: Network,

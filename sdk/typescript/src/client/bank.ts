@@ -72,6 +72,8 @@ type Totals = {
   opening: Opening | undefined;
   /** Whether format 1 lost history, so that the account may have paid more than `opening` says. */
   lostHistoryBefore: boolean;
+  /** The bank's `nodeChanges`. */
+  nodeChanges: number;
 };
 
 /** The allowance of a payment's payee, if that includes the payment. It throws `not_credited` until it does. */
@@ -160,6 +162,7 @@ async function askTotals(
     paid_before?: string;
     lost_history_before?: boolean;
     unsettled?: Opening["unsettled"];
+    node_changes?: number;
   }>(http, `/v1/accounts/${parseAddress(account)}${path}`, request);
   const shaped =
     [answer?.limit, answer?.floor, answer?.generation, answer?.term].every((number) =>
@@ -201,6 +204,7 @@ async function askTotals(
     opening,
     lostHistoryBefore: answer.lost_history_before === true,
     horizon: horizon === undefined ? undefined : BigInt(horizon),
+    nodeChanges: Number(answer.node_changes) || 0,
     paidBackUntil,
     dailyLimit,
   };

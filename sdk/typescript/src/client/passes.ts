@@ -4,7 +4,8 @@
 // pass is also renewed a week into its four, so that there are weeks in hand when the bank is down.
 //
 // A node that an amendment has removed is not called. To learn of one, the archives and a gateway are canvassed in the background when
-// a node is first shown a pass or offered a receipt, when one is out of reach, and every minute while nodes are called.
+// a node is first shown a pass or offered a receipt, when one is out of reach, when the bank knows of more changes, and every minute
+// while nodes are called.
 
 import { ensure, TallylineError } from "../error.js";
 import { type Account, parseAccount } from "../protocol/account.js";
@@ -17,7 +18,7 @@ import {
   type Pass,
   parsePass,
 } from "../protocol/pass.js";
-import { learnAmendments, learnUntil } from "./amendments.js";
+import { learnAmendments, learnUntil, nodeChanges } from "./amendments.js";
 import { PATIENCE_MS } from "./archives.js";
 import { call } from "./http.js";
 import type { Nodes } from "./nodes.js";
@@ -106,8 +107,19 @@ export class Passes implements Credentials {
     if (this.#options.nodes.followsNetwork) this.#canvassFor(base, AFTER_A_SILENCE_MS);
   }
 
+  /** Says whether a server with so many `nodeChanges` knows of no more than are known here. If it does, a canvass begins. */
+  compareNodeChanges(theirs: number): boolean {
+    const isCurrent = theirs <= nodeChanges(this.#options.network);
+    if (!isCurrent) this.canvass();
+    return isCurrent;
+  }
+
   #canvassFor(base: string, unlessWithinMs: number): void {
-    if (!this.#isBank(base) && Math.abs(Date.now() - this.#canvass.beganMs) >= unlessWithinMs)
+    if (!this.#isBank(base)) this.canvass(unlessWithinMs);
+  }
+
+  canvass(unlessWithinMs = CANVASS_EVERY_MS): void {
+    if (Math.abs(Date.now() - this.#canvass.beganMs) >= unlessWithinMs)
       this.#canvass = { beganMs: Date.now(), ended: this.#askForAmendments() };
   }
 

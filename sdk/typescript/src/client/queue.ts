@@ -67,10 +67,11 @@ export class WorkQueue<Item> {
 
   /** Once it is closed, gives the items that are left one more chance, the newest first. */
   async tryOnceMore(signal: AbortSignal): Promise<void> {
-    const { name, items, work, onSetback } = this.options;
+    const [{ name, items, work, save, onSetback }, done] = [this.options, this.options.items.length];
     try {
-      for (let number = items.length - 1; number >= this.#done; number--)
+      for (let number = done - 1; number >= this.#done; number--)
         await work(items.at(number) as Item, signal);
+      if (done > this.#done && !this.#startsOver) await save({ queue: name, done });
     } catch (error) {
       onSetback?.(name, error);
     }

@@ -39,7 +39,7 @@ const FRONT = 2 * MAX_RUN_BILLS;
 const REFUSALS = ["account_frozen", "account_closed", "other_key", "not_the_signer"];
 const OTHER_KEY =
   "the bank lets another key spend from this account: it has replaced this wallet's key, or has yet to install it";
-/** A payment that is open for this long may be one that validators will not vote on. */
+/** An overdue payment that is open for this long may be one that validators will not vote on. */
 const OVERDUE_MS = 1000;
 /** The least time between two fillings of holes, since a liar may name holes as often as it likes. */
 const FILL_EVERY_MS = 200;
@@ -99,7 +99,7 @@ export class Driver {
   readonly #followers = new Set<Pick<Waiter, "reject">>();
   /** The pending payments whose ends are sought, each with the time when its bill was first sent, if it has been. */
   readonly #wanted = new Map<Hex, { firstSentMs?: number; callers: ((fate?: Fate) => void)[] }>();
-  readonly #deliveries = new Map<Hex, { scope: Scope; sinceMs: number }>();
+  readonly #deliveries = new Map<Hex, { scope: Scope; sinceMs: number; isOverdue: boolean }>();
   readonly #errands = new Set<Errand>();
   /** How often each errand has been run since the wallet last learned anything. */
   readonly #repeats = new Map<Errand, number>();
@@ -122,6 +122,10 @@ export class Driver {
   #failure: unknown;
   /** What the bank had counted as spent when the receipts were last handed in again. */
   #counted: bigint | undefined;
+  /** The question to the bank that no caller waits for, while it is out. */
+  #askingAhead: Promise<void> | undefined;
+  /** It outlasts `#open` for as long as closing waits for that question, and shows no pass by itself. */
+  readonly #hearingBank = new Scope();
 
   constructor(
     private readonly options: DriverOptions,
@@ -140,7 +144,8 @@ export class Driver {
     this.ledger = this.store.ledger;
     this.#open.showing(this.store.passes);
     this.payer = new Payer(network, key, account, this.ledger, (entry) => {
-      if (this.#open.signal.aborted) return;
+      const isBanksWord = "allowance" in entry || "opening" in entry;
+      if ((isBanksWord ? this.#hearingBank : this.#open).signal.aborted) return;
       this.store.save(entry);
       if (this.#isProgress(entry)) this.#progressMs = performance.now();
       this.#repeats.clear();
@@ -155,6 +160,13 @@ export class Driver {
 
   ensureOpen(): void {
     if (this.#open.signal.aborted) throw this.#failure;
+  }
+
+  /** Ends all work, gives the bank a moment to answer a question that was asked ahead, and closes the journal. */
+  close(): Promise<void> {
+    this.stop(new TallylineError("closed", "the wallet is closed"));
+    const asking = this.#askingAhead ?? Promise.resolve();
+    return this.store.close((signal) => until(asking, signal).finally(this.#hearingBank.end));
   }
 
   /** Ends all work, and gives every caller this error. */
@@ -258,6 +270,7 @@ export class Driver {
     const [{ payer, ledger, account }, { network }] = [this, this.options];
     const onSettlement = (settlement: Settlement) => {
       if (settlement.verdict === "confirmed") this.#verified = new Map([[settlement.id, settlement]]);
+      if (settlement.verdict === "confirmed" && this.#isOwnAndWanted(settlement.id)) this.store.handIn(1);
       payer.handleSettlement(now(), settlement);
     };
     return {
@@ -268,7 +281,10 @@ export class Driver {
       onSettlement,
       onReceipts: (receipts, batch) => {
         this.#verified = new Map(receipts.map((paid) => [paid.id, paid]));
-        payer.handleShown(now(), receipts, base64.encode(encode(ReceiptBatch, batch)));
+        const isMixed = batch.entries.some(({ places }) => places[0]?.certificate !== 0);
+        const isAwaited = receipts.some(({ id }) => this.#isOwnAndWanted(id));
+        payer.handleShown(now(), receipts, base64.encode(encode(ReceiptBatch, batch)), isMixed);
+        if (isAwaited) this.store.handIn();
       },
       onListed: (id, payment) => payer.handleListed(now(), id, payment),
       onInherited: (id, payment, paid) => payer.handleInherited(now(), id, payment, paid),
@@ -291,15 +307,29 @@ export class Driver {
   }
 
   connect(signal?: AbortSignal): Promise<void> {
+    if (this.store.isCheckupDue) this.#askAhead();
     return this.#courier.connect(signal);
+  }
+
+  #askAhead(): void {
+    if (this.#open.signal.aborted) return;
+    this.#askingAhead ??= this.askBank({ fresh: false, signal: this.#hearingBank.signal })
+      .catch((error) => {
+        if (this.#hearingBank.signal.aborted) return;
+        this.options.onSetback?.("bank", error);
+        // A bank that is only silent is asked again at the next payment. Its customers would otherwise all turn to the archives at once.
+        if (error?.retry === false && this.store.isCheckupDue) this.store.handIn();
+      })
+      .finally(() => {
+        this.#askingAhead = undefined;
+      });
   }
 
   async askBank({ fresh, signal }: Freshness): Promise<void> {
     const tasks = [...this.#waiters].flatMap(({ task }) => task ?? []);
-    const { allowance, released, horizon, opening, lostHistoryBefore, dailyLimit } = await this.#fetchTotals({
-      fresh,
-      signal,
-    });
+    const { spending } = this.store;
+    const totals = await this.#fetchTotals({ fresh, signal });
+    const { allowance, released, horizon, opening, lostHistoryBefore, dailyLimit } = totals;
     const isOurs =
       this.payer.isSignerOf(allowance) || allowance.generation <= (this.ledger.allowance?.generation ?? -1n);
     if (!isOurs && !fresh) return this.askBank({ fresh: true, signal });
@@ -307,8 +337,12 @@ export class Driver {
     if (opening && this.ledger.old.doubts(opening, lostHistoryBefore))
       await readMostOldReceipts(this.archives, this.#reader(PATIENCE_MS), signal ?? this.#open.signal);
     if (opening) this.payer.handleOpening(opening);
+    // A new device would otherwise learn of its key's payments only from the death of its first.
+    if (!this.ledger.allowance && this.payer.handleFirstCount(totals.counted + released))
+      void this.#courier.connect(this.#hearingBank.signal);
     this.payer.handleBank(allowance, released, tasks, dailyLimit, fresh);
     if (fresh) this.horizon = horizon;
+    if (!this.#hearingBank.signal.aborted) this.store.checkUp(spending, totals);
     void this.store.releases.handleWord(released, total(this.ledger.released), this.#open.signal);
     this.wake();
   }
@@ -318,10 +352,11 @@ export class Driver {
    * archives may have lost payments. So they get the receipts again, and a moment to count them.
    */
   async #fetchTotals({ fresh, signal }: Freshness): ReturnType<typeof fetchTotals> {
+    const [{ passes }, { network }] = [this.store, this.options];
     const ask = () =>
-      this.store.passes.showFor(signal, (signal) =>
-        fetchTotals(this.options.network, this.account, { fresh, signal }),
-      );
+      passes.showFor(signal, (signal) => fetchTotals(network, this.account, { fresh, signal }));
+    // The bank would only ask for a pass. Node lets the next request use the same connection only a turn later.
+    if (network.isClosed && !passes.current()) await until(passes.replace(undefined), signal).then(nextTurn);
     const { spent } = this.ledger;
     let totals = await ask();
     const isShort =
@@ -449,6 +484,10 @@ export class Driver {
     return front;
   }
 
+  #isOwnAndWanted(id: Hex): boolean {
+    return this.#wanted.has(id) && !this.ledger.adopted.has(id);
+  }
+
   #isOwnToSend(id: Hex): boolean {
     return !this.ledger.held.has(id) && !this.ledger.calledOff.has(id) && !this.ledger.adopted.has(id);
   }
@@ -472,6 +511,7 @@ export class Driver {
       this.#isSigning = false;
       if (waiters.every((waiter) => this.#waiters.has(waiter))) ids = run.commit(signed);
     }
+    if (ids && (run.leavesLittle || this.store.isCheckupDue)) this.#askAhead();
     for (const [at, id] of ids?.entries() ?? []) waiters[at]?.resolve(id);
     this.wake();
   }
@@ -501,6 +541,8 @@ export class Driver {
           this.#verified = new Map(receipts.map((paid) => [paid.id, paid]));
           try {
             this.payer.handleReceipts(now(), receipts, batch);
+            // A run has few votes for its many payments, and so is always handed in.
+            this.store.handIn();
           } catch (error) {
             this.stop(error);
           }
@@ -520,10 +562,10 @@ export class Driver {
         needs.add("history").add("bank");
       else if (wait?.for !== "payment" || ledger.held.has(wait.id) || ledger.isBehind) needs.add("history");
     }
-    for (const [id, { sinceMs }] of this.#deliveries) {
+    for (const [id, { sinceMs, isOverdue }] of this.#deliveries) {
       // A cancel that only completes a release gets no receipt.
       if (ledger.cancels.has(ledger.get(id))) needs.add("history");
-      if (steadyMs > sinceMs + OVERDUE_MS && this.signers > 0) needs.add("news").add("history");
+      if (isOverdue && steadyMs > sinceMs + OVERDUE_MS && this.signers > 0) needs.add("news").add("history");
     }
     if (this.payer.allowanceDoubt && this.payer.allowanceDoubt !== this.#askedAbout) needs.add("bank");
     if (this.#waiters.size > 0 || this.signers > 0) needs.add("pause");
@@ -569,6 +611,8 @@ export class Driver {
   async #askBankForWaiters(): Promise<void> {
     this.#askedAbout = this.payer.allowanceDoubt;
     let isBarred = false;
+    // A new device learns the amendments meanwhile. That opens the connections over which it may have to read its line.
+    if (!this.ledger.allowance) this.store.passes.canvass();
     // A task that still waits for the bank after one answer is about to be refused.
     const fresh = this.#front().some(
       ({ task, wait }) => task && wait?.for === "bank" && this.payer.hasAskedBank(task),
@@ -601,7 +645,8 @@ export class Driver {
 
   async #deliver({ id, payment }: OutgoingPayment): Promise<void> {
     const [{ ledger }, scope, sinceMs] = [this, new Scope().showing(this.store.passes), performance.now()];
-    this.#deliveries.set(id, { scope, sinceMs });
+    const delivery = { scope, sinceMs, isOverdue: false };
+    this.#deliveries.set(id, delivery);
     try {
       await this.store.saved();
       const fate = await this.#courier.deliver(payment, {
@@ -609,11 +654,16 @@ export class Driver {
         signal: scope.signal,
         ageMs: sinceMs - (this.#wanted.get(id)?.firstSentMs ?? sinceMs),
         isOld: ledger.adopted.has(id),
+        onOverdue: () => {
+          delivery.isOverdue = true;
+        },
         withheld: () => ledger.held.has(id) || ledger.calledOff.has(id),
         fill: (holes, gateway) => this.#fill(holes, gateway, scope.signal),
       });
       this.#verified = new Map([[id, fate]]);
-      if (!scope.signal.aborted) this.payer.handleFate(now(), fate);
+      if (scope.signal.aborted) return;
+      if (delivery.isOverdue && fate.verdict === "confirmed" && !ledger.adopted.has(id)) this.store.handIn(1);
+      this.payer.handleFate(now(), fate);
     } catch (error) {
       if (!scope.signal.aborted) this.stop(error);
     }

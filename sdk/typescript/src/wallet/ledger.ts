@@ -34,8 +34,8 @@ export type LedgerEntry =
   /** Whether these payments with no reference have yet to reach their callers. It is cleared only after they have. */
   | { unheard: Hex[]; is: boolean }
   | { id: Hex; state: "confirmed" | "dead"; atMs: number; proof: string; timestamp?: string }
-  /** Transfers whose receipts share their votes, as a `ReceiptBatch`. */
-  | { confirmed: Hex[]; atMs: number; receipts: string; timestamp?: string }
+  /** Transfers' receipts, as a `ReceiptBatch`. They share their votes, unless it `isMixed`. */
+  | { confirmed: Hex[]; atMs: number; receipts: string; timestamp?: string; isMixed?: true }
   | { released: [start: string, end: string][]; atMs: number; proof: string }
   | { allowance: string }
   | { top: string }

@@ -95,6 +95,8 @@ export type Step = { follow: Hex } | { wait: Wait } | { refusal: TallylineError 
 export interface Unsigned {
   tasks: Task[];
   terms: Terms[];
+  /** Whether it leaves less than it takes, under a limit that was not fetched for it. The next run may then need a new allowance. */
+  leavesLittle: boolean;
   /** Records the run, and returns its ids. If the wallet has meanwhile learned what bears on it, it does nothing. */
   commit(payments: Added[]): Hex[] | undefined;
 }
@@ -119,6 +121,8 @@ export class Payer {
   allowanceDoubt: { untilMs: number } | undefined;
   /** The bank's last word. It decides only whether to wait, and what balance to show. */
   #bank: { limit: bigint; released: bigint; dailyLimit?: bigint } | undefined;
+  /** What the bank's first answer counted. Reaching that ends the doubt which it raised, with no wait for a list. */
+  #counted: { settled: bigint; doubts: number } | undefined;
   /** The tasks that the bank has answered since they began. */
   readonly #askedBank = new WeakSet<Task>();
   /** Those of them for which the bank has polled the archives. No other is refused on its word. */
@@ -349,6 +353,14 @@ export class Payer {
     if (!this.ledger.isBehind) this.record({ behind: true });
   }
 
+  /** The bank's first answer counts so many points as `settled`. Says whether the wallet must read them, as a new device must. */
+  handleFirstCount(settled: bigint): boolean {
+    if (settled <= this.ledger.known || this.ledger.isBehind) return false;
+    this.handleDoubt();
+    this.#counted = { settled, doubts: this.doubts };
+    return true;
+  }
+
   /** If the bank has a later key, the payments died of the old one's end, which is no sign that the key has paid elsewhere. */
   #reviewDoubt(): void {
     if (this.doubtedTerm === undefined || (this.ledger.allowance?.term ?? 0) <= this.doubtedTerm) return;
@@ -405,7 +417,7 @@ export class Payer {
   }
 
   /** As `handleReceipts`, for the account's transfers on consecutive ranges, which an archive has shown. */
-  handleShown(now: Now, receipts: Paid[], batch: string): void {
+  handleShown(now: Now, receipts: Paid[], batch: string, isMixed = false): void {
     const { ledger } = this;
     const isNew = ({ id, payment }: Paid) =>
       !covers(ledger.settled, rangeOf(payment.terms)) && !ledger.has(id);
@@ -423,6 +435,7 @@ export class Payer {
       atMs: Number(now.time / 1000n),
       receipts: batch,
       timestamp: latestOf(receipts),
+      ...(isMixed && { isMixed }),
     });
     this.#handleAdopted(now, last.payment);
   }
@@ -561,6 +574,10 @@ export class Payer {
     if (!(isReceipt || "confirmed" in entry || "allowance" in entry || "unheard" in entry)) this.#upsets++;
     this.ledger.apply(entry, decoded);
     this.save(entry);
+    if (!this.#counted || this.ledger.known < this.#counted.settled) return;
+    const { doubts } = this.#counted;
+    this.#counted = undefined;
+    this.handleListEnd(doubts);
   }
 
   /** Every point below this must be settled before the next run. A knock that has died counts only if it is said to have a yes. */
@@ -660,6 +677,9 @@ export class Payer {
       terms: bills.map((bill, at) =>
         this.#terms(bill, bill.start, run, salts.subarray(SALT_BYTES * at, SALT_BYTES * (at + 1))),
       ),
+      leavesLittle:
+        (this.ledger.allowance?.limit ?? 0n) - end < end - start &&
+        !tasks.some((it) => this.hasAskedBank(it)),
       commit,
     };
   }

@@ -1,4 +1,9 @@
 // A wallet's journal, the proofs that it leaves there until they are needed, and the queues that hand them to the archives.
+//
+// A liar's vote in a receipt may be in no log. Gateways give every receipt to the delivery nodes, which hand it in. If a gateway does not,
+// the archives get the missing votes from other validators. So a wallet leaves an ordinary receipt alone. It offers its proofs where no
+// delivery node serves its archives, after a surprise, and if at the daily *checkup* its bank has counted less than the receipts show. The checkup asks the
+// bank and not the archives, since most phones pay about once a day, and so even a daily question comes with most payments.
 
 import { base64 } from "@scure/base";
 import { type AmendmentEntry, SavedAmendments } from "../client/amendments.js";
@@ -22,13 +27,28 @@ import type { SecretKey } from "../protocol/signature.js";
 import { Ledger, type LedgerEntry } from "./ledger.js";
 import { Releases } from "./releases.js";
 
-/** All that an archive which hangs can add to closing. */
+/** All that an archive or a bank which hangs can add to closing. */
 const HAND_OVER_MS = 500;
+const BETWEEN_CHECKUPS_MS = 86_400_000;
 
-type Entry = LedgerEntry | AmendmentEntry | PassEntry | Progress | { identity: string } | { coldMs: number };
+/** When the last checkup was, how many of the proofs the bank had then counted, and how many the archives are owed. */
+type Checkup = { atMs: number; counted: number; owed: number };
+
+/** How much a wallet had spent when it had so many proofs. */
+export type Spending = { proofs: number; spent: bigint };
+
+type Entry =
+  | LedgerEntry
+  | AmendmentEntry
+  | PassEntry
+  | Progress
+  | { identity: string }
+  | { coldMs: number }
+  | { checkup: Checkup };
 
 /** A line that has a receipt, a release or a batch of receipts. Payments with the same votes are asked about by one `sample`. */
 type Owed = { line: number; sample?: Hex };
+type Offer = Owed & { isCounted: boolean };
 
 export interface StoreOptions {
   network: Network;
@@ -54,7 +74,10 @@ export class Store {
   readonly #writer: JournalWriter<Entry>;
   readonly #amendments: SavedAmendments;
   readonly #owed: RowList<Owed>;
-  readonly #forwarding: ArchiveQueues<Owed>;
+  readonly #forwarding: ArchiveQueues<Offer>;
+  #checkup: Checkup = { atMs: 0, counted: 0, owed: 0 };
+  /** The spending at the opening, or at the bank's last answer. The bank may not have heard of later payments yet. */
+  #earlier: Spending = { proofs: 0, spent: 0n };
   /** The latest entry of each kind that is not the ledger's. */
   readonly #notes = new Map<string, Exclude<Entry, LedgerEntry>>();
 
@@ -75,17 +98,25 @@ export class Store {
       save: (entry) => void this.#writer.write(entry).catch(() => {}),
     });
     this.#amendments = new SavedAmendments(network);
-    const queue = { items: this.#owed, save: (note: Progress) => this.#write(note), onSetback };
+    const isServed = (archive: string) => network.archives.some(({ http }) => http === archive);
+    const leavesItToOthers = () =>
+      network.delivery.length > 0 && (nodes.followsNetwork || nodes.archives.every(isServed));
+    const offered = () => (leavesItToOthers() ? this.#checkup.owed : Infinity);
+    const all = this.#owed;
+    const items = {
+      get length() {
+        return Math.min(all.length, offered());
+      },
+      at: (number: number) => ({ ...all.at(number), isCounted: number < this.#checkup.counted }),
+    };
+    const queue = { items, save: (note: Progress) => this.#write(note), onSetback };
     this.#forwarding = new ArchiveQueues(
       nodes,
       (name) =>
         new WorkQueue({
           ...queue,
           name,
-          work: async (owed, signal) => {
-            this.passes.vet(name, network.isClosed);
-            await this.#forward(name, owed, signal);
-          },
+          work: (offer: Offer, signal) => this.#forward(name, offer, signal),
         }),
       (name) => this.#notes.get(`queue ${name}`) as Progress | undefined,
     );
@@ -96,6 +127,7 @@ export class Store {
     let before: string | undefined;
     const visit = (entry: Entry) => {
       if ("identity" in entry) before = entry.identity;
+      else if ("checkup" in entry) this.#checkup = entry.checkup;
       else if ("pass" in entry) this.passes.apply(entry);
       else if ("amendment" in entry) this.#amendments.apply(entry);
       else if ("coldMs" in entry) this.coldMs = entry.coldMs;
@@ -115,13 +147,42 @@ export class Store {
       if (before !== undefined) onCopy();
       this.#write({ identity }).catch(this.options.onFailure);
     }
+    // An earlier release, which made no checkups, may have left any proof unoffered.
+    if (!this.#notes.has("checkup")) this.#checkup.owed = this.#owed.length;
+    this.#earlier = this.spending;
     for (const queue of this.#forwarding.all) void queue.run(0);
+  }
+
+  get spending(): Spending {
+    return { proofs: this.#owed.length, spent: this.ledger.spent };
+  }
+
+  /** Whether the bank should be asked, though the wallet needs nothing of it. */
+  get isCheckupDue(): boolean {
+    return Math.abs(Date.now() - this.#checkup.atMs) >= BETWEEN_CHECKUPS_MS;
+  }
+
+  /** Any answer of the bank serves as a checkup. `askedAt` is the spending when the question left. */
+  checkUp(askedAt: Spending, said: { counted: bigint; nodeChanges: number }): void {
+    const agreed = [askedAt, this.#earlier].find(({ spent }) => spent <= said.counted);
+    this.#earlier = askedAt;
+    const [isDue, isCurrent] = [this.isCheckupDue, this.passes.compareNodeChanges(said.nodeChanges)];
+    if (isDue && !agreed) this.handIn();
+    if (isDue && isCurrent)
+      this.#note({ atMs: Date.now(), counted: Math.max(this.#checkup.counted, agreed?.proofs ?? 0) });
+  }
+
+  /** Offers the archives the proofs so far, and so many `more` that are about to be saved, but for the receipts that the bank has counted. */
+  handIn(more = 0): void {
+    if (this.#owed.length + more > this.#checkup.owed) this.#note({ owed: this.#owed.length + more });
+    for (const queue of this.#forwarding.all) void queue.run();
   }
 
   /** Writes an entry that the ledger has. */
   save(entry: LedgerEntry): void {
     // A proof may rest on a key that has just been learned.
     this.saveAmendments();
+    if (this.#isRelease(entry)) this.handIn(1);
     this.#write(entry).then(() => {
       for (const queue of this.#forwarding.all) void queue.run();
     }, this.options.onFailure);
@@ -151,18 +212,33 @@ export class Store {
 
   /** Offers the archives every proof again, since they may have lost some. */
   offerAgain(): void {
+    this.#note({ counted: 0, owed: this.#owed.length });
     for (const queue of this.#forwarding.all) queue.startOver();
   }
 
-  /** Offers the archives what they lack, which a payee's bank may need. */
-  async close(): Promise<void> {
-    await Promise.allSettled([this.saved(), ...this.#forwarding.all.map((queue) => queue.close())]);
+  /** Gives the `last` work a moment, and offers the archives what they are owed, which a payee's bank may need. */
+  async close(last: (signal: AbortSignal) => Promise<unknown>): Promise<void> {
     const scope = new Scope().endAfter(HAND_OVER_MS);
+    await last(scope.signal).catch(() => {});
+    await Promise.allSettled([this.saved(), ...this.#forwarding.all.map((queue) => queue.close())]);
+    scope.endAfter(HAND_OVER_MS);
     await Promise.all(this.#forwarding.all.map((queue) => queue.tryOnceMore(scope.signal))).finally(
       scope.end,
     );
     await this.passes.close();
     await this.#writer.close();
+  }
+
+  #note(change: Partial<Checkup>): void {
+    this.#checkup = { ...this.#checkup, ...change };
+    this.#write({ checkup: this.#checkup }).catch(this.options.onFailure);
+  }
+
+  /** Whether an entry has a release, or the receipt of a cancel. */
+  #isRelease(entry: Entry): boolean {
+    if (!("state" in entry) || entry.state === "dead") return "released" in entry;
+    const { terms } = this.ledger.get(entry.id).payment;
+    return isCancel(terms) && terms.format === 2;
   }
 
   #write(entry: Entry): Promise<void> {
@@ -180,6 +256,7 @@ export class Store {
   #index(entry: Entry): void {
     const { rows } = this.#writer;
     if ("identity" in entry) this.#notes.set("identity", entry);
+    else if ("checkup" in entry) this.#notes.set("checkup", entry);
     else if ("amendment" in entry) {
       // A newer amendment goes last, so that it comes after those whose keys signed it.
       const name = `amendment ${topicOf(entry.amendment.amendment)}`;
@@ -196,15 +273,22 @@ export class Store {
       const line = this.#writer.keep(entry);
       if ("id" in entry) rows.set(`fate ${entry.id}`, String(line));
       if ("id" in entry && entry.state === "dead") return;
-      const terms = "id" in entry && this.ledger.get(entry.id).payment.terms;
-      if (!terms || (isCancel(terms) && terms.format === 2)) this.releases.saved.push(line);
+      if (this.#isRelease(entry)) this.releases.saved.push(line);
       this.#owed.push({ line });
     }
   }
 
-  async #forward(archive: string, { line, sample }: Owed, signal: AbortSignal): Promise<void> {
-    if (sample && (await hasConfirmed(archive, sample, signal))) return;
+  async #forward(archive: string, { line, sample, isCounted }: Offer, signal: AbortSignal): Promise<void> {
+    if (isCounted && (sample || !this.#isRelease(await this.#writer.recall(line)))) return;
+    this.passes.vet(archive, this.options.network.isClosed);
+    if (sample && (await this.#hasOneSetOfVotes(line)) && (await hasConfirmed(archive, sample, signal)))
+      return;
     for (const saved of await this.#proofsAt(line)) await forward(archive, saved, signal);
+  }
+
+  /** Whether the receipts of a batch all name the same votes. Those that were read from an archive may not. */
+  async #hasOneSetOfVotes(line: number): Promise<boolean> {
+    return !(await this.#writer.recall<{ isMixed?: true }>(line)).isMixed;
   }
 
   /** The proofs in a line, or `only` one payment's. Those of a batch are put together one by one. */

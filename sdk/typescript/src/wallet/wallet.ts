@@ -317,11 +317,10 @@ export class Wallet {
     );
   }
 
-  /** Stops sending, and offers the archives the receipts that they lack. What is pending stays in the journal. */
+  /** Stops sending, and offers the archives the proofs that they are owed. What is pending stays in the journal. */
   close(): Promise<void> {
     this.#noteHeard();
-    this.#driver.stop(new TallylineError("closed", "the wallet is closed"));
-    this.#closing ??= this.#driver.store.close();
+    this.#closing ??= this.#driver.close();
     return this.#closing;
   }
 
@@ -367,6 +366,8 @@ export class Wallet {
   /** Every answer to a repeated bill passes through here. It throws if the bill's final payment has gone back, or may have. */
   async #ensureKept(task: BillTask, id: Hex, signal?: AbortSignal): Promise<void> {
     const [driver, endMs] = [this.#driver, performance.now() + this.#driver.patienceMs];
+    // Whoever repeats a bill may have heard from its payee that the money has not come.
+    driver.store.handIn();
     const doubt = () => {
       const cause = "too few archives have shown whether that payment has been paid back";
       return new Unknown(new TallylineError("no_archive", cause, true), id, driver.store.passes.isShutOut);

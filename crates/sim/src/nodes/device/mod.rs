@@ -67,7 +67,8 @@ fn now(context: &Context) -> Now {
     Now { wall: context.wall(), steady: context.steady() }
 }
 
-fn read(log: &Log, number: u64) -> Result<(Entry, Option<ProofFile>), Exit> {
+/// An entry, its proof, and whether it was saved after a surprise.
+fn read(log: &Log, number: u64) -> Result<(Entry, Option<ProofFile>, bool), Exit> {
     Ok(decode(&log.reader().head(number)?))
 }
 
@@ -130,7 +131,12 @@ impl Device {
         if holder.is_shop() {
             context.judge().till_started(number);
         }
-        let options = CourierOptions { seed: number as u64, stop_on_overlaps: false, ..Default::default() };
+        let options = CourierOptions {
+            seed: number as u64,
+            stop_on_overlaps: false,
+            tells_overdue: true,
+            ..Default::default()
+        };
         let mut courier = Dispatcher::new(scenario.network.clone(), routes, options);
         for (&id, &payment) in &memory.with_courier {
             courier.handle_submission(context.steady(), id, payment.into());
@@ -146,7 +152,7 @@ impl Device {
                 Fate::Paid(Paid { receipt: it.receipt(&network), confirmation: it.confirmation() })
             }
             Outcome::Dead(dead) => Fate::Dead(dead.proof(&network)),
-            Outcome::Overdue => return,
+            Outcome::Overdue => return payer.handle_overdue(now(context), id),
             Outcome::Contested | Outcome::Overlaps => return payer.handle_refusal(now(context), id),
             Outcome::Holes { route, holes } => {
                 context.judge().count("devices refused for holes");
@@ -199,10 +205,10 @@ impl Device {
     /// Says whether the wallet did anything.
     fn decide(&mut self, context: &mut Context, holder: &Holder) -> Result<bool, Exit> {
         self.memory.payer.advance(now(context), context.dice().bytes());
-        let records = self.memory.payer.poll_unsaved();
+        let (records, is_surprised) = (self.memory.payer.poll_unsaved(), self.memory.payer.poll_surprise());
         for record in &records {
             context.trace(&record.entry);
-            self.log.append(&wire::encode(&(&record.entry, &record.proof)), &[])?;
+            self.log.append(&wire::encode(&(&record.entry, &record.proof, is_surprised)), &[])?;
         }
         let mut has_acted = !records.is_empty();
         if has_acted {
@@ -288,11 +294,13 @@ impl Device {
         }
     }
 
+    /// It hands in less than a real wallet: only what surprised it, and nothing at a checkup. No delivery node does the rest, so every
+    /// scenario is one in which the gateways hide all bundles from those.
     fn hand_in(&mut self, context: &mut Context, holder: &Holder) -> Result<(), Exit> {
         let (network, mut verified) = (context.scenario.network.clone(), BTreeMap::new());
         for (archive, next) in self.memory.handed_in.iter_mut().enumerate() {
             while *next < self.log.next() && context.is_in_reach(Address::archive(archive)) {
-                if let (_, Some(proof)) = read(&self.log, *next)? {
+                if let (_, Some(proof), true) = read(&self.log, *next)? {
                     match verified
                         .entry(*next)
                         .or_insert_with(|| Settlement::verify(&network, &holder.account, proof))

@@ -1,0 +1,108 @@
+// What a relaunched wallet asks beside its payment, on a closed network with delivery nodes.
+
+import { deepEqual, equal, ok } from "node:assert/strict";
+import { after, before, describe, type TestContext, test } from "node:test";
+import {
+  type Account,
+  accountOf,
+  call,
+  decode,
+  Payment,
+  type SecretKey,
+  type Wallet,
+  type WalletOptions,
+} from "@tallyline/sdk";
+import { proofFile } from "../src/protocol/proof.js";
+import { aDayLater, Devnet, eventually, inMemory, PATIENCE_MS } from "./devnet.js";
+import { liar, says } from "./liar.js";
+
+describe("a phone", { timeout: 5 * PATIENCE_MS }, () => {
+  let devnet: Devnet;
+  let payee: Account;
+  before(async () => {
+    devnet = await Devnet.start("--private");
+    payee = accountOf(0, (await devnet.customer(1n)).publicKey);
+  });
+  after(() => devnet.stop());
+
+  /** A gateway that answers at once, with votes that are in no log, and tells no delivery node. */
+  const hidingGateway = (t: TestContext) =>
+    liar(t, (response, body) => {
+      if (!body) return says(200, {})(response);
+      const receipt = devnet.hiddenVotes(decode(Payment, Buffer.from(body, "latin1")), [0, 1, 2, 3, 4]);
+      says(200, proofFile(devnet.network, { kind: "receipt", receipt }))(response);
+    });
+
+  /** Each launch does some work, closes, and gives the requests that went to its bank and to the archives. */
+  function phone(t: TestContext, key: SecretKey, options: Partial<WalletOptions> = {}) {
+    const [lines, fetched] = [[] as string[], t.mock.method(globalThis, "fetch").mock];
+    const sentTo = (nodes: readonly { http?: string }[]) =>
+      fetched.calls
+        .map(({ arguments: [url] }) => String(url))
+        .filter((url) => nodes.some(({ http }) => url.startsWith(`${http}/`)));
+    return async (work: (wallet: Wallet) => Promise<unknown>) => {
+      fetched.resetCalls();
+      const wallet = await devnet.wallet(key, { ...options, journal: inMemory(lines) });
+      await work(wallet).finally(() => wallet.close());
+      return { bank: sentTo([devnet.network.bank(0)]), archives: sentTo(devnet.network.archives) };
+    };
+  }
+  let bills = 0;
+  const paying = (amount: bigint) => (wallet: Wallet) =>
+    wallet.pay({ payee, amount, reference: `bill-${bills++}` });
+
+  test("asks nobody else for an ordinary payment, and hands in at its checkup what a gateway has hidden", async (t) => {
+    const launch = phone(t, await devnet.customer(100_000n), { gateways: [await hidingGateway(t)] });
+    await launch(paying(1n));
+    // A busy machine can make a payment overdue.
+    let spent = 1n;
+    await eventually("a payment asks neither its bank nor an archive", async () => {
+      spent++;
+      return Object.values(await launch(paying(1n))).flat().length === 0;
+    });
+    await aDayLater(t, () =>
+      launch(async (wallet) => {
+        await wallet.connect();
+        const path = `/v1/accounts/${payee}?fresh=false`;
+        const books = () =>
+          call<{ received: string }>(devnet.node("bank", 0).http, path, { token: devnet.token(0) });
+        await eventually("the payee's bank has it all", async () => (await books()).received === `${spent}`);
+      }),
+    );
+  });
+
+  test("fetches the next allowance beside a payment that leaves less than it takes", async (t) => {
+    const key = await devnet.customer(10n);
+    const launch = phone(t, key);
+    await launch(paying(3n));
+    await devnet.order("PUT", `${accountOf(0, key.publicKey)}/deposits/second`, { amount: "100" });
+    deepEqual((await launch(paying(3n))).bank, []);
+    const last = await launch(async (wallet) => {
+      await paying(3n)(wallet);
+      await new Promise((resolve) => setTimeout(resolve, 2000));
+    });
+    equal(last.bank.length, 1);
+    deepEqual((await launch(paying(30n))).bank, []);
+  });
+
+  test("that is new reads what its key has paid before it signs, and pays no bill twice", async () => {
+    const [key, ids] = [await devnet.customer(), [] as string[]];
+    const old = await devnet.wallet(key, { journal: inMemory() });
+    for (let bill = 0; bill < 70; bill++)
+      ids.push((await old.pay({ payee, amount: 1n, reference: `old-${bill}` })).id);
+    const path = `/v1/accounts/${old.account}`;
+    const books = () => call<{ paid: string }>(devnet.node("bank", 0).http, path, { token: devnet.token(0) });
+    await eventually("its bank has counted them", async () => (await books()).paid === "70");
+    const lines: string[] = [];
+    const wallet = await devnet.wallet(key, { journal: inMemory(lines) });
+    const paid = await paying(5n)(wallet);
+    deepEqual(
+      wallet.payments.map(({ id, state }) => [id, state]),
+      [...ids, paid.id].map((id) => [id, "confirmed"]),
+    );
+    ok(lines.length < 30, `it has saved ${lines.length} times`);
+    await wallet.close();
+    const relaunched = await devnet.wallet(key, { journal: inMemory(lines) });
+    equal((await relaunched.pay({ payee, amount: 1n, reference: "old-33" })).id, ids[33]);
+  });
+});
