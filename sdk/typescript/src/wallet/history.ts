@@ -91,7 +91,7 @@ async function readLine(
   // One timer serves all the archives, since checking the proofs of one keeps this thread from hearing the others.
   const patience = new Patience(signal, wallet.patienceMs);
   const onProgress = patience.renew;
-  const reader = { ...wallet, saved: () => patience.excusing(wallet.saved()) };
+  const reader = { ...wallet, saved: () => patience.excusing(wallet.saved) };
   // One page at a time, so that no proof is checked for two archives at once.
   let taking: Promise<unknown> = Promise.resolve();
   const take = async (from: bigint, { proofs, to }: Settled, signal: AbortSignal) => {
@@ -102,7 +102,7 @@ async function readLine(
         const { known } = reader.ledger;
         // Another archive has given the same page meanwhile.
         const isOvertaken = known > lastKnown && known >= BigInt(to);
-        if (isOvertaken || (await patience.excusing(steps.next())).done) return true;
+        if (isOvertaken || (await patience.excusing(() => steps.next())).done) return true;
         lastKnown = reader.ledger.known;
         if (lastKnown > known) onProgress();
         await until(reader.saved(), signal);

@@ -23,10 +23,10 @@ export class Patience extends Scope {
   };
 
   /** Stops the clock until `work` ends. */
-  async excusing<T>(work: Promise<T>): Promise<T> {
+  async excusing<T>(work: () => Promise<T>): Promise<T> {
     if (this.#excuses++ === 0) this.#leftMs -= performance.now() - this.#sinceMs;
     this.#setTimer();
-    return work.finally(() => {
+    return work().finally(() => {
       this.#excuses--;
       this.#setTimer();
     });
