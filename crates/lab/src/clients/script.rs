@@ -160,7 +160,8 @@ impl Script {
             let Funds { known, unknown } = &mut script.phones[phone];
             // The old allowance falls short by one unit, which gives the wallet the least reason to ask ahead.
             let lacking = if *unknown > 0 { row.amount } else { needs_allowance.into() };
-            (*known, *unknown) = (known.saturating_add(row.amount - lacking), unknown.saturating_add(lacking));
+            (*known, *unknown) =
+                (known.saturating_add(row.amount - lacking), unknown.saturating_add(lacking));
             let sale = Sale {
                 row: number,
                 at_us: row.at_us,
@@ -247,7 +248,9 @@ mod tests {
                 }
                 *known -= amount;
             }
-            assert!(script.phones.iter().zip(given).all(|(left, it)| 2 * left.known == it.known + it.unknown));
+            assert!(
+                script.phones.iter().zip(given).all(|(left, it)| 2 * left.known == it.known + it.unknown)
+            );
             assert!((9900..10_100).contains(&(rows.len() - before)));
             shops += script.shops.len();
         }
