@@ -3,7 +3,7 @@
 //!
 //! A real archive of a closed network, with TLS, follows the scripted validators of the `peak` benchmark. Meanwhile each kind of asker has
 //! a turn, at the pace that 150 banks, 12 delivery nodes and 60,000 tills have together. `RATE` is the payments a second, and `ASKERS`
-//! names the kinds, with commas between them.
+//! names the kinds, with commas between them. `PACE` multiplies their questions.
 
 #![allow(dead_code, reason = "the other benchmark uses the rest of the files that they share")]
 
@@ -108,6 +108,7 @@ async fn run() {
         if !wanted.is_empty() && !wanted.split(',').any(|it| it == kind) {
             continue;
         }
+        let per_second = per_second * setting("PACE", 1);
         let ((mut answers, mut questions), mut tasks) = (scene.link(0).await, JoinSet::new());
         questions.send(&ToArchive::End).await.unwrap();
         let FromArchive::End(end) = answers.next().await.unwrap() else { panic!("a wrong answer") };

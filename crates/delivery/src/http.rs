@@ -57,7 +57,10 @@ struct Node {
 
 struct Stream {
     reading: Reading,
-    metrics: Arc<Metrics>,
+    node: Node,
+    /// The place of the node that sends this till its proofs, if that is another.
+    lead: Option<usize>,
+    is_over: bool,
     pace: Pace,
     audience: Audience,
     /// When the last page was made, unless the next is due at once.
@@ -166,6 +169,9 @@ impl Node {
         // An unknown lead is no error, since the client's network file may list a node that this one's does not.
         let key = query.lead.and_then(|key| key.parse::<PublicKey>().ok());
         let lead = self.network.file().delivery.iter().position(|node| Some(node.link_key) == key);
+        if self.is_no_check_on(lead) {
+            return Err(Problem::unavailable("not_ready", "this node is as late as the lead; take the next"));
+        }
         Ok(self.stream(audience, cursor, Carries::Ids { lead }, Pace::Checking))
     }
 
@@ -178,9 +184,15 @@ impl Node {
             due_at: None,
             keep_alive: Box::pin(sleep(KEEP_ALIVE)),
             _open: (audience != Audience::Nodes).then(|| Counted::new(&self.metrics.streams)),
-            metrics: self.metrics,
+            lead: carries.lead(),
+            is_over: false,
+            node: self,
         };
         Page::stream(stream::unfold(stream, async |mut stream| Some((stream.next().await?, stream))))
+    }
+
+    fn is_no_check_on(&self, lead: Option<usize>) -> bool {
+        lead.is_some_and(|lead| self.peers.lock().are_both_late(lead))
     }
 
     fn fetch(self, audience: Audience, ids: &[u8]) -> Result<Page, Problem> {
@@ -198,8 +210,11 @@ impl Node {
 }
 
 impl Stream {
-    /// `None` ends the stream of a node that has stopped hearing, so that its client goes to another.
+    /// `None` ends the stream of a node that has stopped hearing, or is as late as the lead, so that its client goes to another.
     async fn next(&mut self) -> Option<Page> {
+        if self.is_over {
+            return None;
+        }
         let page = loop {
             let Some(level_at) = self.level_at else { break self.page() };
             if self.due_at.take_if(|due_at| *due_at <= Instant::now()).is_some() {
@@ -210,17 +225,26 @@ impl Stream {
             }
             tokio::select! {
                 biased;
-                () = self.reading.news(), if self.due_at.is_none() => self.due_at = Some(self.due_after(level_at)),
+                () = self.reading.news(), if self.due_at.is_none() => {
+                    if self.node.is_no_check_on(self.lead) {
+                        self.node.metrics.sent_on.inc();
+                        self.is_over = true;
+                        // That there is more tells the till not to pause before it connects elsewhere.
+                        let page = Page { more: true, ..self.page() };
+                        return Some(count(&self.node.metrics, page));
+                    }
+                    self.due_at = Some(self.due_after(level_at));
+                }
                 () = self.reading.hedge_due() => {
                     let page = self.reading.hedges();
                     if !page.is_empty() {
-                        self.metrics.receipts_hedged.inc_by(receipts(&page));
+                        self.node.metrics.receipts_hedged.inc_by(receipts(&page));
                         return Some(page);
                     }
                 }
                 () = async { sleep_until(self.due_at.unwrap_or(level_at)).await }, if self.due_at.is_some() => {}
                 () = &mut self.keep_alive, if self.due_at.is_none() => {
-                    self.metrics.monitor.readiness().ok()?;
+                    self.node.metrics.monitor.readiness().ok()?;
                     break self.page();
                 }
             }
@@ -228,7 +252,7 @@ impl Stream {
         let now = Instant::now();
         self.level_at = (!page.more).then_some(now);
         self.keep_alive.as_mut().reset(now + KEEP_ALIVE);
-        Some(if self.audience == Audience::Nodes { page } else { count(&self.metrics, page) })
+        Some(if self.audience == Audience::Nodes { page } else { count(&self.node.metrics, page) })
     }
 
     fn due_after(&self, level_at: Instant) -> Instant {
@@ -236,7 +260,7 @@ impl Stream {
             Pace::Prompt(pause) => level_at + pause,
             Pace::Checking => {
                 self.reading.left_since.map_or_else(Instant::now, Instant::from_std)
-                    + (IDS_WAIT_LAGS * self.metrics.serious_lag()).clamp(IDS_GATHERED, LONGEST_IDS_WAIT)
+                    + (IDS_WAIT_LAGS * self.node.metrics.serious_lag()).clamp(IDS_GATHERED, LONGEST_IDS_WAIT)
             }
         }
     }
@@ -245,9 +269,9 @@ impl Stream {
         let (now, is_checking) = (Instant::now().into_std(), self.pace == Pace::Checking);
         let (page, heard) = self.reading.page(now.checked_sub(IDS_LEAST_AGE).filter(|_| is_checking));
         if let (Some(heard), Audience::Account(_), false) = (heard, self.audience, page.parcels.is_empty())
-            && self.metrics.receipts_sent.get().is_multiple_of(TIMED_ONE_IN)
+            && self.node.metrics.receipts_sent.get().is_multiple_of(TIMED_ONE_IN)
         {
-            self.metrics.send.observe(now.duration_since(heard).as_secs_f64());
+            self.node.metrics.send.observe(now.duration_since(heard).as_secs_f64());
         }
         page
     }
@@ -268,7 +292,7 @@ fn count(metrics: &Metrics, page: Page) -> Page {
 mod tests {
     use futures_util::StreamExt;
     use tallyline_protocol::sample::Sample;
-    use tallyline_protocol::{Bundle, Parcel, wire};
+    use tallyline_protocol::{Bundle, PROMISED, Parcel, PaymentId, wire};
 
     use super::*;
 
@@ -299,5 +323,27 @@ mod tests {
         for age_ms in heard.into_iter().zip(named).map(|(heard, named)| (named - heard).as_millis()) {
             assert!((200..=400).contains(&age_ms), "{age_ms}");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_late_node_sends_on_the_tills_of_a_late_lead_and_keeps_the_others() {
+        let (sample, shelf) = (Sample::new(1, 6), Arc::new(Shelf::new(1 << 20)));
+        let (mut peers, began) = (Peers::new(1..3), Instant::now().into_std());
+        let parcels = Vec::from_iter((0..100).map(|it| PaymentId([it; 32])));
+        peers.handle_report(1, parcels.clone(), began);
+        peers.handle_own(parcels, began + PROMISED, Duration::ZERO);
+        let (network, metrics) = (sample.network.clone().into(), Metrics::new().into());
+        let node = Node { network, shelf: shelf.clone(), peers: Mutex::new(peers).into(), metrics };
+        let till = Audience::Account(sample.account(1));
+        let [kept, sent_on] = [1, 2].map(|lead| {
+            let answer = node.clone().stream(till, None, Carries::Ids { lead: Some(lead) }, Pace::Checking);
+            let pages = answer.into_body().into_data_stream().take(3);
+            pages.map(|frame| wire::decode::<Page>(&frame.unwrap()[4..]).unwrap().more).collect::<Vec<_>>()
+        });
+        let bundle = Bundle::new(&sample.network, vec![sample.payment(0, 1, 0, 1)]);
+        let parcel = Parcel::new(&sample.batch(&bundle), bundle.payments());
+        shelf.add(parcel.clone(), &parcel.verify(&sample.network).unwrap(), began);
+        node.metrics.monitor.set_ready();
+        assert_eq!(tokio::join!(kept, sent_on), (vec![false; 3], vec![false, true]));
     }
 }

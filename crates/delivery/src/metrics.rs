@@ -30,6 +30,7 @@ pub(crate) struct Metrics {
     pub streams_opened: Counter,
     pub fetches: Counter,
     pub exoduses: Counter,
+    pub sent_on: Counter,
     pub hear: Histogram,
     check: Histogram,
     usual_check: Mutex<Duration>,
@@ -74,6 +75,10 @@ impl Metrics {
             exoduses: monitor.counter(
                 "delivery_exoduses",
                 "Times that a crowd of another node's tills fetched here at once",
+            ),
+            sent_on: monitor.counter(
+                "delivery_sent_on",
+                "Streams that were ended because this node was as late as the till's other one",
             ),
             hear: monitor
                 .histogram("delivery_hear_seconds", "From a bundle's timestamp until its receipts are held"),

@@ -62,10 +62,14 @@ struct Options {
     #[arg(long, default_value_t = 0)]
     hidden: u64,
     /// What happens to the first node a third of the way through. A stall is a pause of half a second. A node that stutters
-    /// is frozen for two fifths of the time from then on, for up to 120 ms at once, as on a crowded host. One that hides sends its
+    /// is frozen for two fifths of the time from then on, for up to 120 ms at once, as on a crowded host. One that starves runs
+    /// for 5 ms in each 50. One that hides sends its
     /// clients nothing from the start, and seems well to the other nodes
-    #[arg(long, value_parser = ["kill", "pause", "stall", "stutter", "hide"])]
+    #[arg(long, value_parser = ["kill", "pause", "stall", "stutter", "starve", "hide"])]
     fault: Option<String>,
+    /// So many nodes stutter or starve together
+    #[arg(long, default_value_t = 1)]
+    slow_nodes: usize,
     /// The nodes serve HTTPS
     #[arg(long)]
     tls: bool,
@@ -191,14 +195,15 @@ async fn run(options: &Options) {
         tokio::time::sleep(Duration::from_millis(500)).await;
         processes.resume(Role::Delivery.node(0)).unwrap();
     }
-    while options.fault.as_deref() == Some("stutter") {
-        tokio::time::sleep(Duration::from_millis(random::within(0..120))).await;
-        processes.resume(Role::Delivery.node(0)).unwrap();
-        tokio::time::sleep(Duration::from_millis(random::within(0..180))).await;
-        if paying.is_finished() {
-            break;
-        }
-        processes.pause(Role::Delivery.node(0)).unwrap();
+    while matches!(options.fault.as_deref(), Some("stutter" | "starve")) && !paying.is_finished() {
+        let starves = options.fault.as_deref() == Some("starve");
+        let [frozen, running] =
+            if starves { [45, 5] } else { [120, 180].map(|most| random::within(0..most)) };
+        let slow = || (0..options.slow_nodes).map(|node| Role::Delivery.node(node));
+        slow().for_each(|node| processes.pause(node).unwrap());
+        tokio::time::sleep(Duration::from_millis(frozen)).await;
+        slow().for_each(|node| processes.resume(node).unwrap());
+        tokio::time::sleep(Duration::from_millis(running)).await;
     }
     let (to_tills, to_banks) = paying.await.unwrap();
     let used = Vec::from_iter(
@@ -238,10 +243,11 @@ async fn run(options: &Options) {
         .zip(used)
         .map(|((name, pids, _), cores)| format!("{name} {cores:.2} ({} MiB)", peak_mib(pids)));
     println!("cores: {all:.1} in all, {}", Vec::from_iter(cores).join(", "));
-    if let Some(last) = nodes.last() {
-        let metrics = Probe::new().metrics(&last.http).await.unwrap_or_default();
+    for node in nodes.first().into_iter().chain(nodes.last()) {
+        let metrics = Probe::new().metrics(&node.http).await.unwrap_or_default();
         println!(
-            "last node: {}",
+            "{}: {}",
+            node.id,
             Vec::from_iter(metrics.lines().filter_map(|it| {
                 it.strip_prefix("tallyline_delivery_").filter(|it| !it.contains("_bucket"))
             }))

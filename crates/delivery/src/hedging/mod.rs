@@ -4,6 +4,9 @@
 //! has sent out. When a lead has not done so a few milliseconds after this node, this node sends that parcel's receipts on those
 //! tills' open streams. So a lead that stalls or dies costs its tills no timeout, no request and no new connection.
 //!
+//! That does not help a till whose two nodes are both slow. So a node that sees the others far ahead of both itself and a till's lead
+//! ends that till's stream, and the till takes the next node as its second. No other till moves, and none does if all nodes are slow.
+//!
 //! Nothing rests on a node's word. If one says that it has sent what it hides, its tills find that out from the ids. Each then
 //! fetches here and changes nodes, which takes three connections. Thousands cannot do that within their second. So the first crowd
 //! begins an *exodus*: this node hedges for all that lead's tills, and then for ever fewer, which leave it in turn.
@@ -77,7 +80,7 @@ pub(crate) async fn run(
             while let (page, Some(heard)) = own.page(None)
                 && !page.ids.is_empty()
             {
-                peers.lock().handle_own(page.ids, heard);
+                peers.lock().handle_own(page.ids, heard, metrics.serious_lag());
             }
             let hedges = peers.lock().poll_hedges(patience, Instant::now());
             hedges.iter().for_each(|(parcel, owed)| shelf.hedge(parcel, owed));

@@ -35,11 +35,13 @@ pub(crate) struct Peers {
 
 #[derive(Default)]
 struct Peer {
-    /// A parcel is known by its first payment.
-    parcels: RecentIds<REMEMBERED>,
+    /// When it reported each parcel, which is known by its first payment.
+    parcels: RecentIds<REMEMBERED, Instant>,
     reported_at: Option<Instant>,
     /// The share of the last few dozen parcels with which it was late.
     late_share: f64,
+    /// How long before this node it had sent those out, on average. One that it had not counts as no time.
+    ahead: Duration,
     /// When its tills last fetched here, and when this node had heard what each one lacked.
     fetches: VecDeque<(Instant, Instant)>,
 }
@@ -69,14 +71,20 @@ impl Peers {
         self.peers.keys().copied()
     }
 
-    /// This node has shelved these parcels.
-    pub fn handle_own(&mut self, parcels: Vec<PaymentId>, heard: Instant) {
+    /// This node has shelved these parcels, and its streams wait so long for a core.
+    pub fn handle_own(&mut self, parcels: Vec<PaymentId>, heard: Instant, lag: Duration) {
+        for peer in self.peers.values_mut() {
+            for parcel in &parcels {
+                let ahead = peer.parcels.get(parcel).map(|&at| (heard + lag).saturating_duration_since(at));
+                peer.ahead = peer.ahead.mul_f64(1.0 - WEIGHT) + ahead.unwrap_or_default().mul_f64(WEIGHT);
+            }
+        }
         self.own.extend(parcels.into_iter().map(|parcel| Own { parcel, heard, hedged_for: Vec::new() }));
     }
 
     pub fn handle_report(&mut self, place: usize, parcels: Vec<PaymentId>, now: Instant) {
         let peer = self.peers.get_mut(&place).expect("only the other nodes are followed");
-        parcels.into_iter().for_each(|parcel| _ = peer.parcels.insert(parcel));
+        parcels.into_iter().for_each(|parcel| _ = peer.parcels.note(parcel, now));
         peer.reported_at = Some(now);
     }
 
@@ -94,6 +102,14 @@ impl Peers {
             self.exodus = Some(Exodus { lead, began: now, backlog });
         }
         self.exodus.is_some()
+    }
+
+    /// Whether half of the other nodes are far ahead of both this one and that `lead`. Its tills then need another second node.
+    pub fn are_both_late(&self, lead: usize) -> bool {
+        self.peers.get(&lead).is_some_and(|lead| {
+            2 * self.peers.values().filter(|other| other.ahead > lead.ahead + GRACE).count()
+                >= self.peers.len()
+        })
     }
 
     /// Whether only a new parcel can give [`Self::poll_hedges`] something to do.

@@ -27,7 +27,7 @@ impl Scene {
 
     /// These nodes report the parcel a millisecond later.
     fn hear(&mut self, ms: u64, prompt: impl IntoIterator<Item = usize>) {
-        self.peers.handle_own(vec![parcel(ms)], self.at(ms));
+        self.peers.handle_own(vec![parcel(ms)], self.at(ms), Duration::ZERO);
         prompt.into_iter().for_each(|it| self.peers.handle_report(it, vec![parcel(ms)], self.at(ms + 1)));
     }
 
@@ -91,4 +91,33 @@ fn an_exodus_hedges_the_backlog_and_then_lets_a_tenth_of_the_tills_go_each_secon
     assert!(hedges.last().unwrap().1.share < 0.01);
     assert!(scene.hedges(30_000).is_empty() && scene.peers.is_idle());
     assert!((0..CROWD).any(|_| scene.fetch(2, 30_000)));
+}
+
+#[test]
+fn a_till_is_sent_on_only_if_half_of_the_others_are_far_ahead_of_both_its_nodes() {
+    // How many milliseconds before this node each of the others has every parcel, and whose tills must move.
+    let cases: [(&[u64], &[usize]); 7] = [
+        (&[900, 900, 0, 500], &[3, 4]),
+        (&[900, 0], &[2]),
+        (&[900, 900, 900, 900], &[]),
+        (&[0, 0, 0, 0], &[]),
+        (&[100, 100, 0, 0], &[]),
+        (&[900, 0, 0, 0], &[]),
+        (&[900], &[]),
+    ];
+    for (ahead, moved) in cases {
+        let mut scene = Scene::new(ahead.len());
+        let leads =
+            |scene: &Scene| Vec::from_iter((0..=ahead.len()).filter(|&it| scene.peers.are_both_late(it)));
+        for ms in 1000..1100 {
+            (1..)
+                .zip(ahead)
+                .for_each(|(it, by)| scene.peers.handle_report(it, vec![parcel(ms)], scene.at(ms - by)));
+            scene.hear(ms, []);
+            assert!(ms > 1003 || leads(&scene).is_empty(), "a few late parcels move nobody");
+        }
+        assert_eq!(leads(&scene), moved, "{ahead:?}");
+        (1100..1200).for_each(|ms| scene.hear(ms, 1..=ahead.len()));
+        assert!(leads(&scene).is_empty(), "it has caught up");
+    }
 }

@@ -36,8 +36,10 @@ pub(crate) struct Shelf {
     /// Tells this process's cursors from those of an earlier one.
     run: u64,
     max_bytes: usize,
-    /// Locked before any table, and for the whole of a change.
+    /// Locked before any table, and for the whole of an addition.
     order: Mutex<Order>,
+    /// Held while dropped parcels are taken out of the tables, which must be in order. Nothing that adds or reads waits for that.
+    sweeping: Mutex<()>,
     /// Every payment below this number is in the tables. Streams read no further, so they see a parcel whole or not at all.
     end: AtomicU64,
     /// The number after the last [gap](Self::leave_gap).
@@ -52,6 +54,8 @@ struct Order {
     bytes: usize,
     /// When the newest parcel that has been dropped was heard.
     dropped: Option<Instant>,
+    /// The parcels that have been dropped, and are still in the tables.
+    unswept: Vec<Arc<Held>>,
 }
 
 /// The payments of a parcel that were new.
@@ -148,11 +152,12 @@ pub(crate) struct Reading {
 
 impl Shelf {
     pub fn new(max_bytes: usize) -> Self {
-        let (order, end, gap_to) = Default::default();
+        let (order, sweeping, end, gap_to) = Default::default();
         Self {
             run: tallyline_protocol::random::value(),
             max_bytes,
             order,
+            sweeping,
             end,
             gap_to,
             by_id: Sharded::new(),
@@ -197,6 +202,7 @@ impl Shelf {
         self.drop_oldest(&mut order, now);
         drop(order);
         woken.iter().for_each(|bells| bells.news.notify_one());
+        self.sweep();
         count
     }
 
@@ -213,8 +219,9 @@ impl Shelf {
         let Some(Item(held, _)) = self.by_id.lock(id).get(id).cloned() else {
             return;
         };
-        let is_owed =
-            |it: &Listener| owed.iter().any(|owed| it.lead() == Some(owed.lead) && it.draw < owed.share);
+        let is_owed = |it: &Listener| {
+            owed.iter().any(|owed| it.carries.lead() == Some(owed.lead) && it.draw < owed.share)
+        };
         let end = held.end();
         for till in held.keys.iter().filter_map(|(_, [till, ..])| till.as_ref()) {
             let mut lists = self.lists.lock(till);
@@ -228,6 +235,7 @@ impl Shelf {
 
     pub fn forget_old(&self, now: Instant) {
         self.drop_oldest(&mut self.order.lock(), now);
+        self.sweep();
     }
 
     pub fn holds(&self, id: &PaymentId) -> bool {
@@ -289,7 +297,8 @@ impl Shelf {
     /// What it means that this audience fetches this payment, if the payment is held and a stream of the audience names a lead.
     pub fn missed(&self, audience: Audience, id: &PaymentId) -> Option<Missed> {
         let heard = self.by_id.lock(id).get(id)?.0.heard;
-        let lead = self.lists.lock(&audience).get(&audience)?.streams.iter().find_map(Listener::lead)?;
+        let lead =
+            self.lists.lock(&audience).get(&audience)?.streams.iter().find_map(|it| it.carries.lead())?;
         Some(Missed { lead, heard })
     }
 
@@ -319,11 +328,19 @@ impl Shelf {
     }
 
     fn drop_oldest(&self, order: &mut Order, now: Instant) {
-        let Order { parcels, bytes, dropped } = order;
+        let Order { parcels, bytes, dropped, unswept } = order;
         while let Some(held) =
             parcels.pop_front_if(|held| *bytes > self.max_bytes || held.heard + MAX_AGE < now)
         {
             (*bytes, *dropped) = (*bytes - held.bytes(), Some(held.heard));
+            unswept.push(held);
+        }
+    }
+
+    fn sweep(&self) {
+        let Some(_turn) = self.sweeping.try_lock() else { return };
+        let unswept = std::mem::take(&mut self.order.lock().unswept);
+        for held in unswept {
             for (index, (id, _)) in held.keys.iter().enumerate() {
                 let number = held.first + index as u64;
                 self.by_id.lock(id).remove(id);
@@ -453,9 +470,9 @@ impl Drop for Reading {
     }
 }
 
-impl Listener {
-    fn lead(&self) -> Option<usize> {
-        if let Carries::Ids { lead } = self.carries { lead } else { None }
+impl Carries {
+    pub fn lead(self) -> Option<usize> {
+        if let Self::Ids { lead } = self { lead } else { None }
     }
 }
 
