@@ -49,6 +49,18 @@ test("a journal with any byte changed, or its end zeroed, is refused and left as
   deepEqual(await visit(path), ENTRIES);
 });
 
+test("the entries that come during one write share the next, and each is recalled", async (t) => {
+  const path = newPath(t);
+  const journal = await FileJournal.open(path);
+  const [writer, writes] = [new JournalWriter<object>(journal), t.mock.method(journal, "appendAll")];
+  await writer.read();
+  const entries = Array.from({ length: 100 }, (_, sale) => ({ sale }));
+  await Promise.all(entries.map((entry) => writer.write(entry)));
+  deepEqual([writes.mock.callCount(), await writer.recall(57)], [1, entries[57]]);
+  await writer.close();
+  deepEqual(await visit(path), entries);
+});
+
 test("no line is acknowledged into a file that was removed or renamed over", async (t) => {
   const renameOver = (path: string) => {
     writeFileSync(`${path}.copy`, readFileSync(path));

@@ -44,8 +44,10 @@ struct Group {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct Source {
     state: State,
-    /// When the last stream was opened that has reached its end or failed.
+    /// When the last stream was opened that has reached its end.
     read_at: Option<Instant>,
+    /// Whether some stream has reached its end or failed.
+    was_tried: bool,
     /// How many of its streams have failed since one was level. It is counted only as far as it matters.
     failures: usize,
     /// Whether it has been level, with no break in the watch's hearing since.
@@ -134,10 +136,11 @@ impl Roles {
     }
 
     pub fn is_caught_up(&self) -> bool {
-        self.reachable() > 0 && self.seats().all(|seat| self.source(seat).read_at.is_some())
+        self.reachable() > 0 && self.seats().all(|seat| self.source(seat).was_tried)
     }
 
-    /// Whether there is no use in waiting for this archive to list what was heard at that time.
+    /// Whether there is no use in waiting for this archive to list what was heard at that time. One that is down is waited for,
+    /// or else all the tills would ask it about each payment of its outage as soon as it was back.
     pub fn has_read_since(&self, archive: usize, time: Instant) -> bool {
         self.holds(archive) || self.archives.sources[archive].read_at.max(self.hurried_at) >= Some(time)
     }
@@ -153,21 +156,22 @@ impl Roles {
             State::Closed | State::Open => source.failures,
         };
         source.state = state;
-        if matches!(state, State::Level | State::Down) {
-            source.read_at = Some(opened_at);
+        source.was_tried |= matches!(state, State::Level | State::Down);
+        if state == State::Level {
+            (source.read_at, source.is_read) = (Some(opened_at), true);
         }
-        source.is_read |= state == State::Level;
         if self.is_deaf() {
             self.archives.sources.iter_mut().for_each(|it| it.is_read = false);
         } else if was_deaf && matches!(seat, Seat::Node(_)) {
-            self.handle_gap();
+            self.summons += 1;
         }
     }
 
-    /// The delivery nodes may have left something out, which only the archives have.
-    pub fn handle_gap(&mut self) {
+    /// This source has left something out. Unless the other lane has gone on, only the archives have it.
+    pub fn handle_gap(&mut self, seat: Seat) {
+        let is_covered = matches!(seat, Seat::Node(lane) if self.can_spare(lane));
         self.summons += 1;
-        self.archives.sources.iter_mut().for_each(|it| it.is_read &= it.state == State::Level);
+        self.archives.sources.iter_mut().for_each(|it| it.is_read &= is_covered || it.state == State::Level);
     }
 
     /// This source has proved a payment that the lead had not brought in time.
@@ -221,6 +225,16 @@ mod tests {
     use super::*;
 
     #[test]
+    fn an_archive_that_is_down_is_asked_about_no_payment_until_it_has_been_read() {
+        let (mut roles, now) = (Roles::new(2, 3, 0), Instant::now());
+        let is_asked = [State::Down, State::Open, State::Level].map(|state| {
+            roles.handle_state(Seat::Archive(0), state, now);
+            roles.has_read_since(0, now)
+        });
+        assert_eq!(is_asked, [false, false, true]);
+    }
+
+    #[test]
     fn the_first_archive_that_answers_checks_the_last_node() {
         let (mut roles, now) = (Roles::new(2, 3, 2), Instant::now());
         (0..2).for_each(|_| roles.handle_state(Seat::Node(1), State::Down, now));
@@ -252,13 +266,15 @@ mod tests {
             assert_eq!(each, [false, true]);
         };
         read(&mut roles);
-        roles.handle_gap();
+        roles.handle_gap(Seat::Node(0));
         read(&mut roles);
+        roles.handle_state(Seat::Node(1), State::Level, now);
+        roles.handle_gap(Seat::Node(0));
         roles.handle_state(Seat::Node(0), State::Down, now);
         assert!(roles.is_abreast());
         roles.handle_state(Seat::Node(1), State::Down, now);
         roles.handle_state(Seat::Node(1), State::Level, now);
-        assert_eq!(roles.summons, 2);
+        assert_eq!(roles.summons, 3);
         read(&mut roles);
     }
 }

@@ -154,7 +154,7 @@ impl<'a> Stream<'a> {
             self.set_state(State::Open);
         }
         if gap {
-            self.shared.change(Roles::handle_gap);
+            self.shared.change(|roles| roles.handle_gap(self.seat));
         }
         Ok(Waiting { due, ids, cursor, more })
     }

@@ -119,22 +119,29 @@ export class FileJournal implements Journal {
     return this.#text(start, end - start - 1);
   }
 
-  async append(line: string): Promise<void> {
+  append(line: string): Promise<void> {
+    return this.appendAll([line]);
+  }
+
+  async appendAll(lines: readonly string[]): Promise<void> {
     // No lock reaches a process that is in another container and has another name for the file.
     const inUse = `something else has written to ${this.path}, or removed its lock: close it, and open it again`;
     const [{ size }, isHeld] = await Promise.all([this.file.stat(), this.unlock.holds()]);
     ensure(size === this.#length && isHeld, "in_use", inUse);
-    await this.file.appendFile(`${line}\n`);
-    ensure(await this.#keepIfFirst(`${line}\n`), "in_use", inUse);
+    const text = `${lines.join("\n")}\n`;
+    await this.file.appendFile(text);
+    ensure(await this.#keepIfFirst(text), "in_use", inUse);
     await this.file.datasync();
     await this.#ensureInPlace();
-    // Whoever takes the lock from now on reads this line.
+    // Whoever takes the lock from now on reads these lines.
     ensure(await this.unlock.holds(), "in_use", inUse);
     const before = note(this.path, this.#length);
-    this.#length += Buffer.byteLength(line) + 1;
-    this.#edges.push(this.#length);
+    for (const line of lines) {
+      this.#length += Buffer.byteLength(line) + 1;
+      this.#edges.push(this.#length);
+    }
     const after = note(this.path, this.#length);
-    // Only a durable note tells damage to this line from a torn write. A failure to move it is ignored, since the line itself is saved.
+    // Only a durable note tells damage to these lines from a torn write. A failure to move it is ignored, since they are saved.
     await rename(before, after)
       .catch(() => writeFile(after, ""))
       .then(() => syncFolder(notes(this.path)))

@@ -25,6 +25,8 @@ export interface Journal {
   line?(index: number): Promise<string>;
   /** Resolves only once the line would survive a power cut. Calls never overlap. */
   append(line: string): Promise<void>;
+  /** As `append`, for the lines that came during the last write. A crash must keep only a prefix of them. A busy till needs this. */
+  appendAll?(lines: readonly string[]): Promise<void>;
   close(): Promise<void>;
 }
 
@@ -50,6 +52,8 @@ export function damaged(what: string): TallylineError {
  */
 export class JournalWriter<Entry> {
   #last: Promise<void> = Promise.resolve();
+  /** The lines of the next write, while more may join them. */
+  #joinable: string[] | undefined;
   #checksum = "";
   #lines = 0;
   /** Whether a line has named this format. Those before it are of format 1. */
@@ -127,14 +131,24 @@ export class JournalWriter<Entry> {
     this.#lines += 1;
     const json = JSON.stringify(entry);
     const line = this.#chain(json) + json;
-    this.#last = this.#last
-      .then(() => this.journal.append(line))
-      .catch((error: unknown) => {
-        throw error instanceof TallylineError ? error : new NotSaved(error);
-      });
+    if (this.#joinable) this.#joinable.push(line);
+    else this.#queueWrite(line);
     this.#unfiled += line.length;
     this.#fileAfter(MAX_UNFILED);
     return this.#last;
+  }
+
+  #queueWrite(first: string): void {
+    const [{ journal }, lines] = [this, [first]];
+    this.#joinable = journal.appendAll && lines;
+    this.#last = this.#last
+      .finally(() => {
+        this.#joinable = undefined;
+      })
+      .then(() => (lines.length > 1 ? journal.appendAll?.(lines) : journal.append(first)))
+      .catch((error: unknown) => {
+        throw error instanceof TallylineError ? error : new NotSaved(error);
+      });
   }
 
   /** Lets the caller forget the entry that was last visited or written. It returns the line at which to `recall` it. */

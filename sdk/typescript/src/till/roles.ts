@@ -100,13 +100,14 @@ export class Roles {
     source.state = state;
     if (state === "level") source.wasRead = source.isRead = true;
     if (this.#isDeaf) for (const archive of this.archives) archive.isRead = false;
-    else if (wasDeaf && !source.isArchive) this.handleGap();
+    else if (wasDeaf && !source.isArchive) this.summons++;
   }
 
-  /** The delivery nodes may have left something out, which only the archives have. */
-  handleGap(): void {
+  /** This source has left something out. Unless the other lane has gone on, only the archives have it. */
+  handleGap(source: Source): void {
     this.summons++;
-    for (const archive of this.archives) archive.isRead &&= archive.state === "level";
+    for (const archive of this.archives)
+      archive.isRead &&= this.canSpare(source) || archive.state === "level";
   }
 
   /** This source has proved a payment that the lead had not brought in time. */

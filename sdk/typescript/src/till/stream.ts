@@ -14,6 +14,8 @@ import { GRACE_MS, type Roles, type Source } from "./roles.js";
 
 /** A stream is read no further while so many of its pages wait. */
 const MAX_WAITING_PAGES = 256;
+/** The platform checks signatures on other threads, which so many parcels keep busy. */
+const VERIFIED_AT_ONCE = 16;
 /** A stream that names a former lead is opened again within this time, since all that lead's tills have just moved. */
 const RENEWED_WITHIN_MS = 10_000;
 
@@ -88,7 +90,7 @@ export class Stream {
     )) {
       const [page, dueAt] = [decode(Page, frame), performance.now() + watch.roles.graceMs(source)];
       if (source.state !== "level") watch.roles.handleState(source, "open");
-      if (page.gap) watch.roles.handleGap();
+      if (page.gap) watch.roles.handleGap(source);
       watch.handleChange();
       const ids = [...page.ids, ...(await this.#take(page.parcels))];
       const passed = Promise.resolve(waiting.at(-1)).then(async () => {
@@ -151,14 +153,17 @@ export class Stream {
   async #take(parcels: Parcel[]): Promise<Hex[]> {
     const { network, account, has, take } = this.watch.listener;
     const [ids, saves, treasury] = [[] as Hex[], [] as Promise<unknown>[], treasuryOf(account)];
-    for (const parcel of parcels) {
+    const verify = async (parcel: Parcel): Promise<Paid[]> => {
       const payments = openParcel(network, parcel).filter(({ id, payment: { terms } }) => {
         ensure(terms.payee === account, "wrong_payment", `${id} is not a payment to this account`);
         return terms.payer !== account && terms.payer !== treasury;
       });
       ids.push(...payments.map(({ id }) => id));
       const news = payments.filter(({ id }) => !has(id));
-      for (const paid of news.length > 0 ? await quickly(() => verifyParcel(network, parcel, news)) : []) {
+      return news.length > 0 ? quickly(() => verifyParcel(network, parcel, news)) : [];
+    };
+    for (let at = 0; at < parcels.length; at += VERIFIED_AT_ONCE) {
+      for (const paid of (await Promise.all(parcels.slice(at, at + VERIFIED_AT_ONCE).map(verify))).flat()) {
         if (has(paid.id)) continue;
         this.watch.handleHeard(paid.id);
         saves.push(take(paid));

@@ -36,7 +36,7 @@ export interface StreamOptions extends Listener {
 interface Listing {
   /** When each was heard, or `listed`. */
   payments: Map<Hex, number | "listed">;
-  /** When the last stream was opened that has ended. */
+  /** When the last stream was opened that has been read to its end. */
   readAt: number;
 }
 
@@ -157,7 +157,8 @@ export class Streams implements Watch {
       const [{ summons }, began, listing] = [this.roles, performance.now(), this.#listings.get(archive.url)];
       const ending = await this.#follow(archive, signal);
       if (ending === "newRole") continue;
-      if (listing) listing.readAt = Math.max(listing.readAt, began);
+      // An archive that is down is waited for, or else all the tills would ask it about each payment of its outage as soon as it was back.
+      if (listing && ending === "read") listing.readAt = Math.max(listing.readAt, began);
       this.handleChange();
       if (ending === "read" || ending === "broken") failures = 0;
       if (ending !== "read") await pause(backoffMs(failures++), signal);

@@ -91,8 +91,8 @@ type Saved = { id: Hex; mark: string; line: number; payer?: string };
 const PAY_BACKS = "pay-backs";
 /** Names what the index's rows hold. An index that has other rows is made again. */
 const ROWS = "orders by every secret, with what was saved as paid, and strays of both formats by label";
-/** How many verified receipts are kept in memory, since each is needed a few times soon after it comes. */
-const MAX_VERIFIED = 64;
+/** How many verified receipts are kept in memory, since each is needed a few times soon after it comes. A page brings as many. */
+const MAX_VERIFIED = 1024;
 /** While more takings than this wait for the caller, one question to the archives answers for all. */
 const BACKLOG = 8;
 /** A timer does not notice that the clock has been set, or that the machine has slept. */
@@ -308,8 +308,12 @@ export class Till {
         const saved = this.#takings.at(number);
         const paid = await this.#paid(saved);
         const scope = new Scope(this.#scope.signal);
-        const judged = await until(this.#describe(paid, scope.signal), signal).finally(scope.end);
-        await this.#writer.saved();
+        const isOfBacklog = this.#takings.length - number > BACKLOG;
+        const judged = await until(this.#describe(paid, isOfBacklog, scope.signal), signal).finally(
+          scope.end,
+        );
+        // The receipt is durable, and the archives can show the rest again. So a backlog need not wait for a write at each taking.
+        if (!isOfBacklog) await this.#writer.saved();
         if (number === this.#next) return { ...paid, ...judged, number: this.#next++, mark: saved.mark };
       } else {
         await this.#writer.saved();
@@ -441,8 +445,11 @@ export class Till {
     }
   }
 
-  async #describe(paid: Paid, signal: AbortSignal): Promise<Pick<Taking, "disposition" | "returned">> {
-    const isOfBacklog = this.#takings.length - this.#next > BACKLOG;
+  async #describe(
+    paid: Paid,
+    isOfBacklog: boolean,
+    signal: AbortSignal,
+  ): Promise<Pick<Taking, "disposition" | "returned">> {
     const { disposition, returned } = await this.#judge.taking(paid, isOfBacklog, signal).catch((error) => {
       this.#ensureOpen();
       throw error;
@@ -568,7 +575,7 @@ export class Till {
 
   #remember(paid: Paid): Paid {
     this.#verified.set(paid.id, paid);
-    for (const oldest of [...this.#verified.keys()].slice(0, -MAX_VERIFIED)) this.#verified.delete(oldest);
+    if (this.#verified.size > MAX_VERIFIED) this.#verified.delete(this.#verified.keys().next().value as Hex);
     return paid;
   }
 
