@@ -1,6 +1,6 @@
 //! The server's side: accepts sockets, runs their handshakes, and gives a slot to whoever finishes one.
 //!
-//! Handshakes have a thread of their own, so a flood of them takes that thread and nothing from the links that are
+//! Handshakes have threads of their own, so a flood of them takes those threads and nothing from the links that are
 //! open. A client that connects and says nothing costs only a place among the pending handshakes, and when those are
 //! full the network with the most gives way. A slot is given only once the client's key is known, and each listed key
 //! has slots of its own, so no number of strangers can keep it out.
@@ -38,6 +38,8 @@ const OPEN_WINDOW_BYTES: usize = 512 << 10;
 const STRANGER_IDLE: Duration = HEARTBEAT.saturating_mul(3);
 const MAX_GREETING_BYTES: usize = 4 << 10;
 const MAX_PENDING_HANDSHAKES: usize = 1024;
+/// Where every payer makes a new link, handshakes may take one core in so many.
+const CORES_A_HANDSHAKE_THREAD: usize = 4;
 
 /// Shared with the accepting thread, so that dropping the listener frees the port at once.
 type Socket = Arc<Mutex<Option<TcpListener>>>;
@@ -77,10 +79,16 @@ struct Acceptor {
 impl Listener {
     /// Listens on `address` as `identity`, for anyone. Its links refuse frames over `max_frame` bytes.
     pub async fn bind(address: SocketAddr, identity: &SecretKey, max_frame: usize) -> Result<Self> {
-        Self::bind_reserving(Vec::new(), address, identity, max_frame).await
+        Self::bind_for(
+            AccessList { listed: Vec::new(), strangers: MAX_STRANGERS },
+            address,
+            identity,
+            max_frame,
+        )
+        .await
     }
 
-    /// [`Self::bind`], but the `listed` keys always get a link.
+    /// [`Self::bind`] for a server of wallets, which has more threads for handshakes. The `listed` keys always get a link.
     pub async fn bind_reserving(
         listed: Vec<PublicKey>,
         address: SocketAddr,
@@ -88,7 +96,8 @@ impl Listener {
         max_frame: usize,
     ) -> Result<Self> {
         let anyone = AccessList { listed, strangers: MAX_STRANGERS };
-        Self::open(anyone, OPEN_WINDOW_BYTES, address, identity, max_frame).await
+        let threads = std::thread::available_parallelism()?.get() / CORES_A_HANDSHAKE_THREAD;
+        Self::open(anyone, OPEN_WINDOW_BYTES, threads, address, identity, max_frame).await
     }
 
     /// [`Self::bind`], for those that `access_list` lets in.
@@ -100,12 +109,13 @@ impl Listener {
     ) -> Result<Self> {
         let window_bytes =
             if access_list.listed.is_empty() { OPEN_WINDOW_BYTES } else { STRANGER_WINDOW_BYTES };
-        Self::open(access_list, window_bytes, address, identity, max_frame).await
+        Self::open(access_list, window_bytes, 1, address, identity, max_frame).await
     }
 
     async fn open(
         access_list: AccessList,
         window_bytes: usize,
+        threads: usize,
         address: SocketAddr,
         identity: &SecretKey,
         max_frame: usize,
@@ -125,7 +135,7 @@ impl Listener {
         let socket = tcp::listen(address)?.into_std()?;
         let address = socket.local_addr()?;
         let (stop, stopped) = oneshot::channel();
-        let thread = start_thread(stopped).await?;
+        let thread = start_threads(threads, stopped).await?;
         let socket = {
             let _there = thread.enter();
             Arc::new(Mutex::new(Some(TcpListener::from_std(socket)?)))
@@ -166,12 +176,14 @@ impl Drop for Listener {
     }
 }
 
-async fn start_thread(stopped: oneshot::Receiver<()>) -> io::Result<Handle> {
+async fn start_threads(count: usize, stopped: oneshot::Receiver<()>) -> io::Result<Handle> {
     let (report, started) = oneshot::channel();
-    let run = move || match Builder::new_current_thread().enable_all().build() {
-        Ok(runtime) => drop((report.send(Ok(runtime.handle().clone())), runtime.block_on(stopped))),
-        Err(error) => drop(report.send(Err(error))),
-    };
+    let mut runtime = if count > 1 { Builder::new_multi_thread() } else { Builder::new_current_thread() };
+    let run =
+        move || match runtime.worker_threads(count.max(1)).thread_name("handshakes").enable_all().build() {
+            Ok(runtime) => drop((report.send(Ok(runtime.handle().clone())), runtime.block_on(stopped))),
+            Err(error) => drop(report.send(Err(error))),
+        };
     std::thread::Builder::new().name("handshakes".into()).spawn(run)?;
     started.await.map_err(io::Error::other)?
 }
@@ -205,6 +217,10 @@ impl Acceptor {
     async fn admit(&self, socket: TcpStream, address: SocketAddr) -> Result<()> {
         let handshake = async {
             let started = LazyConfigAcceptor::new(Default::default(), prepare(socket)?).await?;
+            // In a crowd, clients give up while they wait for their turn. Their handshakes would keep the queue long.
+            if tcp::has_hung_up(started.io.get_ref()) {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
             let offered = started.client_hello().alpn().and_then(|mut names| names.find_map(version::parse));
             io::Result::Ok((
                 offered.unwrap_or(version::WITHOUT_ALPN),

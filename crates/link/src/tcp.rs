@@ -1,6 +1,7 @@
 //! The socket options that every Tallyline connection uses, HTTP included.
 
 use std::io;
+use std::mem::MaybeUninit;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::fd::AsFd;
 use std::time::Duration;
@@ -57,4 +58,9 @@ pub fn tune(stream: &impl AsFd, patience: Duration) -> io::Result<()> {
     socket.set_tcp_nodelay(true)?;
     let probe = (patience / 4).max(Duration::from_secs(1));
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(probe * 2).with_interval(probe).with_retries(3))
+}
+
+/// Whether all that the peer has sent has been read, and it will send no more. The socket must not block.
+pub(crate) fn has_hung_up(stream: &impl AsFd) -> bool {
+    SockRef::from(stream).peek(&mut [MaybeUninit::uninit()]).is_ok_and(|bytes| bytes == 0)
 }

@@ -176,3 +176,22 @@ async fn a_listener_on_every_address_takes_ipv4_too() {
     let listener = crate::tcp::listen("[::]:0".parse().unwrap()).unwrap();
     assert!(crate::is_in_reach(&format!("127.0.0.1:{}", listener.local_addr().unwrap().port())).await);
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_client_that_has_hung_up_costs_no_handshake() {
+    use tokio::io::AsyncReadExt;
+
+    let key = SecretKey::generate();
+    let listener = Listener::bind(ANY_PORT.parse().unwrap(), &key, 1).await.unwrap();
+    let (address, config) = (listener.local_addr(), tls::client(Some(&key.public()), None, VERSION));
+    let (mut hello, mut answer) = (Vec::new(), Vec::new());
+    rustls::ClientConnection::new(config, address.ip().into()).unwrap().write_tls(&mut hello).unwrap();
+    let mut socket = TcpStream::connect(address).await.unwrap();
+    // The hello and the end of the connection arrive together.
+    socket2::SockRef::from(&socket).set_tcp_cork(true).unwrap();
+    socket.write_all(&hello).await.unwrap();
+    socket.shutdown().await.unwrap();
+    let _reset = socket.read_to_end(&mut answer).await;
+    assert_eq!(answer.len(), 0);
+}
