@@ -173,6 +173,7 @@ impl Dispatcher {
                     // Liars can hurry a quorum's answers, but not a proof, so that is what the window times.
                     if flight.are_first(ended) {
                         self.window.handle_timed(now, flight.sent);
+                        self.intake.handle_timed(now.since(flight.sent.at));
                         let took = now.since(flight.answered_at.unwrap_or(now));
                         self.measure(Measure::Took(Stage::Check, took));
                         self.measure(Measure::Took(Stage::Path, self.window.path(100)));

@@ -1,4 +1,4 @@
-//! One of 150 gateways at the peak: 800 payments a second, however they come.
+//! When bundles are cut. Most tests have one of 150 gateways at the peak: 800 payments a second, however they come.
 
 use crate::world::{World, scramble};
 
@@ -46,4 +46,28 @@ fn a_run_of_payments_does_not_wait() {
 #[test]
 fn a_run_of_payments_makes_one_bundle() {
     assert!(runs().iter().all(|&(per_s, _)| per_s <= 15.0));
+}
+
+/// Streams a payment each millisecond for two seconds. Returns the bundles of the second, and its longest wait for a receipt.
+fn stream_at_distance(world: &mut World, round_trip_ms: u64) -> (usize, u64) {
+    world.set_round_trip_ms(0..6, round_trip_ms);
+    world.stream(1, 1000);
+    let (bundles, replies) = (world.bundles().len(), world.replies.len());
+    world.stream(1, 1000);
+    (world.bundles().len() - bundles, world.replies[replies..].iter().map(|it| it.after_ms).max().unwrap())
+}
+
+#[test]
+fn the_wait_for_a_cut_follows_the_time_that_bundles_take() {
+    let mut world = World::among(6, 2);
+    for round_trip_ms in [16, 60, 100, 16] {
+        let (bundles, slowest_ms) = stream_at_distance(&mut world, round_trip_ms);
+        assert!(slowest_ms <= round_trip_ms * 4 / 3 + 3, "{slowest_ms} ms at {round_trip_ms}");
+        assert!(bundles as u64 <= 3000 / round_trip_ms.min(72) + 1, "{bundles} bundles at {round_trip_ms}");
+    }
+}
+
+#[test]
+fn near_validators_never_bring_a_gateway_beyond_its_share_of_the_budget() {
+    assert!(stream_at_distance(&mut World::among(6, 32), 2).0 <= 2000 / 32 + 1);
 }
