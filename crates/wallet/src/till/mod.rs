@@ -9,7 +9,7 @@
 mod archives;
 mod catching_up;
 mod checked_files;
-mod closure;
+mod checkup;
 mod findings;
 mod giving_up;
 mod hearing;
@@ -94,7 +94,7 @@ impl Till {
         let network = amendments.network();
         let watcher = Watcher::new(network.clone())?.following(amendments.clone());
         let (home, store) = open_store(folder.as_ref(), &network, account, true)?;
-        let (store, requests) = (Arc::new(store), Requests::knowing(&folder, amendments.clone(), account));
+        let (store, requests) = (Arc::new(store), Requests::knowing(&folder, amendments, account));
         let (counted, count) = watch::channel(store.count());
         let takings = Takings::new(Arc::downgrade(&store), requests.clone(), count.clone(), from)?;
         let (arrived, arrivals) = mpsc::channel(MAX_UNSAVED);
@@ -106,7 +106,7 @@ impl Till {
         let ((failed, failure), (look, looks)) = (oneshot::channel(), mpsc::channel(1));
         let recorder = Recorder::new(Arc::downgrade(&store), inbox.clone(), requests.clone(), counted);
         tasks.spawn(recorder.run(cursors, arrivals, looks, failed));
-        tasks.spawn(amendments.refresh());
+        tasks.spawn(requests.checkup.clone().keep_asking());
         // Asked now, so that the first payment need not wait for the bank.
         let early = requests.clone();
         tasks.spawn(async move { _ = early.paid_back_until().await });

@@ -18,7 +18,7 @@ use tokio::task::spawn_blocking;
 
 use super::RequestState;
 use super::archives::{Archives, Holdup};
-use super::closure::Closure;
+use super::checkup::Checkup;
 use super::hearing::Hearing;
 use super::order::{Opener, Order};
 use super::order_files::OrderFiles;
@@ -44,7 +44,7 @@ pub struct Requests {
     pub(super) secrets: Arc<Secrets>,
     /// See [`Self::paid_back_until`]. Each taking that names no request needs it, so it is read from the disk only once.
     paid_back_until: Arc<OnceLock<Option<Timestamp>>>,
-    closure: Arc<Closure>,
+    pub(super) checkup: Arc<Checkup>,
     pub(super) hearing: Arc<Hearing>,
     /// By the references of the requests that are held up.
     pub(super) holdups: Arc<Mutex<BTreeMap<Vec<u8>, Holdup>>>,
@@ -71,13 +71,13 @@ impl Requests {
             files: Arc::new(OrderFiles::new(home)),
             wallet,
             archives: Arc::new(Archives::new(inquirer.clone(), account)),
+            checkup: Arc::new(Checkup::new(inquirer.clone(), account)),
             inquirer,
             surveyor: Arc::default(),
             started_at: SystemClock.now(),
             run: u128::from_be_bytes(random::value()),
             secrets: Arc::default(),
             paid_back_until: Arc::default(),
-            closure: Arc::default(),
             hearing: Arc::default(),
             holdups: Arc::default(),
         }
@@ -215,7 +215,7 @@ impl Requests {
         let lifetime_s = u32::try_from(lifetime.as_micros().div_ceil(1_000_000).max(1))
             .map_err(|_| RequestError::Malformed("expires_at"))?;
         let new = PaymentRequest::new(&secret, self.account, amount, &label, expires_at, lifetime_s)?;
-        if order.latest().is_none() && self.closure.is_known(&self.inquirer, self.account).await {
+        if order.latest().is_none() && self.checkup.is_closed().await {
             return Err(Declined::Closed.into());
         }
         if order.latest().is_none() || (is_exact && order.twin_of(&new.reference).is_none()) {

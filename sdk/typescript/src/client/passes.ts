@@ -5,7 +5,7 @@
 //
 // A node that an amendment has removed is not called. To learn of one, the archives and a gateway are canvassed in the background when
 // a node is first shown a pass or offered a receipt, when one is out of reach, when the bank knows of more changes, and every minute
-// while nodes are called.
+// while nodes are called, unless the bank has answered within it.
 
 import { ensure, TallylineError } from "../error.js";
 import { type Account, parseAccount } from "../protocol/account.js";
@@ -56,7 +56,8 @@ export class Passes implements Credentials {
   #nextEarlyMs = 0;
   #canvass = { beganMs: 0, ended: Promise.resolve() };
   readonly #scope = new Scope();
-  readonly #openedMs = performance.now();
+  /** When this was opened, or the bank last knew of no change that is not known here. */
+  #currentAtMs = performance.now();
 
   constructor(options: PassOptions) {
     this.#options = options;
@@ -99,7 +100,8 @@ export class Passes implements Credentials {
     if (this.#options.network.hasRemoved(base))
       throw new TallylineError("unreachable", `${base} has been removed from the network`, true);
     const staysOpen =
-      this.#options.nodes.followsNetwork && performance.now() - this.#openedMs >= CANVASS_EVERY_MS;
+      this.#options.nodes.followsNetwork &&
+      performance.now() - this.#currentAtMs >= CANVASS_EVERY_MS + PATIENCE_MS;
     if (canvass || staysOpen) this.#canvassFor(base, CANVASS_EVERY_MS);
   }
 
@@ -110,7 +112,8 @@ export class Passes implements Credentials {
   /** Says whether a server with so many `nodeChanges` knows of no more than are known here. If it does, a canvass begins. */
   compareNodeChanges(theirs: number): boolean {
     const isCurrent = theirs <= nodeChanges(this.#options.network);
-    if (!isCurrent) this.canvass();
+    if (isCurrent) this.#currentAtMs = performance.now();
+    else this.canvass();
     return isCurrent;
   }
 

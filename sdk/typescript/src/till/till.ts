@@ -25,7 +25,7 @@ import { checkProof, type Paid } from "../protocol/proof.js";
 import { referenceText } from "../protocol/reference.js";
 import { type PaymentRequest, parseReference, requestUri } from "../protocol/request.js";
 import { laterKeys, noteWriters, requestSecrets, type Wallet } from "../wallet/wallet.js";
-import { Closure } from "./closure.js";
+import { Checkup } from "./checkup.js";
 import type { Holdup } from "./findings.js";
 import { type BankWord, fetchBankWord } from "./former.js";
 import { Judge, type Outcome } from "./judging.js";
@@ -108,7 +108,7 @@ export class Till {
   readonly #requests: Requests;
   readonly #returns: Returns;
   readonly #judge: Judge;
-  readonly #closure: Closure;
+  readonly #checkup: Checkup;
   readonly #forwarding: ArchiveQueues<Saved>;
   readonly #payingBack: WorkQueue<Saved>[];
   readonly #scope = new Scope();
@@ -170,7 +170,9 @@ export class Till {
       take,
       onSetback,
     });
-    this.#closure = new Closure(network, account, signal);
+    this.#checkup = new Checkup(network, account, signal, (count) => {
+      if (nodes.followsNetwork) this.#passes.compareNodeChanges(count);
+    });
     this.#returns = new Returns(wallet);
     this.#requests = new Requests({
       ...options,
@@ -254,7 +256,7 @@ export class Till {
     // A bank pays back whatever comes to an account that it has not opened.
     if (this.#options.wallet) await this.#askBank();
     const latest = this.#requests.find(order.reference);
-    const isClosed = !latest && (await this.#closure.isKnown());
+    const isClosed = !latest && (await this.#checkup.isClosed());
     if (!latest || (order.expiresAt ?? latest.expiresAt) !== latest.expiresAt)
       await this.#refuseIfDoubtful(order);
     this.#ensureOpen();
@@ -387,6 +389,7 @@ export class Till {
     // Asked now, so that the first payment need not wait for the bank.
     this.#askBank().catch(() => {});
     this.#streams.start(this.#scope.signal);
+    void this.#checkup.keepAsking();
     for (const queue of this.#queues) void queue.run(0);
   }
 

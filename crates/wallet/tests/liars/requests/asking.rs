@@ -1,7 +1,9 @@
 //! When a running till asks the archives, and when it need not.
 
+use futures_util::stream;
 use tallyline_protocol::GiveUpStep;
 use tallyline_wallet::{Standing, Taking};
+use tokio::sync::Semaphore;
 
 use super::*;
 
@@ -152,4 +154,37 @@ async fn a_backlog_of_another_tills_sales_takes_no_search_but_for_one_that_was_g
     }
     let searches = shop.searches();
     assert!(searches < 64 * 4, "{searches} pages of searches, where one sale takes at least 16");
+}
+
+#[tokio::test]
+async fn an_idle_till_asks_for_amendments_only_if_its_bank_knows_of_more_or_is_down() {
+    for (node_changes, is_expected) in [(Some(0), false), (Some(1), true), (None, true)] {
+        let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());
+        let [at_bank, at_archive] = [(); 2].map(|()| Arc::new(Semaphore::new(0)));
+        let (mut file, state, asked) =
+            (sample.network.file().clone(), account_state(&sample, 0), at_bank.clone());
+        let bank = async move || {
+            asked.add_permits(1);
+            let state = node_changes.map(|node_changes| Json(AccountState { node_changes, ..state }));
+            state.ok_or(Problem::unavailable("catching_up", "later"))
+        };
+        file.banks[0].http = Some(serve_routes(Router::new().fallback(bank)).await);
+        let asked = at_archive.clone();
+        let amendments = get(async move || asked.add_permits(1));
+        let stream = async || Page::stream(stream::iter([Page::default()]).chain(stream::pending()));
+        let routes = Router::new().route("/v1/amendments", amendments).fallback(stream);
+        file.archives.push(archive_at(serve_routes(routes).await));
+        let till = Till::open(&folder, Arc::new(Network::new(file).unwrap()), sample.account(0), Mark::START)
+            .unwrap();
+        // The leap of time must find no connection half made, since an archive that seems gone is asked for amendments.
+        till.requests().use_secret([7; 32]).unwrap();
+        timeout(PATIENCE, till.requests().abreast()).await.unwrap();
+        at_bank.acquire().await.unwrap().forget();
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_secs(60)).await;
+        tokio::time::resume();
+        timeout(PATIENCE, at_bank.acquire()).await.unwrap().unwrap().forget();
+        let patience = if is_expected { PATIENCE } else { Duration::from_secs(1) };
+        assert_eq!(timeout(patience, at_archive.acquire()).await.is_ok(), is_expected);
+    }
 }

@@ -1,0 +1,35 @@
+// What a till asks by its timers.
+
+import { deepEqual, equal } from "node:assert/strict";
+import { test } from "node:test";
+import { setImmediate as nextTurn } from "node:timers/promises";
+import { Nodes } from "../src/client/nodes.js";
+import { Passes } from "../src/client/passes.js";
+import { ACCOUNT } from "./device.js";
+import { withArchives } from "./vectors.js";
+
+test("the archives are asked for amendments only once the bank has not answered for a minute", async (t) => {
+  const [network, asked] = [withArchives(["9".repeat(64)]), [] as string[]];
+  let nowMs = 0;
+  t.mock.method(performance, "now", () => nowMs);
+  t.mock.method(globalThis, "fetch", async (url: string) => Response.json(asked.push(url) && []));
+  const nothing = () => undefined;
+  const passes = new Passes({
+    network,
+    account: ACCOUNT,
+    nodes: new Nodes(network, {}),
+    applicant: nothing,
+    save: nothing,
+    saveAmendments: nothing,
+  });
+  const asksAt = async (ms: number) => {
+    nowMs = ms;
+    passes.vet(network.archives[0]?.http ?? "", false);
+    await nextTurn();
+    return asked.some((url) => url.includes("/v1/amendments"));
+  };
+  nowMs = 60_000;
+  equal(passes.compareNodeChanges(0), true);
+  deepEqual([await asksAt(120_000), await asksAt(130_000)], [false, true]);
+  await passes.close();
+});
