@@ -2,7 +2,7 @@
 //!
 //! Bytes in a socket cannot be taken back, so a validator that falls behind has its queue kept here. A new bundle goes to
 //! the quorum that should answer soonest, and to all the others that keep up or have room. So when several validators are slow and
-//! only some are needed, they take turns.
+//! only some are needed, they take turns. A trickle of the smallest bundles goes to all that answer, however late.
 //!
 //! The rest skip it for now. As each answers, it is sent what it has skipped:
 //!
@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tallyline_protocol::{BundleRoot, Quorum, Timestamp, ValidatorIndex};
+use tallyline_protocol::{BundleRoot, LEAST_COST, Quorum, Timestamp, ValidatorIndex};
 
 use crate::flight::FlightId;
 use crate::link::Link;
@@ -32,6 +32,7 @@ struct Outgoing {
     root: BundleRoot,
     frame: Bytes,
     cost: usize,
+    payments: usize,
     made_at: Timestamp,
     /// When the chosen quorum should have answered.
     due: Timestamp,
@@ -55,6 +56,8 @@ pub(crate) struct FanOut {
     finished: BTreeMap<FlightId, Outgoing>,
     /// Only then are stalled validators told from the rest. Under a heavy load, one that has just woken has a true queue, and needs the sparing.
     is_load_light: bool,
+    /// The most payments that make a light load.
+    light: usize,
     outputs: VecDeque<Output>,
 }
 
@@ -68,6 +71,7 @@ impl FanOut {
             unfinished: BTreeMap::new(),
             finished: BTreeMap::new(),
             is_load_light: true,
+            light: 0,
             outputs: VecDeque::new(),
         }
     }
@@ -121,7 +125,7 @@ impl FanOut {
         id: FlightId,
         root: BundleRoot,
         frame: Bytes,
-        cost: usize,
+        (cost, payments): (usize, usize),
     ) {
         let mut ranked: Vec<_> =
             self.peers.iter_mut().map(|peer| (peer.forecast(now).unwrap_or(Duration::MAX), peer)).collect();
@@ -139,10 +143,17 @@ impl FanOut {
         let expected = ranked[self.quorum.size() - 1].0.min(2 * LATE);
         let due = now + expected + SLACK.max(expected / 2);
         let mut bundle =
-            Outgoing { root, frame, cost, made_at: now, due, voters: 0, rejected_by: Vec::new() };
+            Outgoing { root, frame, cost, payments, made_at: now, due, voters: 0, rejected_by: Vec::new() };
         let mut skipped = 0;
         for (rank, (forecast, peer)) in ranked.into_iter().enumerate().rev() {
-            if rank < self.quorum.size() && forecast < Duration::MAX || peer.has_room(now, SLACK) {
+            let is_trickle = || {
+                cost <= LEAST_COST
+                    && peer.link.as_ref().is_some_and(|link| link.owes_less_than(now, self.light))
+            };
+            if rank < self.quorum.size() && forecast < Duration::MAX
+                || peer.has_room(now, SLACK)
+                || is_trickle()
+            {
                 self.outputs.push_back(peer.send(now, &mut bundle));
             } else {
                 peer.skipped.insert(id);
@@ -202,8 +213,8 @@ impl FanOut {
     }
 
     /// Forgets finished bundles that are no longer recent, and probes silent validators.
-    pub fn handle_timeout(&mut self, now: Timestamp, is_load_light: bool) {
-        self.is_load_light = is_load_light;
+    pub fn handle_timeout(&mut self, now: Timestamp, load: usize, light: usize) {
+        (self.is_load_light, self.light) = (load <= light, light);
         while let Some(oldest) =
             self.finished.first_entry().filter(|oldest| oldest.get().made_at < now - OUTAGE)
         {
@@ -312,7 +323,7 @@ impl Peer {
         self.link.as_mut().expect("only a link has room").handle_sent(
             now,
             bundle.root,
-            bundle.cost,
+            (bundle.cost, bundle.payments),
             bundle.is_stale(now),
         );
         bundle.voters += 1;
@@ -335,7 +346,7 @@ mod tests {
         // Each bundle is rejected by another validator, and gets its quorum from the rest.
         for number in 0..2 {
             let (root, rejecter) = (BundleRoot([number; 32]), ValidatorIndex(number.into()));
-            fanout.handle_bundle(now, FlightId(number.into()), root, Bytes::new(), 1);
+            fanout.handle_bundle(now, FlightId(number.into()), root, Bytes::new(), (1, 1));
             assert_eq!(silent(&fanout), 6);
             fanout.handle_rejected(rejecter, root);
             all().filter(|&it| it != rejecter).for_each(|it| fanout.handle_answer(now, it, root, true));

@@ -3,6 +3,9 @@
 //! That forecast rests on answers alone. It has two parts: the path, which is what a bundle takes when none is ahead of it,
 //! and the pace at which the validator has lately worked through its queue.
 //!
+//! It cannot see other gateways' bundles, which share the validator's line, disk and witness. So a validator that has been behind has room only
+//! if its last answer was prompt too. Otherwise each gateway would refill the queue that the others had let drain.
+//!
 //! Whether it is behind is judged as CoDel judges a queue, by the least delay and not the greatest. A machine that stutters
 //! is prompt between its stalls, and sparing it would only cost the quorum a vote that was about to come.
 
@@ -22,6 +25,7 @@ struct Sent {
     bundle: BundleRoot,
     at: Timestamp,
     cost: usize,
+    payments: usize,
     is_stale: bool,
     /// How many were unanswered when it left, and how long it was expected to take.
     ahead: usize,
@@ -76,14 +80,23 @@ impl Link {
         self.unanswered.front().map_or(self.took, |oldest| now.since(oldest.at).max(self.took))
     }
 
-    /// Whether one more bundle would queue no longer than `slack`, or a probe is due.
+    /// Whether one more bundle would queue no longer than `slack`, or a probe is due. An empty link has room, since nothing else would show that.
     ///
     /// A validator could swallow its queue and never be tried again. So a quiet link has room for one more bundle, at intervals
     /// that double from [`LATE`] up to [`PROBE`]. If there is no new one by then, the newest is sent again.
     pub fn has_room(&self, now: Timestamp, slack: Duration) -> bool {
         let waited = self.unanswered.front().map_or(LATE, |oldest| self.quiet_since.since(oldest.at));
         let probe_at = self.quiet_since + waited.clamp(LATE, PROBE);
-        self.forecast(now).is_some_and(|forecast| forecast <= self.path + slack || now >= probe_at)
+        let undrained = self.took.saturating_sub(now.since(self.answered_at));
+        self.forecast(now).is_some_and(|forecast| {
+            forecast.max(undrained) <= self.path + slack || self.unanswered.is_empty() || now >= probe_at
+        })
+    }
+
+    /// Whether it answers, and owes for fewer payments than this. If it is late with so few, sparing it would not make it quicker.
+    pub fn owes_less_than(&self, now: Timestamp, payments: usize) -> bool {
+        let owed = || self.unanswered.iter().map(|sent| sent.payments).sum::<usize>();
+        self.load < WIDEST && !self.is_stalled(now) && owed() < payments
     }
 
     /// Whether one more stale bundle may leave. One always may, so that they drain. More need room, of which a new link knows nothing,
@@ -115,9 +128,15 @@ impl Link {
         self.owes_since.is_some_and(|since| now.since(since) > OUTAGE)
     }
 
-    pub fn handle_sent(&mut self, now: Timestamp, bundle: BundleRoot, cost: usize, is_stale: bool) {
+    pub fn handle_sent(
+        &mut self,
+        now: Timestamp,
+        bundle: BundleRoot,
+        (cost, payments): (usize, usize),
+        is_stale: bool,
+    ) {
         let (ahead, forecast) = (self.unanswered.len(), self.forecast(now).unwrap_or(LATE));
-        self.unanswered.push_back(Sent { bundle, at: now, cost, is_stale, ahead, forecast });
+        self.unanswered.push_back(Sent { bundle, at: now, cost, payments, is_stale, ahead, forecast });
         self.load += cost;
         self.owes_since.get_or_insert(now);
         self.quiet_since = now;

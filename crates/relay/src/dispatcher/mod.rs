@@ -200,7 +200,7 @@ impl Dispatcher {
         }
         self.sweep_door(now);
         self.edge.iter_mut().for_each(|edge| edge.handle_timeout(now));
-        self.fanout.handle_timeout(now, self.window.load() <= self.window.light);
+        self.fanout.handle_timeout(now, self.window.load(), self.window.light);
         self.collector.handle_timeout(now, &self.fanout);
         self.take_progress(now);
     }
@@ -284,7 +284,7 @@ impl Dispatcher {
                 packed.oldest,
                 sent,
             ));
-            self.fanout.handle_bundle(now, id, root, frame, cost);
+            self.fanout.handle_bundle(now, id, root, frame, (cost, payments));
             self.measure(Measure::Bundled(payments));
             self.measure(Measure::Took(Stage::Wait, packed.cut_at.since(packed.oldest)));
             self.measure(Measure::Took(Stage::Pack, now.since(packed.cut_at)));

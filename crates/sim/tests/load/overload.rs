@@ -164,9 +164,7 @@ fn nor_does_a_validator_that_becomes_slow_just_as_another_stops() {
     }
 }
 
-/// An open bug. The slow validator is spared while the quorum can do without it, and is sent what it lacks too late.
 #[test]
-#[should_panic(expected = "a payment was late")]
 fn nor_does_one_that_has_long_been_slow_when_another_stops() {
     for stops_at_ms in [3000, 4000, 4300, 9000] {
         let load = Load { troubles: Vec::new(), ..small(6, 2, 1, 300, stops_at_ms + 2000) };

@@ -1,6 +1,6 @@
 //! What a stall costs, and what validators cost that cannot keep up. Most can check twice as fast as payments come.
 
-use tallyline_sim::load::{Figures, Load, PEAK, Size, Trouble};
+use tallyline_sim::load::{Figures, Load, PEAK, STEADY, Size, Trouble};
 
 use crate::networks::{cores_for, ms, run, small, stuttering};
 
@@ -144,6 +144,30 @@ fn validators_that_cannot_keep_up_share_the_one_vote_that_is_not_needed() {
         assert!(figures.latency_ms(99, ..) < 300 && figures.latency_ms(100, ..) < 1000);
         assert_eq!(figures.work(..).busy, 0);
     }
+}
+
+/// Eight gateways and eleven validators, none frozen. The lines of the first few carry only so many hundredths of the load. All gateways'
+/// bundles wait in one queue there, which no validator's turns can reorder. With no queue a payment takes 105 ms.
+fn narrow_lines(percents: &[u32], for_ms: u32) -> Load {
+    let mut load = Load { troubles: Vec::new(), is_even: false, ..small(11, 8, 4, PEAK, for_ms) };
+    load.machines = vec![STEADY; 12];
+    load.validators.iter_mut().enumerate().for_each(|(index, validator)| validator.machine = index);
+    for (machine, percent) in load.machines.iter_mut().zip(percents) {
+        machine.bytes_per_s = u64::from(250 * PEAK / 100 * percent);
+    }
+    load
+}
+
+#[test]
+fn gateways_keep_no_standing_queue_before_slow_validators_that_take_turns() {
+    let figures = run(narrow_lines(&[75, 80, 85, 90, 95], 5000));
+    assert!(figures.latency_ms(50, 3000..) < 150 && figures.latency_ms(99, 3000..) < 220);
+}
+
+#[test]
+fn nor_before_those_that_a_quorum_may_come_to_need() {
+    let figures = run(narrow_lines(&[80, 85], 6000).with(ms(4000)..ms(9000), Trouble::Frozen(vec![5])));
+    assert!(figures.latency_ms(99, 4000..) < 300);
 }
 
 #[test]
