@@ -254,6 +254,7 @@ impl Node {
         self.checking += 1;
         self.parts.intake.handle_busy(self.checking);
         self.work.spawn_blocking(move || {
+            super::threads::give_way();
             let started = Instant::now();
             let verdicts = check_batch(&network, me, &known, &batch);
             verdicts.iter().flatten().for_each(|checked| checked.prepare(&salt));

@@ -40,3 +40,24 @@ pub(super) async fn run_on<T: Send + 'static>(
     task.spawn_on(work, threads);
     super::joined(task.join_next().await.expect("one was spawned")).await
 }
+
+/// Gives this thread a third of an ordinary one's claim to a core, for good. Checking signatures fills the cores for milliseconds, and each
+/// vote also needs a moment from the threads of links, disks and witness. See journal/measurements/a-payments-budget.md.
+pub(super) fn give_way() {
+    // Only Linux applies this to one thread, and not to the whole process. A failure is ignored, since only latency suffers.
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::process::{getpid, getpriority_process, setpriority_process};
+        let _ = getpriority_process(Some(getpid())).and_then(|main| setpriority_process(None, main + 5));
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+#[test]
+fn a_thread_gives_way_alone_and_only_once() {
+    let niceness = || rustix::process::getpriority_process(None).unwrap();
+    let before = niceness();
+    let twice = move || [(); 2].map(|()| give_way()).map(|()| niceness());
+    assert_eq!(std::thread::spawn(twice).join().unwrap(), [(before + 5).min(19); 2]);
+    assert_eq!(niceness(), before);
+}
