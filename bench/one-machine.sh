@@ -103,6 +103,7 @@ options() {
     real-*) echo "--real-clients --validators 6 --rate ${1#real-} --seconds $seconds" ;;
     no-fault) echo "--validators 11 --rate $fault_rate --seconds 12" ;;
     kill | pause | cut | empty_disk) fault "kind: \"$1\", validators: [0, 1]" ;;
+    pause-long) fault 'kind: "pause", validators: [0, 1], for_s: 6' ;;
     old_disk) fault 'kind: "old_disk", validators: [0, 1], snapshot_at_s: 1' ;;
     lie)
         echo "$(fault 'kind: "equivocate", validators: [0]},

@@ -3,9 +3,9 @@
 
     bench/stages.py target/release --validators 6 --rate 60000 --seconds 10
 
-The first argument is the folder of the programs, which may be those of any version. The line has the payer's p50 and p99,
-each second's p99, and each role's microseconds of CPU for a payment. Each stage that gateways and validators time follows,
-with its mean and p99 in milliseconds, and then how the machine spent its time.
+The first argument is the folder of the programs, which may be those of any version. The line has the payer's p50 and
+p99, each second's p99, and each role's microseconds of CPU for a payment. Each stage that gateways (g) and validators
+(v) time follows, with its mean and p99 in milliseconds, and then how the machine spent its time.
 """
 
 import json
@@ -78,7 +78,9 @@ def main(programs: str, *options: str) -> int:
     each_second = ",".join(f"{second['p99_ms'] or float('inf'):.0f}" for second in report["seconds"])
     cpu = " ".join(f"{role[0]}{used:.0f}" for role, used in report["cpu_us_per_payment"].items() if used)
     late = report["fleet_lateness"]["p99_ms"]
-    print(f"ms {whole[0]}/{whole[1]} [{each_second}] payee {whole[2]} late {late:.0f} us {cpu}", describe(stages, cores))
+    print(
+        f"ms {whole[0]}/{whole[1]} [{each_second}] payee {whole[2]} late {late:.0f} us {cpu}", describe(stages, cores)
+    )
     return lab.returncode
 
 

@@ -124,9 +124,9 @@ fn plan(
     {
         eprintln!("so many validators share one disk that each seals only every {seal_interval_ms} ms");
     }
-    // Each validator would otherwise take the whole machine for its own.
+    // Each validator would otherwise take the whole machine for its own. With no more than its share, it would queue beside idle cores.
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let threads = tallyline_validator::Tuning::threads_for(cores / usize::from(network.validators));
+    let threads = tallyline_validator::Tuning::threads_for(2 * cores / usize::from(network.validators));
     network.set_by_default("validator.tuning.verify_threads", threads);
     if load.real_clients {
         network.suit_real_clients();

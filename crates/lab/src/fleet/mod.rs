@@ -45,8 +45,8 @@ use splitter::Splitter;
 use standalone::Standalone;
 use tracker::{Tracker, Transport};
 
-/// Payments that fall due within this long of each other share a frame.
-const TICK: Duration = Duration::from_micros(250);
+/// Payments that fall due within this long of each other share a frame. Their wait for it counts.
+const TICK: Duration = Duration::from_millis(1);
 const IDLE_TICK: Duration = Duration::from_millis(20);
 /// Sending and taking receipts have turns of this many, so that a backlog of one does not hold up the other.
 const TURN: usize = 16_384;
