@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, UNIX_EPOCH};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rusqlite::{Connection, ErrorCode, TransactionBehavior};
 use tallyline_store::{DataFolder, create_folder_durably};
 use tokio::sync::oneshot;
@@ -53,6 +53,13 @@ struct Connections {
     identities: [Option<u128>; 3],
 }
 
+impl Connections {
+    /// The writer's connection if it is free, since each commit empties the other's cache of pages.
+    fn reader(&self) -> MutexGuard<'_, Connection> {
+        self.writer.try_lock().unwrap_or_else(|| self.reader.lock())
+    }
+}
+
 impl OrderTable {
     /// The orders of the till whose own folder is `home`.
     pub fn new(home: PathBuf) -> Self {
@@ -61,7 +68,7 @@ impl OrderTable {
 
     /// The order with this stem, which is empty if the till knows nothing of it.
     pub async fn read(self: &Arc<Self>, stem: &str) -> Result<Order, Error> {
-        self.reader().await?.map_or_else(|| Ok(Order::default()), |reader| self.select(&reader.lock(), stem))
+        self.connections().await?.map_or_else(|| Ok(Order::default()), |it| self.select(&it.reader(), stem))
     }
 
     /// The orders of the stems that are given. Beginning a transaction costs far more than a row does, so they share one.
@@ -69,8 +76,10 @@ impl OrderTable {
         self: &Arc<Self>,
         stems: &[Option<impl AsRef<str>>],
     ) -> Result<Vec<Option<Order>>, Error> {
-        let reader = if stems.iter().any(Option::is_some) { self.reader().await? } else { None };
-        let Some(mut reader) = reader.map(Mutex::lock) else { return Ok(vec![None; stems.len()]) };
+        let connections = if stems.iter().any(Option::is_some) { self.connections().await? } else { None };
+        let Some(mut reader) = connections.map(Connections::reader) else {
+            return Ok(vec![None; stems.len()]);
+        };
         let transaction = reader.transaction().map_err(|error| self.explain(error))?;
         stems
             .iter()
@@ -97,7 +106,7 @@ impl OrderTable {
     }
 
     /// Reading makes no database.
-    async fn reader(self: &Arc<Self>) -> Result<Option<&Mutex<Connection>>, Error> {
+    async fn connections(self: &Arc<Self>) -> Result<Option<&Connections>, Error> {
         if self.connections.get().is_none() {
             if ![FILE, NOTE].iter().any(|name| self.home.join(name).exists()) {
                 return Ok(None);
@@ -105,7 +114,7 @@ impl OrderTable {
             let table = self.clone();
             spawn_blocking(move || table.connect().map(drop)).await.map_err(|_| Error::TillStopped)??;
         }
-        Ok(Some(&self.connect()?.reader))
+        self.connect().map(Some)
     }
 
     /// Changes an order, and returns it once that is durable. The changes that arrive during one sync share the next.

@@ -97,11 +97,17 @@ impl Requests {
                 Some((expires_at, Standing { state: RequestState::Open, .. })) => expires_at,
                 ended => return Ok(ended.map(|it| it.1)),
             };
-            // No bell rings if the clock is set, the till is cut off, or another process changes the order.
-            let taking = timeout(expires_at.since(SystemClock.now()).min(PROMISED), bell.rung()).await;
-            let taking =
-                taking.ok().flatten().filter(|it| is_news(it.timestamp(), asked_at, SystemClock.now()));
-            news = taking.map(|it| it.id());
+            // No bell rings if the clock is set, or the till is cut off.
+            let taking = loop {
+                let left = expires_at.since(SystemClock.now());
+                if left.is_zero() || !self.hearing.is(Attention::Abreast) {
+                    return Ok(None);
+                }
+                if let Ok(taking) = timeout(left.min(PROMISED), bell.rung()).await {
+                    break taking;
+                }
+            };
+            news = taking.filter(|it| is_news(it.timestamp(), asked_at, SystemClock.now())).map(|it| it.id());
         }
     }
 

@@ -99,10 +99,11 @@ export class Passes implements Credentials {
   vet(base: string, canvass: boolean): void {
     if (this.#options.network.hasRemoved(base))
       throw new TallylineError("unreachable", `${base} has been removed from the network`, true);
-    const staysOpen =
-      this.#options.nodes.followsNetwork &&
-      performance.now() - this.#currentAtMs >= CANVASS_EVERY_MS + PATIENCE_MS;
-    if (canvass || staysOpen) this.#canvassFor(base, CANVASS_EVERY_MS);
+    const isStale = performance.now() - this.#currentAtMs >= CANVASS_EVERY_MS + PATIENCE_MS;
+    const isDue = isStale
+      ? canvass || this.#options.nodes.followsNetwork
+      : canvass && this.#canvass.beganMs === 0;
+    if (isDue) this.#canvassFor(base, CANVASS_EVERY_MS);
   }
 
   handleSilence(base: string): void {
