@@ -1,5 +1,7 @@
 # A closed shop went on selling
 
+Partly superseded: a running till [asks by a timer](../wallets/a-sale-asks-nothing.md#waiting), and no sale waits for that.
+
 Status: fixed
 
 **Found by.** A tester (a model), as a lead.

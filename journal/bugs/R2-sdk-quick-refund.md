@@ -1,5 +1,7 @@
 # An SDK outcome showed nothing returned after a quick refund
 
+Partly superseded: an outcome [does not ask about a payment that is made while its caller waits](../wallets/a-sale-asks-nothing.md).
+
 Status: fixed
 
 **Found by.** A tester of the clients (a model).

@@ -34,3 +34,5 @@ All ran on three cores of a machine with a load of 90 to 175, so the CPU is a be
 
 - The SDK reads about 250 a second, at 4 ms of CPU each. A third of that is the platform's cost of starting a check of a signature. It cannot serve the busiest merchant, and the Rust till must.
 - The list has at most 4,000 payments. A shop that has signed more since an hour before a taking is asked about each taking, as before. Reading only the list's new end would mend that, but a payment can appear below the end for as long as its deadline lasts.
+- With 150 validators, only `speed shop` was run, once for each size, with its scripted validators in the same process. It took 10,650 sales a second in bundles of 30, and 1,940 in bundles of 2. Its bundles share no seals, so each costs 120 checks, where real ones share most.
+  So it is not shown that a till keeps up with the busiest merchant at full size, whose bundles hold one or two of its sales.

@@ -52,5 +52,34 @@ Neither is ended. [Two tills that have each heard of one payment](naming-a-payme
 
 ## Waiting
 
-Each taking woke every open sale of its till to read its order again, and a waiting sale read it 40 times a second besides. A sale now has a bell of its own, and otherwise looks once a second, for another process's changes or a clock that was set.
+Each taking woke every open sale of its till to read its order again, and a waiting sale read it 40 times a second besides. A sale now has a bell of its own, and otherwise only looks at the clock once a second.
 The inbox is looked at twice a second, with no change of thread, and no longer with each save. That replaced the switch with which the lab had turned its polling off.
+
+An idle till asked each archive for amendments every minute, and a sale asked the bank whether the account was closed, at most as often. One question a minute to the bank now does both, since its answer counts the changes of nodes.
+The archives are asked only if it knows of more, or gives no answer. So a bank that answers and is itself behind keeps its tills behind, until a pass is refused or a node is out of reach.
+That leaves three visits and one question a minute. The wallet that `wallet serve` keeps open still asks each archive too.
+
+## Numbers
+
+Twenty sales were counted through a proxy with TLS, at each round trip, on a crowded machine. What is left is timers. Waits are medians, in round trips from the payer's start.
+
+| | Requests for a sale, before | At 100 ms; 300 ms | The till's wait | The payer's |
+|---|---|---|---|---|
+| `wallet serve` | 22 | 0; 0.05 | 3.6; 3.2 | 3.5; 3.2 |
+| The SDK's till | 12 | 0.4; 0.2 | 4.8; 3.3 | 5.5; 3.4 |
+
+At 100 ms half of the SDK's were a canvass each minute that showing a pass set off, which was mended afterwards. Its slowest sales took 35 and 16 round trips while the machine's load was near 1,000, and were not looked into.
+
+## A till's CPU
+
+The aim was 400 µs a sale, and we cannot show that it is met. The lab counts phones and tills together, so [a patch](tills-on-their-own-threads.patch) gave tills threads of their own, whose samples `perf` counted. That adds two changes of thread to each sale.
+
+| Run | The machine's load | A till's µs for a sale | A gateway's for a payment |
+|---|---|---|---|
+| 500 a second, 60 tills, few samples | 70 to 95 | About 350 | 591, with the older wallets |
+| 1,000 a second, 125 tills | 190 to 230 | About 650 | 321 |
+| 1,500 a second, 100 tills, twice | 100 to 120 | 638, 877 | 226, 300 |
+| The same, between those two, with reads on the writer's connection and none by the timer | | 765 | 294 |
+
+Against the gateway's figure, that last change gains about a tenth, which is within the noise. The profile is flat. SQLite has a fifth, for two commits and ten reads, and waking threads an eighth.
+The next step would be to leave a payment out of the orders until their next commit, since the takings have it and the orders can now be told again. That would also take one of two syncs off the way to `paid`.
