@@ -240,7 +240,9 @@ const VALUES: [u8; 256] = {
 
 /// A positive number, if this is its only spelling.
 fn number(digits: &[u8]) -> Option<u64> {
-    matches!(digits.first()?, b'1'..=b'9').then(|| str::from_utf8(digits).ok()?.parse().ok())?
+    let is_plain = matches!(digits.first()?, b'1'..=b'9') && digits.len() <= u64::MAX.ilog10() as usize;
+    (is_plain && digits.iter().all(u8::is_ascii_digit))
+        .then(|| digits.iter().fold(0, |number, digit| 10 * number + u64::from(digit - b'0')))
 }
 
 #[cfg(test)]

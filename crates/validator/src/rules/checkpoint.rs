@@ -8,15 +8,16 @@ use tallyline_protocol::Sequence;
 
 use super::ranges::{Ranges, Slice};
 
-/// After a slice, this many bytes of votes are logged for each account in it before the next. That is a third more than the size of an
-/// account with no holes. Lower means faster restarts and less disk held, but more written.
-const SPACING_AN_ACCOUNT: usize = 44;
+/// After a slice, this many bytes of votes are logged for each account in it before the next. That is nearly four times the size of an
+/// account with no holes. Lower means faster starts and less disk held, but more bytes to the witness. See
+/// journal/validators/bytes-to-the-witness.md.
+const SPACING_AN_ACCOUNT: usize = 112;
 
 /// At least this many bytes of votes are logged for each byte of a slice. Holes make slices larger, and this keeps them to half
 /// of the log.
 const LEAST_SPACING_A_BYTE: usize = 1;
 
-/// What an entry counts for at the least, so that a long idle time does not make a long replay.
+/// What an entry counts for besides its votes. A start reads whole pages of each, so many small entries would make a long replay.
 const ENTRY_WEIGHT: u64 = 4096;
 
 /// No entry takes on more slices after reaching this many bytes of them.
@@ -44,7 +45,7 @@ impl Checkpoint {
 
     /// The slices that are due in the entry `sequence`, whose votes take `vote_bytes` and are in `ranges` already.
     pub(super) fn slices_due(&mut self, ranges: &Ranges, sequence: Sequence, vote_bytes: usize) -> Vec<u8> {
-        self.owed_bytes += (vote_bytes as u64).max(ENTRY_WEIGHT) as i64;
+        self.owed_bytes += (vote_bytes as u64 + ENTRY_WEIGHT) as i64;
         let (mut slices, mut bytes) = (Vec::new(), 0);
         while self.owed_bytes > 0 && bytes < MAX_SLICE_BYTES && slices.len() < self.written_at.len() {
             let slice = ranges.save_shard(self.cursor);
