@@ -58,7 +58,11 @@ fn a_witness_that_has_lost_step_with_its_link_saves_nothing() {
     let [first, second] = [(); 2].map(|()| abridged.clone().shortened(&mut near));
     assert!(wire::encode(&second).len() < wire::encode(&first).len());
 
-    assert_eq!(site.tell_witness(&running, second.clone().expanded(&mut far)), FromWitness::OutOfStep);
+    let ToWitness::AppendShortened(short, checksum) = first.clone() else { panic!("it was not shortened") };
+    for wrong in [second.clone(), ToWitness::AppendShortened(short, checksum ^ 1)] {
+        let misread = wrong.expanded(&mut Shorthand::default());
+        assert_eq!(site.tell_witness(&running, misread), FromWitness::OutOfStep);
+    }
     assert_eq!(site.witness.chain().extent().next, entry.sequence());
     assert_eq!([first, second].map(|request| request.expanded(&mut far)), [abridged.clone(), abridged]);
 }
