@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Network, PublicKey};
+use tallyline_protocol::{BatchLibrary, Network, PublicKey};
 use tallyline_service::amendments::{Amendments, learn_keys_on_demand};
 use tallyline_service::{ConfigError, HttpConfig, NodeConfig, load_network};
 use tallyline_store::Options;
@@ -149,7 +149,7 @@ impl Tuning {
         Quotas {
             batch_interval: self.pace().seal_interval,
             stranger_payments_per_s: self.stranger_payments_per_s,
-            ..Quotas::default()
+            ..Quotas::for_library(BatchLibrary::fastest())
         }
     }
 }

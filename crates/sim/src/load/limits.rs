@@ -20,6 +20,7 @@ impl Load {
             batch_interval: self.batch_interval,
             checked_payments: self.scaled(real.checked_payments),
             stranger_payments_per_s: self.stranger_payments_per_s.unwrap_or_default() / self.scale,
+            ..real
         }
     }
 

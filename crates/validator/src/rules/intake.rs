@@ -19,12 +19,12 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
 
-use tallyline_protocol::{BundleRoot, LONE_BYTES_PER_S, MAX_PAYMENT_BYTES, Vote};
+use tallyline_protocol::{BatchLibrary, BundleRoot, LONE_BYTES_PER_S, MAX_PAYMENT_BYTES, Vote};
 
 use super::fair_queue::FairQueue;
 use super::{Client, Pace, Sender, Submission};
 
-/// A batch of this many payments does not wait. It is what gathers for one seal at the peak.
+/// A batch takes this many payments, if so many wait. It is what gathers for one seal at the peak.
 const FULL_BATCH: usize = 600;
 
 /// The same for strangers. It is smaller, since a forgery spoils a whole batch and theirs are likelier.
@@ -74,9 +74,11 @@ const LOG_BURST: Duration = Duration::from_secs(4);
 /// How much is checked, and how soon.
 #[derive(Clone, Copy, Debug)]
 pub struct Quotas {
-    /// The least time between two batches that are not full. It is the seal interval, so that a bundle waits only once:
+    /// The usual time between two batches. It is the seal interval, so that a bundle waits only once:
     /// what gathers for one seal is checked together, which is cheaper, and is sealed as soon as that is done.
     pub batch_interval: Duration,
+    /// So many payments go to a free thread without waiting for that.
+    pub due_payments: usize,
     /// While this many checked payments wait for a seal, no more are checked. Checking goes on while the
     /// disk or the witness stalls, so that little is left to do afterwards.
     pub checked_payments: usize,
@@ -88,8 +90,20 @@ impl Default for Quotas {
     fn default() -> Self {
         Self {
             batch_interval: Pace::default().seal_interval,
+            due_payments: FULL_BATCH,
             checked_payments: 65_536,
             stranger_payments_per_s: 20_000,
+        }
+    }
+}
+
+impl Quotas {
+    /// A batch is due once its check would take about a seal interval. With the slower library, waiting for a full one would save a
+    /// twentieth of the CPU and add 7 ms. See journal/validators/two-thirds.md.
+    pub fn for_library(library: BatchLibrary) -> Self {
+        match library {
+            BatchLibrary::Commonware => Self::default(),
+            BatchLibrary::Zebra => Self { due_payments: FULL_BATCH / 4, ..Self::default() },
         }
     }
 }
@@ -153,11 +167,6 @@ impl Intake {
     /// Whether enough waits to start another batch beside those that are being checked.
     pub fn is_worth_a_thread(&self) -> bool {
         self.busy < EAGER_THREADS || self.waiting() >= self.busy * FULL_BATCH
-    }
-
-    /// Whether listed senders' bundles are waiting. Their batch is due within the batch interval.
-    pub fn is_gathering(&self) -> bool {
-        self.listed.cost() > 0
     }
 
     /// Says how many batches are being checked.
@@ -278,7 +287,7 @@ impl Intake {
     }
 
     fn listed_due(&self) -> Option<Duration> {
-        let paced = self.last_batch_at.filter(|_| self.listed.cost() < FULL_BATCH);
+        let paced = self.last_batch_at.filter(|_| self.listed.cost() < self.quotas.due_payments);
         (self.listed.cost() > 0)
             .then(|| paced.map_or(Duration::ZERO, |last| last + self.quotas.batch_interval))
     }

@@ -148,10 +148,9 @@ impl Node {
                 self.excuse(excused);
             }
             self.act();
-            let listens = !self.wakes_soon();
             let wake_at = self.parts.clocks.started + self.deadline();
             tokio::select! {
-                Some(event) = self.inbox.recv(), if listens => self.handle_event(event)?,
+                Some(event) = self.inbox.recv() => self.handle_event(event)?,
                 Some(finished) = self.work.join_next() => self.handle_finished(finished.expect("workers do not panic"))?,
                 synced = self.parts.writer.synced() => self.handle_synced(synced?),
                 reply = reply_from(&mut self.witness) => self.handle_witness(reply)?,
@@ -193,11 +192,6 @@ impl Node {
         }
         self.parts.metrics.excused_archives.set(excused.len() as i64);
         self.parts.stamper.handle_excused(excused);
-    }
-
-    /// Whether a batch will shortly be due or done. Bundles can then wait in the inbox, and need not wake this thread one by one.
-    fn wakes_soon(&self) -> bool {
-        self.parts.intake.is_gathering() && (self.can_check() || self.checking > 0)
     }
 
     fn act(&mut self) {

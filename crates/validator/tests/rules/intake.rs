@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{
-    Bundle, BundleError, Invalid, KnownValid, LONE_BYTES_PER_S, Proposal, ProposalError, Round, Stamp,
-    ValidatorIndex, Vote,
+    BatchLibrary, Bundle, BundleError, Invalid, KnownValid, LONE_BYTES_PER_S, Proposal, ProposalError, Round,
+    Stamp, ValidatorIndex, Vote,
 };
 use tallyline_validator::rules::{Client, Intake, Pace, Quotas, Sender, Submission, check_batch};
 
@@ -130,6 +130,18 @@ fn a_batch_gathers_for_one_seal_interval_but_a_full_one_never_waits() {
     assert_eq!(intake.deadline(), Some(MS + Pace::default().seal_interval));
     (0..3).for_each(|_| intake.handle_submission(sent.clone()));
     assert_eq!(intake.poll_batch(MS).unwrap().len(), 3);
+}
+
+#[test]
+fn with_the_slower_library_a_smaller_batch_does_not_wait() {
+    let is_due = |library| {
+        let (mut intake, sent) = (Intake::new(Quotas::for_library(library)), of_size(Sender::Listed(0), 200));
+        [(); 2].map(|()| {
+            intake.handle_submission(sent.clone());
+            intake.poll_batch(MS).is_some()
+        })
+    };
+    assert_eq!([BatchLibrary::Commonware, BatchLibrary::Zebra].map(is_due), [[true, false], [true, true]]);
 }
 
 #[test]
