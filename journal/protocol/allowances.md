@@ -1,5 +1,7 @@
 # Allowances travel with every payment
 
+Superseded in part by [Checking an allowance once](../validators/known-allowances.md): validators now remember that a signature held.
+
 ## The problem
 
 A payment carries its bank's signature: about 70 of its 226 bytes, and one of the two signatures that each of 150 validators

@@ -1,5 +1,7 @@
 # Where a validator's CPU goes
 
+Superseded by [Two thirds](two-thirds.md) for the profile, and by [Checking an allowance once](known-allowances.md) for allowances.
+
 Superseded by [A witness that keeps no payments](slim-witness.md) where it speaks of batches that gather for longer.
 
 ## The problem
