@@ -33,11 +33,12 @@ const STRANGERS_BATCH: usize = 384;
 /// A larger batch is a little cheaper for each payment, up to this size.
 const LARGEST_BATCH: usize = 2000;
 
+/// But a batch has only one thread. If the first took most of a queue, the oldest bundles would be answered long after those
+/// that came later and went to the other threads. So a batch grows beyond full only to one part in this many of what waits.
+const BATCHES_PER_QUEUE: usize = 8;
+
 /// This many threads take any batch that is due. A further one starts only if a full batch waits for each that is busy. Batches are
 /// also slow when the machine is crowded, and more threads would then only take turns from the links and the disk.
-///
-/// A batch grows beyond full only to its share of what waits, among so many. If the first took most of a queue, the oldest bundles
-/// would be answered long after those that came later and went to the other threads.
 const EAGER_THREADS: usize = 4;
 
 /// A batch may have this many payments for each busy thread, so a busier validator has larger batches, which are cheaper.
@@ -273,7 +274,7 @@ impl Intake {
         listed.then(|| {
             (self.strangers_next, self.last_batch_at) = (true, Some(uptime));
             self.listed
-                .take_batch((self.listed.cost() / EAGER_THREADS).clamp(self.full_batch(), LARGEST_BATCH))
+                .take_batch((self.listed.cost() / BATCHES_PER_QUEUE).clamp(self.full_batch(), LARGEST_BATCH))
         })
     }
 

@@ -152,7 +152,7 @@ fn no_thread_takes_most_of_a_queue_but_a_long_one_goes_in_the_cheapest_batches()
         [(); 4].map(|()| 100 * intake.poll_batch(MS).map_or(0, |batch| batch.len()))
     };
     assert_eq!(first_batches(2400), [600; 4]);
-    assert_eq!(first_batches(8000), [2000, 1500, 1200, 900]);
+    assert_eq!(first_batches(8000), [1000, 900, 800, 700]);
     assert_eq!(first_batches(30_000), [2000; 4]);
 }
 
