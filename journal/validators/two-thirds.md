@@ -60,7 +60,9 @@ An earlier comparison at 60,000 a second is void: its host withheld a tenth of t
 Now a seal follows the last by at least a fourteenth of the time that those in flight span. The rule keeps no estimate, so a stall leaves nothing to unlearn.
 In a test with a round trip of 300 ms, the longest wait for a seal went from 226 ms to under 30. It was not run on real lines.
 
-**A validator that is behind takes a quarter of its queue in a batch,** where it took an eighth. The batch size at which it keeps up then needs half the standing queue. That is arithmetic, and was not measured.
+**A validator that is behind still takes an eighth of its queue in a batch.** A quarter was tried, since by arithmetic the batch size at which it keeps up would then need half the standing queue.
+It was undone, because the simulator's `a_dead_gateway_s_payments_are_retried_before_their_votes_are_forgotten` then failed, with 2,880 receipts from archives. [Larger batches](validator-cpu.md#what-was-tried-and-left) had failed that test before.
+So falling behind saves what it did: about 17% of checking with IFMA and 5% without, from batches of 600 to 2,000.
 
 `validator_queue_seconds` now times the wait before the check, and `validator_answer_seconds` the validator's whole share.
 
