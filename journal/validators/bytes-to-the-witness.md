@@ -56,6 +56,6 @@ The 46 is with the new weight of entries. With the old, it was about 41.
 
 **From a cold cache the disk decides, and it reads more than a start asks for.** Bodies lie between the votes. A script that read a file in a start's pattern took 1.5 times the votes' bytes with entries of 600 payments, and 2.5 times with entries of 60.
 That is about 2.6 GB, or 3.1 with an hour's holes, which at 300 MB/s would use up the 10 s that a start is allowed. So the manual now asks for 500 MB/s. A cold start on a real log of this size was not timed.
-The least log that must be kept at full size also grows, from about 3 GB to 8, beside the 130 GB of an hour.
+The least log that must be kept at full size also grows, from about 4 GB to 8, beside the 130 GB of an hour.
 
 Four times the old cycle would have saved 7 bytes more, for a read of over 4 GB. Turning read-ahead off brought the 1.5 down to 1.1, but the same files are read in order by the scrubber and by a resync, which need it.
