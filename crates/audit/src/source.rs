@@ -47,6 +47,11 @@ pub trait Source: Sync {
         false
     }
 
+    /// Whether this process has checked the signatures of a log from `from` on, as it wrote them there. The records may have been changed since.
+    fn has_checked(&self, _validator: ValidatorIndex, _from: Sequence) -> bool {
+        false
+    }
+
     /// The lowest record of a log that the source has, from `from` on. It is asked only where a hole may be skipped.
     fn first_held(&self, validator: ValidatorIndex, from: Sequence) -> Result<Option<Sequence>, Fault> {
         let first = self.records(validator, from)?.next().transpose()?;

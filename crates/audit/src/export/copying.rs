@@ -222,16 +222,16 @@ impl<'a> Extension<'a> {
                 Goal::Newest => chain.take(),
             };
             let Ok(Some(record)) = next else { break next.err() };
-            if record.header().sequence != strand.next() {
+            if record.seal.header.sequence != strand.next() {
                 out.sync().map_err(Error::file(&path))?;
-                path = logs.path(validator, record.header().sequence);
+                path = logs.path(validator, record.seal.header.sequence);
                 out = Appender::open(&self.export.folder, &path, 0).map_err(Error::file(&path))?;
                 strand.holes.push(Hole { before: strand.head, after: record.seal });
             }
-            strand.copied_bytes += out.append(&[&wire::encode(&*record)]).map_err(Error::file(&path))?;
+            strand.copied_bytes += out.append(&[&wire::encode(&record)]).map_err(Error::file(&path))?;
             strand.head = Some(record.seal);
             if strand.began == Timestamp::ZERO {
-                strand.began = record.header().timestamp;
+                strand.began = record.seal.header.timestamp;
             }
             self.progress.records_fetched.add(1);
         };

@@ -57,6 +57,8 @@ pub struct Export {
     pub present: Timestamp,
     folder: PathBuf,
     manifest: Manifest,
+    /// Where each log ended when it was opened.
+    opened_at: Vec<Sequence>,
     logs: Logs,
     bodies: RwLock<Bodies>,
     /// Held by whoever may extend it. Last, so that the index is closed first.
@@ -130,6 +132,7 @@ impl Export {
             skip_lost_history: false,
             present: Timestamp::ZERO,
             folder: folder.to_owned(),
+            opened_at: network.validators().map(|(validator, _)| manifest.cut.end(validator)).collect(),
             manifest,
             logs,
             bodies,
@@ -234,6 +237,10 @@ impl Source for Export {
         }
         let hole = (stretch.end < self.cut().end(validator)).then_some(Err(Fault::Missing));
         Ok(Box::new(self.logs.records(validator, stretch, from)?.chain(hole)))
+    }
+
+    fn has_checked(&self, validator: ValidatorIndex, from: Sequence) -> bool {
+        self.opened_at.get(validator.as_usize()).is_some_and(|&end| end <= from)
     }
 
     fn first_held(&self, validator: ValidatorIndex, from: Sequence) -> Result<Option<Sequence>, Fault> {

@@ -58,7 +58,7 @@ pub(crate) fn read(
         let mut chain = Chain::new(network, source, validator, previous);
         while let Some(record) = chain.take_under(to)? {
             remarks.note(previous.replace(record.seal), record.seal);
-            casts(record.into_record())
+            casts(record)
                 .filter(|(bundle, cast)| !to.has_lost(validator, cast.sequence, *bundle))
                 .try_for_each(|cast| sorter.push(cast))?;
             progress.records_checked.add(1);

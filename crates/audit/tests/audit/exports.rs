@@ -488,6 +488,29 @@ fn any_changed_byte_or_shortened_file_is_named() {
     }
 }
 
+/// The run that has fetched the records does not check their signatures again, but for the last.
+#[test]
+fn a_record_that_is_changed_after_it_was_fetched_is_named_unless_only_its_signature_is() {
+    let (transcript, folder) = (Transcript::busy(3), tempdir().unwrap());
+    let (network, path) = (transcript.network(), folder.path().join("logs/4.bin"));
+    let mut export = Export::open_or_create(network, folder.path()).unwrap();
+    export.extend(network, &[&transcript], Goal::Newest, &Progress::default()).unwrap();
+    let (whole, log, mut harmless) = (std::fs::read(&path).unwrap(), &transcript.logs[4], 0);
+    for position in 0..whole.len() {
+        let mut changed = whole.clone();
+        changed[position] ^= 1 << (position % 8);
+        std::fs::write(&path, changed).unwrap();
+        match Log::at(network, export.cut(), &export, &Progress::default()) {
+            Ok(audited) => {
+                assert_eq!(audited, transcript.audit());
+                harmless += 1;
+            }
+            failed => assert_eq!(named(failed).1, (position * log.len() / whole.len()) as u64),
+        }
+    }
+    assert_eq!(harmless, 64 * (log.len() - 1));
+}
+
 #[test]
 fn an_export_can_be_extended_again_at_once_while_children_are_being_started() {
     let (transcript, folder) = (Transcript::new(6), tempdir().unwrap());
