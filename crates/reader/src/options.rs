@@ -50,6 +50,10 @@ pub struct Options {
     /// holds what the last validators of an outage have stamped by the time that the others are back.
     #[doc(hidden)]
     pub outage_bytes: u64,
+    /// How long input may gather while the reader keeps up with the logs. A record is taken about four times as long after it has come. Longer
+    /// turns cost less, since each wakes several threads, and signatures are cheaper in batches.
+    #[doc(hidden)]
+    pub gathering: Duration,
     /// How long a confirmed or dead payment's votes are remembered, memory permitting.
     #[doc(hidden)]
     pub retention: Duration,
@@ -80,6 +84,7 @@ impl Default for Options {
             skip_holes: false,
             lone_bytes_per_s: LONE_BYTES_PER_S,
             outage_bytes: 0,
+            gathering: crate::timing::BATCH_INTERVAL,
             retention: Duration::from_secs(600),
             pending_retention: Duration::from_secs(3600),
             memory_bytes: 1200 << 20,

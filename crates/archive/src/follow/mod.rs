@@ -76,6 +76,7 @@ impl Following {
         let options = Options {
             begin,
             outage_bytes: OUTAGE_BYTES,
+            gathering: Follower::TICK / 2,
             identity: Some(identity.clone()),
             ..Options::default()
         };

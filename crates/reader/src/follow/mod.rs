@@ -370,8 +370,8 @@ impl Follower {
         self.checks.waiting.push_back((ticket, record));
     }
 
-    /// Takes what archives have sent, as far as there is room.
-    fn take_pages(&mut self, now: Timestamp) {
+    /// Takes what archives have sent, as far as there is room. A driver that checks records itself calls this first.
+    pub(crate) fn take_pages(&mut self, now: Timestamp) {
         for validator in (0..).map(ValidatorIndex).take(self.chains.len()) {
             while self.wants_records(validator)
                 && let Some((record, archive)) = self.backfill.poll_record(validator)

@@ -1,4 +1,4 @@
-//! One link to each archive. They are read, and their bodies hashed, on a thread of their own.
+//! One link to each archive. Each is read, and its bodies hashed, on a thread of its own.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -70,18 +70,14 @@ impl ArchiveLinks {
     }
 
     fn dial_new_seats(&mut self, network: &Arc<Network>) {
-        let (new, mut dialers) = (self.archives.len()..self.seats.borrow().len(), Vec::new());
+        let new = self.archives.len()..self.seats.borrow().len();
         for archive in new {
             let (news, inbox) = inbox(QUEUED_ANSWERS, ANSWER_FRAMES);
             let (network, identity, arrivals) =
                 (network.clone(), self.identity.clone(), self.arrivals.clone());
             self.archives.push((inbox, None));
-            dialers.push(
-                Dialer { network, archive, seats: self.seats.subscribe(), identity, news, arrivals }.run(),
-            );
-        }
-        if !dialers.is_empty() {
-            self.dialing.push(spawn("reader-archives", || {}, dialers));
+            let dialer = Dialer { network, archive, seats: self.seats.subscribe(), identity, news, arrivals };
+            self.dialing.push(spawn("reader-archive", || {}, vec![dialer.run()]));
         }
     }
 

@@ -46,6 +46,7 @@ impl Checkers {
             self.busy.pop_front();
             follower.handle_verdicts(verdicts, now);
         }
+        follower.take_pages(now);
         while let Some(checks) = follower.poll_checks(BATCH) {
             let thread = self.busy.back().map_or(0, |last| (last + 1) % THREADS);
             self.threads[thread].0.send(checks).expect("checking never panics");

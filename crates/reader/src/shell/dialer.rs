@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tallyline_link::{Backoff, Error, Outbox, Receiver, connect, outbox};
 use tallyline_protocol::wire::{self, FromValidator, Greeting, MAX_FRAME_BYTES, ToValidator};
@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 
 use super::inbox::{self, Inbox, inbox};
 use crate::follow::Peer;
-use crate::timing::{BATCH_INTERVAL, IDLE_TIMEOUT};
+use crate::timing::IDLE_TIMEOUT;
 
 pub(super) const QUEUED_RECORDS: usize = 64;
 /// All the bodies that a validator may owe, so that none is asked for again while it waits in a socket.
@@ -35,6 +35,8 @@ const REQUEST_BYTES: usize = 16 << 20;
 pub(super) struct Arrivals {
     pub(super) signal: Notify,
     pub(super) bytes: AtomicU64,
+    /// How long input gathers just now, in microseconds.
+    pub(super) gathering_us: AtomicU64,
 }
 
 #[derive(Debug)]
@@ -69,7 +71,7 @@ pub(super) struct Dialer {
 /// Runs `tasks` on a new thread, until what is returned is dropped. It calls `on_idle` before it waits for its sockets.
 pub(super) fn spawn(
     name: &str,
-    on_idle: fn(),
+    on_idle: impl Fn() + Send + Sync + 'static,
     tasks: Vec<impl Future<Output = ()> + Send + 'static>,
 ) -> oneshot::Sender<()> {
     let (stop, stopped) = oneshot::channel();
@@ -84,11 +86,17 @@ pub(super) fn spawn(
     stop
 }
 
-/// Lets input gather, so that this thread reads its sockets at most once in a [`BATCH_INTERVAL`].
-pub(super) fn gather() {
-    thread_local!(static LOOKED_AT: Cell<Instant> = Cell::new(Instant::now()));
-    thread::sleep(BATCH_INTERVAL.saturating_sub(LOOKED_AT.get().elapsed()));
-    LOOKED_AT.set(Instant::now());
+impl Arrivals {
+    pub(super) fn gathering(&self) -> Duration {
+        Duration::from_micros(self.gathering_us.load(Ordering::Relaxed))
+    }
+
+    /// Lets input gather, so that this thread reads its sockets no more often than that.
+    pub(super) fn gather(&self) {
+        thread_local!(static LOOKED_AT: Cell<Instant> = Cell::new(Instant::now()));
+        thread::sleep(self.gathering().saturating_sub(LOOKED_AT.get().elapsed()));
+        LOOKED_AT.set(Instant::now());
+    }
 }
 
 /// Runs one session with `peer` after another.

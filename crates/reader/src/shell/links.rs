@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use tallyline_protocol::wire::{self, FromValidator, ToValidator};
 use tallyline_protocol::{Network, Timestamp, ValidatorIndex, ValidatorSet};
@@ -31,6 +32,7 @@ pub struct Links {
     started: (Instant, Timestamp),
     last_turn: Instant,
     checkers: Checkers,
+    gathering: Duration,
     _dialing: Vec<oneshot::Sender<()>>,
 }
 
@@ -54,7 +56,11 @@ impl Links {
         };
         let peers = network.validators().map(peer).collect();
         let (now, checkers) = (Instant::now(), Checkers::start(network, &arrivals));
-        let spawn = |dialers| dialer::spawn("reader-links", dialer::gather, dialers);
+        let spawn = |dialers| {
+            let arrivals = arrivals.clone();
+            dialer::spawn("reader-links", move || arrivals.gather(), dialers)
+        };
+        let _dialing = dialers.into_iter().filter(|some| !some.is_empty()).map(spawn).collect();
         Self {
             peers,
             archives: ArchiveLinks::start(network, identity, &arrivals),
@@ -62,7 +68,8 @@ impl Links {
             started: (now, SystemClock.now()),
             last_turn: now,
             checkers,
-            _dialing: dialers.into_iter().filter(|some| !some.is_empty()).map(spawn).collect(),
+            gathering: options.gathering,
+            _dialing,
         }
     }
 
@@ -88,7 +95,10 @@ impl Links {
         self.flush(follower);
         // Under load the deadlines below have passed already, and the runtime's other tasks must still get to run.
         tokio::task::yield_now().await;
-        sleep_until(self.last_turn + BATCH_INTERVAL).await;
+        // A turn takes only so much of each link, so a backlog needs short ones.
+        let gathering = if follower.is_catching_up() { BATCH_INTERVAL } else { self.gathering };
+        self.arrivals.gathering_us.store(gathering.as_micros() as u64, Ordering::Relaxed);
+        sleep_until(self.last_turn + gathering).await;
         _ = timeout_at(self.last_turn + Follower::TICK, self.arrivals.signal.notified()).await;
         self.last_turn = Instant::now();
         let now = self.now();
