@@ -17,6 +17,8 @@ HERE = Path(__file__).parent
 PROGRAM = Path(os.environ.get("TALLYLINE_BIN", HERE.parent / "target/debug")).resolve() / "tallyline"
 # A sample's nodes take up to 63, and the rest are for nodes that a test adds.
 PORTS = 66
+# A sample goes by its format. "2b" is format 2 as 71bb985d wrote it.
+Name = int | str
 
 
 @cache
@@ -28,7 +30,7 @@ def workshop() -> tempfile.TemporaryDirectory[str]:
 
 
 @cache
-def unpacked(format: int) -> Path:
+def unpacked(format: Name) -> Path:
     folder = Path(workshop().name, f"format{format}")
     if fresh := os.environ.get(f"FORMAT{format}"):
         shutil.copytree(fresh, folder)
@@ -38,11 +40,11 @@ def unpacked(format: int) -> Path:
     return folder
 
 
-def original(format: int = 1) -> Path:
+def original(format: Name = 1) -> Path:
     return unpacked(format)
 
 
-def facts(format: int = 1) -> Json:
+def facts(format: Name = 1) -> Json:
     return dict(json.loads((original(format) / "facts.json").read_text()))
 
 
@@ -54,7 +56,7 @@ def is_free(port: int) -> bool:
     return True
 
 
-def copy(format: int = 1) -> Devnet:
+def copy(format: Name = 1) -> Devnet:
     """A copy whose nodes are on free ports."""
     folder = Path(tempfile.mkdtemp(dir=workshop().name), "net")
     shutil.copytree(original(format), folder)

@@ -1,6 +1,6 @@
 # How an archive stores 120,000 payments a second
 
-Superseded by [the index on disk](index-on-disk.md) as to fjall, which is no longer used.
+Superseded by [the index on disk](index-on-disk.md) as to fjall, which is no longer used, and by [periods](periods.md) as to older files.
 
 At peak an archive takes 2,400 bundles, 15,000 to 30,000 records and 360,000 stamps a second. It must find any
 payment by id, by payer and by payee, on three cores, with memory that does not grow.

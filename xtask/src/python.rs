@@ -121,7 +121,7 @@ pub fn upgrade() -> Result<()> {
     tool(
         &install(&[CRYPTOGRAPHY])?,
         "python",
-        "-m unittest upgrade.test_upgrade upgrade.test_mishaps upgrade.test_short_records upgrade.test_format2",
+        "-m unittest upgrade.test_upgrade upgrade.test_mishaps upgrade.test_short_records upgrade.test_format2 upgrade.test_periods",
     )
 }
 

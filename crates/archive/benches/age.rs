@@ -8,13 +8,14 @@
 //! |---|---|---|
 //! | `VALIDATORS`, `SECONDS_TO_RUN` | 150, 30 | The size of the history. |
 //! | `RATE`, `BUNDLES`, `SEALS` | 1157, 700, 66 | Payments and bundles a second, and each validator's seals. That is an ordinary day. The peak is 120000, 2400, 100. |
-//! | `AUDIT` | 1 | 0 leaves it out, and leaves the payments unsigned. |
-//! | `SETTINGS` | | Lines to add to the top of the archives' config files. |
+//! | `LIVE` | 0 | 1 gives the first archive the records at the pace at which they were sealed. |
+//! | `AUDIT` | 1 | 0 leaves it out, and leaves most payments unsigned. |
+//! | `PERIOD_KIB` | | The archives' setting, which older releases lack. A short history needs a small one to be packed. The journal's bytes are then those of its periods, scaled up to all of it. |
 
 #[path = "../tests/archive/committee.rs"]
 mod committee;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -23,16 +24,21 @@ use committee::Committee;
 use rayon::prelude::*;
 use tallyline_archive::DEFAULT_CHECKPOINT_KIB;
 use tallyline_protocol::{
-    Amount, BundleRoot, HEARTBEAT, Payment, PublicKey, Signature, Stamp, Terms, Timestamp, random,
+    Amount, BundleRoot, HEARTBEAT, Payment, PaymentId, PublicKey, Record, SealHeader, Signature, Stamp,
+    Terms, Timestamp, random,
 };
 use tallyline_service::api::archive::Status;
 use tallyline_service::{Clock, SystemClock};
 
 const GATEWAYS: usize = 32;
+const RECEIPTS: usize = 500;
 const POLL: Duration = Duration::from_millis(50);
 
 struct History {
     committee: Arc<Committee>,
+    /// A few, of every age.
+    ids: Vec<PaymentId>,
+    data: PathBuf,
     payments: u64,
     seals: u64,
     seconds: u64,
@@ -49,36 +55,35 @@ async fn main() {
         Committee::start(folder.path(), setting("VALIDATORS", 150), 2, DEFAULT_CHECKPOINT_KIB).await;
     for config in &committee.configs {
         let text = std::fs::read_to_string(config).unwrap();
-        let text = text.lines().filter(|line| !line.starts_with("period_kib")).collect::<Vec<_>>().join("\n");
-        std::fs::write(config, format!("{}\n{text}", setting("SETTINGS", String::new()))).unwrap();
+        let others = text.lines().filter(|line| !line.starts_with("period_kib")).map(str::to_owned);
+        let period = std::env::var("PERIOD_KIB").map(|kib| format!("period_kib = {kib}"));
+        std::fs::write(config, Vec::from_iter(period.into_iter().chain(others)).join("\n")).unwrap();
     }
-    let history = History::write(committee.clone());
+    let history = History::write(committee.clone(), folder.path());
     println!("{} payments and {} seals in {} s", history.payments, history.seals, history.seconds);
-    tokio::spawn(async move {
-        loop {
-            (0..committee.logs.len() as u16).for_each(|validator| committee.seal(validator, Vec::new()));
-            tokio::time::sleep(Duration::from_secs(1)).await;
-        }
-    });
     for program in std::env::var("PROGRAM").expect("PROGRAM names the program").split(',') {
         println!("{program}");
-        history.measure(program, folder.path()).await;
+        history.measure(program).await;
     }
 }
 
 impl History {
     /// A bundle takes 1 to 8 ms to reach a validator, by its gateway, and up to 2 ms more by chance.
-    fn write(committee: Arc<Committee>) -> Self {
+    fn write(committee: Arc<Committee>, folder: &Path) -> Self {
         let (seconds, rate): (u64, u64) = (setting("SECONDS_TO_RUN", 30), setting("RATE", 1157));
         let (count, end) = (seconds * setting("BUNDLES", 700).min(rate), SystemClock.now());
         let (began, signs) = (end - Duration::from_secs(seconds + 1), setting("AUDIT", 1) == 1);
         let bundle = |number: u64| {
             let time = Timestamp(began.0 + random::within(0..seconds * 1_000_000));
             let payers = number * rate * seconds / count..(number + 1) * rate * seconds / count;
-            let payments = payers.map(|payer| payment(&committee, payer, time, signs)).collect();
-            (time, random::within(0..GATEWAYS), committee.bundle(payments).root())
+            let payments = payers
+                .map(|payer| payment(&committee, payer, time, signs || number < RECEIPTS as u64))
+                .collect();
+            let bundle = committee.bundle(payments);
+            ((time, random::within(0..GATEWAYS), bundle.root()), bundle.ids()[0])
         };
-        let bundles: Vec<_> = (0..count).into_par_iter().map(bundle).collect();
+        let (bundles, mut ids): (Vec<_>, Vec<_>) = (0..count).into_par_iter().map(bundle).unzip();
+        ids.truncate(RECEIPTS);
         let interval = 1_000_000 / setting("SEALS", 66);
         committee.logs.par_iter().for_each(|log| {
             let distances: [u64; GATEWAYS] = std::array::from_fn(|_| random::within(1000..8000));
@@ -96,34 +101,64 @@ impl History {
             }
         });
         let seals = committee.logs.iter().map(|log| log.lock().next()).sum();
-        Self { committee, payments: rate * seconds, seals, seconds }
+        Self { committee, ids, data: folder.to_owned(), payments: rate * seconds, seals, seconds }
     }
 
-    async fn measure(&self, program: &str, folder: &Path) {
-        let data = |archive: usize| folder.join(format!("archive-{archive}"));
-        self.committee.logs.iter().for_each(|log| log.lock().first = 0);
-        let first = self.fill("from the validators", program, 0).await;
+    fn data(&self, archive: usize) -> PathBuf {
+        self.data.join(format!("archive-{archive}"))
+    }
+
+    /// Each file's name and length.
+    fn files(&self, archive: usize, part: &str) -> Vec<(String, u64)> {
+        let files = std::fs::read_dir(self.data(archive).join(part)).unwrap().flatten();
+        files.filter_map(|it| Some((it.file_name().into_string().ok()?, it.metadata().ok()?.len()))).collect()
+    }
+
+    async fn measure(&self, program: &str) {
+        let (is_live, committee) = (setting("LIVE", 0) == 1, self.committee.clone());
+        let logs = Vec::from_iter(committee.logs.iter().map(|log| log.lock().log.clone()));
+        let sealed = Vec::from_iter(logs.iter().map(|log| log.len()));
+        committee.logs.iter().for_each(|log| log.lock().first = 0);
+        committee.logs.iter().filter(|_| is_live).for_each(|log| log.lock().log.clear());
+        let sealing = tokio::spawn(async move {
+            if is_live {
+                replay(&committee, logs).await;
+            }
+            loop {
+                (0..committee.logs.len() as u16).for_each(|validator| committee.seal(validator, Vec::new()));
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+        });
+        let first = self.fill("from the validators", program, 0, &sealed).await;
         self.committee.logs.iter().map(|log| log.lock()).for_each(|mut log| log.first = log.log.len() - 1);
         let cpu = cpu_seconds(first.id(), 13);
-        let second = self.fill("from an archive", program, 1).await;
+        let second = self.fill("from an archive", program, 1, &sealed).await;
         self.show("  its source", None, cpu_seconds(first.id(), 13) - cpu);
         stop(second);
-        std::fs::remove_dir_all(data(1).join("index")).unwrap();
-        stop(self.fill("with a lost index", program, 1).await);
+        std::fs::remove_dir_all(self.data(1).join("index")).unwrap();
+        stop(self.fill("with a lost index", program, 1, &sealed).await);
         if setting("AUDIT", 1) == 1 {
             let (began, cpu) = (Instant::now(), cpu_seconds(std::process::id(), 15));
             let mut audit = Command::new(program);
             audit
                 .args(["audit", "--json", "--from", "archive-0", "--network"])
-                .arg(folder.join("network.toml"));
+                .arg(self.data.join("network.toml"));
             let report: serde_json::Value = serde_json::from_slice(&audit.output().unwrap().stdout).unwrap();
             assert_eq!(report["confirmed"], self.payments);
-            self.show("an audit", Some(began), cpu_seconds(std::process::id(), 15) - cpu);
+            self.show("an audit", Some(began.elapsed()), cpu_seconds(std::process::id(), 15) - cpu);
         }
+        self.time_receipts().await;
         stop(first);
+        sealing.abort();
         for part in ["journal", "index"] {
-            let files = std::fs::read_dir(data(0).join(part)).unwrap();
-            let bytes = files.map(|file| file.unwrap().metadata().unwrap().len()).sum::<u64>() as f64;
+            let (mut all, mut packed, mut unpacked) = (0, 0, 0);
+            for (name, bytes) in self.files(0, part) {
+                let length = name.strip_suffix(".period").and_then(|it| it.split('-').nth(1));
+                let length = length.map(|hex| u64::from_str_radix(hex, 16).unwrap());
+                all += length.unwrap_or(bytes);
+                (packed, unpacked) = length.map_or((packed, unpacked), |it| (packed + bytes, unpacked + it));
+            }
+            let bytes = all as f64 * if packed > 0 { packed as f64 / unpacked as f64 } else { 1.0 };
             let [payment, seal, second] =
                 [self.payments, self.seals, self.seconds].map(|it| bytes / it as f64);
             println!(
@@ -131,41 +166,73 @@ impl History {
                 second * 86.4e-6
             );
         }
-        (0..2).for_each(|archive| std::fs::remove_dir_all(data(archive)).unwrap());
+        (0..2).for_each(|archive| std::fs::remove_dir_all(self.data(archive)).unwrap());
     }
 
     /// Starts an archive, and waits until it holds all the history.
-    async fn fill(&self, how: &str, program: &str, archive: usize) -> Child {
-        let sealed = Vec::from_iter(self.committee.logs.iter().map(|log| log.lock().next()));
+    async fn fill(&self, how: &str, program: &str, archive: usize, sealed: &[usize]) -> Child {
         let (began, mut command) = (Instant::now(), Command::new(program));
-        command.args(["archive", "--config"]).arg(&self.committee.configs[archive]).env("RUST_LOG", "error");
-        let mut child = command.stdout(Stdio::null()).spawn().unwrap();
+        command.args(["archive", "--config"]).arg(&self.committee.configs[archive]);
+        let mut child = command.stderr(Stdio::null()).spawn().unwrap();
         let http = reqwest::Client::builder().no_proxy().build().unwrap();
         let url = format!("{}/v1/status", self.committee.url(archive));
         let status = async || http.get(&url).send().await.ok()?.json::<Status>().await.ok();
         while !status().await.is_some_and(|status| {
             status.confirmed == self.payments
-                && status.validators.iter().zip(&sealed).all(|(held, &sealed)| held.next.0 >= sealed)
+                && status.validators.iter().zip(sealed).all(|(held, &sealed)| held.next.0 >= sealed as u64)
         }) {
             assert!(child.try_wait().unwrap().is_none(), "the archive has stopped");
             tokio::time::sleep(POLL).await;
         }
-        self.show(how, Some(began), cpu_seconds(child.id(), 13));
+        let took = began.elapsed();
+        let is_plain = |(name, _): &&(String, u64)| name.ends_with(".journal");
+        while std::env::var("PERIOD_KIB").is_ok()
+            && self.files(archive, "journal").iter().filter(is_plain).count() > 2
+        {
+            tokio::time::sleep(POLL).await;
+        }
+        self.show(how, Some(took), cpu_seconds(child.id(), 13));
         child
     }
 
-    fn show(&self, what: &str, began: Option<Instant>, cpu: f64) {
+    async fn time_receipts(&self) {
+        let (http, mut times) = (reqwest::Client::builder().no_proxy().build().unwrap(), Vec::new());
+        for id in &self.ids {
+            let (began, url) =
+                (Instant::now(), format!("{}/v1/payments/{id}/receipt", self.committee.url(0)));
+            http.get(url).send().await.unwrap().error_for_status().unwrap().bytes().await.unwrap();
+            times.push(began.elapsed());
+        }
+        times.sort_unstable();
+        println!("  an old receipt: {:.2?} at the median", times[times.len() / 2]);
+    }
+
+    fn show(&self, what: &str, took: Option<Duration>, cpu: f64) {
         let [payment, seal] = [self.payments, self.seals].map(|count| 1e6 * cpu / count as f64);
-        let pace = |began: Instant| {
-            let wall = began.elapsed().as_secs_f64();
+        let pace = |took: Duration| {
+            let wall = took.as_secs_f64();
             format!("; {wall:.1} s, {:.1} times as fast as it happened", self.seconds as f64 / wall)
         };
-        let pace = began.map(pace).unwrap_or_default();
+        let pace = took.map(pace).unwrap_or_default();
         println!("  {what}: {cpu:.2} CPU-s, {payment:.1} µs a payment, {seal:.1} µs a seal{pace}");
     }
 }
 
-/// An archive checks no payment that a quorum has stamped, so random bytes will do for its signatures.
+/// Puts the records back in their logs, as far apart as they were sealed.
+async fn replay(committee: &Committee, logs: Vec<Vec<Record>>) {
+    let mut records = Vec::from_iter(logs.into_iter().flatten());
+    records.sort_by_key(|record| record.seal.header.timestamp);
+    let (began, first) = (Instant::now(), records[0].seal.header.timestamp);
+    for record in records {
+        let SealHeader { validator, timestamp, .. } = record.seal.header;
+        if let Some(wait) = timestamp.since(first).checked_sub(began.elapsed()) {
+            tokio::time::sleep(wait).await;
+        }
+        committee.logs[validator.as_usize()].append(timestamp, |log, _| log.log.push(record));
+    }
+}
+
+/// Random bytes do for the signatures of a payment that nobody asks about. An archive checks them only if it meets the bundle with few stamps.
 fn payment(committee: &Committee, payer: u64, time: Timestamp, signs: bool) -> Payment {
     let sample = &committee.sample;
     let (payee, amount) = ((random::value::<f64>().powi(3) * 60_000.0) as u64, random::within(100..20_000));

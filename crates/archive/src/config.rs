@@ -34,6 +34,9 @@ pub struct Config {
     /// restart replays.
     #[serde(default = "default_checkpoint_kib")]
     pub checkpoint_kib: u64,
+    /// The journal begins a new file whenever it has grown by this much. All but the last two are packed into periods, which never change.
+    #[serde(default = "default_period_kib")]
+    pub period_kib: u64,
 }
 
 /// The operator's word on [lost history](Config::skip_lost_history).
@@ -67,6 +70,13 @@ pub const DEFAULT_CHECKPOINT_KIB: u64 = 256 << 10;
 
 fn default_checkpoint_kib() -> u64 {
     DEFAULT_CHECKPOINT_KIB
+}
+
+/// The default of [`Config::period_kib`].
+pub const DEFAULT_PERIOD_KIB: u64 = 1 << 20;
+
+fn default_period_kib() -> u64 {
+    DEFAULT_PERIOD_KIB
 }
 
 impl Config {

@@ -21,7 +21,7 @@ use crate::address::Address;
 use crate::disk::{Index, Journal};
 use crate::error::{Error, Result};
 use crate::newest_seals::{self, NewestSeals};
-use crate::writer::{Remainder, Stall, Writer};
+use crate::writer::{Remainder, Sizes, Stall, Writer};
 
 /// What a running archive has learnt that the next opening of its folder must act on.
 #[derive(Default)]
@@ -65,8 +65,8 @@ fn open_on(
         }
         Ok(())
     };
-    let replay =
-        || Writer::open_with(network.clone(), disk(&journal)?, &index, config.checkpoint_kib, &find_seals);
+    let sizes = Sizes { checkpoint_kib: config.checkpoint_kib, period_kib: config.period_kib };
+    let replay = || Writer::open_with(network.clone(), disk(&journal)?, &index, sizes, &find_seals);
     let mut writer = match replay() {
         Err(Error::DamagedJournal(byte)) => {
             if has_index {
@@ -174,6 +174,7 @@ mod tests {
             http: HttpConfig::new(listen),
             skip_lost_history: Default::default(),
             checkpoint_kib: 24,
+            period_kib: crate::DEFAULT_PERIOD_KIB,
         }
     }
 

@@ -50,6 +50,6 @@ mod turns;
 mod unheard;
 mod writer;
 
-pub use config::{Config, DEFAULT_CHECKPOINT_KIB, SkipLostHistory};
+pub use config::{Config, DEFAULT_CHECKPOINT_KIB, DEFAULT_PERIOD_KIB, SkipLostHistory};
 pub use error::Error;
 pub use node::{run, threads};

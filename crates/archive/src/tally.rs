@@ -482,7 +482,9 @@ pub(crate) fn confirms(quorum: Quorum, yes: usize) -> bool {
 struct Packed {
     size: usize,
     issued_at: Timestamp,
-    ballots: Vec<(ValidatorIndex, i64, i64, u8, Ballot)>,
+    ballots: Vec<(ValidatorIndex, i64, i64)>,
+    /// The ballots that have a weight, or are not a yes for everything, each with its position.
+    unusual: Vec<(usize, u8, Ballot)>,
     unvoted: Bitmap,
     validity: Validity,
     verdicts: Verdicts,
@@ -492,31 +494,22 @@ impl From<BundleTally> for Packed {
     fn from(BundleTally { size, issued_at, ballots, unvoted, validity, verdicts, .. }: BundleTally) -> Self {
         let step =
             |last: &mut u64, value: u64| value.wrapping_sub(std::mem::replace(last, value)).cast_signed();
-        let (mut source, mut time) = (0, 0);
-        let pack = |ballot: HeldBallot| {
-            (
-                ballot.validator,
-                step(&mut source, ballot.source.0),
-                step(&mut time, ballot.timestamp.0),
-                ballot.weight,
-                ballot.said,
-            )
+        let (mut source, mut time, mut unusual) = (0, 0, Vec::new());
+        let pack = |(position, ballot): (usize, HeldBallot)| {
+            if ballot.weight > 0 || !ballot.is_plain() || !ballot.exclusions().is_empty() {
+                unusual.push((position, ballot.weight, ballot.said));
+            }
+            (ballot.validator, step(&mut source, ballot.source.0), step(&mut time, ballot.timestamp.0))
         };
-        Self {
-            size,
-            issued_at,
-            ballots: ballots.into_iter().map(pack).collect(),
-            unvoted,
-            validity,
-            verdicts,
-        }
+        let ballots = ballots.into_iter().enumerate().map(pack).collect();
+        Self { size, issued_at, ballots, unusual, unvoted, validity, verdicts }
     }
 }
 
 impl TryFrom<Packed> for BundleTally {
     type Error = &'static str;
     fn try_from(
-        Packed { size, issued_at, ballots, unvoted, validity, verdicts }: Packed,
+        Packed { size, issued_at, ballots, unusual, unvoted, validity, verdicts }: Packed,
     ) -> Result<Self, Self::Error> {
         if size > MAX_BUNDLE_PAYMENTS
             || ballots.iter().any(|ballot| ballot.0.as_usize() >= MAX_BUNDLE_PAYMENTS)
@@ -524,11 +517,21 @@ impl TryFrom<Packed> for BundleTally {
             return Err("a position or a validator does not fit in a bitmap");
         }
         let (mut source, mut time) = (0u64, 0u64);
-        let unpack = |(validator, source_step, time_step, weight, said)| {
+        let unpack = |(validator, source_step, time_step)| {
             (source, time) = (source.wrapping_add_signed(source_step), time.wrapping_add_signed(time_step));
-            HeldBallot { validator, source: Address(source), timestamp: Timestamp(time), weight, said }
+            HeldBallot {
+                validator,
+                source: Address(source),
+                timestamp: Timestamp(time),
+                weight: 0,
+                said: Ballot::default(),
+            }
         };
-        let ballots: Vec<_> = ballots.into_iter().map(unpack).collect();
+        let mut ballots: Vec<_> = ballots.into_iter().map(unpack).collect();
+        for (position, weight, said) in unusual {
+            let ballot = ballots.get_mut(position).ok_or("a tally has no such ballot")?;
+            (ballot.weight, ballot.said) = (weight, said);
+        }
         let voters = ballots.iter().map(|ballot| ballot.validator.as_usize()).collect();
         Ok(Self { size, issued_at, ballots, voters, unvoted, validity, verdicts })
     }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::starts_with_signer;
-use crate::hash::{Digest, Domain, SealHash};
+use crate::hash::{Digest, Domain, NetworkId, SealHash};
 use crate::merkle::Tree;
 use crate::network::Network;
 use crate::proof_error::ProofError;
@@ -80,7 +80,12 @@ impl SealHeader {
     /// The hash that is signed, and that the next seal names. It leaves out the term, so a new key can sign the whole log, and the
     /// old one can be destroyed at once.
     pub fn hash(&self, network: &Network) -> SealHash {
-        SealHash(Domain::Seal.hash(&(network.id(), Self { term: Term::FIRST, ..*self })).0)
+        self.hash_in(network.id())
+    }
+
+    /// [`Self::hash`], for whoever has only the network's id.
+    pub fn hash_in(&self, network: NetworkId) -> SealHash {
+        SealHash(Domain::Seal.hash(&(network, Self { term: Term::FIRST, ..*self })).0)
     }
 
     /// Whether both have one hash, though they may be signed in different terms.

@@ -48,6 +48,10 @@ impl DataFolder {
     /// journal as damaged. It takes this file for the journal's last, seeks it in small letters, and stops.
     pub const STOP: &str = "FFFFFFFFFFFFFFFF.journal";
 
+    /// An empty file in an archive's journal that has periods. A release that knows no periods would take them for lost files, and
+    /// salvage the journal. It reads this as the number of a newer format, and stops.
+    pub const PACKED: &str = "FORMAT-03";
+
     /// Makes the folder if need be, and gives it this program's number. If it is in another format or is another role's, it fails with
     /// [`ErrorKind::Unsupported`] and changes nothing. Several processes may call it at once.
     pub fn claim(self, folder: &Path) -> io::Result<()> {
@@ -165,7 +169,7 @@ fn mark(folder: &Path) -> PathBuf {
 
 /// The format that a file of this name stands for.
 pub(crate) fn number(name: &str) -> Option<u64> {
-    name.strip_prefix(PREFIX)?.parse().ok()
+    name.strip_prefix(PREFIX).filter(|_| name != DataFolder::PACKED)?.parse().ok()
 }
 
 pub(crate) fn names_in(folder: &Path) -> io::Result<Vec<String>> {

@@ -18,6 +18,7 @@ use tallyline_protocol::{
 use tallyline_service::api::delivery::Audience;
 use tallyline_store::{Disk, RealDisk};
 
+use super::logs::Logs;
 use super::losses::Losses;
 use super::table::{Layered, Table, Value};
 use super::{Checkpoint, Direction, Outcome, Search, VoidReport};
@@ -29,7 +30,7 @@ use crate::tally::{BundleTally, HeldBallot, News, Trust};
 pub(crate) const TABLES: u8 = 24;
 /// What a checkpoint starts with. An index that has another is built again. Raise the number whenever a key, a value, the
 /// checkpoint, or the rule for which rows exist changes.
-const LAYOUT: &[u8] = b"archive index 10\n";
+const LAYOUT: &[u8] = b"archive index 11\n";
 
 #[cfg(test)]
 thread_local! {
@@ -42,8 +43,7 @@ pub(crate) struct Index {
     roots: Table<4, Address>,
     /// Bundle → its stamps so far.
     tallies: Table<1, BundleTally>,
-    /// Validator, sequence number → the record.
-    logs: Table<2, Address>,
+    logs: Logs,
     /// Validator, a record from another branch of its log.
     pub branches: Table<2, ()>,
     /// Id, location in a bundle where it has a vote. A review removes those that only repeat votes.
@@ -201,7 +201,7 @@ impl Index {
         Self {
             tallies: Table::new(&disk, 0),
             roots: Table::new(&disk, 1),
-            logs: Table::new(&disk, 2),
+            logs: Logs::new(&disk, 2),
             branches: Table::new(&disk, 22),
             voted: Table::new(&disk, 3),
             unvoted: Table::new(&disk, 4),
@@ -234,11 +234,9 @@ impl Index {
             let root = std::array::from_fn(|byte| words[byte / 8].to_be_bytes()[byte % 8]);
             (Name::Bundle(BundleRoot(root)), address)
         };
-        let record = |([validator, sequence], address): ([u64; 2], _)| {
-            (Name::Record(ValidatorIndex(validator as u16), Sequence(sequence)), address)
-        };
+        let record = |(validator, sequence, address)| (Name::Record(validator, sequence), address);
         let bundles = self.roots.walk([0; 4]..=[u64::MAX; 4]).map(move |row| row.map(bundle));
-        bundles.chain(self.logs.walk([0; 2]..=[u64::MAX; 2]).map(move |row| row.map(record)))
+        bundles.chain(self.logs.all().map(move |row| row.map(record)))
     }
 
     pub fn tally<T>(&self, bundle: Address, look: impl FnOnce(&BundleTally) -> T) -> Result<T> {
@@ -306,12 +304,8 @@ impl Index {
 
     /// Up to `limit` consecutive records of a validator.
     pub fn log(&self, validator: ValidatorIndex, from: Sequence, limit: usize) -> Result<Vec<Address>> {
-        let validator = u64::from(validator.0);
-        let rows =
-            self.logs.scan([validator, from.0]..=[validator, u64::MAX], Direction::Ascending, limit)?;
-        let consecutive =
-            rows.into_iter().zip(from.0..=u64::MAX).take_while(|(([_, held], _), next)| held == next);
-        Ok(consecutive.map(|((_, address), _)| address).collect())
+        let held = self.logs.from(validator, from, limit)?.into_iter().zip(from.0..=u64::MAX);
+        Ok(held.map_while(|((held, address), next)| (held.0 == next).then_some(address)).collect())
     }
 
     /// The same, across holes.
@@ -321,10 +315,7 @@ impl Index {
         from: Sequence,
         limit: usize,
     ) -> Result<Vec<Address>> {
-        let validator = u64::from(validator.0);
-        let rows =
-            self.logs.scan([validator, from.0]..=[validator, u64::MAX], Direction::Ascending, limit)?;
-        Ok(rows.into_iter().map(|(_, address)| address).collect())
+        Ok(self.logs.from(validator, from, limit)?.into_iter().map(|(_, address)| address).collect())
     }
 
     /// A validator's first record from `from` on. It is a later one if `from` lies in a hole.
@@ -338,9 +329,7 @@ impl Index {
         validator: ValidatorIndex,
         from: Sequence,
     ) -> Result<Option<(Sequence, Address)>> {
-        let validator = u64::from(validator.0);
-        let rows = self.logs.scan([validator, from.0]..=[validator, u64::MAX], Direction::Ascending, 1)?;
-        Ok(rows.first().map(|&([_, held], address)| (Sequence(held), address)))
+        Ok(self.logs.from(validator, from, 1)?.pop())
     }
 
     /// Where the front reached this date, if it has. All that is announced before that was confirmed earlier.
@@ -610,8 +599,9 @@ impl Index {
                 bundles.push(self.add_ballots(bundle, ballots, trust)?);
             }
         }
-        let key = |seal: &SealHeader| [u64::from(seal.validator.0), seal.sequence.0];
-        self.logs.insert(records.iter().map(|&(address, record)| (key(&record.seal.header), address)));
+        for &(address, Record { seal, .. }) in records {
+            self.logs.add(seal.header.validator, seal.header.sequence, address)?;
+        }
         Ok(bundles)
     }
 
@@ -697,7 +687,7 @@ impl Index {
             lost_stamps,
             lost_votes,
             &self.roots,
-            &self.logs,
+            self.logs.table(),
             &self.branches,
             &self.voted,
             &self.unvoted,

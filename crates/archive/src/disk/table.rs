@@ -142,10 +142,20 @@ impl<const N: usize, V: Value> Table<N, V> {
 
     /// Changes a row that exists. Only the one writer may call it.
     pub fn update<T>(&self, key: [u64; N], change: impl FnOnce(&mut V) -> T) -> Result<T> {
+        self.update_or(key, || Err(Error::DamagedIndex), change)
+    }
+
+    /// The same for a row that `new` makes if need be.
+    pub fn update_or<T>(
+        &self,
+        key: [u64; N],
+        new: impl FnOnce() -> Result<V>,
+        change: impl FnOnce(&mut V) -> T,
+    ) -> Result<T> {
         if let Some(value) = self.layers.write().open.get_mut(&key) {
             return Ok(change(value));
         }
-        let mut value = self.get(key)?.ok_or(Error::DamagedIndex)?;
+        let mut value = self.get(key)?.map_or_else(new, Ok)?;
         let result = change(&mut value);
         self.insert([(key, value)]);
         Ok(result)

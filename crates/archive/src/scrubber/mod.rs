@@ -12,6 +12,7 @@ mod tests;
 
 use std::borrow::Cow;
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -62,6 +63,7 @@ pub(crate) async fn run(store: &Store, metrics: &Metrics, identity: &SecretKey) 
         never = scrubber.keep_reading() => never,
         never = scrubber.keep_reading_recent(recent::AGE) => never,
         never = scrubber.keep_mending() => never,
+        never = scrubber.keep_packing() => never,
         never = scrubber.keep_finding_needed() => never,
         () = scrubber.until_a_salvage_is_safe() => Err(Error::NeedsSalvage),
         () = until_more_can_be_read(store) => Ok(()),
@@ -140,6 +142,21 @@ impl Scrubber<'_> {
                 tracing::error!(%error, "cannot mend the journal");
             }
             self.rest(POLL).await;
+        }
+    }
+
+    /// It shares this thread so that no file is mended just as it is removed. It takes no rest, since it must keep up with the peak.
+    async fn keep_packing(&self) -> Result<()> {
+        let (store, mut tried) = (self.store, BTreeSet::new());
+        loop {
+            if !self.damage().is_empty() {
+                tried.clear();
+            }
+            if let Err(error) = store.journal.pack(&store.network, &mut tried, tokio::task::yield_now).await {
+                tracing::error!(%error, "cannot pack the journal");
+                sleep(BETWEEN_SCANS).await;
+            }
+            sleep(POLL).await;
         }
     }
 
@@ -288,10 +305,15 @@ impl Scrubber<'_> {
         self.store.journal.read_if_whole(address).ok()?.map(|(_, next)| next)
     }
 
-    /// [`Self::after`], for a reader that goes through the journal in order, and must not be answered by the cache.
+    /// [`Self::after`] by checksums alone, for a reader that goes through the journal in order, and must not be answered by the cache.
     fn after_on_disk(&self, address: Address) -> Option<Address> {
-        let next = self.after(address)?;
-        if self.store.journal.uncache_ahead(address..next).ok()? { self.after(address) } else { Some(next) }
+        let journal = &self.store.journal;
+        let next = journal.end_if_whole(address).ok()??;
+        if journal.uncache_ahead(address..next).ok()? {
+            journal.end_if_whole(address).ok()?
+        } else {
+            Some(next)
+        }
     }
 
     fn end_of_damage(&self, address: Address) -> Option<Address> {

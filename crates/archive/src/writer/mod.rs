@@ -17,6 +17,7 @@ mod ended_lots;
 mod lots;
 mod receipts;
 mod recover;
+mod replay;
 mod review;
 mod reviewing;
 mod salvage;
@@ -32,9 +33,12 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
+use foldhash::HashMap;
+pub(crate) use recover::Sizes;
 pub(crate) use salvage::{Remainder, Stall};
 use tallyline_protocol::{
     Ballot, Bundle, BundleRoot, Evidence, Kind, Network, Part, PaymentId, Receipt, Record, Round, Terms,
+    Timestamp,
 };
 use tallyline_reader::Followed;
 pub(crate) use thread::Input;
@@ -99,6 +103,19 @@ impl Payments for (Arc<Contents>, Arc<Network>) {
     }
 }
 
+/// The same records, each log still in its order. The votes on a bundle then lie close together, even if they came a log at a time, so
+/// they take few reads, and pack well.
+fn by_time(records: Vec<&Record>) -> impl Iterator<Item = &Record> {
+    let (mut latest, mut timed) = (HashMap::<_, Timestamp>::default(), Vec::with_capacity(records.len()));
+    for record in records {
+        let latest = latest.entry(record.seal.header.validator).or_default();
+        *latest = record.seal.header.timestamp.max(*latest);
+        timed.push((*latest, record));
+    }
+    timed.sort_by_key(|&(time, _)| time);
+    timed.into_iter().map(|(_, record)| record)
+}
+
 impl Writer {
     /// Takes what the follower yielded, and announces what that confirms. `now` is on any steady clock.
     pub fn take(&mut self, batch: &[Followed], now: Duration) -> Result<()> {
@@ -122,13 +139,13 @@ impl Writer {
                     tracing::warn!(lost = ?notice.lost.bundle, validator = %notice.lost.validator, "a body is lost");
                     losses.push((self.appender.append(&Entry::Lost(Cow::Borrowed(notice))), &notice.lost));
                 }
-                Followed::Record(record) => {
-                    records.push((self.appender.append(&Entry::Record(Cow::Borrowed(record))), &***record));
-                }
+                Followed::Record(record) => records.push(&***record),
                 Followed::Answer(validator, answer) => self.proposer.handle_answer(*validator, answer),
                 _ => {}
             }
         }
+        let append = |record| (self.appender.append(&Entry::Record(Cow::Borrowed(record))), record);
+        let records = Vec::from_iter(by_time(records).map(append));
         self.appender.write()?;
         losses.into_iter().for_each(|(address, lost)| self.store.index.losses.add(address, lost));
         bundles

@@ -18,7 +18,15 @@ use crate::review_queue::ReviewQueue;
 use crate::splits::Splits;
 use crate::store::Store;
 
-const JOURNAL_FILE_BYTES: u64 = 1 << 30;
+/// Replaying more than this takes so long that validators are told their newest seals first.
+const LONG_REPLAY_BYTES: u64 = 1 << 30;
+
+/// As in the [config](crate::Config).
+#[derive(Clone, Copy)]
+pub(crate) struct Sizes {
+    pub checkpoint_kib: u64,
+    pub period_kib: u64,
+}
 
 /// Is shown the journal before a replay that may take long.
 type BeforeARebuild<'a> = &'a dyn Fn(&Journal) -> Result<()>;
@@ -32,7 +40,8 @@ impl Writer {
         folder: &Path,
         checkpoint_kib: u64,
     ) -> Result<Self> {
-        Self::open_with(network, disk, folder, checkpoint_kib, &|_| Ok(()))
+        let sizes = Sizes { checkpoint_kib, period_kib: crate::DEFAULT_PERIOD_KIB };
+        Self::open_with(network, disk, folder, sizes, &|_| Ok(()))
     }
 
     /// Opens the journal on `disk` and the index in `folder`, and replays what the index lacks.
@@ -40,13 +49,12 @@ impl Writer {
         network: Arc<Network>,
         disk: Arc<dyn Disk>,
         folder: &Path,
-        checkpoint_kib: u64,
+        sizes: Sizes,
         before_a_rebuild: BeforeARebuild,
     ) -> Result<Self> {
         let journal = Arc::new(Journal::open(disk)?);
         journal.rewrite_tail()?;
-        let replay =
-            || Self::replay(network.clone(), journal.clone(), folder, checkpoint_kib, before_a_rebuild);
+        let replay = || Self::replay(network.clone(), journal.clone(), folder, sizes, before_a_rebuild);
         match replay() {
             Err(error) if error.is_damage_to_index() => {
                 tracing::warn!(%error, "the index does not read back");
@@ -61,16 +69,16 @@ impl Writer {
         network: Arc<Network>,
         journal: Arc<Journal>,
         folder: &Path,
-        checkpoint_kib: u64,
+        sizes: Sizes,
         before_a_rebuild: BeforeARebuild,
     ) -> Result<Self> {
         let (index, summary, open) = open_index(&network, &journal, folder)?;
         // An index whose building was interrupted has a checkpoint, and may still be far from the end.
         let unindexed = journal.length()?.saturating_sub(summary.end.0);
-        if unindexed > 0 && (summary.end == Address(0) || unindexed > JOURNAL_FILE_BYTES) {
+        if unindexed > 0 && (summary.end == Address(0) || unindexed > LONG_REPLAY_BYTES) {
             before_a_rebuild(&journal)?;
         }
-        let mut end = summary.end;
+        let checkpointed = summary.end;
         let store = Arc::new(Store::new(network, journal.clone(), index, summary));
         let mut indexer = Indexer {
             store: store.clone(),
@@ -78,21 +86,16 @@ impl Writer {
             splits: Splits::default(),
             doubts: super::Doubts::new(store.clone()),
             touched: BTreeSet::from_iter(open),
-            checkpoint_bytes: checkpoint_kib.max(1) << 10,
-            checkpointed: end,
+            checkpoint_bytes: sizes.checkpoint_kib.max(1) << 10,
+            checkpointed,
             checkpointing: None,
         };
-        while let Some((entry, next)) = journal.read_if_whole(end)? {
-            indexer.apply(end, &entry, next)?;
-            if indexer.is_checkpoint_due()? {
-                indexer.start_checkpoint()?;
-            }
-            end = next;
-        }
+        indexer.replay()?;
         // A quorum whose outcome was lost leaves its bundle open, so the review queue finds it again.
         indexer.update_review_queue(Duration::ZERO)?;
 
-        let appender = journal.append_from(end, JOURNAL_FILE_BYTES)?;
+        let end = store.summary.read().end;
+        let appender = journal.append_from(end, sizes.period_kib.max(1).saturating_mul(1024))?;
         let opened = Entry::Opened { network: store.network.id(), run: tallyline_protocol::random::value() };
         let ((searches, unfinished, ended_lots, vouching, now), proposer) =
             (Default::default(), Proposer::new(store.network.clone(), None));

@@ -10,11 +10,12 @@
 //! copied nor given up: it waits for a pass after the next amendment.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use tallyline_protocol::{
     Bundle, BundleRoot, ProofError, Record, Seal, SealHeader, Sequence, ValidatorIndex,
 };
@@ -84,7 +85,8 @@ impl Writer {
             .iter()
             .map(|head| Strand { unbroken: head.is_none(), stall: None, end: Address(0) })
             .collect();
-        let (mut end, mut lacks_keys) = (Address(0), false);
+        let (mut end, mut lacks_keys, mut files) = (Address(0), false, 0);
+        let mut tried = BTreeSet::new();
         while let Some((address, entry, next)) = damaged.find_whole(end)? {
             if address != end {
                 tracing::warn!(from = end.0, to = address.0, "passing over damaged bytes of the old journal");
@@ -103,6 +105,11 @@ impl Writer {
             }
             lacks_keys |= self.store.network.key_misses() > misses && self.appender.end() == written;
             self.checkpoint_if_due()?;
+            // The disk need have room only for a copy that is packed like the original.
+            if std::mem::replace(&mut files, self.store.journal.file_count()) != files {
+                let packing = self.store.journal.pack(&self.store.network, &mut tried, async || {});
+                packing.now_or_never().expect("it has nothing to wait for")?;
+            }
         }
         self.store.journal.sync()?;
         let last_unread = damaged.unread().pop();

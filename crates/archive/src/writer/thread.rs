@@ -1,5 +1,6 @@
 //! The writer's thread, and how it shares its time between new records and the review queue.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
@@ -51,6 +52,37 @@ pub(crate) enum Input {
     Found(Vec<Found>, oneshot::Sender<()>),
 }
 
+/// Does `work` while other threads make the index rows that it defers.
+pub(super) fn while_settling(index: &Index, work: impl FnOnce() -> Result<()>) -> Result<()> {
+    let is_done = &AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        let mut threads = Vec::new();
+        let started = Index::SETTLERS.into_iter().try_for_each(|settle| {
+            let keep_settling = move || {
+                while !is_done.load(Ordering::Acquire) {
+                    std::thread::park_timeout(if settle(index) { BUSY_TICK } else { IDLE_TICK });
+                }
+            };
+            threads
+                .push(std::thread::Builder::new().name("index".into()).spawn_scoped(scope, keep_settling)?);
+            Ok(())
+        });
+        let _even_after_a_panic = OnDrop(|| {
+            is_done.store(true, Ordering::Release);
+            threads.iter().for_each(|thread| thread.thread().unpark());
+        });
+        started.and_then(|()| work())
+    })
+}
+
+struct OnDrop<F: Fn()>(F);
+
+impl<F: Fn()> Drop for OnDrop<F> {
+    fn drop(&mut self) {
+        self.0();
+    }
+}
+
 impl Writer {
     /// Works until `shutdown`, and then checkpoints.
     pub fn run(
@@ -70,17 +102,7 @@ impl Writer {
         };
         std::thread::scope(|scope| {
             std::thread::Builder::new().name("search".into()).spawn_scoped(scope, search)?;
-            for settle in Index::SETTLERS {
-                let (index, stop) = (&store.index, &stop);
-                let keep_settling = move || {
-                    while !stop.is_triggered() {
-                        std::thread::sleep(if settle(index) { BUSY_TICK } else { IDLE_TICK });
-                    }
-                };
-                let thread = std::thread::Builder::new().name("index".into());
-                thread.spawn_scoped(scope, keep_settling).inspect_err(|_| stop.trigger())?;
-            }
-            let worked = self.work(inputs, transmits, metrics, shutdown);
+            let worked = while_settling(&store.index, || self.work(inputs, transmits, metrics, shutdown));
             stop.trigger();
             worked
         })?;

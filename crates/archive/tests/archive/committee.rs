@@ -80,6 +80,7 @@ fn configure(folder: &Path, index: usize, checkpoint_kib: u64) -> (PathBuf, Serv
         http: HttpConfig { requests_per_second: 0, ..HttpConfig::new(free_port()) },
         skip_lost_history: Default::default(),
         checkpoint_kib,
+        period_kib: tallyline_archive::DEFAULT_PERIOD_KIB,
     };
     keys.save(&config.keys).unwrap();
     let path = folder.join(format!("{name}.toml"));

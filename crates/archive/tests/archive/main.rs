@@ -5,6 +5,7 @@ mod committee;
 mod fates;
 mod faults;
 mod fresh;
+mod periods;
 mod posted;
 mod process;
 mod recall;

@@ -141,9 +141,14 @@ impl Rig {
     }
 
     pub fn skip_lost_history(&self, archive: usize, value: &str) {
+        self.configure(archive, "skip_lost_history", value);
+    }
+
+    /// From its next start on.
+    pub fn configure(&self, archive: usize, key: &str, value: &str) {
         let path = &self.committee.configs[archive];
         let mut config: toml::Table = std::fs::read_to_string(path).unwrap().parse().unwrap();
-        config["skip_lost_history"] = value.parse().unwrap();
+        config[key] = value.parse().unwrap();
         std::fs::write(path, config.to_string()).unwrap();
     }
 

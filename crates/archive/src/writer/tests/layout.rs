@@ -38,7 +38,7 @@ fn the_same_logs_give_the_same_rows_until_the_layout_is_raised() {
             String::from_utf8_lossy(view.note()).lines().next().unwrap(),
             u64::from_be_bytes(digest.as_chunks().0[0])
         ),
-        ("archive index 10", 14_830_206_550_817_911_592),
+        ("archive index 11", 4_347_565_933_308_718_380),
         "raise LAYOUT unless only the journal or the script has changed, and then update this pair"
     );
 }

@@ -6,29 +6,32 @@
 //!
 //! A torn entry and a damaged one look alike, so each sync notes how far it reached before anybody is told. Only what
 //! lies beyond the note is ever cut off.
+//!
+//! Older files are packed into periods, in which every entry keeps its address.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod files;
+mod packing;
+
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use tallyline_protocol::wire;
 use tallyline_store::{Disk, File, Watermark};
 
+use self::files::{Files, Stretch, name};
 use super::Entry;
 use super::damage::Damage;
+use super::frame::{self, HEADER_BYTES, MAX_BYTES as MAX_ENTRY_BYTES, Source, header_of};
+use super::period::Period;
 use crate::address::Address;
 use crate::error::{Error, Result};
 
-const HEADER_BYTES: usize = 8;
-const MAX_ENTRY_BYTES: usize = 2 * wire::MAX_FRAME_BYTES;
-const MAX_OPEN_FILES: usize = 64;
 const SECTOR_BYTES: u64 = 512;
 /// The kernel writes no less than this, and reads the rest first.
 const PAGE_BYTES: u64 = 4096;
-const SUFFIX: &str = ".journal";
 /// An empty file beside a journal that was begun afresh, until it has all that the other archives had.
 const REFILLING: &str = "refilling";
 
@@ -55,11 +58,6 @@ struct Synced {
     failed: bool,
 }
 
-struct Files {
-    starts: BTreeSet<u64>,
-    open: BTreeMap<u64, Arc<dyn File>>,
-}
-
 /// The journal's one writer.
 pub(crate) struct Appender {
     journal: Arc<Journal>,
@@ -70,21 +68,19 @@ pub(crate) struct Appender {
 
 impl Journal {
     pub fn open(disk: Arc<dyn Disk>) -> Result<Self> {
-        let start = |it: &String| {
-            u64::from_str_radix(it.strip_suffix(SUFFIX)?, 16).ok().filter(|&at| name(at) == *it)
-        };
         let names = disk.list()?;
-        let starts: BTreeSet<_> = names.iter().filter_map(start).collect();
+        let files = Files::among(&names);
         let length = Watermark::recover(&*disk, &names, "synced").map_err(std::io::Error::other)?;
-        let (is_new, is_marked) = (starts.is_empty(), names.iter().any(|name| name == REFILLING));
-        let files = Mutex::new(Files { starts, open: BTreeMap::new() });
+        let (is_new, is_marked) = (files.starts.is_empty(), names.iter().any(|name| name == REFILLING));
+        // If the files after a period have been lost, an empty one takes their place.
+        let last = files.starts.last().map(|last| files.packed.get(last).map(|packed| packed.shape.end().0));
         let journal = Self {
             damage: Mutex::new(Damage::recover(disk.clone(), &names)?),
             held_back: Mutex::default(),
             unread: Mutex::default(),
             is_refilling: AtomicBool::new(is_new || is_marked),
             disk,
-            files,
+            files: Mutex::new(files),
             written: AtomicU64::new(0),
             durable: AtomicU64::new(0),
             synced: Mutex::new(Synced { length, failed: false }),
@@ -93,8 +89,8 @@ impl Journal {
             journal.disk.create(REFILLING)?;
             journal.disk.sync()?;
         }
-        if is_new {
-            journal.begin_file(0)?;
+        if let Some(start) = last.unwrap_or(Some(0)) {
+            journal.begin_file(start)?;
         }
         Ok(journal)
     }
@@ -121,7 +117,8 @@ impl Journal {
 
     /// Whether its disk could hold it twice, with some to spare for what comes meanwhile.
     pub fn has_room_for_a_copy(&self) -> Result<bool> {
-        Ok(self.free_bytes()? / 5 > self.length()? / 4)
+        let lengths = self.disk.list()?.into_iter().filter_map(|name| self.disk.len_of(&name).ok());
+        Ok(self.free_bytes()? / 5 > lengths.sum::<u64>() / 4)
     }
 
     /// The entry at an address that the index gave.
@@ -131,29 +128,36 @@ impl Journal {
 
     /// The entry at `address` and the address after it, or `None` where the journal ends or is torn.
     pub fn read_if_whole(&self, address: Address) -> Result<Option<(Entry<'static>, Address)>> {
+        let decode =
+            |bytes: &[u8], next| Ok((Entry::decode(bytes).ok_or(Error::DamagedJournal(address.0))?, next));
+        self.look_at(address, decode, Period::read)
+    }
+
+    /// The second half of [`Self::read_if_whole`], by checksums alone.
+    pub fn end_if_whole(&self, address: Address) -> Result<Option<Address>> {
+        self.look_at(address, |_, next| Ok(next), Period::end_of)
+    }
+
+    fn look_at<T>(
+        &self,
+        address: Address,
+        in_plain: impl FnOnce(&[u8], Address) -> Result<T>,
+        in_period: impl FnOnce(&Period, Address) -> std::io::Result<Option<T>>,
+    ) -> Result<Option<T>> {
         if address > Address::MAX {
             return Err(Error::DamagedIndex);
         }
-        let (start, file) = self.file_of(address.0)?;
-        let read = |offset, buffer: &mut [u8]| match file.read_at(offset, buffer) {
-            Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(false),
-            other => {
-                other.map(|()| true).map_err(damage_at(address.0)).inspect_err(|_| self.note_unread(address))
-            }
-        };
-        let mut header = [0; HEADER_BYTES];
-        let present = read(address.0 - start, &mut header)?;
-        let length = u32::from_le_bytes([header[0], header[1], header[2], header[3]]) as usize;
-        if !present || !(1..=MAX_ENTRY_BYTES).contains(&length) {
-            return Ok(None);
+        let Stretch { start, plain, period } = self.stretch_of(address.0)?;
+        let framed = plain.map_or(Ok(None), |plain| plain.frame(address.0 - start, address));
+        if let Ok(Some(bytes)) = framed {
+            return in_plain(&bytes, Address(address.0 + (HEADER_BYTES + bytes.len()) as u64)).map(Some);
         }
-        let mut bytes = vec![0; length];
-        if !read(address.0 - start + HEADER_BYTES as u64, &mut bytes)? || header != header_of(address, &bytes)
-        {
-            return Ok(None);
+        match period.map_or(Ok(None), |period| in_period(&period, address)) {
+            Ok(None) => framed.map(|_| None),
+            read => read,
         }
-        let entry = Entry::decode(&bytes).ok_or(Error::DamagedJournal(address.0))?;
-        Ok(Some((entry, Address(address.0 + (HEADER_BYTES + length) as u64))))
+        .map_err(damage_at(address.0))
+        .inspect_err(|_| self.note_unread(address))
     }
 
     /// The first whole entry at or after `from`, with its address and the next. After damage it is found by trying every
@@ -174,23 +178,28 @@ impl Journal {
     /// The next address that is worth trying. Files may have been lost or cut short, and each read of a lost sector may take seconds.
     pub fn next_byte(&self, after: Address) -> Result<Option<Address>> {
         let next = after.0 + 1;
-        let file = match self.file_of(next) {
-            Err(Error::DamagedJournal(_)) => None,
-            found => Some(found?),
+        let next_file = self.files.lock().starts.range(next..).next().copied().map(Address);
+        let Stretch { start, plain, period } = match self.stretch_of(after.0) {
+            Err(Error::DamagedJournal(_)) => return Ok(next_file),
+            found => found?,
         };
-        if let Some((start, file)) = file
+        let mut in_plain = None;
+        if let Some(file) = plain
             && next < start + file.len()?
         {
             let offset = next - start;
-            let is_lost = offset > 0 && file.read_past_damage(offset, &mut [0])? > 0;
+            let is_lost = file.read_past_damage(offset, &mut [0])? > 0;
             if is_lost {
                 self.note_unread(Address(next));
             }
             let offset =
                 if is_lost { (offset + 1).next_multiple_of(SECTOR_BYTES).min(file.len()?) } else { offset };
-            return Ok(Some(Address(start + offset)));
+            in_plain = Some(Address(start + offset));
         }
-        Ok(self.files.lock().starts.range(next..).next().copied().map(Address))
+        Ok([in_plain, period.and_then(|period| period.next_after(after)), next_file]
+            .into_iter()
+            .flatten()
+            .min())
     }
 
     /// The address after the last byte on disk, torn or not.
@@ -204,6 +213,10 @@ impl Journal {
         self.files.lock().starts.iter().copied().map(Address).collect()
     }
 
+    pub fn file_count(&self) -> usize {
+        self.files.lock().starts.len()
+    }
+
     /// The first address of one of its files, at random.
     pub fn any_file(&self) -> Address {
         let starts = &self.files.lock().starts;
@@ -215,6 +228,9 @@ impl Journal {
         let (address, bytes) = (damaged.start, entry.encode());
         if address.0 + (HEADER_BYTES + bytes.len()) as u64 > damaged.end.0 {
             return Ok(());
+        }
+        if let Stretch { start, plain: None, .. } = self.stretch_of(address.0)? {
+            self.begin_file(start)?;
         }
         let (start, file) = self.file_of(address.0)?;
         let whole = [&header_of(address, &bytes)[..], &bytes].concat();
@@ -275,9 +291,16 @@ impl Journal {
         let starts = Vec::from_iter(self.files.lock().starts.iter().copied().chain([u64::MAX]));
         for &[start, next] in starts.array_windows() {
             if start < within.end.0 && within.start.0 < next {
-                let file = match self.file_of(start) {
+                let file = match self.stretch_of(start) {
                     Err(Error::Io(error)) if error.kind() == ErrorKind::NotFound => continue,
-                    found => found?.1,
+                    Ok(Stretch { plain: Some(file), period: None, .. }) => file,
+                    packed => {
+                        packed?;
+                        self.check_entries_readable(
+                            Address(start).max(within.start)..Address(next).min(within.end),
+                        )?;
+                        continue;
+                    }
                 };
                 let end = file.len()?.min(within.end.0 - start);
                 for offset in (within.start.0.saturating_sub(start)..end).step_by(MAX_ENTRY_BYTES) {
@@ -290,6 +313,19 @@ impl Journal {
                     }
                 }
             }
+        }
+        Ok(())
+    }
+
+    /// A period keeps a sector that cannot be read, though its entries have been mended.
+    fn check_entries_readable(&self, Range { start: mut at, end }: Range<Address>) -> Result<()> {
+        while at < end {
+            at = match self.end_if_whole(at) {
+                Ok(Some(next)) => next,
+                Ok(None) => self.next_byte(at)?.unwrap_or(end),
+                Err(Error::DamagedJournal(_)) => return Err(Error::UnreadableJournal),
+                Err(error) => return Err(error),
+            };
         }
         Ok(())
     }
@@ -366,10 +402,11 @@ impl Journal {
     pub fn close_displaced_files(&self) {
         let is_removed =
             |start| self.disk.len_of(&name(start)).is_err_and(|it| it.kind() == ErrorKind::NotFound);
-        let Files { starts, open } = &mut *self.files.lock();
+        let Files { starts, open, open_periods, .. } = &mut *self.files.lock();
         open.retain(|start, file| {
             !is_removed(*start) && (starts.last() == Some(start) || file.check_in_place().is_ok())
         });
+        open_periods.retain(|_, period| period.file.check_in_place().is_ok());
     }
 
     /// The addresses of each file that ends before the next begins. A lost file gets an empty one in its place, to be mended.
@@ -377,6 +414,9 @@ impl Journal {
         self.close_displaced_files();
         let (starts, mut lost) = (Vec::from_iter(self.files.lock().starts.iter().copied()), Vec::new());
         for &[start, next] in starts.array_windows() {
+            if self.has_whole_period(start, next)? {
+                continue;
+            }
             let length = match self.disk.len_of(&name(start)) {
                 Err(error) if error.kind() == ErrorKind::NotFound => self.begin_file(start).map(|()| 0)?,
                 length => length?,
@@ -388,26 +428,47 @@ impl Journal {
 
     /// Has the scrubber read these addresses from the disk. Says whether what it has just read there may have been cached.
     pub fn uncache_ahead(&self, next: Range<Address>) -> Result<bool> {
-        let (start, file) = self.file_of(next.start.0)?;
-        Ok(file.uncache_ahead(next.start.0 - start..next.end.0 - start)?)
+        let Stretch { start, plain, period } = self.stretch_of(next.start.0)?;
+        let in_plain =
+            plain.map_or(Ok(false), |it| it.uncache_ahead(next.start.0 - start..next.end.0 - start))?;
+        Ok(in_plain | period.map_or(Ok(false), |period| period.uncache_ahead(next))?)
+    }
+
+    /// Whether these addresses have a period that is neither lost nor cut short.
+    fn has_whole_period(&self, start: u64, next: u64) -> Result<bool> {
+        let packed = self.files.lock().packed.get(&start).map(|it| (it.shape, it.whole_length));
+        let Some((shape, mut whole_length)) = packed else { return Ok(false) };
+        let length = match self.disk.len_of(&shape.name()) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                self.files.lock().forget_period(start);
+                return Ok(false);
+            }
+            length => length?,
+        };
+        if whole_length.is_none() {
+            // It says so in a place with no checksum. If that is damaged, the entries are all read, and found whole.
+            whole_length = self.stretch_of(start)?.period.and_then(|period| period.whole_length().ok()?);
+            self.files.lock().packed.entry(start).and_modify(|packed| packed.whole_length = whole_length);
+        }
+        Ok(shape.end().0 >= next && whole_length.is_some_and(|whole| length >= whole))
+    }
+
+    fn stretch_of(&self, address: u64) -> Result<Stretch> {
+        self.files.lock().stretch(&*self.disk, address)?.ok_or(Error::DamagedJournal(address))
     }
 
     fn file_of(&self, address: u64) -> Result<(u64, Arc<dyn File>)> {
         let mut files = self.files.lock();
         let start = *files.starts.range(..=address).next_back().ok_or(Error::DamagedJournal(address))?;
-        if !files.open.contains_key(&start) {
-            if files.open.len() == MAX_OPEN_FILES {
-                files.open.pop_first();
-            }
-            files.open.insert(start, self.disk.open(&name(start))?);
-        }
-        Ok((start, files.open[&start].clone()))
+        Ok((start, files.plain(&*self.disk, start)?))
     }
 
     fn begin_file(&self, start: u64) -> Result<()> {
         self.disk.create(&name(start))?;
         self.disk.sync()?;
-        self.files.lock().starts.insert(start);
+        let mut files = self.files.lock();
+        files.starts.insert(start);
+        files.packed.entry(start).and_modify(|packed| packed.has_plain = true);
         Ok(())
     }
 }
@@ -422,8 +483,7 @@ impl Appender {
     pub fn append(&mut self, entry: &Entry) -> Address {
         let (address, bytes) = (self.end(), entry.encode());
         assert!(bytes.len() <= MAX_ENTRY_BYTES, "whatever is journalled came in one frame");
-        self.buffer.extend_from_slice(&header_of(address, &bytes));
-        self.buffer.extend_from_slice(&bytes);
+        frame::push(&mut self.buffer, address, &bytes);
         address
     }
 
@@ -450,15 +510,4 @@ fn damage_at(address: u64) -> impl FnOnce(std::io::Error) -> Error {
     move |error| {
         if error.kind() == ErrorKind::InvalidData { Error::DamagedJournal(address) } else { error.into() }
     }
-}
-
-fn name(start: u64) -> String {
-    format!("{start:016x}{SUFFIX}")
-}
-
-pub(crate) fn header_of(address: Address, entry: &[u8]) -> [u8; HEADER_BYTES] {
-    let mut checksum = crc32fast::Hasher::new();
-    checksum.update(&address.0.to_le_bytes());
-    checksum.update(entry);
-    (entry.len() as u64 | u64::from(checksum.finalize()) << 32).to_le_bytes()
 }
