@@ -70,6 +70,9 @@ Twenty sales were counted through a proxy with TLS, at each round trip, on a cro
 
 At 100 ms half of the SDK's were a canvass each minute that showing a pass set off, which was mended afterwards. Its slowest sales took 35 and 16 round trips while the machine's load was near 1,000, and were not looked into.
 
+`request --wait` now opens its till before its request, and gives it 2 s to catch up. By the nodes' own counters, in one run each and without amendments, a paid sale then took 9 requests and an unpaid one 12, where the proxy had counted 41 to 44, and 37.
+Five are its streams, and four were about the previous run's payment.
+
 ## A till's CPU
 
 The aim was 400 µs a sale, and we cannot show that it is met. The lab counts phones and tills together, so [a patch](tills-on-their-own-threads.patch) gave tills threads of their own, whose samples `perf` counted. That adds two changes of thread to each sale.

@@ -10,7 +10,10 @@ Once [an ordinary sale asked nothing](a-sale-asks-nothing.md), the archives' loa
 | A node comes back, and tells its tills of a gap. | None of them was abreast until it had read the archives again, so each searched for its sales meanwhile. | A gap does not count while the other lane has gone on. The archives are still read once. |
 | An archive is down. | A visit that failed counted as a reading. Each till then tried every second to ask that archive about each payment, and did ask once it was back. | A till waits until it has read that archive, whose list then names nearly all of them. Delivery nodes [hand in](delivery-hands-in.md) what it lacks meanwhile. |
 
-The first has a price. If the last node hides a payment, and the one archive hides it too or is far behind, the till hears at its next visit to the others. That takes three faults at once.
+A tester (a model) then found that the SDK's till never handed in a receipt that its payer had shown, while the archives stayed behind. It stood behind an earlier payment, which waited for them to be read. `accept` now ends those waits, in both languages.
+A receipt that came from a delivery node still waits until its archive has caught up.
+
+The first row has a price. If the last node hides a payment, and the one archive hides it too or is far behind, the till hears at its next visit to the others. That takes three faults at once.
 
 ## Numbers
 

@@ -90,7 +90,7 @@ describe("a till among delivery nodes", { timeout: 5 * PATIENCE_MS }, () => {
       }
       await rejects(till.next({ signal: AbortSignal.timeout(500) }), { name: "TimeoutError" });
     };
-    return { nodes, archives, sell };
+    return { nodes, archives, sell, till, account };
   }
 
   test("takes proofs from one node, and asks no archive about any payment's state", async (t) => {
@@ -99,6 +99,17 @@ describe("a till among delivery nodes", { timeout: 5 * PATIENCE_MS }, () => {
     for (let turn = 0; turn < 3; turn++) await sell(PATIENCE_MS);
     const asked = archives.flatMap(({ paths }) => paths);
     ok(!asked.some((path) => path.includes("ids=false") || path.startsWith("/v1/payments")), String(asked));
+  });
+
+  test("hands in a payer's receipt at once, though an earlier payment waits for archives that are behind", async (t) => {
+    const { nodes, archives, sell, till, account } = await open(t, false);
+    for (const archive of archives) archive.change = ({ cursor }) => ({ cursor, more: true });
+    await sell(PATIENCE_MS);
+    for (const node of nodes) node.change = hide;
+    await till.accept((await wallet.pay({ payee: account, amount: 3n })).proof);
+    await eventually("each is offered it", () =>
+      archives.every(({ paths }) => paths.includes("/v1/receipts")),
+    );
   });
 
   for (const [name, change] of Object.entries(LIES))

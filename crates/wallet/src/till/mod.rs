@@ -199,6 +199,8 @@ impl Till {
     pub async fn accept(&mut self, file: &[u8]) -> Result<Paid, Error> {
         let (inbox, file) = (self.inbox.clone(), file.to_vec());
         let paid = spawn_blocking(move || inbox.put(&file)).await.map_err(|_| Error::TillStopped)??;
+        // The network may lack this receipt, so it must not wait behind those that the archives have yet to list.
+        self.listed.hurry();
         let (done, saved) = oneshot::channel();
         // A failure must not be kept: it holds `done`, whose dropping ends the wait below.
         drop(self.look.send(done).await);

@@ -333,6 +333,8 @@ export class Till {
     const paid = await this.#verify(proof);
     ensure(!isCancel(paid.payment.terms), "wrong_payment", "the receipt is for a cancel");
     await this.#take(paid, true);
+    // The network may lack this receipt, so it must not wait behind those that the archives have yet to list.
+    this.#streams.hurry();
     return paid;
   }
 
