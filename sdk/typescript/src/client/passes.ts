@@ -122,9 +122,9 @@ export class Passes implements Credentials {
     if (!this.#isBank(base)) this.canvass(unlessWithinMs);
   }
 
-  canvass(unlessWithinMs = CANVASS_EVERY_MS): void {
+  canvass(unlessWithinMs = CANVASS_EVERY_MS, asksAGateway = true): void {
     if (Math.abs(Date.now() - this.#canvass.beganMs) >= unlessWithinMs)
-      this.#canvass = { beganMs: Date.now(), ended: this.#askForAmendments() };
+      this.#canvass = { beganMs: Date.now(), ended: this.#askForAmendments(asksAGateway) };
   }
 
   async vetted(base: string): Promise<void> {
@@ -138,12 +138,12 @@ export class Passes implements Credentials {
     await ended.finally(this.#scope.end);
   }
 
-  async #askForAmendments(): Promise<void> {
+  async #askForAmendments(asksAGateway: boolean): Promise<void> {
     const [{ network, nodes, saveAmendments }, { signal }] = [this.#options, this.#scope];
     if (signal.aborted) return;
     const listed = nodes.archives.filter((base) => !network.hasRemoved(base));
     const gateway = network.gateways[Math.floor(Math.random() * network.gateways.length)];
-    await learnAmendments(network, gateway ? [...listed, gateway.http] : listed, signal);
+    await learnAmendments(network, gateway && asksAGateway ? [...listed, gateway.http] : listed, signal);
     saveAmendments();
   }
 

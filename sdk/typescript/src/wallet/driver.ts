@@ -355,8 +355,8 @@ export class Driver {
     const [{ passes }, { network }] = [this.store, this.options];
     const ask = () =>
       passes.showFor(signal, (signal) => fetchTotals(network, this.account, { fresh, signal }));
-    // The bank would only ask for a pass. Node lets the next request use the same connection only a turn later.
-    if (network.isClosed && !passes.current()) await until(passes.replace(undefined), signal).then(nextTurn);
+    // The bank would only ask for one.
+    if (network.isClosed && !passes.current()) await this.#fetchFirstPass(signal);
     const { spent } = this.ledger;
     let totals = await ask();
     const isShort =
@@ -369,6 +369,17 @@ export class Driver {
       totals = await ask();
     }
     return totals;
+  }
+
+  /** It is a device's first request, and so shows how long a new connection takes, before any payment has been hedged for that. */
+  async #fetchFirstPass(signal?: AbortSignal): Promise<void> {
+    const beganMs = performance.now();
+    await until(this.store.passes.replace(undefined), signal);
+    const coldMs = Math.round(performance.now() - beganMs);
+    const isLongLine = coldMs >= FIRST_DEADLINE_MS && coldMs <= 2 * OVERDUE_MS;
+    if (isLongLine && !this.store.coldMs && !this.#open.signal.aborted) this.store.keepColdMs(coldMs);
+    // Node lets the next request use the same connection only a turn later.
+    await nextTurn();
   }
 
   /** Returns the archives' time, and goes by it from now on if the machine's clock is well ahead. */
@@ -612,7 +623,8 @@ export class Driver {
     this.#askedAbout = this.payer.allowanceDoubt;
     let isBarred = false;
     // A new device learns the amendments meanwhile. That opens the connections over which it may have to read its line.
-    if (!this.ledger.allowance) this.store.passes.canvass();
+    // It leaves the gateways out, or its courier would take a warm connection for a short line.
+    if (!this.ledger.allowance) this.store.passes.canvass(undefined, false);
     // A task that still waits for the bank after one answer is about to be refused.
     const fresh = this.#front().some(
       ({ task, wait }) => task && wait?.for === "bank" && this.payer.hasAskedBank(task),
