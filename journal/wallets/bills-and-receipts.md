@@ -1,6 +1,6 @@
 # Bills and receipts that outlive a backup
 
-Superseded in part by [A wallet as one state machine](../endings/wallet.md), as to how an old copy catches up.
+Superseded in part by [A wallet as one state machine](../endings/wallet.md), as to how an old copy catches up, and by [checkups](checkups.md), as to when a wallet hands a receipt in.
 
 ## A restored wallet paid a bill twice
 

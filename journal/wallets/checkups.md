@@ -3,6 +3,12 @@
 **Problem.** A relaunched wallet asked every archive whether it had the payment, and that set off a canvass for amendments: seven requests on as many new connections. At a round trip of 300 ms its one-second timer also ran out during the handshakes,
 and it asked every archive for the payment, the time, amendments and its line. That was 96 of the 215 cores that each archive would have needed at the peak.
 
+**Result.** Through a proxy that counts, a relaunched SDK wallet makes one connection and one request, and `pay` one link. That held for eight sales each at round trips of 100 and 300 ms, on a crowded machine.
+In runs where the machine was so starved that payments took over a second, the wallets turned to the archives, as they should.
+
+It took three tries at 300 ms. The SDK learns how long its line is from a hedged first copy that wins. A new device's canvass had warmed another gateway, so the hedge won, and the next launch was overdue again.
+A new device now times its first request to its bank, and leaves the gateways out of that canvass. Closing also failed to save that a debt was paid, so one late payment had every later launch ask again.
+
 ## What those requests guarded, and who does it now
 
 | Fault | Now |
@@ -44,4 +50,10 @@ Banks share the customers among them, where every archive gets everyone. So the 
 ## Asking ahead for an allowance
 
 A payment that does not fit the limit waits for the bank: three more round trips on a new connection. The wallet now asks beside any payment that leaves less than it takes. What is left at least halves between two such questions, so an account that gets no new money asks a few times in all, and the rule needs nothing saved.
-A payment that is far larger than the last can still find the limit too low. The checkup covers that for money which came in before the day's first payment.
+A payment that is far larger than the last can still find the limit too low. The checkup covers that for money which came in before the day's first payment, if the app connects ahead.
+Over loopback the lab cannot show the gain, since a bank answers in 2 ms. Tests count the requests.
+
+## A batch of equal rows
+
+`pay --batch` with 20,000 equal rows to one payee had been seen to take 8.5 s, against 3.5 for `5de9e3f4`. We could not repeat that as a difference between the programs. On three crowded cores, two batches took 3.9 and 8.3 s with that release, and 7.1 and 8.2 s with `1365d217`.
+On all cores they took 1.3 and 2.0 s, 1.4 and 1.8 s, and 1.4 and 1.8 s with today's. The command's own CPU was within a quarter for all three. Nothing was changed.
