@@ -36,7 +36,9 @@ pub(crate) const WRONG_KEY: Error =
 static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     use aws_lc_rs::cipher_suite::{TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256};
     let cipher_suites = vec![TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256];
-    let provider = CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() };
+    // A client offers a share of the first classical group too. That of X25519 is part of the hybrid one, and so costs nothing.
+    let kx_groups = vec![aws_lc_rs::kx_group::X25519MLKEM768, aws_lc_rs::kx_group::X25519];
+    let provider = CryptoProvider { cipher_suites, kx_groups, ..aws_lc_rs::default_provider() };
     // A process's first random byte costs some 75 ms of CPU, which must not count against a handshake's deadline.
     provider.secure_random.fill(&mut [0]).expect("the system has randomness");
     Arc::new(provider)

@@ -9,6 +9,7 @@ use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use reqwest::header::CONTENT_TYPE;
 use reqwest::redirect::Policy;
 use reqwest::{Client, ClientBuilder, RequestBuilder, Response, StatusCode};
+use rustls::NamedGroup;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use serde::de::DeserializeOwned;
@@ -65,6 +66,12 @@ pub fn new() -> Result<Client, CallError> {
 
 /// Builds a client. On a machine with no trusted certificates it trusts none, so that plain HTTP still works.
 pub fn build(builder: impl Fn() -> ClientBuilder) -> Result<Client, CallError> {
+    // A client offers a share of the first classical group too. That of X25519 is part of the hybrid one, and so costs nothing.
+    let mut provider = rustls::crypto::aws_lc_rs::default_provider();
+    provider
+        .kx_groups
+        .sort_by_key(|it| ![NamedGroup::X25519MLKEM768, NamedGroup::X25519].contains(&it.name()));
+    let _unless_the_program_has_chosen_one = provider.install_default();
     let builder = || builder().dns_resolver(SharedLookups);
     Ok(builder().build().or_else(|_| builder().tls_certs_only([]).build())?)
 }

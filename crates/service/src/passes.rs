@@ -44,7 +44,7 @@ struct Shared {
     issuer: Issuer,
     amendments: std::sync::OnceLock<Amendments>,
     /// What it learns by itself, if it is given no `amendments`.
-    own_amendments: Amendments,
+    own_amendments: std::sync::OnceLock<Amendments>,
     /// Where the pass outlasts the process.
     file: Option<PathBuf>,
     held: Mutex<Option<Pass>>,
@@ -105,7 +105,7 @@ impl Passes {
 
     fn new(network: Arc<Network>, issuer: Issuer, file: Option<PathBuf>, held: Option<Pass>) -> Self {
         Self(Some(Arc::new(Shared {
-            own_amendments: Amendments::new(network.clone()),
+            own_amendments: Default::default(),
             network,
             issuer,
             amendments: Default::default(),
@@ -218,7 +218,8 @@ impl std::fmt::Debug for Passes {
 
 impl Shared {
     fn known(&self) -> &Amendments {
-        self.amendments.get().unwrap_or(&self.own_amendments)
+        let own = || self.own_amendments.get_or_init(|| Amendments::new(self.network.clone()));
+        self.amendments.get().unwrap_or_else(own)
     }
 
     async fn send(&self, http: &Client, request: Request, pass: Option<Pass>) -> Result<Response, CallError> {
@@ -286,7 +287,7 @@ impl Shared {
         let (account, applicant) = match &self.issuer {
             Issuer::Oneself(holder, key) => {
                 if self.amendments.get().is_none() {
-                    self.own_amendments.catch_up().await;
+                    self.known().catch_up().await;
                 }
                 return Ok(Pass::issue(&self.known().network(), key, *holder, now));
             }

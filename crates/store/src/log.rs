@@ -95,6 +95,11 @@ impl Log {
         self.shared.catalog.lock().first()
     }
 
+    /// The number of the first record of the newest file.
+    pub fn newest_file_from(&self) -> u64 {
+        self.last.id.first
+    }
+
     /// The number that the next appended record will get.
     pub fn next(&self) -> u64 {
         self.last.next()

@@ -186,6 +186,7 @@ test("the lab's real clients ask what the command line asks, and the SDK asks no
   ok(lab["gateway POST /v1/payments"], "the counters show no payment");
 
   deepEqual(lab["archive GET /v1/payments"], undefined, "a till searches for an ordinary sale");
+  deepEqual(lab["archive GET /v1/payments/{id}"], undefined, "a wallet hands in an ordinary receipt");
 
   const isCovered = (sdk: Counts) =>
     Object.entries(sdk).every(([route, count]) => count <= (lab[route] ?? 0));

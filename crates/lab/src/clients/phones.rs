@@ -39,8 +39,8 @@ impl<F: Fn()> Drop for OnDrop<F> {
 
 impl Phones {
     pub fn new(network: Arc<Network>, folder: PathBuf, count: usize, open_files: usize) -> Self {
-        let file = network.file();
-        let files_each = 12 + 2 * (file.gateways.len() + file.archives.len());
+        // Its folder's, those of a few gateways and its bank, and after a surprise the archives'.
+        let files_each = 12 + 2 * network.file().archives.len();
         let room = Semaphore::new((open_files / files_each).max(1));
         Self { folder, limits: (0..count).map(|_| Mutex::default()).collect(), room, network }
     }

@@ -139,9 +139,14 @@ pub(super) fn block_on<T>(work: impl Future<Output = T>) -> Option<T> {
 
 impl Amendments {
     /// For a wallet or a till: those saved in its `folder`, where the keys that it learns go too.
-    pub fn of_client(network: &Network, folder: &Path) -> Self {
+    pub fn of_client(network: &Arc<Network>, folder: &Path) -> Self {
         learn_keys_on_demand(network, Some(folder.to_owned()));
-        Self::open(network, folder)
+        let saved = folder.join(super::FOLDER);
+        // Most have saved none, and need no copy of the network.
+        match saved.try_exists() {
+            Ok(false) => Self::with(network.clone(), Some(saved), Default::default()),
+            _ => Self::open(network, folder),
+        }
     }
 
     /// Saves the keys that any other part of the process has learned. Call it before saving a proof, which can then be checked again offline. It blocks.

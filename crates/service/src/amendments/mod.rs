@@ -52,8 +52,8 @@ struct Shared {
     kept_keys: Mutex<usize>,
     /// The archives, by their addresses, that have given all that they had.
     heard: Mutex<BTreeSet<String>>,
-    /// The URL of each archive and delivery node that has been listed since the start, as written and as parsed.
-    ever_listed: Mutex<BTreeMap<String, reqwest::Url>>,
+    /// The URL of each archive and delivery node that has been listed since the start, as written and, once that is needed, as parsed.
+    ever_listed: Mutex<BTreeMap<String, std::cell::OnceCell<Option<reqwest::Url>>>>,
     /// The latest one.
     canvass: Mutex<Option<canvass::Canvass>>,
     http: OnceCell<reqwest::Client>,

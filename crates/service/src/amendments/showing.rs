@@ -1,5 +1,7 @@
 //! The one way in which a pass is sent. A removal voids the passes from before it, so a removed node must see none from after it.
 
+use std::cell::OnceCell;
+
 use reqwest::{RequestBuilder, Response, Url};
 use tallyline_protocol::{Network, Pass};
 
@@ -31,17 +33,18 @@ impl Amendments {
 
     /// Remembers the archives and delivery nodes of a network, since a removal does not say where its node was.
     pub(crate) fn note_nodes(&self, network: &Network) {
-        self.0.ever_listed.lock().extend(nodes(network).filter_map(|it| Some((it.clone(), root(it)?))));
+        let mut ever_listed = self.0.ever_listed.lock();
+        nodes(network).for_each(|base| _ = ever_listed.entry(base.clone()).or_default());
     }
 
     /// Whether the URL is that of an archive or a delivery node, listed or removed.
     pub(crate) fn is_node(&self, url: &Url) -> bool {
-        self.0.ever_listed.lock().values().any(|root| is_under(root, url))
+        self.0.ever_listed.lock().iter().any(|node| is_at(node, url))
     }
 
     pub(crate) fn is_removed(&self, url: &Url) -> bool {
         let (network, ever_listed) = (self.network(), self.0.ever_listed.lock());
-        let mut bases = ever_listed.iter().filter(|(_, root)| is_under(root, url)).peekable();
+        let mut bases = ever_listed.iter().filter(|&node| is_at(node, url)).peekable();
         bases.peek().is_some() && bases.all(|(base, _)| nodes(&network).all(|listed| listed != base))
     }
 
@@ -60,6 +63,10 @@ fn nodes(network: &Network) -> impl Iterator<Item = &String> {
 
 fn root(base: &str) -> Option<Url> {
     Url::parse(&format!("{base}/")).ok()
+}
+
+fn is_at((base, parsed): (&String, &OnceCell<Option<Url>>), url: &Url) -> bool {
+    parsed.get_or_init(|| root(base)).as_ref().is_some_and(|root| is_under(root, url))
 }
 
 fn is_under(root: &Url, url: &Url) -> bool {

@@ -10,7 +10,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tallyline_payer::{Checkpoint, Dossier, Entry, Filed, InvalidEntry, Payer, Record, Snapshot};
-use tallyline_protocol::{Account, Network, NetworkId, Payment, PaymentId, ProofFile, VoidVotes, wire};
+use tallyline_protocol::{
+    Account, Allowance, Network, NetworkId, Payment, PaymentId, ProofFile, VoidVotes, wire,
+};
 use tallyline_service::amendments::once_learned_blocking;
 use tallyline_store::{Direction, Error as StoreError, Log, LogReader, TablesError, View, copy_check};
 
@@ -142,9 +144,12 @@ impl Storage {
                 payloads.extend(self.proofs.encode(log.next() + payloads.len() as u64, &receipts));
             }
         }
+        let newest_file = log.newest_file_from();
         disk::write(log, records.iter().map(|record| wire::encode(&record.entry)).zip(payloads))?;
-        // Set the check for copies again, since the log may have begun a new file.
-        Ok(copy_check::set(&folder.join(FOLDER))?)
+        if log.newest_file_from() != newest_file {
+            copy_check::set(&folder.join(FOLDER))?;
+        }
+        Ok(())
     }
 
     /// Adds a checkpoint to the index. Its entries must be durable, and calls must not overlap.
@@ -279,19 +284,13 @@ impl Storage {
     }
 
     fn replay(&self, payer: &mut Payer) -> Result<(), Error> {
-        let mut filed = payer.entries();
+        let (mut filed, mut is_of_this_network) = (payer.entries(), payer.entries() > 0);
         for number in payer.entries()..self.log.next() {
             let entry = self.entry(number)?;
-            // Check by the first allowance that the log is of this network. Ids depend on the network, so that must come before
-            // any payment.
-            if let Entry::Allowed(first) = &entry
-                && payer.allowance().is_none()
-                && !once_learned_blocking(&self.network, || {
-                    first.signature_check(&self.network, &self.account)
-                })
-                .is_ok_and(|check| check.holds())
-            {
-                return Err(Error::WrongNetwork);
+            // Ids depend on the network, so that is checked before the payer sees any payment.
+            if let Entry::Signed(payment) | Entry::Adopted(payment) = &entry {
+                (payment.terms.network == self.network.tag()).then_some(()).ok_or(Error::WrongNetwork)?;
+                is_of_this_network = true;
             }
             payer.replay(&entry).map_err(|InvalidEntry| StoreError::Corrupt { number })?;
             // File checkpoints along the way, to bound memory. Only a log that has lost its index has this many entries to
@@ -303,7 +302,12 @@ impl Storage {
                 filed = payer.entries();
             }
         }
-        Ok(())
+        // A log with no snapshot and no payment shows its network only by an allowance's signature, which is slow to check.
+        let holds = |it: Allowance| {
+            once_learned_blocking(&self.network, || it.signature_check(&self.network, &self.account))
+                .is_ok_and(|check| check.holds())
+        };
+        (is_of_this_network || payer.allowance().is_none_or(holds)).then_some(()).ok_or(Error::WrongNetwork)
     }
 }
 

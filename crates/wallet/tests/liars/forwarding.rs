@@ -293,3 +293,28 @@ async fn the_next_allowance_is_fetched_beside_a_payment_that_leaves_less_than_it
     phone.bank.lock().0 = whole;
     assert_eq!([phone.pay(3).await, phone.pay(30).await], [(1, 0), (0, 0)]);
 }
+
+/// Earlier releases wrote no such note, and may have left any receipt unoffered.
+#[tokio::test]
+async fn a_wallet_with_no_note_of_a_checkup_hands_in_what_it_has() {
+    let phone = Phone::new().await;
+    phone.pay(2).await;
+    std::fs::remove_file(phone.folder.path().join("checkup")).unwrap();
+    let _wallet = phone.open().await;
+    until_taken(&phone.archive, [0]).await;
+}
+
+#[tokio::test]
+async fn a_wallet_refuses_another_network_by_its_allowance_or_by_its_payments() {
+    let (phone, other) = (Phone::new().await, Arc::new(Sample::new(2, 6).network));
+    let is_refused = async || {
+        let opened = Wallet::open(&phone.folder, other.clone(), WalletOptions::default()).await;
+        matches!(opened, Err(Error::WrongNetwork))
+    };
+    let wallet = phone.open().await;
+    wallet.ask_bank().await.and(wallet.all_saved().await).unwrap();
+    wallet.close().await;
+    assert!(is_refused().await);
+    phone.pay(2).await;
+    assert!(is_refused().await);
+}
