@@ -44,7 +44,13 @@ describe("a till among delivery nodes", { timeout: 5 * PATIENCE_MS }, () => {
 
   /** Stands before a real server, and changes the pages of its streams. */
   async function front(t: TestContext, behind: string) {
-    const seen = { url: "", paths: [] as string[], pages: 0, change: ((page) => page) as Change };
+    const seen = {
+      url: "",
+      paths: [] as string[],
+      pages: 0,
+      change: ((page) => page) as Change,
+      sendOn() {},
+    };
     seen.url = await liar(t, async (response, body) => {
       const { url = "", method } = response.req;
       seen.paths.push(url);
@@ -54,6 +60,9 @@ describe("a till among delivery nodes", { timeout: 5 * PATIENCE_MS }, () => {
       }
       const closed = new AbortController();
       response.on("close", () => closed.abort());
+      seen.sendOn = () => {
+        response.write(frame({ cursor: "", more: true }), () => closed.abort());
+      };
       try {
         for await (const page of frames(behind, url, closed.signal))
           response.write(frame(seen.change(decode(Page, page))), () => seen.pages++);
@@ -128,6 +137,20 @@ describe("a till among delivery nodes", { timeout: 5 * PATIENCE_MS }, () => {
         sell(promisedMs(1000, PATIENT_MS)),
       );
     }
+  });
+
+  test("does not pause when its second node ends a stream that has more", async (t) => {
+    const { nodes, sell } = await open(t, true);
+    const [second] = nodes.filter(({ paths }) => paths[0]?.includes("ids=true"));
+    // Only a stream that has lasted a second is resumed.
+    for (let turn = 0; turn < 3; turn++) await sell(PATIENT_MS);
+    ok(second);
+    const streams = () => second.paths.filter((path) => path.includes("ids=")).length;
+    const before = streams();
+    // A pause would now outlast the test's patience.
+    t.mock.method(Math, "random", () => PATIENCE_MS / 2000);
+    second.sendOn();
+    await eventually("it has asked again", () => streams() > before);
   });
 
   test("has its second node send what the first is late with", async (t) => {

@@ -42,9 +42,10 @@ pub(super) async fn follow_nodes(shared: Arc<Shared>, lane: usize) {
         // A stream that had served well is resumed, since only its node can tell whether this device has missed anything.
         if stream.has_answered && began.elapsed() > PROMISED && !matches!(error, CallError::Malformed(_)) {
             backoff.reset();
-            // Pause for a random time, since all the tills of a node that has died get here at once.
+            // Pause for a random time, since all the tills of a node that has died get here at once. A node that ends a stream
+            // while it has more is saying that the lead is late, and then there is no time to lose.
             let (pause, mut roles) = (random::within(Duration::ZERO..SPARED_FOR), shared.roles.subscribe());
-            drop(timeout(pause, roles.wait_for(|roles| !roles.can_spare(lane))).await);
+            drop(timeout(pause, roles.wait_for(|roles| stream.has_more || !roles.can_spare(lane))).await);
         } else {
             shared.change(|roles| roles.move_lane(lane, rank + 1));
             cursor = None;

@@ -31,6 +31,8 @@ pub(super) struct Stream<'a> {
     opened_at: Instant,
     state: State,
     pub has_answered: bool,
+    /// What its last page said.
+    pub has_more: bool,
     /// How many payments it has been the first to bring.
     brought: usize,
 }
@@ -77,6 +79,7 @@ impl<'a> Stream<'a> {
             opened_at: Instant::now(),
             state: State::Closed,
             has_answered: false,
+            has_more: false,
             brought: 0,
         }
     }
@@ -150,6 +153,7 @@ impl<'a> Stream<'a> {
         let turn = self.shared.fetching.try_lock();
         ids.extend(self.take(&parcels).await?);
         drop(turn);
+        self.has_more = more;
         if !std::mem::replace(&mut self.has_answered, true) {
             self.set_state(State::Open);
         }

@@ -20,6 +20,8 @@ export interface Source {
   cursor: string;
   /** A stream is `level` once it has been read to its end, and `down` from a failure until the next answer. */
   state: "closed" | "open" | "level" | "down";
+  /** What its last page said. */
+  hasMore?: boolean;
   /** Whether some stream of its has been level. */
   wasRead?: boolean;
   /** Whether it has been level, with no break in the till's hearing since. */

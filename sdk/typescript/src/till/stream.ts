@@ -89,6 +89,7 @@ export class Stream {
       signal,
     )) {
       const [page, dueAt] = [decode(Page, frame), performance.now() + watch.roles.graceMs(source)];
+      source.hasMore = page.more;
       if (source.state !== "level") watch.roles.handleState(source, "open");
       if (page.gap) watch.roles.handleGap(source);
       watch.handleChange();

@@ -141,9 +141,10 @@ export class Streams implements Watch {
       // A stream that had served well is resumed, since only its node can tell whether this device has missed anything.
       if (ending === "broken") {
         failures = 0;
-        // Pause for a random time, since all the tills of a node that has died get here at once.
+        // Pause for a random time, since all the tills of a node that has died get here at once. A node that ends a stream
+        // while it has more is saying that the lead is late, and then there is no time to lose.
         const spared = new Scope(signal).endAfter(SPARED_MS * Math.random());
-        await this.when(() => !this.roles.canSpare(lane), spared.signal).finally(spared.end);
+        await this.when(() => lane.hasMore || !this.roles.canSpare(lane), spared.signal).finally(spared.end);
       } else this.roles.move(lane, ending === "stopped" ? "first" : "next");
       await pause(backoffMs(failures++), signal);
     }
