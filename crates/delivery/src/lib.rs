@@ -44,7 +44,7 @@ pub fn threads() -> usize {
 
 const MAX_THREADS: usize = 16;
 /// The gateways are shared out among so many threads, each of which reads and verifies its own.
-const MAX_HEARING_THREADS: usize = 4;
+const MAX_HEARING_THREADS: usize = 8;
 const UPKEEP: Duration = Duration::from_millis(50);
 const LONG_QUEUE: usize = 256;
 
