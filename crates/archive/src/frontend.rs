@@ -1,6 +1,6 @@
 //! What every request handler shares, and where clients' queries wait for the disk.
 //!
-//! Reads block, so each takes a thread. They are in separate pools, each with half as many as there are cores, so that no flood of one kind of
+//! Reads block, so each takes a thread. They are in separate pools, each with a quarter as many as there are cores, so that no flood of one kind of
 //! question starves another kind, or the writer. In each pool's queue an address has only as many places as there are
 //! threads, so that no flood from one client starves another.
 //!
@@ -29,7 +29,7 @@ use crate::shares::Shares;
 use crate::store::Store;
 use crate::writer::{Input, Stall};
 
-static THREADS_PER_POOL: LazyLock<usize> = LazyLock::new(|| (crate::threads() / 2).max(2));
+static THREADS_PER_POOL: LazyLock<usize> = LazyLock::new(|| (crate::threads() / 4).max(2));
 /// About a millisecond.
 const SHORT_SEARCH_ROWS: usize = 1024;
 pub(crate) const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
