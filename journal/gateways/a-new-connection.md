@@ -44,6 +44,7 @@ Allocation and copying were a tenth, but no caller had more than half a percent.
 
 The loop that accepts ran on the main thread, which is no worker of the runtime. So a worker woke that thread for each connection, and it woke a worker again. Every server now accepts on a worker.
 With six validators at 1,500 a second that took a payment from 427 and 412 µs to 381 and 363, in turn on the same crowded cores.
+With 150 scripted validators on an EPYC with no IFMA, `TLS=1 bench/gateways.sh 1 7500 --standalone-percent 100 --connect late` gave 616, 683 and 686 µs without it, and 573, 691 and 612 with it. The host withheld much time in the second pair.
 
 ## What was left out
 
