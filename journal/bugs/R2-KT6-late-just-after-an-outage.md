@@ -1,5 +1,7 @@
 # New payments are late just after an outage (KT5, KT6, KT20, KF16 and KF17)
 
+*[Holding](../overload/holding.md) replaces the retry rule that these attempts patched.*
+
 Status: open for stand-alone wallets, and worse than at `5de9e3f4`. Open after a long outage.
 
 **Found by** the check before the release (a model). Its scripts chose their own load. They now have the one at which they failed, and the runs below lowered it with `$RATE`.

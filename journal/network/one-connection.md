@@ -30,8 +30,8 @@ A payment whose link is overdue is not copied. A second gateway is dialled, and 
 ## The last resort
 
 Going straight to the validators takes 150 links, so a crowd of phones that doubted its gateways attacked the validators. A wallet's single payment now goes through an archive, two at most at once.
-It goes straight if no archive is in reach, if a new payment has had no answer from one for a second, and with every fourth later copy. Batches, banks and the lab's couriers go straight as before.
-**The price:** if every gateway and two archives hang, a payment takes about 1.4 s, where it took 0.5.
+It goes straight if no archive is in reach, if a new payment has had no answer from one for 3.2 s, and with every fourth later copy. Batches, banks and the lab's couriers go straight as before.
+**The price:** if every gateway and two archives hang, a payment takes about 3.7 s, where it took 0.5.
 
 ## Measured
 

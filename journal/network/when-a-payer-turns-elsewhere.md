@@ -1,5 +1,7 @@
 # When a payer turns from the gateways to another way
 
+*A wallet's single payment now [tries an archive first](one-connection.md#the-last-resort), and [believes two gateways for longer](../overload/holding.md).*
+
 **Problem.** A payer used the validators or the archives only while no gateway spoke. So [a gateway that was cut off](../bugs/R2-H1-cut-off-gateway-stops-payments.md), or lied, stopped its payments for good.
 But the other ways carry only about 900 payments a second, and an overload must not move there.
 

@@ -1,5 +1,7 @@
 # Parking before refusing
 
+*For single payments, [holding](holding.md) replaces the refusals and the gateway's two windows.*
+
 **Problem.** A gateway refused a payment after 125 to 325 ms, and each refusal came back as more requests. Nine simulated tests and three scripts missed their limits
 ([Z2](../bugs/Z2-new-payments-after-an-outage.md), [Z5](../bugs/Z5-hung-gateways.md), [Z6](../bugs/Z6-stand-alone-rebound.md), [Z7](../bugs/Z7-courier-backlog.md),
 [Z9](../bugs/Z9-simulated-misses.md)), and every fix had added a timer.

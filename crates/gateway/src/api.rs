@@ -3,16 +3,13 @@
 use std::hash::BuildHasher;
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::Instant;
 
 use foldhash::quality::RandomState;
-use parking_lot::Mutex;
 use tallyline_protocol::Network;
 use tallyline_relay::{Origin, Relay};
 
 use crate::archives::Archives;
 use crate::parking::Parking;
-use crate::refusals::RefusalPace;
 
 pub(crate) struct Api {
     pub network: Arc<Network>,
@@ -21,7 +18,6 @@ pub(crate) struct Api {
     pub archives: Archives,
     pub parking: Parking,
     pub origins: RandomState,
-    pub refusals: Mutex<RefusalPace>,
 }
 
 impl Api {
@@ -33,7 +29,6 @@ impl Api {
             archives,
             parking,
             origins: RandomState::default(),
-            refusals: RefusalPace::new(Instant::now()).into(),
         }
     }
 

@@ -2,7 +2,6 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::time::Instant;
 
 use axum::body::Bytes;
 use axum::extract::{ConnectInfo, FromRequest, Query, Request, State};
@@ -15,7 +14,7 @@ use tallyline_protocol::wire::{self, Attempt, Failure};
 use tallyline_protocol::{DeathProof, Network, PROMISED, Payment, ProofFile, Retry};
 use tallyline_relay::{Ending, Relay};
 use tallyline_service::api::BINARY;
-use tallyline_service::api::gateway::{Confirmed, Hole, Submission, SubmitQuery, problem};
+use tallyline_service::api::gateway::{Confirmed, HoldQuery, Hole, Submission, SubmitQuery, problem};
 use tallyline_service::api::text::Base64;
 use tallyline_service::{Clock, Problem, SystemClock};
 use utoipa::OpenApi;
@@ -69,7 +68,7 @@ pub(crate) fn payment_routes(
 #[utoipa::path(
     post,
     path = "/v1/payments",
-    params(SubmitQuery),
+    params(SubmitQuery, HoldQuery),
     request_body(description = "The payment. As `application/octet-stream`, or with no content type if that is what is accepted, its bare encoding.",
         content((Submission = "application/json"), ("application/octet-stream"))),
     responses(
@@ -89,26 +88,20 @@ async fn submit(
     State(api): State<Arc<Api>>,
     ConnectInfo(client): ConnectInfo<SocketAddr>,
     Query(SubmitQuery { attempt }): Query<SubmitQuery>,
+    Query(HoldQuery { hold }): Query<HoldQuery>,
     Posted { payment, accepts_binary }: Posted,
 ) -> Result<Response, Problem> {
-    let confirming = api.relay.confirm_from(api.origin(client.ip()), attempt, payment);
-    let kind = Kind::of(attempt, payment.terms.deadline < SystemClock.now());
-    let ending = api.parking.admit(client.ip(), kind, confirming).await;
+    let ending = api.confirm(client.ip(), attempt, hold, payment).await;
     let receipt = match ending {
         Ok(Ending::Confirmed(batch)) => batch.receipt_file(&api.network, &batch.entries[0], payment),
         Ok(Ending::Dead(batch)) => {
             return Err(api.dead(batch.proof(api.network.quorum(), &batch.0.entries[0], payment)));
         }
-        Err(failure) if api.may_have_ended(&failure) => {
+        Err(failure) if api.may_have_ended(&failure, hold && attempt == Attempt::Backlog) => {
             api.receipt_from_archives(client.ip(), &payment, &failure).await?.encode(&api.network)
         }
-        Err(Failure::Busy { retry_after_ms }) if attempt == Attempt::Backlog => {
-            let retry_after_ms = retry_after_ms.max(api.refusals.lock().book(Instant::now()));
-            return Err(problem(&Failure::Busy { retry_after_ms }));
-        }
         Err(failure @ Failure::NoQuorum) => {
-            let retry_after_ms = api.refusals.lock().book(Instant::now()).max(PROMISED.as_millis() as u16);
-            return Err(problem(&failure).with("retry_after_ms", retry_after_ms));
+            return Err(problem(&failure).with("retry_after_ms", PROMISED.as_millis() as u16));
         }
         Err(failure) => return Err(problem(&failure)),
     };
@@ -141,12 +134,36 @@ impl<S: Send + Sync> FromRequest<S> for Posted {
 }
 
 impl Api {
+    async fn confirm(
+        &self,
+        client: IpAddr,
+        attempt: Attempt,
+        hold: bool,
+        payment: Payment,
+    ) -> Result<Ending, Failure> {
+        let ask = |attempt| self.relay.confirm_from(self.origin(client), attempt, payment);
+        let (is_expired, has_quorum) =
+            (|| payment.terms.deadline < SystemClock.now(), || self.relay.has_quorum());
+        if !hold || attempt != Attempt::Backlog || self.parking.is_cut_off() {
+            match self.parking.admit(client, Kind::of(attempt, is_expired()), ask(attempt)).await {
+                Err(failure) if hold && self.parking.is_shortage(&failure, has_quorum()) => {
+                    if attempt == Attempt::Retry {
+                        return Err(self.parking.excuse(failure));
+                    }
+                }
+                ending => return ending,
+            }
+        }
+        Box::pin(self.parking.hold(client, is_expired, has_quorum, || ask(Attempt::Backlog))).await
+    }
+
     /// Whether an archive may hold a proof that round 0 no longer gives. A few validators that have forgotten a payment, with a few
-    /// liars, only leave it short of votes. In an outage every payment is short of votes, and the archives are spared those.
-    fn may_have_ended(&self, failure: &Failure) -> bool {
+    /// liars, only leave it short of votes. In an outage every payment is short of votes, and the archives are spared those, unless
+    /// the payment `has_waited` at a gateway that held it. Its wallet asks nobody else meanwhile.
+    fn may_have_ended(&self, failure: &Failure, has_waited: bool) -> bool {
         match failure {
             Failure::Overlaps | Failure::Split => true,
-            Failure::NoQuorum => self.relay.has_quorum(),
+            Failure::NoQuorum => has_waited || self.relay.has_quorum(),
             _ => false,
         }
     }

@@ -10,10 +10,11 @@ use tallyline_service::amendments::Amendments;
 use utoipa::OpenApi;
 
 use crate::archives::Archives;
+use crate::outage::Standing;
 use crate::parking::Parking;
 
 /// These routes park requests as a gateway would that had one in so many of the server's connections.
-const CONNECTIONS_PER_OWN: usize = 4;
+const CONNECTIONS_PER_OWN: usize = 8;
 
 /// The routes, which work until this is dropped, and their part of an OpenAPI document.
 #[derive(OpenApi)]
@@ -33,7 +34,9 @@ impl LastResort {
         let network = amendments.network();
         let (relay, _running) = crate::on_own_threads(0, |_| Relay::stand_by(amendments.watch()))?;
         let archives = Archives::new(amendments.clone()).map_err(std::io::Error::other)?;
-        let parking = Parking::new(max_connections.div_ceil(CONNECTIONS_PER_OWN));
+        // It holds no payment: an archive has few connections to spare.
+        let standing = tokio::sync::watch::channel(Standing::CutOff).1;
+        let parking = Parking::new(max_connections.div_ceil(CONNECTIONS_PER_OWN), standing);
         Ok(Self { routes: crate::http::payment_routes(network, relay, archives, parking), _running })
     }
 }

@@ -15,8 +15,8 @@ mod lag;
 mod last_resort;
 mod links;
 mod metrics;
+mod outage;
 mod parking;
-mod refusals;
 mod reputation;
 #[cfg(test)]
 mod tests;
@@ -30,13 +30,14 @@ use parking_lot::Mutex;
 use tallyline_link::Listener;
 use tallyline_relay::{BUNDLERS, INTERVAL, Listed, Relay};
 use tallyline_service::amendments::{Amendments, latest};
-use tallyline_service::api::client::CallError;
+use tallyline_service::api::client::{self, CallError};
 use tallyline_service::http::Server;
 use tallyline_service::{ConfigError, Monitor, NodeKeys, OwnThread, Shutdown, doors, load_network};
 use tokio::runtime::{Builder, Handle};
 
 use crate::archives::Archives;
 use crate::metrics::Metrics;
+use crate::outage::Standing;
 use crate::parking::Parking;
 
 /// A bundler encrypts and sends every bundle once for each validator, and has a thread for each so many of those.
@@ -71,7 +72,10 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
     let listener =
         Listener::bind_reserving(links::listed(&network), config.listen, &identity, links::MAX_FRAME_BYTES)
             .await?;
-    let parking = Parking::new(config.http.max_connections);
+    let (judged, standing) = tokio::sync::watch::channel(Standing::Unsure);
+    let parking = Parking::new(config.http.max_connections, standing.clone());
+    // Links need no places for retries or a second request, so three in four may wait.
+    let parking_for_links = Arc::new(Parking::new(listener.room_for_strangers() * 3 / 2, standing));
     let server = Server::bind(config.http).await?;
     tracing::info!(links = %listener.local_addr(), http = %server.local_addr(), "listening");
 
@@ -96,7 +100,8 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
         () = metrics::report_readiness(&monitor, network.quorum(), &relay) => Ok(()),
         never = amendments.follow() => match never {},
         never = amendments.keep_listing(&listener, links::listed) => match never {},
-        () = links::serve(&listener, &amendments, &relay, &monitor) => Ok(()),
+        never = outage::judge(judged, &relay, &amendments, client::new()?) => match never {},
+        () = links::serve(&listener, &amendments, &relay, &monitor, parking_for_links) => Ok(()),
     }
 }
 

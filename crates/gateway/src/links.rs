@@ -1,23 +1,29 @@
 //! Wallets' links. Each is one session of the relay, so a wallet that floods, forges or never reads harms only
 //! its own payments.
+//!
+//! If the relay has no room or no quorum for a payment that came alone, the link has it [held](crate::parking), and the wallet hears of
+//! no refusal. A link has one such payment at most, and ending the link withdraws it.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
 use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, Fuse, FusedFuture};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tallyline_link::{Awaited, Error, Link, Listener, Receiver, Sender, SharedRate};
 use tallyline_protocol::wire::{self, Attempt, Failure, FromGateway, LONGEST_BACKOFF, ToGateway};
-use tallyline_protocol::{MAX_BODY_BYTES, MAX_BUNDLE_PAYMENTS, Network, Payment};
-use tallyline_relay::{Relay, Replies, SLACK, Submitter, TIMEOUT};
+use tallyline_protocol::{MAX_BODY_BYTES, MAX_BUNDLE_PAYMENTS, Network, Payment, PaymentId};
+use tallyline_relay::{Ending, Origin, Relay, Replies, SLACK, Submitter, TIMEOUT};
 use tallyline_service::amendments::Amendments;
 use tallyline_service::{Clock, Monitor, SystemClock};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use crate::parking::Parking;
 use crate::reputation::{Alarm, POINTS, Reputation, is_waste, price, repeats};
 use crate::{edges, followers};
 
@@ -42,6 +48,10 @@ struct Wallet {
     submitted: Notify,
     judged: Notify,
     awaited: Awaited,
+    /// The newest payment that came alone, and was no hedge.
+    alone: Mutex<Option<Payment>>,
+    network: Arc<Network>,
+    parking: Arc<Parking>,
 }
 
 /// The delivery nodes and the edges.
@@ -51,7 +61,14 @@ pub(crate) fn listed(network: &Network) -> Vec<tallyline_protocol::PublicKey> {
 }
 
 /// Serves links until it is dropped.
-pub(crate) async fn serve(listener: &Listener, amendments: &Amendments, relay: &Relay, monitor: &Monitor) {
+pub(crate) async fn serve(
+    listener: &Listener,
+    amendments: &Amendments,
+    relay: &Relay,
+    monitor: &Monitor,
+    parking: Arc<Parking>,
+) {
+    let network = amendments.network();
     let open = monitor.gauge("gateway_client_links", "Wallets' links that are open");
     let alarm = Arc::new(Mutex::new(Alarm::new(Instant::now())));
     let rates = Rates {
@@ -70,8 +87,9 @@ pub(crate) async fn serve(listener: &Listener, amendments: &Amendments, relay: &
             } else if let Some(edge) = link.peer().and_then(|key| amendments.network().gateway_place(&key)) {
                 listed.spawn(edges::serve(link, edge, relay.session()));
             } else {
-                let (reputation, submitted, judged) = Default::default();
-                let wallet = Wallet { alarm: alarm.clone(), reputation, submitted, judged, awaited: link.awaited() };
+                let (reputation, submitted, judged, alone) = Default::default();
+                let (alarm, network, parking, awaited) = (alarm.clone(), network.clone(), parking.clone(), link.awaited());
+                let wallet = Wallet { alarm, reputation, submitted, judged, awaited, alone, network, parking };
                 links.spawn(wallet.serve(link, relay.clone(), rates.clone()));
             },
             Some(_ended) = listed.join_next() => {}
@@ -84,11 +102,12 @@ pub(crate) async fn serve(listener: &Listener, amendments: &Amendments, relay: &
 impl Wallet {
     async fn serve(self, link: Link, relay: Relay, rates: Rates) {
         let (submitter, replies) = relay.session();
+        let origin = submitter.origin();
         let (client, evicted) = (link.peer_address(), link.evicted());
         let (mut receiver, mut sender) = link.split();
         let error = tokio::select! {
             Err(error) = self.read(&mut receiver, submitter, rates) => error,
-            Err(error) = self.write(&mut sender, replies, &relay) => error,
+            Err(error) = self.write(&mut sender, replies, &relay, (client.ip(), origin)) => error,
             error = evicted => error,
         };
         tracing::debug!(%client, %error, "a wallet's link ended");
@@ -102,6 +121,9 @@ impl Wallet {
             let enough = if in_flood { self.reputation.lock().left() } else { usize::MAX };
             for (attempt, payments) in arrived(receiver, enough.min(MAX_BUNDLE_PAYMENTS)).await? {
                 self.submitted.notify_one();
+                if attempt != Attempt::Retry {
+                    *self.alone.lock() = payments.first().copied().filter(|_| payments.len() == 1);
+                }
                 rates.read.inc_by(payments.len() as u64);
                 let repeats = repeats(&payments);
                 self.awaited.add(payments.len() - repeats);
@@ -133,30 +155,67 @@ impl Wallet {
         submitter.submit(attempt, if rest.len() == payments.len() { payments } else { rest.to_vec() }).await;
     }
 
-    async fn write(&self, sender: &mut Sender, mut replies: Replies, relay: &Relay) -> Result<(), Error> {
+    async fn write(
+        &self,
+        sender: &mut Sender,
+        mut replies: Replies,
+        relay: &Relay,
+        client: (IpAddr, Origin),
+    ) -> Result<(), Error> {
+        let mut held: Fuse<BoxFuture<FromGateway>> = Fuse::terminated();
         loop {
-            let reply = match replies.try_next() {
-                Some(reply) => reply,
+            let (mut reply, was_held) = match replies.try_next() {
+                Some(reply) => (reply, false),
                 None => {
                     timeout(TIMEOUT, sender.flush()).await.map_err(|_| Error::TimedOut)??;
+                    let is_holding = !held.is_terminated();
                     tokio::select! {
-                        reply = replies.next() => reply.ok_or(Error::TimedOut)?,
+                        reply = replies.next() => (reply.ok_or(Error::TimedOut)?, false),
+                        reply = &mut held => (reply, true),
                         // A sign of life keeps a wallet from other ways to the validators, which it needs while this one is cut.
-                        () = self.submitted.notified().then(|()| sleep(SLACK)) => match relay.has_quorum() {
-                            true => FromGateway::Alive,
+                        () = self.submitted.notified().then(|()| sleep(SLACK)) => match relay.has_quorum() || self.parking.is_outage() {
+                            true => (FromGateway::Alive, false),
                             false => continue,
                         },
                         // After so long a silence, count the link as awaiting nothing. The count can be too high, since copies of
                         // one payment may share an answer, and a wallet that still waits has sent another copy by now.
-                        () = sleep(2 * LONGEST_BACKOFF) => {
+                        () = sleep(2 * LONGEST_BACKOFF), if !is_holding => {
                             self.awaited.remove(usize::MAX);
                             continue;
                         }
                     }
                 }
             };
+            if let (FromGateway::Failed(failed), false) = (&mut reply, was_held) {
+                let is_shortage = |failure: &Failure| self.parking.is_shortage(failure, relay.has_quorum());
+                if let [(id, failure)] = &failed[..]
+                    && is_shortage(failure)
+                    && held.is_terminated()
+                    && let Some(payment) = self.alone.lock().take_if(|it| it.id(&self.network) == *id)
+                {
+                    held = self.hold(relay, client, (*id, payment)).boxed().fuse();
+                    continue;
+                }
+                let excused = failed.iter_mut().map(|(_, failure)| failure).filter(|it| is_shortage(it));
+                excused.for_each(|failure| *failure = self.parking.excuse(failure.clone()));
+            }
             self.judge(&reply);
             timeout(TIMEOUT, sender.feed(&wire::encode(&reply))).await.map_err(|_| Error::TimedOut)??;
+        }
+    }
+
+    async fn hold(
+        &self,
+        relay: &Relay,
+        (address, origin): (IpAddr, Origin),
+        (id, payment): (PaymentId, Payment),
+    ) -> FromGateway {
+        let is_expired = || payment.terms.deadline < SystemClock.now();
+        let ask = || relay.confirm_from(origin, Attempt::Backlog, payment);
+        match self.parking.hold(address, is_expired, || relay.has_quorum(), ask).await {
+            Ok(Ending::Confirmed(batch)) => FromGateway::Receipts(batch),
+            Ok(Ending::Dead(batch)) => FromGateway::Deaths(batch),
+            Err(failure) => FromGateway::Failed(vec![(id, failure)]),
         }
     }
 

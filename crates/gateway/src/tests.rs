@@ -13,15 +13,22 @@ use tallyline_relay::Relay;
 use tallyline_service::amendments::Amendments;
 use tallyline_service::api::gateway::SubmitQuery;
 use tokio::runtime::Builder;
+use tokio::sync::watch;
 use tokio::task::unconstrained;
 
 use crate::api::Api;
 use crate::archives::{Archives, MAX_INQUIRIES};
 use crate::batch::{MAX_OPEN, submit_batch};
+use crate::outage::Standing;
 use crate::parking::{Kind, Parking};
 
 pub(crate) const CROWD: IpAddr = IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1));
 const OTHER: IpAddr = IpAddr::V4(Ipv4Addr::new(192, 0, 2, 2));
+
+pub(crate) fn parking(max_connections: usize, standing: Standing) -> (Parking, watch::Sender<Standing>) {
+    let (judged, standing) = watch::channel(standing);
+    (Parking::new(max_connections, standing), judged)
+}
 
 /// Its runtime never runs, so no request is ever answered, and each that gets a place keeps it.
 fn with_stalled_api(test: impl FnOnce(&Arc<Api>, &Sample)) {
@@ -33,7 +40,12 @@ fn with_stalled_api(test: impl FnOnce(&Arc<Api>, &Sample)) {
     let network = Arc::new(Network::new(file).unwrap());
     let archives = Archives::new(Amendments::new(network.clone())).unwrap();
     test(
-        &Arc::new(Api::new(network.clone(), Relay::start(network, None), archives, Parking::new(64))),
+        &Arc::new(Api::new(
+            network.clone(),
+            Relay::start(network, None),
+            archives,
+            parking(64, Standing::HasQuorum).0,
+        )),
         &sample,
     );
 }
@@ -71,7 +83,7 @@ fn no_address_keeps_every_inquiry_at_the_archives() {
 #[test]
 fn no_address_keeps_every_place_for_copies() {
     with_stalled_api(|api, _| {
-        for (kind, places) in [(Kind::Retry, 8), (Kind::Backlog, 16), (Kind::Expired, 8)] {
+        for (kind, places) in [(Kind::Retry, 8), (Kind::Backlog, 32), (Kind::Expired, 8)] {
             assert_gives_way(places, |address| {
                 api.parking.admit(address, kind, pending::<Result<(), Failure>>())
             });

@@ -29,6 +29,8 @@ use crate::roll::Roll;
 use crate::{Error, Link, Result, Slot, Slots, VERSION, tcp, tls, version};
 
 const MAX_STRANGERS: usize = 4096;
+/// A gateway's strangers are wallets, which keep their links while they wait for an outage to end.
+const MAX_WALLETS: usize = 16_384;
 /// What a stranger may send in a round trip where the heavy senders are listed: 3,500 payments a second at 80 ms.
 const STRANGER_WINDOW_BYTES: usize = 64 << 10;
 /// The same where nobody is listed, and so the heavy senders are strangers too.
@@ -59,6 +61,7 @@ pub struct Listener {
     address: SocketAddr,
     socket: Socket,
     roll: Arc<Mutex<Roll>>,
+    room_for_strangers: usize,
     links: tokio::sync::Mutex<mpsc::Receiver<Link>>,
     _stops_the_thread: oneshot::Sender<()>,
 }
@@ -95,7 +98,7 @@ impl Listener {
         identity: &SecretKey,
         max_frame: usize,
     ) -> Result<Self> {
-        let anyone = AccessList { listed, strangers: MAX_STRANGERS };
+        let anyone = AccessList { listed, strangers: MAX_WALLETS };
         let threads = std::thread::available_parallelism()?.get() / CORES_A_HANDSHAKE_THREAD;
         Self::open(anyone, OPEN_WINDOW_BYTES, threads, address, identity, max_frame).await
     }
@@ -140,8 +143,16 @@ impl Listener {
             let _there = thread.enter();
             Arc::new(Mutex::new(Some(TcpListener::from_std(socket)?)))
         };
+        let room_for_strangers = acceptor.strangers.room().0;
         thread.spawn(accept_sockets(socket.clone(), acceptor));
-        Ok(Self { address, socket, roll, links: accepted.into(), _stops_the_thread: stop })
+        Ok(Self {
+            address,
+            socket,
+            roll,
+            room_for_strangers,
+            links: accepted.into(),
+            _stops_the_thread: stop,
+        })
     }
 
     /// How many connections all of this process's listeners have accepted, whatever became of their handshakes.
@@ -152,6 +163,11 @@ impl Listener {
     /// The address in use, with the port that the system chose if it was asked to.
     pub fn local_addr(&self) -> SocketAddr {
         self.address
+    }
+
+    /// How many links those that are not listed may have together.
+    pub fn room_for_strangers(&self) -> usize {
+        self.room_for_strangers
     }
 
     /// Replaces the listed keys. One that joins or leaves the list loses its links, and is served as what it now is when it dials again.

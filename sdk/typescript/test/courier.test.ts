@@ -15,7 +15,7 @@ test("a fourth gateway is asked within the second when three hang", async (t) =>
   t.mock.timers.enable({ apis: ["setTimeout"] });
   t.mock.method(performance, "now", () => nowMs);
   t.mock.method(globalThis, "fetch", (url: string) => {
-    copies.push(`${nowMs} ${url.replace("/v1/payments?attempt=", " ")}`);
+    copies.push(`${nowMs} ${url.replace(/\/v1\/payments\?attempt=(\w+).*/, " $1")}`);
     return new Promise(() => {});
   });
   const courier = new Courier(network, { gateways: ["a", "b", "c", "d"], archives: [] });
@@ -48,7 +48,7 @@ test("a payment goes to the gateway that was found ready, with no header that ne
   deepEqual(requests, [
     ["a/ready", undefined],
     ["b/ready", undefined],
-    ["b/v1/payments?attempt=first", { accept: "application/octet-stream" }],
+    ["b/v1/payments?attempt=first&hold=true", { accept: "application/octet-stream" }],
   ]);
 });
 
@@ -80,7 +80,7 @@ test("copies go to the archives as well only while no gateway gives a reason to 
   const busy = async () => new Response('{"code":"busy"}', { status: 503 });
   deepEqual(await timesAtArchives(hang), [[600, 700], 2]);
   deepEqual(await timesAtArchives(() => Promise.reject(new Error("refused"))), [[0, 500, 600], 2]);
-  deepEqual(await timesAtArchives((url) => (url.endsWith("first") ? hang() : busy())), [[], 0]);
+  deepEqual(await timesAtArchives((url) => (url.includes("=first") ? hang() : busy())), [[], 0]);
   for (const code of ["no_quorum", "invalid_payment"]) {
     const refuse = async () => new Response(JSON.stringify({ code }), { status: 503 });
     deepEqual(await timesAtArchives(refuse), [[600, 700], 2]);
@@ -211,7 +211,7 @@ test("a wallet learns that its line is slow from a second gateway, and then send
     const [requests, pay] = [[] as string[][], serversThatTake(t, { a: payMs, b: payMs })];
     const { fetch } = globalThis;
     t.mock.method(globalThis, "fetch", (url: string) => {
-      requests.at(-1)?.push(url.replace("/v1/payments?attempt=", " "));
+      requests.at(-1)?.push(url.replace(/\/v1\/payments\?attempt=(\w+).*/, " $1"));
       if (!url.endsWith("/ready")) return fetch(url);
       return new Promise((resolve) => setTimeout(() => resolve(new Response("")), readyMs));
     });
@@ -256,4 +256,29 @@ test("a gateway that is asked whether it is ready is shown no pass", async (t) =
     fetched.mock.calls.map((call) => JSON.stringify(call.arguments).includes("secret")),
     [false],
   );
+});
+
+test("through ten minutes of outage a wallet keeps one request open, and sends three more copies", async (t) => {
+  const listed = Object.create(network, { gateways: { value: [..."abcdefgh"].map((http) => ({ http })) } });
+  const payment = decode(Payment, hex.decode(cases("payments.jsonl")[0].bytes));
+  const issuedAt = BigInt(Date.now()) * 1000n;
+  const terms = { ...payment.terms, issuedAt, deadline: issuedAt + 86_400_000_000n };
+  const [timed, stop, requests, open] = [virtualTime(t), new AbortController(), [] as string[], new Set()];
+  t.mock.method(globalThis, "fetch", (url: string, { signal }: RequestInit) => {
+    const isArchive = url.startsWith("archive");
+    requests.push(`${performance.now()} ${isArchive ? "archive" : url.replace(/.*attempt=(\w+).*/, "$1")}`);
+    const refusal = isArchive ? { code: "no_quorum" } : { code: "busy", retry_after_ms: 30_000 };
+    if (isArchive || url.includes("=retry"))
+      return Promise.resolve(new Response(JSON.stringify(refusal), { status: 503 }));
+    open.add(signal);
+    return new Promise((_, reject) => signal?.addEventListener("abort", () => reject(open.delete(signal))));
+  });
+  const courier = new Courier(listed, { archives: ["archive-0", "archive-1", "archive-2"] });
+  const onOverdue = () => requests.push("overdue");
+  const delivery = courier.deliver({ ...payment, terms }, { id: "", signal: stop.signal, onOverdue });
+  await timed(new Promise((resolve) => setTimeout(resolve, 600_000)));
+  const later = [30_000, 120_000, 480_000].flatMap((ms) => [`${ms} archive`, `${ms} backlog`]);
+  deepEqual([requests, open.size], [["0 first", "500 retry", "600 retry", "700 retry", ...later], 1]);
+  stop.abort();
+  await rejects(delivery);
 });

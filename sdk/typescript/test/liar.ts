@@ -12,7 +12,8 @@ import { bundleRoot } from "../src/protocol/vote.js";
 export async function liar(t: TestContext, answer: (response: ServerResponse, body: string) => unknown) {
   const server = createServer((request, response) =>
     buffer(request).then(
-      (body) => answer(response, body.toString("latin1")),
+      // On a busy machine a wallet may measure its line at any moment, which is no part of a test's story.
+      (body) => (request.url === "/ready" ? response.end() : answer(response, body.toString("latin1"))),
       () => {},
     ),
   );

@@ -884,7 +884,7 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
     const attempts: unknown[] = [];
     const noting = (answer: (response: ServerResponse) => unknown) =>
       liar(t, (response) => {
-        attempts.push(response.req.url?.split("=")[1]);
+        attempts.push(response.req.url?.split(/[=&]/)[1]);
         answer(response);
       });
     const [breaks, busy] = [(response: ServerResponse) => response.destroy(), says(503, { code: "busy" })];

@@ -27,6 +27,7 @@ mod following;
 mod forming;
 mod founding_file;
 mod gateway;
+mod holding;
 mod holes;
 mod learning_keys;
 mod leftovers;

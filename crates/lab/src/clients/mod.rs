@@ -53,6 +53,8 @@ pub struct Cast {
     pub salt: u64,
     /// The share of the phones that are launched a moment before they pay.
     pub ahead_share: f64,
+    /// The fewest processes to use.
+    pub processes: usize,
     /// The history holds one account in this many.
     pub sample: NonZero<u64>,
 }
@@ -82,6 +84,7 @@ impl Crowd {
         room::check_nodes(&devnet, tills, merchants.len())?;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let count = (cores / CORES_A_PROCESS)
+            .max(cast.processes)
             .min(tills)
             .max((tills * FILES_A_TILL).div_ceil(room::open_files()))
             .max(1);

@@ -12,6 +12,9 @@ use tokio::sync::{Mutex, MutexGuard, Semaphore, SemaphorePermit};
 /// The default of `pay --timeout-s`.
 const PATIENCE: Duration = Duration::from_secs(30);
 
+/// A waiting phone has about four open, its link included. Those that do more are few at any moment.
+const FILES_A_PHONE: usize = 5;
+
 /// A process's phones.
 pub struct Phones {
     network: Arc<Network>,
@@ -39,9 +42,7 @@ impl<F: Fn()> Drop for OnDrop<F> {
 
 impl Phones {
     pub fn new(network: Arc<Network>, folder: PathBuf, count: usize, open_files: usize) -> Self {
-        // Its folder's, those of a few gateways and its bank, and after a surprise the archives'.
-        let files_each = 12 + 2 * network.file().archives.len();
-        let room = Semaphore::new((open_files / files_each).max(1));
+        let room = Semaphore::new((open_files / FILES_A_PHONE).max(1));
         Self { folder, limits: (0..count).map(|_| Mutex::default()).collect(), room, network }
     }
 

@@ -23,7 +23,7 @@ use tokio::time::timeout;
 use super::dialing::{Dialer, Stream};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(6);
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(6);
 /// Beyond this, the gateway with the most idle connections loses one.
 const MAX_IDLE: usize = 4000;
 /// Enough for a usual receipt.
@@ -124,14 +124,17 @@ impl Connections {
             None => self.open(server).await,
         };
         let Ok(mut stream) = stream else { return Reply::NotConnected };
+        // The wallet itself ends a request that may be held.
+        let patience =
+            if attempt != Attempt::Retry && server < self.gateways { Duration::MAX } else { REQUEST_TIMEOUT };
         let (host, body) = (&self.servers[server].host, wire::encode(payment));
         let attempt = ["first", "retry", "backlog"][attempt as usize];
         let head = format!(
-            "POST /v1/payments?attempt={attempt} HTTP/1.1\r\nhost: {host}\r\naccept: {BINARY}\r\n\
+            "POST /v1/payments?hold=true&attempt={attempt} HTTP/1.1\r\nhost: {host}\r\naccept: {BINARY}\r\n\
              content-type: {BINARY}\r\ncontent-length: {}\r\n\r\n",
             body.len()
         );
-        match timeout(REQUEST_TIMEOUT, exchange(&mut stream, &[head.as_bytes(), &body].concat())).await {
+        match timeout(patience, exchange(&mut stream, &[head.as_bytes(), &body].concat())).await {
             Ok(Ok(reply)) => {
                 if is_shared {
                     self.put_back(server, stream);

@@ -34,6 +34,17 @@ impl Sockets {
         self.take(Attempt::Backlog).await
     }
 
+    /// Keeps a `socket` for a request that is marked so, and returns only if that must be given up. One that a gateway holds past its
+    /// second needs a socket of the backlog's.
+    pub async fn keep(&self, mut socket: OwnedSemaphorePermit, attempt: Attempt) {
+        if attempt == Attempt::First && Arc::ptr_eq(socket.semaphore(), &self.new) {
+            tokio::time::sleep(PROMISED).await;
+            let Ok(other) = self.backlog.clone().try_acquire_owned() else { return };
+            drop(std::mem::replace(&mut socket, other));
+        }
+        std::future::pending().await
+    }
+
     /// Waits for room for one more request.
     pub async fn take(&self, attempt: Attempt) -> OwnedSemaphorePermit {
         let taken = tokio::select! {

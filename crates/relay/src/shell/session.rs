@@ -88,6 +88,11 @@ impl Submission {
 }
 
 impl Submitter {
+    /// Whose payments these count as.
+    pub fn origin(&self) -> crate::Origin {
+        self.client.origin
+    }
+
     /// Hands over payments. It never waits long: a relay that is full says so in a reply.
     pub async fn submit(&self, attempt: Attempt, payments: Vec<Payment>) {
         let mut payments = payments.into_iter();

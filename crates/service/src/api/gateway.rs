@@ -44,6 +44,16 @@ pub struct SubmitQuery {
     pub attempt: Attempt,
 }
 
+/// Whether a payment may be kept waiting.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct HoldQuery {
+    /// If the network has no room or no quorum, keep the request open until it has, in place of answering within 3 s. Close the request to
+    /// give up. A `retry` is never kept, and an archive keeps nothing.
+    #[serde(default)]
+    pub hold: bool,
+}
+
 /// A payment that the gateway says is final.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Confirmed {

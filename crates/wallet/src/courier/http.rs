@@ -10,7 +10,7 @@ use tallyline_protocol::{Payment, ProofFile, ReceiptBatch, ServiceInfo};
 use tallyline_relay::TIMEOUT;
 use tallyline_service::api::BINARY;
 use tallyline_service::api::client::{self, CallError};
-use tallyline_service::api::gateway::{SubmitQuery, failure, proof_of_death};
+use tallyline_service::api::gateway::{HoldQuery, SubmitQuery, failure, proof_of_death};
 
 use super::connection::{Line, Queue, take_reply};
 
@@ -62,6 +62,8 @@ pub(super) async fn post(
     let client = shared.http.get_or_try_init(async || client::new()).await?;
     let (network, id) = (&shared.network, payment.id(&shared.network));
     let request = client.post(format!("{}/v1/payments", server.http)).query(&SubmitQuery { attempt });
+    // An archive holds nothing, but then looks for the proof even while it has no quorum.
+    let request = request.query(&HoldQuery { hold: index == shared.routes.len() });
     let request = request.header(CONTENT_TYPE, BINARY).header(ACCEPT, BINARY).body(wire::encode(payment));
     let proof = match client::open(request.timeout(2 * TIMEOUT)).await {
         Ok(answer) => client::body(answer, MAX_FRAME_BYTES).await?.into(),

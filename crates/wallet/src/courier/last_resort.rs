@@ -9,7 +9,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tallyline_protocol::wire::{Attempt, LONGEST_BACKOFF};
 use tallyline_protocol::{PROMISED, Payment, random};
-use tallyline_relay::Relay;
+use tallyline_relay::{OUTAGE, Relay};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::timeout;
 
@@ -63,7 +63,8 @@ impl Way<'_> {
             posted.await && !number.is_multiple_of(COPIES_IN_TIME)
         } else {
             let Ok(_post) = self.posts.try_acquire() else { return };
-            match timeout(PROMISED, &mut posted).await {
+            // A sound archive answers within this time, even in an outage.
+            match timeout(OUTAGE + PROMISED, &mut posted).await {
                 Ok(is_answered) => is_answered,
                 Err(_) => return tokio::join!(go_straight, posted).0,
             }

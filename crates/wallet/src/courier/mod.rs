@@ -280,6 +280,17 @@ impl Shared {
         }
     }
 
+    /// A timer that fires late shows that this process was suspended, or is short of time. The answer may then be here unread, and a
+    /// copy would cost a wallet far more than reading it does. So a wallet first lets its links catch up.
+    async fn sleep(&self, time: Duration) {
+        let began = Instant::now();
+        sleep(time).await;
+        let late = began.elapsed().saturating_sub(time);
+        if self.is_on_demand && late > SLACK {
+            sleep((2 * late).min(PROMISED)).await;
+        }
+    }
+
     /// Sleeps until a timer is due, but for an interval at least, which wakes a busy courier once for many.
     async fn keep_time(self: Arc<Self>) {
         loop {
@@ -292,7 +303,7 @@ impl Shared {
             match due {
                 Some(due) if due <= now => tokio::task::yield_now().await,
                 Some(due) => tokio::select! {
-                    () = sleep(due.since(now).max(INTERVAL)) => {}
+                    () = self.sleep(due.since(now).max(INTERVAL)) => {}
                     () = self.has_earlier_timer.notified() => {}
                 },
                 None => self.has_earlier_timer.notified().await,

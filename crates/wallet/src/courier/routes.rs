@@ -156,10 +156,17 @@ impl Routes {
 
     /// Hangs up on every other route, and gives each a new chance. By default it keeps the one that new payments take.
     pub fn keep_only(&mut self, kept: Option<usize>) {
+        if self.is_on_demand() {
+            self.turn = kept.filter(|&it| it < self.links.len()).unwrap_or(self.turn);
+            self.hang_up(Some(self.turn));
+        }
+    }
+
+    /// The same, but it may keep none.
+    pub fn hang_up(&mut self, kept: Option<usize>) {
         let Some(dialler) = &mut self.dialler else { return };
-        self.turn = kept.filter(|&it| it < self.links.len()).unwrap_or(self.turn);
-        dialler.hang_up(|route| route == self.turn);
-        for (_, link) in self.links.iter_mut().enumerate().filter(|&(route, _)| route != self.turn) {
+        dialler.hang_up(|route| Some(route) == kept);
+        for (_, link) in self.links.iter_mut().enumerate().filter(|&(route, _)| Some(route) != kept) {
             *link = Link { connected: false, heard_by: None, silent: false, ..*link };
         }
     }

@@ -67,7 +67,7 @@ fn launch(
     let dispatcher = Dispatcher::new(Arc::new(sample.network.clone()), GATEWAYS, options);
     let mut bench = Bench { sample, dispatcher, now: Sample::EPOCH, made: 0 };
     let mut payment = bench.sample.payment(0, 1, 0, 1);
-    payment.terms.deadline = bench.now + Duration::from_secs(86_400);
+    (payment.terms.issued_at, payment.terms.deadline) = (bench.now, bench.now + Duration::from_secs(86_400));
     bench.dispatcher.handle_connect_ahead(bench.now);
     bench.dispatcher.handle_submission(bench.now, payment.id(&bench.sample.network), payment.into());
     let (mut seen, mut lines, mut events) =
@@ -170,5 +170,46 @@ fn a_network_that_fails_everywhere_is_not_dialled_from_end_to_end() {
     for faulty in [Gateway::Dead, Gateway::Hung, Gateway::Holds, Gateway::Full] {
         let seen = launch(1, Some(2), 1000, |_| faulty);
         assert!(seen.dials.len() <= 20, "{seen:?}");
+    }
+}
+
+const OUTAGE: Gateway = Gateway::Refuses(&Failure::Busy { retry_after_ms: 30_000 });
+
+/// The first gateway and those of later copies hold the payment, and those of the hedges say why.
+fn outage(number: usize) -> Gateway {
+    if (1..4).contains(&number) { OUTAGE } else { Gateway::Holds }
+}
+
+fn times(seen: &Launch, is_at_last_resort: bool) -> Vec<u64> {
+    let chosen = seen.copies.iter().filter(|copy| (copy.1 == LAST_RESORT) == is_at_last_resort);
+    chosen.map(|copy| (copy.0 + 50) / 100).collect()
+}
+
+#[test]
+fn through_ten_minutes_of_outage_a_wallet_keeps_one_link_and_sends_three_more_copies() {
+    let seen = launch(1, Some(2), 600_000, outage);
+    assert_eq!(times(&seen, false), [0, 5, 6, 7, 300, 1200, 4800], "in tenths of a second");
+    assert_eq!(times(&seen, true), [300, 1200, 4800]);
+    assert_eq!((seen.dials.len(), seen.lines, seen.overdue_at), (7, 1, None));
+    assert_eq!(launch(1, Some(2), 1100, outage).lines, 1);
+}
+
+#[test]
+fn a_wallet_that_finds_no_seat_keeps_no_link_and_comes_back_when_it_is_told_and_then_ever_less_often() {
+    let full = Gateway::Refuses(&Failure::Busy { retry_after_ms: 9000 });
+    let seen = launch(1, Some(2), 200_000, |number| if number == 0 { full } else { OUTAGE });
+    assert_eq!(times(&seen, false), [0, 0, 5, 6, 7, 90, 180, 360, 720, 1441]);
+    assert_eq!((seen.lines, seen.overdue_at), (0, None));
+}
+
+#[test]
+fn one_gateway_s_word_excuses_nothing_and_any_other_refusal_ends_the_excuse() {
+    let alone = launch(1, Some(2), 6000, |number| if number == 0 { Gateway::Holds } else { Gateway::Dead });
+    let cut_off = launch(1, Some(2), 6000, |number| match number {
+        2 => Gateway::Refuses(&Failure::Early),
+        _ => outage(number),
+    });
+    for (seen, overdue_at) in [(alone, 4702), (cut_off, 1002)] {
+        assert_eq!((seen.overdue_at, times(&seen, true)), (Some(overdue_at), vec![47]), "{seen:?}");
     }
 }

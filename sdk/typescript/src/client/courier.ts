@@ -14,24 +14,12 @@ import { checkFate, type Fate, type Paid } from "../protocol/proof.js";
 import type { Range } from "../protocol/range.js";
 import { quickly } from "../protocol/signature.js";
 import { learnKeysOnDemand } from "./amendments.js";
+import { Copies, type CopiesOptions, type Success } from "./copies.js";
 import { Distance, type DistanceMemory } from "./distance.js";
 import { call, fromBase64, post } from "./http.js";
 import { Lateness } from "./lateness.js";
 import { Nodes } from "./nodes.js";
-import {
-  type Attempt,
-  archivesToAsk,
-  attemptAt,
-  beforeDeadlineMs,
-  FIRST_DEADLINE_MS,
-  fromARandomOne,
-  isReasonToWait,
-  PROMISED_MS,
-  patienceAfterBusyHedgeMs,
-  patienceMs,
-  pauseMs,
-  reliesOnGateways,
-} from "./retry.js";
+import { type Attempt, COPIES_IN_TIME, FIRST_DEADLINE_MS, fromARandomOne } from "./retry.js";
 import { inSlices, nextTurn } from "./slices.js";
 import { backoffMs, pause, Scope, until } from "./time.js";
 
@@ -87,8 +75,6 @@ type Status = { proof?: string };
 const LONG_POLL_MS = 1000;
 /** No honest refusal names more. */
 const MAX_HOLES = 16;
-/** As many gateways as a payment tries within its second. */
-const MAX_CONNECTED = 4;
 
 export class Courier {
   readonly nodes: Nodes;
@@ -132,7 +118,7 @@ export class Courier {
    */
   async connect(signal?: AbortSignal): Promise<void> {
     const [scope, tries] = [new Scope(signal), [] as Promise<void>[]];
-    for (const gateway of this.#afterALeap(this.#gateways).slice(0, MAX_CONNECTED)) {
+    for (const gateway of this.#afterALeap(this.#gateways).slice(0, COPIES_IN_TIME)) {
       const tried = this.#distance.touch(gateway, scope.signal).then(
         () => {
           if (!scope.signal.aborted) this.#prefer(gateway);
@@ -162,7 +148,7 @@ export class Courier {
     const body = encode(Payment, payment);
     const delivery = { ...options, id, body, headStart, onOverdue, signal: scope.signal };
     // With no archive to send a copy to, asking the archives is the only way past a gateway that withholds the proof.
-    if (this.#lastResorts.length === 0 || options.withheld?.())
+    if (this.#lastResorts.length === 0)
       headStart.endAfter(FIRST_DEADLINE_MS + this.#distance.leadMs(this.#gateways[0] ?? ""));
     const asked = new Set<string>();
     const inquire = (resolve: (fate: Fate) => void, reject: (error: unknown) => void) => {
@@ -207,7 +193,10 @@ export class Courier {
         if (!signal.aborted) onOverdue();
       }
     };
-    await until(this.#retry({ signal }, [...unpaid().values()], ask), signal).catch(() => {});
+    await until(
+      this.#retry({ signal }, { payments: [...unpaid().values()], isHeld: false, ask }),
+      signal,
+    ).catch(() => {});
   }
 
   /** Sends a payment once, for the sake of validators that missed it. */
@@ -217,90 +206,36 @@ export class Courier {
   }
 
   #send(delivery: Delivery, payment: Payment): Promise<Fate> {
-    return this.#retry(delivery, [payment], async (server, attempt) =>
-      checkFate(this.network, delivery.id, await this.#submit(delivery, server, attempt)),
-    );
+    const ask = async (server: string, attempt: Attempt, signal: AbortSignal) =>
+      checkFate(this.network, delivery.id, await this.#submit({ ...delivery, signal }, server, attempt));
+    return this.#retry(delivery, { payments: [payment], isHeld: true, ask });
   }
 
-  /** Follows the retry rule until `ask` succeeds. Earlier copies may still bring the proof. */
+  /** Follows the retry rule until `ask` succeeds. */
   #retry<T>(
-    delivery: DeliveryOptions & { signal: AbortSignal },
-    payments: readonly Payment[],
-    ask: (server: string, attempt: Attempt) => Promise<T>,
+    { signal, ageMs = 0, isOld, withheld, onOverdue }: DeliveryOptions & { signal: AbortSignal },
+    what: Pick<CopiesOptions<T>, "payments" | "isHeld" | "ask">,
   ): Promise<T> {
-    let gateways = this.#gateways;
-    this.network.onRelisting(() => {
-      gateways = this.#gateways;
-    }, delivery.signal);
-    // The age begins when the first copy is written. No platform tells when that is, so it is estimated.
-    const began = performance.now();
-    const started = began + this.#distance.leadMs(gateways[0] ?? "") - (delivery.ageMs ?? 0);
-    const age = () => performance.now() - started;
-    const deadlineAges = payments.map(
-      ({ terms }) =>
-        age() + Number(terms.deadline / 1000n) - Math.max(Date.now(), Number(terms.issuedAt / 1000n)),
-    );
-    let [copies, timer] = [0, undefined as ReturnType<typeof setTimeout> | undefined];
-    // The unanswered copy that is no hedge.
-    let [awaited, isAsNew] = [undefined as number | undefined, true];
-    // Whether a gateway has given a reason to wait, in the first second or else since the last copy.
-    let [isHeard, atArchives] = [false, 0];
-    const firstArchive = Math.floor(Math.random() * this.#lastResorts.length);
-    let first: { gateway: string; ageMs: number } | undefined;
-    const overdue = setTimeout(() => delivery.onOverdue?.(), PROMISED_MS - age());
-    delivery.signal.addEventListener("abort", () => [timer, overdue].forEach(clearTimeout));
-    return new Promise((resolve) => {
-      const schedule = (ms: number) => {
-        clearTimeout(timer);
-        const waitMs = deadlineAges.reduce((least, at) => beforeDeadlineMs(least, at - age()), ms);
-        if (!delivery.signal.aborted) timer = setTimeout(send, waitMs);
-      };
-      const send = async () => {
-        schedule(patienceMs(age()));
-        if (delivery.withheld?.()) return;
-        const copy = copies++;
-        const attempt = copy === 0 && delivery.isOld ? "first" : attemptAt(age(), isAsNew);
-        if (awaited === undefined || attempt === "backlog") awaited = copy;
-        isAsNew = false;
-        const gateway = gateways[copy % gateways.length] ?? "";
-        first ??= { gateway, ageMs: Math.max(age(), 0) };
-        const archives = reliesOnGateways(age(), isHeard) ? [] : this.#lastResorts;
-        const wanted = archivesToAsk(age(), copy, gateways.length, archives.length - atArchives);
-        for (let left = Math.min(wanted, archives.length); left > 0; left--) {
-          const archive = archives[(firstArchive + atArchives++) % archives.length] ?? "";
-          delivery.onOverdue?.();
-          ask(archive, attemptAt(age(), true)).then(resolve, (error) =>
-            this.#setback(delivery, archive, error),
-          );
-        }
-        if (attempt === "backlog") isHeard = false;
-        try {
-          resolve(await ask(gateway, attempt));
-          // A run takes its time wherever it goes.
-          if (payments.length === 1) this.#lateness.note(first.gateway, gateway, age() - first.ageMs);
-          if (payments.length === 1 && copy === 0 && copies > 1)
-            this.#distance.doubt(gateways[1] ?? gateway, performance.now() - began);
-          this.#prefer(gateway);
-          this.#prefer(this.#lateness.best(this.#gateways.slice(0, MAX_CONNECTED)) ?? gateway);
-        } catch (error) {
-          this.#setback(delivery, gateway, error);
-          const failure = error instanceof TallylineError ? error : undefined;
-          isHeard ||= isReasonToWait(failure?.code);
-          if (copy !== awaited) {
-            const isNewestHedge = awaited !== undefined && copy === copies - 1;
-            const ms = patienceAfterBusyHedgeMs(age(), failure?.members.retry_after_ms);
-            if (isNewestHedge && ms !== undefined) schedule(ms);
-            return;
-          }
-          awaited = undefined;
-          isAsNew = failure?.code === "unreachable" && attempt === "first" && copies < gateways.length;
-          if (isAsNew && copies === 1) gateways = this.#afterALeap(gateways);
-          schedule(pauseMs(attempt, age(), failure?.members.retry_after_ms));
-        }
-      };
-      if (delivery.isOld) schedule(FIRST_DEADLINE_MS);
-      else if (!delivery.signal.aborted) send();
+    const [beganMs, order] = [performance.now(), this.#gateways];
+    const onSuccess = ({ gateway, first, tookMs, hasBeatenHedge }: Success) => {
+      // A run takes its time wherever it goes.
+      if (what.isHeld) this.#lateness.note(first, gateway, tookMs);
+      if (what.isHeld && hasBeatenHedge)
+        this.#distance.doubt(order[1] ?? gateway, performance.now() - beganMs);
+      this.#prefer(gateway);
+      this.#prefer(this.#lateness.best(this.#gateways.slice(0, COPIES_IN_TIME)) ?? gateway);
+    };
+    const copies = new Copies({
+      ...what,
+      ...{ signal, isOld, withheld, onOverdue, onSuccess },
+      // The age begins when the first copy is written. No platform tells when that is, so it is estimated.
+      ageMs: ageMs - this.#distance.leadMs(order[0] ?? ""),
+      gateways: (isFirstLost) => (isFirstLost ? this.#afterALeap(order) : this.#gateways),
+      lastResorts: () => this.#lastResorts,
+      onSetback: (server, error) => this.#setback({ signal }, server, error),
     });
+    this.network.onRelisting(() => copies.handleRelisting(), signal);
+    return copies.answer;
   }
 
   async #submit(
@@ -309,10 +244,10 @@ export class Courier {
     attempt: Attempt,
   ): Promise<Uint8Array> {
     try {
-      return await this.#distance.time(
-        gateway,
-        post(gateway, `/v1/payments?attempt=${attempt}`, body, signal),
-      );
+      // A request that may be held has no time limit. The next copy of the backlog ends it.
+      const withinMs = attempt === "retry" || this.#lastResorts.includes(gateway) ? undefined : Infinity;
+      const path = `/v1/payments?attempt=${attempt}&hold=true`;
+      return await this.#distance.time(gateway, post(gateway, path, body, signal, withinMs));
     } catch (error) {
       if (!(error instanceof TallylineError)) throw error;
       if (error.members.code === "dead") return fromBase64(error.members.proof);

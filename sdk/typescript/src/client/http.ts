@@ -55,6 +55,7 @@ export function post(
   path: string,
   body: Uint8Array,
   signal?: AbortSignal,
+  withinMs = ANSWER_WITHIN_MS,
 ): Promise<Uint8Array> {
   // With a content type, a browser would first spend a round trip on asking for permission.
   const headers = { accept: BINARY };
@@ -62,7 +63,7 @@ export function post(
     base,
     path,
     { method: "POST", headers, body: body.slice() },
-    { signal },
+    { signal, withinMs },
     (answer) => answer,
   );
 }

@@ -12,7 +12,8 @@ const OUTAGE_MS = 2200;
 export const LONGEST_BACKOFF_MS = 4000;
 const LONGEST_RETRY_AFTER_MS = 30_000;
 
-const clamp = (value: number, least: number, most: number) => Math.min(Math.max(value, least), most);
+/** How many gateways a payment tries within its second. */
+export const COPIES_IN_TIME = 1 + HEDGES_MS.length;
 
 /** A timer can fire a little early, and that must not pass for the next hedge's time. */
 const EARLY_MS = 5;
@@ -29,11 +30,71 @@ export function patienceMs(ageMs: number): number {
   return untilHedgeMs(ageMs) ?? LONGEST_BACKOFF_MS;
 }
 
+/**
+ * The same for a single payment, which a gateway holds for as long as it must wait. Another copy is then needed only if that gateway
+ * lies, so each leaves at four times the age of the last.
+ */
+export function patienceWhenHeldMs(ageMs: number): number {
+  return untilHedgeMs(ageMs) ?? Math.max(LONGEST_BACKOFF_MS, 3 * ageMs);
+}
+
 /** How long to wait after a copy that is no hedge was refused. `askedMs` is whatever the gateway said. */
 export function pauseMs(refused: Attempt, ageMs: number, askedMs: unknown): number {
   if (refused === "first") return 0;
   const asked = typeof askedMs === "number" ? askedMs : 0;
-  return untilHedgeMs(ageMs) ?? Math.min(ageMs, clamp(asked, LONGEST_BACKOFF_MS, LONGEST_RETRY_AFTER_MS));
+  const longestMs = asked < LONGEST_RETRY_AFTER_MS ? Math.max(asked, LONGEST_BACKOFF_MS) : Infinity;
+  return untilHedgeMs(ageMs) ?? Math.min(ageMs, longestMs);
+}
+
+/**
+ * What gateways have said of a single payment. It is *excused* if one other than the first has asked it to wait for 4 s or more, and none
+ * has said anything else. The whole network is then short of room or of a quorum, and more copies, or questions to archives, would only add to that.
+ */
+export class Excuse {
+  #leastAskedMs = LONGEST_RETRY_AFTER_MS;
+  #isSeconded = false;
+  #isDoubted = false;
+  #hasRested = false;
+
+  get holds(): boolean {
+    return this.#isSeconded && !this.#isDoubted && this.#leastAskedMs >= LONGEST_BACKOFF_MS;
+  }
+
+  handleBusy(askedMs: unknown, isAnother: boolean): void {
+    this.#leastAskedMs = Math.min(this.#leastAskedMs, typeof askedMs === "number" ? askedMs : 0);
+    this.#isSeconded ||= isAnother;
+  }
+
+  /** A gateway has refused the payment for another reason, or it was signed a while ago and may have ended, or later copies find no gateway. */
+  handleDoubt(): void {
+    this.#isDoubted = true;
+  }
+
+  /** The copy that a gateway held is lost, so the next must not wait for it. */
+  handleLoss(): void {
+    this.#hasRested = true;
+  }
+
+  /**
+   * Whether to ask the archives about the payment. They are spared that in a stall too, unless there is a doubt. A wallet that
+   * `hasLastResort` never needs to ask about an excused payment, since its copy for an archive brings any proof that is there.
+   */
+  isOverdue(ageMs: number, hasLastResort: boolean): boolean {
+    const isExcused = hasLastResort ? this.holds : this.sparesArchives(ageMs);
+    return !isExcused && ageMs >= (this.#isDoubted || !hasLastResort ? PROMISED_MS : OUTAGE_MS);
+  }
+
+  /** Whether copies keep away from the archives. Two gateways may lie together, so that does not last. */
+  sparesArchives(ageMs: number): boolean {
+    return this.holds && ageMs < LONGEST_RETRY_AFTER_MS - ROUND_MS;
+  }
+
+  /** For how long to put off the first copy after the hedges, which is due now. */
+  takeRestMs(ageMs: number): number | undefined {
+    if (ageMs < PROMISED_MS || !this.holds || this.#hasRested) return undefined;
+    this.#hasRested = true;
+    return this.#leastAskedMs > ageMs ? this.#leastAskedMs - ageMs : undefined;
+  }
 }
 
 /**
@@ -59,11 +120,13 @@ export function reliesOnGateways(ageMs: number, hasReasonToWait: boolean): boole
 
 /**
  * To how many archives the next copy also goes, if the payment does not rely on the gateways. A second gateway that was merely
- * short of room would have refused by then. The last hedge goes to all that are `untried`, since any of them may be the only one that is up.
+ * short of room would have refused by then. The last hedge goes to four more that are `untried`, since any of them may be the only one that is up.
  */
 export function archivesToAsk(ageMs: number, copies: number, gateways: number, untried: number): number {
   if (copies < gateways && (copies === 0 || ageMs + EARLY_MS < LAST_RESORT_MS)) return 0;
-  return untilHedgeMs(ageMs) === undefined && ageMs < PROMISED_MS ? Math.max(untried, 0) : 1;
+  return untilHedgeMs(ageMs) === undefined && ageMs < PROMISED_MS
+    ? Math.min(Math.max(untried, 0), COPIES_IN_TIME)
+    : 1;
 }
 
 /** How long to go on waiting for an earlier copy, if the newest is a hedge and a busy gateway has asked for this. It matters only after the last. */

@@ -78,7 +78,7 @@ export class Scope {
   /** Replaces any earlier deadline. */
   endAfter(ms: number): this {
     clearTimeout(this.#timer);
-    this.#timer = setTimeout(this.end, ms);
+    if (ms < Infinity) this.#timer = setTimeout(this.end, ms);
     return this;
   }
 
