@@ -40,3 +40,15 @@ The index of these runs is under a minute old, so it is all in memory. A real su
 | A node learns of revocations from the payments that it hears | One vote is enough to void a pass, and a node hears only confirmed payments, and none from before its start. |
 | Reads run on the workers, with no hand-over to another thread | It would save perhaps 20 µs a read. But a disk that hangs would then stop `/ready` as well. |
 | Ids kept by bank, so that a feed need not scan every payment | The scan is a third of the feeds' 0.4 cores. |
+
+## With real clients
+
+These are single runs of `tallyline-lab run --real-clients` on the overloaded Xeon, after wallets and tills had stopped asking about each sale. The times are the machine's, so only the CPU is given, in µs a payment for one node.
+
+| Validators, rate, tills | Archive | Delivery node | Bank | Gateway | An archive's requests a payment |
+|---|---|---|---|---|---|
+| 6, 1,500, 400 | 150 | 113 | 25 | 294 | 0.14 |
+| 150, 100, 100 | 2,660 | 1,031 | 291 | 1,817 | 1.8 |
+
+With six validators, serving was 44% of an archive, and no function of an archive or a bank was over 6%. A third of an archive's requests were expiries, and most of the rest come by timers, which a higher rate spreads thinner.
+A delivery node spends half of its time on hearing, most of that on the votes of small bundles. At 6,000 a second on the EPYC, with an earlier build and a host that withheld time, the run collapsed with and without these changes. The clients were then 7 s late in sending.
