@@ -624,7 +624,8 @@ export class Driver {
     let isBarred = false;
     // A new device learns the amendments meanwhile. That opens the connections over which it may have to read its line.
     // It leaves the gateways out, or its courier would take a warm connection for a short line.
-    if (!this.ledger.allowance) this.store.passes.canvass(undefined, false);
+    if (!this.ledger.allowance && this.#courier.nodes.followsNetwork)
+      this.store.passes.canvass(undefined, false);
     // A task that still waits for the bank after one answer is about to be refused.
     const fresh = this.#front().some(
       ({ task, wait }) => task && wait?.for === "bank" && this.payer.hasAskedBank(task),
