@@ -46,7 +46,10 @@ fn a_wallet_remembers_every_payment_that_left_it() {
         std::thread::sleep(Duration::from_micros(bill * bill * 200));
         drop(paying);
         power.cut();
-        let paid = finish(power.tallyline(dir, &line)).json();
+        // If the killed command had saved its receipt, only an archive could say that the payment has not gone back.
+        let repeat = finish(power.tallyline(dir, &line));
+        let answer = serde_json::from_str::<serde_json::Value>(&repeat.stdout).ok();
+        let paid = answer.filter(|it| it["error"] == "unknown").unwrap_or_else(|| repeat.json());
         power.cut();
         let held = rig.wallet("alice", "list").pop().unwrap();
         assert_eq!((&held["id"], &held["state"]), (&paid["id"], &"confirmed".into()));
