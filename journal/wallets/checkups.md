@@ -37,6 +37,9 @@ Three things shorten the wait beyond f: the payer repeats the bill or runs `wall
 | One wallet in 1,000 hands in | It finds a lying gateway, but not the victim's receipt, and nothing would act on the finding. |
 | Hand in after any hedge | When one of two gateways dies, half of all wallets would turn to the archives together. A hedged receipt comes from a gateway like any other. |
 
+The Rust wallet first saved its debt as a flag. One surprise beside a dead archive then had every later launch ask the live ones about its new payment. It now saves how many entries are owed.
+Until that archive returns or is removed, each launch still tries it, and canvasses on that account. That is not mended.
+
 ## Why the timer asks the bank
 
 The first design had a wallet canvass the archives daily. A benchmark would never have shown its cost, since its phones pay every few seconds. But a real phone pays about once a day, so a daily timer runs out at a large share of all payments, and each archive would still have had tens of thousands of connections a second.

@@ -279,7 +279,7 @@ impl Write {
     fn save(mut self) -> Result<Self, Error> {
         let records = std::mem::take(&mut self.records);
         if self.is_surprised {
-            self.shared.handing_in.note_debt();
+            self.shared.handing_in.note_debt(self.log.next() + records.len() as u64);
         }
         if !records.is_empty() {
             self.shared.inquirer.amendments.keep_keys();

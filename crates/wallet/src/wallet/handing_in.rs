@@ -36,8 +36,8 @@ struct Note {
     checked_at: Timestamp,
     /// The bank has counted the transfers of so many entries, so the archives are not asked about those.
     counted: u64,
-    /// Whether some archive may not have been offered all that it is owed.
-    is_owing: bool,
+    /// Some archive may not have been offered the proofs of so many entries. Later payments add nothing to that debt.
+    owed: u64,
 }
 
 /// How much a wallet had spent when it had so many entries.
@@ -72,9 +72,12 @@ impl HandingIn {
         let saved = std::fs::read(&path).ok().and_then(|json| serde_json::from_slice::<Note>(&json).ok());
         // A note that is ahead of the log comes from another copy of the wallet.
         let note = saved.filter(|note| note.counted <= payer.entries());
+        // A crash may have cost the log the entries that a debt was noted for.
+        let note = note.map(|note| Note { owed: note.owed.min(payer.entries()), ..note });
+        let owed = if payer.known().0 > 0 { payer.entries() } else { 0 };
         Self {
             path,
-            note: Mutex::new(note.unwrap_or(Note { is_owing: payer.known().0 > 0, ..Note::default() })),
+            note: Mutex::new(note.unwrap_or(Note { owed, ..Note::default() })),
             earlier: Mutex::new(Spending::of(payer)),
             bypasses_gateways,
             owed: watch::Sender::new(0),
@@ -87,14 +90,14 @@ impl HandingIn {
         SystemClock.now().0.abs_diff(self.note.lock().checked_at.0) >= BETWEEN_CHECKUPS.as_micros() as u64
     }
 
-    /// Notes that the archives are about to be owed something. Call it before saving that, so that no crash comes between. It blocks.
-    pub fn note_debt(&self) {
-        self.change(|note| note.is_owing = true);
+    /// Notes that the archives are owed the proofs of so many entries. Call it before saving those, so that no crash comes between. It blocks.
+    pub fn note_debt(&self, entries: u64) {
+        self.change(|note| note.owed = note.owed.max(entries));
     }
 
     /// Notes that every archive has the proofs of so many entries. It blocks.
     pub fn note_paid(&self, entries: u64) {
-        self.change(|note| note.is_owing &= *self.owed.borrow() > entries);
+        self.change(|note| note.owed = if note.owed > entries { note.owed } else { 0 });
     }
 
     /// How many entries' proofs are owed, and the queues that offer them, unless nothing has been owed since the opening.
@@ -118,8 +121,9 @@ impl HandingIn {
 impl Shared {
     /// Begins to offer what an earlier launch still owed.
     pub(super) fn resume_handing_in(self: &Arc<Self>, saved: u64) {
-        let is_owing = self.handing_in.note.lock().is_owing;
-        self.handle_saved(saved, is_owing);
+        let owed = self.handing_in.note.lock().owed;
+        self.handle_saved(saved, false);
+        self.handle_saved(owed, owed > 0);
     }
 
     /// So many entries are durable. Their proofs are offered if they include a surprise, or if nobody else hands receipts in.
@@ -137,8 +141,9 @@ impl Shared {
 
     /// Offers the archives the saved proofs, but for the receipts that the bank has counted.
     pub(super) async fn hand_in(self: &Arc<Self>) {
-        self.handle_saved(*self.saved.borrow(), true);
-        self.blocking(HandingIn::note_debt).await;
+        let saved = *self.saved.borrow();
+        self.handle_saved(saved, true);
+        self.blocking(move |this| this.note_debt(saved)).await;
     }
 
     /// Offers them every proof again, since they may have lost some.

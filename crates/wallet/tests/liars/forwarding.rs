@@ -318,3 +318,23 @@ async fn a_wallet_refuses_another_network_by_its_allowance_or_by_its_payments() 
     phone.pay(2).await;
     assert!(is_refused().await);
 }
+
+#[tokio::test]
+async fn a_debt_that_an_archive_refuses_does_not_grow_with_later_payments() {
+    let phone = Phone::new().await;
+    phone.pay(2).await;
+    phone.archive.lock().refused.insert(0);
+    for launch in 0..3 {
+        let wallet = phone.open().await;
+        match launch {
+            0 => assert!(!wallet.hand_over_receipts(PATIENCE).await),
+            _ => drop(wallet.pay(phone.sample.account(1), Amount(1), Reference::EMPTY).await.unwrap()),
+        }
+        assert!(!wallet.finish_errands(PATIENCE, PATIENCE).await);
+        wallet.close().await;
+    }
+    assert_eq!(phone.archive.lock().taken, [].into());
+    phone.archive.lock().refused.clear();
+    phone.pay(1).await;
+    assert_eq!(phone.archive.lock().taken, [0].into());
+}
