@@ -40,3 +40,15 @@ Eight sales each, with two gateways, counting only what goes to gateways for the
 At round trips of 100 and 300 ms alike, Rust made one link, and the SDK sent one copy. Each phone had paid once before, and so knew its line.
 
 The courier's timer also woke every 8 ms for as long as any timer existed, stale ones included: 60 times for each payment, and without end for a waiting one. It now sleeps until a timer is due.
+
+## When one gateway fails
+
+Real Rust clients made 150 payments a second through four gateways, on four crowded cores. Each phone was launched anew. Each row is one run, and none is near a quiet machine's capacity.
+
+| One gateway, for 5 s | Payer's p99; slowest, ms | Till's p99; slowest |
+|---|---|---|
+| Is dead | 45; 64 | 53; 71 |
+| Hangs | 247; 257 | 252; 271 |
+| Stutters | 227; 252 | 232; 255 |
+
+A gateway's CPU for a payment could not be told from its fixed costs at that rate, and the link was not measured against HTTP.
