@@ -85,6 +85,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 
 ## Overload
 
+- [The standing queue](overload/the-standing-queue.md): why each gateway refilled a slow validator's queue, and what stopped that.
 - [A window for validators that stutter](overload/noisy-paths.md): why a backlog starved with 29 out, uneven gateways, and the count of timing constants.
 - [The rebound at full size](overload/rebound-at-full-size.md): full links, a queue that passed for the path, and 32 bundlers.
 - [Parking before refusing](overload/parking.md): shorter rules, and the ways in which their first draft collapsed.
@@ -107,6 +108,8 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [Edges and bundlers](gateways/edges-and-bundlers.md): few gateways talk to the validators, and how a sender leaves a slow one without herds.
 - [Bundle timing](gateways/bundle-timing.md): adapting to load, against fixed intervals. *Partly superseded.*
 - [Fewer bundles before fewer payments](gateways/self-clocking.md): when bundles are what is scarce, answers set the cadence.
+- [Cuts that follow the path](gateways/cuts-that-follow-the-path.md): near validators get smaller bundles sooner.
+- [A payment's budget](measurements/a-payments-budget.md): each millisecond on one machine against the first version, and why half its wait is out of reach there.
 - [Many small gateways](gateways/small-gateways.md): sharing one budget of bundles, and why 150 of them still missed. *Partly superseded.*
 - [A payment's path, at full size](gateways/the-path.md): every millisecond, the options that were run, and what is missed.
 - [Counting votes](gateways/counting-votes.md): a million votes a second, checked once and late.

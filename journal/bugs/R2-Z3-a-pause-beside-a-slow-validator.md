@@ -1,6 +1,6 @@
 # Beside one slow validator, the start of another's pause costs over a second (Z3)
 
-Status: fixed for a light load, as the last section says. The test is `nor_does_one_that_has_long_been_slow_when_another_stops` in `crates/sim/tests/load/overload.rs`.
+Status: fixed in the simulator, and still seen on real processes, as the last section says. The test is `nor_does_one_that_has_long_been_slow_when_another_stops` in `crates/sim/tests/load/overload.rs`.
 
 - **Found by:** a tester that recorded clients' requests (a model). `5de9e3f4` has it too.
 - **How it showed:** at 300 payments a second, one validator of six answered 600 to 750 ms late throughout. Payments made just as another paused took up to 1.33 s.
@@ -14,3 +14,7 @@ Status: fixed for a light load, as the last section says. The test is `nor_does_
 
 A bundle of 16 payments or fewer now goes to every validator that answers, while that one owes for fewer than 768 payments. Sparing gains nothing at such a load, so it need not be told from one that is short of cores.
 With larger bundles, a validator that has turned slow is still spared until its delay is taken for its path. Believing a longer path after 600 ms with few bundles ahead did not pass the test.
+
+**On real processes it gained nothing.** Six validators took 300 payments a second for 11 s. The lab's `slow` fault added 700 ms to one, and two others paused in turn for 2 s.
+25 of 3,300 payments took over a second, and the slowest 1,070 ms. `1365d217` had 28 and 16, and 1,124 and 1,064 ms. Sending the trickle through a whole second of silence, and not 300 ms, gave 24 and 22, and was not kept.
+The cause was not traced, and no test shows it.

@@ -28,3 +28,5 @@ A price in proportion to the number of validators was not built. It would be as 
 - The bucket was kept as the time at which it would be full. When the price fell, that made the next cut later, and a simulated stream's last payments waited 1 ms too long. It is now the time from which a cut is affordable.
 - A quarter was the first choice. It also changed the cadence at 80 ms, by a tenth, which gains 2 ms there and costs readers and archives a tenth more bundles.
   One simulated test then failed, in which edges send nothing twice during a stall of 300 ms. That was not traced, so that test has little margin.
+- Keeping the bucket in the new way also moved a bundler's first cuts after it begins to serve edges. `so_they_do_through_uneven_edges` then failed on its own seed, with 1,432 ms, and passed on two others, with under 700.
+  Its median just after the outage is about 500 ms, which is the age at which wallets send second copies, and in the failing run 15% of that second's checks were of such copies.
