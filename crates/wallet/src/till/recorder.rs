@@ -1,6 +1,8 @@
 //! The task that saves what a till hears, from the network and from its inbox, and tells the orders of it.
 
 use std::convert::Infallible;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use tallyline_protocol::{Fit, PROMISED, PaymentId, Terms};
@@ -37,6 +39,8 @@ pub(super) struct Recorder {
     inbox: Inbox,
     requests: Requests,
     counted: watch::Sender<u64>,
+    /// Whether damaged orders have missed a taking. They may be mended while the till runs, and lack it until the next start.
+    has_missed: AtomicBool,
 }
 
 /// How far the orders have been told of the takings. They may be new, or an old copy, or the till may have had no secret.
@@ -90,7 +94,7 @@ impl Recorder {
         counted: watch::Sender<u64>,
     ) -> Self {
         requests.hearing.set(Attention::Behind);
-        Self { store, inbox, requests, counted }
+        Self { store, inbox, requests, counted, has_missed: AtomicBool::new(false) }
     }
 
     /// It stops for good at the first failure: the streams have gone past what that lost, so no later cursor may be saved.
@@ -136,7 +140,7 @@ impl Recorder {
                 told = spawn_blocking(save).await.map_err(|_| Error::TillStopped)??;
             }
             let hearing = &self.requests.hearing;
-            hearing.set(if is_abreast && has_told_all(told) {
+            hearing.set(if is_abreast && has_told_all(told) && !self.has_missed.load(Relaxed) {
                 Attention::Abreast
             } else {
                 Attention::Behind
@@ -197,7 +201,7 @@ impl Recorder {
             self.tell(&secrets, numbers.map(read).collect::<Result<Vec<_>, _>>()?)?;
         }
         next = if next >= before { store.count() } else { next };
-        if next >= saved + MAX_UNSAVED as u64 {
+        if next >= saved + MAX_UNSAVED as u64 && !self.has_missed.load(Relaxed) {
             orders.set_taken(store.mark(next)?.expect("it has so many takings"));
             saved = next;
         }
@@ -230,6 +234,7 @@ impl Recorder {
             return Ok(());
         }
         let orders = files.orders.update_all(changes).unwrap_or_else(|error| vec![Err(error)]);
+        self.has_missed.fetch_or(orders.iter().any(Result::is_err), Relaxed);
         orders.into_iter().filter_map(Result::err).find(|error| !is_damage(error)).map_or(Ok(()), Err)
     }
 }

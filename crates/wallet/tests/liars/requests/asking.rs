@@ -91,6 +91,28 @@ async fn a_till_whose_orders_are_lost_or_rolled_back_does_not_open_a_paid_label_
 }
 
 #[tokio::test]
+async fn a_till_whose_orders_are_mended_while_it_runs_does_not_open_a_paid_label_again() {
+    let shop = Shop::new().await;
+    let cake = shop.requests().open(PRICE, "cake", LONG).await.unwrap();
+    let sale = shop.pay(1, &shop.open(LONG).await, right);
+    shop.take(&[&sale]).await;
+    // The database is lost, and the note of its count of commits shows that.
+    let note = files(shop.folder.path()).into_iter().find(|it| it.ends_with("orders/commits")).unwrap();
+    let database = files(note.parent().unwrap()).into_iter().filter(|it| *it != note);
+    database.for_each(|file| _ = std::fs::remove_file(file));
+    shop.stream(&[&sale]);
+    let mut till =
+        Till::open(&shop.folder, shop.network.clone(), shop.sample.account(0), Mark::START).unwrap();
+    // By its answer, the recorder has been through the earlier takings.
+    till.accept(&shop.file(&shop.pay(2, &cake, right))).await.unwrap();
+    let refusal = till.requests().open_sale(PRICE, "tea", LONG).await.unwrap_err();
+    assert!(format!("{refusal:?}").contains("remove this file"), "{refusal:?}");
+    std::fs::remove_file(note).unwrap();
+    let _or_it_asks = timeout(Duration::from_secs(1), till.requests().abreast()).await;
+    assert!(till.requests().open_sale(PRICE, "tea", LONG).await.unwrap().1.is_sale_paid());
+}
+
+#[tokio::test]
 async fn a_label_that_was_paid_under_its_reference_of_format_1_is_asked_about() {
     let shop = Shop::new().await;
     let other = shop.requests().open(PRICE, "cake", LONG).await.unwrap();
