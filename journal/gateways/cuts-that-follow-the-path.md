@@ -30,3 +30,4 @@ A price in proportion to the number of validators was not built. It would be as 
   One simulated test then failed, in which edges send nothing twice during a stall of 300 ms. That was not traced, so that test has little margin.
 - Keeping the bucket in the new way also moved a bundler's first cuts after it begins to serve edges. `so_they_do_through_uneven_edges` then failed on its own seed, with 1,432 ms, and passed on two others, with under 700.
   Its median just after the outage is about 500 ms, which is the age at which wallets send second copies, and in the failing run 15% of that second's checks were of such copies.
+  It passed again, unchanged, once validators' larger batches had been taken back and gateways held payments through an outage. Which of the two did that is not known.
