@@ -16,12 +16,12 @@ use tokio::sync::{oneshot, watch};
 
 use crate::books::{Books, Entry, Fact, Key, LostBefore, Rows, Sides, Standing};
 use crate::directory::Directory;
-use crate::disk::{Database, Journal, JournalReader};
+use crate::disk::{Database, JournalReader};
 use crate::feed::Knowledge;
 use crate::floor_schedule::Floors;
 use crate::teller::{Refused, Request, Teller};
 use crate::writer::{self, Status, Work, Writer};
-use crate::{Config, Error, Result};
+use crate::{Config, Error, Result, backup};
 
 const KEY_RECHECK: Duration = Duration::from_millis(20);
 
@@ -75,8 +75,8 @@ impl Bank {
         DataFolder::Mirror.check(&config.mirror)?;
         DataFolder::Bank.claim(&config.data)?;
         let (owner, directory) = ((network.id(), index), Arc::new(Directory::default()));
-        let journal = Journal::open(config.journal_folders(), owner)?;
-        let database = Database::open(&config.data.join("books"), owner, directory.clone())?;
+        let journal = backup::open_journal(config, owner, &key)?;
+        let database = Database::open(&config.books(), owner, directory.clone())?;
         let mut books = Books::open(database, network.quorum(), index)?;
         if !writer::replay(&mut books, &journal, &directory, shutdown)? {
             return Ok(None);

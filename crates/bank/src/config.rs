@@ -1,11 +1,13 @@
 //! A bank's config file.
 
 use std::io;
+use std::num::NonZeroU32;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+use tallyline_cold::is_a_bucket;
 use tallyline_protocol::{Account, Amount, BankIndex, Network, PublicKey, Term};
 use tallyline_service::{ConfigError, HttpConfig, NodeConfig};
 
@@ -31,6 +33,13 @@ pub struct Config {
     // journal/bugs/L13-mirror-on-the-same-disk.md.
     #[serde(default)]
     pub one_disk: bool,
+    /// Where the bank keeps a backup of its books and journal: a folder on another machine's disk, or `s3://bucket/path`. A bank that
+    /// has lost both disks starts from it, and reads only the later payments from the archives.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub backup: Option<PathBuf>,
+    /// The seconds between two backups: 600 unless told. Each writes only what is new.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub backup_every_s: Option<NonZeroU32>,
     /// A file, private to its owner, with the bearer token that orders need.
     pub operator_token: PathBuf,
     /// Where the API is served.
@@ -67,6 +76,14 @@ impl Config {
         [self.mirror.clone(), self.data.join("orders")]
     }
 
+    pub(crate) fn books(&self) -> PathBuf {
+        self.data.join("books")
+    }
+
+    pub(crate) fn statements(&self) -> PathBuf {
+        self.data.join("statements")
+    }
+
     /// Which bank this is, given its signing key.
     pub fn index_in(&self, network: &Network, key: &PublicKey) -> Result<BankIndex, ConfigError> {
         let indexes = network.indexes_of(key);
@@ -95,6 +112,14 @@ impl Config {
     pub fn check_apart(&self) -> Result<(), ConfigError> {
         let place = |path| place_of(path).map_err(|error| ConfigError::new(path, error));
         let ((data, data_disk), (mirror, mirror_disk)) = (place(&self.data)?, place(&self.mirror)?);
+        if let Some(backup) = self.backup.as_ref().filter(|it| !is_a_bucket(it))
+            && place(backup).is_ok_and(|(it, _)| it.starts_with(&data) || it.starts_with(&mirror))
+        {
+            return Err(ConfigError::new(
+                backup,
+                "`backup` must be outside `data` and `mirror`, or it would be lost with them",
+            ));
+        }
         let reason = if mirror.starts_with(&data) {
             "`mirror` must be outside `data`, or it would be lost with it"
         } else if !self.one_disk && crate::disk::share_a_disk(data_disk, mirror_disk) {
@@ -123,6 +148,7 @@ impl NodeConfig for Config {
         [&mut self.network, &mut self.keys, &mut self.data, &mut self.mirror, &mut self.operator_token]
             .into_iter()
             .chain(&mut self.opening_orders)
+            .chain(self.backup.as_mut().filter(|it| !is_a_bucket(it)))
             .chain(self.http.paths())
     }
 }

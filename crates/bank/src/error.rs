@@ -49,6 +49,10 @@ pub enum Error {
     BooksAhead,
     #[error("the journal, in `mirror` and in the `orders` folder of `data`, cannot be used: {0}")]
     Journal(MirrorError),
+    #[error(
+        "the bank's disks are empty, and its `backup` cannot be used: {0}; to read its whole history from the archives instead, start it without `backup`"
+    )]
+    Backup(std::io::Error),
     #[error("the bank's disk cannot be trusted: {0}")]
     Inconsistent(&'static str),
     #[error("cannot make an HTTP client: {0}")]

@@ -8,6 +8,7 @@
 //! The first two do no I/O, and the simulator runs them too.
 
 mod api;
+mod backup;
 mod bank;
 pub mod books;
 mod bulk;
@@ -118,9 +119,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
         if aside.try_exists()? {
             tokio::fs::remove_dir_all(&aside).await?;
         }
-        tokio::fs::rename(config.data.join("books"), &aside)
-            .await
-            .map_err(|error| ConfigError::new(&aside, error))?;
+        tokio::fs::rename(config.books(), &aside).await.map_err(|error| ConfigError::new(&aside, error))?;
     }
 }
 
@@ -146,7 +145,7 @@ async fn serve(config: Config, shutdown: Shutdown) -> Result<()> {
     if bank.network.file().archives.is_empty() {
         tracing::warn!("the network file lists no archive, so no payment will be credited");
     }
-    let shelf = api::Shelf::new(config.data.join("statements"), shutdown.clone());
+    let shelf = api::Shelf::new(config.statements(), shutdown.clone());
     let (follower, mut tasks) = (Follower::new(bank.clone(), http.clone(), monitor.clone()), JoinSet::new());
     let chores = Chores::start()?;
     {
@@ -160,6 +159,7 @@ async fn serve(config: Config, shutdown: Shutdown) -> Result<()> {
         });
         tasks.spawn(disk::watch_room([config.data.clone(), config.mirror.clone()], monitor.clone()));
         tasks.spawn(older_books::spell_names(bank.clone(), http.clone(), config.opening_orders.clone()));
+        tasks.spawn(backup::run(bank.clone(), config.clone(), shelf.clone(), monitor.clone()));
         tasks.spawn(openings::run(bank.clone(), config));
         tasks.spawn(floors::run(bank.clone(), http.clone(), monitor.clone()));
         tasks.spawn(scrub::run(bank.clone(), monitor.clone()));

@@ -72,7 +72,7 @@ pub fn build(builder: impl Fn() -> ClientBuilder) -> Result<Client, CallError> {
         .kx_groups
         .sort_by_key(|it| ![NamedGroup::X25519MLKEM768, NamedGroup::X25519].contains(&it.name()));
     let _unless_the_program_has_chosen_one = provider.install_default();
-    let builder = || builder().dns_resolver(SharedLookups);
+    let builder = || builder().http1_only().dns_resolver(SharedLookups);
     Ok(builder().build().or_else(|_| builder().tls_certs_only([]).build())?)
 }
 

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tallyline_protocol::{BankIndex, NetworkId, PublicKey, wire};
-use tallyline_store::{Direction, Index, RealDisk, TablesError, View};
+use tallyline_store::{Direction, Index, TablesError, View};
 
 use super::journal::Place;
 use super::sieve::Sieve;
@@ -79,7 +79,7 @@ impl Layer {
 impl Database {
     /// Opens or makes the books in `folder`, and fills the directory from them.
     pub fn open(folder: &Path, owner: (NetworkId, BankIndex), directory: Arc<Directory>) -> Result<Self> {
-        let (disk, tables) = (Arc::new(RealDisk::open(folder)?), Table::ALL.len() as u8);
+        let (disk, tables) = (tallyline_cold::open(folder)?, Table::ALL.len() as u8);
         let index =
             if Index::has_rows(&*disk)? { Index::open(disk, tables)? } else { Index::create(disk, tables)? };
         let view = index.view();
@@ -112,6 +112,11 @@ impl Database {
     /// Makes every row durable, so that the next start replays nothing.
     pub fn checkpoint(&mut self) -> Result<()> {
         self.begin_checkpoint().and_then(|()| self.finish_checkpoint())
+    }
+
+    /// The rows as the last checkpoint left them.
+    pub fn index(&self) -> Arc<Index> {
+        self.index.clone()
     }
 
     /// Every row as it is now. It makes them durable.

@@ -10,9 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{BankIndex, NetworkId, wire};
 use tallyline_service::Shutdown;
-use tallyline_store::{
-    Disk, MirrorError, MirroredLog, MirroredReader, Options, Pair, RealDisk, Record, Scan,
-};
+use tallyline_store::{Disk, MirrorError, MirroredLog, MirroredReader, Options, Pair, Record, Scan};
 
 use crate::Error;
 use crate::books::Fact;
@@ -100,12 +98,12 @@ impl JournalReader {
 impl Journal {
     /// Opens or makes the journal of a network's bank in these folders.
     pub fn open(folders: [PathBuf; 2], owner: (NetworkId, BankIndex)) -> Result<Self, Error> {
-        let (one, other) = (RealDisk::open(&folders[0])?, RealDisk::open(&folders[1])?);
+        let (one, other) = (tallyline_cold::open(&folders[0])?, tallyline_cold::open(&folders[1])?);
         let mark = format!("{OWNER}{}-{}", owner.0, owner.1);
         if [one.list()?, other.list()?].concat().iter().any(|name| name.starts_with(OWNER) && *name != mark) {
             return Err(MirrorError::Foreign.into());
         }
-        let log = MirroredLog::open([Arc::new(one), Arc::new(other)], OPTIONS, &wire::encode(&owner))?;
+        let log = MirroredLog::open([one, other], OPTIONS, &wire::encode(&owner))?;
         for folder in folders.iter().filter(|folder| !folder.join(&mark).exists()) {
             File::create(folder.join(&mark))?;
             File::open(folder)?.sync_all()?;
@@ -152,6 +150,11 @@ impl Journal {
     /// How many of the two copies have been repaired since they were opened.
     pub fn repaired_copies(&self) -> u64 {
         self.log.repaired().iter().filter(|&&records| records > 0).count() as u64
+    }
+
+    /// See [`MirroredLog::files`]. The copy in `mirror` comes first.
+    pub fn files(&self) -> [(Arc<dyn Disk>, impl Iterator<Item = (String, u64)> + use<>); 2] {
+        self.log.files()
     }
 
     /// See [`MirroredLog::next_pair`].

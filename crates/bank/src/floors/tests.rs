@@ -45,6 +45,8 @@ fn started_bank(
         pay_back: false,
         opening_deposits: Vec::new(),
         opening_orders: None,
+        backup: None,
+        backup_every_s: None,
     };
     let file = NetworkFile { archives: vec![archive_at(http)], ..sample.network.file().clone() };
     std::fs::write(&config.network, Network::new(file).unwrap().to_toml()).unwrap();

@@ -12,7 +12,7 @@ use tallyline_protocol::{
     BankIndex, Format, MAX_ISSUED_AHEAD, MAX_LIFETIME, PaymentId, PublicKey, Timestamp, wire,
 };
 use tallyline_service::Shutdown;
-use tallyline_store::{Direction, Index, Load, RealDisk, TablesError, View};
+use tallyline_store::{Direction, Disk, File, Index, Load, TablesError, View};
 
 use super::booking::{Bookings, Rebooking};
 use super::checksum::{Checksum, MAX_STRAYS};
@@ -82,7 +82,7 @@ impl Daybook {
         journal: &JournalReader,
         shutdown: &Shutdown,
     ) -> Result<Self> {
-        let disk = Arc::new(RealDisk::open(folder)?);
+        let disk = tallyline_cold::open(folder)?;
         let how = match Index::open(disk.clone(), TABLES) {
             Ok(index) => match wire::decode::<Note>(index.view().note()) {
                 Ok(note) if journal.ending_at(note.place)?.is_some() => {
@@ -103,12 +103,12 @@ impl Daybook {
     /// Empties the one in `folder`, which is damaged as `how` says, unless the journal cannot give it again.
     pub fn discard(folder: &Path, how: String, journal: &JournalReader, shutdown: &Shutdown) -> Result<()> {
         check_replaceable(how, journal, shutdown)?;
-        Ok(Index::create(Arc::new(RealDisk::open(folder)?), TABLES).map(drop)?)
+        Ok(Index::create(tallyline_cold::open(folder)?, TABLES).map(drop)?)
     }
 
     /// Takes over one of the release that kept no checksums, if that is what `disk` holds. It is one load, so a crash changes nothing.
     fn upgrade(
-        disk: Arc<RealDisk>,
+        disk: Arc<dyn Disk>,
         bank: BankIndex,
         journal: &JournalReader,
         shutdown: &Shutdown,
@@ -144,6 +144,11 @@ impl Daybook {
         checksums.add_to(&mut load)?;
         load.commit(&wire::encode(&note))?;
         Ok(Some(Self { index, bank, note }))
+    }
+
+    /// See [`Index::files`].
+    pub fn files(&self) -> Result<Vec<(String, Arc<dyn File>)>> {
+        Ok(self.index.files()?)
     }
 
     /// No line can be added before this time.

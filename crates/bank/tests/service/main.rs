@@ -1,5 +1,6 @@
 //! The bank on a real disk and real sockets, with archives and a gateway that the test plays.
 
+mod backup;
 mod behind;
 mod lost_record;
 mod old_skips;
@@ -175,6 +176,8 @@ impl Rig {
             pay_back: false,
             opening_deposits: vec![OpeningDeposit { account: sample.account(0), amount: Amount(1000) }],
             opening_orders: None,
+            backup: None,
+            backup_every_s: None,
         };
         config.resolve_paths(&folder.path().join("bank.toml"));
         std::fs::write(&config.network, Network::new(file).unwrap().to_toml()).unwrap();

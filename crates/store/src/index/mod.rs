@@ -29,7 +29,7 @@ use self::manifest::Manifest;
 pub use self::rows::Direction;
 use self::rows::Rows;
 pub use self::view::View;
-use crate::disk::Disk;
+use crate::disk::{Disk, File};
 
 /// Loads wait for the merges when a table has this many layers, since a lookup may read them all.
 const MAX_LAYERS: usize = 48;
@@ -109,6 +109,14 @@ impl Index {
     /// The tables as the last load left them.
     pub fn view(&self) -> Arc<View> {
         self.0.view.read().clone()
+    }
+
+    /// The files that make up the index now, by their names. They never change, and stay readable whatever it does next.
+    pub fn files(&self) -> Result<Vec<(String, Arc<dyn File>)>> {
+        let (_turn, disk) = (self.0.turn.lock(), &*self.0.disk);
+        let manifest = Manifest::read(disk)?;
+        let layers = manifest.tables.iter().flatten().map(|layer| layer.extent.name());
+        layers.chain([manifest.name()]).map(|name| Ok((name.clone(), disk.open(&name)?))).collect()
     }
 
     /// Starts a load, once the merges are not far behind. It fails if one of those has, or still has no room.

@@ -14,6 +14,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 
 pub use self::pair::Pair;
+use crate::catalog::Closed;
 use crate::name::SegmentId;
 use crate::segment::Segment;
 use crate::watermark::Watermark;
@@ -130,6 +131,19 @@ impl MirroredLog {
     /// A way to read from another thread. After a repair it may fail, so keep it only briefly.
     pub fn reader(&self) -> MirroredReader {
         MirroredReader(self.logs.each_ref().map(Log::reader))
+    }
+
+    /// Each copy's disk, and the name and the length of each of its files now. Those bytes change only by a repair.
+    pub fn files(&self) -> [(Arc<dyn Disk>, impl Iterator<Item = (String, u64)> + use<>); 2] {
+        self.logs.each_ref().map(|log| {
+            let shared = log.reader().0;
+            let catalog = shared.catalog.lock();
+            let last = Closed { id: catalog.last.id, bytes: catalog.last.end() };
+            (
+                shared.disk.clone(),
+                catalog.closed.clone().into_iter().chain([last]).map(|it| (it.id.name(), it.bytes)),
+            )
+        })
     }
 
     /// The next files of a scan. They can be checked while the log is being written.

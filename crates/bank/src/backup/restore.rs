@@ -1,0 +1,68 @@
+//! Starting from a backup. Nothing is copied first: the empty folders are made to stand for its files, which arrive while the bank runs.
+
+use std::io;
+use std::path::Path;
+
+use tallyline_cold::{is_cold, lay_out};
+use tallyline_protocol::{BankIndex, NetworkId, SecretKey};
+use tallyline_store::{Index, RealDisk};
+
+use super::catalogue::{Backups, Catalogue};
+use super::{last_catalogue, save};
+use crate::disk::Journal;
+use crate::{Config, DAMAGED_BOOKS, Error, Result};
+
+/// Opens the journal. If the bank has a backup, that takes the place of a journal with no copy left, and of books that are missing.
+pub fn open_journal(config: &Config, owner: (NetworkId, BankIndex), key: &SecretKey) -> Result<Journal> {
+    let folders = config.journal_folders();
+    let Some(backups) = Backups::of(config, owner, key) else { return Journal::open(folders, owner) };
+    let has_journal = folders.iter().any(|it| RealDisk::has_log(it) || is_cold(it));
+    // Books that were found damaged are rebuilt from the journal, since their backup may have the same damage.
+    let wants_books = lacks_rows(&config.books())? && !config.data.join(DAMAGED_BOOKS).try_exists()?;
+    if has_journal && !wants_books {
+        return Journal::open(folders, owner);
+    }
+    let catalogue = match best(&backups) {
+        Err(error) if has_journal => {
+            tracing::warn!(%error, "the backup cannot be used, so the books are rebuilt from the journal");
+            None
+        }
+        found => found.map_err(Error::Backup)?,
+    };
+    for (folder, files) in
+        folders.iter().zip(catalogue.iter().flat_map(|it| &it.journal)).filter(|_| !has_journal)
+    {
+        lay_out(folder, &backups.store, files)?;
+    }
+    let journal = Journal::open(folders, owner)?;
+    if let Some(catalogue) = catalogue.filter(|it| journal.has(it.end).is_ok_and(|has| has)) {
+        tracing::warn!(entries = catalogue.end.entries, "the bank starts from its backup");
+        save::remember(&last_catalogue(config), &catalogue)?;
+        if !catalogue.statements.is_empty() && lacks_rows(&config.statements())? {
+            lay_out(&config.statements(), &backups.store, &catalogue.statements)?;
+        }
+        if wants_books {
+            lay_out(&config.books(), &backups.store, &catalogue.books)?;
+        }
+    }
+    Ok(journal)
+}
+
+fn lacks_rows(folder: &Path) -> Result<bool> {
+    Ok(!(is_cold(folder) || folder.try_exists()? && Index::has_rows(&RealDisk::open(folder)?)?))
+}
+
+/// The newest backup that has all its pieces, or else the newest. `None` if the bank has never made one.
+fn best(backups: &Backups) -> io::Result<Option<Catalogue>> {
+    let (objects, pieces, mut newest) = (backups.list()?, backups.pieces()?, None);
+    for object in objects.iter().rev() {
+        match backups.read(object)? {
+            Some(whole) if whole.hashes().all(|hash| pieces.contains(hash)) => return Ok(Some(whole)),
+            other => newest = newest.or(other),
+        }
+    }
+    if newest.is_none() && !objects.is_empty() {
+        return Err(io::Error::other("it is damaged, or was not written with the bank's present key"));
+    }
+    Ok(newest)
+}

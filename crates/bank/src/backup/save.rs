@@ -1,0 +1,147 @@
+//! Making one backup. It stores the files that the last one lacks, while the bank goes on.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use sha2::{Digest, Sha256};
+use tallyline_cold::{ColdFile, Files, Hash};
+use tallyline_protocol::wire;
+use tallyline_service::write_private;
+use tallyline_store::File;
+use tokio::sync::oneshot;
+use tokio::task::spawn_blocking;
+
+use super::catalogue::{Backups, Catalogue};
+use crate::Result;
+use crate::api::Shelf;
+use crate::bank::Bank;
+
+/// How many backups are kept. Each has the whole history, so the older ones only stand in for a damaged one.
+const KEPT: usize = 3;
+/// The stored pieces are read back in the course of so many backups, which is a week by default.
+const CHECKED_OVER: usize = 1000;
+const CHECKED_AT_LEAST: usize = 8;
+
+struct Saver {
+    backups: Arc<Backups>,
+    present: BTreeSet<Hash>,
+    /// It is closed once nobody waits for the backup.
+    caller: oneshot::Sender<()>,
+    /// Why the backup names a piece that is damaged or missing.
+    damage: Option<io::Error>,
+}
+
+pub async fn back_up(bank: &Bank, backups: Arc<Backups>, last_file: PathBuf, shelf: Shelf) -> Result<()> {
+    // The indexes are taken before the journal, so that it has all that they show.
+    let (index, journal, books) =
+        (bank.index, bank.journal().await?, bank.with(|it| Ok(it.teller.books.rows().index())).await?);
+    let file = last_file.clone();
+    let (books, statements, last) = aside(move || {
+        let statements = shelf.files(index, &journal).unwrap_or_else(|error| {
+            tracing::warn!(%error, "the backup goes without the index of the statements");
+            Vec::new()
+        });
+        // Another journal has other files of the same names.
+        let last = recall(&file).filter(|it| journal.ending_at(it.end).is_ok_and(|it| it.is_some()));
+        Ok((books.files()?, statements, last.unwrap_or_default()))
+    })
+    .await?;
+    let (end, copies) = bank.with(|it| Ok((it.teller.books.rows().place, it.journal.files()))).await?;
+    let (caller, _waiting) = oneshot::channel();
+    aside(move || {
+        let mut saver = Saver { present: backups.pieces()?, backups, caller, damage: None };
+        saver.check_some(&last)?;
+        let mut catalogue = Catalogue { end, ..Catalogue::default() };
+        for (((disk, files), stored), last) in
+            copies.into_iter().zip(&mut catalogue.journal).zip(&last.journal)
+        {
+            for (name, bytes) in files {
+                stored.insert(name.clone(), saver.store(last.get(&name), bytes, || disk.open(&name))?);
+            }
+        }
+        catalogue.books = saver.store_all(&last.books, books)?;
+        catalogue.statements = saver.store_all(&last.statements, statements)?;
+        saver.backups.add(&catalogue)?;
+        remember(&last_file, &catalogue)?;
+        saver.backups.keep_newest(KEPT, &catalogue)?;
+        saver.damage.map_or(Ok(()), |error| Err(error.into()))
+    })
+    .await
+}
+
+async fn aside<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    spawn_blocking(work).await.map_err(io::Error::other)?
+}
+
+pub fn remember(file: &Path, catalogue: &Catalogue) -> io::Result<()> {
+    let bytes = wire::encode(catalogue);
+    write_private(file, [&Sha256::digest(&bytes)[..], &bytes].concat())
+}
+
+fn recall(file: &Path) -> Option<Catalogue> {
+    let bytes = std::fs::read(file).ok()?;
+    let (_, whole) = bytes.split_first_chunk::<32>().filter(|(hash, rest)| Sha256::digest(rest) == **hash)?;
+    wire::decode(whole).ok()
+}
+
+impl Saver {
+    /// Reads some of the stored pieces back. One that is damaged no longer counts as present, and so is stored again.
+    fn check_some(&mut self, last: &Catalogue) -> io::Result<()> {
+        let mut pieces =
+            Vec::from_iter(last.files().flat_map(|it| (0..it.hashes().len()).map(move |at| (it, at))));
+        pieces.sort_by_key(|(file, at)| file.hashes()[*at]);
+        pieces.dedup_by_key(|(file, at)| file.hashes()[*at]);
+        let (count, first) = (
+            CHECKED_AT_LEAST.max(pieces.len() / CHECKED_OVER),
+            tallyline_protocol::random::value::<u32>() as usize,
+        );
+        for &(file, at) in
+            pieces.iter().cycle().skip(first % pieces.len().max(1)).take(count.min(pieces.len()))
+        {
+            go_on(&self.caller)?;
+            match self.backups.store.fetch(file, at) {
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                    tracing::warn!(%error, "a piece of the backup is stored again");
+                    self.present.remove(&file.hashes()[at]);
+                }
+                fetched => drop(fetched?),
+            }
+        }
+        Ok(())
+    }
+
+    fn store_all(&mut self, last: &Files, files: Vec<(String, Arc<dyn File>)>) -> io::Result<Files> {
+        let store = |(name, file): (String, Arc<dyn File>)| {
+            let stored = self.store(last.get(&name), file.len()?, || Ok(file))?;
+            Ok((name, stored))
+        };
+        files.into_iter().map(store).collect()
+    }
+
+    fn store(
+        &mut self,
+        last: Option<&ColdFile>,
+        bytes: u64,
+        open: impl FnOnce() -> io::Result<Arc<dyn File>>,
+    ) -> io::Result<ColdFile> {
+        let last = last.filter(|it| it.bytes() == bytes);
+        if let Some(last) = last.filter(|it| it.hashes().iter().all(|hash| self.present.contains(hash))) {
+            return Ok(last.clone());
+        }
+        let stored = self.backups.store.store((&*open()?, bytes), &mut self.present, || go_on(&self.caller));
+        match (stored, last) {
+            // The bank cannot read the file either, as when it has yet to fetch it. The stored pieces may be all that is left.
+            (Err(error), Some(last)) if error.kind() == io::ErrorKind::InvalidData => {
+                self.damage = Some(error);
+                Ok(last.clone())
+            }
+            (stored, _) => stored,
+        }
+    }
+}
+
+fn go_on(caller: &oneshot::Sender<()>) -> io::Result<()> {
+    if caller.is_closed() { Err(io::Error::other("the bank is stopping")) } else { Ok(()) }
+}
