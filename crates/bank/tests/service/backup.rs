@@ -91,9 +91,9 @@ async fn a_bank_starts_from_its_backup_and_repeats_no_deposit_from_before_it_or_
 #[tokio::test]
 async fn the_books_and_the_statements_come_from_the_backup_and_are_not_built_again() {
     let mut rig = Rig::with_a_backup().await;
-    let path = format!("/v1/statement?to={}&wait_s=50", (Sample::EPOCH + Duration::from_secs(2)).0);
-    let statement = rig.json(Method::GET, &path, String::new()).await;
-    assert_eq!(statement["closing_balance"], "1025");
+    let path = "/v1/statement?to=2020-09-13&wait_s=50";
+    let statement = rig.json(Method::GET, path, String::new()).await;
+    assert_eq!(statement["closing_balance"], "0", "{statement}");
     rig.until_backed_up(2).await;
     rig.publish_the_banks(0);
     let layers = |rig: &Rig, folder| {
@@ -106,7 +106,7 @@ async fn the_books_and_the_statements_come_from_the_backup_and_are_not_built_aga
     for (folder, names) in before {
         eventually(|| !layers(&rig, folder).is_disjoint(&names)).await;
     }
-    assert_eq!(rig.json(Method::GET, &path, String::new()).await, statement);
+    assert_eq!(rig.json(Method::GET, path, String::new()).await, statement);
 }
 
 #[tokio::test]

@@ -1,6 +1,7 @@
 //! Measuring one bank, as a real process on a real network of this machine.
 
 mod orders;
+mod restore;
 mod traffic;
 
 use std::sync::Arc;
@@ -46,6 +47,12 @@ pub struct Args {
     /// Each has a witness, and both keep every payment on this disk
     #[arg(long, default_value_t = 1)]
     validators: usize,
+    /// Give the bank this `backup`: an empty folder, or `s3://bucket/path`
+    #[arg(long, value_name = "PLACE")]
+    backup: Option<std::path::PathBuf>,
+    /// At the end, empty both of its disks and time its restore. With --backup, it first waits for one
+    #[arg(long)]
+    lose_disks: bool,
 }
 
 /// Rates are for one second.
@@ -64,6 +71,7 @@ pub struct Report {
     allowances_beside_credits: u64,
     peak_rss_mib: u64,
     restart_after_kill_s: f64,
+    restore: Option<restore::Report>,
 }
 
 struct Bench {
@@ -112,8 +120,11 @@ pub async fn run(args: Args) -> Result<Report> {
     bench.processes.restart(BANK)?;
     bench.processes.wait_ready(READY_WITHIN).await?;
     bench.report.restart_after_kill_s = killed.elapsed().as_secs_f64();
-    let counted = bench.count_the_money().await?;
-    ensure!(counted == money, "the balances come to {counted}, and should to {money}");
+    bench.expect_money(money).await?;
+    if args.lose_disks {
+        bench.report.restore = Some(bench.restore(&tallyline_bank::Config::load(&node.config)?).await?);
+        bench.expect_money(money).await?;
+    }
     Ok(bench.report)
 }
 
@@ -126,6 +137,7 @@ async fn prepare(devnet: &Devnet, file: &std::path::Path, args: &Args) -> Result
         let delay = Schedule::always_slow(args.round_trip_ms);
         tokio::spawn(proxy::serve(listener, near.parse()?, Arc::new(delay)));
     }
+    config.backup.clone_from(&args.backup);
     config.network = devnet.dir().join("distant.toml");
     std::fs::write(&config.network, toml::to_string(&network)?)?;
     std::fs::write(file, toml::to_string(&config)?)?;
@@ -158,6 +170,12 @@ async fn prepare(devnet: &Devnet, file: &std::path::Path, args: &Args) -> Result
 }
 
 impl Bench {
+    async fn expect_money(&self, money: u64) -> Result<()> {
+        let counted = self.count_the_money().await?;
+        ensure!(counted == money, "the balances come to {counted}, and should to {money}");
+        Ok(())
+    }
+
     fn pid(&self) -> Result<u32> {
         self.processes.pid(BANK).context("the bank has stopped")
     }
