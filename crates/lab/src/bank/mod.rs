@@ -113,6 +113,8 @@ pub async fn run(args: Args) -> Result<Report> {
     money += bench.open_and_fund(args.accounts..args.accounts + args.openings).await?;
     let live = bench.report.freezes as u64..args.accounts;
     bench.give_allowances(live.clone()).await?;
+    // The first accounts are only in the journal, so a bank that is restored from the archives would not know them.
+    let live = if args.lose_disks { args.accounts..args.accounts + args.openings } else { live };
     money += bench.credit(live, args.credits, args.backlog).await?;
     bench.report.peak_rss_mib = bench.peak_rss_mib()?;
     bench.processes.kill(BANK)?;
@@ -137,7 +139,7 @@ async fn prepare(devnet: &Devnet, file: &std::path::Path, args: &Args) -> Result
         let delay = Schedule::always_slow(args.round_trip_ms);
         tokio::spawn(proxy::serve(listener, near.parse()?, Arc::new(delay)));
     }
-    config.backup.clone_from(&args.backup);
+    (config.backup, config.backup_every_s) = (args.backup.clone(), 5.try_into().ok());
     config.network = devnet.dir().join("distant.toml");
     std::fs::write(&config.network, toml::to_string(&network)?)?;
     std::fs::write(file, toml::to_string(&config)?)?;
@@ -170,7 +172,7 @@ async fn prepare(devnet: &Devnet, file: &std::path::Path, args: &Args) -> Result
 }
 
 impl Bench {
-    async fn expect_money(&self, money: u64) -> Result<()> {
+    async fn expect_money(&self, money: u128) -> Result<()> {
         let counted = self.count_the_money().await?;
         ensure!(counted == money, "the balances come to {counted}, and should to {money}");
         Ok(())

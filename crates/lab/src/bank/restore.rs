@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use serde::Serialize;
 use tallyline_bank::Config;
+use tallyline_service::{Clock, SystemClock};
 
 use super::{BANK, Bench, READY_WITHIN, number_after};
 
@@ -17,9 +18,10 @@ pub struct Report {
 
 impl Bench {
     pub(super) async fn restore(&mut self, config: &Config) -> Result<Report> {
-        // The bank has just been restarted, and so makes a backup at once.
+        // Wait for a backup of books that have been saved since the last credit, so that every size starts from the same point.
+        let saved_at = SystemClock.now().0 / 1_000_000 + 12;
         if config.backup.is_some() {
-            self.until_metric("tallyline_bank_backup_seconds ", |it| it > 0).await?;
+            self.until_metric("tallyline_bank_backup_seconds ", |it| it > saved_at).await?;
         }
         self.processes.kill(BANK)?;
         [&config.data, &config.mirror].into_iter().try_for_each(std::fs::remove_dir_all)?;
