@@ -170,6 +170,11 @@ groups:
         expr: tallyline_bank_lost_files > 0
         labels: { severity: page }
         annotations: { summary: "Part of the journal of {{ $labels.instance }} is damaged in both copies" }
+      - alert: BankBackupFailing
+        expr: tallyline_bank_backup_failing > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} cannot make a whole backup" }
       - alert: BankIncomplete
         expr: tallyline_bank_incomplete > 0
         labels: { severity: ticket }

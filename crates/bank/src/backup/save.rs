@@ -112,9 +112,12 @@ impl Saver {
         Ok(())
     }
 
+    /// Stores an [index's files](tallyline_store::Index::files).
     fn store_all(&mut self, last: &Files, files: Vec<(String, Arc<dyn File>)>) -> io::Result<Files> {
+        let manifest = files.last().map(|(name, _)| name.clone());
         let store = |(name, file): (String, Arc<dyn File>)| {
-            let stored = self.store(last.get(&name), file.len()?, || Ok(file))?;
+            let last = last.get(&name).filter(|_| Some(&name) != manifest.as_ref());
+            let stored = self.store(last, file.len()?, || Ok(file))?;
             Ok((name, stored))
         };
         files.into_iter().map(store).collect()

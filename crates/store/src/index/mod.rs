@@ -112,6 +112,7 @@ impl Index {
     }
 
     /// The files that make up the index now, by their names. They never change, and stay readable whatever it does next.
+    /// The last is the manifest, which is the only one whose name another index may use too.
     pub fn files(&self) -> Result<Vec<(String, Arc<dyn File>)>> {
         let (_turn, disk) = (self.0.turn.lock(), &*self.0.disk);
         let manifest = Manifest::read(disk)?;
