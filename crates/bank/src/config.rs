@@ -40,8 +40,18 @@ pub struct Config {
     /// The seconds between two backups: 600 unless told. Each writes only what is new.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub backup_every_s: Option<NonZeroU32>,
-    /// A file, private to its owner, with the bearer token that orders need.
+    /// A file, private to its owner, with the bearer tokens that may do everything, one on each line. Like the next three, it is read
+    /// again when it changes. It may be empty if one of those has a token.
     pub operator_token: PathBuf,
+    /// The same for tokens that may read events, statements and accounts, and give no order.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub read_token: Option<PathBuf>,
+    /// The same for tokens that may deposit and withdraw.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub money_token: Option<PathBuf>,
+    /// The same for tokens that may open, freeze and close accounts, and change their keys and limits.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub control_token: Option<PathBuf>,
     /// Where the API is served.
     pub http: HttpConfig,
     /// Whether to pay back what is sent to an account that has never been open. Otherwise it waits for the account.
@@ -147,7 +157,16 @@ impl NodeConfig for Config {
     fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
         [&mut self.network, &mut self.keys, &mut self.data, &mut self.mirror, &mut self.operator_token]
             .into_iter()
-            .chain(&mut self.opening_orders)
+            .chain(
+                [
+                    &mut self.read_token,
+                    &mut self.money_token,
+                    &mut self.control_token,
+                    &mut self.opening_orders,
+                ]
+                .into_iter()
+                .flatten(),
+            )
             .chain(self.backup.as_mut().filter(|it| !is_a_bucket(it)))
             .chain(self.http.paths())
     }

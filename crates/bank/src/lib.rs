@@ -34,7 +34,7 @@ use std::io;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-pub use api::lines;
+pub use api::{Tokens, lines};
 pub use config::{Config, OpeningDeposit};
 pub use disk::Journal;
 pub use error::{Error, Result};
@@ -46,7 +46,6 @@ use tallyline_service::{ConfigError, Monitor, Shutdown};
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::{JoinSet, spawn_blocking};
 
-use crate::api::Token;
 use crate::bank::Bank;
 use crate::feed::Follower;
 use crate::last_run::LastRun;
@@ -130,7 +129,7 @@ fn check_journal(config: &Config, shutdown: &Shutdown) -> Result<()> {
 }
 
 async fn serve(config: Config, shutdown: Shutdown) -> Result<()> {
-    let (token, superseded) = (Token::load(&config.operator_token)?, config.data.join(SUPERSEDED));
+    let (tokens, superseded) = (Tokens::load(&config)?, config.data.join(SUPERSEDED));
     if superseded.try_exists()? {
         return Err(Error::Superseded(superseded));
     }
@@ -165,10 +164,11 @@ async fn serve(config: Config, shutdown: Shutdown) -> Result<()> {
         tasks.spawn(scrub::run(bank.clone(), monitor.clone()));
     }
 
+    let operators = tokens.clone();
     let server = server
         .allowing_bodies_of(Release::max_bytes(bank.network.quorum().validators()))
-        .allowing_some_bodies_of(api::MAX_BULK_BYTES, move |headers| token.is_in(headers));
-    let routes = api::router(bank.clone(), follower, http, token, shelf, &mut tasks).merge(monitor.router());
+        .allowing_some_bodies_of(api::MAX_BULK_BYTES, move |headers| operators.is_in(headers));
+    let routes = api::router(bank.clone(), follower, http, tokens, shelf, &mut tasks).merge(monitor.router());
     // If the writer stops, so does the sender.
     let outcome = tokio::select! {
         served = server.serve(routes, shutdown) => served.map_err(Error::from),

@@ -83,7 +83,7 @@ pub async fn state(
     Query(AccountQuery { fresh }): Query<AccountQuery>,
 ) -> Result<Json<AccountState>, Problem> {
     let key = api.key_of(&account)?;
-    let is_operator = api.token.is_in(&headers);
+    let is_operator = api.tokens.is_in(&headers);
     let knowledge = match fresh {
         None | Some(true) if is_operator => api.current_knowledge().await?,
         // A holder needs its allowance even while every archive is down.
@@ -115,7 +115,7 @@ pub async fn credit(
     Query(CreditQuery { issued_at }): Query<CreditQuery>,
     Query(AccountQuery { fresh }): Query<AccountQuery>,
 ) -> Result<Json<AccountState>, Problem> {
-    let (key, is_operator) = (api.key_of(&account)?, api.token.is_in(&headers));
+    let (key, is_operator) = (api.key_of(&account)?, api.tokens.is_in(&headers));
     let is_credited = async || {
         let _turn = api.lookups.acquire().await;
         api.bank.with(move |writer| writer.teller.books.is_credited(&key, issued_at, &id)).await
@@ -166,7 +166,7 @@ pub async fn release(
     Query(AccountQuery { fresh }): Query<AccountQuery>,
     Json(Release { votes }): Json<Release>,
 ) -> Result<Json<AccountState>, Problem> {
-    let (key, is_operator) = (api.key_of(&account)?, api.token.is_in(&headers));
+    let (key, is_operator) = (api.key_of(&account)?, api.tokens.is_in(&headers));
     let votes: VoidVotes =
         wire::decode(&votes.0).map_err(|error| Problem::bad_request("malformed", error))?;
     if votes.endorsement.payment.terms.payer != (Account { bank: api.bank.index, key }) {

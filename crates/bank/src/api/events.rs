@@ -105,7 +105,7 @@ pub struct Payment {
     security(("operator" = [])),
     responses(
         (status = 200, description = "The page", body = Events),
-        (status = "default", description = "`malformed`, `unauthorized`, `catching_up`, `unreadable`, or `other_journal` if both disks were lost or put back",
+        (status = "default", description = "`malformed`, `unauthorized`, `out_of_scope`, `catching_up`, `unreadable`, or `other_journal` if both disks were lost or put back",
             body = Problem, content_type = "application/problem+json"),
     )
 )]

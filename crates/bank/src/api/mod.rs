@@ -9,30 +9,29 @@ mod old_boundaries;
 mod orders;
 mod passes;
 mod statements;
+mod tokens;
 mod turns;
 
 use std::convert::Infallible;
-use std::path::Path;
 use std::sync::Arc;
 
 use axum::Router;
-use axum::extract::{self, Json};
-use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
-use axum::http::{HeaderMap, StatusCode};
-use axum::response::{IntoResponse, Response};
+use axum::extract::Json;
+use axum::http::StatusCode;
 use axum::routing::{MethodRouter, get, post, put};
 pub use orders::MAX_BULK_BYTES;
 use serde::Deserialize;
-use sha2::{Digest, Sha256};
 use tallyline_protocol::{PublicKey, Retry};
 use tallyline_service::api::bank::{AccountState, State};
-use tallyline_service::{ConfigError, Problem, doors, http, read_private};
+use tallyline_service::{Problem, doors, http};
 use tokio::sync::Semaphore;
 use tokio::task::{JoinSet, spawn_blocking};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{IntoParams, Modify, OpenApi};
 
 pub use self::statements::Shelf;
+pub use self::tokens::Tokens;
+use self::tokens::{Scopes, authorize};
 use self::turns::Turns;
 use crate::Error;
 use crate::bank::Bank;
@@ -40,7 +39,6 @@ use crate::books::Standing;
 use crate::feed::{Follower, Knowledge};
 use crate::teller::{Refused, Request};
 
-const MIN_TOKEN_BYTES: usize = 16;
 /// Anyone may ask about a credit, so only so many such questions go into one turn of the writer.
 const MAX_LOOKUPS: usize = 256;
 /// How many threads may read the journal and the statements at once. The credits keep the other cores.
@@ -50,17 +48,13 @@ struct Api {
     bank: Arc<Bank>,
     follower: Follower,
     http: reqwest::Client,
-    token: Token,
+    tokens: Tokens,
     lookups: Semaphore,
     /// Anyone may hand in votes, so they are checked one request at a time.
     checking: Turns,
     readers: Arc<Semaphore>,
     shelf: Shelf,
 }
-
-/// The operator's token. Hashes are compared, so that the time taken says nothing about it.
-#[derive(Clone, Copy)]
-pub struct Token([u8; 32]);
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
@@ -98,7 +92,7 @@ pub fn router(
     bank: Arc<Bank>,
     follower: Follower,
     http: reqwest::Client,
-    token: Token,
+    tokens: Tokens,
     shelf: Shelf,
     tasks: &mut JoinSet<crate::Result<Infallible>>,
 ) -> Router {
@@ -106,51 +100,50 @@ pub fn router(
         bank,
         follower,
         http,
-        token,
+        tokens: tokens.clone(),
         lookups: Semaphore::new(MAX_LOOKUPS),
         checking: Turns::default(),
         readers: Arc::new(Semaphore::new(MAX_READERS)),
         shelf,
     };
-    let authorize = axum::middleware::map_request_with_state(token, authorize);
-    let guarded = |methods: MethodRouter<Arc<Api>>| methods.route_layer(authorize.clone());
+    let guard = |any_of| {
+        let layer = axum::middleware::map_request_with_state((tokens.clone(), any_of), authorize);
+        move |methods: MethodRouter<Arc<Api>>| methods.route_layer(layer.clone())
+    };
+    let [read, money, control] = [Scopes::READ, Scopes::MONEY, Scopes::CONTROL].map(guard);
+    let (read_back, orders) =
+        (guard(Scopes::READ.or(Scopes::MONEY)), guard(Scopes::MONEY.or(Scopes::CONTROL)));
     let account = |rest: &str| format!("/v1/accounts/{{account}}{rest}");
     let api = Arc::new(api);
     tasks.spawn(old_boundaries::run(api.clone()));
     let routes = Router::new()
         .route("/v1/banks/{bank}", get(accounts::serving))
         .route(&account("/pass"), post(passes::issue))
-        .route("/v1/accounts", guarded(get(accounts::list)))
-        .route(&account(""), guarded(put(orders::open).delete(orders::close)).merge(get(accounts::state)))
+        .route("/v1/accounts", read(get(accounts::list)))
+        .route(&account(""), control(put(orders::open).delete(orders::close)).merge(get(accounts::state)))
         .route(&account("/credits/{id}"), get(accounts::credit))
         .route(&account("/releases"), post(accounts::release))
-        .route(&account("/frozen"), guarded(put(orders::freeze).delete(orders::unfreeze)))
-        .route(&account("/signer"), guarded(put(orders::replace_key)))
+        .route(&account("/frozen"), control(put(orders::freeze).delete(orders::unfreeze)))
+        .route(&account("/signer"), control(put(orders::replace_key)))
         .route(
             &account("/daily-limit"),
-            guarded(put(orders::set_daily_limit).delete(orders::lift_daily_limit)),
+            control(put(orders::set_daily_limit).delete(orders::lift_daily_limit)),
         )
-        .route(&account("/deposits/{name}"), guarded(put(orders::deposit).get(orders::read_deposit)))
-        .route(&account("/withdrawals/{name}"), guarded(put(orders::withdraw).get(orders::read_withdrawal)))
-        .route("/v1/orders", guarded(post(orders::many)))
-        .route("/v1/events", guarded(get(events::read)))
-        .route("/v1/statement", guarded(get(statements::of_bank)))
-        .route(&account("/statement"), guarded(get(statements::of_account)))
+        .route(
+            &account("/deposits/{name}"),
+            money(put(orders::deposit)).merge(read_back(get(orders::read_deposit))),
+        )
+        .route(
+            &account("/withdrawals/{name}"),
+            money(put(orders::withdraw)).merge(read_back(get(orders::read_withdrawal))),
+        )
+        .route("/v1/orders", orders(post(orders::many)))
+        .route("/v1/events", read(get(events::read)))
+        .route("/v1/statement", read(get(statements::of_bank)))
+        .route(&account("/statement"), read(get(statements::of_account)))
         .with_state(api.clone())
         .merge(http::openapi(Document::openapi()));
     doors::guard(routes, doors::BANK, passes::Books(api))
-}
-
-async fn authorize(
-    extract::State(token): extract::State<Token>,
-    request: extract::Request,
-) -> Result<extract::Request, Response> {
-    if token.is_in(request.headers()) {
-        return Ok(request);
-    }
-    let problem =
-        Problem::new(StatusCode::UNAUTHORIZED, "unauthorized", Retry::No, "this needs the operator's token");
-    Err(([(WWW_AUTHENTICATE, "Bearer")], problem).into_response())
 }
 
 fn catching_up(reason: &str) -> Problem {
@@ -181,22 +174,6 @@ fn unreadable(error: Error) -> Problem {
 impl From<Error> for Problem {
     fn from(_: Error) -> Self {
         Self::unavailable("stopping", Error::Stopping)
-    }
-}
-
-impl Token {
-    pub fn load(file: &Path) -> Result<Self, ConfigError> {
-        let text = read_private(file)?;
-        if text.trim().len() < MIN_TOKEN_BYTES {
-            let reason = format!("the token can be guessed: it needs at least {MIN_TOKEN_BYTES} characters");
-            return Err(ConfigError::new(file, reason));
-        }
-        Ok(Self(Sha256::digest(text.trim()).into()))
-    }
-
-    pub fn is_in(&self, headers: &HeaderMap) -> bool {
-        let token = headers.get(AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
-        token.is_some_and(|token| Sha256::digest(token)[..] == self.0)
     }
 }
 

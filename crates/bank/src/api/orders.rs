@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::body::Bytes;
-use axum::extract::{self, Json, Path, Query};
+use axum::extract::{self, Extension, Json, Path, Query};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
@@ -20,7 +20,7 @@ use utoipa::{IntoParams, IntoResponses};
 
 use super::lines::{self, Line};
 use super::no_fields::NoFields;
-use super::{Address, Api, refusal};
+use super::{Address, Api, Scopes, refusal};
 use crate::books::Movement;
 use crate::teller::{Change, Refused, Request};
 use crate::{Error, bulk};
@@ -48,7 +48,7 @@ struct Failure;
 
 impl IntoResponses for Failure {
     fn responses() -> BTreeMap<String, RefOr<Response>> {
-        let description = "400 `malformed`, `replaces_required`; 401 `unauthorized`; 404 `unknown_account`, `unknown_order`; \
+        let description = "400 `malformed`, `replaces_required`; 401 `unauthorized`; 403 `out_of_scope`; 404 `unknown_account`, `unknown_order`; \
             409 `account_closed`, `stale_generation`, `deposit_conflict`, `deposit_too_large`, `withdrawal_conflict`, `insufficient_funds`; or 503 \
             `catching_up`, after which the order may still take effect, so repeat it until the answer is another";
         let problem = ContentBuilder::new().schema(Some(Ref::from_schema_name("Problem"))).build();
@@ -204,11 +204,16 @@ pub async fn read_withdrawal(api: Shared, Path(at): Path<Named>) -> Answer<Trans
 /// Up to 500,000 orders in up to 64 MiB, one JSON object to a line. Each account's orders take effect in the order of their lines.
 ///
 /// The answer has a line for each line that is not blank. An order that is refused does not stop the others, but no
-/// account is unfrozen after a line that cannot be read, or after its new key is refused.
+/// account is unfrozen after a line that cannot be read, or after its new key is refused. If the token may not give one of the orders, none is carried out.
 #[utoipa::path(post, path = "/v1/orders", security(("operator" = [])),
     request_body(content = OrderLine, content_type = "application/x-ndjson"),
     responses((status = 200, description = "What came of each", body = OrderResult, content_type = "application/x-ndjson"), Failure))]
-pub async fn many(api: Shared, _: Query<NoFields>, body: Bytes) -> Result<impl IntoResponse, Problem> {
+pub async fn many(
+    api: Shared,
+    Extension(scopes): Extension<Scopes>,
+    _: Query<NoFields>,
+    body: Bytes,
+) -> Result<impl IntoResponse, Problem> {
     let (bank, knowledge) = (api.bank.index, api.knowledge().await?);
     let parse = move || {
         let text = pasted::file(&body);
@@ -222,6 +227,11 @@ pub async fn many(api: Shared, _: Query<NoFields>, body: Bytes) -> Result<impl I
     if parsed.len() > MAX_LINES {
         let detail = format!("a request may hold {MAX_LINES} orders; none of these was carried out");
         return Err(Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", Retry::No, detail));
+    }
+    for line in &parsed {
+        if let Ok(Line::Order(_, request)) = line {
+            scopes.require(Scopes::of(request))?;
+        }
     }
     let mut has_skipped = false;
     let sort = |line: Result<Line, Problem>| match line.inspect_err(|_| has_skipped = true)? {

@@ -95,6 +95,6 @@ impl Keeper for Books {
     }
 
     fn is_operator(&self, headers: &HeaderMap) -> bool {
-        self.0.token.is_in(headers)
+        self.0.tokens.is_in(headers)
     }
 }

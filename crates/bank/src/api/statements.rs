@@ -119,7 +119,7 @@ struct Json {
     responses(
         (status = 200, description = "The statement",
             content((Statement = "application/json"), (String = "text/csv"), (String = "application/xml"))),
-        (status = "default", description = "`malformed`, `unauthorized`, `incomplete`, `other_journal`, `history_lost`, `catching_up` or `unreadable`",
+        (status = "default", description = "`malformed`, `unauthorized`, `out_of_scope`, `incomplete`, `other_journal`, `history_lost`, `catching_up` or `unreadable`",
             body = Problem, content_type = "application/problem+json"),
     )
 )]
@@ -136,7 +136,7 @@ pub async fn of_bank(State(api): State<Arc<Api>>, Query(which): Query<Which>) ->
     responses(
         (status = 200, description = "The statement",
             content((Statement = "application/json"), (String = "text/csv"), (String = "application/xml"))),
-        (status = "default", description = "`malformed`, `unauthorized`, `unknown_account`, `incomplete`, `other_journal`, `history_lost`, `catching_up` or `unreadable`",
+        (status = "default", description = "`malformed`, `unauthorized`, `out_of_scope`, `unknown_account`, `incomplete`, `other_journal`, `history_lost`, `catching_up` or `unreadable`",
             body = Problem, content_type = "application/problem+json"),
     )
 )]

@@ -45,6 +45,9 @@ fn started_bank(
         pay_back: false,
         opening_deposits: Vec::new(),
         opening_orders: None,
+        read_token: None,
+        money_token: None,
+        control_token: None,
         backup: None,
         backup_every_s: None,
     };

@@ -5,6 +5,7 @@ mod behind;
 mod lost_record;
 mod old_skips;
 mod orders;
+mod tokens;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -176,6 +177,9 @@ impl Rig {
             pay_back: false,
             opening_deposits: vec![OpeningDeposit { account: sample.account(0), amount: Amount(1000) }],
             opening_orders: None,
+            read_token: None,
+            money_token: None,
+            control_token: None,
             backup: None,
             backup_every_s: None,
         };

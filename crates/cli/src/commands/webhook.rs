@@ -50,7 +50,7 @@ pub struct Args {
     /// The bank's API
     #[arg(long, value_name = "URL")]
     bank: Url,
-    /// The file with its operator's token
+    /// A file whose last line is a token that may read. It is read again for each request
     #[arg(long, value_name = "FILE")]
     token: PathBuf,
     /// Where to post
@@ -107,7 +107,6 @@ struct Post {
 struct Forwarder {
     args: Args,
     http: Client,
-    token: String,
     signer: Hmac<Sha256>,
 }
 
@@ -115,8 +114,9 @@ pub async fn run(args: Args) -> Result<()> {
     let shutdown = Shutdown::on_signals()?;
     [&args.bank, &args.to].into_iter().try_for_each(check_private)?;
     let _lock = lock(&args.state)?;
-    let (token, signer) = (read_private(&args.token)?.trim().to_owned(), signer(&args.secret)?);
-    let forwarder = Forwarder { args, http: client::new()?, token, signer };
+    token_in(&args.token)?;
+    let signer = signer(&args.secret)?;
+    let forwarder = Forwarder { args, http: client::new()?, signer };
     shutdown.until(forwarder.run()).await.transpose().map(drop)
 }
 
@@ -169,15 +169,15 @@ impl Forwarder {
             "{}/v1/events?wait_s={WAIT_S}&limit={most}",
             self.args.bank.as_str().trim_end_matches('/')
         );
-        let attempt = async || {
-            let request = self.http.get(&url).query(&[("after", after)]).bearer_auth(&self.token);
+        let attempt = async |token: String| {
+            let request = self.http.get(&url).query(&[("after", after)]).bearer_auth(token);
             let answer = client::open(request.timeout(PATIENCE)).await?;
             let body = client::body(answer, MAX_PAGE_BYTES).await?;
             let page =
                 serde_json::from_slice(&body).map_err(|error| CallError::Malformed(error.to_string()))?;
             Ok((page, body))
         };
-        persist("the bank gave no events", async || match attempt().await {
+        persist("the bank gave no events", async || match attempt(token_in(&self.args.token)?).await {
             Err(CallError::Refused(problem)) if problem.code == "other_journal" => {
                 bail!("{problem}. To post them all again, remove {}", self.args.state.display())
             }
@@ -271,6 +271,10 @@ fn check_private(url: &Url) -> Result<(), Usage> {
         "http" if is_local => Ok(()),
         _ => Err(Usage(format!("{url} must begin with https://, or with http:// if it is on this machine"))),
     }
+}
+
+fn token_in(file: &Path) -> Result<String> {
+    Ok(read_private(file)?.trim().lines().last().unwrap_or_default().trim().to_owned())
 }
 
 fn signer(path: &Path) -> Result<Hmac<Sha256>> {

@@ -175,7 +175,7 @@ impl FileCheck<'_> {
         config.term_in(self.network, index, &key)?;
         let listed = self.network.bank(index).expect("it has the key");
         self.require_own(listed, |part| part.banks, |it| (it.key, &it.name))?;
-        read_private(&config.operator_token)?;
+        tallyline_bank::Tokens::load(&config)?;
         match config.check_apart() {
             Ok(()) if config.one_disk => {
                 self.warnings.push("with `one_disk`, its `mirror` may be lost with its data".into())

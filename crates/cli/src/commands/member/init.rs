@@ -20,7 +20,8 @@ use crate::exit::Usage;
 
 const NETWORK_FILE: &str = "network.toml";
 /// These keys of a bank's config say which bank it is, and what its accounts began with, so they are never discarded.
-const KEPT_FOR_A_BANK: [&str; 4] = ["index", "opening_orders", "backup", "backup_every_s"];
+const KEPT_FOR_A_BANK: [&str; 7] =
+    ["index", "opening_orders", "backup", "backup_every_s", "read_token", "money_token", "control_token"];
 const BANK_PORT: u16 = 7501;
 const DELIVERY_PORT: u16 = 7601;
 

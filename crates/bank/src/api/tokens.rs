@@ -1,0 +1,162 @@
+//! The operator's bearer tokens, and what each may do.
+//!
+//! A file is read again whenever it has changed, so a token works, or stops working, from the next request on.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use axum::extract::{self, State};
+use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
+use parking_lot::Mutex;
+use sha2::{Digest, Sha256};
+use tallyline_protocol::Retry;
+use tallyline_service::{ConfigError, Problem, read_private};
+
+use crate::Config;
+use crate::teller::Request;
+
+const MIN_TOKEN_BYTES: usize = 16;
+
+/// Some of the things that a token may do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Scopes(u8);
+
+/// Every file of tokens that the config names.
+#[derive(Clone)]
+pub struct Tokens(Arc<[TokenFile]>);
+
+struct TokenFile {
+    path: PathBuf,
+    scopes: Scopes,
+    /// Hashes are compared, so that the time taken says nothing about a token.
+    read: Mutex<Option<(Version, Vec<[u8; 32]>)>>,
+}
+
+/// A file's inode, its length, and when it last changed.
+type Version = (u64, u64, i64, i64);
+
+impl Scopes {
+    /// Events, statements and the list of accounts.
+    pub const READ: Self = Self(1);
+    /// Deposits and withdrawals.
+    pub const MONEY: Self = Self(2);
+    /// Opening, freezing and closing accounts, and their keys and limits.
+    pub const CONTROL: Self = Self(4);
+    const ALL: Self = Self(7);
+
+    pub const fn or(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+
+    /// The one that an order needs.
+    pub fn of(request: &Request) -> Self {
+        match request {
+            Request::Move(..) => Self::MONEY,
+            Request::Open { .. } | Request::Change(..) => Self::CONTROL,
+            Request::Boundary(..) | Request::Unrecorded(_) => Self::READ,
+        }
+    }
+
+    /// Fails unless it has one of those that would do.
+    pub fn require(self, any_of: Self) -> Result<(), Problem> {
+        if self.0 & any_of.0 != 0 {
+            return Ok(());
+        }
+        let keys = [
+            (Self::READ, "`read_token`"),
+            (Self::MONEY, "`money_token`"),
+            (Self::CONTROL, "`control_token`"),
+        ];
+        let keys = Vec::from_iter(keys.iter().filter(|(it, _)| it.0 & any_of.0 != 0).map(|(_, key)| *key));
+        let detail = format!("this needs a token from the bank's {}, so nothing was done", keys.join(" or "));
+        Err(Problem::new(StatusCode::FORBIDDEN, "out_of_scope", Retry::No, detail))
+    }
+}
+
+impl Tokens {
+    /// Fails if a file cannot be used, or if none has a token.
+    pub fn load(config: &Config) -> Result<Self, ConfigError> {
+        let files = [
+            (Some(&config.operator_token), Scopes::ALL),
+            (config.read_token.as_ref(), Scopes::READ),
+            (config.money_token.as_ref(), Scopes::MONEY),
+            (config.control_token.as_ref(), Scopes::CONTROL),
+        ];
+        let file = |(path, scopes): (Option<&PathBuf>, _)| {
+            Some(TokenFile { path: path?.clone(), scopes, read: Mutex::default() })
+        };
+        let tokens = Self(files.into_iter().filter_map(file).collect());
+        if tokens.0.iter().map(|it| hashes_in(&it.path).map(|all| all.len())).sum::<Result<usize, _>>()? == 0
+        {
+            return Err(guessable(&config.operator_token));
+        }
+        Ok(tokens)
+    }
+
+    /// Whether the request shows any of the tokens.
+    pub fn is_in(&self, headers: &HeaderMap) -> bool {
+        self.scopes(headers) != Scopes::default()
+    }
+
+    /// A token that is in several files has the scopes of them all.
+    fn scopes(&self, headers: &HeaderMap) -> Scopes {
+        let token = headers.get(AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
+        let Some(hash) = token.map(|it| Sha256::digest(it).into()) else { return Scopes::default() };
+        self.0.iter().filter(|it| it.has(&hash)).fold(Scopes::default(), |all, it| all.or(it.scopes))
+    }
+}
+
+impl TokenFile {
+    /// A file that is missing or cannot be used has no token.
+    fn has(&self, hash: &[u8; 32]) -> bool {
+        let version = self.path.metadata().map(|it| (it.ino(), it.len(), it.ctime(), it.ctime_nsec())).ok();
+        let mut read = self.read.lock();
+        if read.as_ref().map(|(it, _)| *it) != version {
+            let had_tokens = read.take().is_some();
+            match hashes_in(&self.path) {
+                Ok(hashes) => *read = version.map(|it| (it, hashes)),
+                Err(error) if had_tokens => tracing::error!(%error, "the tokens in this file no longer work"),
+                Err(_) => {}
+            }
+        }
+        read.as_ref().is_some_and(|(_, hashes)| hashes.contains(hash))
+    }
+}
+
+/// There is a token on each line that is not blank.
+fn hashes_in(file: &Path) -> Result<Vec<[u8; 32]>, ConfigError> {
+    let hash = |token: &str| {
+        (token.len() >= MIN_TOKEN_BYTES).then(|| Sha256::digest(token).into()).ok_or_else(|| guessable(file))
+    };
+    read_private(file)?.lines().map(str::trim).filter(|it| !it.is_empty()).map(hash).collect()
+}
+
+fn guessable(file: &Path) -> ConfigError {
+    ConfigError::new(
+        file,
+        format!("the token can be guessed: it needs at least {MIN_TOKEN_BYTES} characters"),
+    )
+}
+
+/// Lets a request pass if its token has one of the scopes, and gives its handler all that the token has.
+pub async fn authorize(
+    State((tokens, any_of)): State<(Tokens, Scopes)>,
+    mut request: extract::Request,
+) -> Result<extract::Request, Response> {
+    let scopes = tokens.scopes(request.headers());
+    if scopes == Scopes::default() {
+        let problem = Problem::new(
+            StatusCode::UNAUTHORIZED,
+            "unauthorized",
+            Retry::No,
+            "this needs the operator's token",
+        );
+        return Err(([(WWW_AUTHENTICATE, "Bearer")], problem).into_response());
+    }
+    scopes.require(any_of).map_err(IntoResponse::into_response)?;
+    request.extensions_mut().insert(scopes);
+    Ok(request)
+}
