@@ -40,11 +40,14 @@ pub(crate) struct Piece {
     bytes: u64,
 }
 
+/// A piece, and a place in its object.
+type Start = (Hash, u64);
+
 /// Reads files in cold storage, and keeps the blocks that it read last.
 pub(crate) struct Reader {
     pub store: ColdStore,
-    /// Each under its piece and its start there. A damaged one has no bytes, since a scrubber goes on to try each of its sectors.
-    cache: Mutex<VecDeque<((Hash, u64), Option<Bytes>)>>,
+    /// A damaged block has no bytes, since a scrubber goes on to try each of its sectors.
+    cache: Mutex<VecDeque<(Start, Option<Bytes>)>>,
 }
 
 impl Hash {
