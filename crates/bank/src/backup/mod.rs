@@ -29,14 +29,14 @@ const SOONER: u32 = 10;
 
 /// Makes a backup whenever one is due, until the bank stops.
 pub async fn run(bank: Arc<Bank>, config: Config, shelf: Shelf, monitor: Monitor) -> Result<Infallible> {
-    let Some(backups) = Backups::of(&config, (bank.network.id(), bank.index), &bank.key).map(Arc::new) else {
-        return std::future::pending().await;
-    };
     let saved_at =
         monitor.gauge("bank_backup_seconds", "When the newest backup that this process has made began");
     let failing = monitor.gauge("bank_backup_failing", "1 if the last backup failed, or lacks a piece");
     let restoring =
         monitor.gauge("bank_restoring", "1 while some of the bank's files are only in its backup");
+    let Some(backups) = Backups::of(&config, (bank.network.id(), bank.index), &bank.key).map(Arc::new) else {
+        return std::future::pending().await;
+    };
     let every = Duration::from_secs(config.backup_every_s.map_or(EVERY_S, u32::from).into());
     let folders = [&config.journal_folders()[..], &[config.books(), config.statements()]].concat();
     let mut due = Instant::now();
