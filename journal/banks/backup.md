@@ -41,6 +41,7 @@ The crate's tests of lost, short, swapped and damaged objects passed against tha
 - **Zeros for an unreadable sector** seemed in keeping with the journal's repair. But a bank that has yet to fetch a file would then have replaced an object that was only missing for a moment with zeros, for good. It now keeps the old name, and raises the alert.
 - **A name and a length do not identify a manifest.** An index that is rebuilt counts its versions from 0 again. Manifests are now always stored, and the last list is believed only if the journal still has the place at which it ended.
 - **Sweeping every piece that no list names** would remove what a successor has just uploaded. Only pieces older than the oldest list that is kept go, by the storage's own clock, and a process that is not ready makes no backup.
+- **A listed piece may be damaged.** A tester (a model) flipped a bit in the journal's newest file, and the bank stopped and blamed its new disk, beside two whole older backups. That file is now fetched before a backup is chosen.
 - The first measurement from the archives "lost" every credit. The lab writes its first accounts straight into the journal, so the archives had never seen them opened.
 
 ## Costs, and what is left

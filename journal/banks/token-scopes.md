@@ -17,3 +17,5 @@ So a request with a bearer token costs one `stat` for each file, and a file is r
 **Many orders** are refused together if one is out of scope. A request that opens and funds accounts would otherwise be half done, with 200 as its status.
 
 Opening an account counts as control, and any token may read one account, since every order answers with that anyway.
+
+**A wrong guess.** At first every line was a token. A tester (a model) wrote `# core banking system` above one, and deposited a million with those words. Comments are now skipped, and any other line that is not spelt as a bearer token is refused by its number.

@@ -86,6 +86,11 @@ impl Config {
         [self.mirror.clone(), self.data.join("orders")]
     }
 
+    /// Its `backup`, unless that is a bucket.
+    pub fn backup_folder(&self) -> Option<&PathBuf> {
+        self.backup.as_ref().filter(|it| !is_a_bucket(it))
+    }
+
     pub(crate) fn books(&self) -> PathBuf {
         self.data.join("books")
     }
@@ -122,7 +127,7 @@ impl Config {
     pub fn check_apart(&self) -> Result<(), ConfigError> {
         let place = |path| place_of(path).map_err(|error| ConfigError::new(path, error));
         let ((data, data_disk), (mirror, mirror_disk)) = (place(&self.data)?, place(&self.mirror)?);
-        if let Some(backup) = self.backup.as_ref().filter(|it| !is_a_bucket(it))
+        if let Some(backup) = self.backup_folder()
             && place(backup).is_ok_and(|(it, _)| it.starts_with(&data) || it.starts_with(&mirror))
         {
             return Err(ConfigError::new(

@@ -34,7 +34,7 @@ use std::io;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-pub use api::{Tokens, lines};
+pub use api::{Tokens, lines, token_lines};
 pub use config::{Config, OpeningDeposit};
 pub use disk::Journal;
 pub use error::{Error, Result};

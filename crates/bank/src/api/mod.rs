@@ -30,8 +30,8 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{IntoParams, Modify, OpenApi};
 
 pub use self::statements::Shelf;
-pub use self::tokens::Tokens;
 use self::tokens::{Scopes, authorize};
+pub use self::tokens::{Tokens, token_lines};
 use self::turns::Turns;
 use crate::Error;
 use crate::bank::Bank;

@@ -3,7 +3,7 @@
 //! A file is read again whenever it has changed, so a token works, or stops working, from the next request on.
 
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use axum::extract::{self, State};
@@ -89,9 +89,8 @@ impl Tokens {
             Some(TokenFile { path: path?.clone(), scopes, read: Mutex::default() })
         };
         let tokens = Self(files.into_iter().filter_map(file).collect());
-        if tokens.0.iter().map(|it| hashes_in(&it.path).map(|all| all.len())).sum::<Result<usize, _>>()? == 0
-        {
-            return Err(guessable(&config.operator_token));
+        if tokens.0.iter().map(|it| it.hashes().map(|all| all.len())).sum::<Result<usize, _>>()? == 0 {
+            return Err(ConfigError::new(&config.operator_token, "there is no token in it"));
         }
         Ok(tokens)
     }
@@ -110,13 +109,26 @@ impl Tokens {
 }
 
 impl TokenFile {
+    fn hashes(&self) -> Result<Vec<[u8; 32]>, ConfigError> {
+        let hash = |(line, token): (usize, &str)| {
+            let reason = match token.len() {
+                ..MIN_TOKEN_BYTES => format!("can be guessed: it needs at least {MIN_TOKEN_BYTES} characters"),
+                // The operator's first token may be any text, as it always could.
+                _ if is_plain(token) || (self.scopes, line) == (Scopes::ALL, 1) => return Ok(Sha256::digest(token).into()),
+                _ => "may have only letters, digits and `-._~+/`, and `=` at its end; begin a comment's line with `#`".to_owned(),
+            };
+            Err(ConfigError::new(&self.path, format!("the token on line {line} {reason}")))
+        };
+        token_lines(read_private(&self.path)?.trim_start()).map(hash).collect()
+    }
+
     /// A file that is missing or cannot be used has no token.
     fn has(&self, hash: &[u8; 32]) -> bool {
         let version = self.path.metadata().map(|it| (it.ino(), it.len(), it.ctime(), it.ctime_nsec())).ok();
         let mut read = self.read.lock();
         if read.as_ref().map(|(it, _)| *it) != version {
             let had_tokens = read.take().is_some();
-            match hashes_in(&self.path) {
+            match self.hashes() {
                 Ok(hashes) => *read = version.map(|it| (it, hashes)),
                 Err(error) if had_tokens => tracing::error!(%error, "the tokens in this file no longer work"),
                 Err(_) => {}
@@ -126,19 +138,14 @@ impl TokenFile {
     }
 }
 
-/// There is a token on each line that is not blank.
-fn hashes_in(file: &Path) -> Result<Vec<[u8; 32]>, ConfigError> {
-    let hash = |token: &str| {
-        (token.len() >= MIN_TOKEN_BYTES).then(|| Sha256::digest(token).into()).ok_or_else(|| guessable(file))
-    };
-    read_private(file)?.lines().map(str::trim).filter(|it| !it.is_empty()).map(hash).collect()
+/// The lines of a file of tokens that are neither blank nor comments, with their numbers.
+pub fn token_lines(text: &str) -> impl Iterator<Item = (usize, &str)> {
+    (1..).zip(text.lines().map(str::trim)).filter(|(_, line)| !(line.is_empty() || line.starts_with('#')))
 }
 
-fn guessable(file: &Path) -> ConfigError {
-    ConfigError::new(
-        file,
-        format!("the token can be guessed: it needs at least {MIN_TOKEN_BYTES} characters"),
-    )
+/// Whether it is spelt as RFC 6750 has a bearer token. A note, a quoted token or `TOKEN=…` is not.
+fn is_plain(token: &str) -> bool {
+    token.trim_end_matches('=').bytes().all(|it| it.is_ascii_alphanumeric() || b"-._~+/".contains(&it))
 }
 
 /// Lets a request pass if its token has one of the scopes, and gives its handler all that the token has.

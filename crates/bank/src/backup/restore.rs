@@ -52,17 +52,32 @@ fn lacks_rows(folder: &Path) -> Result<bool> {
     Ok(!(is_cold(folder) || folder.try_exists()? && Index::has_rows(&RealDisk::open(folder)?)?))
 }
 
-/// The newest backup that has all its pieces, or else the newest. `None` if the bank has never made one.
+/// The newest backup that has all its pieces, or else the newest from which the bank can start. `None` if it has never made one.
 fn best(backups: &Backups) -> io::Result<Option<Catalogue>> {
     let (objects, pieces, mut newest) = (backups.list()?, backups.pieces()?, None);
     for object in objects.iter().rev() {
-        match backups.read(object)? {
-            Some(whole) if whole.hashes().all(|hash| pieces.contains(hash)) => return Ok(Some(whole)),
-            other => newest = newest.or(other),
+        let Some(catalogue) = backups.read(object)? else { continue };
+        if !has_journals_end(backups, &catalogue)? {
+            tracing::warn!(backup = object.name, "this backup is damaged, so an older one is tried");
+        } else if catalogue.hashes().all(|hash| pieces.contains(hash)) {
+            return Ok(Some(catalogue));
+        } else {
+            newest = newest.or(Some(catalogue));
         }
     }
     if newest.is_none() && !objects.is_empty() {
         return Err(io::Error::other("it is damaged, or was not written with the bank's present key"));
     }
     Ok(newest)
+}
+
+/// Whether the journal's newest file reads back. A journal opens without any other.
+fn has_journals_end(backups: &Backups, catalogue: &Catalogue) -> io::Result<bool> {
+    for file in catalogue.journal.iter().filter_map(|it| it.values().next_back()) {
+        match (0..file.hashes().len()).try_for_each(|at| backups.store.fetch(file, at).map(drop)) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => return Ok(false),
+            fetched => fetched?,
+        }
+    }
+    Ok(true)
 }

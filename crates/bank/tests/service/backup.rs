@@ -162,3 +162,31 @@ async fn lost_and_damaged_pieces_are_stored_again_and_spare_ones_are_removed() {
     rig.restart_without(&[]).await;
     assert_eq!(rig.state(0).await.unwrap().limit, 1026);
 }
+
+#[tokio::test]
+async fn an_older_backup_stands_in_for_one_whose_journal_ends_in_a_damaged_piece() {
+    let mut rig = Rig::with_a_backup().await;
+    // After a start it makes one backup at once, and here no other.
+    rig.stop().await;
+    let before = rig.in_backup("catalogues").pop_last();
+    rig.config.backup_every_s = None;
+    rig.restart_without(&[]).await;
+    eventually(|| rig.in_backup("catalogues").pop_last() > before).await;
+    rig.lose_both_disks().await;
+    // The start has added to the journal, whose one file begins with its owner.
+    let owner = wire::encode(&(rig.sample.network.id(), BankIndex(0)));
+    let is_journal = |it: &PathBuf| {
+        fs::read(it).unwrap().windows(owner.len()).take(100).any(|it| it == owner)
+            && fs::read(it).unwrap().len() > 1000
+    };
+    spoil(
+        &rig.in_backup("pieces")
+            .into_iter()
+            .filter(is_journal)
+            .max_by_key(|it| it.metadata().unwrap().len())
+            .unwrap(),
+    );
+    rig.publish_the_banks(0);
+    rig.restart_without(&[]).await;
+    assert_eq!(rig.state(0).await.unwrap().limit, 1025);
+}

@@ -7,9 +7,9 @@ use serde_json::{Value, json};
 
 use super::*;
 
-const READ: &str = "a token that only reads";
-const MONEY: &str = "a token that only moves money";
-const CONTROL: &str = "a token that only controls accounts";
+const READ: &str = "a-token-that-only-reads";
+const MONEY: &str = "a-token-that-only-moves-money";
+const CONTROL: &str = "a-token-that-only-controls-accounts";
 
 impl Rig {
     async fn with_scopes() -> Self {
@@ -86,7 +86,7 @@ async fn many_orders_are_refused_whole_if_one_is_out_of_scope() {
 
 #[tokio::test]
 async fn a_token_is_replaced_or_revoked_from_the_next_request_on() {
-    let (mut rig, new) = (Rig::with_scopes().await, "the token that takes its place");
+    let (mut rig, new) = (Rig::with_scopes().await, "the-token-that-takes-its-place");
     let works =
         async |rig: &Rig, token| rig.status(token, Method::GET, "/v1/accounts", String::new()).await == 200;
     for (file, old) in
@@ -111,4 +111,24 @@ async fn a_token_is_replaced_or_revoked_from_the_next_request_on() {
     rig.restart_without(&[]).await;
     assert_eq!(rig.deposit(0, "cash", 5, MONEY).await.unwrap().limit, 1005);
     assert_eq!(code(rig.deposit(0, "more", 5, "").await), "unauthorized");
+}
+
+#[tokio::test]
+async fn a_comment_is_no_token_and_a_line_that_is_more_than_a_token_is_named() {
+    let rig = Rig::with_scopes().await;
+    let (file, comment) = (rig.config.money_token.clone().unwrap(), "# the core banking system");
+    write_private(&file, format!("\u{feff}{comment}\r\n#{READ}-once\n# old\n {MONEY} \n")).unwrap();
+    for token in [comment, &format!("#{READ}-once")] {
+        assert_eq!(code(rig.deposit(0, "cash", 5, token).await), "unauthorized");
+    }
+    assert_eq!(rig.deposit(0, "cash", 5, MONEY).await.unwrap().limit, 1005);
+    for line in [
+        format!("\"{MONEY}\""),
+        format!("TOKEN={MONEY}"),
+        format!("{MONEY} # note"),
+        format!("{MONEY}\u{200b}x"),
+    ] {
+        write_private(&file, format!("{comment}\n{line}")).unwrap();
+        assert!(tallyline_bank::Tokens::load(&rig.config).err().unwrap().to_string().contains("on line 2"));
+    }
 }

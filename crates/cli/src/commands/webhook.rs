@@ -50,7 +50,7 @@ pub struct Args {
     /// The bank's API
     #[arg(long, value_name = "URL")]
     bank: Url,
-    /// A file whose last line is a token that may read. It is read again for each request
+    /// A file whose last token may read. It is read again for each request
     #[arg(long, value_name = "FILE")]
     token: PathBuf,
     /// Where to post
@@ -274,7 +274,11 @@ fn check_private(url: &Url) -> Result<(), Usage> {
 }
 
 fn token_in(file: &Path) -> Result<String> {
-    Ok(read_private(file)?.trim().lines().last().unwrap_or_default().trim().to_owned())
+    let text = read_private(file)?;
+    let (_, token) = tallyline_bank::token_lines(&text)
+        .last()
+        .with_context(|| format!("{} has no token", file.display()))?;
+    Ok(token.to_owned())
 }
 
 fn signer(path: &Path) -> Result<Hmac<Sha256>> {

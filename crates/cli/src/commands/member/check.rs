@@ -176,6 +176,10 @@ impl FileCheck<'_> {
         let listed = self.network.bank(index).expect("it has the key");
         self.require_own(listed, |part| part.banks, |it| (it.key, &it.name))?;
         tallyline_bank::Tokens::load(&config)?;
+        if let Some(backup) = config.backup_folder().filter(|it| !it.is_dir()) {
+            self.warnings
+                .push(format!("its `backup`, {}, is neither a folder nor an s3:// bucket", backup.display()));
+        }
         match config.check_apart() {
             Ok(()) if config.one_disk => {
                 self.warnings.push("with `one_disk`, its `mirror` may be lost with its data".into())
