@@ -52,6 +52,15 @@ The rest of this page lists the entries by subject, with the superseded ones las
 
 ## Wallets and tills
 
+- [A till whose two delivery nodes are both slow](wallets/two-slow-nodes.md)
+- [What tills ask the archives when a node fails](wallets/tills-when-a-node-fails.md)
+- [Delivery nodes hand in](wallets/delivery-hands-in.md)
+- [A wallet asks no archive for an ordinary payment](wallets/checkups.md)
+- [An expiry takes one short question](wallets/cheap-expiries.md)
+- [An ordinary sale asks the archives nothing](wallets/a-sale-asks-nothing.md)
+- [What one launch of a wallet costs](wallets/a-phones-cpu.md)
+- [A new till catches up](wallets/a-new-till-catches-up.md)
+- [A new phone's first payment](wallets/a-new-phone.md)
 - [Repeated rows](wallets/repeated-rows.md): a batch compares payee, amount and time, and no spellings.
 - [Bills that went back](wallets/bills-that-went-back.md): why a receipt does not show that a repeated bill is paid.
 - [A balance beside another device](wallets/balance-beside-another-device.md): why the bank is asked before the archives.
@@ -85,6 +94,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 
 ## Overload
 
+- [Holding payments through an outage](overload/holding.md)
 - [The standing queue](overload/the-standing-queue.md): why each gateway refilled a slow validator's queue, and what stopped that.
 - [A window for validators that stutter](overload/noisy-paths.md): why a backlog starved with 29 out, uneven gateways, and the count of timing constants.
 - [The rebound at full size](overload/rebound-at-full-size.md): full links, a queue that passed for the path, and 32 bundlers.
@@ -104,6 +114,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 
 ## Gateways
 
+- [What a new TLS connection costs a gateway](gateways/a-new-connection.md)
 - [Starved gateways](gateways/starved-gateways.md): a tail of 639 ms was one full path to the wallets, and edges now avoid a bundler that stutters.
 - [Edges and bundlers](gateways/edges-and-bundlers.md): few gateways talk to the validators, and how a sender leaves a slow one without herds.
 - [Bundle timing](gateways/bundle-timing.md): adapting to load, against fixed intervals. *Partly superseded.*
@@ -120,6 +131,9 @@ The rest of this page lists the entries by subject, with the superseded ones las
 
 ## Validators and witnesses
 
+- [Two thirds of the CPU, and a shorter wait](validators/two-thirds.md)
+- [Checking an allowance once](validators/known-allowances.md)
+- [244 bytes a payment to the witness](validators/bytes-to-the-witness.md)
 - [Excused archives](validators/excused-archives.md): restarting beside a dead archive without risking a fork, with an exhaustive model.
 - [The witness](validators/witness.md): restarting on an old or empty disk without ever signing twice. *Partly superseded.*
 - [A witness that keeps no payments](validators/slim-witness.md): half the bytes, loss notices, the probes at full size, and one clock for batches and seals. *Partly superseded: a witness keeps every body again.*
@@ -139,6 +153,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 
 ## Links, floods and joining
 
+- [One connection for a payment](network/one-connection.md)
 - [Beside ordinary tools](network/running-beside-ordinary-tools.md): caches, proxies, name servers, renewed certificates and log collectors.
 - [Passes with no archive](network/passes-with-no-archive.md): who may say that a pass still holds.
 - [Links](network/links.md): TLS 1.3 with raw keys, and what the fan-out costs.
@@ -170,6 +185,10 @@ The rest of this page lists the entries by subject, with the superseded ones las
 
 ## Archives and their storage
 
+- [Who asks an archive, and what that costs at the peak](archives/who-asks-an-archive.md)
+- [A network in its third year: the plan](archives/third-year.md)
+- [Packing the journal into periods](archives/periods.md)
+- [Cursors that outlive a disk](archives/dated-cursors.md)
 - [One poll](archives/one-poll.md): twenty copies of "a majority says so", how they differed, and what replaced them.
 - [Storage](archives/archive-storage.md): one journal, and an index that is a function of it. *Partly superseded.*
 - [Completeness](archives/completeness.md): when an archive may say that something is missing.
