@@ -77,3 +77,4 @@ These entries record what was tried against the system, and what that found. [Th
 - [Two tests that failed once, and one that was weak](two-failures-and-a-weak-test.md): a page held in memory, a cut-off under load, and the answer to validators during a rebuild.
 - [Excused archives with the other features](excused-archives-with-other-features.md): a successor that was never ready, and a verdict on the changed fault tests.
 - [Three races in the tests of tills and refunds](three-races-at-the-till.md): an unnamed payment, a vote split by its deadline, and a pass that no archive can judge.
+- [A review of the changes that cut clients' requests](review-of-fewer-requests.md): a paid label that opened as unpaid, what one lying gateway costs, and four suspicions.
