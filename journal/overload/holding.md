@@ -62,7 +62,7 @@ At 300, one run's median was already 222 ms before the fault. One run at 1,500 a
 
 - **The window sees only as far as the validators.** Here the clients were the bottleneck, and it gave them the whole backlog in a second. Real phones have their own cores, but tills and delivery nodes could be hit in the same way.
   Try first a limit on the drain's rate that follows the rate of new payments.
-- **Starvation still feeds itself.** Once it lasted a second, archives got 2.6 connections for a payment, mostly abandoned, and the goodput stayed at a third.
+- **Starvation still feeds itself.** Once it lasted a second, archives got 2.6 connections for a payment, mostly abandoned, and the goodput stayed at a third. A late payment [now asks less](late-payments.md).
 - A stall of under 2.2 s is parked at the relay's door, and drains at that door's pace.
 - KT7, KT15 and Z3 are untouched.
 

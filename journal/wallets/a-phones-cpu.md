@@ -38,5 +38,5 @@ These are µs of a payment in the clients' processes, by the stacks of `perf`, w
 ## What is left
 
 - **A late payment is dear, so overload feeds itself.** In the run that collapsed, HTTPS took 2 ms a payment. An overdue payment opens three connections to look it up, four to canvass, and then some to hand in each receipt that the bank has not counted.
-  The next steps are to hand in only if no gateway brought the receipt, which the courier would have to say, and to leave out the canvass while the checkup is current.
+  The next steps are to hand in only if no gateway brought the receipt, which the courier would have to say, and to leave out the canvass while the checkup is current. [What came of that.](../overload/late-payments.md)
 - `pay` spends tens of milliseconds on seeding AWS-LC's generator from CPU jitter, once in each process. The lab never sees that. `AWS_LC_SYS_NO_JITTER_ENTROPY=1` at build time should remove it, and was not tried.

@@ -38,7 +38,7 @@ Three things shorten the wait beyond f: the payer repeats the bill or runs `wall
 | Hand in after any hedge | When one of two gateways dies, half of all wallets would turn to the archives together. A hedged receipt comes from a gateway like any other. |
 
 The Rust wallet first saved its debt as a flag. One surprise beside a dead archive then had every later launch ask the live ones about its new payment. It now saves how many entries are owed.
-Until that archive returns or is removed, each launch still tries it, and canvasses on that account. That is not mended.
+Until that archive returns or is removed, each launch still tries it, but [no longer canvasses](../overload/late-payments.md) on that account.
 
 ## Why the timer asks the bank
 

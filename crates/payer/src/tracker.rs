@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
-use tallyline_protocol::{PaymentId, Timestamp};
+use tallyline_protocol::wire::LONGEST_RETRY_AFTER;
+use tallyline_protocol::{PROMISED, PaymentId, Timestamp};
 
 /// How many inquiries may be out at once.
 const MAX_INQUIRIES: usize = 16;
@@ -22,6 +23,8 @@ struct Watched {
     is_urgent: bool,
     /// Whether the courier has it, and has yet to call it overdue. Only the courier knows when it left.
     is_left_to_courier: bool,
+    /// From when an inquiry that finds nothing is a reason to ask for the time and the amendments.
+    news_due: Timestamp,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -48,6 +51,7 @@ impl Tracker {
                 due: None,
                 is_urgent: false,
                 is_left_to_courier: true,
+                news_due: now + PROMISED,
             }
         });
     }
@@ -83,8 +87,9 @@ impl Tracker {
         }
     }
 
-    /// Returns for how long the payment has been watched, unless it has ended.
-    pub fn handle_answer(&mut self, now: Timestamp, id: PaymentId) -> Option<Duration> {
+    /// Unless the payment has ended, returns whether it is time to ask why. The answer seldom changes, so each time is at four times the
+    /// age of the last, up to a limit.
+    pub fn handle_answer(&mut self, now: Timestamp, id: PaymentId) -> Option<bool> {
         self.inquiries = self.inquiries.saturating_sub(1);
         self.unheard.remove(&self.watched.get(&id)?.serial);
         let watched = self.watched.get_mut(&id).filter(|it| it.due.is_none())?;
@@ -92,7 +97,16 @@ impl Tracker {
         let pause = if watched.is_urgent { age / 8 } else { age / 2 };
         self.timers
             .insert((*watched.due.insert(now + pause.clamp(LEAST_PAUSE, LONGEST_PAUSE)), watched.serial), id);
-        Some(age)
+        let wants_news = now >= watched.news_due;
+        if wants_news {
+            watched.news_due = now + (3 * age).min(LONGEST_RETRY_AFTER);
+        }
+        Some(wants_news)
+    }
+
+    /// Too few archives have told the time, so they are asked again after the next inquiry.
+    pub fn handle_no_news(&mut self) {
+        self.watched.values_mut().for_each(|it| it.news_due = it.since + PROMISED);
     }
 
     pub fn poll_inquiry(&mut self, now: Timestamp) -> Option<PaymentId> {

@@ -49,6 +49,8 @@ struct Shared {
     file: Option<PathBuf>,
     held: Mutex<Option<Pass>>,
     is_shut_out: Mutex<bool>,
+    /// See [`Passes::handle_checkup`].
+    is_checked_up: Mutex<bool>,
     /// When and why the last renewal failed. It is locked for the whole of one, so that many requests share it.
     failure: tokio::sync::Mutex<Option<(Instant, String)>>,
 }
@@ -93,7 +95,8 @@ impl Passes {
     }
 
     /// The same, but a node that these amendments remove is not called any more, and so sees no more passes. An account
-    /// asks for new ones in the background when it first shows a node its pass, and at most hourly after that.
+    /// asks for new ones in the background when it first shows a node its pass, and at most hourly after that, unless it has had
+    /// a [checkup](Self::handle_checkup).
     #[must_use]
     pub fn shunning_removed(self, amendments: Amendments) -> Self {
         if let Some(shared) = &self.0 {
@@ -112,6 +115,7 @@ impl Passes {
             file,
             held: held.into(),
             is_shut_out: false.into(),
+            is_checked_up: false.into(),
             failure: None.into(),
         })))
     }
@@ -133,9 +137,8 @@ impl Passes {
         if shared.known().is_removed(request.url()) {
             return Err(CallError::Silent);
         }
-        let to_canvass = shared.to_canvass(request.url());
         let send = |pass: Option<Pass>| {
-            pass.and(to_canvass).inspect(|amendments| amendments.canvass(HOURLY));
+            pass.inspect(|_| shared.canvass_unless_checked_up(request.url(), HOURLY));
             shared.send(&http, request.try_clone().expect("no body is a stream"), pass)
         };
         let mut pass = *shared.held.lock();
@@ -149,9 +152,10 @@ impl Passes {
         }
         match send(pass).await {
             Err(CallError::Refused(problem)) if problem.code == PASS_NEEDED => {
-                let renewed = Box::pin(shared.renew(&http, pass, (PATIENCE, PAUSE))).await?;
                 // A removed node must not get a fresh pass by refusing the old one.
-                if let Some(amendments) = pass.and(to_canvass) {
+                let to_canvass = pass.and(shared.to_canvass(request.url())).inspect(|it| it.canvass(HOURLY));
+                let renewed = Box::pin(shared.renew(&http, pass, (PATIENCE, PAUSE))).await?;
+                if let Some(amendments) = to_canvass {
                     amendments.canvassed().await;
                 }
                 // An order about the account, or a removal, may have voided the new pass too.
@@ -164,14 +168,25 @@ impl Passes {
                     error => error,
                 })
             }
-            answer => answer.inspect_err(|error| shared.handle_failure(request.url(), error)),
+            // On an open network, which needs no passes, nothing else makes a short command learn of new nodes in time for its caller.
+            Err(error) if is_gone(&error) => {
+                shared.to_canvass(request.url()).inspect(|amendments| amendments.canvass(AFTER_A_FAILURE));
+                Err(error)
+            }
+            answer => answer,
         }
+    }
+
+    /// The account's bank has lately known of no change of nodes that is unknown here, and will be asked again. From now on only a
+    /// refused pass, or a failure of [`Self::open`], has the archives asked for amendments.
+    pub fn handle_checkup(&self) {
+        self.0.as_ref().inspect(|shared| *shared.is_checked_up.lock() = true);
     }
 
     /// Call it when a request with no pass has failed. If the node is gone, an account asks whether an amendment has replaced it.
     pub fn handle_failure(&self, node: &str, error: &CallError) {
-        if let (Some(shared), Ok(url)) = (&self.0, Url::parse(&format!("{node}/"))) {
-            shared.handle_failure(&url, error);
+        if let (Some(shared), Ok(url), true) = (&self.0, Url::parse(&format!("{node}/")), is_gone(error)) {
+            shared.canvass_unless_checked_up(&url, AFTER_A_FAILURE);
         }
     }
 
@@ -180,7 +195,7 @@ impl Passes {
     pub fn vet(&self, node: &str) -> Result<(), CallError> {
         let Some(shared) = self.0.as_ref().filter(|shared| shared.network.is_closed()) else { return Ok(()) };
         let url = Url::parse(&format!("{node}/")).ok().filter(|url| !shared.known().is_removed(url));
-        shared.to_canvass(&url.ok_or(CallError::Silent)?).inspect(|amendments| amendments.canvass(HOURLY));
+        shared.canvass_unless_checked_up(&url.ok_or(CallError::Silent)?, HOURLY);
         Ok(())
     }
 
@@ -208,6 +223,10 @@ impl Passes {
         shared.known().learn_removals(&pass).await;
         Ok(Some(pass))
     }
+}
+
+fn is_gone(error: &CallError) -> bool {
+    matches!(error, CallError::Unreachable(_) | CallError::Intercepted(_))
 }
 
 impl std::fmt::Debug for Passes {
@@ -238,10 +257,9 @@ impl Shared {
         self.amendments.get().filter(|known| matches!(self.issuer, Issuer::Bank(..)) && known.is_node(url))
     }
 
-    /// On an open network, which needs no passes, nothing else makes a short command learn of new nodes.
-    fn handle_failure(&self, url: &Url, error: &CallError) {
-        if matches!(error, CallError::Unreachable(_) | CallError::Intercepted(_)) {
-            self.to_canvass(url).inspect(|amendments| amendments.canvass(AFTER_A_FAILURE));
+    fn canvass_unless_checked_up(&self, url: &Url, within: Duration) {
+        if !*self.is_checked_up.lock() {
+            self.to_canvass(url).inspect(|amendments| amendments.canvass(within));
         }
     }
 

@@ -25,10 +25,11 @@ describe("a phone", { timeout: 5 * PATIENCE_MS }, () => {
   });
   after(() => devnet.stop());
 
-  /** A gateway that answers at once, with votes that are in no log, and tells no delivery node. */
-  const hidingGateway = (t: TestContext) =>
-    liar(t, (response, body) => {
+  /** A gateway that answers once it `isTime`, with votes that are in no log, and tells no delivery node. */
+  const hidingGateway = (t: TestContext, isTime = () => true) =>
+    liar(t, async (response, body) => {
       if (!body) return says(200, {})(response);
+      await eventually("it is time to answer", isTime);
       const receipt = devnet.hiddenVotes(decode(Payment, Buffer.from(body, "latin1")), [0, 1, 2, 3, 4]);
       says(200, proofFile(devnet.network, { kind: "receipt", receipt }))(response);
     });
@@ -69,6 +70,39 @@ describe("a phone", { timeout: 5 * PATIENCE_MS }, () => {
         await eventually("the payee's bank has it all", async () => (await books()).received === `${spent}`);
       }),
     );
+  });
+
+  /** A phone that has made five payments which no archive knows. `late` makes one more, whose gateway answers after so many look-ups. */
+  async function latePhone(t: TestContext) {
+    let [awaited, asked] = [0, {} as Record<string, number>];
+    const gateway = await hidingGateway(t, () => (asked.lookup ?? 0) >= awaited);
+    const { fetch } = globalThis;
+    t.mock.method(globalThis, "fetch", (url: string, init?: RequestInit) => {
+      if (!devnet.network.archives.some(({ http }) => url.startsWith(`${http}/`))) return fetch(url, init);
+      const kind = new URL(url).pathname.split("/").findLast((it) => it.length < 20) ?? "";
+      asked[kind] = (asked[kind] ?? 0) + 1;
+      return fetch(url, init);
+    });
+    const [key, lines] = [await devnet.customer(), [] as string[]];
+    const late = async (lookUps: number) => {
+      [awaited, asked] = [lookUps, {}];
+      const wallet = await devnet.wallet(key, { gateways: [gateway], journal: inMemory(lines) });
+      await paying(1n)(wallet).finally(() => wallet.close());
+      return asked;
+    };
+    for (let paid = 0; paid < 5; paid++) await late(0);
+    return late;
+  }
+
+  test("asks for no amendments because it looks up a late payment", async (t) => {
+    const late = await latePhone(t);
+    equal((await late(devnet.network.archives.length)).amendments, undefined);
+  });
+
+  test("asks for the time once while a payment waits for a few seconds", async (t) => {
+    const [late, { length }] = [await latePhone(t), devnet.network.archives];
+    // A busy machine can make it wait for longer.
+    await eventually("each archive is asked once", async () => (await late(5 * length)).status === length);
   });
 
   test("fetches the next allowance beside a payment that leaves less than it takes", async (t) => {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_protocol::{
-    BankRefusal, Confirmation, DeathProof, MAX_ISSUED_AHEAD, Network, Offset, PROMISED, Payment, PaymentId,
-    ProofFile, REVOKING_FROM, RangeSet, Receipt, ReleaseProof, Round, Terms, Timestamp,
+    BankRefusal, Confirmation, DeathProof, MAX_ISSUED_AHEAD, Network, Offset, Payment, PaymentId, ProofFile,
+    REVOKING_FROM, RangeSet, Receipt, ReleaseProof, Round, Terms, Timestamp,
 };
 
 use super::Payer;
@@ -85,8 +85,8 @@ impl Payer {
             self.handle_fate(now, fate);
         }
         let were_any_unheard = !self.tracker.unheard.is_empty();
-        let Some(age) = self.tracker.handle_answer(now.steady, id) else { return };
-        if age >= PROMISED {
+        let Some(wants_news) = self.tracker.handle_answer(now.steady, id) else { return };
+        if wants_news {
             self.news.want();
         }
         if were_any_unheard && self.tracker.unheard.is_empty() {
@@ -156,7 +156,10 @@ impl Payer {
     pub fn handle_news(&mut self, now: Now, News { network, time }: News) {
         self.news.handle_answer(now.steady);
         self.handle_amendments(network);
-        time.inspect(|&time| self.handle_time(now, time));
+        match time {
+            Some(time) => self.handle_time(now, time),
+            None => self.tracker.handle_no_news(),
+        }
         // Only the archives' time shows that a payment is dated ahead. The machine's own clock may be the one that is wrong.
         let latest = time.map(|time| self.latest_date(Now { wall: time.max(now.wall), ..now }));
         let is_stuck = |&id: &PaymentId| {

@@ -175,3 +175,23 @@ fn a_slow_clock_calls_nothing_off_while_the_device_is_offline() {
         assert_eq!((phone.state(id), phone.cancels()), (state, Vec::new()));
     }
 }
+
+#[test]
+fn a_waiting_payment_asks_for_the_time_ever_less_often_once_it_has_an_answer() {
+    let questions_in = |seconds: u32, archive_is_up| {
+        let mut world = World::new();
+        let mut phone = world.device();
+        world.archive_is_up = archive_is_up;
+        world.sign(&mut phone, Task::Pay(world.bill(10, "rent")));
+        let step = |_| {
+            world.advance(&mut phone);
+            let asked = phone.questions.iter().filter(|it| matches!(it, Action::AskNews)).count();
+            world.answer_questions(&mut phone);
+            world.now = world.now + SECOND / 10;
+            asked
+        };
+        (0..10 * seconds).map(step).sum::<usize>()
+    };
+    assert_eq!([questions_in(5, true), questions_in(100, true)], [1, 5]);
+    assert!(questions_in(5, false) >= 3);
+}

@@ -169,6 +169,7 @@ impl Shared {
         }
         // The note is written only at a checkup, so that an answer which a payment waits for seldom costs a sync.
         if is_due && is_current {
+            self.inquirer.passes.handle_checkup();
             self.blocking(|this| this.change(|note| note.checked_at = SystemClock.now())).await;
         }
     }

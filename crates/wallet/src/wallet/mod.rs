@@ -142,10 +142,14 @@ impl Wallet {
         let passes =
             Passes::of_account_later(network.clone(), account, Some(folder.join(PASS_FILE)), applicant)
                 .shunning_removed(amendments.clone());
+        let handing_in = HandingIn::open(&folder, &payer, bypasses_gateways);
+        if !handing_in.is_checkup_due() {
+            passes.handle_checkup();
+        }
         let shared = Arc::new(Shared {
             filed: watch::Sender::new(storage.filed()?),
             inquirer: Arc::new(Inquirer::knowing(amendments.clone()).showing(passes)),
-            handing_in: HandingIn::open(&folder, &payer, bypasses_gateways),
+            handing_in,
             saved,
             is_asking_bank: watch::Sender::new(false),
             network,

@@ -5,6 +5,7 @@ mod amendments;
 mod balances;
 mod disks;
 mod forwarding;
+mod late;
 mod passes;
 mod pay_backs;
 mod polls;

@@ -4,8 +4,8 @@
 // pass is also renewed a week into its four, so that there are weeks in hand when the bank is down.
 //
 // A node that an amendment has removed is not called. To learn of one, the archives and a gateway are canvassed in the background when
-// a node is first shown a pass or offered a receipt, when one is out of reach, when the bank knows of more changes, and every minute
-// while nodes are called, unless the bank has answered within it.
+// a node refuses a pass or is out of reach, when the bank knows of more changes, and every minute while nodes are called, unless the
+// bank has answered within it. Without a current checkup, they are also canvassed when a node is first shown a pass or offered a receipt.
 
 import { ensure, TallylineError } from "../error.js";
 import { type Account, parseAccount } from "../protocol/account.js";
@@ -45,6 +45,8 @@ export interface PassOptions {
   nodes: Nodes;
   /** Saves those that `network` has gained. */
   saveAmendments: () => void;
+  /** Whether the bank has lately known of no change of nodes that is unknown here. */
+  isCheckedUp?: () => boolean;
 }
 
 export class Passes implements Credentials {
@@ -102,7 +104,7 @@ export class Passes implements Credentials {
     const isStale = performance.now() - this.#currentAtMs >= CANVASS_EVERY_MS + PATIENCE_MS;
     const isDue = isStale
       ? canvass || this.#options.nodes.followsNetwork
-      : canvass && this.#canvass.beganMs === 0;
+      : canvass && this.#canvass.beganMs === 0 && !this.#options.isCheckedUp?.();
     if (isDue) this.#canvassFor(base, CANVASS_EVERY_MS);
   }
 
@@ -128,7 +130,9 @@ export class Passes implements Credentials {
   }
 
   async vetted(base: string): Promise<void> {
-    if (!this.#isBank(base)) await this.#canvass.ended;
+    if (this.#isBank(base)) return;
+    if (this.#canvass.beganMs === 0) this.canvass();
+    await this.#canvass.ended;
   }
 
   /** Gives a canvass a moment to end, and saves what it has learned. */

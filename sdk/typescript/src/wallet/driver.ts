@@ -39,8 +39,10 @@ const FRONT = 2 * MAX_RUN_BILLS;
 const REFUSALS = ["account_frozen", "account_closed", "other_key", "not_the_signer"];
 const OTHER_KEY =
   "the bank lets another key spend from this account: it has replaced this wallet's key, or has yet to install it";
-/** An overdue payment that is open for this long may be one that validators will not vote on. */
+/** A payment that has been overdue for this long may be one that validators will not vote on. */
 const OVERDUE_MS = 1000;
+/** The longest pause before the archives are asked again why a payment gets no votes. */
+const LONGEST_NEWS_PAUSE_MS = 30 * OVERDUE_MS;
 /** The least time between two fillings of holes, since a liar may name holes as often as it likes. */
 const FILL_EVERY_MS = 200;
 /** How often a wallet that is catching up looks how far the account's other devices have got. */
@@ -73,6 +75,16 @@ interface Waiter {
   reject: (error: unknown) => void;
 }
 
+/** A payment that the courier has. */
+interface Delivery {
+  scope: Scope;
+  sinceMs: number;
+  /** When the courier called it overdue, if it has. */
+  overdueMs: number;
+  /** When the archives were last asked why, if they answered. */
+  askedMs?: number;
+}
+
 type Errand = "history" | "head" | "bank" | "news" | "pause";
 
 /** Other payments' receipts bring such a wait no nearer to its end. */
@@ -80,6 +92,12 @@ const needsBank = (wait?: Wait) => wait?.for === "bank" || wait?.for === "releas
 
 /** A note, a restore and a reclaim need a turn, and have no task. */
 const wantsBareTurn = ({ task, wantsTurn }: Waiter) => wantsTurn && !task;
+
+/** The answer seldom changes, so each question is at four times the age of the last, up to a limit. */
+const newsDueMs = ({ sinceMs, overdueMs, askedMs }: Delivery) =>
+  askedMs === undefined
+    ? overdueMs + OVERDUE_MS
+    : askedMs + Math.min(3 * (askedMs - sinceMs), LONGEST_NEWS_PAUSE_MS);
 
 export class Driver {
   readonly ledger: Ledger;
@@ -99,7 +117,7 @@ export class Driver {
   readonly #followers = new Set<Pick<Waiter, "reject">>();
   /** The pending payments whose ends are sought, each with the time when its bill was first sent, if it has been. */
   readonly #wanted = new Map<Hex, { firstSentMs?: number; callers: ((fate?: Fate) => void)[] }>();
-  readonly #deliveries = new Map<Hex, { scope: Scope; sinceMs: number; isOverdue: boolean }>();
+  readonly #deliveries = new Map<Hex, Delivery>();
   readonly #errands = new Set<Errand>();
   /** How often each errand has been run since the wallet last learned anything. */
   readonly #repeats = new Map<Errand, number>();
@@ -573,10 +591,10 @@ export class Driver {
         needs.add("history").add("bank");
       else if (wait?.for !== "payment" || ledger.held.has(wait.id) || ledger.isBehind) needs.add("history");
     }
-    for (const [id, { sinceMs, isOverdue }] of this.#deliveries) {
+    for (const [id, delivery] of this.#deliveries) {
       // A cancel that only completes a release gets no receipt.
       if (ledger.cancels.has(ledger.get(id))) needs.add("history");
-      if (isOverdue && steadyMs > sinceMs + OVERDUE_MS && this.signers > 0) needs.add("news").add("history");
+      if (steadyMs >= newsDueMs(delivery) && this.signers > 0) needs.add("news").add("history");
     }
     if (this.payer.allowanceDoubt && this.payer.allowanceDoubt !== this.#askedAbout) needs.add("bank");
     if (this.#waiters.size > 0 || this.signers > 0) needs.add("pause");
@@ -649,8 +667,14 @@ export class Driver {
   async #readNews(): Promise<void> {
     const [{ network }, { signal }, { bank }] = [this.options, this.#open, parseAccount(this.account)];
     const act = (time?: bigint) => this.signers > 0 && this.payer.callOffBarred(now(), time);
+    const askedMs = performance.now();
+    const due = [...this.#deliveries.values()].filter((it) => askedMs >= newsDueMs(it));
+    const handleTime = (time?: bigint) => {
+      if (time !== undefined) for (const delivery of due) delivery.askedMs = askedMs;
+      act(time);
+    };
     await Promise.all([
-      this.checkClock().then(act),
+      this.checkClock().then(handleTime),
       fetchAmendments(network, [bank], signal, () => true, this.archives).then(() => act()),
     ]);
     if (!signal.aborted) this.store.saveAmendments(bank);
@@ -658,7 +682,7 @@ export class Driver {
 
   async #deliver({ id, payment }: OutgoingPayment): Promise<void> {
     const [{ ledger }, scope, sinceMs] = [this, new Scope().showing(this.store.passes), performance.now()];
-    const delivery = { scope, sinceMs, isOverdue: false };
+    const delivery = { scope, sinceMs, overdueMs: Infinity };
     this.#deliveries.set(id, delivery);
     try {
       await this.store.saved();
@@ -668,14 +692,15 @@ export class Driver {
         ageMs: sinceMs - (this.#wanted.get(id)?.firstSentMs ?? sinceMs),
         isOld: ledger.adopted.has(id),
         onOverdue: () => {
-          delivery.isOverdue = true;
+          delivery.overdueMs = performance.now();
         },
         withheld: () => ledger.held.has(id) || ledger.calledOff.has(id),
         fill: (holes, gateway) => this.#fill(holes, gateway, scope.signal),
       });
       this.#verified = new Map([[id, fate]]);
       if (scope.signal.aborted) return;
-      if (delivery.isOverdue && fate.verdict === "confirmed" && !ledger.adopted.has(id)) this.store.handIn(1);
+      if (delivery.overdueMs < Infinity && fate.verdict === "confirmed" && !ledger.adopted.has(id))
+        this.store.handIn(1);
       this.payer.handleFate(now(), fate);
     } catch (error) {
       if (!scope.signal.aborted) this.stop(error);

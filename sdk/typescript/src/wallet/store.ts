@@ -93,6 +93,7 @@ export class Store {
       account,
       nodes,
       saveAmendments: () => this.saveAmendments(),
+      isCheckedUp: () => !this.isCheckupDue,
       applicant: () => applicantOf(account, options.key),
       // A failure to save a pass is ignored, since the bank gives another.
       save: (entry) => void this.#writer.write(entry).catch(() => {}),
