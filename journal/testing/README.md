@@ -78,3 +78,4 @@ These entries record what was tried against the system, and what that found. [Th
 - [Excused archives with the other features](excused-archives-with-other-features.md): a successor that was never ready, and a verdict on the changed fault tests.
 - [Three races in the tests of tills and refunds](three-races-at-the-till.md): an unnamed payment, a vote split by its deadline, and a pass that no archive can judge.
 - [A review of the changes that cut clients' requests](review-of-fewer-requests.md): a paid label that opened as unpaid, what one lying gateway costs, and four suspicions.
+- [Backups, tokens and periods, tried from the manual](backups-tokens-and-periods.md): exact books and no missed payment, comments that were tokens, and restores that one bit stopped.
