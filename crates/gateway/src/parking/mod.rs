@@ -7,6 +7,8 @@
 //! The backlog goes on to the relay through a window, which widens only while its payments take no longer than the quickest did. So it drains in spare
 //! capacity, wherever the bottleneck is. These threads, which know no priorities, are timed with the rest.
 
+mod window;
+
 use std::future::pending;
 use std::hash::BuildHasher;
 use std::net::IpAddr;
@@ -17,19 +19,16 @@ use parking_lot::Mutex;
 use tallyline_link::{Slots, source};
 use tallyline_protocol::PROMISED;
 use tallyline_protocol::wire::{Attempt, Failure, LONGEST_BACKOFF, LONGEST_RETRY_AFTER};
-use tallyline_relay::{INTERVAL, ROUND};
-use tokio::sync::{Semaphore, SemaphorePermit, watch};
+use tallyline_relay::ROUND;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
+use self::window::{LANES, Window};
 use crate::lag::Lag;
 use crate::outage::Standing;
 
-/// So many payments of the backlog may always be at the relay.
-const NARROWEST: usize = 8;
 /// Retries may hold one connection in so many, and so may expired payments. The rest of the backlog may hold half of them.
 const CONNECTIONS_PER_PLACE: usize = 8;
-/// Addresses are spread over so many lanes, which take turns at the window.
-const LANES: usize = 256;
 /// How often wallets that found no seat come back. Their handshakes then take an eighth of a core.
 const RETURNS_PER_S: u32 = 500;
 
@@ -47,24 +46,14 @@ pub(crate) struct Parking {
     retries: Slots,
     backlog: Slots,
     expired: Slots,
-    /// Each lets [`NARROWEST`] requests wait for the window, so that one address cannot put thousands in front of another's.
-    lanes: Vec<Semaphore>,
-    /// The lane of all expired payments, which lets one wait for the window.
-    expired_lane: Semaphore,
     lane_of: RandomState,
-    window: Semaphore,
-    pace: Mutex<Pace>,
+    window: Window,
+    /// Expired payments have their own, since they may get no answer for long.
+    expired_window: Window,
+    /// When all that have been sent away will have come back.
+    booked_until: Mutex<Instant>,
     standing: watch::Receiver<Standing>,
     lag: Lag,
-}
-
-struct Pace {
-    /// By how much the window exceeds [`NARROWEST`].
-    widened: usize,
-    /// The least that a payment of this backlog has taken.
-    quickest: Duration,
-    /// When all that have been sent away will have come back.
-    booked_until: Instant,
 }
 
 impl Kind {
@@ -85,11 +74,10 @@ impl Parking {
             retries: places(1),
             backlog: places(CONNECTIONS_PER_PLACE / 2),
             expired: places(1),
-            lanes: (0..LANES).map(|_| Semaphore::new(NARROWEST)).collect(),
-            expired_lane: Semaphore::new(1),
             lane_of: RandomState::default(),
-            window: Semaphore::new(NARROWEST),
-            pace: Mutex::new(Pace { widened: 0, quickest: Duration::MAX, booked_until: Instant::now() }),
+            window: Window::new(),
+            expired_window: Window::new(),
+            booked_until: Mutex::new(Instant::now()),
             standing,
             lag: Lag::default(),
         }
@@ -107,10 +95,12 @@ impl Parking {
                 // Refuse a retry while these threads lag. Its first copy is then most likely just late, from the same queue.
                 Kind::Retry if self.lag.get() > ROUND => Err(Failure::BUSY),
                 Kind::First | Kind::Retry => answer.await,
-                Kind::Backlog | Kind::Expired => match timeout(PROMISED, self.turn(client, kind)).await {
-                    Ok(turn) => self.within_window(turn, answer).await,
-                    Err(_) => Err(self.send_away(Duration::ZERO)),
-                },
+                Kind::Backlog | Kind::Expired => {
+                    match timeout(PROMISED, self.window(kind).turn(self.lane_of(client))).await {
+                        Ok(turn) => self.window(kind).within(turn, answer).await,
+                        Err(_) => Err(self.send_away(Duration::ZERO)),
+                    }
+                }
             }
         };
         tokio::select! {
@@ -162,11 +152,12 @@ impl Parking {
                 if !known.await.is_ok_and(|it| *it == Standing::HasQuorum) {
                     return Err(Failure::NoQuorum);
                 }
-                let turn = self.turn(client, kind()).await;
+                let window = self.window(kind());
+                let turn = window.turn(self.lane_of(client)).await;
                 if *standing.borrow() != Standing::HasQuorum {
                     continue;
                 }
-                match self.within_window(turn, ask()).await {
+                match window.within(turn, ask()).await {
                     Err(failure) if self.is_shortage(&failure, has_quorum()) => sleep(PROMISED).await,
                     answer => return answer,
                 }
@@ -181,48 +172,15 @@ impl Parking {
 
     /// Books a time for a wallet to come back, after so long `at_least`.
     fn send_away(&self, at_least: Duration) -> Failure {
-        let (until, now) = (&mut self.pace.lock().booked_until, Instant::now());
+        let (until, now) = (&mut *self.booked_until.lock(), Instant::now());
         let wait =
             until.saturating_duration_since(now).max(at_least) + Duration::from_secs(1) / RETURNS_PER_S;
         *until = now + wait.min(LONGEST_RETRY_AFTER);
         busy_for((*until - now).max(PROMISED))
     }
 
-    async fn turn(&self, client: IpAddr, kind: Kind) -> SemaphorePermit<'_> {
-        let lane = if kind == Kind::Expired { &self.expired_lane } else { &self.lanes[self.lane_of(client)] };
-        let _in_lane = lane.acquire().await;
-        self.window.acquire().await.expect("it is never closed")
-    }
-
-    /// A prompt proof widens a full window by one. Any other answer narrows it, so it starts narrow after an outage.
-    async fn within_window<T>(
-        &self,
-        turn: SemaphorePermit<'_>,
-        answer: impl Future<Output = Result<T, Failure>>,
-    ) -> Result<T, Failure> {
-        let (began, answer) = (Instant::now(), answer.await);
-        let (took, mut pace) = (began.elapsed(), self.pace.lock());
-        if answer.is_ok() {
-            pace.quickest = pace.quickest.min(took);
-        }
-        let is_prompt = answer.is_ok() && took <= pace.quickest.saturating_mul(3) / 2 + INTERVAL;
-        match self.window.available_permits() {
-            0 if is_prompt => {
-                pace.widened += 1;
-                self.window.add_permits(1);
-            }
-            // The next backlog may find another path.
-            free if free + 1 == NARROWEST + pace.widened => {
-                self.window.forget_permits(std::mem::take(&mut pace.widened));
-                pace.quickest = Duration::MAX;
-            }
-            _ if !is_prompt && pace.widened > 0 => {
-                pace.widened -= 1;
-                turn.forget();
-            }
-            _ => {}
-        }
-        answer
+    fn window(&self, kind: Kind) -> &Window {
+        if kind == Kind::Expired { &self.expired_window } else { &self.window }
     }
 
     fn lane_of(&self, client: IpAddr) -> usize {

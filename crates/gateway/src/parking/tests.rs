@@ -3,8 +3,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::FutureExt;
 use futures_util::future::join_all;
+use tokio::sync::Semaphore;
 use tokio::task::unconstrained;
 
+use super::window::NARROWEST;
 use super::*;
 use crate::tests::{CROWD, parking};
 
@@ -44,6 +46,24 @@ async fn while_the_threads_are_behind_hedges_are_refused() {
     let answer =
         |attempt| parking.admit(CROWD, Kind::of(attempt, false), async { Ok(()) }).now_or_never().unwrap();
     assert_eq!(Attempt::ALL.map(answer), [Ok(()), Err(Failure::BUSY), Ok(())]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn while_answers_come_late_the_backlog_narrows() {
+    let (parking, _judged) = parking(80_000, Standing::HasQuorum);
+    let (began, at_relay) = (Instant::now(), AtomicUsize::new(0));
+    let ask = || async {
+        at_relay.fetch_add(1, Relaxed);
+        sleep(if began.elapsed() < ROUND { Duration::from_millis(20) } else { 2 * ROUND }).await;
+        Ok(_ = at_relay.fetch_sub(1, Relaxed))
+    };
+    let mut backlog = Box::pin(join_all((0..2000).map(|_| hold(&parking, ask))));
+    let mut width_after = async |wait| {
+        assert!(timeout(wait, &mut backlog).await.is_err());
+        at_relay.load(Relaxed)
+    };
+    assert!(width_after(ROUND + ROUND / 2).await >= NARROWEST + 9);
+    assert_eq!(width_after(4 * ROUND).await, NARROWEST);
 }
 
 /// The path takes 20 ms and carries so many at once. More queue, as they do when the threads are behind.
@@ -97,6 +117,17 @@ async fn those_who_find_no_seat_come_back_at_a_steady_pace_and_never_beyond_the_
     assert_eq!((answers.len(), [0, 1000, 19_999].map(|at| answers[at].clone())), (20_000, expected));
 }
 
+#[tokio::test(start_paused = true)]
+async fn only_a_large_backlog_is_asked_to_wait_long_and_only_while_it_lasts() {
+    let (parking, _judged) = parking(8, Standing::HasQuorum);
+    let mut asked = Vec::new();
+    for (pause_s, refusals) in [(0, 40), (1, 5000), (1, 400_000), (30, 1)] {
+        sleep(Duration::from_secs(pause_s)).await;
+        asked.extend((0..refusals).map(|_| parking.send_away(Duration::ZERO)).last());
+    }
+    assert_eq!(asked, [1000, 10_000, 30_000, 1000].map(|retry_after_ms| Failure::Busy { retry_after_ms }));
+}
+
 #[tokio::test]
 async fn a_full_backlog_turns_away_only_more_backlog() {
     let (parking, _judged) = parking(8, Standing::HasQuorum);
@@ -110,13 +141,10 @@ async fn a_full_backlog_turns_away_only_more_backlog() {
 }
 
 #[tokio::test]
-async fn a_payment_that_can_still_be_confirmed_waits_behind_only_one_that_has_expired() {
+async fn expired_payments_take_no_room_from_the_rest_of_the_backlog() {
     let (parking, _judged) = parking(8000, Standing::HasQuorum);
-    let mut expired = crowd(&parking, Kind::of(Attempt::Backlog, true));
-    let mut request = Box::pin(parking.admit(CROWD, Kind::Backlog, async { Ok(()) }));
-    assert_eq!((&mut request).now_or_never(), None);
-    expired.drain(..2);
-    assert_eq!(request.now_or_never(), Some(Ok(())));
+    let _expired = crowd(&parking, Kind::of(Attempt::Backlog, true));
+    assert_eq!(width(&parking), NARROWEST);
 }
 
 #[tokio::test]
