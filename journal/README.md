@@ -95,6 +95,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 ## Overload
 
 - [Holding payments through an outage](overload/holding.md)
+- [Checking a held payment](overload/checks.md)
 - [What a late payment asks](overload/late-payments.md)
 - [The standing queue](overload/the-standing-queue.md): why each gateway refilled a slow validator's queue, and what stopped that.
 - [A window for validators that stutter](overload/noisy-paths.md): why a backlog starved with 29 out, uneven gateways, and the count of timing constants.

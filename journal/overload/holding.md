@@ -1,5 +1,7 @@
 # Holding payments through an outage
 
+**Partly superseded** by [checking a held payment](checks.md): a wallet no longer keeps from the archives for 30 s, and expired payments have their own window again.
+
 **Problem.** New payments were late just after an outage, and [three rounds of patches failed](../bugs/R2-KT6-late-just-after-an-outage.md). Each made refusals cheaper or moved them. But a waiting wallet went on working:
 a new connection to the next gateway and one to an archive every 4 s, and questions to every archive from its first second on. That work grows with the length of the outage, and it is handshakes, which no queue can put behind new payments.
 

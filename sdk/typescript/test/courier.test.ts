@@ -5,8 +5,10 @@ import { type TestContext, test } from "node:test";
 import { setImmediate as nextTurn } from "node:timers/promises";
 import { hex } from "@scure/base";
 import { Courier, decode, Network, Payment, verifyProof } from "@tallyline/sdk";
+import { Copies } from "../src/client/copies.js";
 import { touch } from "../src/client/http.js";
-import { Scope } from "../src/client/time.js";
+import { Scope, until } from "../src/client/time.js";
+import { TallylineError } from "../src/error.js";
 import { cases, network, read } from "./vectors.js";
 
 test("a fourth gateway is asked within the second when three hang", async (t) => {
@@ -85,7 +87,7 @@ test("copies go to the archives as well only while no gateway gives a reason to 
     const refuse = async () => new Response(JSON.stringify({ code }), { status: 503 });
     deepEqual(await timesAtArchives(refuse), [[600, 700], 2]);
   }
-  deepEqual(await timesAtArchives(busy, 3000), [[2800], 1]);
+  deepEqual(await timesAtArchives(busy, 3000), [[2200, 2800], 2]);
 });
 
 test("copies come closer together as the deadline nears, whatever a gateway asks", async (t) => {
@@ -258,27 +260,114 @@ test("a gateway that is asked whether it is ready is shown no pass", async (t) =
   );
 });
 
-test("through ten minutes of outage a wallet keeps one request open, and sends three more copies", async (t) => {
+type Server = "hangs" | "is dead" | "pays" | { code: string; retry_after_ms?: number };
+const [OUTAGE, NO_QUORUM] = [{ code: "busy", retry_after_ms: 30_000 }, { code: "no_quorum" }];
+
+/** The copies of a new payment for so long, among eight gateways and three archives. Gateways are numbered in the order of the copies. */
+async function copiesOf(
+  timed: ReturnType<typeof virtualTime>,
+  forMs: number,
+  gateway: (copy: number) => Server,
+  archive: (atMs: number) => Server,
+  withheld?: (atMs: number) => boolean,
+) {
+  const payment = decode(Payment, hex.decode(cases("payments.jsonl")[0].bytes));
+  const issuedAt = BigInt(Date.now()) * 1000n;
+  const terms = { ...payment.terms, issuedAt, deadline: issuedAt + 86_400_000_000n };
+  const [began, stop] = [performance.now(), new AbortController()];
+  const seen = { atGateways: [] as number[], atArchives: [] as number[], open: 0, isOverdue: false };
+  let paidAt: number | undefined;
+  const ask = async (server: string, _: unknown, signal: AbortSignal) => {
+    const [at, isArchive] = [performance.now() - began, server.startsWith("archive")];
+    const does = isArchive ? archive(at) : gateway(seen.atGateways.length);
+    seen[isArchive ? "atArchives" : "atGateways"].push(at);
+    if (does === "pays") return at;
+    if (does === "is dead") throw new TallylineError("unreachable", server);
+    if (does !== "hangs") throw new TallylineError(does.code, server, true, does);
+    seen.open++;
+    return until(new Promise<number>(() => {}), signal).finally(() => seen.open--);
+  };
+  const copies = new Copies({
+    ...{ payments: [{ ...payment, terms }], isHeld: true, signal: stop.signal, ageMs: 0, ask },
+    withheld: () => withheld?.(performance.now() - began) ?? false,
+    gateways: () => [..."abcdefgh"],
+    lastResorts: () => ["archive-0", "archive-1", "archive-2"],
+    onSuccess: () => {},
+    onSetback: () => {},
+    onOverdue: () => Object.assign(seen, { isOverdue: true }),
+  });
+  copies.answer.then((at) => (paidAt = at));
+  // Node's mock can lose a timer when one that has fired is cleared, so this does without.
+  const elapse = async () => {
+    while (performance.now() < began + forMs) await nextTurn();
+  };
+  await timed(elapse());
+  const result = { ...seen, paidAt };
+  stop.abort();
+  return result;
+}
+
+/** The first gateway and those of later copies hold the payment, and those of the hedges say why. */
+const outage = (copy: number) => (copy >= 1 && copy < 4 ? OUTAGE : "hangs");
+
+test("through ten minutes of outage a wallet keeps one request open, and asks one archive every four seconds", async (t) => {
+  const seen = await copiesOf(virtualTime(t), 600_000, outage, () => NO_QUORUM);
+  deepEqual(seen.atGateways, [0, 500, 600, 700, 30_000, 120_000, 480_000]);
+  deepEqual([seen.open, seen.isOverdue, seen.atArchives[0]], [1, false, 2200]);
+  ok(seen.atArchives.length <= 153, "too many");
+  ok(
+    seen.atArchives.every((at, place) => at - (seen.atArchives[place - 1] ?? 0) <= 4000),
+    "too late",
+  );
+});
+
+test("gateways that pretend an outage keep a payment from the archives only as long as a stall lasts", async (t) => {
+  const timed = virtualTime(t);
+  for (const others of ["is dead", "hangs", OUTAGE] as const) {
+    const gateway = (copy: number) => (copy === 1 ? OUTAGE : others);
+    ok(Number((await copiesOf(timed, 3000, gateway, () => "pays")).paidAt) <= 2200, JSON.stringify(others));
+  }
+});
+
+test("a payment whose holder keeps it is paid within four seconds of the outage's end", async (t) => {
+  const timed = virtualTime(t);
+  for (const end of [3000, 7000, 31_000])
+    ok(
+      (await copiesOf(timed, end + 4100, outage, (at) => (at < end ? NO_QUORUM : "pays"))).paidAt,
+      `${end} ms`,
+    );
+});
+
+test("an outage that no archive bears out keeps a payment from no gateway", async (t) => {
+  const timed = virtualTime(t);
+  const never = await copiesOf(timed, 9000, outage, () => "hangs");
+  deepEqual(never.atGateways, [0, 500, 600, 700, 4700, 8700]);
+  const atFirst = await copiesOf(timed, 20_000, outage, (at) => (at < 7000 ? NO_QUORUM : "is dead"));
+  deepEqual(atFirst.atGateways, [0, 500, 600, 700, 14_200, 18_200]);
+});
+
+test("a payment that is withheld while it waits is shown to no archive", async (t) => {
+  const isWithheld = (at: number) => at > 3000;
+  const seen = await copiesOf(virtualTime(t), 40_000, outage, () => NO_QUORUM, isWithheld);
+  deepEqual([seen.atGateways, seen.atArchives], [[0, 500, 600, 700], [2200]]);
+});
+
+test("in an outage only the copies that go to a gateway too make an archive ask the others for a proof", async (t) => {
   const listed = Object.create(network, { gateways: { value: [..."abcdefgh"].map((http) => ({ http })) } });
   const payment = decode(Payment, hex.decode(cases("payments.jsonl")[0].bytes));
   const issuedAt = BigInt(Date.now()) * 1000n;
   const terms = { ...payment.terms, issuedAt, deadline: issuedAt + 86_400_000_000n };
-  const [timed, stop, requests, open] = [virtualTime(t), new AbortController(), [] as string[], new Set()];
-  t.mock.method(globalThis, "fetch", (url: string, { signal }: RequestInit) => {
+  const [timed, stop, holds] = [virtualTime(t), new AbortController(), [] as boolean[]];
+  t.mock.method(globalThis, "fetch", (url: string) => {
     const isArchive = url.startsWith("archive");
-    requests.push(`${performance.now()} ${isArchive ? "archive" : url.replace(/.*attempt=(\w+).*/, "$1")}`);
-    const refusal = isArchive ? { code: "no_quorum" } : { code: "busy", retry_after_ms: 30_000 };
-    if (isArchive || url.includes("=retry"))
-      return Promise.resolve(new Response(JSON.stringify(refusal), { status: 503 }));
-    open.add(signal);
-    return new Promise((_, reject) => signal?.addEventListener("abort", () => reject(open.delete(signal))));
+    if (isArchive) holds.push(url.endsWith("hold=true"));
+    if (!isArchive && !url.includes("=retry")) return new Promise(() => {});
+    return Promise.resolve(new Response(JSON.stringify(isArchive ? NO_QUORUM : OUTAGE), { status: 503 }));
   });
   const courier = new Courier(listed, { archives: ["archive-0", "archive-1", "archive-2"] });
-  const onOverdue = () => requests.push("overdue");
-  const delivery = courier.deliver({ ...payment, terms }, { id: "", signal: stop.signal, onOverdue });
-  await timed(new Promise((resolve) => setTimeout(resolve, 600_000)));
-  const later = [30_000, 120_000, 480_000].flatMap((ms) => [`${ms} archive`, `${ms} backlog`]);
-  deepEqual([requests, open.size], [["0 first", "500 retry", "600 retry", "700 retry", ...later], 1]);
+  const delivery = courier.deliver({ ...payment, terms }, { id: "", signal: stop.signal });
+  await timed(new Promise((resolve) => setTimeout(resolve, 31_000)));
+  deepEqual(holds, [...Array(7).fill(false), true]);
   stop.abort();
   await rejects(delivery);
 });

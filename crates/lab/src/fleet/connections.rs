@@ -128,9 +128,10 @@ impl Connections {
         let patience =
             if attempt != Attempt::Retry && server < self.gateways { Duration::MAX } else { REQUEST_TIMEOUT };
         let (host, body) = (&self.servers[server].host, wire::encode(payment));
+        let hold = server < self.gateways;
         let attempt = ["first", "retry", "backlog"][attempt as usize];
         let head = format!(
-            "POST /v1/payments?hold=true&attempt={attempt} HTTP/1.1\r\nhost: {host}\r\naccept: {BINARY}\r\n\
+            "POST /v1/payments?hold={hold}&attempt={attempt} HTTP/1.1\r\nhost: {host}\r\naccept: {BINARY}\r\n\
              content-type: {BINARY}\r\ncontent-length: {}\r\n\r\n",
             body.len()
         );

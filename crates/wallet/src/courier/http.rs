@@ -46,7 +46,7 @@ async fn carry_until_failure(gateway: &ServiceInfo, line: &Line, queue: &mut Que
         .try_for_each_concurrent(MAX_REQUESTS, |(attempt, payment)| async move {
             // HTTP has no sign of life before the answer, so the route must not be taken for silent meanwhile.
             line.shared.decide(|dispatcher, _| dispatcher.handle_alive(line.index));
-            post(gateway, attempt, &payment, line).await
+            post(gateway, attempt, false, &payment, line).await
         })
         .await
 }
@@ -55,6 +55,7 @@ async fn carry_until_failure(gateway: &ServiceInfo, line: &Line, queue: &mut Que
 pub(super) async fn post(
     server: &ServiceInfo,
     attempt: Attempt,
+    hold: bool,
     payment: &Payment,
     line: &Line,
 ) -> Result<(), CallError> {
@@ -62,8 +63,7 @@ pub(super) async fn post(
     let client = shared.http.get_or_try_init(async || client::new()).await?;
     let (network, id) = (&shared.network, payment.id(&shared.network));
     let request = client.post(format!("{}/v1/payments", server.http)).query(&SubmitQuery { attempt });
-    // An archive holds nothing, but then looks for the proof even while it has no quorum.
-    let request = request.query(&HoldQuery { hold: index == shared.routes.len() });
+    let request = request.query(&HoldQuery { hold });
     let request = request.header(CONTENT_TYPE, BINARY).header(ACCEPT, BINARY).body(wire::encode(payment));
     let proof = match client::open(request.timeout(2 * TIMEOUT)).await {
         Ok(answer) => client::body(answer, MAX_FRAME_BYTES).await?.into(),

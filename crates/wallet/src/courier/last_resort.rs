@@ -21,6 +21,9 @@ use crate::retry::COPIES_IN_TIME;
 /// How many archives may have a new payment at once. One may hang.
 const ARCHIVES_AT_ONCE: usize = 2;
 
+/// How the dispatcher marks a [check](crate::retry::Checks). No other copy for the last resort has this mark.
+pub(super) const CHECK: Attempt = Attempt::Retry;
+
 struct Way<'a> {
     line: &'a Line,
     first_archive: usize,
@@ -36,12 +39,13 @@ pub(super) async fn run(line: &Line, mut queue: Queue) {
     let posts = Semaphore::new(ARCHIVES_AT_ONCE);
     let way = Way { line, first_archive: random::value::<u8>().into(), posts, to_validators };
     let carry_all = async {
-        let (mut number, mut carried) = (0, FuturesUnordered::new());
+        let (mut number, mut copies, mut carried) = (0, 0, FuturesUnordered::new());
         loop {
             tokio::select! {
                 Some((attempt, payments)) = queue.recv() => {
                     number += 1;
-                    carried.push(way.carry(number, attempt, payments));
+                    copies += usize::from(attempt != CHECK);
+                    carried.push(way.carry(number, copies, attempt, payments));
                 }
                 Some(()) = carried.next() => {}
                 else => return,
@@ -52,15 +56,23 @@ pub(super) async fn run(line: &Line, mut queue: Queue) {
 }
 
 impl Way<'_> {
-    /// Carries the frame with this number.
-    async fn carry(&self, number: usize, attempt: Attempt, payments: Vec<Payment>) {
+    /// Carries the frame with this number. So many `copies` have been no checks.
+    async fn carry(&self, number: usize, copies: usize, attempt: Attempt, payments: Vec<Payment>) {
+        let archive = self.first_archive + number;
+        if attempt == CHECK {
+            // Every waiting wallet sends these, so they never go straight.
+            for payment in &payments {
+                through_an_archive(self.line, archive, attempt, payment).await;
+            }
+            return;
+        }
         let alone = payments.first().copied().filter(|_| payments.len() == 1);
         let go_straight = async { _ = self.to_validators.send((attempt, payments)).await };
         let Some(payment) = alone else { return go_straight.await };
-        let mut posted = pin!(through_an_archive(self.line, self.first_archive + number, attempt, &payment));
+        let mut posted = pin!(through_an_archive(self.line, archive, attempt, &payment));
         let is_answered = if attempt == Attempt::Backlog {
             // Archives may be cut off or lie, as gateways may, so the validators have their turn too.
-            posted.await && !number.is_multiple_of(COPIES_IN_TIME)
+            posted.await && !copies.is_multiple_of(COPIES_IN_TIME)
         } else {
             let Ok(_post) = self.posts.try_acquire() else { return };
             // A sound archive answers within this time, even in an outage.
@@ -79,9 +91,11 @@ impl Way<'_> {
 async fn through_an_archive(line: &Line, number: usize, attempt: Attempt, payment: &Payment) -> bool {
     let network = line.shared.amendments.get().map_or_else(|| line.shared.network.clone(), |it| it.network());
     let archives = &network.file().archives;
+    // An archive holds nothing. But if it is told to, it asks the others for the proof even while it has no quorum, which is too much for a check.
+    let (attempt, hold) = if attempt == CHECK { (Attempt::Backlog, false) } else { (attempt, true) };
     for step in 0..archives.len().min(COPIES_IN_TIME) {
         let archive = &archives[(number + step) % archives.len()];
-        match http::post(archive, attempt, payment, line).await {
+        match http::post(archive, attempt, hold, payment, line).await {
             Ok(()) => return true,
             Err(error) => tracing::debug!(archive = archive.name, %error, "cannot pay through an archive"),
         }

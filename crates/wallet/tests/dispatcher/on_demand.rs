@@ -54,6 +54,17 @@ fn launch(
     for_ms: u64,
     gateway: impl Fn(usize) -> Gateway,
 ) -> Launch {
+    launch_beside(round_trip_ms, known_ms, for_ms, gateway, |_| Gateway::Hung)
+}
+
+/// The same, beside `archives` that behave as such a gateway would at each time.
+fn launch_beside(
+    round_trip_ms: u64,
+    known_ms: Option<u64>,
+    for_ms: u64,
+    gateway: impl Fn(usize) -> Gateway,
+    archives: impl Fn(u64) -> Gateway,
+) -> Launch {
     let sample = Sample::new(1, 6).with_gateways(GATEWAYS as u64);
     let dialling = Dialling::OnDemand { handshake: known_ms.map(Duration::from_millis) };
     let options = CourierOptions {
@@ -98,11 +109,12 @@ fn launch(
         }
         while let Some((route, attempt, _)) = bench.dispatcher.poll_send() {
             seen.copies.push((at, route, attempt));
-            let answers = match lines.get(&route) {
+            let server = if route == LAST_RESORT { Some(archives(at)) } else { lines.get(&route).copied() };
+            let answers = match server {
                 Some(Gateway::Sound) => vec![(50, Event::Alive), (QUORUM_MS, Event::Receipt)],
                 Some(Gateway::Holds) => vec![(50, Event::Alive)],
                 Some(Gateway::Full) => vec![(0, Event::Link(false))],
-                Some(&Gateway::Refuses(failure)) => vec![(0, Event::Failure(failure))],
+                Some(Gateway::Refuses(failure)) => vec![(0, Event::Failure(failure))],
                 _ => vec![],
             };
             events.extend(answers.into_iter().map(|(after, it)| (at + round_trip_ms + after, route, it)));
@@ -174,6 +186,7 @@ fn a_network_that_fails_everywhere_is_not_dialled_from_end_to_end() {
 }
 
 const OUTAGE: Gateway = Gateway::Refuses(&Failure::Busy { retry_after_ms: 30_000 });
+const NO_QUORUM: Gateway = Gateway::Refuses(&Failure::NoQuorum);
 
 /// The first gateway and those of later copies hold the payment, and those of the hedges say why.
 fn outage(number: usize) -> Gateway {
@@ -186,10 +199,14 @@ fn times(seen: &Launch, is_at_last_resort: bool) -> Vec<u64> {
 }
 
 #[test]
-fn through_ten_minutes_of_outage_a_wallet_keeps_one_link_and_sends_three_more_copies() {
-    let seen = launch(1, Some(2), 600_000, outage);
+fn through_ten_minutes_of_outage_a_wallet_keeps_one_link_and_asks_one_archive_every_four_seconds() {
+    let seen = launch_beside(1, Some(2), 600_000, outage, |_| NO_QUORUM);
     assert_eq!(times(&seen, false), [0, 5, 6, 7, 300, 1200, 4800], "in tenths of a second");
-    assert_eq!(times(&seen, true), [300, 1200, 4800]);
+    let checks = times(&seen, true);
+    assert!(checks[0] == 22 && checks.len() <= 153, "{checks:?}");
+    assert!(checks.windows(2).all(|pair| pair[1] - pair[0] <= 41), "{checks:?}");
+    let may_go_straight = seen.copies.iter().filter(|it| (it.1, it.2) == (LAST_RESORT, Attempt::Backlog));
+    assert_eq!(may_go_straight.count(), 3);
     assert_eq!((seen.dials.len(), seen.lines, seen.overdue_at), (7, 1, None));
     assert_eq!(launch(1, Some(2), 1100, outage).lines, 1);
 }
@@ -197,7 +214,8 @@ fn through_ten_minutes_of_outage_a_wallet_keeps_one_link_and_sends_three_more_co
 #[test]
 fn a_wallet_that_finds_no_seat_keeps_no_link_and_comes_back_when_it_is_told_and_then_ever_less_often() {
     let full = Gateway::Refuses(&Failure::Busy { retry_after_ms: 9000 });
-    let seen = launch(1, Some(2), 200_000, |number| if number == 0 { full } else { OUTAGE });
+    let gateway = |number| if number == 0 { full } else { OUTAGE };
+    let seen = launch_beside(1, Some(2), 200_000, gateway, |_| NO_QUORUM);
     assert_eq!(times(&seen, false), [0, 0, 5, 6, 7, 90, 180, 360, 720, 1441]);
     assert_eq!((seen.lines, seen.overdue_at), (0, None));
 }
@@ -210,6 +228,34 @@ fn one_gateway_s_word_excuses_nothing_and_any_other_refusal_ends_the_excuse() {
         _ => outage(number),
     });
     for (seen, overdue_at) in [(alone, 4702), (cut_off, 1002)] {
-        assert_eq!((seen.overdue_at, times(&seen, true)), (Some(overdue_at), vec![47]), "{seen:?}");
+        assert_eq!((seen.overdue_at, times(&seen, true)), (Some(overdue_at), vec![22, 47]), "{seen:?}");
     }
+}
+
+#[test]
+fn gateways_that_pretend_an_outage_keep_a_payment_from_the_archives_only_as_long_as_a_stall_lasts() {
+    for others in [Gateway::Dead, Gateway::Hung, Gateway::Holds, OUTAGE] {
+        let gateway = |number| if number == 1 { OUTAGE } else { others };
+        let seen = launch_beside(1, Some(2), 3000, gateway, |_| Gateway::Sound);
+        assert!(seen.paid_at.is_some_and(|at| at <= 2500 + QUORUM_MS), "{seen:?}");
+    }
+}
+
+#[test]
+fn a_payment_whose_holder_keeps_it_is_paid_within_four_seconds_of_the_outage_s_end() {
+    for end in [3000, 7000, 31_000, 200_000] {
+        let archives = |at| if at < end { NO_QUORUM } else { Gateway::Sound };
+        let seen = launch_beside(1, Some(2), end + 4200, outage, archives);
+        assert!(seen.paid_at.is_some(), "{seen:?}");
+    }
+}
+
+#[test]
+fn an_outage_that_no_archive_bears_out_keeps_a_payment_from_no_gateway() {
+    let gateway = |number| if number < 5 { outage(number) } else { Gateway::Sound };
+    let seen = launch(1, Some(2), 9000, gateway);
+    assert_eq!((times(&seen, false), seen.paid_at.is_some()), (vec![0, 5, 6, 7, 47, 87], true));
+    let seen =
+        launch_beside(1, Some(2), 20_000, outage, |at| if at < 7000 { NO_QUORUM } else { Gateway::Hung });
+    assert_eq!(times(&seen, false), [0, 5, 6, 7, 142, 182]);
 }

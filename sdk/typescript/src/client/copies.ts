@@ -7,7 +7,9 @@ import {
   archivesToAsk,
   attemptAt,
   beforeDeadlineMs,
+  Checks,
   COPIES_IN_TIME,
+  EARLY_MS,
   Excuse,
   FIRST_DEADLINE_MS,
   isReasonToWait,
@@ -46,7 +48,7 @@ export interface CopiesOptions<T> {
   /** The gateways in their order. If `isFirstLost`, those after the first are in another. */
   gateways(isFirstLost: boolean): readonly string[];
   lastResorts(): readonly string[];
-  ask(server: string, attempt: Attempt, signal: AbortSignal): Promise<T>;
+  ask(server: string, attempt: Attempt, signal: AbortSignal, isCheck?: boolean): Promise<T>;
   onSuccess(success: Success): void;
   onSetback(server: string, error: unknown): void;
   onOverdue?: (() => void) | undefined;
@@ -59,6 +61,9 @@ export class Copies<T> {
   readonly #startedMs: number;
   readonly #deadlineAgesMs: number[];
   readonly #excuse = new Excuse();
+  readonly #checks = new Checks();
+  /** The age at which the next copy leaves, unless the checks call for one sooner. */
+  #plannedMs = 0;
   readonly #firstArchive = Math.floor(Math.random() * 256);
   #gateways: readonly string[];
   #first: { gateway: string; ageMs: number } | undefined;
@@ -106,9 +111,30 @@ export class Copies<T> {
   }
 
   #schedule(ms: number): void {
-    clearTimeout(this.#timer);
     const waitMs = this.#deadlineAgesMs.reduce((least, at) => beforeDeadlineMs(least, at - this.#age), ms);
-    if (!this.options.signal.aborted) this.#timer = setTimeout(() => this.#send(), waitMs);
+    this.#plannedMs = this.#age + waitMs;
+    this.#setTimer();
+  }
+
+  #setTimer(): void {
+    const { isHeld, withheld, signal, lastResorts } = this.options;
+    clearTimeout(this.#timer);
+    if (signal.aborted) return;
+    const isChecked = isHeld && this.#sent > 0 && !withheld?.();
+    const checkMs = isChecked ? this.#checks.nextMs(lastResorts().length > 0) : Infinity;
+    const act = checkMs < this.#plannedMs ? () => this.#check() : () => this.#send();
+    this.#timer = setTimeout(act, Math.max(Math.min(checkMs, this.#plannedMs) - this.#age, 0));
+  }
+
+  /** A single payment has waited as long as its checks allow. */
+  #check(): void {
+    const ageMs = this.#age + EARLY_MS;
+    if (ageMs >= this.#checks.copyByMs || this.options.withheld?.()) {
+      this.#send();
+      return;
+    }
+    if (ageMs >= this.#checks.nextMs(this.options.lastResorts().length > 0)) this.#sendToArchive(true);
+    this.#setTimer();
   }
 
   #review(ageMs = this.#age): void {
@@ -117,19 +143,26 @@ export class Copies<T> {
 
   #send(): void {
     const { isHeld, isOld, withheld, signal, ask } = this.options;
+    if (withheld?.()) {
+      this.#schedule(patienceMs(this.#age));
+      if (this.#age >= FIRST_DEADLINE_MS - ROUND_MS) this.options.onOverdue?.();
+      return;
+    }
     const restMs = this.#excuse.takeRestMs(this.#age);
-    const isWithheld = withheld?.();
-    this.#schedule(restMs ?? (isHeld && !isWithheld ? patienceWhenHeldMs : patienceMs)(this.#age));
-    if (isWithheld && this.#age >= FIRST_DEADLINE_MS - ROUND_MS) this.options.onOverdue?.();
-    if (isWithheld || restMs !== undefined) return;
+    if (restMs !== undefined && this.#age + EARLY_MS < this.#checks.copyByMs) {
+      this.#schedule(restMs);
+      return;
+    }
     this.#review();
     const copy = this.#sent++;
+    this.#checks.handleCopy(this.#age);
     const attempt = copy === 0 && isOld ? "first" : attemptAt(this.#age, this.#isAsNew);
     if (this.#awaited === undefined || attempt === "backlog") this.#awaited = copy;
     this.#isAsNew = false;
     const gateway = this.#gateways[copy % this.#gateways.length] ?? "";
     this.#first ??= { gateway, ageMs: Math.max(this.#age, 0) };
     this.#sendToArchives(copy);
+    this.#schedule((isHeld ? patienceWhenHeldMs : patienceMs)(this.#age));
     if (attempt === "backlog") this.#isHeard = false;
     if (attempt === "backlog" && isHeld) {
       this.#requests.end();
@@ -152,24 +185,29 @@ export class Copies<T> {
   }
 
   #sendToArchives(copy: number): void {
-    const { lastResorts, ask, signal, onSetback, onOverdue } = this.options;
-    const [age, archives] = [this.#age, lastResorts()];
+    const [age, archives] = [this.#age, this.options.lastResorts()];
     if (reliesOnGateways(age, this.#isHeard) || this.#excuse.sparesArchives(age)) return;
     const wanted = archivesToAsk(age, copy, this.#gateways.length, archives.length - this.#sentToArchives);
-    for (let left = Math.min(wanted, archives.length); left > 0; left--) {
-      const archive = archives[(this.#firstArchive + this.#sentToArchives++) % archives.length] ?? "";
-      ask(archive, attemptAt(age, true), signal).then(
-        (answer) => {
-          onOverdue?.();
-          this.#resolve(answer);
-        },
-        (error) => {
-          onSetback(archive, error);
-          if (!["busy", "no_quorum", "unreachable"].includes(error?.code)) this.#excuse.handleDoubt();
-          this.#review();
-        },
-      );
-    }
+    for (let left = Math.min(wanted, archives.length); left > 0; left--) this.#sendToArchive(false);
+  }
+
+  #sendToArchive(isCheck: boolean): void {
+    const { lastResorts, ask, signal, onSetback, onOverdue } = this.options;
+    const archives = lastResorts();
+    const archive = archives[(this.#firstArchive + this.#sentToArchives++) % archives.length] ?? "";
+    this.#checks.handleCheck(this.#age);
+    ask(archive, attemptAt(this.#age, true), signal, isCheck).then(
+      (answer) => {
+        onOverdue?.();
+        this.#resolve(answer);
+      },
+      (error) => {
+        onSetback(archive, error);
+        if (["busy", "no_quorum"].includes(error?.code)) this.#checks.handleShortage();
+        else if (error?.code !== "unreachable") this.#excuse.handleDoubt();
+        this.#review();
+      },
+    );
   }
 
   #handleFailure(copy: number, attempt: Attempt, gateway: string, error: unknown): void {

@@ -206,8 +206,12 @@ export class Courier {
   }
 
   #send(delivery: Delivery, payment: Payment): Promise<Fate> {
-    const ask = async (server: string, attempt: Attempt, signal: AbortSignal) =>
-      checkFate(this.network, delivery.id, await this.#submit({ ...delivery, signal }, server, attempt));
+    const ask = async (server: string, attempt: Attempt, signal: AbortSignal, isCheck = false) =>
+      checkFate(
+        this.network,
+        delivery.id,
+        await this.#submit({ ...delivery, signal }, server, attempt, !isCheck),
+      );
     return this.#retry(delivery, { payments: [payment], isHeld: true, ask });
   }
 
@@ -242,11 +246,13 @@ export class Courier {
     { body, signal, fill, headStart }: Delivery,
     gateway: string,
     attempt: Attempt,
+    hold: boolean,
   ): Promise<Uint8Array> {
     try {
       // A request that may be held has no time limit. The next copy of the backlog ends it.
       const withinMs = attempt === "retry" || this.#lastResorts.includes(gateway) ? undefined : Infinity;
-      const path = `/v1/payments?attempt=${attempt}&hold=true`;
+      // An archive holds nothing. But if it is told to, it asks the others for the proof even while it has no quorum, which is too much for a check.
+      const path = `/v1/payments?attempt=${attempt}&hold=${hold}`;
       return await this.#distance.time(gateway, post(gateway, path, body, signal, withinMs));
     } catch (error) {
       if (!(error instanceof TallylineError)) throw error;

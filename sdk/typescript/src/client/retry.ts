@@ -16,7 +16,7 @@ const LONGEST_RETRY_AFTER_MS = 30_000;
 export const COPIES_IN_TIME = 1 + HEDGES_MS.length;
 
 /** A timer can fire a little early, and that must not pass for the next hedge's time. */
-const EARLY_MS = 5;
+export const EARLY_MS = 5;
 const untilHedgeMs = (ageMs: number) => HEDGES_MS.map((at) => at - ageMs).find((ms) => ms > EARLY_MS);
 
 /** What to tell a gateway about a copy. It `isAsNew` if every copy so far had no connection or lost it, and some gateway is still untried. */
@@ -31,8 +31,8 @@ export function patienceMs(ageMs: number): number {
 }
 
 /**
- * The same for a single payment, which a gateway holds for as long as it must wait. Another copy is then needed only if that gateway
- * lies, so each leaves at four times the age of the last.
+ * The same for a single payment, which a gateway holds for as long as it must wait. While archives bear that out, another copy
+ * is needed only if they are wrong too, so each leaves at four times the age of the last.
  */
 export function patienceWhenHeldMs(ageMs: number): number {
   return untilHedgeMs(ageMs) ?? Math.max(LONGEST_BACKOFF_MS, 3 * ageMs);
@@ -77,16 +77,16 @@ export class Excuse {
 
   /**
    * Whether to ask the archives about the payment. They are spared that in a stall too, unless there is a doubt. A wallet that
-   * `hasLastResort` never needs to ask about an excused payment, since its copy for an archive brings any proof that is there.
+   * `hasLastResort` never needs to ask about an excused payment, since its copies for archives bring the proof.
    */
   isOverdue(ageMs: number, hasLastResort: boolean): boolean {
-    const isExcused = hasLastResort ? this.holds : this.sparesArchives(ageMs);
+    const isExcused = hasLastResort && this.holds;
     return !isExcused && ageMs >= (this.#isDoubted || !hasLastResort ? PROMISED_MS : OUTAGE_MS);
   }
 
-  /** Whether copies keep away from the archives. Two gateways may lie together, so that does not last. */
+  /** Whether copies keep away from the archives. Gateways may lie, so that lasts only as long as a stall does. */
   sparesArchives(ageMs: number): boolean {
-    return this.holds && ageMs < LONGEST_RETRY_AFTER_MS - ROUND_MS;
+    return this.holds && ageMs < OUTAGE_MS;
   }
 
   /** For how long to put off the first copy after the hedges, which is due now. */
@@ -94,6 +94,42 @@ export class Excuse {
     if (ageMs < PROMISED_MS || !this.holds || this.#hasRested) return undefined;
     this.#hasRested = true;
     return this.#leastAskedMs > ageMs ? this.#leastAskedMs - ageMs : undefined;
+  }
+}
+
+/**
+ * The limit on every wait of a single payment, whatever gateways say or fail to say. From the end of a stall, an archive gets a copy every 4 s.
+ * Such a *check* brings the proof if the network works. The next gateway gets one as often, unless an archive has lately refused the payment
+ * for want of room or of a quorum.
+ */
+export class Checks {
+  /** The ages at the newest copy for a gateway, and for an archive. */
+  #copiedAtMs = 0;
+  #checkedAtMs: number | undefined;
+  #borneOutUntilMs = 0;
+
+  handleCopy(ageMs: number): void {
+    this.#copiedAtMs = ageMs;
+  }
+
+  handleCheck(ageMs: number): void {
+    this.#checkedAtMs = ageMs;
+  }
+
+  /** An archive has said `busy` or `no_quorum`. That counts until the next check has had its time. */
+  handleShortage(): void {
+    this.#borneOutUntilMs = (this.#checkedAtMs ?? 0) + 2 * LONGEST_BACKOFF_MS;
+  }
+
+  /** The age by which the next gateway gets a copy. */
+  get copyByMs(): number {
+    return Math.max(this.#borneOutUntilMs, this.#copiedAtMs + LONGEST_BACKOFF_MS);
+  }
+
+  /** The age by which either is due. */
+  nextMs(hasLastResort: boolean): number {
+    const checkByMs = this.#checkedAtMs === undefined ? OUTAGE_MS : this.#checkedAtMs + LONGEST_BACKOFF_MS;
+    return hasLastResort ? Math.min(checkByMs, this.copyByMs) : this.copyByMs;
   }
 }
 
