@@ -27,6 +27,12 @@ pub fn open_journal(config: &Config, owner: (NetworkId, BankIndex), key: &Secret
             tracing::warn!(%error, "the backup cannot be used, so the books are rebuilt from the journal");
             None
         }
+        Ok(None) => {
+            tracing::warn!(
+                "`backup` holds no backup of this bank, so any history is read from the journal or the archives; if it should hold one, stop the bank, mend `backup`, and move aside what this start has written"
+            );
+            None
+        }
         found => found.map_err(Error::Backup)?,
     };
     for (folder, files) in
