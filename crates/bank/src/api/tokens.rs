@@ -110,16 +110,18 @@ impl Tokens {
 
 impl TokenFile {
     fn hashes(&self) -> Result<Vec<[u8; 32]>, ConfigError> {
+        let text = read_private(&self.path)?;
+        // An operator's token that is alone in its file may be any text, as it always could.
+        let is_free = self.scopes == Scopes::ALL && text.trim().lines().count() == 1;
         let hash = |(line, token): (usize, &str)| {
             let reason = match token.len() {
                 ..MIN_TOKEN_BYTES => format!("can be guessed: it needs at least {MIN_TOKEN_BYTES} characters"),
-                // The operator's first token may be any text, as it always could.
-                _ if is_plain(token) || (self.scopes, line) == (Scopes::ALL, 1) => return Ok(Sha256::digest(token).into()),
+                _ if is_plain(token) || is_free => return Ok(Sha256::digest(token).into()),
                 _ => "may have only letters, digits and `-._~+/`, and `=` at its end; begin a comment's line with `#`".to_owned(),
             };
             Err(ConfigError::new(&self.path, format!("the token on line {line} {reason}")))
         };
-        token_lines(read_private(&self.path)?.trim_start()).map(hash).collect()
+        token_lines(&text).map(hash).collect()
     }
 
     /// A file that is missing or cannot be used has no token.

@@ -89,9 +89,10 @@ async fn a_token_is_replaced_or_revoked_from_the_next_request_on() {
     let (mut rig, new) = (Rig::with_scopes().await, "the-token-that-takes-its-place");
     let works =
         async |rig: &Rig, token| rig.status(token, Method::GET, "/v1/accounts", String::new()).await == 200;
-    for (file, old) in
-        [(rig.config.read_token.clone().unwrap(), READ), (rig.config.operator_token.clone(), TOKEN)]
-    {
+    for (file, old) in [
+        (rig.config.read_token.clone().unwrap(), READ),
+        (rig.config.operator_token.clone(), "the-operators-old-token"),
+    ] {
         let steps = [
             (old.to_owned(), [true, false]),
             (format!("{old}\n{new}"), [true, true]),
@@ -122,6 +123,9 @@ async fn a_comment_is_no_token_and_a_line_that_is_more_than_a_token_is_named() {
         assert_eq!(code(rig.deposit(0, "cash", 5, token).await), "unauthorized");
     }
     assert_eq!(rig.deposit(0, "cash", 5, MONEY).await.unwrap().limit, 1005);
+    write_private(&rig.config.operator_token, format!("a note with no mark before it\n{READ}")).unwrap();
+    assert_eq!(code(rig.deposit(0, "cash", 5, "a note with no mark before it").await), "unauthorized");
+    write_private(&rig.config.operator_token, TOKEN).unwrap();
     for line in [
         format!("\"{MONEY}\""),
         format!("TOKEN={MONEY}"),
