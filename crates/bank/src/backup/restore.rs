@@ -63,7 +63,7 @@ fn best(backups: &Backups) -> io::Result<Option<Catalogue>> {
     let (objects, pieces, mut newest) = (backups.list()?, backups.pieces()?, None);
     for object in objects.iter().rev() {
         let Some(catalogue) = backups.read(object)? else { continue };
-        if !has_journals_end(backups, &catalogue)? {
+        if !has_journals_ends(backups, &catalogue)? {
             tracing::warn!(backup = object.name, "this backup is damaged, so an older one is tried");
         } else if catalogue.hashes().all(|hash| pieces.contains(hash)) {
             return Ok(Some(catalogue));
@@ -77,9 +77,9 @@ fn best(backups: &Backups) -> io::Result<Option<Catalogue>> {
     Ok(newest)
 }
 
-/// Whether the journal's newest file reads back. A journal opens without any other.
-fn has_journals_end(backups: &Backups, catalogue: &Catalogue) -> io::Result<bool> {
-    for file in catalogue.journal.iter().filter_map(|it| it.values().next_back()) {
+/// Whether the journal's oldest and newest files read back. A journal opens without those between.
+fn has_journals_ends(backups: &Backups, catalogue: &Catalogue) -> io::Result<bool> {
+    for file in catalogue.journal.iter().flat_map(|it| [it.values().next(), it.values().next_back()]).flatten() {
         match (0..file.hashes().len()).try_for_each(|at| backups.store.fetch(file, at).map(drop)) {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => return Ok(false),
             fetched => fetched?,

@@ -56,6 +56,8 @@ async fn a_bank_that_finished_its_skip_goes_on_and_states_nothing_that_lost_hist
     let accounts = expected["accounts"].as_array_mut().unwrap().iter_mut();
     let balances = Vec::from_iter(accounts.map(|it| it.as_object_mut().unwrap().remove("balance").unwrap()));
     assert!(balances.contains(&json!("1000")), "the earlier release gave 1,000 for an account that owns 500");
+    // That release did not give this field.
+    expected["accounts"].as_array_mut().unwrap().iter_mut().for_each(|it| it["node_changes"] = json!(0));
     let books = rig.config.data.join("books");
     for lost in [&[][..], &[&*books]] {
         rig.restart_without(lost).await;
