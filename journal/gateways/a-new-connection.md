@@ -59,3 +59,8 @@ With 150 scripted validators on an EPYC with no IFMA, `TLS=1 bench/gateways.sh 1
 An earlier entry guessed that ML-KEM was a few percent. It is 7% of a gateway, and a fifth of the floor once its two more kilobytes are counted.
 
 At the peak the floor alone is 25 cores over all gateways. Edges are how that is spread.
+
+## What accepting on a worker broke
+
+A witness whose disk hung used to show it only by accident: its HTTP server accepted connections on the thread that waited for the disk. Once that moved to a worker, it said that it was ready, and the story `hung-disk-of-a-witness` failed.
+A probe on a kept connection would never have noticed either. So the witness now watches how long its disk has had the present request, and is not ready after 10 s.

@@ -3,13 +3,18 @@
 //! The log comes over one link, and the amendments and drafts over another. An operator who sees both nodes ready may replace
 //! a disk, so both links count. It stays ready when the validator stops: nothing is signed without it, so its copy stays whole.
 
+use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use tallyline_service::Monitor;
 
 use crate::witness::Session;
+
+/// A disk that takes this long over one request is taken to hang.
+const HUNG_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 pub(crate) struct Readiness {
@@ -26,6 +31,14 @@ struct State {
     has_log: bool,
     is_checked: bool,
     has_amendments: bool,
+    /// When the disk was given the request that it has yet to finish.
+    busy_since: Option<Instant>,
+}
+
+impl State {
+    fn is_hung(&self) -> bool {
+        self.busy_since.is_some_and(|since| since.elapsed() >= HUNG_AFTER)
+    }
 }
 
 impl Readiness {
@@ -39,13 +52,28 @@ impl Readiness {
         self.state.lock().session
     }
 
+    /// The disk is busy from now until [`Self::handle_log`].
+    pub fn handle_request(&self) {
+        self.state.lock().busy_since = Some(Instant::now());
+    }
+
+    /// Notices a disk that hangs. It must run on another thread than the one that waits for the disk.
+    pub async fn watch_disk(self) -> Infallible {
+        loop {
+            tokio::time::sleep(HUNG_AFTER / 10).await;
+            if self.state.lock().is_hung() {
+                self.change(|_| {});
+            }
+        }
+    }
+
     /// The validator has answered on this link, and the two logs are equal or not. That compares only their ends, so the rest
     /// must have been checked too.
     pub fn handle_log(&self, session: Session, is_in_step: bool, is_checked: bool) {
         self.change(|state| {
             // The validator may have come back on another disk.
             state.has_amendments &= state.session.replace(session) == Some(session);
-            (state.has_log, state.is_checked) = (is_in_step, is_checked);
+            (state.has_log, state.is_checked, state.busy_since) = (is_in_step, is_checked, None);
         });
     }
 
@@ -64,6 +92,7 @@ impl Readiness {
         let mut state = self.state.lock();
         change(&mut state);
         self.monitor.set_not_ready(match *state {
+            _ if state.is_hung() => "it has stored nothing lately; its disk hangs, or is far too slow",
             State { has_log: false, .. } => "comparing logs with the validator, and copying what either lacks",
             State { is_checked: false, .. } => "checking its log, and copying what is damaged or missing from the validator",
             State { has_amendments: false, .. } => {

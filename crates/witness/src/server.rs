@@ -93,6 +93,8 @@ pub async fn run_on(config: Config, disk: Arc<dyn Disk>, shutdown: Shutdown) -> 
     });
     tracing::info!(listen = %config.listen, extent = ?server.witness.chain().extent(), "witness is listening");
     let scrubber = server.witness.chain().scrubber().clone();
+    let mut watching = JoinSet::new();
+    watching.spawn(server.readiness.clone().watch_disk());
     tokio::select! {
         never = learn_while_alone(amendments, server.connected.clone()) => match never {},
         failure = watch_files(scrubber) => failure,
@@ -178,6 +180,7 @@ impl Server {
                 self.witness.handle_interruption();
             }
             // This blocks on the disk. The next requests are read by a task of their own meanwhile.
+            self.readiness.handle_request();
             let reply = self.witness.handle(session, request, now)?;
             let is_checked = self.witness.chain().scrubber().is_checked();
             self.readiness.handle_log(session, self.witness.is_in_step(), is_checked);
@@ -190,7 +193,7 @@ impl Server {
                 tracing::warn!(?entries, "entries are damaged or missing; asking the validator for its copy");
             }
             self.prune()?;
-            // Probes and the signal to stop share this thread, and behind a slow disk the next request is always waiting.
+            // The signal to stop shares this thread, and behind a slow disk the next request is always waiting.
             tokio::task::yield_now().await;
         }
     }

@@ -79,7 +79,9 @@ fn best(backups: &Backups) -> io::Result<Option<Catalogue>> {
 
 /// Whether the journal's oldest and newest files read back. A journal opens without those between.
 fn has_journals_ends(backups: &Backups, catalogue: &Catalogue) -> io::Result<bool> {
-    for file in catalogue.journal.iter().flat_map(|it| [it.values().next(), it.values().next_back()]).flatten() {
+    for file in
+        catalogue.journal.iter().flat_map(|it| [it.values().next(), it.values().next_back()]).flatten()
+    {
         match (0..file.hashes().len()).try_for_each(|at| backups.store.fetch(file, at).map(drop)) {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => return Ok(false),
             fetched => fetched?,
