@@ -15,6 +15,8 @@ No deposit or order was repeated, no freeze was undone, and no reader missed a p
 | A restore that finds no backup, as under a mistyped path or `s3://` alone, reads the whole history and logs nothing about it. | Seen before those fixes, which do not touch it. |
 | A bank that has lost only `data` waits 181 s for a hung S3 server, though `mirror` is whole. A start that waits for the server does not answer `/ready`, and SIGTERM did not end it in 20 s. An unknown certificate authority shows only as `error sending request`. | The same. |
 
+Afterwards the label was refused, a backup whose first file is damaged was passed over, and a restore that finds no backup logged that. The last two have no test of their own. The wait for a hung server is still open.
+
 ## The backup
 
 A bank with a backup every 2 s took named deposits and withdrawals and their repeats, freezes and late unfreezes, payments in and out, and pay-backs. It gave statements and events. Every answer was compared with the clients' record.
