@@ -232,6 +232,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 ## Testing
 
 - [Real clients](testing/real-clients.md): a benchmark that runs the product's own wallets and tills, and [their ceiling](measurements/real-clients-ceiling.md).
+- [The promises while requests were cut](testing/record-after-the-requests-were-cut.md): three finds, the reworded promises, and the tests that became weaker.
 - [The quick test](testing/quick-test.md): what a newcomer runs, and what it leaves to the full one.
 - [The simulator](testing/simulator.md): what it found, the seeds run, and the planted bugs.
 - [Fuzzing](testing/fuzzing.md): the targets, their runs and their findings.
