@@ -183,6 +183,7 @@ fn write_wallet() {
         paid: 0,
         withdrawn: 0,
         daily_limit: None,
+        node_changes: 0,
         horizon: None,
         paid_back_until: None,
         paid_before: None,
