@@ -43,6 +43,6 @@ All were argued, and none was built.
 ## What stays open
 
 - A waiting payment that is not excused still asks each archive about once a second. A receipt that ends those requests closes their connections, so handing in opens new ones.
-- A receipt that a gateway brings late is handed in, though the delivery nodes have it. The courier does not say who brought it.
+- A receipt that a gateway brings late is handed in, though the delivery nodes have it. The courier does not say who brought it. [A patch](late-payments.patch) begins that, and has never been compiled.
 - Whether the collapse is gone is not known. `real-outage` at 300 a second ran once with this change and once with a build from just before it, on nine shared cores. Neither collapsed, and they did not differ: the slowest new payment after the outage took 785 and 781 ms,
   and an archive had 0.2 connections for a payment in both. Those cores were not starved, and an outage's payments are excused. The rates of 2,500 and 4,000 were not run.
