@@ -231,7 +231,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 
 ## Testing
 
-- [Real clients](testing/real-clients.md): a benchmark that runs the product's own wallets and tills, and [their ceiling](measurements/real-clients-ceiling.md).
+- [Real clients](testing/real-clients.md): a benchmark that runs the product's own wallets and tills, [their first ceiling](measurements/real-clients-ceiling.md), and [the second](measurements/real-clients-second.md), with faults.
 - [The promises while requests were cut](testing/record-after-the-requests-were-cut.md): three finds, the reworded promises, and the tests that became weaker.
 - [The quick test](testing/quick-test.md): what a newcomer runs, and what it leaves to the full one.
 - [The simulator](testing/simulator.md): what it found, the seeds run, and the planted bugs.
@@ -262,6 +262,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [The whole scheme at full size](measurements/whole-scheme-at-full-size.md): six questions, and what gave out each time.
 - [What format 2 costs an honest payment](measurements/honest-payments.md), in each role.
 - [The highest rate](measurements/highest-rate.md): 400,000 a second, and what stops 500,000.
+- [Format 2's earlier figures](measurements/format-2.md): full size on quieter machines, and outages before holding.
 - [Format 1's figures](measurements/format-1.md): everything that was published before format 2.
 - [On separate machines](measurements/separate-machines.md): 150 validators at the peak, the baseline, and cost against the number of validators.
 - [Faults at the peak](measurements/faults-at-the-peak.md): with 150, 29 and 11 validators, and a long outage.

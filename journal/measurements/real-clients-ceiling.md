@@ -1,5 +1,7 @@
 # The ceiling with real clients
 
+*Superseded by [the second measurement](real-clients-second.md), made after the clients' requests were cut.*
+
 **Question.** How many payments a second does one machine carry with [the product's own wallets and tills](../testing/real-clients.md), at a p99 under 300 ms for payer and till, before anything is changed for speed?
 
 Every run is here. They had 32 virtual cores of an EPYC with no IFMA, a release build, 2 gateways, 3 archives, 2 delivery nodes, 12 banks, 2 readers and 1,000 tills. Times are in ms. CPU is in µs a payment for one node, and for all the clients together.
