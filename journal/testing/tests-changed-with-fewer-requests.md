@@ -20,3 +20,8 @@ The bank's tests of old skips are as strict, and the API fuzzer's new exception 
 
 In a full run at a load of over 1,000, `splits-and-liars` failed because two of the 238 last reads of accounts got 503 after 2.1 s. A bank gives up a poll of the archives after 2 s, and the check allows no second try. No balance was wrong.
 It is the same limit that refuses [a bank on a slow line](../banks/a-poll-for-each-read.md#left-open). The test is unchanged.
+
+## A spoiler that went uncaught once
+
+In one of three full runs, `a_hurried_payer_is_told_the_opposite` gave no new finding. By reading, the check excuses a failure whose payment the record does not show being sent, and the spoiler always took the first payment.
+It now takes the first that the check looks at. That record was not kept, so the cause is not confirmed, and nor is it known why such a payment would be missing. On another record the new spoiler is caught. Nobody else has read the change.

@@ -54,7 +54,11 @@ def a_hurried_payer_gets_no_proof(h):
 
 @caught_by(HURRY, SPLITS)
 def a_hurried_payer_is_told_the_opposite(h):
-    h.events["hurried"][0]["code"] = int(not h.events["hurried"][0]["code"])
+    # The check excuses a failure if the record does not show its payment being sent, so choose another.
+    signed = {(str(sent["payment"].payer), sent["payment"].reference) for sent in h.events["sent"]}
+    seen = (it for it in h.events["hurried"] if it["code"] or (it["account"], it["reference"].encode()) in signed)
+    event = next(seen, h.events["hurried"][0])
+    event["code"] = int(not event["code"])
 
 
 @caught_by("a_wallet_cancels_no_live_payment_unasked", SPLITS)
