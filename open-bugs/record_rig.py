@@ -59,7 +59,7 @@ CALLS = {
 
 
 class Scheme(Net):
-    """A closed network, formed as docs/operations.md says. `clients` are network files, each with lines of its own, as the `relayed` roles have.
+    """A closed network, formed as docs/first-steps.md says. `clients` are network files, each with lines of its own, as the `relayed` roles have.
     If it is `lean`, only the lines to validators and witnesses are relayed, which takes under 100 ports."""
 
     def __init__(self, n=6, banks=2, gateways=2, clients=3, options=(), relayed=CALLS, lean=False):

@@ -1,6 +1,6 @@
 """A merchant whose till is put back from an old copy, damaged, or out of room. Each story has a shop with six sales.
 
-The merchant goes on from the last mark. If the till refuses, the merchant does as operations.md says: moves it aside,
+The merchant goes on from the last mark. If the till refuses, the merchant does as recovery.md says: moves it aside,
 reads a new one from the start, and matches by id.
 """
 

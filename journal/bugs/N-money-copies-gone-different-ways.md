@@ -9,7 +9,7 @@ snapshot older than that. It stopped with `the two copies have gone different wa
 
 **Cause.** The copies are of two histories, so refusing is right.
 
-**Fix.** [A row](../../docs/operations.md#a-lost-disk) for it: empty the folder that was put back.
+**Fix.** [A row](../../docs/recovery.md#a-lost-disk) for it: empty the folder that was put back.
 
 **Tests.** `money/randomised` follows that row, and `money/recovery` brings the case about.
 

@@ -12,7 +12,7 @@ short, one shop by 13,275. A wallet whose cancel was in the lost history failed 
 A first fix had the operator post the receipts of lost cancels. But a wallet often has no receipt for a cancel, since it needs none once the bank has
 released the money, and it saved only who had voted. `money/lost-history` met that once, for a cancel of 1, which was lost for good.
 
-**Fix.** [The procedure](../../docs/operations.md#restoring-a-bank) has the operator list the lost payments from the statements' export and deposit
+**Fix.** [The procedure](../../docs/recovery.md#restoring-a-bank) has the operator list the lost payments from the statements' export and deposit
 them too. The bank cannot do that, since no node has those payments any more.
 
 Releases need no operator. Both wallets now save the votes themselves. Whenever the bank says that it has released less than they prove, the wallet posts them

@@ -16,5 +16,5 @@ and `store: the_records_of_files_that_are_lost_or_cut_short_are_listed`. The scr
 
 **Cost.** The node is not ready for 8 s or more for each lost file of 128 MiB, and other repairs wait that long. Every start reads about one entry of each file. The witness's link has one more message.
 
-**What remains.** Readiness says nothing of rot inside a file, so [the guide](../../docs/operations.md#a-lost-disk) says to keep a replaced folder. A read that fails at the other copy counts as a lack there,
+**What remains.** Readiness says nothing of rot inside a file, so [the guide](../../docs/recovery.md#a-lost-disk) says to keep a replaced folder. A read that fails at the other copy counts as a lack there,
 and only the scrubber's pass asks again.

@@ -1,6 +1,6 @@
 # Readiness and repair, in detail
 
-[The operations guide](../../docs/operations.md#a-lost-disk) says what an operator does. These are the rules behind it that need no action, as they stood
+[The operations guide](../../docs/recovery.md#a-lost-disk) says what an operator does. These are the rules behind it that need no action, as they stood
 when format 2 was introduced. Most came from [a bug](../bugs).
 
 ## Validators and witnesses

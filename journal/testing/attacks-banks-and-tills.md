@@ -7,7 +7,7 @@ two live copies, crafted proofs of death, validators' holes, and skips. The rand
 `nor_is_one_both_with_a_validator_that_votes_twice_and_an_operator_who_skips` has both. It passed 150,000 histories, and fails if a skip holds nothing. The mending of headers and the
 bounds on an archive's pages were only read.
 
-By reasoning, two things about a skip were missing from [operations](../../docs/operations.md#restoring-a-bank), and are there now. A disk from before
+By reasoning, two things about a skip were missing from [operations](../../docs/recovery.md#restoring-a-bank), and are there now. A disk from before
 the skip can credit a held payment that the operator has also deposited. A bank whose earlier skip is lost needs one more.
 
 ## Tills

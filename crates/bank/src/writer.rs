@@ -101,7 +101,7 @@ impl Status {
     pub fn check_started(&self) -> Result<(), &'static str> {
         match self.phase {
             Phase::Starting => Err(
-                "it has no receipt yet for its first treasury payment; that needs a quorum of validators, and an archive that has any earlier ones which its disks lack; if none has, or an earlier release left a skip unfinished, see \"When a bank's history is lost\" in docs/operations.md",
+                "it has no receipt yet for its first treasury payment; that needs a quorum of validators, and an archive that has any earlier ones which its disks lack; if none has, or an earlier release left a skip unfinished, see \"When a bank's history is lost\" in docs/recovery.md",
             ),
             Phase::Superseded => Err("another process has taken its place"),
             Phase::Started => self.has_opened.then_some(()).ok_or("it is carrying out its opening orders"),

@@ -65,7 +65,7 @@ pub enum DraftError {
     LastArchive,
     #[error(
         "the record of what this validator has signed is damaged, and neither its disk nor its witness's has a whole copy; \
-         put back `amendments/signed` on either from a backup made since it last signed, or see \"A lost disk\" in docs/operations.md"
+         put back `amendments/signed` on either from a backup made since it last signed, or see \"A lost disk\" in docs/recovery.md"
     )]
     Lost,
 }

@@ -160,7 +160,7 @@ fn refusal(knowledge: Knowledge, refused: Refused) -> Problem {
 
 /// The answer in place of one that would rest on history which an earlier release has skipped.
 fn history_lost() -> Problem {
-    let detail = "an earlier release of this bank skipped lost history, so the bank cannot tell; see \"When a bank's history is lost\" in docs/operations.md";
+    let detail = "an earlier release of this bank skipped lost history, so the bank cannot tell; see \"When a bank's history is lost\" in docs/recovery.md";
     Problem::new(StatusCode::CONFLICT, "history_lost", Retry::No, detail)
 }
 

@@ -10,7 +10,7 @@ const UPDATE: &str = "UPDATE_DOCS=1 cargo test --workspace --test end_to_end con
 
 const INTRODUCTION: &str = "# Configuration
 
-Each node reads one TOML file, and [operations.md](operations.md) says how to make them. Relative paths start from the
+Each node reads one TOML file, and [first-steps.md](first-steps.md) says how to make them. Relative paths start from the
 file's own folder. An unknown key is an error, so a misspelling never leaves a default in force. The key `a.b` is `b` in
 the table `[a]`, and is required only if that table is there.
 

@@ -1,4 +1,4 @@
-//! Separate banks form a network without sharing a secret or editing a file, as docs/operations.md says.
+//! Separate banks form a network without sharing a secret or editing a file, as docs/first-steps.md says.
 
 use std::fs;
 use std::net::SocketAddr;

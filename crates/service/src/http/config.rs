@@ -17,7 +17,7 @@ pub struct HttpConfig {
     /// Serves HTTPS instead, if given. Renewed files are served within a few seconds, with no restart.
     // Gain: tokens and payments cannot be read or altered on the way. Its cost was not measured. Off because it needs a
     // certificate that only the operator can supply. Turn it on wherever the port leaves the machine, unless a proxy does
-    // TLS. It has no journal entry; docs/operations.md says how to set it up.
+    // TLS. It has no journal entry; docs/first-steps.md says how to set it up.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tls: Option<TlsFiles>,
     /// The most requests a second from one address; 0 for no limit. `/ready` and `/metrics` are not counted.

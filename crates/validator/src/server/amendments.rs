@@ -45,7 +45,7 @@ pub enum SigningError {
     Disk(#[from] std::io::Error),
     #[error(
         "the validator's data folder has no log, and its witness has no drafts, so nothing shows what it has signed; \
-         mount its disk, or if that is lost, see \"A lost disk\" in docs/operations.md"
+         mount its disk, or if that is lost, see \"A lost disk\" in docs/recovery.md"
     )]
     NoLog,
 }

@@ -1,4 +1,4 @@
-//! A line that cannot be mended is left, and its money goes to a new address, as docs/operations.md says.
+//! A line that cannot be mended is left, and its money goes to a new address, as docs/recovery.md says.
 
 use std::fs;
 
