@@ -15,8 +15,8 @@ from unittest.mock import patch
 from urllib.request import Request, urlopen
 
 from amendments import amend
-from formats import HOUR, Account, Invalid, Network, Payment, Reader, holds
-from proofs import Confirmed, Dead, Released, verify
+from formats import HOUR, Account, Allowance, Invalid, Network, Payment, Reader, holds
+from proofs import Confirmed, Dead, Released, merged, verify
 from wallet import Refused, Wallet, now
 
 HERE = Path(__file__).resolve().parent
@@ -80,12 +80,25 @@ class Vectors(unittest.TestCase):
             self.agree(file, judge)
 
 
-class Upgraded(unittest.TestCase):
+class Offline(unittest.TestCase):
+    def setUp(self):
+        self.key = Path(self.enterContext(tempfile.TemporaryDirectory())) / "key.toml"
+        self.key.write_text(f'bank = 0\nsecret = "{"07" * 32}"')
+
+    def test_cancelling_in_steps_leaves_the_bank_time_to_clear_the_line(self):
+        wallet, rests = Wallet(Vectors.network, self.key, 0), []
+        wallet.settled = [(400, 401)]
+        wallet.allowance = lambda _: Allowance(wallet.known + 9, 0, None, 1, 0, b"")
+        wallet.cancel = lambda _, points: setattr(wallet, "settled", merged([*wallet.settled, points]))
+        wallet.read_line = wallet.pause = lambda *_: True
+        with patch.dict(wallet.network.urls, archives=["archive"]):
+            with patch("time.sleep", lambda seconds: rests.append((wallet.known, seconds))):
+                wallet.catch_up()
+        self.assertEqual(rests, [(160, 1), (320, 1)])
+
     def test_an_account_that_has_paid_in_format_1_signs_nothing(self):
-        key = Path(self.enterContext(tempfile.TemporaryDirectory())) / "key.toml"
-        key.write_text(f'bank = 0\nsecret = "{"07" * 32}"')
         for past in ({"paid_before": "1"}, {"paid_before": "0", "unsettled": [{"held": True}]}):
-            wallet = Wallet(Vectors.network, key, 0)
+            wallet = Wallet(Vectors.network, self.key, 0)
             with patch("wallet.call", return_value={"limit": "9"} | past):
                 self.assertRaisesRegex(Refused, "format 1", wallet.pay, wallet.account, 1, b"rent", now() + HOUR)
 

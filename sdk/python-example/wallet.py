@@ -76,6 +76,7 @@ class Wallet:
         self.given_back = 0
         self.cancels: dict[Range, Payment] = {}
         self.copies: dict[bytes, int] = {}
+        self.steps = 0
 
     @property
     def known(self) -> int:
@@ -125,7 +126,15 @@ class Wallet:
                 for start, end in pairwise(sorted(edges)):
                     if allowance.floor <= start <= allowance.limit and not any(a <= start < b for a, b in self.settled):
                         self.cancel(allowance, (start, min(end, allowance.limit + 1)))
+                        if end > allowance.limit + 1:
+                            self.count_step()
             self.pause(0.1, f"an archive's proof of the point {self.known}")
+
+    def count_step(self) -> None:
+        """The bank cancels what a daily limit puts out of reach, all at once, but only while the line stands still."""
+        self.steps += 1
+        if self.steps % 16 == 0:
+            time.sleep(1)
 
     def returned(self, original: Payment) -> int:
         """How much of a payment its payee has paid back, by the receipts that the archives give."""
