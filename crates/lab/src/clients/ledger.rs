@@ -1,8 +1,10 @@
-//! What one process's phones and shops saw, as its part of the report and of the history.
+//! What one process's phones or shops saw, as its part of the report and of the history.
 
 use std::fmt::Display;
+use std::time::Duration;
 
 use anyhow::Result;
+use parking_lot::Mutex;
 use tallyline_protocol::{Confirmation, Network, Offset, PaymentId, Terms, Timestamp};
 use tallyline_wallet::Fate;
 
@@ -12,6 +14,9 @@ use crate::fleet::News;
 use crate::history::{Event, Sampler, Stage, Writer};
 use crate::report::{Paid, Played, Sold, Timed, TimedSale};
 use crate::workload::Kind;
+
+/// After an error, a customer or a shop tries the same again this much later.
+const AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 pub struct Ledger {
     pub paid: Paid,
@@ -32,8 +37,7 @@ impl Ledger {
     }
 
     /// Counts every sale as due. One that is never timed is then what the report calls infinitely slow.
-    pub fn handle_start(&mut self, script: &Script, start: Timestamp) {
-        (self.paid.start, self.paid.end) = (start, start);
+    pub fn count_due(&mut self, script: &Script, start: Timestamp) {
         for sale in &script.sales {
             if sale.phone.is_some() {
                 self.paid.seconds.entry(second_of(Timestamp(start.0 + sale.at_us))).or_default().due += 1;
@@ -122,11 +126,6 @@ impl Ledger {
         self.sold.spent.books.transfer(terms);
     }
 
-    /// A wallet or a till has failed at something, which is then tried again.
-    pub fn handle_error(&mut self, error: &dyn Display) {
-        self.clients().errors.add(error.to_string());
-    }
-
     /// A wallet or a till has given a wrong answer, which fails the run.
     pub fn handle_wrong(&mut self, what: String) {
         self.clients().wrong_answers.add(what);
@@ -146,5 +145,19 @@ impl Ledger {
         {
             history.record(event);
         }
+    }
+}
+
+/// Tries until it succeeds, and counts the errors.
+pub async fn persist<T, E: Display, F: Future<Output = Result<T, E>>>(
+    ledger: &Mutex<Ledger>,
+    attempt: impl Fn() -> F,
+) -> T {
+    loop {
+        match attempt().await {
+            Ok(value) => return value,
+            Err(error) => ledger.lock().clients().errors.add(error.to_string()),
+        }
+        tokio::time::sleep(AGAIN_AFTER).await;
     }
 }

@@ -3,14 +3,18 @@
 //! Nothing here decides what to send or when to send it again. [`phones`] and [`shops`] make the calls that `tallyline pay` and
 //! `tallyline wallet serve` make, so a change in the wallet crate changes the benchmark.
 //!
-//! A [`Crowd`] shares a shard's merchants among processes, since a till takes many open files. Each process, a [`worker`], writes its
-//! [`script`], has its accounts funded, plays each [`sale`] when it is due, and notes what happened in its [`ledger`]. Meanwhile the
-//! nodes count their [`traffic`].
+//! A [`Crowd`] shares a shard's merchants among parts, since a till takes many open files. A part has two processes, since real phones
+//! and tills share no files or threads. One does the [`paying`] and one the [`selling`], and they meet at a [`counter`]. Each, a
+//! [`worker`], writes the part's [`script`], has its [`accounts`] opened, plays each sale when it is due, and notes what happened in its
+//! [`ledger`]. Meanwhile the nodes count their [`traffic`].
 
+mod accounts;
+mod counter;
 mod ledger;
+mod paying;
 mod phones;
-mod sale;
 mod script;
+mod selling;
 mod shops;
 mod traffic;
 pub mod worker;
@@ -24,6 +28,7 @@ use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tallyline_devnet::Devnet;
 use tallyline_protocol::Timestamp;
+use tempfile::TempDir;
 
 use crate::child::Child;
 use crate::clock;
@@ -33,10 +38,11 @@ use crate::scheme::room;
 use crate::usage::Usage;
 use crate::workload::{Shard, Source};
 pub use script::LEAD;
+use worker::{Role, Side};
 
-/// A till has about 25 files and connections open. As many again are left for the phones of its customers.
-const FILES_A_TILL: usize = 50;
-const CORES_A_PROCESS: usize = 4;
+/// A till has about 25 files and connections open, and more while it asks the archives or spends.
+const FILES_A_TILL: usize = 40;
+const CORES_A_PART: usize = 8;
 
 /// What all of a shard's processes are to do.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,7 +59,7 @@ pub struct Cast {
     pub salt: u64,
     /// The share of the phones that are launched a moment before they pay.
     pub ahead_share: f64,
-    /// The fewest processes to use.
+    /// The fewest processes of phones to use.
     pub processes: usize,
     /// The history holds one account in this many.
     pub sample: NonZero<u64>,
@@ -64,6 +70,8 @@ pub struct Crowd {
     devnet: Devnet,
     shard: Shard,
     workers: Vec<Child>,
+    /// The folder with their sockets.
+    _counters: TempDir,
     /// The files of the history that they write.
     pub files: Vec<PathBuf>,
 }
@@ -83,30 +91,34 @@ impl Crowd {
         let tills = own.len();
         room::check_nodes(&devnet, tills, merchants.len())?;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let count = (cores / CORES_A_PROCESS)
+        let count = (cores / CORES_A_PART)
             .max(cast.processes)
             .min(tills)
             .max((tills * FILES_A_TILL).div_ceil(room::open_files()))
             .max(1);
-        eprintln!("{count} processes open {tills} tills, and have each phone make its first payment");
-        let (mut workers, mut files) = (Vec::new(), Vec::new());
-        for index in 0..count {
+        eprintln!("{count} processes open {tills} tills, and as many have each phone make its first payment");
+        let (mut workers, mut files, counters) = (Vec::new(), Vec::new(), tempfile::tempdir()?);
+        for (index, side) in (0..count).flat_map(|index| [(index, Side::Phones), (index, Side::Tills)]) {
             let part = Shard { index: index as u64, count: count as u64 };
             // More threads than a process needs cost an eighth more CPU in waking each other.
             let threads = (cores as u64 * script::due(&script::share_of(&own, part)))
-                .div_ceil(script::due(&own))
+                .div_ceil(script::due(&own) * if side == Side::Phones { 1 } else { 2 })
                 .max(2);
+            let history = history.filter(|_| side == Side::Phones);
             let history = history.map(|it| unused_file(it, &format!("fleet-{}.{index}", cast.shard.index)));
             files.extend(history.clone());
             let mut worker = Child::spawn("a process of clients", &cast.dir, |command| {
                 // Each launch would otherwise fault in again the memory that the last one gave back.
                 command.args(["clients", &threads.to_string()]).env("MIMALLOC_PURGE_DELAY", "-1")
             })?;
-            worker.tell(&serde_json::to_string(&worker::Role { cast: cast.clone(), part, history })?).await;
+            let counter = counters.path().join(index.to_string());
+            worker
+                .tell(&serde_json::to_string(&Role { cast: cast.clone(), part, side, counter, history })?)
+                .await;
             workers.push(worker);
         }
         try_join_all(workers.iter_mut().map(Child::next_line)).await?;
-        Ok(Self { devnet, shard: cast.shard, workers, files })
+        Ok(Self { devnet, shard: cast.shard, workers, _counters: counters, files })
     }
 
     /// Plays the load from `start`, and waits for its ends until `patience` after that.

@@ -1,6 +1,6 @@
 //! Which merchants and sales one process plays, and which phone pays each. It does no I/O.
 //!
-//! A customer reads a request from the till's screen, so a phone plays in the process of the till that it pays. Every process reads
+//! A customer reads a request from the till's screen, so a phone plays in the same part as the till that it pays. Every process reads
 //! the whole load, and so comes to the same division without asking the others.
 
 use std::cmp::Reverse;

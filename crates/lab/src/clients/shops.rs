@@ -16,7 +16,6 @@ use crate::clock;
 
 /// A shop whose till is running.
 pub struct Shop {
-    pub account: Account,
     pub requests: Requests,
     /// How much of what it has received it has spent. It is locked while the shop spends.
     pub spent: tokio::sync::Mutex<u64>,
@@ -47,7 +46,7 @@ impl Shop {
         let (requests, (spent, expected)) = (till.requests().clone(), Default::default());
         requests.use_applicant(Applicant::of_signer(account, &key));
         requests.use_key(&key);
-        let shop = Arc::new(Self { account, requests, spent, folder, network, expected });
+        let shop = Arc::new(Self { requests, spent, folder, network, expected });
         let own = shop.clone();
         till.pay_back_with(move || own.clone().wallet());
         // A till's first sale fetches its pass and makes its database, which a running shop did long ago.

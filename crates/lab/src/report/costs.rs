@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Hosted, Paid, Samples, Watched, Window, round};
+use super::{Hosted, Paid, Samples, Sold, Watched, Window, round};
 
 /// The roles that every report names, measured or not.
 const ROLES: [&str; 3] = ["validator", "gateway", "archive"];
@@ -17,10 +17,18 @@ pub(super) struct Costs<'a> {
 }
 
 impl<'a> Costs<'a> {
-    pub fn of(hosts: &[&'a Hosted], fleets: &[&'a Paid], readers: &[&'a Watched], window: Window) -> Self {
+    pub fn of(
+        hosts: &[&'a Hosted],
+        (fleets, shards): (&[&'a Paid], &[&'a Sold]),
+        readers: &[&'a Watched],
+        window: Window,
+    ) -> Self {
         let nodes = hosts.iter().flat_map(|host| &host.nodes).filter(|(_, samples)| !samples.0.is_empty());
         let nodes = nodes.map(|(name, samples)| (name.split('-').next().unwrap_or(name), samples));
-        let fleets = fleets.iter().map(|fleet| ("fleet", &fleet.process));
+        // The processes of a shard's phones count as one, and so do those of its tills.
+        let tills = shards.iter().filter(|sold| sold.clients.is_some()).map(|sold| ("tills", &sold.process));
+        let payers = if tills.clone().next().is_some() { "phones" } else { "fleet" };
+        let fleets = fleets.iter().map(|fleet| (payers, &fleet.process)).chain(tills);
         let readers = readers.iter().map(|reader| ("reader", &reader.process));
         Self { processes: nodes.chain(fleets).chain(readers).collect(), window }
     }

@@ -153,7 +153,7 @@ impl Report {
             let total = |second| fleets.iter().filter_map(|fleet| counts(fleet).get(&second)).sum();
             (second_of(start)..=second_of(window.end)).map(total).collect()
         };
-        let costs = Costs::of(&hosts, &fleets, &watchers, window);
+        let costs = Costs::of(&hosts, (&fleets, &merchants), &watchers, window);
         Self {
             tally,
             violations: match &check {

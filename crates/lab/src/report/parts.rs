@@ -401,6 +401,9 @@ pub struct Sold {
     /// What real clients measured besides, if they played.
     #[serde(default)]
     pub clients: Option<Played>,
+    /// What the processes of real tills used.
+    #[serde(default)]
+    pub process: Samples,
 }
 
 /// The honest payments that tills verified.
@@ -455,6 +458,7 @@ impl Sold {
             .waits
             .iter()
             .for_each(|(at, waits)| self.spent.waits.entry(*at).or_default().absorb(waits));
+        self.process = self.process.beside(&other.process);
         other.clients.iter().for_each(|it| self.clients.get_or_insert_default().absorb(it));
     }
 

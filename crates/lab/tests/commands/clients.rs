@@ -26,6 +26,9 @@ fn phones_pay_requests_on_new_connections_while_floors_rise_and_unpaid_requests_
     for name in ["requests_expired", "new_allowances", "surveys", "floors_raised", "spent_again_confirmed"] {
         assert!(count(&report, name) > 0, "{name}: {report}");
     }
+    for role in ["phones", "tills"] {
+        assert!(report["cpu_us_per_payment"][role].as_f64().unwrap() > 0.0, "{role}: {report}");
+    }
     // These are means for one of two gateways.
     for name in ["connections_per_payment", "requests_per_payment"] {
         assert!(report[name]["gateway"].as_f64().unwrap() >= 0.5, "{name}: {report}");
