@@ -235,6 +235,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [A review of the changes that cut clients' requests](testing/review-of-fewer-requests.md)
 - [Backups, tokens and periods, tried from the manual](testing/backups-tokens-and-periods.md)
 - [Real clients](testing/real-clients.md): a benchmark that runs the product's own wallets and tills, [their first ceiling](measurements/real-clients-ceiling.md), and [the second](measurements/real-clients-second.md), with faults, and [on many machines](measurements/real-clients-on-many-machines.md).
+- [One rig](testing/one-rig.md): the tests of open bugs as stories of the black box.
 - [The promises while requests were cut](testing/record-after-the-requests-were-cut.md): three finds, the reworded promises, and the tests that became weaker.
 - [The quick test](testing/quick-test.md): what a newcomer runs, and what it leaves to the full one.
 - [The simulator](testing/simulator.md): what it found, the seeds run, and the planted bugs.

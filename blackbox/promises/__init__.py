@@ -43,7 +43,9 @@ def check(names: list[str], out: Path | None, scale: float | None, jobs: int) ->
     out = out or Path(tempfile.mkdtemp(prefix="blackbox-"))
     print(f"Results go in {out}", flush=True)
     timed = [name for name in names if name not in UNTIMED]
-    if any(word in name for name in names for word in ("sdk", "backups", "chance", "delivery", "splits", "migrate")):
+    if any(
+        word in name for name in names for word in ("sdk", "backups", "chance", "delivery", "splits", "migrate", "hide")
+    ):
         local.build_sdk()
     cores = sorted(os.sched_getaffinity(0))
     is_release = names == release.RUNS

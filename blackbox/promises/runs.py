@@ -58,6 +58,7 @@ RECORDS: dict[str, Callable[..., object]] = {
     **{f"local/{name}": partial(local.run, it) for name, it in LOCAL.items()},
     **{f"beside/{name}": partial(machines.run, it) for name, it in machines.SCENARIOS.items()},
     **{f"stories/{name}": partial(stories.run, it) for name, it in stories.STORIES.items()},
+    **{f"open-bugs/{name}": partial(stories.run, it) for name, it in stories.OPEN_BUGS.items()},
 }
 OTHERS = {
     f"overload/{it}": Program(OVERLOADS[it], f"python3 -B bench/overload/{it}.py", ("ok", "BUG")) for it in OVERLOADS

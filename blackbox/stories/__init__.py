@@ -19,12 +19,13 @@ from . import (  # noqa: F401 (their stories)
     keys,
     nodes,
     offices,
+    open_bugs,
     packets,
     tills,
     together,
     validators,
 )
-from .registry import STORIES, Story  # noqa: F401
+from .registry import OPEN_BUGS, STORIES, Story  # noqa: F401
 from .stage import Broken, Stage
 
 
@@ -36,11 +37,14 @@ def run(story: Story, folder: Path, programs: Path) -> None:
         prepare()
     with Rig(folder / "net", programs, Journal(folder / "faults.jsonl")) as rig:
         rig.journal.write("story")
-        rig.journal.write("tries", promises=story.promises)
+        rig.journal.write("tries", promises="" if story.shows else story.promises)
         story.start(rig) if story.start else rig.start_devnet(story.validators, options=story.options)
         try:
             rig.journal.write("told", held=True, said=asyncio.run(story.run(Stage(rig))))
+            if story.shows:
+                raise NotSetUp(f"{story.shows} did not show. If it is fixed, make this an ordinary story")
         except Broken as failure:
-            rig.journal.write("told", held=False, said=str(failure))
+            said = f"{story.shows} still shows: " * bool(story.shows) + str(failure)
+            rig.journal.write("told", held=bool(story.shows), said=said)
         except NotSetUp as failure:
             rig.journal.write("not set up", said=str(failure))

@@ -42,6 +42,18 @@ async def replace_disk(stage: Stage, archive: Node) -> None:
     stage.rig.start([archive])
 
 
+async def lose_history(stage: Stage) -> None:
+    """After `prune_soon`. Validators prune all there is so far, and each archive loses its disk and skips that."""
+    async with stage.trading():
+        await stage.outlast_retention()
+    await stage.stop(*(archives := stage.named("archive")))
+    stage.rig.wipe(archives)
+    for archive in archives:
+        stage.configure(archive, "skip_lost_history", "true")
+    stage.rig.start(archives)
+    await stage.ready(*archives)
+
+
 async def give(stage: Stage, validator: Node, bundle: list[Payment]) -> None:
     link = await greet(stage.session.network, validator.settings()["listen"])
     root, body = bundle_of(bundle)

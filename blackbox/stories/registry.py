@@ -22,10 +22,13 @@ class Story:
     options: tuple[str, ...] = ()
     # Starts another network than a devnet, and lays its lines.
     start: Callable[[Rig], None] | None = None
+    # The open bug that it shows, by its code in docs/known-issues.md. It is then expected to fail.
+    shows: str = ""
 
 
 Telling = Callable[..., Awaitable[str]]
 STORIES: dict[str, Story] = {}
+OPEN_BUGS: dict[str, Story] = {}
 
 
 def story(promises: str, variants: tuple[str, ...] = (), **how) -> Callable[[Telling], Telling]:
@@ -35,6 +38,19 @@ def story(promises: str, variants: tuple[str, ...] = (), **how) -> Callable[[Tel
         name = run.__name__.replace("_", "-")
         runs = {f"{name}-{variant}": partial(run, variant=variant) for variant in variants} or {name: run}
         STORIES.update({name: Story(each, promises, **how) for name, each in runs.items()})
+        return run
+
+    return register
+
+
+def open_bug(code: str, promises: str) -> Callable[[Telling], Telling]:
+    """A story that is expected to fail on a closed network, and its control. The coroutine is told which it is."""
+    how = {"options": ("--private",)}
+
+    def register(run):
+        name = run.__name__.replace("_", "-")
+        OPEN_BUGS[name] = Story(partial(run, is_control=False), promises, shows=code, **how)
+        OPEN_BUGS[f"{name}-control"] = Story(partial(run, is_control=True), promises, **how)
         return run
 
     return register

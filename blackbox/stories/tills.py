@@ -19,6 +19,7 @@ from ..record.direct import Direct
 from ..rig import Node, amending
 from ..rig.disks import SmallDisk
 from ..rig.lines import BACK, OUT, Line
+from .archives import lose_history
 from .clocks import restart_with_a_clock
 from .keys import keys_of
 from .registry import story
@@ -207,23 +208,12 @@ async def a_backup_meets_archives_that_lag(stage: Stage, variant: str) -> str:
 @story("D3 D37 B19", **BOTH)
 async def a_backup_meets_skipped_history(stage: Stage, variant: str) -> str:
     """Every archive lacks the rent, says so with a `horizon`, and has a later bill."""
-    shop, landlord, archives = (
-        Shop(stage, variant),
-        await Customer(stage.session, bank=0).open(),
-        stage.named("archive"),
-    )
+    shop, landlord = Shop(stage, variant), await Customer(stage.session, bank=0).open()
     rent = "pay", "--to", landlord.account, "--amount", 500, "--reference", "rent"
     stage.prune_soon(1)
     shop.back_up()
     await shop.run(*rent)
-    async with stage.trading():
-        await stage.outlast_retention()
-    await stage.stop(*archives)
-    stage.rig.wipe(archives)
-    for archive in archives:
-        stage.configure(archive, "skip_lost_history", "true")
-    stage.rig.start(archives)
-    await stage.ready(*archives)
+    await lose_history(stage)
     await shop.run("pay", "--to", landlord.account, "--amount", 7, "--reference", "later")
     shop.put_back()
     await shop.attempt("wallet", "restore", "--timeout-s", 5)

@@ -283,7 +283,7 @@ The scripts that they name are gone, and [a table](../testing/reproductions-reti
 
 ## Rows of the open bugs
 
-These were found at `5de9e3f4` or since. Each entry says what was fixed, what that cost, and what is left. [open-bugs](../../open-bugs) has the tests of those that are open, wholly or in part.
+These were found at `5de9e3f4` or since. Each entry says what was fixed, what that cost, and what is left. [open-bugs](../../blackbox/stories/open_bugs.py) has the tests of those that are open, wholly or in part.
 
 | | Bug |
 |---|---|

@@ -59,6 +59,7 @@ const TYPED: &[&str] = &[
     "stories/keys",
     "stories/nodes",
     "stories/offices",
+    "stories/open_bugs",
     "stories/tills",
     "stories/together",
     "stories/validators",
@@ -73,11 +74,11 @@ const ISO_20022: [&str; 5] =
 pub fn lint() -> Result<()> {
     let tools = install(&["ruff==0.17.8", MYPY, CRYPTOGRAPHY])?;
     install(&ISO_20022)?;
-    let linted = format!("blackbox crates/paperwork open-bugs upgrade sdk/python-example {BENCH}");
+    let linted = format!("blackbox crates/paperwork upgrade sdk/python-example {BENCH}");
     tool(&tools, "ruff", &format!("format --no-cache --check {linted}"))?;
     tool(&tools, "ruff", &format!("check --no-cache {linted}"))?;
     let strict = "--strict --follow-imports silent --cache-dir /dev/null";
-    tool(&tools, "mypy", &format!("{strict} crates/paperwork open-bugs/run.py upgrade {BENCH}"))?;
+    tool(&tools, "mypy", &format!("{strict} crates/paperwork upgrade {BENCH}"))?;
     let typed = TYPED.iter().map(|module| format!("blackbox/{module}.py")).collect::<Vec<_>>().join(" ");
     let lenient_with_the_rest = "--follow-imports silent --allow-untyped-calls";
     tool(&tools, "mypy", &format!("--strict {lenient_with_the_rest} --cache-dir /dev/null {typed}"))

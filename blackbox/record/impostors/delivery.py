@@ -65,6 +65,7 @@ class DeliveryNodes:
         """With `liar_gives_ids`, the liar is the first to be asked for ids."""
         self.session, self.other, self.trick, self.liar_gives_ids = session, other, trick, liar_gives_ids
         self.liar: str | None = None
+        self.do_both_lie = False
 
     async def open(self, urls: list[str]) -> list[dict[str, str]]:
         """Returns their entries for a network file."""
@@ -85,8 +86,9 @@ class DeliveryNodes:
                 return writer.write(await true.read())
             while not writer.is_closing() and not reader.at_eof():
                 page = decode(await true.readexactly(int.from_bytes(await true.readexactly(4))), Page.decode)
-                writer.write(TRICKS[self.trick](page, self.other) if url == self.liar else page.encode())
-                if url == self.liar and (page.parcels or page.ids):
+                lies = self.do_both_lie or url == self.liar
+                writer.write(TRICKS[self.trick](page, self.other) if lies else page.encode())
+                if lies and (page.parcels or page.ids):
                     self.session.journal.write("false page", account=head.split("/")[3])
         finally:
             to_true.close()
