@@ -78,8 +78,27 @@ I had counted that under "a last vote on its way", but the vote was not on its w
 
 What stays is a receipt with one vote in a log that is out of reach, while a validator that is in reach has yet to vote. `no_feed_is_fresh_while_a_log_that_is_out_of_reach…` pins it.
 
+## A longer wait for the operator
+
+**The problem.** One limit of 2 s did two jobs. It ended a read's wait, which a wallet needs, and it also broke off the poll. So on a slow line no poll ever ended, and one stall of 2 s refused the operator's reads,
+who has no use for a quick 503. That once failed `splits-and-liars` on a starved machine. An archive's own roll call gives up after 2 s too, with the same effect.
+
+| Option | Verdict |
+|---|---|
+| 2 s for each request of a poll | It serves slow lines, and keeps a hung archive's 503 at 2 s. But a starved machine is slow in one step, and only waiting tells it from a hung one. |
+| One longer limit for the poll, and a shorter wait for wallets | On a slow line each wallet's read would wait 2 s for nothing, where it is now answered at once. |
+| **After 2 s an archive is slow, and after 7 s silent** | Chosen. Only the operator's reads of accounts wait for a slow one. An archive that fails after 2 s is asked again within the 7, and one that fails at once is not. |
+
+The operator's read of one account, with real processes, before and after. Each is one run.
+
+| | Before | After |
+|---|---|---|
+| Each request to an archive is 1,100 ms late | 503, five times of five | The balance, in 2.2 s |
+| All archives, or two validators of six, stall for 3 s | 503 after 2 s | The balance, after 3 s |
+| All archives hang | 503 after 2 s, and then at once | **503 after 7 s,** and then at once |
+| All archives are dead | 503 at once | The same |
+
 ## Left open
 
-- **Slow lines.** A poll takes four round trips. A tester with one archive dead saw reads take 1.2 s at 300 ms, and every one get 503 at 600 ms. No answer is wrong, but before the poll such a bank answered.
-  The 2 s cannot simply grow, since older wallets wait only 3 s. I have not tried a longer wait for the operator alone, or reading both feeds in one request.
+- **Slow lines.** A poll takes four round trips, so at 600 ms a holder's balance always has a horizon, and a denial becomes `catching_up`. Older wallets wait only 3 s. Reading both feeds in one request has not been tried.
 - **Under load** a poll's time is spread evenly over 200 ms. That is the pause between pages of ids (`IDS_EVERY`), so it may be waiting for those. Nobody has checked.

@@ -189,7 +189,7 @@ impl Api {
 
     /// The same for an operator who reads figures, and is refused sooner than given old ones.
     async fn current_knowledge(&self) -> Result<Knowledge, Problem> {
-        let knowledge = self.knowledge().await?;
+        let knowledge = self.follower.patient_knowledge().await.map_err(catching_up)?;
         knowledge.check_current().map(|()| knowledge)
     }
 

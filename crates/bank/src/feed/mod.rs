@@ -43,8 +43,8 @@ use self::delivered::Delivered;
 use self::health::Health;
 pub use self::knowledge::Knowledge;
 use self::pages::{Checked, Pages, ReadAhead};
-use self::poller::{PATIENCE, Poller};
-use self::polls::{Lack, Polls, Question};
+use self::poller::{LONG_PATIENCE, PATIENCE, Poller};
+use self::polls::{Awaited, Lack, Polls, Question};
 use self::provers::Prover;
 use self::stopwatch::Start;
 use crate::Error;
@@ -158,6 +158,15 @@ impl Follower {
 
     /// Polls the archives, and says how far the books are then complete. It fails, with the reason, until the bank has first caught up.
     pub async fn knowledge(&self) -> Result<Knowledge, &'static str> {
+        self.poll(Awaited::Quick, PATIENCE).await
+    }
+
+    /// The same for a read that is refused unless the poll succeeds. It waits for slow archives too.
+    pub async fn patient_knowledge(&self) -> Result<Knowledge, &'static str> {
+        self.poll(Awaited::SlowToo, LONG_PATIENCE).await
+    }
+
+    async fn poll(&self, awaited: Awaited, patience: Duration) -> Result<Knowledge, &'static str> {
         self.health.lock().check_caught_up()?;
         self.polled_reads.inc();
         let (mut polls, mut question) = (self.polls.subscribe(), 0);
@@ -165,7 +174,7 @@ impl Follower {
             *latest += 1;
             question = *latest;
         });
-        _ = timeout(PATIENCE, polls.wait_for(|it| it.lack(question, true).is_some())).await;
+        _ = timeout(patience, polls.wait_for(|it| it.lack(question, awaited).is_some())).await;
         self.knowledge_for(question)
     }
 
@@ -175,7 +184,7 @@ impl Follower {
     }
 
     fn knowledge_for(&self, question: Question) -> Result<Knowledge, &'static str> {
-        let lack = self.polls.borrow().lack(question, false).unwrap_or(Lack::Anything);
+        let lack = self.polls.borrow().lack(question, Awaited::None).unwrap_or(Lack::Anything);
         let read_until = self.coverage.borrow().read_until();
         self.health.lock().knowledge(lack, read_until)
     }

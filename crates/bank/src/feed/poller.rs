@@ -4,13 +4,14 @@
 //! a poll makes requests of its own, from the saved cursors. It moves no cursor, and crediting never waits for it.
 
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_poll::Coverage;
 use tallyline_protocol::{ServiceInfo, Timestamp};
 use tallyline_service::api::archive::FeedQuery;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Follower;
 use super::catch_up::Kind;
@@ -21,6 +22,9 @@ use crate::{Error, Result};
 
 /// How long a read waits for the archives. It is less than a wallet waits for its allowance. Running out only ever adds a horizon.
 pub const PATIENCE: Duration = Duration::from_secs(2);
+/// How long an archive is given, and so how long a read waits that would otherwise be refused. Such a read is the operator's, whose
+/// orders may take longer still.
+pub const LONG_PATIENCE: Duration = Duration::from_secs(7);
 /// However many reads come, an archive is asked no sooner than this after its last answer, or after its last failure.
 const AFTER_AN_ANSWER: Duration = Duration::from_millis(5);
 const AFTER_A_FAILURE: Duration = Duration::from_millis(100);
@@ -36,19 +40,33 @@ pub struct Poller {
 impl Poller {
     /// Runs until the bank's own disk fails.
     pub async fn run(self) -> Result<Infallible> {
-        let (mut questions, mut question, mut is_silent) = (self.follower.questions.subscribe(), 0, false);
+        let (mut questions, mut question, mut is_slow) = (self.follower.questions.subscribe(), 0, false);
         loop {
-            // No read waits for a silent archive, so it is asked again unprompted.
-            let is_due = questions.wait_for(|&latest| is_silent || latest > question);
+            // Few reads wait for a slow archive, and none for a silent one, so it is asked again unprompted.
+            let is_due = questions.wait_for(|&latest| is_slow || latest > question);
             question = *is_due.await.or(Err(Error::Stopping))?;
-            let outcome = match timeout(PATIENCE, self.read_both()).await {
-                Ok(covered) => covered?.map_or(Outcome::Failed, Outcome::Answered),
-                Err(_) => Outcome::Silent,
-            };
-            is_silent = matches!(outcome, Outcome::Silent);
-            self.follower.polls.send_modify(|it| it.handle_outcome(self.archive.link_key, question, outcome));
+            let (polls, archive) = (&self.follower.polls, self.archive.link_key);
+            let mut asking = pin!(timeout(LONG_PATIENCE, self.ask()));
+            let in_time = timeout(PATIENCE, &mut asking).await;
+            is_slow = in_time.is_err();
+            polls.send_modify(|it| it.handle_pace(archive, is_slow));
+            let ended = if let Ok(ended) = in_time { ended } else { asking.await };
+            let outcome = ended.unwrap_or(Ok(Outcome::Silent))?;
+            polls.send_modify(|it| it.handle_outcome(archive, question, outcome));
             sleep(if matches!(outcome, Outcome::Answered(_)) { AFTER_AN_ANSWER } else { AFTER_A_FAILURE })
                 .await;
+        }
+    }
+
+    /// An archive that fails only after a long wait may itself have run out of patience with its validators, so it is asked again.
+    async fn ask(&self) -> Result<Outcome> {
+        loop {
+            let began = Instant::now();
+            match self.read_both().await? {
+                Some(covered) => return Ok(Outcome::Answered(covered)),
+                None if began.elapsed() < PATIENCE => return Ok(Outcome::Failed),
+                None => {}
+            }
         }
     }
 

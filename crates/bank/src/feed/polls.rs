@@ -29,6 +29,16 @@ pub enum Outcome {
     Silent,
 }
 
+/// Which archives a read waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Awaited {
+    None,
+    /// For a read that can be answered with a horizon.
+    Quick,
+    /// For a read that would otherwise be refused.
+    SlowToo,
+}
+
 /// What the books may lack of the payments that were final when a read began.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lack {
@@ -51,6 +61,7 @@ struct Voice {
     answered: Option<(Question, Covered)>,
     /// It is not awaited for any question up to this.
     failed: Question,
+    is_slow: bool,
 }
 
 impl Polls {
@@ -62,21 +73,27 @@ impl Polls {
     /// An archive was asked when `question` was the latest.
     pub fn handle_outcome(&mut self, archive: PublicKey, question: Question, outcome: Outcome) {
         self.0.entry(archive).and_modify(|voice| match outcome {
-            Outcome::Answered(covered) => *voice = Voice { answered: Some((question, covered)), failed: 0 },
+            Outcome::Answered(covered) => (voice.answered, voice.failed) = (Some((question, covered)), 0),
             Outcome::Failed => voice.failed = question,
             Outcome::Silent => voice.failed = Question::MAX,
         });
     }
 
-    /// The best that can be said for a read. If it `may_wait`, that is `None` while an archive that is awaited could improve it.
-    pub fn lack(&self, question: Question, may_wait: bool) -> Option<Lack> {
+    /// An archive is taking longer than a quick read waits, or has just taken less.
+    pub fn handle_pace(&mut self, archive: PublicKey, is_slow: bool) {
+        self.0.entry(archive).and_modify(|voice| voice.is_slow = is_slow);
+    }
+
+    /// The best that can be said for a read. That is `None` while an archive that is awaited could improve it.
+    pub fn lack(&self, question: Question, awaited: Awaited) -> Option<Lack> {
         // A network without archives credits nothing, so the books have all that they will ever have.
         if self.0.is_empty() {
             return Some(Lack::Nothing);
         }
         let horizon = |need: Need, part: fn(Covered) -> Coverage| {
-            let poll = self.poll(question, need.fresh(), part);
-            (poll.is_decided() || !may_wait).then(|| poll.end().absent().map(|it| it.coverage().horizon()))
+            let poll = self.poll(question, awaited, need.fresh(), part);
+            (poll.is_decided() || awaited == Awaited::None)
+                .then(|| poll.end().absent().map(|it| it.coverage().horizon()))
         };
         let (whole, both) = (Need::since(Timestamp::ZERO), |it: Covered| it.credits.and(it.exceptions));
         if horizon(whole, both)?.is_some() {
@@ -91,12 +108,20 @@ impl Polls {
         })
     }
 
-    fn poll(&self, question: Question, need: Need, part: fn(Covered) -> Coverage) -> Poll<Infallible, ()> {
+    fn poll(
+        &self,
+        question: Question,
+        awaited: Awaited,
+        need: Need,
+        part: fn(Covered) -> Coverage,
+    ) -> Poll<Infallible, ()> {
         let mut poll = Poll::of_word(self.0.len(), need);
         for (place, voice) in self.0.values().enumerate() {
             match voice.answered.filter(|&(until, _)| question <= until) {
                 Some((_, covered)) => poll.handle_answer(place, Ok(Answer::Nothing(part(covered)))),
-                None if question <= voice.failed => poll.handle_answer(place, Err(())),
+                None if question <= voice.failed || voice.is_slow && awaited == Awaited::Quick => {
+                    poll.handle_answer(place, Err(()))
+                }
                 None => {}
             }
         }

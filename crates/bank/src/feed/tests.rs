@@ -11,7 +11,7 @@ use tallyline_service::api::text::Base64;
 use super::bookmark::{Bookmark, Progress, Reach};
 use super::catch_up::Kind;
 use super::catch_up::{CatchUp, FeedName};
-use super::polls::{Covered, Lack, Outcome, Polls};
+use super::polls::{Awaited, Covered, Lack, Outcome, Polls};
 use super::provers::Provers;
 
 fn page(cursor: &str, more: bool) -> FeedPage {
@@ -156,15 +156,17 @@ fn a_read_is_exact_once_a_majority_with_whole_feeds_have_answered_and_waits_whil
         ([whole, answered(None, Some(9)), failed], Some(Lack::ReleasesUntil(Timestamp(9)))),
         ([None, failed, failed], Some(Lack::Anything)),
     ] {
-        assert_eq!(polled(outcomes).lack(1, true), lack, "{outcomes:?}");
+        assert_eq!(polled(outcomes).lack(1, Awaited::Quick), lack, "{outcomes:?}");
     }
-    assert_eq!(polled([whole, None, None]).lack(1, false), Some(Lack::Anything));
+    assert_eq!(polled([whole, None, None]).lack(1, Awaited::None), Some(Lack::Anything));
 }
 
 #[test]
 fn no_answer_counts_for_a_later_read_and_no_read_waits_for_silent_archives() {
     let (polls, silent) = (polled([answered(None, None); 3]), Some(Outcome::Silent));
-    assert_eq!([true, false].map(|may_wait| polls.lack(2, may_wait)), [None, Some(Lack::Anything)]);
-    assert_eq!(polled([Some(Outcome::Failed); 3]).lack(2, true), None);
-    assert_eq!(polled([None, silent, silent]).lack(2, true), Some(Lack::Anything));
+    assert_eq!([Awaited::Quick, Awaited::None].map(|it| polls.lack(2, it)), [None, Some(Lack::Anything)]);
+    assert_eq!(polled([Some(Outcome::Failed); 3]).lack(2, Awaited::Quick), None);
+    for awaited in [Awaited::Quick, Awaited::SlowToo] {
+        assert_eq!(polled([None, silent, silent]).lack(2, awaited), Some(Lack::Anything));
+    }
 }

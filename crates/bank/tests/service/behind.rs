@@ -111,6 +111,18 @@ async fn the_first_read_after_any_kind_of_cut_is_refused_or_has_a_horizon_and_an
     }
 }
 
+/// The second archive has itself given up on slow validators.
+#[tokio::test]
+async fn the_operators_read_outlasts_a_poll_that_a_wallet_would_not_wait_for() {
+    let rig = Rig::start().await;
+    rig.until(0, |state| state.horizon.is_none()).await;
+    for (archive, is_level) in rig.archives.iter().zip([true, false]) {
+        archive.lock().stall = Some((Duration::from_millis(2100), is_level));
+    }
+    let answer = rig.json(Method::GET, "/v1/accounts", String::new()).await;
+    assert!(answer["accounts"].is_array() && answer["horizon"].is_null(), "{answer}");
+}
+
 #[tokio::test]
 async fn reads_that_come_together_share_a_poll_and_one_that_wants_no_poll_causes_none() {
     let rig = Rig::start().await;

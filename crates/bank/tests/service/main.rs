@@ -55,6 +55,8 @@ struct Holdings {
     lag: Duration,
     /// It takes requests, and answers none.
     is_silent: bool,
+    /// It takes so long over its next answer to a poll, and says that it is fresh only if this says so.
+    stall: Option<(Duration, bool)>,
     /// How often it has been asked for a `fresh` page.
     polls: usize,
     /// What it has in its feed of exceptions, if that differs.
@@ -90,7 +92,9 @@ async fn serve_archive(index: usize, archive: Archive) -> ServiceInfo {
         while archive.lock().is_silent {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
-        tokio::time::sleep(Duration::from_millis(200 * index as u64)).await;
+        let (stall, is_level) =
+            archive.lock().stall.take_if(|_| query.fresh).unwrap_or((Duration::ZERO, true));
+        tokio::time::sleep(stall + Duration::from_millis(200 * index as u64)).await;
         let mut holdings = archive.lock().clone();
         if route == "exceptions" {
             holdings =
@@ -99,7 +103,7 @@ async fn serve_archive(index: usize, archive: Archive) -> ServiceInfo {
         let Holdings { proofs, horizon, is_broken, is_behind, lag, .. } = holdings;
         Json((!is_broken).then(|| FeedPage {
             named: None,
-            fresh: query.fresh && !is_behind && lag.is_zero(),
+            fresh: query.fresh && is_level && !is_behind && lag.is_zero(),
             cursor: "end".to_owned(),
             more: false,
             caught_up_to: if is_behind { Timestamp::ZERO } else { archives_time(began) - lag },
