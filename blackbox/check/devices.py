@@ -49,7 +49,9 @@ def devices_that_share_a_key_pay_with_no_error_and_can_spend_everything(h: Histo
 @check("E1", STUCK)
 def a_payment_with_a_deadline_gives_a_receipt_or_a_proof_of_death(h: History) -> Iterator[str]:
     """Unless it was never signed, as on a machine so slow that too little of its time was left."""
-    signed = {(str(sent["payment"].payer), sent["payment"].reference) for sent in h.events["sent"]}
+    # A wallet whose gateway is slow pays through an archive, and then only the log may show its payment.
+    payments = [*(sent["payment"] for sent in h.events["sent"]), *h.ledger.listed.values(), *h.confirmed.values()]
+    signed = {(str(payment.payer), payment.reference) for payment in payments}
     for event in (e for e in h.events["hurried"] if not e["code"] or (e["account"], e["reference"].encode()) in signed):
         proof, name = h.verified(event["proof"]), f"{event['reference']} of {event['name']}"
         if not isinstance(proof, Death if event["code"] else Endorsement):

@@ -54,11 +54,13 @@ def a_hurried_payer_gets_no_proof(h):
 
 @caught_by(HURRY, SPLITS)
 def a_hurried_payer_is_told_the_opposite(h):
-    # The check excuses a failure if the record does not show its payment being sent, so choose another.
-    signed = {(str(sent["payment"].payer), sent["payment"].reference) for sent in h.events["sent"]}
-    seen = (it for it in h.events["hurried"] if it["code"] or (it["account"], it["reference"].encode()) in signed)
-    event = next(seen, h.events["hurried"][0])
-    event["code"] = int(not event["code"])
+    h.events["hurried"][0]["code"] = int(not h.events["hurried"][0]["code"])
+
+
+@caught_by(HURRY, SPLITS)
+def a_hurried_payer_fails_although_it_has_paid_through_an_archive(h):
+    a_hurried_payer_gets_no_proof(h)
+    h.events["sent"].clear()
 
 
 @caught_by("a_wallet_cancels_no_live_payment_unasked", SPLITS)
