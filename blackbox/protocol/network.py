@@ -50,14 +50,18 @@ class Network:
                 map(integer, (1 << 16 | bank["bank"], bank["term"], bank["replaces"], bank["old_until"]))
             )
         elif it := amendment.get("validator_key"):
-            subject = integer(2 << 16 | it["validator"]) + integer(it["term"]) + bytes.fromhex(it["link_key"])
+            tag, address = (5, sized(it["address"].encode())) if it.get("address") else (2, b"")
+            subject = (
+                integer(tag << 16 | it["validator"]) + integer(it["term"]) + bytes.fromhex(it["link_key"]) + address
+            )
             holder = (it["term"] - 1) << 16 | it["validator"]
         elif it := amendment.get("retirement"):
             subject = b"".join(map(integer, (3 << 16 | it["validator"], it["term"], it["from"])))
             holder, needed = it["term"] << 16 | it["validator"], 1
         else:
             return
-        hashed = digest(b"tl/amendment", self.id + subject + b"\1\0" + key + b"\0\0")
+        url = b"\0" if amendment.get("http") is None else b"\1" + sized(amendment["http"].encode())
+        hashed = digest(b"tl/amendment", self.id + subject + b"\1\0" + key + sized(amendment["name"].encode()) + url)
         by = {each.get("term", 0) << 16 | each["validator"]: each["signature"] for each in signed["signatures"]}
         require(
             all(self.is_signed(who, b"tl/amendment", hashed, bytes.fromhex(by[who])) for who in by), "bad_signature"

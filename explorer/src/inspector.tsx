@@ -107,7 +107,12 @@ function proved(network: Network, verdict: Verdict): Finding {
   const { proof } = verdict;
   if (verdict.verdict === "convicted") {
     const isRetired = network.keys.termsOf(verdict.validator).length > (verdict.term ?? 0) + 1;
-    const headline = `${isRetired ? "A retired key of " : ""}${network.validators[verdict.validator]?.name} broke the rules: ${words(verdict.offence)}`;
+    const { holder = network.validators[verdict.validator]?.name } = verdict;
+    const accused =
+      holder === null
+        ? `One of the holders of seat ${verdict.validator}`
+        : `${isRetired ? "A retired key of " : ""}${holder}`;
+    const headline = `${accused} broke the rules: ${words(verdict.offence)}`;
     return { tone: "bad", headline, detail: "Evidence verified in this browser.", proof };
   }
   if (verdict.verdict === "released") {

@@ -87,7 +87,7 @@ export function Timeline({ network, timing }: { network: Network; timing: Timing
         {dots.map(({ validator, timestamp, far, left, level }) => (
           <circle key={validator} class={far ? "far" : ""} cx={left} cy={BASE - 8 - level * rise} r={DOT / 2}>
             <title>
-              {network.validators[validator]?.name}: {signed((timestamp - origin) / 1000)}
+              {network.keys.termsOf(validator).at(-1)?.holder.name}: {signed((timestamp - origin) / 1000)}
             </title>
           </circle>
         ))}

@@ -14,7 +14,9 @@ def amend(network: Network, signed: Any) -> None:
         if it["bank"] < len(network.banks):
             network.banks[it["bank"]].setdefault(it["term"], key)
     elif it := amendment.get("validator_key"):
-        subject = enc(2 << 16 | it["validator"], it["term"], bytes.fromhex(it["link_key"]))
+        is_handover = it.get("address") is not None
+        subject = enc((5 if is_handover else 2) << 16 | it["validator"], it["term"], bytes.fromhex(it["link_key"]))
+        subject += text(it["address"]) if is_handover else b""
         require((it["validator"], it["term"] - 1) in check(network, signed, subject, network.quorum), "not_by_holder")
         network.validators[it["validator"]].setdefault(it["term"], key)
     elif it := amendment.get("retirement"):
@@ -23,12 +25,18 @@ def amend(network: Network, signed: Any) -> None:
         network.retirements.setdefault(holder, it["from"])
 
 
+def text(value: str) -> bytes:
+    return enc(len(value.encode()), value.encode())
+
+
 def check(network: Network, signed: Any, subject: bytes, needed: int) -> set[tuple[int, int]]:
     """Returns each signer's index and term."""
-    key, signers = bytes.fromhex(signed["amendment"]["key"]), set()
+    amendment, signers = signed["amendment"], set()
+    key, url = bytes.fromhex(amendment["key"]), amendment.get("http")
     require(len(key) == 32 and not is_weak(key), "weak_key")
-    # Version 1, not suspended, and no name or URL.
-    hashed = digest("tl/amendment", network.id, subject, 1, 0, key, 0, 0)
+    # Version 1, and not suspended. Only a handover has a name, and perhaps a URL.
+    names = text(amendment["name"]) + (enc(0) if url is None else enc(1, text(url)))
+    hashed = digest("tl/amendment", network.id, subject, 1, 0, key, names)
     for each in signed["signatures"]:
         validator, term = each["validator"], each.get("term", 0)
         require(validator in range(len(network.validators)), "unknown_validator")

@@ -13,7 +13,7 @@ use tallyline_protocol::{BankIndex, Network};
 pub async fn look_up_all(network: &Network) {
     let (file, banks) = (network.file(), network.banks().filter_map(|(_, bank)| bank.http.clone()));
     let services = || file.gateways.iter().chain(&file.archives);
-    let links = file.validators.iter().map(|it| &it.address).chain(services().map(|it| &it.address));
+    let links = network.validators().map(|(_, it)| &it.address).chain(services().map(|it| &it.address));
     let apis = services().map(|it| &it.http).chain(file.delivery.iter().map(|it| &it.http));
     lookups(links.map(|it| format!("link://{it}")).chain(apis.cloned()).chain(banks)).count().await;
 }

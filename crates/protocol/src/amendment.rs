@@ -1,4 +1,5 @@
-//! Amendments: a quorum of validators adds or suspends a bank, lists or removes a node, or gives a member a new key.
+//! Amendments: a quorum of validators adds or suspends a bank, lists or removes a node, gives a member a new key, or
+//! passes a seat to a new operator.
 //!
 //! An amendment states all there is to say about one [`Topic`], so only its highest version matters, and whoever missed
 //! the earlier ones has missed nothing. Each key has a topic of its own, and is never forgotten.
@@ -24,8 +25,15 @@ pub enum Subject {
     Bank(BankIndex),
     /// A bank has a new key, after that of the term `replaces`. Allowances of earlier terms get no yes in round 0 after `old_until`.
     BankKey { bank: BankIndex, term: Term, replaces: Term, old_until: Timestamp },
-    /// A validator has a new signing key and a new link key. Its log goes on.
-    ValidatorKey { validator: ValidatorIndex, term: Term, link_key: PublicKey },
+    /// A validator has a new signing key and a new link key. Its log goes on. With an `address` it is a *handover*: the keys are
+    /// those of a new operator, who has the amendment's name.
+    ValidatorKey {
+        validator: ValidatorIndex,
+        term: Term,
+        link_key: PublicKey,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        address: Option<String>,
+    },
     /// A validator's keys before `term` gave no yes to a payment that was issued at `from` or later. Only the key of `term` signs this.
     Retirement { validator: ValidatorIndex, term: Term, from: Timestamp },
     /// The node with this link key is listed or, if it is `suspended`, removed. Gateways and archives have an `address`.
@@ -155,6 +163,12 @@ impl Amendment {
         if let Subject::Bank(bank) = self.subject { Some(bank) } else { None }
     }
 
+    /// The seat that it passes to a new operator, unless it has another subject.
+    pub fn seat_handed_over(&self) -> Option<ValidatorIndex> {
+        let Subject::ValidatorKey { validator, address: Some(_), .. } = self.subject else { return None };
+        Some(validator)
+    }
+
     /// What it is filed under.
     pub fn topic(&self) -> Topic {
         match self.subject {
@@ -185,8 +199,11 @@ impl Serialize for Amendment {
             Subject::BankKey { bank, term, replaces, old_until } => {
                 (head(1, bank.0), term, replaces, old_until, rest).serialize(out)
             }
-            Subject::ValidatorKey { validator, term, link_key } => {
+            Subject::ValidatorKey { validator, term, link_key, address: None } => {
                 (head(2, validator.0), term, link_key, rest).serialize(out)
+            }
+            Subject::ValidatorKey { validator, term, link_key, address: Some(address) } => {
+                (head(5, validator.0), term, link_key, address, rest).serialize(out)
             }
             Subject::Retirement { validator, term, from } => {
                 (head(3, validator.0), term, from, rest).serialize(out)
@@ -214,7 +231,12 @@ impl<'de> Fields<'de> for Amendment {
                 replaces: field(input)?,
                 old_until: field(input)?,
             },
-            2 => Subject::ValidatorKey { validator, term: field(input)?, link_key: field(input)? },
+            tag @ (2 | 5) => Subject::ValidatorKey {
+                validator,
+                term: field(input)?,
+                link_key: field(input)?,
+                address: if tag == 5 { Some(field(input)?) } else { None },
+            },
             3 => Subject::Retirement { validator, term: field(input)?, from: field(input)? },
             4 if tagged as u16 == 0 => Subject::Node { role: field(input)?, address: field(input)? },
             _ => return Err(A::Error::custom("no amendment has such a subject")),

@@ -11,7 +11,7 @@ use crate::amendment::SignedAmendment;
 use crate::bundle::Place;
 use crate::encoding::{Fields, field, fields};
 use crate::hash::{BundleRoot, PaymentId};
-use crate::network::Network;
+use crate::network::{Network, ValidatorInfo};
 use crate::payment::{Format, Payment};
 use crate::proof_error::ProofError;
 use crate::seal::{Record, Seal};
@@ -147,17 +147,35 @@ impl Evidence {
     /// The oldest of the accused's keys that the evidence rests on. Whoever holds that key could have made the evidence alone, by
     /// contradicting what later keys have honestly signed. So it proves nothing against the later keys.
     pub fn term(&self) -> Term {
+        // A validator copies a later yes's date from its own first yes, which a proposal may show it under any of its keys.
+        // So even the holder of its first key could have caused the contradiction.
+        let [first, second] = self.signing_terms();
+        if let Self::TwoFirstYeses(..) = self { Term::FIRST } else { first.min(second) }
+    }
+
+    /// The operator who is to blame, or `None` if either of two holders of the seat may be.
+    ///
+    /// Of two holders, each could contradict what the other has honestly signed. A newcomer also dates and repeats its votes of
+    /// later rounds by a table that it has inherited, which may be false.
+    pub fn holder<'a>(&self, network: &'a Network) -> Option<&'a ValidatorInfo> {
+        let is_inheritable =
+            matches!(self, Self::OverlappingVotes(first, _) if first.vote.round() != Round::FIRST);
+        let oldest = if is_inheritable { Term::FIRST } else { self.term() };
+        let [first, second] = self.signing_terms();
+        let tenure = network.tenure(self.accused(), first.max(second))?;
+        (tenure.first_term <= oldest).then_some(tenure.first)
+    }
+
+    fn signing_terms(&self) -> [Term; 2] {
         match self {
-            Self::Fork(first, second) | Self::TimeReversed(first, second) => first.term().min(second.term()),
-            Self::BrokenLink(first, second) => first.header.term.min(second.header.term),
+            Self::Fork(first, second) | Self::TimeReversed(first, second) => [first.term(), second.term()],
+            Self::BrokenLink(first, second) => [first.header.term, second.header.term],
             Self::DoubleVote(first, second)
             | Self::OverlappingVotes(first, second)
-            | Self::YesAndNo(first, second) => first.vote.term.min(second.vote.term),
-            // A validator copies a later yes's date from its own first yes, which a proposal may show it under any of its keys.
-            // So even the holder of its first key could have caused the contradiction.
-            Self::TwoFirstYeses(..) => Term::FIRST,
-            Self::InvalidVote(only) | Self::ForgedAllowance(only, _) => only.vote.term,
-            Self::UnloggedVote(record, _, vote) => record.seal.header.term.min(vote.term),
+            | Self::YesAndNo(first, second)
+            | Self::TwoFirstYeses(first, second) => [first.vote.term, second.vote.term],
+            Self::InvalidVote(only) | Self::ForgedAllowance(only, _) => [only.vote.term; 2],
+            Self::UnloggedVote(record, _, vote) => [record.seal.header.term, vote.term],
         }
     }
 

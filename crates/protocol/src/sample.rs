@@ -139,11 +139,29 @@ impl Sample {
 
     /// The amendment that gives a validator its next key, with every validator's signature, and that key.
     pub fn next_key(&self, validator: ValidatorIndex) -> (SignedAmendment, SecretKey) {
+        self.next_key_of(validator, None)
+    }
+
+    /// Passes a seat to a new operator of this name.
+    pub fn hand_over(&mut self, validator: ValidatorIndex, name: &str) {
+        let (signed, new) = self.next_key_of(validator, Some(name));
+        self.network.amend(&signed).expect("all have signed");
+        self.validators[validator.as_usize()] = new;
+    }
+
+    fn next_key_of(&self, validator: ValidatorIndex, name: Option<&str>) -> (SignedAmendment, SecretKey) {
         let term = Term(self.network.terms_of(validator).count() as u16);
         let [new, link] =
             ["key", "link"].map(|kind| key(self.seed, &format!("{kind}-{term}"), validator.0.into()));
-        let subject = Subject::ValidatorKey { validator, term, link_key: link.public() };
-        let amendment = Amendment::of_key(&self.network, subject, new.public());
+        let keys @ [key, link_key] = [new.public(), link.public()];
+        let newcomer = name.map(|name| ValidatorInfo {
+            name: name.into(),
+            key,
+            link_key,
+            address: format!("{name}.example:7100"),
+            http: None,
+        });
+        let amendment = Amendment::of_next_keys(&self.network, validator, keys, newcomer.as_ref());
         let signers = (0..).map(ValidatorIndex).zip(&self.validators);
         let signatures = signers.map(|(index, key)| amendment.sign(&self.network, index, key)).collect();
         (SignedAmendment { amendment, signatures }, new)

@@ -44,8 +44,12 @@ fn retired_keys_take_no_seat() {
     let old = Sample::new(1, 6);
     let (mut network, validator) = (with_new_keys(&old).network, ValidatorIndex(0));
     for (term, error) in [(1, AmendmentError::KeyTaken), (2, AmendmentError::NotByHolder(validator))] {
-        let subject =
-            Subject::ValidatorKey { validator, term: Term(term), link_key: key(1, "thief", 1).public() };
+        let subject = Subject::ValidatorKey {
+            validator,
+            term: Term(term),
+            link_key: key(1, "thief", 1).public(),
+            address: None,
+        };
         let rival = old.signed(Amendment::of_key(&network, subject, key(1, "thief", 0).public()));
         assert_eq!(network.amend(&rival), Err(error));
     }

@@ -8,7 +8,7 @@ use std::path::Path;
 use serde::Deserialize;
 use tallyline_protocol::SecretKey;
 
-use crate::{ConfigError, create_private};
+use crate::{ConfigError, create_private, write_private};
 
 /// A node's two keys. They are separate so that nothing signed in a TLS handshake can pass for a seal.
 #[derive(Clone)]
@@ -37,11 +37,21 @@ impl NodeKeys {
 
     /// Writes a new key file that only its owner may read. Never overwrites one.
     pub fn save(&self, path: impl AsRef<Path>) -> Result<(), ConfigError> {
+        create_private(&path, self.text()).map_err(|error| ConfigError::new(&path, error))
+    }
+
+    /// Gives the keys in a file their salt, and keeps any symbolic link to that file.
+    pub fn add_salt(path: impl AsRef<Path>, salt: [u8; 16]) -> Result<(), ConfigError> {
+        let text = Self { salt: Some(salt), ..Self::load(&path)? }.text();
+        let written = path.as_ref().canonicalize().and_then(|file| write_private(file, text));
+        written.map_err(|error| ConfigError::new(&path, error))
+    }
+
+    fn text(&self) -> String {
         let (signing, link) = (hex::encode(self.signing.seed()), hex::encode(self.link.seed()));
         let text = format!("# Secret. Never share this file.\nsigning = \"{signing}\"\nlink = \"{link}\"\n");
         let salt = self.salt.map(|salt| format!("salt = \"{}\"\n", hex::encode(salt)));
-        create_private(&path, text + &salt.unwrap_or_default())
-            .map_err(|error| ConfigError::new(&path, error))
+        text + &salt.unwrap_or_default()
     }
 
     /// Reads a key file, refusing one that others could read.

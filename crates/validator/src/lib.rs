@@ -15,5 +15,6 @@ mod server;
 
 pub use config::{Config, Tuning, WitnessAddress};
 pub use server::{
-    Environment, Error, SigningError, create_log, propose_key, run, run_in, sign_amendment, vouch_for_disks,
+    Environment, Error, SigningError, create_log, propose_handover, propose_key, run, run_in, sign_amendment,
+    take_over, vouch_for_disks,
 };

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tallyline_chain::ToWitness;
 use tallyline_link::{Listener, Receiver, Sender};
-use tallyline_protocol::{Drafts, Network, ValidatorIndex};
+use tallyline_protocol::{Drafts, Network, PublicKey};
 use tallyline_service::amendments::{Amendments, ExchangeError, NotTaken, drafts};
 use tokio::sync::{Mutex, mpsc};
 use tokio::task::{JoinSet, spawn_blocking};
@@ -30,15 +30,16 @@ pub(crate) struct Acceptor {
 impl Acceptor {
     pub fn open(
         listener: Listener,
-        (validator, amendments): (ValidatorIndex, Amendments),
+        (validator, amendments): (PublicKey, Amendments),
         data: PathBuf,
         readiness: Readiness,
     ) -> Self {
         let ((found, sessions), mut sorting) = (mpsc::channel(1), JoinSet::new());
         let listener = Arc::new(listener);
         let (known, door) = (amendments.clone(), listener.clone());
-        let link_key =
-            move |network: &Network| Vec::from_iter(network.validator(validator).map(|it| it.link_key));
+        let link_key = move |network: &Network| {
+            Vec::from_iter(network.tenure_of(&validator).map(|(_, it)| it.newest.link_key))
+        };
         sorting.spawn(async move { match known.keep_listing(&door, link_key).await {} });
         sorting.spawn(async move {
             let (copies, mut links) =

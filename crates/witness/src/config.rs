@@ -20,7 +20,7 @@ pub struct Config {
     pub data: PathBuf,
     /// Where the validator connects.
     pub listen: SocketAddr,
-    /// Whose witness this is: that validator's `key` in the network file, even once it has a new one. Nobody else is let in.
+    /// Whose witness this is: that validator's `key` in the network file, even once it has a new one. Nobody else is let in, not even a later holder of its seat.
     #[schemars(with = "String")]
     pub validator: PublicKey,
     /// With less room than this on the disk, the validator is told to stop stamping.
@@ -44,10 +44,8 @@ fn default_segment_kib() -> u64 {
 impl Config {
     /// Its validator's index and link key.
     pub fn validator_in(&self, network: &Network) -> Result<(ValidatorIndex, PublicKey), ConfigError> {
-        let listed =
-            network.validators().find(|&(index, _)| network.term_of(index, &self.validator).is_some());
         let unknown = || ConfigError::new(&self.network, format!("it has no validator {}", self.validator));
-        listed.map(|(index, info)| (index, info.link_key)).ok_or_else(unknown)
+        network.tenure_of(&self.validator).map(|(index, it)| (index, it.newest.link_key)).ok_or_else(unknown)
     }
 }
 

@@ -73,7 +73,7 @@ pub async fn run_on(config: Config, disk: Arc<dyn Disk>, shutdown: Shutdown) -> 
     let mut server = Server {
         acceptor: Acceptor::open(
             Listener::bind_for(access_list, config.listen, &keys.link, MAX_FRAME_BYTES).await?,
-            (index, amendments.clone()),
+            (config.validator, amendments.clone()),
             config.data.clone(),
             readiness.clone(),
         ),

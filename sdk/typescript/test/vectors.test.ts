@@ -182,6 +182,10 @@ test("new keys", () => {
       expect,
       name,
     );
+  for (const { name, bytes, expect } of cases("holders.jsonl")) {
+    const verdict = verifyProof(amended, Buffer.from(bytes, "hex"));
+    deepEqual({ holder: verdict.verdict === "convicted" && verdict.holder }, expect, name);
+  }
 });
 
 test("signatures", async () => {

@@ -46,13 +46,27 @@ pub struct ValidatorArgs {
     // then sign a fork. Turn it on after a power cut that an archive has not survived. See journal/validators/excused-archives.md.
     #[arg(long, conflicts_with = "create_log")]
     vouch_for_disks: bool,
+    /// Check the copy of the data folder of the seat's last holder, make it this operator's own, and exit. Once, before the first start
+    // Gain: a seat passes to a new operator; there is nothing to measure. Off because a halted folder must otherwise stay
+    // halted. Turn it on once the amendment is published and the folder is copied. See journal/protocol/handover.md.
+    #[arg(long, conflicts_with_all = ["create_log", "vouch_for_disks"])]
+    take_over: bool,
 }
 
 pub fn validator(args: ValidatorArgs) -> Result<()> {
-    use tallyline_validator::{Config, Error, create_log, run, vouch_for_disks};
+    use tallyline_validator::{Config, Error, create_log, run, take_over, vouch_for_disks};
     let config = Config::load(&args.log.node.config)?;
     if args.vouch_for_disks {
         return Ok(vouch_for_disks(&config)?);
+    }
+    if args.take_over {
+        super::amendment::check_user(&config, "take over")?;
+        take_over(&config)?;
+        let keys = config.keys.display();
+        println!(
+            "The folder is whole. Back up {keys} again, since it now has the seat's salt. Then start the witness and the validator."
+        );
+        return Ok(());
     }
     if args.log.create_log {
         return Ok(create_log(&config)?);

@@ -175,17 +175,18 @@ fn check(network: &Network, bytes: &[u8]) -> Result<Explanation> {
         }
         ProofFile::Evidence(evidence) => {
             let (validator, offence) = (evidence.verify(network)?.validator(), evidence.kind());
-            let name = network.validator(validator).map_or("", |validator| &validator.name);
-            let term = evidence.term();
+            let (holder, term) = (evidence.holder(network).map(|it| &it.name), evidence.term());
             let is_retired = network.terms_of(validator).count() > usize::from(term.0) + 1;
-            let text = if is_retired {
-                format!(
+            let text = match holder.map(|name| name.escape_debug()) {
+                None => format!(
+                    "Evidence: the seat of validator {validator} broke the rules: {offence}. It has changed hands, and this does not show which of its holders is to blame."
+                ),
+                Some(name) if is_retired => format!(
                     "Evidence: a key of validator {validator} ({name}) broke the rules: {offence}. Its retired key of term {term} is enough for that, so it shows nothing against its present key."
-                )
-            } else {
-                format!("Evidence: validator {validator} ({name}) broke the rules: {offence}.")
+                ),
+                Some(name) => format!("Evidence: validator {validator} ({name}) broke the rules: {offence}."),
             };
-            let json = json!({"valid": true, "kind": "evidence", "validator": validator, "term": term, "offence": offence});
+            let json = json!({"valid": true, "kind": "evidence", "validator": validator, "term": term, "holder": holder, "offence": offence});
             Ok(Explanation { kind: Kind::Evidence, text, json: json.to_string(), confirmed: None })
         }
         ProofFile::Release(proof) => Ok(releasable(network, &proof.verify(network)?)),

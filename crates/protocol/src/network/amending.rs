@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{BankInfo, MAX_BANKS, Network, trim_url};
+use super::{BankInfo, MAX_BANKS, Network, ValidatorInfo, trim_url};
 use crate::amendment::{
     Amendment, AmendmentError, BankRefusal, NodeRole, SignedAmendment, Subject, ValidatorSignature,
 };
@@ -167,7 +167,7 @@ impl Network {
                 )?;
                 require(keys.iter().all(|it| it.0 != term || it.1 == key), AmendmentError::KeyTaken)
             }
-            Subject::ValidatorKey { validator, term, link_key } => {
+            Subject::ValidatorKey { validator, term, link_key, .. } => {
                 require(!link_key.has_small_order(), AmendmentError::WeakKey)?;
                 let mut terms = self.terms_of(validator).skip(usize::from(term.0) - 1);
                 require(terms.next().is_some(), AmendmentError::UnknownTerm)?;
@@ -191,7 +191,11 @@ impl Network {
 
     fn is_well_formed(&self, Amendment { subject, version, suspended, name, http, .. }: &Amendment) -> bool {
         let is_short = |text: &String| text.len() <= Amendment::MAX_TEXT_BYTES;
-        let is_plain = *version == 1 && !suspended && name.is_empty() && http.is_none();
+        let is_final = *version == 1 && !suspended;
+        let is_plain = is_final && name.is_empty() && http.is_none();
+        let is_later_term = |validator: &ValidatorIndex, term: &Term| {
+            validator.as_usize() < self.quorum.validators() && !term.is_first()
+        };
         // Every client must be able to hold the time in JSON and in TOML.
         if let Subject::BankKey { old_until: time, .. } | Subject::Retirement { from: time, .. } = subject
             && time.0 >> 53 > 0
@@ -203,8 +207,12 @@ impl Network {
             Subject::BankKey { bank, term, replaces, .. } => {
                 is_plain && bank.as_usize() < MAX_BANKS && replaces < term
             }
+            Subject::ValidatorKey { validator, term, address: Some(address), .. } => {
+                let is_named = !name.is_empty() && !address.is_empty() && is_short(address);
+                is_final && is_named && is_later_term(validator, term)
+            }
             Subject::ValidatorKey { validator, term, .. } | Subject::Retirement { validator, term, .. } => {
-                is_plain && validator.as_usize() < self.quorum.validators() && !term.is_first()
+                is_plain && is_later_term(validator, term)
             }
             Subject::Node { role, address } => {
                 address.is_some() == (!suspended && matches!(role, NodeRole::Gateway | NodeRole::Archive))
@@ -228,6 +236,20 @@ impl Amendment {
             name: String::new(),
             http: None,
         }
+    }
+
+    /// The amendment that gives a validator its next keys, and with a `newcomer` also that one's name and addresses.
+    pub fn of_next_keys(
+        network: &Network,
+        validator: ValidatorIndex,
+        [key, link_key]: [PublicKey; 2],
+        newcomer: Option<&ValidatorInfo>,
+    ) -> Self {
+        let term = Term(network.terms_of(validator).count() as u16);
+        let address = newcomer.map(|it| it.address.clone());
+        let (name, http) = newcomer.map(|it| (it.name.clone(), it.http.clone())).unwrap_or_default();
+        let subject = Subject::ValidatorKey { validator, term, link_key, address };
+        Self { name, http, ..Self::of_key(network, subject, key) }
     }
 
     /// Signs it as it is, in the term of `key`. An honest validator first has [`Drafts::record`](crate::Drafts::record) witnessed.

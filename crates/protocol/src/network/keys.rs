@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
-use super::{Network, ValidatorInfo};
+use super::{Network, ValidatorInfo, trim_url};
 use crate::amendment::{Amendment, SignedAmendment, Subject};
 use crate::invalid::Invalid;
 use crate::proof_error::ProofError;
@@ -32,9 +32,24 @@ pub(super) struct Keyring {
 
 struct LaterTerm {
     info: ValidatorInfo,
+    /// Whether a new operator took the seat with these keys.
+    is_handover: bool,
     /// The earlier keys gave no yes to a payment that was issued at this time or later.
     from: OnceLock<Timestamp>,
     next: OnceLock<Box<LaterTerm>>,
+}
+
+/// One operator's time in a seat, which may span several terms.
+#[derive(Clone, Copy, Debug)]
+pub struct Tenure<'a> {
+    /// The term in which it began.
+    pub first_term: Term,
+    /// The operator with the keys of that term.
+    pub first: &'a ValidatorInfo,
+    /// The operator with its newest keys.
+    pub newest: &'a ValidatorInfo,
+    /// Whether the seat has passed to another since.
+    pub has_ended: bool,
 }
 
 impl Keyring {
@@ -89,6 +104,32 @@ impl Network {
     /// The term in which a validator signs with `key`.
     pub fn term_of(&self, index: ValidatorIndex, key: &PublicKey) -> Option<Term> {
         self.terms_of(index).position(|info| info.key == *key).map(|term| Term(term as u16))
+    }
+
+    /// Who held a seat in `term`, if that term is known.
+    pub fn tenure(&self, index: ValidatorIndex, term: Term) -> Option<Tenure<'_>> {
+        self.terms_of(index).nth(term.0.into())?;
+        let begin = |first_term, first| Tenure { first_term, first, newest: first, has_ended: false };
+        let mut tenure = begin(Term::FIRST, &self.file.validators[index.as_usize()]);
+        for (later, number) in self.keyring.later_terms(index).zip(1..=u16::MAX) {
+            match later.is_handover {
+                true if number > term.0 => return Some(Tenure { has_ended: true, ..tenure }),
+                true => tenure = begin(Term(number), &later.info),
+                false => tenure.newest = &later.info,
+            }
+        }
+        Some(tenure)
+    }
+
+    /// The seat for which `key` has signed in any term, and who held it then.
+    pub fn tenure_of(&self, key: &PublicKey) -> Option<(ValidatorIndex, Tenure<'_>)> {
+        self.validators().find_map(|(index, _)| Some((index, self.tenure(index, self.term_of(index, key)?)?)))
+    }
+
+    /// A test of whether the present holder of a seat has left it. A link to one that has must end, even if the other side keeps it open.
+    pub fn departure_from(&self, index: ValidatorIndex) -> impl Fn() -> bool + Send + Sync + use<> {
+        let (keyring, known) = (self.keyring.clone(), self.keyring.later_terms(index).count());
+        move || keyring.later_terms(index).skip(known).any(|it| it.is_handover)
     }
 
     /// Whether a validator has had this link key, and has a newer one.
@@ -215,23 +256,31 @@ impl Network {
     /// Takes what an amendment that has been checked says about keys.
     pub(super) fn add_keys(&self, signed: &SignedAmendment) {
         let Keyring { validators, has_retirements, banks, amendments, .. } = &*self.keyring;
-        let (Amendment { subject, key, .. }, mut amendments) = (&signed.amendment, lock(amendments));
+        let (Amendment { subject, key, name, http, .. }, mut amendments) =
+            (&signed.amendment, lock(amendments));
         if amendments.iter().all(|it| it.amendment.topic() != signed.amendment.topic()) {
             amendments.push(signed.clone());
         }
         let later =
             |validator, term: u16| self.keyring.later_terms(validator).nth(term.checked_sub(1)?.into());
         match *subject {
-            Subject::ValidatorKey { validator, term, link_key } => {
-                let info = ValidatorInfo {
-                    key: *key,
-                    link_key,
-                    ..self.file.validators[validator.as_usize()].clone()
-                };
+            Subject::ValidatorKey { validator, term, link_key, ref address } => {
+                let before =
+                    self.terms_of(validator).nth(usize::from(term.0) - 1).expect("that key has signed it");
+                let (mut info, is_handover) =
+                    (ValidatorInfo { key: *key, link_key, ..before.clone() }, address.is_some());
+                if let Some(address) = address {
+                    info.name.clone_from(name);
+                    // A network that is [for a validator](Network::for_a_validator) learns no address either.
+                    if !before.address.is_empty() {
+                        (info.address, info.http) = (address.clone(), http.clone());
+                        info.http.iter_mut().for_each(trim_url);
+                    }
+                }
                 let place =
                     later(validator, term.0 - 1).map_or(&validators[validator.as_usize()], |it| &it.next);
                 place.get_or_init(|| {
-                    Box::new(LaterTerm { info, from: OnceLock::new(), next: OnceLock::new() })
+                    Box::new(LaterTerm { info, is_handover, from: OnceLock::new(), next: OnceLock::new() })
                 });
             }
             Subject::Retirement { validator, term, from } => {

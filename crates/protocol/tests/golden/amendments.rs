@@ -38,7 +38,16 @@ fn validator_key(validator: u16, term: u16) -> Amendment {
         validator: ValidatorIndex(validator),
         term: Term(term),
         link_key: key(1, "new", 1).public(),
+        address: None,
     })
+}
+
+fn handover(validator: u16, name: &str, address: &str) -> Amendment {
+    let mut amendment = Amendment { name: name.into(), ..validator_key(validator, 1) };
+    if let Subject::ValidatorKey { address: place, .. } = &mut amendment.subject {
+        *place = Some(address.into());
+    }
+    amendment
 }
 
 fn node(role: NodeRole, address: Option<&str>, http: Option<&str>) -> Amendment {
@@ -101,6 +110,22 @@ fn amendments() {
         }),
         signed("an auditor with a bank's key", "key_taken", |it| {
             *it = Amendment { key: SAMPLE.banks[0].public(), ..node(NodeRole::Auditor, None, None) }
+        }),
+        signed("a seat is handed over", "ok", |it| *it = handover(3, "Zürich", "v.example:7100")),
+        signed("a handover with a URL", "ok", |it| {
+            *it =
+                Amendment { http: Some("https://v.example".into()), ..handover(3, "east", "v.example:7100") }
+        }),
+        signed("a handover with no name", "malformed", |it| *it = handover(3, "", "v.example:7100")),
+        signed("a handover with an empty address", "malformed", |it| *it = handover(3, "east", "")),
+        signed("a handover with an address too long", "malformed", |it| {
+            *it = handover(3, "east", &"v".repeat(257))
+        }),
+        signed("a new key with a name and no address", "malformed", |it| {
+            *it = Amendment { name: "east".into(), ..validator_key(3, 1) }
+        }),
+        signed("a handover that the holder has not signed", "not_by_holder", |it| {
+            *it = handover(10, "east", "v.example:7100")
         }),
     ];
     pin("amendments.jsonl", &cases);

@@ -2,14 +2,17 @@
 
 use std::time::Duration;
 
-use serde_json::json;
-use tallyline_protocol::sample::key;
+use serde_json::{Value, json};
+use tallyline_protocol::sample::{Sample, key};
 use tallyline_protocol::{
-    Amendment, Bundle, DeathProof, Endorsement, Grant, Network, Part, Payment, ProofFile, Receipt,
-    ReleaseProof, Stamp, Subject, Term, Terms, ValidatorIndex, VoidVotes,
+    Amendment, Ballot, Bundle, DeathProof, Endorsement, Evidence, Grant, Network, Part, Payment, PaymentVote,
+    ProofFile, Receipt, ReleaseProof, Round, SealOrVote, Stamp, Subject, Term, Terms, ValidatorIndex,
+    VoidVotes,
 };
 
 use crate::{SAMPLE, at, code, network, pin};
+
+const SEAT: ValidatorIndex = ValidatorIndex(10);
 
 #[test]
 fn keys() {
@@ -28,6 +31,11 @@ fn keys() {
         old_until: retired_at,
     };
     new.network.amend(&new.signed(Amendment::of_key(network(), subject, bank_key.public()))).unwrap();
+    let (founder, newcomer) = (new.clone(), {
+        new.hand_over(SEAT, "east");
+        new.clone()
+    });
+    new.change_key(SEAT, retired_at);
     let allowance =
         Grant { term: Term(1), ..early.allowance.grant() }.sign(network(), &bank_key, &early.payer);
     let [early, late, rekeyed] = [early, early.dated(retired_at), Terms { allowance, ..early }]
@@ -79,6 +87,7 @@ fn keys() {
         case("a death with two keys of one validator", "too_few_votes", death(4..8)),
         case("a release by old and new keys", "ok", release(5..9)),
         case("a release with two keys of one validator", "nothing_to_release", release(4..8)),
+        case("a receipt with a newcomer's vote", "ok", ProofFile::Receipt(Receipt(endorse(late, 2..11, 0)))),
     ];
     pin(
         "new-keys.jsonl",
@@ -87,4 +96,45 @@ fn keys() {
         ),
     );
     pin("new-key-proofs.jsonl", &cases);
+    pin("holders.jsonl", &holders([old, &founder, &newcomer, &new]));
+}
+
+/// Who is to blame for evidence by the seat's keys of these four terms. The first two are its founder's.
+fn holders(terms: [&Sample; 4]) -> Vec<Value> {
+    let (amended, founder) =
+        (&terms[3].network, Some(&network().file().validators[SEAT.as_usize()].name[..]));
+    let seal =
+        |term: usize, time| SealOrVote::Seal(terms[term].record(SEAT.0, None, at(time), Vec::new()).seal);
+    let yes = |term: usize, amount, round, first_yes| {
+        let payment = SAMPLE.payment(0, 1, 0, amount);
+        let (bundle, mut ballot) = (Bundle::new(network(), vec![payment]), Ballot::new(Round(round)));
+        if round > 0 {
+            ballot.date_yes(0, at(first_yes));
+        }
+        let vote = terms[term].vote(SEAT.0, 7, at(10), &Stamp { bundle: bundle.root(), ballot });
+        PaymentVote { payment, place: bundle.place(0), vote }
+    };
+    let fork = |first, second| Evidence::Fork(seal(first, 10), seal(second, 11));
+    let rivals =
+        |first, second, round| Evidence::OverlappingVotes(yes(first, 5, round, 9), yes(second, 6, round, 9));
+    let redated = |first, second| Evidence::TwoFirstYeses(yes(first, 5, 0, 0), yes(second, 5, 1, 9));
+    let case = |(name, holder, evidence): (&str, Option<&str>, Evidence)| {
+        assert_eq!(evidence.verify(amended).unwrap().validator(), SEAT, "{name}");
+        assert_eq!(evidence.holder(amended).map(|it| &it.name[..]), holder, "{name}");
+        let bytes = hex::encode(ProofFile::Evidence(Box::new(evidence)).encode(network()));
+        json!({"name": name, "bytes": bytes, "expect": {"holder": holder}})
+    };
+    let cases = [
+        ("a fork by the founder's two keys", founder, fork(0, 1)),
+        ("a fork by the newcomer's two keys", Some("east"), fork(3, 2)),
+        ("a fork by a key of each", None, fork(1, 2)),
+        ("the same, with the newcomer's first", None, fork(3, 0)),
+        ("the newcomer's yeses for rivals", Some("east"), rivals(2, 2, 0)),
+        ("a yes of each for rivals", None, rivals(1, 2, 0)),
+        ("the founder's yeses for rivals in a later round", founder, rivals(1, 1, 1)),
+        ("the newcomer's, which it may have inherited", None, rivals(2, 2, 1)),
+        ("the founder's two first yeses", founder, redated(1, 1)),
+        ("the newcomer's two first yeses", None, redated(2, 2)),
+    ];
+    cases.map(case).into()
 }

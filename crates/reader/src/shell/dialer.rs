@@ -123,6 +123,7 @@ impl Dialer {
     }
 
     async fn session(self: &Arc<Self>) -> tallyline_link::Result<()> {
+        let has_left = self.network.departure_from(self.validator);
         let info = self.network.validator(self.validator).expect("the index came from the network");
         let dial = || connect(&info.address, &info.link_key, self.identity.as_ref(), MAX_FRAME_BYTES);
         let (log, requests) = tokio::try_join!(dial(), dial())?;
@@ -144,22 +145,23 @@ impl Dialer {
         tasks.spawn(async { Err(stranded.await) });
         tasks.spawn(async move {
             let is_owed = || owed.load(Ordering::Relaxed) > 0;
-            this.receive(replies_in, replies, is_owed, |message| this.unpack(message, &owed)).await
+            this.receive(replies_in, replies, is_owed, || false, |message| this.unpack(message, &owed)).await
         });
         let this = self.clone();
-        tasks.spawn(async move { this.receive(log_in, records, || true, |message| message).await });
+        tasks.spawn(async move { this.receive(log_in, records, || true, has_left, |message| message).await });
         tasks.join_next().await.expect("there are five").expect("no link's task panics")
     }
 
-    /// It gives up on a link that stays silent while something `is_due` on it.
+    /// It gives up on a link that stays silent while something `is_due` on it, and once the validator `has_left` its seat.
     async fn receive<T>(
         &self,
         mut link: Receiver,
         inbox: inbox::Sender<T>,
         is_due: impl Fn() -> bool,
+        has_left: impl Fn() -> bool,
         prepare: impl Fn(FromValidator) -> T + Sync,
     ) -> tallyline_link::Result<()> {
-        loop {
+        while !has_left() {
             // A log that waits for room in the inbox is silent through no fault of the path.
             link.set_listening(true);
             let was_due = is_due();
@@ -176,6 +178,7 @@ impl Dialer {
             }
             self.arrivals.signal.notify_one();
         }
+        Ok(())
     }
 
     /// Saves the follower the hashing of a good body. It judges any other for itself.

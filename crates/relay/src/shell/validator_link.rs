@@ -108,6 +108,7 @@ impl ValidatorLink {
 
     async fn connect_and_serve(&mut self, backoff: &mut Backoff) -> Result<(), Error> {
         let network = self.network.borrow().clone();
+        let (has_left, mut amended) = (network.departure_from(self.validator), self.network.clone());
         let info = network.validator(self.validator).expect("links are made for the network's validators");
         let link = connect(&info.address, &info.link_key, self.identity.as_ref(), MAX_FRAME_BYTES).await?;
         let link = if self.reassures { link } else { link.probing_seldom() };
@@ -133,6 +134,7 @@ impl ValidatorLink {
             Some(written) = writing.join_next() => written.ok().and_then(Result::err).unwrap_or(Error::Closed),
             error = self.read(receiver, backoff) => error,
             error = stranded => error,
+            true = async { amended.wait_for(|_| has_left()).await.is_ok() } => Error::Closed,
         };
         self.report(Event::Down).await;
         tracing::info!(validator = %self.validator, reason = %ended, "lost the link to a validator");

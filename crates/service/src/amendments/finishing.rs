@@ -28,12 +28,13 @@ const LONGEST_ROUND: Duration = Duration::from_secs(120);
 impl Amendments {
     /// Asks the validators in turn, for ever, for a draft that they have signed, and puts it into effect. None can hold up another's turn.
     pub async fn finish_drafts(&self) -> Infallible {
-        let network = self.network();
+        let network = &self.network();
         let count = network.quorum().validators() as u32;
         let round = LONGEST_ROUND.min(INTERVAL * count);
-        join_all((1..).zip(&network.file().validators).map(|(turn, validator)| async move {
+        join_all((1..).zip(network.validators()).map(|(turn, (index, _))| async move {
             sleep(round * turn / count).await;
             loop {
+                let validator = network.validator(index).expect("it is listed");
                 tokio::join!(self.finish_draft_of(&validator.address), sleep(round));
             }
         }))

@@ -17,7 +17,8 @@ impl Amendments {
     /// the validators for themselves.
     pub(super) async fn ask_validators(&self, count: usize) {
         let network = self.network();
-        let mut all = Vec::from_iter(network.file().validators.iter().filter(|it| !it.address.is_empty()));
+        let mut all =
+            Vec::from_iter(network.validators().map(|(_, it)| it).filter(|it| !it.address.is_empty()));
         if all.is_empty() {
             return self.ask_gateways(count).await;
         }
@@ -28,13 +29,15 @@ impl Amendments {
 
     /// Asks every validator, again and again, until `count` of them have given all the amendments that they hold.
     pub async fn hear_validators(&self, count: usize) {
-        let hear = |index: usize| async move {
-            let mut backoff = Backoff::new();
-            while self.ask_validator(&self.network().file().validators[index].address).await.is_none() {
+        let network = &self.network();
+        let hear = |(index, _)| async move {
+            let (mut backoff, address) =
+                (Backoff::new(), || &network.validator(index).expect("it is listed").address);
+            while self.ask_validator(address()).await.is_none() {
                 backoff.wait().await;
             }
         };
-        let all = FuturesUnordered::from_iter((0..self.network().quorum().validators()).map(hear));
+        let all = FuturesUnordered::from_iter(network.validators().map(hear));
         all.take(count).count().await;
     }
 

@@ -88,7 +88,7 @@ impl Memory {
         let take = |entry| {
             let Some(Decoded { head: Head { header, stamps, .. }, casts, slices }) = entry else { return };
             for (stamp, casts) in stamps.into_iter().zip(casts) {
-                if header.sequence >= recent_from {
+                if header.sequence >= recent_from && !identity.has_inherited(&header) {
                     recent.insert(&Logged::new(stamp, header.sequence, header.timestamp), &casts);
                 }
                 casts.into_iter().for_each(|cast| ranges.handle_vote(cast.account, cast.vote));

@@ -46,7 +46,7 @@ pub use rival::RivalWatch;
 pub use shown::{Amnesia, check_shown, is_vouched_for, lacks_retired_seal};
 pub use stamper::{Publication, Stamper};
 use tallyline_chain::{MAX_UNSIGNED, Salt};
-use tallyline_protocol::{HEARTBEAT, Network, SecretKey, Term, Timestamp, ValidatorIndex};
+use tallyline_protocol::{HEARTBEAT, Network, SealHeader, SecretKey, Term, Timestamp, ValidatorIndex};
 
 /// A bundle waits half of this on average. A shorter one means more fsyncs, and more signatures for every reader to check.
 pub(crate) const SEAL_INTERVAL: Duration = Duration::from_millis(5);
@@ -73,6 +73,21 @@ impl Identity {
     /// The term of its key.
     pub fn term(&self) -> Term {
         self.network.term_of(self.index, &self.key.public()).unwrap_or_default()
+    }
+
+    /// The term in which its operator took the seat.
+    pub fn seated_in(&self) -> Term {
+        self.network.tenure(self.index, self.term()).map_or(Term::FIRST, |it| it.first_term)
+    }
+
+    /// Whether the seat has passed to another operator.
+    pub fn has_left(&self) -> bool {
+        self.network.tenure(self.index, self.term()).is_some_and(|it| it.has_ended)
+    }
+
+    /// Whether an earlier holder of the seat made this entry. That one may have doctored it, so this key must sign nothing of it.
+    pub fn has_inherited(&self, header: &SealHeader) -> bool {
+        header.term < self.seated_in()
     }
 
     /// Whether the network has a newer key for it.

@@ -82,6 +82,13 @@ pub(super) async fn record(
     // Work on a copy of the amendments in effect, and write none of their files, since the validator may be writing them.
     let in_effect = Amendments::new(Amendments::open(network, &config.data).network());
     let (identity, link_key) = config.identify(in_effect.network())?;
+    if identity.has_left() {
+        return Err(ConfigError::new(
+            &config.keys,
+            "these keys are retired, since the seat has passed to a new operator",
+        )
+        .into());
+    }
     let is_signed = has_signed(identity.index, draft);
     let note = |drafts: &mut Drafts, network: &Network| match is_signed {
         true => drafts.recall(&draft.amendment),
@@ -214,6 +221,15 @@ impl Witnessed {
             // A read may hang at either disk. So stop waiting when a new amendment comes, which the next comparison brings to the
             // witness.
             _ = changes.changed() => Ok(()),
+        }
+    }
+
+    /// Waits until this disk has every amendment and draft that the witness's has.
+    pub(super) async fn gather(&self) {
+        let mut backoff = Backoff::new();
+        while let Err(error) = self.record(|_, _| Ok(())).await {
+            tracing::warn!(%error, "the amendments and drafts are not yet on both disks");
+            backoff.wait().await;
         }
     }
 

@@ -12,8 +12,7 @@ use tallyline_chain::Salt;
 use tallyline_link::{Backoff, Listener};
 use tallyline_protocol::wire::ToValidator;
 use tallyline_protocol::{
-    Amendment, MAX_ISSUED_AHEAD, Network, PROMISED, SecretKey, SignedAmendment, Subject, Term, Timestamp,
-    Topic,
+    Amendment, MAX_ISSUED_AHEAD, Network, PROMISED, SecretKey, SignedAmendment, Timestamp, Topic,
 };
 use tallyline_service::amendments::Amendments;
 use tallyline_service::{ConfigError, Monitor, NodeKeys};
@@ -29,21 +28,23 @@ impl Config {
         self.keys.with_added_extension("next")
     }
 
-    /// Who the validator is on this network, and its link key.
+    /// Who the validator is on this network, and its link key. Its seat may have passed to another.
     pub fn identify(&self, network: Arc<Network>) -> Result<(Identity, SecretKey), ConfigError> {
         let mut reason = "no validator in the network file has these keys; if they are new, run `tallyline amendment fetch`";
         for NodeKeys { signing: key, link, salt } in self.all_keys()? {
-            let Some((index, newest)) =
-                network.validators().find(|&(index, _)| network.term_of(index, &key.public()).is_some())
-            else {
+            let Some((index, tenure)) = network.tenure_of(&key.public()) else {
                 continue;
             };
+            let (newest, first_term, is_first_key) =
+                (tenure.newest, tenure.first_term, tenure.first.key == key.public());
             if newest.key != key.public() {
                 reason = "these keys are retired; put the validator's newest key file here";
             } else if newest.link_key != link.public() {
                 reason =
                     "no validator in the network file has these keys: it gives this one another link key";
-            } else if salt.is_some() != (network.terms_of(index).count() > 1) {
+            } else if salt.is_none() && is_first_key && !first_term.is_first() {
+                reason = "these keys have been given a seat; copy its last holder's data folder, and run the validator once with --take-over";
+            } else if salt.is_none() != (is_first_key && first_term.is_first()) {
                 // With the wrong salt, the validator would find none of the ranges in its log, and would vote for their rivals.
                 reason = "a validator's later keys need the `salt` that they were made with, and its first keys have none";
             } else {
@@ -74,12 +75,19 @@ pub async fn propose_key(config: &Config, network: &Network) -> Result<SignedAme
             format!("these keys are in use already; first move this file over {}", config.keys.display());
         return Err(ConfigError::new(&path, reason).into());
     }
-    let term = Term(network.terms_of(validator).count() as u16);
-    let subject = Subject::ValidatorKey { validator, term, link_key: next.link.public() };
-    let amendment = Amendment::of_key(&network, subject, next.signing.public());
+    let keys = [next.signing.public(), next.link.public()];
+    sign_as_holder(config, &network, Amendment::of_next_keys(&network, validator, keys, None)).await
+}
+
+/// Records the draft for the validator's next term, and signs it. That signature never lapses.
+pub(super) async fn sign_as_holder(
+    config: &Config,
+    network: &Network,
+    amendment: Amendment,
+) -> Result<SignedAmendment, SigningError> {
     let draft = SignedAmendment { amendment, signatures: Vec::new() };
-    record(config, &network, &draft.clone().into()).await?;
-    Ok(SignedAmendment { signatures: vec![draft.amendment.sign(&network, validator, &key)], ..draft })
+    let Identity { index, key, .. } = record(config, network, &draft.clone().into()).await?;
+    Ok(SignedAmendment { signatures: vec![draft.amendment.sign(network, index, &key)], ..draft })
 }
 
 /// [`Config::identify`] at a start. The disk may be too old to know of a later key that the validator has. It then asks its
@@ -92,10 +100,7 @@ pub(super) async fn identify_anew(
     let newest = config.all_keys()?.pop().expect("there is a key file");
     let is_known = || {
         let network = amendments.network();
-        newest.salt.is_none()
-            || network
-                .validators()
-                .any(|(index, _)| network.term_of(index, &newest.signing.public()).is_some())
+        newest.salt.is_none() || network.tenure_of(&newest.signing.public()).is_some()
     };
     let witness_takes = async |link: SecretKey| {
         let witnessed = Witnessed::new(amendments.clone(), config, link);

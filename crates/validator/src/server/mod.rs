@@ -11,6 +11,7 @@ mod asking;
 mod connection;
 mod disk;
 mod event;
+mod handover;
 mod health;
 mod keys;
 mod making_room;
@@ -29,6 +30,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 pub use amendments::{SigningError, sign_amendment};
+pub use handover::{propose_handover, take_over};
 pub use keys::propose_key;
 pub use start::{create_log, run, run_in, vouch_for_disks};
 use tallyline_service::{Clock, ConfigError};
@@ -64,6 +66,14 @@ pub enum Error {
     Halted,
     #[error("its next key is in effect, so it must start again")]
     NewKey,
+    #[error(
+        "its seat has passed to a new operator, so it starts again to prepare its data folder for that one"
+    )]
+    IsLeaving,
+    #[error(
+        "its seat has passed to {0:?}, so it has stopped for good. Give that operator a copy of the data folder as it is now"
+    )]
+    HasLeft(String),
     #[error("it has made room for the end of its log, so it must start again")]
     HasMadeRoom,
     #[error("cannot listen: {0}")]
@@ -75,7 +85,7 @@ pub enum Error {
 impl Error {
     /// Whether the validator has stopped only in order to be started again at once.
     pub fn asks_for_a_restart(&self) -> bool {
-        matches!(self, Self::NewKey | Self::HasMadeRoom)
+        matches!(self, Self::NewKey | Self::IsLeaving | Self::HasMadeRoom)
     }
 }
 

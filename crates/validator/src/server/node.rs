@@ -137,6 +137,9 @@ impl Node {
         let mut housekeeping = tokio::time::interval(HOUSEKEEPING);
         housekeeping.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
+            if self.parts.served_log.identity.has_left() {
+                return Err(Error::IsLeaving);
+            }
             self.check_pulse(self.parts.stamper.memory().next());
             if let Some((next, status)) = self.witnessed.take() {
                 self.continuity.handle_witnessed(next, status);

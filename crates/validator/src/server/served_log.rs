@@ -17,6 +17,7 @@ use tallyline_protocol::{
 };
 use tokio::sync::{Semaphore, oneshot, watch};
 
+use super::handover::Inherited;
 use crate::rules::{Amnesia, Identity, Shortage, check_shown, lacks_retired_seal, loss_notice};
 
 type Result<T> = std::result::Result<T, tallyline_chain::Error>;
@@ -47,6 +48,7 @@ pub(super) struct ServedLog {
     pub(super) identity: Identity,
     pub(super) scrubber: Arc<Scrubber>,
     pub(super) history: History,
+    pub(super) inherited: Arc<Inherited>,
     tail: RwLock<Tail>,
     published: watch::Sender<Sequence>,
     /// The entries that only one copy holds, for lack of room. An earlier run may have signed them, but this one cannot serve them.
@@ -119,15 +121,25 @@ impl ServedLog {
         history: History,
         scrubber: Arc<Scrubber>,
         shortage: Option<Shortage>,
+        inherited: Inherited,
     ) -> Self {
         let unserved = shortage.map_or(history.next()..history.next(), |it| it.held_by_both..it.end);
         let (published, reads) =
             (watch::Sender::new(unserved.start), [2, 1].map(Semaphore::new).map(Arc::new));
-        Self { identity, scrubber, history, tail: RwLock::default(), published, unserved, reads }
+        Self {
+            identity,
+            scrubber,
+            history,
+            inherited: inherited.into(),
+            tail: RwLock::default(),
+            published,
+            unserved,
+            reads,
+        }
     }
 
     pub(super) fn first(&self) -> Sequence {
-        self.history.first()
+        self.history.first().max(self.inherited.first())
     }
 
     pub(super) fn published(&self) -> Sequence {
@@ -198,11 +210,9 @@ impl ServedLog {
         if let Some(entries) = self.tail.read().from(from) {
             return Ok(entries.take(RECORDS_A_READ as usize).map(|(_, frame)| frame.clone()).collect());
         }
-        let identity = self.identity.clone();
+        let (identity, inherited) = (self.identity.clone(), self.inherited.clone());
         self.read(kind, move |history| {
-            let sign = |sequence| {
-                Ok(frame(history.head(Sequence(sequence))?.sign(&identity.network, &identity.key)))
-            };
+            let sign = |sequence| Ok(frame(inherited.record(&identity, history.head(Sequence(sequence))?)?));
             // Only the first record's error is returned. A later record that cannot be read will be the first of the next call.
             let mut frames = (from.0..published.0.min(from.0 + RECORDS_A_READ)).map(sign);
             frames.next().into_iter().chain(frames.take_while(Result::is_ok)).collect()

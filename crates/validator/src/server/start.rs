@@ -29,7 +29,7 @@ use super::ratifying::Ratifier;
 use super::served_log::ServedLog;
 use super::threads::{Threads, run_on};
 use super::witness::WitnessDialer;
-use super::{Clocks, Environment, Error, blocking, keys, repairing, vouching};
+use super::{Clocks, Environment, Error, blocking, handover, keys, repairing, vouching};
 use crate::config::Config;
 use crate::rules::{Identity, Intake, Phase, Stamper, excused_by, is_vouched_for};
 
@@ -69,7 +69,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
     run_in(config, environment, shutdown).await
 }
 
-fn disk_of(config: &Config) -> Result<Arc<dyn Disk>, Error> {
+pub(super) fn disk_of(config: &Config) -> Result<Arc<dyn Disk>, Error> {
     DataFolder::Validator.check(&config.data)?;
     Ok(Arc::new(RealDisk::open(&config.data)?))
 }
@@ -87,9 +87,9 @@ pub async fn run_in(config: Config, environment: Environment, shutdown: Shutdown
         failure = validate(&config, environment, &monitor) => Err(failure.unwrap_err()),
         stopped = http.serve(monitor.router(), shutdown) => Ok(stopped?),
     };
-    if let Err(Error::Amnesia(amnesia)) = &outcome {
+    if let Err(reason @ (Error::Amnesia(_) | Error::HasLeft(_))) = &outcome {
         let file = disk.create(HALTED)?;
-        file.write_at(0, format!("{amnesia}\n").as_bytes())?;
+        file.write_at(0, format!("{reason}\n").as_bytes())?;
         file.sync()?;
         disk.sync()?;
     }
@@ -164,7 +164,9 @@ async fn validate_as(
     // From here the log can be compared with what others hold, even while it is replayed.
     let (events, mut inbox) = mpsc::channel(Node::INBOX);
     let shortage = reconciled.as_ref().err().copied();
-    let served_log = Arc::new(ServedLog::new(identity.clone(), history.clone(), scrubber.clone(), shortage));
+    let inherited = handover::Inherited::load(&config.data, &identity, &history)?;
+    let served_log =
+        Arc::new(ServedLog::new(identity.clone(), history.clone(), scrubber.clone(), shortage, inherited));
     let listener = match early_listener {
         Some(listener) => listener,
         None => bind().await?,
@@ -222,6 +224,10 @@ async fn validate_as(
         }
     }
     vouching::use_up(&config.data)?;
+    if identity.has_left() {
+        monitor.set_not_ready("its seat has passed to a new operator, for whom it signs its log");
+        return handover::leave(&config.data, served_log, &witnessed).await;
+    }
     let newest = history.newest()?.map(|head| head.header.timestamp).unwrap_or_default();
     keys::retire_earlier_keys(&identity, &amendments, newest).await;
     let mut stamper = Stamper::new(identity.clone(), pace, memory, witness.status, reconciled_at);
@@ -257,6 +263,10 @@ fn warn_of_unknown_archives(awaited: &[PublicKey], network: &Network) {
     }
 }
 
-fn open(disk: Arc<dyn Disk>, layout: Options, identity: &Identity) -> Result<Chain, tallyline_chain::Error> {
+pub(super) fn open(
+    disk: Arc<dyn Disk>,
+    layout: Options,
+    identity: &Identity,
+) -> Result<Chain, tallyline_chain::Error> {
     Chain::open(disk, layout, identity.network.clone(), identity.index)
 }

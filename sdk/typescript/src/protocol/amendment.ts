@@ -1,4 +1,4 @@
-// Amendments (protocol §3): a quorum of validators changes a bank, a node or a key.
+// Amendments (protocol §3): a quorum of validators changes a bank, a node, a key or the holder of a seat.
 
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { ensure } from "../error.js";
@@ -31,7 +31,8 @@ const ROLES = ["gateway", "archive", "delivery", "auditor"] as const;
 interface Subject {
   bank?: number;
   bank_key?: { bank: number; term: number; replaces: number; old_until: number };
-  validator_key?: { validator: number; term: number; link_key: Hex };
+  /** With an `address` it is a handover: the keys are those of a new operator, who has the amendment's name. */
+  validator_key?: { validator: number; term: number; link_key: Hex; address?: string | null };
   retirement?: { validator: number; term: number; from: number };
   node?: { role: (typeof ROLES)[number]; address?: string | null };
 }
@@ -62,13 +63,15 @@ interface Signers {
 const text = mapped(bytes, (raw) => new TextDecoder("utf-8", { ignoreBOM: true }).decode(raw), utf8ToBytes);
 const time = mapped(u64, Number, BigInt);
 const SUBJECTS = ["bank", "bank_key", "validator_key", "retirement", "node"] as const;
-/** What follows the tag and the index, for each of those. */
+const HANDOVER = 5;
+/** What follows the tag and the index, for each of those and then for a handover. */
 const DETAILS = [
   constant<unknown>(null),
   struct({ term: u16, replaces: u16, old_until: time }),
   struct({ term: u16, link_key: hash }),
   struct({ term: u16, from: time }),
   struct({ role: u16, address: optional(text) }),
+  struct({ term: u16, link_key: hash, address: text }),
 ];
 
 const Signed = followedBy(struct({ network: hash, subject: u32 }), ({ subject }) => {
@@ -120,10 +123,14 @@ function subjectOf({ keys }: Signers, amendment: Amendment): [subject: number, d
     http = null,
   } = amendment;
   const [tag = 0, ...others] = SUBJECTS.flatMap((it, tag) => (it in amendment ? tag : []));
+  const newAddress = validator_key?.address ?? null;
   const about = (index: number, details: unknown, fits: boolean): [number, unknown] | false =>
-    fits && others.length === 0 && [tag * 65_536 + index, details];
-  const isChange = (term: number) =>
-    version === 1 && !suspended && name === "" && http === null && isWithin(term, 1, 65_536);
+    fits && others.length === 0 && [(newAddress === null ? tag : HANDOVER) * 65_536 + index, details];
+  const hasItsTexts =
+    newAddress === null
+      ? name === "" && http === null
+      : name !== "" && newAddress !== "" && isText(newAddress);
+  const isChange = (term: number) => version === 1 && !suspended && hasItsTexts && isWithin(term, 1, 65_536);
   const seat = validator_key ?? retirement;
   if (seat) {
     const fits = retirement ? isWithin(retirement.from, 0, 2 ** 53) : isHex(validator_key?.link_key, 32);

@@ -53,6 +53,8 @@ export interface Convicted {
   validator: number;
   /** The oldest of its keys that it rests on, unless that is its first. The evidence shows nothing against a later one. */
   term?: number;
+  /** Only once the seat has changed hands: the name of the operator who is to blame, or null if either of two holders may be. */
+  holder?: string | null;
   offence: Evidence["kind"];
 }
 
@@ -67,10 +69,16 @@ export function verifyEvidence(network: Network, evidence: Evidence): Convicted 
     "honest validators could have signed all of this",
   );
   const term = evidence.kind === "two_first_yeses" ? 0 : Math.min(termOf(validator), termOf(other.validator));
+  const terms = network.keys.termsOf(indexOf(validator));
+  const signer = terms[Math.max(termOf(validator), termOf(other.validator))]?.holder;
+  // A newcomer repeats votes of later rounds from a table that it has inherited.
+  const oldest = evidence.kind === "overlapping_votes" && evidence.first.vote.ballot.round > 0 ? 0 : term;
+  const holder = signer && signer.since <= oldest ? signer.name : null;
   return {
     verdict: "convicted",
     validator: indexOf(validator),
     ...(term > 0 && { term }),
+    ...(terms.at(-1)?.holder.since && { holder }),
     offence: evidence.kind,
   };
 }

@@ -9,6 +9,8 @@ export const termOf = (signer: number): number => signer >>> 16;
 
 interface Term {
   key: Hex;
+  /** Who held the seat: its name, and the term in which it took it. */
+  holder: { name: string; since: number };
   /** The earlier keys gave no yes to a payment that was issued at this time or later. */
   from?: bigint;
 }
@@ -21,11 +23,11 @@ export class Keyring {
   #hasRetirements = false;
 
   constructor(
-    validators: Hex[],
+    validators: readonly { key: Hex; name: string }[],
     private readonly founding: ReadonlySet<Hex>,
     private readonly liars: number,
   ) {
-    this.#validators = validators.map((key) => [{ key }]);
+    this.#validators = validators.map(({ key, name }) => [{ key, holder: { name, since: 0 } }]);
   }
 
   /** Whether a founding validator or bank has this key in the network file. */
@@ -83,8 +85,10 @@ export class Keyring {
   }
 
   /** This and the next two methods each take in what a verified amendment says. */
-  addValidatorKey(validator: number, term: number, key: Hex): void {
-    if (this.#validators[validator]?.length === term) this.#validators[validator].push({ key });
+  addValidatorKey(validator: number, term: number, key: Hex, newcomer: string): void {
+    const [terms, before] = [this.#validators[validator], this.termsOf(validator).at(-1)];
+    if (before && terms?.length === term)
+      terms.push({ key, holder: newcomer ? { name: newcomer, since: term } : before.holder });
   }
 
   addRetirement(validator: number, term: number, from: bigint): void {

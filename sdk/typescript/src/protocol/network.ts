@@ -139,7 +139,7 @@ export class Network {
         ? digest("tl/network", Membership, membership)
         : digest("tl/network", WithDeadline, { membership, seconds });
     const founding = new Set([...keys.validators, ...keys.banks, ...linkKeys.slice(0, validators.length)]);
-    this.keys = new Keyring(keys.validators, founding, byzantine);
+    this.keys = new Keyring(this.validators, founding, byzantine);
     for (const signed of amendments) this.amend(signed);
   }
 
@@ -197,7 +197,7 @@ export class Network {
     this.#amendments.set(topic, JSON.parse(JSON.stringify(signed, AMENDMENT_FIELDS)));
     this.amendments = [...this.#amendments.values()];
     const { validator_key, retirement, bank_key, node, key, name, http, suspended } = signed.amendment;
-    if (validator_key) this.keys.addValidatorKey(validator_key.validator, validator_key.term, key);
+    if (validator_key) this.keys.addValidatorKey(validator_key.validator, validator_key.term, key, name);
     if (retirement) this.keys.addRetirement(retirement.validator, retirement.term, BigInt(retirement.from));
     if (bank_key) this.keys.addBankKey(bank_key.bank, bank_key.term, key);
     if (!node) return;

@@ -112,7 +112,7 @@ impl DraftArgs {
                     && archives.is_empty()
                     && delivery.is_empty()),
             Usage(format!(
-                "{} has more than a bank. An amendment adds one entry, and cannot add a validator; say which with --role",
+                "{} has more than a bank. An amendment adds one entry, and cannot add a validator, which can only take over a seat; say which with --role",
                 path.display()
             ))
         );
@@ -227,7 +227,16 @@ pub fn describe(network: &Network, amendment: &Amendment) -> String {
                 String::new(),
             )
         }
-        Subject::ValidatorKey { validator, term, link_key } => {
+        Subject::ValidatorKey { validator, term, link_key, address: address @ Some(_) } => {
+            let holder = network.tenure(*validator, Term(term.0 - 1)).map_or("", |it| &it.first.name);
+            (
+                format!(
+                    "The seat of validator {validator} passes from {holder:?} to {name:?}, in term {term}."
+                ),
+                line("link", &Some(link_key.to_string())) + &line("address", address) + &line("http", http),
+            )
+        }
+        Subject::ValidatorKey { validator, term, link_key, .. } => {
             let name = network.validator(*validator).map_or("", |it| &it.name);
             (
                 format!("Validator {validator} ({name:?}) has new keys, in term {term}."),

@@ -1,4 +1,4 @@
-//! `tallyline amendment`: changes banks, nodes and keys while the network runs.
+//! `tallyline amendment`: changes banks, nodes, keys and validators' operators while the network runs.
 //!
 //! Anyone proposes a file, each validator's operator signs a copy, and anyone publishes the copies.
 
@@ -22,6 +22,7 @@ use tallyline_service::{Clock, NodeConfig, SystemClock, load_network, write_atom
 use tokio::time::timeout;
 
 use self::draft::{DraftArgs, describe};
+use super::network::PublicPart;
 use crate::exit::Usage;
 
 /// A connection, a check and a sync, at a node on the other side of the world.
@@ -37,6 +38,7 @@ pub const EXAMPLES: &str = "Examples:
   tallyline amendment propose --network network.toml --add west/public.toml --role gateway --out draft.json
   tallyline amendment propose --network network.toml --bank-key 3 --new-keys new.key --overlap-s 604800 --out draft.json
   tallyline amendment new-key --config validator.toml --out draft.json
+  tallyline amendment hand-over --config validator.toml --to east/public.toml --out draft.json
   tallyline amendment sign --config validator.toml draft.json --out north.json
   tallyline amendment publish --network network.toml signed/*.json
   tallyline amendment fetch --network network.toml";
@@ -59,6 +61,18 @@ enum Step {
         /// The validator's config file
         #[arg(long)]
         config: PathBuf,
+        /// The draft to write
+        #[arg(long)]
+        out: PathBuf,
+    },
+    /// Write a draft that gives a validator's seat to a new operator, with its own signature. That cannot be withdrawn or replaced
+    HandOver {
+        /// The validator's config file
+        #[arg(long)]
+        config: PathBuf,
+        /// The newcomer's public part, from `member init`
+        #[arg(long, value_name = "FILE")]
+        to: PathBuf,
         /// The draft to write
         #[arg(long)]
         out: PathBuf,
@@ -104,7 +118,7 @@ pub async fn run(Args { step, json }: Args) -> Result<()> {
         }
         Step::NewKey { config, out } => {
             let config = tallyline_validator::Config::load(&config)?;
-            check_user(&config)?;
+            check_user(&config, "sign")?;
             let network = latest(&config.network).await?;
             let draft = timeout(SIGNING_TIMEOUT, tallyline_validator::propose_key(&config, &network));
             write(&network, &draft.await.context(NOT_SIGNED)??.into(), &out, json)?;
@@ -115,9 +129,25 @@ pub async fn run(Args { step, json }: Args) -> Result<()> {
             );
             Ok(())
         }
+        Step::HandOver { config, to, out } => {
+            let config = tallyline_validator::Config::load(&config)?;
+            check_user(&config, "sign")?;
+            let PublicPart { validators, .. } = tallyline_service::config::load(&to)?;
+            let [newcomer] = <[_; 1]>::try_from(validators)
+                .map_err(|_| Usage(format!("{} must have exactly one validator", to.display())))?;
+            let network = latest(&config.network).await?;
+            let draft =
+                timeout(SIGNING_TIMEOUT, tallyline_validator::propose_handover(&config, &network, &newcomer));
+            write(&network, &draft.await.context(NOT_SIGNED)??.into(), &out, json)?;
+            eprintln!(
+                "Keep the validator and its witness running. Once this is published, the validator halts; then give the newcomer a copy of {}.",
+                config.data.display()
+            );
+            Ok(())
+        }
         Step::Sign { config, draft, out, valid_s } => {
             let config = tallyline_validator::Config::load(&config)?;
-            check_user(&config)?;
+            check_user(&config, "sign")?;
             let network = latest(&config.network).await?;
             let mut signed = read(&network, &draft)?;
             let until = SystemClock.now() + Duration::from_secs(valid_s.into());
@@ -145,13 +175,13 @@ pub async fn run(Args { step, json }: Args) -> Result<()> {
     }
 }
 
-/// Signing writes in the validator's folder, and what root makes there the validator's own user cannot change, or even read.
-fn check_user(config: &tallyline_validator::Config) -> Result<()> {
+/// Signing and taking over write in the validator's folder, and what root makes there the validator's own user cannot change, or even read.
+pub(super) fn check_user(config: &tallyline_validator::Config, verb: &str) -> Result<()> {
     let found =
         [&config.data, &config.keys].into_iter().find_map(|path| Some((path, path.metadata().ok()?.uid())));
     match found {
         Some((path, owner)) if owner != 0 && rustix::process::geteuid().is_root() => bail!(Usage(format!(
-            "{} belongs to user {owner}, who could not use the files that root would leave; sign as that user, with `sudo -u '#{owner}'`",
+            "{} belongs to user {owner}, who could not use the files that root would leave; {verb} as that user, with `sudo -u '#{owner}'`",
             path.display()
         ))),
         _ => Ok(()),
@@ -235,10 +265,13 @@ async fn publish(network: &Network, signed: &SignedAmendment, json: bool) -> Res
         let request = http.post(format!("{}/v1/amendments", archive.http)).json(signed);
         anyhow::Ok(client::call::<Amended>(request, REQUEST_TIMEOUT).await?.version)
     });
-    let to_validators = network.validators().map(async |(_, validator)| {
-        timeout(REQUEST_TIMEOUT, give(validator, signed))
-            .await
-            .unwrap_or_else(|_| bail!("no answer; it or its witness is down"))
+    let to_validators = network.validators().map(async |(index, validator)| {
+        let answer = timeout(REQUEST_TIMEOUT, give(validator, signed)).await;
+        // Whoever votes for that seat from now on has the amendment, and its last holder may halt before it has answered.
+        if signed.amendment.seat_handed_over() == Some(index) {
+            return Ok(signed.amendment.version);
+        }
+        answer.unwrap_or_else(|_| bail!("no answer; it or its witness is down"))
     });
     let (archives, validators) = tokio::join!(join_all(to_archives), join_all(to_validators));
     let version = signed.amendment.version;

@@ -90,8 +90,10 @@ impl FileCheck<'_> {
     fn validator(&mut self) -> Result<String> {
         let config = tallyline_validator::Config::load(&self.path)?;
         self.keys(&config.network, &config.keys, &config.http)?;
-        let index = config.identify(self.network.clone().into())?.0.index;
-        let listed = &self.network.file().validators[index.as_usize()];
+        let (identity, _) = config.identify(self.network.clone().into())?;
+        let index = identity.index;
+        let listed = self.network.tenure(index, identity.term()).expect("it has that key").first;
+        ensure!(!identity.has_left(), "the seat of validator {index} has passed to a new operator");
         let archives = &self.network.file().archives;
         let awaited = config.awaited_archives(self.network)?;
         if let Some(key) = awaited.iter().find(|&&key| archives.iter().all(|archive| archive.link_key != key))
@@ -111,7 +113,7 @@ impl FileCheck<'_> {
 
         if let Ok(witness) = tallyline_witness::Config::load(&self.args.dir.join("witness.toml")) {
             ensure!(
-                self.network.term_of(index, &witness.validator).is_some(),
+                self.network.tenure_of(&witness.validator).is_some_and(|(_, it)| it.first == listed),
                 "witness.toml names another validator"
             );
             if let Ok(witness_keys) = NodeKeys::load(&witness.keys) {
@@ -236,7 +238,12 @@ impl FileCheck<'_> {
             .chain(part.delivery.iter_mut().map(|node| &mut node.http))
             .for_each(|url| url.truncate(url.trim_end_matches('/').len()));
         for (role, unchanged) in [
-            ("validator", part.validators.iter().all(|entry| file.validators.contains(entry))),
+            (
+                "validator",
+                part.validators
+                    .iter()
+                    .all(|entry| self.network.tenure_of(&entry.key).is_some_and(|(_, it)| it.first == entry)),
+            ),
             ("bank", part.banks.iter().all(|entry| self.network.banks().any(|(_, bank)| bank == entry))),
             ("gateway", part.gateways.iter().all(|entry| file.gateways.contains(entry))),
             ("archive", part.archives.iter().all(|entry| file.archives.contains(entry))),

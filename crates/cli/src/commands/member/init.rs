@@ -161,7 +161,9 @@ fn published(args: &Args) -> Result<PublicPart> {
         let network = load_network(network)?;
         let (file, name) = (network.file(), &args.name);
         // The part may have later keys, where the network has the first.
-        part.validators.splice(..0, file.validators.iter().filter(|it| it.name == *name).cloned());
+        let holders =
+            network.validators().filter_map(|(_, it)| network.tenure_of(&it.key)).map(|(_, it)| it.first);
+        part.validators.splice(..0, holders.filter(|it| it.name == *name).cloned());
         part.banks.extend(network.banks().map(|(_, it)| it).filter(|it| it.name == *name).cloned());
         for bank in &mut part.banks {
             let joined = network.indexes_of(&bank.key).into_iter().find_map(|index| network.bank(index));
