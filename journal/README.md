@@ -30,7 +30,8 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [Money as ranges](protocol/spending-ranges.md): how validators that never talk refuse a double spend, and why not balances. *Partly superseded.*
 - [What is signed](protocol/what-is-signed.md): the encoding, the hashes, and what the network id covers.
 - [Amendments](protocol/amendments.md): adding and suspending banks, without any verifier having to know.
-- [Nodes and keys](protocol/keys.md): what a retired key can still do. [A new operator for a seat](protocol/seats.md) and [a cap on a bank's net debit](protocol/net-debit-cap.md) are designs only.
+- [Nodes and keys](protocol/keys.md): what a retired key can still do. [A cap on a bank's net debit](protocol/net-debit-cap.md) is a design only.
+- [A seat passes to a new operator](protocol/handover.md): why with its data folder, whom evidence then accuses, and the [three](protocol/seats.md) [designs](protocol/seats/checkpoints/design.md) [that lost](protocol/seats/own-table/design.md).
 - [Addresses](protocol/addresses.md): a checksum, so that a typo pays nobody, and `verify` for merchants.
 - [Which Ed25519](protocol/ed25519-library.md): three libraries, their speed, and their verdicts on crafted signatures.
 - [Receipts](protocol/receipts.md): a signature on each stamp, against Merkle paths and BLS.

@@ -1,5 +1,7 @@
 # A new operator for a seat: designed, and not built
 
+*Partly superseded: [an orderly handover](handover.md) is built. Mending a faulty seat, which this entry is about, is not.*
+
 **The problem.** A validator that has lied, lost both disks or had a key stolen uses up one of the 29 for good. [A new key](keys.md) does not give that margin back.
 That takes a retired key which counts for nothing beside 29 other liars, and a newcomer who has none of the old disks.
 
