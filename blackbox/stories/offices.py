@@ -12,7 +12,7 @@ from subprocess import DEVNULL, Popen
 from typing import Any
 
 from ..check.ledger import Ledger
-from ..journal import SECOND, now
+from ..journal import OVERTIME_S, SECOND, now
 from ..protocol.log import Export
 from ..record.customer import Customer
 from ..record.http import Answer, call
@@ -279,11 +279,11 @@ async def several_tills_agree_with_the_money(stage: Stage) -> str:
 @story("D55 D25 D26")
 async def a_cut_off_gives_one_statement(stage: Stage) -> str:
     """One clerk settles at each cut-off, whatever is down then. Another does it all afterwards."""
-    folder, cut_offs = stage.session.folder, list[int]()
+    folder, cut_offs, errors = stage.session.folder, list[int](), list[str]()
 
     async def settle(books: str, until: int, life_s: float = 120) -> bool:
         options = "--statements", books, "--until", datetime.fromtimestamp(until // SECOND, UTC).isoformat()
-        await stage.session.command("settle", *options, timeout_s=life_s)
+        errors.append((await stage.session.command("settle", *options, timeout_s=life_s))["error"])
         return len(list(folder.glob(f"{books}/statement-*.json"))) > cut_offs.index(until)
 
     async with stage.trading(), stage.upset("gateway", "archive", "validator", "quorum"):
@@ -293,7 +293,10 @@ async def a_cut_off_gives_one_statement(stage: Stage) -> str:
             if not await settle("prompt", until, stage.chance.uniform(0.02, 0.2)):
                 await expect(lambda: settle("prompt", until), "a cut-off is settled")
     for until in cut_offs:
-        verdict(await settle("later", until), "a past cut-off is not settled")
+        deadline = now() + OVERTIME_S * SECOND
+        while not await settle("later", until):
+            is_excused = stage.is_always_upset and "has given no answer about payment" in errors[-1]
+            verdict(is_excused and now() < deadline, f"a past cut-off is not settled: {errors[-1]}")
     await stage.command("settle", "--statements", "whole")
     stage.session.learn_keys()
     export, settled = Export.load(stage.session.network, folder / "whole" / "log"), set[str]()

@@ -70,6 +70,9 @@ def resident_mib(pid: int, figure: str = "VmRSS") -> int:
 
 
 class Stage:
+    # Whether nodes may be out of reach even outside `upset`.
+    is_always_upset = False
+
     def __init__(self, rig: Rig) -> None:
         self.rig, self.named = rig, rig.named
         self.session = new_session(rig.network, rig.folder / "keys", rig.folder.parent, str(rig.tallyline), 1)
