@@ -21,8 +21,10 @@ from . import (  # noqa: F401 (their stories)
     offices,
     open_bugs,
     packets,
+    seats,
     tills,
     together,
+    tokens,
     validators,
 )
 from .registry import OPEN_BUGS, STORIES, Story  # noqa: F401

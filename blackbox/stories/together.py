@@ -1,4 +1,4 @@
-"""Other stories all at once on one network, while it is upgraded, keys change, and running nodes are cut off.
+"""Other stories all at once on one network, while it is upgraded, keys and operators change, and nodes are cut off.
 
 A seed draws when each begins, the operators' steps and the cuts. Each story still gives its own verdict.
 """
@@ -16,7 +16,8 @@ from urllib.parse import urlsplit
 from ..journal import OVERTIME_S, SECOND, now
 from ..record.customer import deposit
 from ..rig import Node, Rig, amending, packets, planned
-from . import banks, offices
+from ..rig.handover import Handover
+from . import banks, offices, tokens
 from .registry import Telling, story
 from .stage import Broken, Stage, comes_true
 
@@ -26,6 +27,7 @@ PARTS = (
     offices.a_cut_off_gives_one_statement,
     offices.a_shops_server_is_safe_to_ask_again,
     offices.several_tills_agree_with_the_money,
+    tokens.each_token_does_only_its_job,
 )
 SEED_OFFSET = int(os.environ.get("TOGETHER_SEED_OFFSET", 0))
 BEGIN_WITHIN_S = 40
@@ -37,6 +39,8 @@ MOST_CUT = {"validator": 2, "witness": 1, "gateway": 1, "archive": 2, "bank": 1,
 
 class Part(Stage):
     """The stage as one story sees it. It has an Alice and a Bob of its own, and leaves the faults to the whole."""
+
+    is_always_upset = True
 
     def __init__(self, whole: Stage, telling: Telling, chance: random.Random) -> None:
         vars(self).update(vars(whole))
@@ -115,6 +119,12 @@ async def change_key(stage: Stage, node: Node) -> None:
     await restart(stage, node)
 
 
+async def hand_over(stage: Stage, node: Node) -> None:
+    handover = await asyncio.to_thread(Handover, stage.rig, node.index, f"newcomer-{node.index}")
+    await asyncio.to_thread(handover.carry_out, copies_for_witness=node.index % 2 == 0)
+    await stage.ready(*handover.nodes)
+
+
 async def operate(stage: Stage, chance: random.Random) -> str:
     nodes = [node for index in range(6) for role in ("witness", "validator") for node in stage.named(role, index)]
     nodes += [node for role in UPGRADED_IN_TURN for node in stage.named(role)]
@@ -123,10 +133,12 @@ async def operate(stage: Stage, chance: random.Random) -> str:
     # Only once it has been upgraded: a bank of the last release exits if it starts with a new key while cut off.
     for node in renewed:
         steps.insert(chance.randint(steps.index((upgrade, node)) + 1, len(steps)), (change_key, node))
+    # Earlier releases cannot read a handover.
+    steps += [(hand_over, left := chance.choice(stage.named("validator")))]
     for step, node in steps:
         await asyncio.sleep(chance.uniform(0, 1))
         await step(stage, node)
-    return f"every node was upgraded, and {', '.join(map(str, renewed))} got new keys"
+    return f"every node was upgraded, {', '.join(map(str, renewed))} got new keys, and {left} a new operator"
 
 
 async def cut_off(stage: Stage, role: str, chance: random.Random, is_over: Callable[[], bool]) -> None:
@@ -140,7 +152,7 @@ async def cut_off(stage: Stage, role: str, chance: random.Random, is_over: Calla
 
 
 @story(
-    "B18 D3 D25 D26 D28 D32 D33 D34 D37 D53 D54 D55 D59 D61 D65",
+    "B18 D3 D25 D26 D28 D32 D33 D34 D37 D45 D53 D54 D55 D59 D61 D65 D66",
     variants=("1", "2", "3"),
     is_in_ci=False,
     shapes_packets=True,

@@ -49,6 +49,7 @@ const TYPED: &[&str] = &[
     "record/splits",
     "record/terminals",
     "rig/amending",
+    "rig/handover",
     "rig/lines",
     "rig/packets",
     "rig/planned",
@@ -60,8 +61,10 @@ const TYPED: &[&str] = &[
     "stories/nodes",
     "stories/offices",
     "stories/open_bugs",
+    "stories/seats",
     "stories/tills",
     "stories/together",
+    "stories/tokens",
     "stories/validators",
 ];
 /// The benchmark's scripts that are linted and have annotations throughout.
