@@ -3,13 +3,9 @@
 //   cargo run --release -p tallyline-wallet --example speed -- serve FOLDER DELAY_MS &
 //   npx tsx sdk/typescript/bench/speed.ts FOLDER receipts | pay BILLS | open | fill-till TAKINGS | open-till
 
-import { once } from "node:events";
 import { appendFileSync, readFileSync } from "node:fs";
-import { createServer } from "node:http";
-import type { AddressInfo } from "node:net";
 import { monitorEventLoopDelay } from "node:perf_hooks";
 import { setImmediate as nextTurn } from "node:timers/promises";
-import { fileURLToPath } from "node:url";
 import { accountOf, encode, Network, Payment, SecretKey, Till, Wallet } from "@tallyline/sdk";
 import { FileJournal } from "@tallyline/sdk/node";
 import { JournalWriter } from "../src/journal/journal.js";
@@ -32,23 +28,10 @@ const openTill = async () =>
 async function receipts(): Promise<void> {
   const given = [read("network.toml"), read("receipts").split("\n")] as const;
   console.log(`Node: ${await timeReceipts(given[0], given[1])}`);
-  const [{ build }, { launch }] = await Promise.all([
-    import("esbuild"),
-    import("../../../explorer/test/browser.js"),
-  ]);
-  const entryPoints = [fileURLToPath(new URL("receipts.ts", import.meta.url))];
-  const { outputFiles } = await build({ entryPoints, bundle: true, write: false, globalName: "bench" });
-  const server = createServer((_, response) =>
-    response.writeHead(200, { "content-type": "text/html" }).end(),
+  const { inChromium } = await import("./chromium.js");
+  console.log(
+    `Chromium: ${await inChromium("receipts.ts", `bench.timeReceipts(...${JSON.stringify(given)})`)}`,
   );
-  await once(server.listen(0, "127.0.0.1"), "listening");
-  const browser = await launch();
-  const page = await browser.newPage();
-  await page.goto(`http://127.0.0.1:${(server.address() as AddressInfo).port}`);
-  await page.addScriptTag({ content: outputFiles[0]?.text });
-  console.log(`Chromium: ${await page.evaluate(`bench.timeReceipts(...${JSON.stringify(given)})`)}`);
-  await browser.close();
-  server.close();
 }
 
 async function pay(bills: number): Promise<void> {

@@ -4,8 +4,9 @@ import { once } from "node:events";
 import { after, before, describe, test } from "node:test";
 import { promisify } from "node:util";
 import { base64 } from "@scure/base";
-import { Till, type TillOptions, type Waiting, watchIncoming } from "@tallyline/sdk";
-import { Devnet, eventually, PATIENCE_MS, stranger } from "./devnet.js";
+import { Till, type TillOptions, verifyProof, type Waiting, watchIncoming } from "@tallyline/sdk";
+import { claims } from "../src/protocol/signature.js";
+import { Devnet, eventually, inMemory, PATIENCE_MS, stranger } from "./devnet.js";
 import { liar, pages, parcelOf, says } from "./liar.js";
 
 describe("a till on a real network", { timeout: 5 * PATIENCE_MS }, () => {
@@ -105,6 +106,24 @@ describe("a till on a real network", { timeout: 5 * PATIENCE_MS }, () => {
       [0, 1n],
       [1, 2n],
     ]);
+  });
+
+  test("gives a caller who is far behind what it verified, and verifies again only after a restart", async (t) => {
+    const [key, account, lines] = [await devnet.customer(3000n), stranger(), [] as string[]];
+    const wallet = await devnet.wallet(key, { patienceMs: PATIENCE_MS });
+    const bill = (_: unknown, at: number) =>
+      wallet.pay({ payee: account, amount: 1n, reference: `sale-${at}` });
+    const { length } = await Promise.all(Array.from({ length: 2100 }, bill));
+    const { mock } = t.mock.method(crypto.subtle, "verify");
+    for (const isRestarted of [false, true]) {
+      const till = await Till.open({ network: devnet.network, account, journal: inMemory(lines) });
+      await eventually("it has all", () => lines.filter((it) => it.includes('"proof"')).length === length);
+      claims.clear();
+      mock.resetCalls();
+      const { number, mark, disposition, returned, ...paid } = await till.next().finally(() => till.close());
+      deepEqual([number, mock.callCount() >= devnet.network.quorum.size], [0, isRestarted]);
+      deepEqual(paid, verifyProof(devnet.network, paid.proof));
+    }
   });
 
   test("starts again when its cursor is refused", async (t) => {

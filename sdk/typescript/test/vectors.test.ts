@@ -28,7 +28,7 @@ import { Path, pathRoot, treeRoot } from "../src/protocol/merkle.js";
 import { openParcel, Parcel, verifyParcel } from "../src/protocol/parcel.js";
 import { fitOf, makeRequest, requestSecretOf, stemOf } from "../src/protocol/request.js";
 import { areRivals, runOf } from "../src/protocol/rivals.js";
-import { quickly, signatureHolds } from "../src/protocol/signature.js";
+import { claims, quickly, signatureHolds } from "../src/protocol/signature.js";
 import { stampLeaf } from "../src/protocol/vote.js";
 import { cases, network, outcome, read, withArchives } from "./vectors.js";
 
@@ -191,6 +191,7 @@ test("new keys", () => {
 test("signatures", async () => {
   for (const { name, key, label, digest, signature, holds } of cases("signatures.jsonl")) {
     equal(signatureHolds(key, label, digest, signature), holds, `${name}: ${signature}`);
+    claims.clear();
     equal(
       await quickly(() => signatureHolds(key, label, digest, signature)),
       holds,
@@ -262,12 +263,14 @@ test("the platform's help changes no verdict, and nor does its absence", async (
   const files = ["proofs", "packed", "releases", "format-1/proofs", "format-1/packed"];
   for (const hasPlatform of [true, false]) {
     if (!hasPlatform) t.mock.method(crypto.subtle, "verify", () => Promise.reject(new Error("unsupported")));
-    for (const { name, bytes } of files.flatMap((file) => cases(`${file}.jsonl`)))
-      deepEqual(
-        await checkProof(network, hex.decode(bytes)).then(summary, ({ code }) => ({ error: code })),
-        judge(bytes),
-        name,
-      );
+    for (const { name, bytes } of files.flatMap((file) => cases(`${file}.jsonl`))) {
+      claims.clear();
+      const quick = await checkProof(network, hex.decode(bytes)).then(summary, ({ code }) => ({
+        error: code,
+      }));
+      claims.clear();
+      deepEqual(quick, judge(bytes), name);
+    }
   }
 });
 

@@ -1,14 +1,15 @@
 // A bank's API: allowances for anyone, and orders for its operator.
 
-import { base64 } from "@scure/base";
 import { ensure, TallylineError } from "../error.js";
 import { type Account, parseAccount, parseAddress } from "../protocol/account.js";
 import { type Allowance, verifyAllowance } from "../protocol/allowance.js";
 import { encode } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
+import { base64 } from "../protocol/platform.js";
 import type { Paid } from "../protocol/proof.js";
 import { greatest } from "../protocol/range.js";
 import { VoidVotes } from "../protocol/release.js";
+import { quickly } from "../protocol/signature.js";
 import type { Opening } from "../wallet/old-line.js";
 import { learnUntil } from "./amendments.js";
 import { call, type Request } from "./http.js";
@@ -179,7 +180,7 @@ async function askTotals(
   };
   const hasKey = () => Boolean(network.keys.ofBank(parseAccount(account).bank, allowance.term));
   if (allowance.term > 0) await learnUntil(network, hasKey, request.signal);
-  verifyAllowance(network, { payer: account, allowance, format: 2 });
+  await quickly(() => verifyAllowance(network, { payer: account, allowance, format: 2 }));
   const sum = (text = "") => (/^[0-9]{1,39}$/.test(text) ? BigInt(text) : 0n);
   const dailyLimit = /^[0-9]{1,20}$/.test(answer.daily_limit ?? "")
     ? BigInt(answer.daily_limit ?? 0)

@@ -3,13 +3,13 @@
 // The same bytes go to every server, so no number of copies can pay twice. Only a verified proof ends the work. A
 // refusal is a reason to try elsewhere and nothing more, since a gateway that says "invalid" or "dead" may be lying.
 
-import { base64 } from "@scure/base";
 import { ensure, TallylineError } from "../error.js";
 import { ReceiptBatch, verifyVotes } from "../protocol/batch.js";
 import { Body } from "../protocol/body.js";
 import { bytes, decode, encode, type Hex, list } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import { Payment, verifyPayment } from "../protocol/payment.js";
+import { base64 } from "../protocol/platform.js";
 import { checkFate, type Fate, type Paid } from "../protocol/proof.js";
 import type { Range } from "../protocol/range.js";
 import { quickly } from "../protocol/signature.js";

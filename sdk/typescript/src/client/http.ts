@@ -1,8 +1,8 @@
 // Talking to servers (protocol §10). Any of them may lie or stall, so time and size are bounded.
 
-import { base64 } from "@scure/base";
 import { ensure, TallylineError } from "../error.js";
 import { trimUrl } from "../protocol/network.js";
+import { base64 } from "../protocol/platform.js";
 import { credentials, Scope, until } from "./time.js";
 
 /** Longer than a gateway works on a payment. */

@@ -18,6 +18,7 @@ import {
   type Pass,
   parsePass,
 } from "../protocol/pass.js";
+import { quickly } from "../protocol/signature.js";
 import { learnAmendments, learnUntil, nodeChanges } from "./amendments.js";
 import { PATIENCE_MS } from "./archives.js";
 import { call } from "./http.js";
@@ -177,6 +178,8 @@ export class Passes implements Credentials {
       });
     this.isShutOut = false;
     const pass = parsePass(answer?.pass);
+    // The verdict is remembered, so what follows is quick too.
+    await quickly(() => isPassOf(network, account, pass));
     await learnUntil(network, () => isPassOf(network, account, pass) && !lacksARemoval(network, pass));
     ensure(isPassOf(network, account, pass), "malformed", "the bank's pass does not hold");
     if (lacksARemoval(network, pass))

@@ -1,6 +1,6 @@
 // A journal in a file, for Node. With its lock and its index, it is the only part of the SDK that browsers cannot load.
 
-import { createReadStream, writeFileSync } from "node:fs";
+import { closeSync, createReadStream, openSync, readSync, writeFileSync } from "node:fs";
 import {
   copyFile,
   type FileHandle,
@@ -48,6 +48,7 @@ export class FileJournal implements Journal {
   #edges = [0];
   #covered = 0;
   #kind = "";
+  #isClosed = false;
   readonly #rows: RowFiles<Covered>;
 
   private constructor(
@@ -128,7 +129,7 @@ export class FileJournal implements Journal {
     const inUse = `something else has written to ${this.path}, or removed its lock: close it, and open it again`;
     const [{ size }, isHeld] = await Promise.all([this.file.stat(), this.unlock.holds()]);
     ensure(size === this.#length && isHeld, "in_use", inUse);
-    const text = `${lines.join("\n")}\n`;
+    const text = Buffer.from(`${lines.join("\n")}\n`);
     await this.file.appendFile(text);
     ensure(await this.#keepIfFirst(text), "in_use", inUse);
     await this.file.datasync();
@@ -161,16 +162,17 @@ export class FileJournal implements Journal {
     exitNotes.delete(exitNote(this.path));
     if (exitNotes.size === 0) process.off("exit", saveExitNotes);
     this.#rows.close();
+    this.#isClosed = true;
     await this.file.close();
     await this.unlock();
   }
 
   /** Whether the line just appended came before any other writer's. If not, it is cut off again, since its checksum would fail. */
-  async #keepIfFirst(line: string): Promise<boolean> {
+  async #keepIfFirst(line: Buffer): Promise<boolean> {
     const added = (await this.file.stat()).size - this.#length;
-    if (added < Buffer.byteLength(line)) return false;
+    if (added < line.length) return false;
     const { buffer } = await this.file.read(Buffer.alloc(added), 0, added, this.#length);
-    const at = buffer.lastIndexOf(line);
+    const at = buffer.equals(line) ? 0 : buffer.lastIndexOf(line);
     // Whoever wrote behind it was not first either, and so has acknowledged nothing.
     if (at > 0) await this.file.truncate(this.#length + at).then(() => this.file.datasync());
     return at === 0;
@@ -215,11 +217,17 @@ export class FileJournal implements Journal {
   }
 
   async #text(start: number, length: number): Promise<string> {
-    // A file of its own, since a wallet that is closed still gives its receipts.
-    const file = await open(this.path, "r");
-    return (
-      await file.read(Buffer.alloc(length), 0, length, start).finally(() => file.close())
-    ).buffer.toString();
+    // A wallet that is closed still gives its receipts. The thread pool would take longer to answer than the read does.
+    const isClosed = this.#isClosed;
+    const [descriptor, bytes] = [
+      isClosed ? openSync(this.path, "r") : this.file.fd,
+      Buffer.allocUnsafe(length),
+    ];
+    try {
+      return bytes.toString("utf8", 0, readSync(descriptor, bytes, 0, length, start));
+    } finally {
+      if (isClosed) closeSync(descriptor);
+    }
   }
 }
 

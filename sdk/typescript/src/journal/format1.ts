@@ -1,11 +1,11 @@
 // What the lines of a journal of format 1 mean today. They stay as they were written, and new lines follow them.
 
-import { base64 } from "@scure/base";
 import type { AmendmentEntry } from "../client/amendments.js";
 import type { Progress } from "../client/queue.js";
 import { encode, type Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import { Payment } from "../protocol/payment.js";
+import { base64 } from "../protocol/platform.js";
 import { voidsIn } from "../protocol/proof.js";
 import type { RequestEntry } from "../till/requests.js";
 import type { LedgerEntry } from "../wallet/ledger.js";

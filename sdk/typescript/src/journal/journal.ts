@@ -1,6 +1,5 @@
-import { sha256 } from "@noble/hashes/sha2.js";
-import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import { ensure, NotSaved, TallylineError } from "../error.js";
+import { platform } from "../protocol/platform.js";
 import { type JournalIndex, Rows } from "./rows.js";
 
 /**
@@ -212,5 +211,5 @@ export class JournalWriter<Entry> {
 }
 
 function checksumAfter(checksum: string, json: string): string {
-  return bytesToHex(sha256(utf8ToBytes(checksum + json))).slice(0, CHECKSUM_DIGITS);
+  return platform.sha256(checksum + json).slice(0, CHECKSUM_DIGITS);
 }

@@ -2,9 +2,9 @@
 
 import { bech32m, hex } from "@scure/base";
 import { ensure } from "../error.js";
-import { type Hex, hash, mapped, struct, u16 } from "./codec.js";
+import { encode, type Hex, hash, mapped, struct, u16 } from "./codec.js";
 import { lowerCase, pastedCode } from "./pasted.js";
-import { remembering } from "./recent.js";
+import { Recent } from "./recent.js";
 
 /** A key at a bank, written as an address: `tl1…`. Each account has one spelling, so `===` compares them. */
 export type Account = string;
@@ -15,13 +15,24 @@ export function accountOf(bank: number, key: Hex): Account {
     "malformed",
     "expected a bank's index and a key",
   );
-  return spelled(bank.toString(16).padStart(4, "0") + key);
+  return spell(bank, key);
 }
 
 /** Each account of a run is spelled and read several times. */
 const REMEMBERED = 4096;
-const spelled = remembering(REMEMBERED, (data) => bech32m.encode("tl", bech32m.toWords(hex.decode(data))));
-const parsed = remembering(REMEMBERED, read);
+const spellings = new Recent<{ bank: number; account: Account }>(REMEMBERED);
+const parts = new Recent<{ bank: number; key: Hex }>(REMEMBERED);
+const parsed = (address: string) => parts.get(address) ?? parts.set(address, read(address));
+
+/** What is spelled here need never be read. */
+function spell(bank: number, key: Hex): Account {
+  const known = spellings.get(key);
+  if (known?.bank === bank) return known.account;
+  const data = [bank >> 8, bank & 0xff, ...encode(hash, key)];
+  const account = bech32m.encode("tl", bech32m.toWords(Uint8Array.from(data)));
+  parts.set(account, { bank, key });
+  return spellings.set(key, { bank, account }).account;
+}
 
 /** Refuses an address with a typo as `mistyped`. Call it on what people type, to tell them at once. */
 export function parseAccount(address: string): { bank: number; key: Hex } {
@@ -61,8 +72,4 @@ export const treasuryOf = (account: Account): Account => spelling("tallyline tre
 export const paysBackFrom = (account: Account): Account =>
   account === treasuryOf(account) ? spelling("tallyline orders", account) : account;
 
-export const Account = mapped(
-  struct({ bank: u16, key: hash }),
-  ({ bank, key }) => accountOf(bank, key),
-  parseAccount,
-);
+export const Account = mapped(struct({ bank: u16, key: hash }), ({ bank, key }) => spell(bank, key), parsed);

@@ -22,6 +22,16 @@ export type Ballot = Decoded<typeof LongForm>;
 
 const isPlain = ({ round, noes }: Ballot) => round === 0 && noes.length === 0;
 
+/** A yes of round 0 for every payment, which nearly every ballot is. They all share this one. */
+export const WHOLE_YES: Ballot = {
+  round: 0,
+  exclusions: new Uint8Array(),
+  noes: new Uint8Array(),
+  firstYes: [],
+};
+for (const part of [WHOLE_YES, ...Object.values(WHOLE_YES)]) Object.freeze(part);
+export const isWholeYes = (ballot: Ballot): boolean => isPlain(ballot) && ballot.exclusions.length === 0;
+
 /** Round 0 with no noes is its bare exclusions. Any other follows a bitmap of one zero byte, which no exclusions can be. */
 export const Ballot: Codec<Ballot> = {
   write(ballot, out) {
@@ -30,7 +40,8 @@ export const Ballot: Codec<Ballot> = {
   },
   read(input) {
     const first = bytes.read(input);
-    if (isBitmap(first)) return { round: 0, exclusions: first, noes: new Uint8Array(), firstYes: [] };
+    if (first.length === 0) return WHOLE_YES;
+    if (isBitmap(first)) return { ...WHOLE_YES, exclusions: first };
     ensure(first.length === 1, "malformed", BAD_BITMAP);
     const ballot = LongForm.read(input);
     const { round, exclusions, noes, firstYes } = ballot;

@@ -1,7 +1,7 @@
 // Receipts for many payments at once (protocol §8). The payments of one bundle share its votes, which are checked once.
 
 import { ensure } from "../error.js";
-import { choiceAt, firstYesAt } from "./ballot.js";
+import { choiceAt } from "./ballot.js";
 import { type Decoded, type Hex, hash, list, struct, u16 } from "./codec.js";
 import { indexOf } from "./keyring.js";
 import type { Network } from "./network.js";
@@ -73,11 +73,16 @@ export function verifyVotes(
       const only =
         places.length === 1 ? places.find(({ certificate }) => isUnanimous[certificate]) : undefined;
       const confirmation =
-        (only && shared.get(only.certificate)) ?? count(network, partsOf(network, batch, entry));
+        (only && shared.get(only.certificate)) ?? confirmationBy(network, partsOf(network, batch, entry));
       if (only) shared.set(only.certificate, confirmation);
       let proof: Uint8Array | undefined;
+      const { verdict, round, timestamp, sway, votes } = confirmation;
       return {
-        ...confirmation,
+        verdict,
+        round,
+        timestamp,
+        sway,
+        votes,
         id,
         payment,
         get proof() {
@@ -107,8 +112,11 @@ function partsOf({ quorum }: Network, { certificates }: ReceiptBatch, { places }
   for (const { certificate, place } of places) {
     for (const vote of certificates[certificate]?.votes ?? []) {
       if (!isYes(vote, place.path.index)) continue;
-      const round = rounds.get(vote.ballot.round) ?? { voters: new Set(), parts: [] };
-      rounds.set(vote.ballot.round, round);
+      let round = rounds.get(vote.ballot.round);
+      if (!round) {
+        round = { voters: new Set(), parts: [] };
+        rounds.set(vote.ballot.round, round);
+      }
       if (round.voters.has(indexOf(vote.validator)) || round.voters.size === quorum.size) continue;
       round.voters.add(indexOf(vote.validator));
       if (round.parts.at(-1)?.place !== place) round.parts.push({ place, votes: [] });
@@ -119,12 +127,4 @@ function partsOf({ quorum }: Network, { certificates }: ReceiptBatch, { places }
     [...rounds].sort(([a], [b]) => a - b).find(([, { voters }]) => voters.size === quorum.size)?.[1].parts ??
     []
   );
-}
-
-function count(network: Network, parts: Part[]) {
-  const timestamps: (bigint | null)[] = network.validators.map(() => null);
-  for (const { place, votes } of parts)
-    for (const { validator, ballot, timestamp } of votes)
-      timestamps[indexOf(validator)] = firstYesAt(ballot, place.path.index) ?? timestamp;
-  return confirmationBy(network, parts, timestamps);
 }

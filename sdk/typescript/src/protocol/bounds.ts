@@ -57,5 +57,5 @@ export function order(first: Sway, second: Sway): "before" | "after" | "concurre
 }
 
 function ascending(votes: Votes): bigint[] {
-  return votes.filter((vote) => vote !== null).sort((a, b) => Number(a - b));
+  return votes.filter((vote) => vote !== null).sort((a, b) => (a < b ? -1 : a > b ? 1 : 0));
 }

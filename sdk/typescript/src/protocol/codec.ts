@@ -1,6 +1,6 @@
 // The encoding (protocol §1). Only shortest forms are read, so a value that decodes has exactly one encoding.
 
-import { ensure, TallylineError } from "../error.js";
+import { ensure } from "../error.js";
 
 /** Fixed-length bytes (a hash, a key or a signature) in lower-case hex, so that `===` compares them. */
 export type Hex = string;
@@ -20,10 +20,15 @@ class Input {
 
   constructor(readonly bytes: Uint8Array) {}
 
-  take(length: number): Uint8Array {
+  /** Passes so many bytes, and returns where they start. */
+  skip(length: number): number {
     ensure(length <= this.bytes.length - this.at, "malformed", "the bytes end too soon");
     this.at += length;
-    return this.bytes.subarray(this.at - length, this.at);
+    return this.at - length;
+  }
+
+  take(length: number): Uint8Array {
+    return this.bytes.subarray(this.skip(length), this.at);
   }
 
   byte(): number {
@@ -34,30 +39,50 @@ class Input {
 }
 
 export class Output {
-  #bytes = new Uint8Array(512);
-  #length = 0;
+  bytes = new Uint8Array(512);
+  length = 0;
 
-  push(byte: number): void {
-    if (this.#length === this.#bytes.length) {
-      const larger = new Uint8Array(2 * this.#length);
-      larger.set(this.#bytes);
-      this.#bytes = larger;
+  /** Makes room for so many more bytes, and returns where they start. */
+  grow(more: number): number {
+    if (this.length + more > this.bytes.length) {
+      const larger = new Uint8Array(2 * (this.length + more));
+      larger.set(this.bytes);
+      this.bytes = larger;
     }
-    this.#bytes[this.#length++] = byte;
+    this.length += more;
+    return this.length - more;
   }
 
-  /** All that has been pushed. It is good until the next push, which starts anew. */
-  take(): Uint8Array<ArrayBuffer> {
-    const written = this.#bytes.subarray(0, this.#length);
-    this.#length = 0;
-    return written;
+  push(byte: number): void {
+    const at = this.grow(1);
+    this.bytes[at] = byte;
+  }
+
+  pushAll(bytes: Uint8Array): void {
+    const at = this.grow(bytes.length);
+    if (bytes.length > 0) this.bytes.set(bytes, at);
   }
 }
 
+/** Making an output costs more than most encodings do, so the last one is kept, unless it has grown beyond this. */
+const MAX_SPARE_BYTES = 1 << 20;
+let spare: Output | undefined;
+
+/** What `use` makes of the bytes that `write` gives. It must not keep them. */
+export function withWritten<T>(write: (out: Output) => void, use: (bytes: Uint8Array<ArrayBuffer>) => T): T {
+  const out = spare ?? new Output();
+  [spare, out.length] = [undefined, 0];
+  write(out);
+  const result = use(out.bytes.subarray(0, out.length));
+  if (out.bytes.length <= MAX_SPARE_BYTES) spare = out;
+  return result;
+}
+
 export function encode<T>(codec: Pick<Codec<T>, "write">, value: T): Uint8Array<ArrayBuffer> {
-  const out = new Output();
-  codec.write(value, out);
-  return out.take().slice();
+  return withWritten(
+    (out) => codec.write(value, out),
+    (bytes) => bytes.slice(),
+  );
 }
 
 export function decode<T>(codec: Codec<T>, bytes: Uint8Array): T {
@@ -83,6 +108,8 @@ export function limited<T>(codec: Codec<T>, holds: (value: T) => boolean, rule: 
 
 export const U64_MAX = 2n ** 64n - 1n;
 
+const NOT_SHORTEST = "an integer is not in its shortest form";
+
 export const leb128: Codec<bigint> = {
   write(value, out) {
     let rest = value;
@@ -92,57 +119,108 @@ export const leb128: Codec<bigint> = {
   read(input) {
     for (let value = 0n, shift = 0n; ; shift += 7n) {
       const byte = input.byte();
-      ensure(
-        shift < 64n && (byte > 0 || shift === 0n),
-        "malformed",
-        "an integer is not in its shortest form",
-      );
+      ensure(shift < 64n && (byte > 0 || shift === 0n), "malformed", NOT_SHORTEST);
       value |= BigInt(byte & 0x7f) << shift;
       if (byte < 0x80) return value;
     }
   },
 };
 
-export const u64 = limited(leb128, (value) => value >= 0n && value <= U64_MAX, "an integer is out of range");
-const count = mapped(u64, Number, BigInt);
-export const u16 = limited(count, (value) => value <= 0xffff, "an index is out of range");
-export const u32 = limited(count, (value) => value <= 0xffff_ffff, "a number is out of range");
+const OUT_OF_RANGE = "an integer is out of range";
+const anyU64 = limited(leb128, (value) => value >= 0n && value <= U64_MAX, OUT_OF_RANGE);
 
-const flag = limited(count, (value) => value <= 1, "a flag is neither 0 nor 1");
-export const bool = mapped(flag, Boolean, Number);
+/** An integer, without the cost of a bigint. It is exact below 2⁵³, and no smaller than that otherwise. */
+function readNumber(input: Input): number {
+  for (let value = 0, scale = 1; ; scale *= 128) {
+    const byte = input.byte();
+    ensure(scale < 2 ** 64 && (byte > 0 || scale === 1), "malformed", NOT_SHORTEST);
+    value += (byte & 0x7f) * scale;
+    if (byte < 0x80) return value;
+  }
+}
+
+function writeNumber(value: number, out: Output): void {
+  let rest = value;
+  for (; rest >= 0x80; rest = Math.floor(rest / 128)) out.push((rest & 0x7f) | 0x80);
+  out.push(rest);
+}
+
+export const u64: Codec<bigint> = {
+  write(value, out) {
+    const number = typeof value === "bigint" ? Number(value) : -1;
+    if (number >= 0 && number <= Number.MAX_SAFE_INTEGER) writeNumber(number, out);
+    else anyU64.write(value, out);
+  },
+  read(input) {
+    const start = input.at;
+    const number = readNumber(input);
+    if (number <= Number.MAX_SAFE_INTEGER) return BigInt(number);
+    input.at = start;
+    return anyU64.read(input);
+  },
+};
+
+function upTo(most: number, rule: string): Codec<number> {
+  return {
+    write(value, out) {
+      ensure(Number.isInteger(value) && value >= 0 && value <= most, "malformed", rule);
+      writeNumber(value, out);
+    },
+    read(input) {
+      const value = readNumber(input);
+      ensure(value <= most, "malformed", rule);
+      return value;
+    },
+  };
+}
+
+const count = upTo(Number.MAX_SAFE_INTEGER, OUT_OF_RANGE);
+export const u16 = upTo(0xffff, "an index is out of range");
+export const u32 = upTo(0xffff_ffff, "a number is out of range");
+export const bool = mapped(upTo(1, "a flag is neither 0 nor 1"), Boolean, Number);
 
 export const bytes: Codec<Uint8Array> = {
   write(value, out) {
     count.write(value.length, out);
-    for (const byte of value) out.push(byte);
+    out.pushAll(value);
   },
-  read: (input) => Uint8Array.from(input.take(count.read(input))),
+  read(input) {
+    const length = count.read(input);
+    return length === 0 ? new Uint8Array(0) : new Uint8Array(input.take(length));
+  },
 };
 
 const DIGITS = new TextEncoder().encode("0123456789abcdef");
-const DIGIT_VALUES = Int8Array.from({ length: 128 }, (_, code) => DIGITS.indexOf(code));
-const ascii = new TextDecoder();
+/** The two digits of each byte, as they lie in memory, and the reverse, which is -1 for anything else. */
+const PAIRS = new Uint16Array(
+  Uint8Array.from({ length: 512 }, (_, at) => DIGITS[at % 2 ? (at >> 1) & 15 : at >> 5] as number).buffer,
+);
+const PAIR_VALUES = new Int16Array(1 << 16).fill(-1);
+for (const [byte, pair] of PAIRS.entries()) PAIR_VALUES[pair] = byte;
+const [toAscii, fromAscii] = [new TextEncoder(), new TextDecoder()];
 
-/** Hashing a receipt spends most of its time here, so this makes no array and no text on the way. */
+/** Checking a receipt spends much of its time here, so this makes no array on the way. */
 export function fixed(length: number): Codec<Hex> {
-  const [digits, malformed] = [new Uint8Array(2 * length), `expected ${2 * length} lower-case hex digits`];
+  const [pairs, malformed] = [new Uint16Array(length), `expected ${2 * length} lower-case hex digits`];
+  const digits = new Uint8Array(pairs.buffer);
   return {
     write(value, out) {
-      ensure(typeof value === "string" && value.length === 2 * length, "malformed", malformed);
-      for (let at = 0; at < 2 * length; at += 2) {
-        const byte =
-          ((DIGIT_VALUES[value.charCodeAt(at)] ?? -1) << 4) | (DIGIT_VALUES[value.charCodeAt(at + 1)] ?? -1);
-        if (byte < 0) throw new TallylineError("malformed", malformed);
-        out.push(byte);
+      const fits = typeof value === "string" && value.length === 2 * length;
+      ensure(fits && toAscii.encodeInto(value, digits).read === 2 * length, "malformed", malformed);
+      const start = out.grow(length);
+      let all = 0;
+      for (let at = 0, { bytes } = out; at < length; at++) {
+        const byte = PAIR_VALUES[pairs[at] as number] as number;
+        bytes[start + at] = byte;
+        all |= byte;
       }
+      ensure(all >= 0, "malformed", malformed);
     },
     read(input) {
-      for (let at = 0; at < 2 * length; at += 2) {
-        const byte = input.byte();
-        digits[at] = DIGITS[byte >> 4] as number;
-        digits[at + 1] = DIGITS[byte & 15] as number;
-      }
-      return ascii.decode(digits);
+      const start = input.skip(length);
+      for (let at = 0, { bytes } = input; at < length; at++)
+        pairs[at] = PAIRS[bytes[start + at] as number] as number;
+      return fromAscii.decode(digits);
     },
   };
 }
@@ -177,14 +255,14 @@ export function optional<T>(item: Codec<T>): Codec<T | null> {
 
 /** The fields, in the order in which they are written here. */
 export function struct<F extends Fields>(fields: F): Codec<Struct<F>> {
-  const entries = Object.entries(fields);
+  const entries = Object.entries(fields).map(([name, field]) => ({ name, field }));
   return {
     write(value, out) {
-      for (const [name, field] of entries) field.write(value[name], out);
+      for (const { name, field } of entries) field.write(value[name], out);
     },
     read(input) {
       const value: Record<string, unknown> = {};
-      for (const [name, field] of entries) value[name] = field.read(input);
+      for (const { name, field } of entries) value[name] = field.read(input);
       return value as Struct<F>;
     },
   };
@@ -215,7 +293,9 @@ export function followedBy<A extends object, B extends object>(
 /** One of several structs, numbered in the order in which they are written here and told apart by `kind`. */
 export function variants<V extends Record<string, Fields>>(cases: V): Codec<Variant<V>> {
   const kinds = Object.keys(cases);
-  const codecs = Object.values(cases).map((fields) => struct(fields));
+  const codecs = Object.entries(cases).map(([kind, fields]) =>
+    struct<Fields>({ kind: constant(kind), ...fields }),
+  );
   const numbered = (number: number) => {
     const codec = codecs[number];
     ensure(codec, "malformed", "there is no such variant");
@@ -228,8 +308,7 @@ export function variants<V extends Record<string, Fields>>(cases: V): Codec<Vari
       numbered(number).write(value, out);
     },
     read(input) {
-      const number = count.read(input);
-      return { kind: kinds[number], ...numbered(number).read(input) } as Variant<V>;
+      return numbered(count.read(input)).read(input) as Variant<V>;
     },
   };
 }

@@ -2,7 +2,7 @@
 
 import { ensure } from "../error.js";
 import { type Decoded, type Hex, hash, list, struct, u16 } from "./codec.js";
-import { remembering } from "./recent.js";
+import { Recent } from "./recent.js";
 import { digest } from "./signature.js";
 
 export const Path = struct({ index: u16, count: u16, siblings: list(hash) });
@@ -11,17 +11,31 @@ export type Path = Decoded<typeof Path>;
 const Node = struct({ left: hash, right: hash });
 const Root = struct({ count: u16, top: hash });
 
-/** The paths of one bundle's payments have most of their nodes in common. */
-const nodeOver = remembering(1024, (both) =>
-  digest("tl/node", Node, { left: both.slice(0, 64), right: both.slice(64) }),
-);
-const node = (left: Hex, right: Hex) => nodeOver(left + right);
+/** The paths of one bundle's payments have most of their nodes in common, and so have those of its votes. Each is kept by its left child. */
+const nodes = new Recent<{ right: Hex; node: Hex }>(1024);
+const roots = new Recent<{ count: number; root: Hex }>(256);
+
+function node(left: Hex, right: Hex): Hex {
+  const known = nodes.get(left);
+  return known?.right === right
+    ? known.node
+    : nodes.set(left, { right, node: digest("tl/node", Node, { left, right }) }).node;
+}
+
+function root(count: number, top: Hex): Hex {
+  const known = roots.get(top);
+  return known?.count === count
+    ? known.root
+    : roots.set(top, { count, root: digest("tl/root", Root, { count, top }) }).root;
+}
 
 function levelAbove(level: readonly Hex[]): Hex[] {
-  return level.flatMap((left, index) => {
-    const right = level[index + 1];
-    return index % 2 === 1 ? [] : [right ? node(left, right) : left];
-  });
+  const above: Hex[] = [];
+  for (let at = 0; at < level.length; at += 2) {
+    const left = level[at] as Hex;
+    above.push(at + 1 < level.length ? node(left, level[at + 1] as Hex) : left);
+  }
+  return above;
 }
 
 export function treePath(leaves: readonly Hex[], index: number): Path {
@@ -36,7 +50,7 @@ export function treePath(leaves: readonly Hex[], index: number): Path {
 export function treeRoot(leaves: readonly Hex[]): Hex {
   let level = leaves;
   while (level.length > 1) level = levelAbove(level);
-  return digest("tl/root", Root, { count: leaves.length, top: level[0] ?? "00".repeat(32) });
+  return root(leaves.length, level[0] ?? "00".repeat(32));
 }
 
 /** The root that `path` leads to from `leaf`. */
@@ -54,5 +68,5 @@ export function pathRoot({ index, count, siblings }: Path, leaf: Hex): Hex {
     else if (position + 1 < width) top = node(top, sibling());
   }
   ensure(used === siblings.length, "bad_path", "a Merkle path is too long");
-  return digest("tl/root", Root, { count, top });
+  return root(count, top);
 }

@@ -48,15 +48,15 @@ export function unpack(network: Network, packed: Decoded<typeof PackedReceipt>):
   const id = paymentId(network, payment.terms);
   const parts = packed.parts.map(({ place, votes }) => {
     const bundle = bundleRoot(id, place);
-    const unpacked = votes.map(({ delay, before, after, previous, gap, signature, ...vote }): Vote => {
-      const own = stampLeaf({ bundle, ballot: vote.ballot });
-      const path = treePath([...before.map(leaf), own, ...after.map(leaf)], before.length);
+    const unpacked = votes.map((vote): Vote => {
+      const { validator, sequence, delay, ballot, before, after, previous, gap, signature } = vote;
+      const path = treePath(
+        [...before.map(leaf), stampLeaf({ bundle, ballot }), ...after.map(leaf)],
+        before.length,
+      );
       ensure(earliest + delay <= U64_MAX, "bad_packing", WHY);
-      return {
-        ...vote,
-        timestamp: earliest + delay,
-        proof: { kind: "sealed", previous, gap, path, signature },
-      };
+      const proof = { kind: "sealed", previous, gap, path, signature } as const;
+      return { validator, sequence, timestamp: earliest + delay, ballot, proof };
     });
     return { place, votes: unpacked };
   });

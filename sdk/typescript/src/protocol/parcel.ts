@@ -42,7 +42,7 @@ export type Page = Decoded<typeof Page>;
 export function openParcel(network: Network, { payments }: Parcel): Placed[] {
   return payments
     .map((encoded) => decode(Placed, encoded))
-    .map((it) => ({ ...it, id: paymentId(network, it.payment.terms) }));
+    .map(({ payment, places }) => ({ payment, places, id: paymentId(network, payment.terms) }));
 }
 
 /** Verifies some of a parcel's payments. */

@@ -62,21 +62,40 @@ export const Terms: Codec<Terms> = {
     ensure(terms.reference.length <= most, "malformed", `a reference has at most ${most} bytes`);
     BeforeReference.write(terms, out);
     out.push(base + terms.reference.length);
-    for (const byte of terms.reference) out.push(byte);
+    out.pushAll(terms.reference);
     if (terms.format === 1) PlainAllowance.write(terms.allowance, out);
     else AfterReference.write(terms, out);
   },
   read(input) {
-    const [before, [length = 0]] = [BeforeReference.read(input), input.take(1)];
+    const [before, length] = [BeforeReference.read(input), input.byte()];
     ensure(
       length <= FORMAT_2_LENGTHS + MAX_REFERENCE_BYTES,
       "malformed",
       "the payment is of no known format",
     );
-    const reference = Uint8Array.from(
+    const reference = new Uint8Array(
       input.take(length < FORMAT_2_LENGTHS ? length : length - FORMAT_2_LENGTHS),
     );
-    if (length >= FORMAT_2_LENGTHS) return { format: 2, ...before, reference, ...AfterReference.read(input) };
+    if (length >= FORMAT_2_LENGTHS) {
+      // Naming each field takes a tenth of the time of spreading them.
+      const { network, payer, payee, offset, amount, known, issuedAt } = before;
+      const { deadline, run, salt, allowance } = AfterReference.read(input);
+      return {
+        format: 2,
+        network,
+        payer,
+        payee,
+        offset,
+        amount,
+        known,
+        issuedAt,
+        reference,
+        deadline,
+        run,
+        salt,
+        allowance,
+      };
+    }
     const allowance = PlainAllowance.read(input);
     return {
       format: 1,

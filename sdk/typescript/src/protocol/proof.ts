@@ -1,7 +1,7 @@
 // Proof files (protocol §8): what `tallyline verify` reads and the HTTP API serves.
 
 import { ensure } from "../error.js";
-import { type Decoded, decode, encode, hash, list, variants } from "./codec.js";
+import { type Decoded, decode, encode, fixed, type Hex, hash, list, struct, variants } from "./codec.js";
 import { countDeath, type Dead, DeathProof, verifyDeath } from "./death.js";
 import { type Convicted, Evidence, verifyEvidence } from "./evidence.js";
 import { indexOf } from "./keyring.js";
@@ -9,13 +9,13 @@ import type { Network } from "./network.js";
 import { PackedReceipt, unpack } from "./packed.js";
 import { parseId, proofBytes } from "./pasted.js";
 import { type Payment, paymentId } from "./payment.js";
-import { type Confirmed, Endorsement, verifyReceipt } from "./receipt.js";
+import { type Confirmed, confirmationBy, Endorsement, verifyReceipt } from "./receipt.js";
 import { type Released, VoidVotes, verifyRelease } from "./release.js";
 import { areRivals } from "./rivals.js";
 import { quickly } from "./signature.js";
 import type { Vote } from "./vote.js";
 
-const MAGIC = "TLY1";
+const [MAGIC, MAGIC_IN_HEX] = ["TLY1", "544c5931"];
 
 export const Proof = variants({
   receipt: { receipt: Endorsement },
@@ -25,6 +25,8 @@ export const Proof = variants({
   packed: { packed: PackedReceipt },
   release: { voids: list(VoidVotes) },
 });
+
+const ProofFile = struct({ magic: fixed(4), network: hash, content: Proof });
 
 /** What a file proved, and the file, to keep or to show to someone else. */
 export type Verdict = (Confirmed | Dead | Released | Convicted) & { proof: Uint8Array };
@@ -85,6 +87,13 @@ export function checkFate(network: Network, id: string, proof: Uint8Array | stri
   return quickly(() => verifyFate(network, id, proof));
 }
 
+/** What a receipt says that this process has verified before. It checks nothing. */
+export function readAgain(network: Network, id: Hex, proof: Uint8Array): Paid {
+  const { payment, parts } = (contentOf(network, proof) as { receipt: Endorsement }).receipt;
+  const { verdict, round, timestamp, sway, votes } = confirmationBy(network, parts);
+  return { verdict, round, timestamp, sway, votes, id, payment, proof };
+}
+
 /** The proof of death that a verified receipt gives for its rival, or a verified release for a payment on its points. */
 export function deathBy(network: Network, payment: Payment, settlement: Settlement): Fate {
   const [id, voids] = [paymentId(network, payment.terms), voidsIn(network, settlement.proof)];
@@ -121,6 +130,5 @@ export const voidsIn = (network: Network, proof: Uint8Array): VoidVotes[] =>
   voidsOf(contentOf(network, proof));
 
 export function proofFile(network: Network, content: Decoded<typeof Proof>): Uint8Array {
-  const magic = new TextEncoder().encode(MAGIC);
-  return Uint8Array.from([...magic, ...encode(hash, network.id), ...encode(Proof, content)]);
+  return encode(ProofFile, { magic: MAGIC_IN_HEX, network: network.id, content });
 }

@@ -1,6 +1,6 @@
 // Receipts (protocol §8): a payment, and a quorum of yeses of one round.
 
-import { ensure } from "../error.js";
+import { ensure, TallylineError } from "../error.js";
 import { firstYesAt } from "./ballot.js";
 import type { Sway, Votes } from "./bounds.js";
 import { type Decoded, type Hex, list, struct } from "./codec.js";
@@ -36,20 +36,23 @@ export const roundOf = (parts: Part[]): number => parts[0]?.votes[0]?.ballot.rou
 
 export function verifyReceipt(network: Network, { payment, parts }: Endorsement): Confirmed {
   const id = verifyPayment(network, payment);
-  const votes = verifyParts(network, id, parts, "yes");
+  verifyParts(network, id, parts, "yes");
   network.keys.checkRetirements(payment.terms.issuedAt, () => votesIn(parts));
-  return { ...confirmationBy(network, parts, votes), id, payment };
+  return { ...confirmationBy(network, parts), id, payment };
 }
 
 /** What yeses that have been checked come to. It throws unless they are a quorum. */
-export function confirmationBy(
-  network: Network,
-  parts: Part[],
-  votes: Votes,
-): Omit<Confirmed, "id" | "payment"> {
+export function confirmationBy(network: Network, parts: Part[]): Omit<Confirmed, "id" | "payment"> {
+  const votes: (bigint | null)[] = network.validators.map(() => null);
+  for (const part of parts)
+    for (const { validator, ballot, timestamp } of part.votes)
+      votes[indexOf(validator)] = firstYesAt(ballot, part.place.path.index) ?? timestamp;
   const timestamp = network.quorum.confirmed(votes);
-  const few = `${votesIn(parts).length} votes are too few: ${network.quorum.size} are needed`;
-  ensure(timestamp !== null, "too_few_votes", few);
+  if (timestamp === null)
+    throw new TallylineError(
+      "too_few_votes",
+      `${votesIn(parts).length} votes are too few: ${network.quorum.size} are needed`,
+    );
   return {
     verdict: "confirmed",
     round: roundOf(parts),

@@ -5,6 +5,7 @@ import { hex } from "@scure/base";
 import { ensure } from "../error.js";
 import type { Hex } from "./codec.js";
 
+const STRICT_UTF8 = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
 const INVISIBLE = /\p{Default_Ignorable_Code_Point}/gu;
 /** What would hide or move the cursor. The joiners are spared, since Persian, Indic scripts and emoji are spelt with them. */
 const HIDDEN = /(?!\u200c|\u200d|\ufe0f)[\p{Default_Ignorable_Code_Point}\p{Cc}\u2028\u2029]/gu;
@@ -27,7 +28,7 @@ export function referenceBytes(reference: string | Uint8Array): Uint8Array {
 /** Its content, unless that is binary: not UTF-8, or with a control character that is not white space. */
 export function referenceText(reference: Uint8Array): string | undefined {
   try {
-    const text = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(reference);
+    const text = STRICT_UTF8.decode(reference);
     return /(?!\p{White_Space})\p{Cc}/u.test(text) ? undefined : text;
   } catch {
     return undefined;

@@ -1,15 +1,15 @@
 // Payment requests (protocol §9): what a till shows a payer, as a URI or its QR code. The network never sees one.
 
 import { equalBytes } from "@noble/curves/utils.js";
-import { sha256 } from "@noble/hashes/sha2.js";
-import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import encodeQR from "qr";
 import { ensure } from "../error.js";
 import { Account, parseAddress } from "./account.js";
-import { bytes, type Hex, hash, struct, U64_MAX, u32, u64 } from "./codec.js";
+import { bytes, encode, type Hex, hash, struct, U64_MAX, u32, u64 } from "./codec.js";
 import type { Network } from "./network.js";
 import { lowerCase, trimmed } from "./pasted.js";
 import { isTransfer, MAX_REFERENCE_BYTES, type Terms } from "./payment.js";
+import { platform } from "./platform.js";
 import { greatest } from "./range.js";
 import { digest, type SecretKey } from "./signature.js";
 
@@ -31,11 +31,17 @@ export interface RequestName {
   lifetimeS: number;
 }
 
+const { sha256 } = platform;
+
 const NONCE_CHARACTERS = 20;
 /** So many of them cover the amount. The rest do not, so a till recognises a wrong amount for a request that it has never held. */
 const PRICED_CHARACTERS = 13;
 const MAX_STEM_BYTES = 40;
 const REFERENCE = /^(.+)\.(0|[1-9][0-9]*)\.([1-9][0-9]*)\.[a-z2-7]{20}$/s;
+
+const [UTF8, UTF8_BYTES] = [new TextDecoder("utf-8", { ignoreBOM: true }), new TextEncoder()];
+/** Whatever does not fit in here is too long for a stem. */
+const STEM = new Uint8Array(MAX_STEM_BYTES);
 
 const NonceInput = struct({
   secret: hash,
@@ -46,37 +52,49 @@ const NonceInput = struct({
   lifetimeS: u32,
 });
 
-const letters = (bytes: Uint8Array) =>
-  Array.from(bytes, (byte) => "abcdefghijklmnopqrstuvwxyz234567"[byte % 32]).join("");
+/** A letter for each of the first so many bytes of a hash. */
+function letters(hashed: Hex, count: number): string {
+  let text = "";
+  for (const byte of encode(hash, hashed).subarray(0, count))
+    text += "abcdefghijklmnopqrstuvwxyz234567"[byte % 32];
+  return text;
+}
 
 /** What lets a terminal make and recognise the account's requests. It can spend nothing. */
 export function requestSecretOf(key: SecretKey): Hex {
-  return bytesToHex(sha256(concatBytes(utf8ToBytes("\x0atl/request"), hexToBytes(key.seed()))));
+  return sha256(concatBytes(utf8ToBytes("\x0atl/request"), hexToBytes(key.seed())));
 }
 
 export function stemOf(label: string): string {
   ensure(/^[^\ufffd\p{Surrogate}]+$/u.test(label), "malformed", "a request's label is text, and not empty");
   const bytes = utf8ToBytes(label);
-  return bytes.length <= MAX_STEM_BYTES ? label : letters(sha256(bytes));
+  return bytes.length <= MAX_STEM_BYTES ? label : letters(sha256(bytes), 32);
 }
 
 /** No payer can guess its nonce, and any terminal that has the secret makes the same one. */
 export function makeRequest(secret: Hex, payee: Account, amount: bigint, name: RequestName): PaymentRequest {
   const { stem, expiresAt, lifetimeS } = name;
-  const input = { ...name, secret, payee, stem: utf8ToBytes(stem) };
+  const stemBytes = UTF8_BYTES.encode(stem);
   const hashed = (amount: bigint) =>
-    letters(hexToBytes(digest("tl/nonce", NonceInput, { ...input, amount })));
-  const nonce =
-    hashed(amount).slice(0, PRICED_CHARACTERS) + hashed(0n).slice(PRICED_CHARACTERS, NONCE_CHARACTERS);
+    letters(
+      digest("tl/nonce", NonceInput, { secret, payee, amount, stem: stemBytes, expiresAt, lifetimeS }),
+      NONCE_CHARACTERS,
+    );
+  const nonce = hashed(amount).slice(0, PRICED_CHARACTERS) + hashed(0n).slice(PRICED_CHARACTERS);
   return { payee, amount, reference: `${stem}.${expiresAt}.${lifetimeS}.${nonce}`, expiresAt };
 }
 
 /** What a reference says, if it has the shape of a request's. */
 export function parseReference(reference: Uint8Array): RequestName | undefined {
-  const text = new TextDecoder("utf-8", { ignoreBOM: true }).decode(reference);
-  const [, stem, expiry = "", lifetime = ""] = text.match(REFERENCE) ?? [];
-  if (!stem || utf8ToBytes(stem).length > MAX_STEM_BYTES || !equalBytes(utf8ToBytes(text), reference))
-    return undefined;
+  const text = UTF8.decode(reference);
+  // A decoder puts U+FFFD in place of bytes that are not text.
+  return text.includes("\ufffd") && !equalBytes(utf8ToBytes(text), reference) ? undefined : nameIn(text);
+}
+
+/** The same for a reference that is text. */
+export function nameIn(reference: string): RequestName | undefined {
+  const [, stem, expiry = "", lifetime = ""] = reference.match(REFERENCE) ?? [];
+  if (!stem || UTF8_BYTES.encodeInto(stem, STEM).read < stem.length) return undefined;
   const name = { stem, expiresAt: BigInt(expiry), lifetimeS: Number(lifetime) };
   return name.expiresAt <= U64_MAX && name.lifetimeS < 2 ** 32 ? name : undefined;
 }
@@ -84,18 +102,18 @@ export function parseReference(reference: Uint8Array): RequestName | undefined {
 /** What stood for a label in a request of format 1, whose reference was that, a dot and 13 letters. */
 export function oldStemOf(label: string): string {
   const bytes = utf8ToBytes(label);
-  return bytes.length <= 22 ? label : letters(sha256(bytes).subarray(0, 22));
+  return bytes.length <= 22 ? label : letters(sha256(bytes), 22);
 }
 
 /** The reference that a till of format 1 gave an order. */
 export function oldReferenceOf(secret: Hex, amount: bigint, label: string): string {
   const start = hexToBytes(secret + amount.toString(16).padStart(16, "0"));
-  return `${oldStemOf(label)}.${letters(sha256(concatBytes(start, utf8ToBytes(label))).subarray(0, 13))}`;
+  return `${oldStemOf(label)}.${letters(sha256(concatBytes(start, utf8ToBytes(label))), 13)}`;
 }
 
 /** The stem of a reference that has that shape. */
 export function parseOldStem(reference: Uint8Array): string | undefined {
-  return new TextDecoder("utf-8", { ignoreBOM: true }).decode(reference).match(/^(.+)\.[a-z2-7]{13}$/s)?.[1];
+  return UTF8.decode(reference).match(/^(.+)\.[a-z2-7]{13}$/s)?.[1];
 }
 
 /** Whether its shop may give the request up. The last three digits of its expiry say so. */
@@ -105,7 +123,7 @@ export function isRevocable({ expiresAt }: RequestName): boolean {
 
 /** The reference of one of the two cancels by which a shop gives up a request. */
 export function giveUpMark(step: "notice" | "decision", reference: string): Hex {
-  return `${step === "notice" ? "fc00" : "fc01"}${bytesToHex(sha256(utf8ToBytes(reference)))}`;
+  return `${step === "notice" ? "fc00" : "fc01"}${sha256(reference)}`;
 }
 
 /** When the request's lifetime begins. */
@@ -119,10 +137,13 @@ export type Fit = "right" | "wrong_dates" | "wrong_amount" | "unrelated";
 export function fitOf(secret: Hex, payee: Account, terms: Terms): Fit {
   const name = isTransfer(terms) && terms.payee === payee ? parseReference(terms.reference) : undefined;
   if (!name) return "unrelated";
-  const expected = utf8ToBytes(makeRequest(secret, payee, terms.amount, name).reference);
-  const unpriced = (reference: Uint8Array) => reference.subarray(PRICED_CHARACTERS - NONCE_CHARACTERS);
-  if (!equalBytes(unpriced(expected), unpriced(terms.reference))) return "unrelated";
-  return equalBytes(expected, terms.reference) ? fitOfDates(name, terms) : "wrong_amount";
+  const [expected, given] = [
+    makeRequest(secret, payee, terms.amount, name).reference,
+    UTF8.decode(terms.reference),
+  ];
+  const unpriced = (reference: string) => reference.slice(PRICED_CHARACTERS - NONCE_CHARACTERS);
+  if (unpriced(expected) !== unpriced(given)) return "unrelated";
+  return expected === given ? fitOfDates(name, terms) : "wrong_amount";
 }
 
 /** How a payment stands to a request whose very reference and amount it has. */

@@ -1,7 +1,7 @@
 // What validators sign: stamps, seals and votes (protocol §6).
 
-import { ensure } from "../error.js";
-import { Ballot, choiceAt } from "./ballot.js";
+import { ensure, TallylineError } from "../error.js";
+import { Ballot, choiceAt, isWholeYes, WHOLE_YES } from "./ballot.js";
 import {
   type Decoded,
   fixed,
@@ -15,9 +15,10 @@ import {
   u64,
   variants,
 } from "./codec.js";
-import { indexOf } from "./keyring.js";
+import { indexOf, termOf } from "./keyring.js";
 import { Path, pathRoot, treeRoot } from "./merkle.js";
 import type { Network } from "./network.js";
+import { remembering } from "./recent.js";
 import { digest, type Label, signatureHolds } from "./signature.js";
 
 export const MAX_SEAL_STAMPS = 1024;
@@ -51,7 +52,13 @@ const PaymentLeaf = struct({ id: hash, signatureHash: fixed(64) });
 const BoundHeader = struct({ network: hash, header: SealHeader });
 const BoundVote = struct({ network: hash, ...position, leaf: hash });
 
-export const stampLeaf = (stamp: Stamp) => digest("tl/leaf/stamp", Stamp, stamp);
+const wholeYesLeaf = remembering(256, (bundle) =>
+  digest("tl/leaf/stamp", Stamp, { bundle, ballot: WHOLE_YES }),
+);
+
+/** Nearly all the stamps on a bundle are the same. */
+export const stampLeaf = (stamp: Stamp): Hex =>
+  isWholeYes(stamp.ballot) ? wholeYesLeaf(stamp.bundle) : digest("tl/leaf/stamp", Stamp, stamp);
 
 export const sameStamp = (a: Stamp, b: Stamp): boolean => stampLeaf(a) === stampLeaf(b);
 
@@ -63,19 +70,16 @@ export function bundleRoot(id: Hex, { signatureHash, path }: Place): Hex {
 /** A vote that is in no log is never a yes, whatever its ballot. */
 export function ensureChoice({ validator, ballot, proof }: Vote, index: number, choice: "yes" | "no"): void {
   const holds = choiceAt(ballot, index) === choice && (choice === "no" || proof.kind !== "unlogged");
-  ensure(
-    holds,
-    choice === "yes" ? "excluded" : "not_a_no",
-    `the vote of validator ${validator} is not a ${choice} for the payment`,
-  );
+  if (holds) return;
+  const message = `the vote of validator ${validator} is not a ${choice} for the payment`;
+  throw new TallylineError(choice === "yes" ? "excluded" : "not_a_no", message);
 }
 
 /** Checks a seal, and returns its hash, which leaves out the term. */
 export function verifySeal(network: Network, { header, signature }: Seal): Hex {
-  const sealHash = digest("tl/seal", BoundHeader, {
-    network: network.id,
-    header: { ...header, validator: indexOf(header.validator) },
-  });
+  const termless =
+    termOf(header.validator) === 0 ? header : { ...header, validator: indexOf(header.validator) };
+  const sealHash = digest("tl/seal", BoundHeader, { network: network.id, header: termless });
   ensureSigned(network, header.validator, "tl/seal", sealHash, signature);
   return sealHash;
 }
@@ -92,15 +96,11 @@ export function verifyRecord(network: Network, { seal, stamps }: LogRecord): voi
 
 /** Checks a vote on `bundle`, and returns its seal's hash if its form shows that. */
 export function verifyVote(network: Network, bundle: Hex, vote: Vote): Hex | null {
-  const { proof, ballot, ...position } = vote;
+  const { proof, ballot, validator, sequence, timestamp } = vote;
   const leaf = stampLeaf({ bundle, ballot });
   if (proof.kind === "sealed") {
-    const header = {
-      ...position,
-      previous: proof.previous,
-      stamps: pathRoot(proof.path, leaf),
-      gap: proof.gap,
-    };
+    const { previous, path, gap } = proof;
+    const header = { validator, sequence, timestamp, previous, stamps: pathRoot(path, leaf), gap };
     return verifySeal(network, { header, signature: proof.signature });
   }
   ensure(
@@ -109,7 +109,7 @@ export function verifyVote(network: Network, bundle: Hex, vote: Vote): Hex | nul
     "only noes of round 0 stay out of the log",
   );
   const label = proof.kind === "signed" ? "tl/vote" : "tl/no";
-  const signed = digest(label, BoundVote, { network: network.id, ...position, leaf });
+  const signed = digest(label, BoundVote, { network: network.id, validator, sequence, timestamp, leaf });
   ensureSigned(network, vote.validator, label, signed, proof.signature);
   return null;
 }

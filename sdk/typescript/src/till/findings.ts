@@ -14,6 +14,7 @@ import type { Network } from "../protocol/network.js";
 import type { Terms } from "../protocol/payment.js";
 import { type Paid, voidsIn } from "../protocol/proof.js";
 import { least } from "../protocol/range.js";
+import { votesIn } from "../protocol/receipt.js";
 import { type PaymentRequest, parseReference } from "../protocol/request.js";
 import { quickly } from "../protocol/signature.js";
 
@@ -199,11 +200,15 @@ export class Inquiry {
 }
 
 /** The times of a receipt's votes, the latest first. */
-function voteTimes(network: Network, { proof }: Paid): bigint[] {
-  const votes = voidsIn(network, proof).flatMap(({ endorsement }) =>
-    endorsement.parts.flatMap((it) => it.votes),
-  );
-  return votes.map(({ timestamp }) => timestamp).sort((a, b) => Number(b - a));
+function voteTimes(network: Network, paid: Paid): bigint[] {
+  // Only in a later round can a vote have another time than its validator's first yes.
+  const times =
+    paid.round === 0
+      ? paid.votes.filter((time) => time !== null)
+      : voidsIn(network, paid.proof).flatMap(({ endorsement }) =>
+          votesIn(endorsement.parts).map((it) => it.timestamp),
+        );
+  return times.sort((a, b) => (a < b ? 1 : a > b ? -1 : 0));
 }
 
 /** When, by the validators' clocks, a receipt had all its votes. An archive that has caught up beyond that lists the payment. */

@@ -1,15 +1,15 @@
 // What a till remembers of one label, from which a sale is judged. No I/O and no clock.
 
-import { utf8ToBytes } from "@noble/hashes/utils.js";
-import { base64 } from "@scure/base";
 import { type PayBacks, returnedBy } from "../client/search.js";
 import { decode, encode, type Hex } from "../protocol/codec.js";
 import { AUTOMATIC, payBackOf } from "../protocol/payback.js";
 import { Terms } from "../protocol/payment.js";
+import { base64 } from "../protocol/platform.js";
 import { referenceText } from "../protocol/reference.js";
 import {
   type Fit,
   isRevocable,
+  nameIn,
   type PaymentRequest,
   parseOldStem,
   parseReference,
@@ -139,7 +139,7 @@ export class OrderRecord {
   }
 
   givingUpOf(reference: string): GivingUp {
-    const name = parseReference(utf8ToBytes(reference));
+    const name = nameIn(reference);
     return name && isRevocable(name) ? (this.savedGivingUp?.(reference) ?? "possible") : "ruled_out";
   }
 
@@ -147,7 +147,7 @@ export class OrderRecord {
   get inDoubt(): (RequestName & { reference: string })[] {
     const paid = this.payments.map(({ terms }) => referenceText(terms.reference));
     return [...new Set([...paid, ...this.requests.map((it) => it.reference)])].flatMap((reference = "") => {
-      const name = parseReference(utf8ToBytes(reference));
+      const name = nameIn(reference);
       return name && this.givingUpOf(reference) === "possible" ? [{ ...name, reference }] : [];
     });
   }

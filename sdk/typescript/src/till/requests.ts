@@ -3,7 +3,7 @@
 // A change takes effect before anything is awaited, so no other call can decide otherwise, and is durable before anyone hears of it.
 
 import { utf8ToBytes } from "@noble/hashes/utils.js";
-import { base64, hex } from "@scure/base";
+import { hex } from "@scure/base";
 import { ask, PATIENCE_MS } from "../client/archives.js";
 import { type PayBacks, search } from "../client/search.js";
 import { backoffMs, pause, Scope } from "../client/time.js";
@@ -13,6 +13,8 @@ import type { Account } from "../protocol/account.js";
 import { decode, encode, type Hex } from "../protocol/codec.js";
 import { pastedLabel } from "../protocol/pasted.js";
 import { isTransfer, MAX_ISSUED_AHEAD, Terms } from "../protocol/payment.js";
+import { base64 } from "../protocol/platform.js";
+import { Recent } from "../protocol/recent.js";
 import { referenceText } from "../protocol/reference.js";
 import {
   type Fit,
@@ -93,6 +95,8 @@ export class Requests {
   readonly secrets = new Set<Hex>();
   /** The payments that look like a request's of either format, and that no secret had made when they came. */
   readonly #strays: RowList<{ id: Hex; terms: string; cameAt?: number; number: number; isEarly: boolean }>;
+  /** The orders that were used last. */
+  readonly #records = new Recent<OrderRecord>(1024);
   readonly #ofThisRun = new Set<string | undefined>();
 
   constructor(private readonly till: Surroundings) {
@@ -384,7 +388,12 @@ export class Requests {
     return sales !== undefined;
   }
 
+  /** Judging one payment looks at its order a dozen times, so the record is shared, and must not be changed. */
   #order(stem: string): OrderRecord {
+    return this.#records.get(stem) ?? this.#records.set(stem, this.#read(stem));
+  }
+
+  #read(stem: string): OrderRecord {
     return new OrderRecord(
       this.till.payBacksOf,
       this.till.rows.get(`order ${stem}`),
@@ -401,10 +410,10 @@ export class Requests {
   }
 
   #change(key: string, change: (order: OrderRecord) => void): OrderRecord {
-    const order = this.#order(key);
+    const order = this.#read(key);
     change(order);
     this.till.rows.set(`order ${key}`, order.toRow());
-    return order;
+    return this.#records.set(key, order);
   }
 
   #inBackground(work: Promise<unknown>): void {

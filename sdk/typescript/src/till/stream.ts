@@ -1,11 +1,10 @@
 // One open stream, from a delivery node or an archive: verifying its proofs, and fetching what it names and nobody has proved.
 
-import { hex } from "@scure/base";
 import { frames, post } from "../client/http.js";
 import { pause, Scope, until } from "../client/time.js";
 import { ensure } from "../error.js";
 import { type Account, treasuryOf } from "../protocol/account.js";
-import { decode, type Hex } from "../protocol/codec.js";
+import { decode, encode, fixed, type Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import { openParcel, Page, type Parcel, verifyParcel } from "../protocol/parcel.js";
 import type { Paid } from "../protocol/proof.js";
@@ -15,7 +14,7 @@ import { GRACE_MS, type Roles, type Source } from "./roles.js";
 /** A stream is read no further while so many of its pages wait. */
 const MAX_WAITING_PAGES = 256;
 /** The platform checks signatures on other threads, which so many parcels keep busy. */
-const VERIFIED_AT_ONCE = 16;
+const VERIFIED_AT_ONCE = 32;
 /** A stream that names a former lead is opened again within this time, since all that lead's tills have just moved. */
 const RENEWED_WITHIN_MS = 10_000;
 
@@ -36,6 +35,8 @@ export interface Watch {
   readonly roles: Roles;
   /** The last fetch. Several sources that name the same payments must not all send them. */
   fetching: Promise<unknown>;
+  /** The till's own work on the last answer to one, which is not a source's stalling. */
+  taking: Promise<unknown>;
   when(holds: () => boolean, signal: AbortSignal): Promise<void>;
   handleChange(): void;
   handleHeard(id: Hex): void;
@@ -108,7 +109,7 @@ export class Stream {
   /** Fetches what is still missing of a page, and moves the cursor past it. */
   async #pass({ ids, cursor, more }: Page, dueAt: number): Promise<void> {
     const [{ watch, source }, { signal }] = [this, this.#scope];
-    if (this.#lacking(ids).length > 0 && dueAt > performance.now())
+    if (dueAt > performance.now() && this.#lacking(ids).length > 0)
       await pause(dueAt - performance.now(), signal);
     const wasFirst = await this.#fetch(ids);
     signal.throwIfAborted();
@@ -126,27 +127,30 @@ export class Stream {
       // A source that stalls in its turn holds up the others only this long.
       const patience = new Scope(signal).endAfter(GRACE_MS);
       await until(turn, patience.signal).then(patience.end, patience.end);
-      const lacking = this.#lacking(ids);
+      await watch.taking;
+      const lacking = this.#lacking(left);
       if (lacking.length === 0) return false;
       const answer = await post(
         source.url,
         receiptsPath(watch.listener.account),
-        hex.decode(lacking.join("")),
+        encode(fixed(32 * lacking.length), lacking.join("")),
         signal,
       );
       const before = this.#lacking(lacking).length;
-      await this.#take(decode(Page, answer.subarray(4)).parcels);
+      const taken = this.#take(decode(Page, answer.subarray(4)).parcels);
+      watch.taking = taken.catch(() => {});
+      await taken;
       return this.#lacking(lacking).length < before;
     };
-    let [asked, left, wasFirst] = [Infinity, this.#lacking(ids).length, false];
-    for (; left > 0 && left < asked; [asked, left] = [left, this.#lacking(ids).length]) {
+    let [asked, left, wasFirst] = [Infinity, this.#lacking(ids), false];
+    for (; left.length > 0 && left.length < asked; [asked, left] = [left.length, this.#lacking(left)]) {
       const fetched = fetchSome(watch.fetching);
       watch.fetching = fetched;
       wasFirst = (await fetched) || wasFirst;
     }
     // Some payments were named and not given. An archive has then taken its word back, and will name them again if they are the
     // account's. A delivery node has dropped them, or made them up.
-    if (left > 0 && !source.isArchive) watch.roles.summons++;
+    if (left.length > 0 && !source.isArchive) watch.roles.summons++;
     return wasFirst;
   }
 
@@ -163,8 +167,15 @@ export class Stream {
       const news = payments.filter(({ id }) => !has(id));
       return news.length > 0 ? quickly(() => verifyParcel(network, parcel, news)) : [];
     };
-    for (let at = 0; at < parcels.length; at += VERIFIED_AT_ONCE) {
-      for (const paid of (await Promise.all(parcels.slice(at, at + VERIFIED_AT_ONCE).map(verify))).flat()) {
+    const verifying: Promise<Paid[]>[] = [];
+    for (let next = 0; next < parcels.length || verifying.length > 0; ) {
+      // Half at a time, so that the platform has work while this thread saves, and its threads are seldom woken.
+      if (verifying.length <= VERIFIED_AT_ONCE / 2)
+        for (; next < parcels.length && verifying.length < VERIFIED_AT_ONCE; next++) {
+          verifying.push(verify(parcels[next] as Parcel));
+          verifying.at(-1)?.catch(() => {});
+        }
+      for (const paid of (await verifying.shift()) ?? []) {
         if (has(paid.id)) continue;
         this.watch.handleHeard(paid.id);
         saves.push(take(paid));

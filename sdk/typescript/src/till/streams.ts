@@ -45,6 +45,7 @@ export class Streams implements Watch {
   readonly cursors: Record<string, string> = {};
   roles = new Roles([], []);
   fetching: Promise<unknown> = Promise.resolve();
+  taking: Promise<unknown> = Promise.resolve();
   #listings = new Map<string, Listing>();
   readonly #waiters = new Set<() => void>();
   #wasCutOff = false;

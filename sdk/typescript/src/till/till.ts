@@ -3,8 +3,6 @@
 // Anyone can show an old receipt again, so each id counts once, by the journal, and is saved there before it is reported. A payer
 // may also hand over a receipt. However a receipt came, the till sees it into every archive.
 
-import { sha256 } from "@noble/hashes/sha2.js";
-import { base64, hex } from "@scure/base";
 import { type AmendmentEntry, learnKeysOnDemand, SavedAmendments } from "../client/amendments.js";
 import { forward, PATIENCE_MS, type SavedProof } from "../client/archives.js";
 import { fetchCredit } from "../client/bank.js";
@@ -17,11 +15,13 @@ import { fromOldTill } from "../journal/format1.js";
 import { type Journal, JournalWriter } from "../journal/journal.js";
 import { RowList } from "../journal/rows.js";
 import { type Account, parseAddress } from "../protocol/account.js";
-import { decode, encode, type Hex } from "../protocol/codec.js";
+import { decode, encode, fixed, type Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import { parseId } from "../protocol/pasted.js";
 import { isCancel, Payment } from "../protocol/payment.js";
-import { checkProof, type Paid } from "../protocol/proof.js";
+import { base64, platform } from "../protocol/platform.js";
+import { checkProof, type Paid, readAgain } from "../protocol/proof.js";
+import { Recent } from "../protocol/recent.js";
 import { referenceText } from "../protocol/reference.js";
 import { type PaymentRequest, parseReference, requestUri } from "../protocol/request.js";
 import { laterKeys, noteWriters, requestSecrets, type Wallet } from "../wallet/wallet.js";
@@ -85,13 +85,13 @@ type ReceiptEntry = SavedProof & {
 
 type Entry = ReceiptEntry | PassEntry | AmendmentEntry | Progress | RequestEntry | BankWord | { secret: Hex };
 
-/** A receipt. It stays in this line of the journal, and is verified again when it is needed. */
+/** A receipt. It stays in this line of the journal, and is read again when it is needed. */
 type Saved = { id: Hex; mark: string; line: number; payer?: string };
 
 const PAY_BACKS = "pay-backs";
 /** Names what the index's rows hold. An index that has other rows is made again. */
 const ROWS = "orders by every secret, with what was saved as paid, and strays of both formats by label";
-/** How many verified receipts are kept in memory, since each is needed a few times soon after it comes. A page brings as many. */
+/** So many verified receipts are kept in memory, and up to twice as many, since each is needed a few times soon after it comes. */
 const MAX_VERIFIED = 1024;
 /** While more takings than this wait for the caller, one question to the archives answers for all. */
 const BACKLOG = 8;
@@ -121,7 +121,9 @@ export class Till {
   readonly #notes = new Map<string, Progress>();
   #cursors: Record<string, string> = {};
   readonly #secret: Hex | undefined;
-  readonly #verified = new Map<Hex, Paid>();
+  readonly #verified = new Recent<Paid>(MAX_VERIFIED);
+  /** How many takings are from earlier runs. Only those are verified again when they are read. */
+  #inherited = Infinity;
   /** Set once the bank has said that the account is open. */
   #bankSaid: BankWord | undefined;
   #next = 0;
@@ -309,14 +311,30 @@ export class Till {
       if (number < this.#durable) {
         const saved = this.#takings.at(number);
         const paid = await this.#paid(saved);
-        const scope = new Scope(this.#scope.signal);
+        // Only a caller who may give up needs a scope, which takes as long to make as the rest of a judgement.
+        const scope = signal && new Scope(this.#scope.signal);
         const isOfBacklog = this.#takings.length - number > BACKLOG;
-        const judged = await until(this.#describe(paid, isOfBacklog, scope.signal), signal).finally(
-          scope.end,
-        );
+        const judging = this.#describe(paid, isOfBacklog, (scope ?? this.#scope).signal);
+        const { disposition, returned } = await until(judging, signal).finally(scope?.end);
         // The receipt is durable, and the archives can show the rest again. So a backlog need not wait for a write at each taking.
         if (!isOfBacklog) await this.#writer.saved();
-        if (number === this.#next) return { ...paid, ...judged, number: this.#next++, mark: saved.mark };
+        if (number !== this.#next) continue;
+        const [{ verdict, id, payment, round, timestamp, sway, votes, proof }, { mark }] = [paid, saved];
+        this.#next++;
+        return {
+          verdict,
+          id,
+          payment,
+          round,
+          timestamp,
+          sway,
+          votes,
+          proof,
+          disposition,
+          returned,
+          number,
+          mark,
+        };
       } else {
         await this.#writer.saved();
         this.#ensureOpen();
@@ -384,6 +402,7 @@ export class Till {
     await this.#writer.scan(visit, (old) => fromOldTill(this.#options.network, old));
     Object.assign(this.#streams.cursors, this.#cursors);
     [this.#durable, this.#next] = [this.#takings.length, Number.parseInt(from, 10)];
+    this.#inherited = this.#durable;
     const advice = "it is new, or an old copy; read it from 0, and match the payments by id";
     const leadsThere = this.#next <= this.#durable && this.#markAt(this.#next) === from;
     ensure(leadsThere, "other_till", `the journal does not lead to ${from}: ${advice}`);
@@ -438,7 +457,7 @@ export class Till {
     try {
       const written = this.#writer.write(entry);
       written.catch(() => {});
-      this.#remember(paid);
+      this.#verified.set(id, paid);
       this.#apply(entry, payment);
       const count = this.#takings.length;
       await written;
@@ -573,15 +592,15 @@ export class Till {
     return next === 0 ? START : this.#takings.at(next - 1).mark;
   }
 
-  async #paid({ id, line }: Saved): Promise<Paid> {
-    const read = async () => this.#verify(base64.decode((await this.#writer.recall<SavedProof>(line)).proof));
-    return this.#verified.get(id) ?? this.#remember(await read());
-  }
-
-  #remember(paid: Paid): Paid {
-    this.#verified.set(paid.id, paid);
-    if (this.#verified.size > MAX_VERIFIED) this.#verified.delete(this.#verified.keys().next().value as Hex);
-    return paid;
+  async #paid({ id, mark, line }: Saved): Promise<Paid> {
+    const held = this.#verified.get(id);
+    if (held) return held;
+    const proof = base64.decode((await this.#writer.recall<SavedProof>(line)).proof);
+    const isOfThisRun = Number.parseInt(mark, 10) > this.#inherited;
+    return this.#verified.set(
+      id,
+      isOfThisRun ? readAgain(this.#options.network, id, proof) : await this.#verify(proof),
+    );
   }
 
   async #verify(proof: Uint8Array | string): Promise<Paid> {
@@ -624,8 +643,10 @@ export async function* watchIncoming(options: TillOptions & Waiting): AsyncGener
   }
 }
 
+const Marked = fixed(16 + 32);
+
 /** The number of the next taking, a dash, and a digest of all before it. */
 function markAfter(mark: string, id: Hex): string {
   const [next, digest] = mark.split("-");
-  return `${Number(next) + 1}-${hex.encode(sha256(hex.decode(digest + id)).subarray(0, 16))}`;
+  return `${Number(next) + 1}-${platform.sha256(encode(Marked, digest + id)).slice(0, 32)}`;
 }

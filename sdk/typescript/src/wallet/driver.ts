@@ -2,7 +2,6 @@
 //
 // Nothing is sent before the journal has it. So after a crash the wallet knows every range that it may have claimed.
 
-import { base64 } from "@scure/base";
 import { fetchAmendments } from "../client/amendments.js";
 import { fetchTime, PATIENCE_MS } from "../client/archives.js";
 import { type Freshness, fetchTotals } from "../client/bank.js";
@@ -17,6 +16,7 @@ import { ReceiptBatch } from "../protocol/batch.js";
 import { encode, type Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import { isCancel, paymentId } from "../protocol/payment.js";
+import { base64 } from "../protocol/platform.js";
 import { checkFate, type Fate, type Settlement } from "../protocol/proof.js";
 import { type Range, total } from "../protocol/range.js";
 import type { SecretKey } from "../protocol/signature.js";

@@ -1,6 +1,5 @@
 // All that a wallet remembers of its account's line. It changes only by entries, which are what the journal holds.
 
-import { base64 } from "@scure/base";
 import { ensure } from "../error.js";
 import { RowList, Rows } from "../journal/rows.js";
 import type { Account } from "../protocol/account.js";
@@ -9,6 +8,7 @@ import { decode, encode, type Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import { payBackOf } from "../protocol/payback.js";
 import { isCancel, Payment, paymentId, rangeOf } from "../protocol/payment.js";
+import { base64 } from "../protocol/platform.js";
 import { covers, greatest, joined, overlap, type Range, total } from "../protocol/range.js";
 import { appearance } from "../protocol/reference.js";
 import { OldLine, type Opening } from "./old-line.js";

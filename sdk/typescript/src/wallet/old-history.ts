@@ -1,6 +1,5 @@
 // What a wallet learns from the archives of the line that it had under format 1 (protocol §12).
 
-import { base64 } from "@scure/base";
 import { ask, askWord, callWhenFree, noArchive, PATIENCE_MS } from "../client/archives.js";
 import { call, fromBase64 } from "../client/http.js";
 import { ALL } from "../client/poll.js";
@@ -8,6 +7,7 @@ import { pause } from "../client/time.js";
 import { ensure } from "../error.js";
 import { decode, encode } from "../protocol/codec.js";
 import { isCancel, Payment, paymentId, rangeOf, verifyPayment } from "../protocol/payment.js";
+import { base64 } from "../protocol/platform.js";
 import { checkProof, voidsIn } from "../protocol/proof.js";
 import { greatest } from "../protocol/range.js";
 import { Endorsement } from "../protocol/receipt.js";

@@ -5,7 +5,7 @@
 // they are of one run, or if the signer of the higher knew the lower. So no bill is paid twice. All the rest only keeps payments from dying.
 
 import { randomBytes } from "@noble/hashes/utils.js";
-import { base64, hex } from "@scure/base";
+import { hex } from "@scure/base";
 import { TallylineError } from "../error.js";
 import { type Account, parseAccount } from "../protocol/account.js";
 import { Allowance } from "../protocol/allowance.js";
@@ -22,6 +22,7 @@ import {
   signPayment,
   type Terms,
 } from "../protocol/payment.js";
+import { base64 } from "../protocol/platform.js";
 import { deathBy, type Fate, type Paid, type Settlement, voidsIn } from "../protocol/proof.js";
 import {
   covers,

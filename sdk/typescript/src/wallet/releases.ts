@@ -3,11 +3,11 @@
 // A bank learns of votes from the archives. It never sees one that a liar has kept out of its log, and after losing its disks it
 // does not see those that the archives have lost. It counts each point once, so handing it a vote again does no harm.
 
-import { base64 } from "@scure/base";
 import { handToBank } from "../client/bank.js";
 import { TallylineError } from "../error.js";
 import type { RowList } from "../journal/rows.js";
 import type { Network } from "../protocol/network.js";
+import { base64 } from "../protocol/platform.js";
 import { voidsIn } from "../protocol/proof.js";
 
 /** How many proofs one word from the bank brings about. */

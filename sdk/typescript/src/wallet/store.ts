@@ -5,7 +5,6 @@
 // delivery node serves its archives, after a surprise, and if at the daily *checkup* its bank has counted less than the receipts show. The checkup asks the
 // bank and not the archives, since most phones pay about once a day, and so even a daily question comes with most payments.
 
-import { base64 } from "@scure/base";
 import { type AmendmentEntry, SavedAmendments } from "../client/amendments.js";
 import { forward, hasConfirmed, type SavedProof } from "../client/archives.js";
 import { ArchiveQueues, type Nodes } from "../client/nodes.js";
@@ -23,6 +22,7 @@ import { decode, type Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import { applicantOf } from "../protocol/pass.js";
 import { isCancel } from "../protocol/payment.js";
+import { base64 } from "../protocol/platform.js";
 import type { SecretKey } from "../protocol/signature.js";
 import { Ledger, type LedgerEntry } from "./ledger.js";
 import { Releases } from "./releases.js";
