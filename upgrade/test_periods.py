@@ -57,3 +57,8 @@ class Periods(unittest.TestCase):
                 self.assertEqual(without_news(now, facts["answers"][question]), facts["answers"][question])
         audit = net.run("audit", *NETWORK, "--cut", "cut.json", "--from", "archive-0")[-1]
         self.assertEqual(audit["digest"], facts["audit"]["digest"])
+        net.run("pay", "--dir", ".", "--from", "alice", "--to", "bob", "--amount", "1", "--reference", "since the cut")
+        period = net.run("audit", *NETWORK, "--since", "cut.json", "--save-cut", "next.json")[-1]
+        whole = net.run("audit", *NETWORK, "--cut", "next.json")[-1]
+        self.assertGreater(period["confirmed"], 0)
+        self.assertEqual(facts["audit"]["confirmed"] + period["confirmed"], whole["confirmed"])

@@ -24,6 +24,8 @@ pub enum Fault {
     Missing,
     #[error("the record has been pruned; ask an archive")]
     Pruned,
+    #[error("this export begins at a later cut; give that cut with --since, or use another source")]
+    BeforeStart,
     #[error("the record was changed: it does not decode")]
     Undecodable,
     #[error("{}{}", if matches!(.0, ProofError::UnknownTerm(_)) { "" } else { "the record was changed: " }, .0)]

@@ -55,6 +55,9 @@ pub struct LogSources {
     takes_veils: bool,
     #[arg(skip = Export::LEAST_GROWTH_BYTES)]
     least_growth_bytes: u64,
+    /// Where a new export begins, unless at the first records.
+    #[arg(skip)]
+    since: Option<Cut>,
 }
 
 /// An export to audit, and why it is shorter than the validators' logs, where it is.
@@ -106,6 +109,11 @@ impl LogSources {
         Self { takes_veils: true, ..self }
     }
 
+    /// For a caller that needs nothing under this cut.
+    pub fn since(self, cut: &Cut) -> Self {
+        Self { since: Some(cut.clone()), ..self }
+    }
+
     /// Bodies are whole unless some source has only veiled ones to give.
     fn sight(&self, network: &Network, identity: Option<&SecretKey>) -> Result<Sight> {
         for source in self.from.iter().filter(|_| network.is_closed()) {
@@ -145,7 +153,8 @@ impl LogSources {
         let sources = self.from.iter().map(|source| source.sources(network, &caller));
         let sources = sources.collect::<Result<Vec<_>>>()?;
         let sources: Vec<_> = sources.iter().flatten().map(Box::as_ref).collect();
-        let mut export = Export::open_or_create(network, &folder)?;
+        let since = self.since.clone().unwrap_or_else(|| Cut::empty(network));
+        let mut export = Export::open_or_begin_at(network, &folder, &since)?;
         export.set_sight(sight)?;
         export.max_lost_payments = self.max_lost_payments.unwrap_or(Export::MAX_LOST_PAYMENTS);
         export.least_growth_bytes = self.least_growth_bytes;

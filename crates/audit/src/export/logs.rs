@@ -25,20 +25,27 @@ type Bookmark = (Sequence, u64);
 
 pub(super) struct Logs {
     folder: PathBuf,
+    /// By validator, unless each log starts at its first record.
+    starts: Vec<Sequence>,
     /// The newest last.
     bookmarks: Mutex<BTreeMap<ValidatorIndex, VecDeque<Bookmark>>>,
 }
 
 impl Logs {
-    pub fn new(folder: &Path) -> Self {
-        Self { folder: folder.to_owned(), bookmarks: Mutex::default() }
+    pub fn new(folder: &Path, starts: Vec<Sequence>) -> Self {
+        Self { folder: folder.to_owned(), starts, bookmarks: Mutex::default() }
+    }
+
+    /// The first record that is held of the stretch that starts at `first`.
+    pub fn held_from(&self, validator: ValidatorIndex, first: Sequence) -> Sequence {
+        self.starts.get(validator.as_usize()).map_or(first, |&start| start.max(first))
     }
 
     /// The file of the stretch that starts at `first`.
     pub fn path(&self, validator: ValidatorIndex, first: Sequence) -> PathBuf {
-        match first {
+        match self.held_from(validator, first) {
             Sequence(0) => self.folder.join(format!("logs/{validator}.bin")),
-            _ => self.folder.join(format!("logs/{validator}-from-{first}.bin")),
+            first => self.folder.join(format!("logs/{validator}-from-{first}.bin")),
         }
     }
 
@@ -49,6 +56,9 @@ impl Logs {
         Range { start: first, end }: Range<Sequence>,
         from: Sequence,
     ) -> Result<Records<'_>, Fault> {
+        if from < self.held_from(validator, from) {
+            return Err(Fault::BeforeStart);
+        }
         let path = self.path(validator, first);
         let unreadable = move |error| Fault::Unavailable(format!("{}: {error}", path.display()));
         let (mut frames, _) = self.seek(validator, first, from).map_err(&unreadable)?;
@@ -67,7 +77,7 @@ impl Logs {
         first: Sequence,
         to: Sequence,
     ) -> io::Result<(Frames, Sequence)> {
-        let path = self.path(validator, first);
+        let (path, first) = (self.path(validator, first), self.held_from(validator, first));
         if to <= first {
             return Ok((Frames::open(&path)?, to));
         }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! export.json   the cut, and how much of bodies.bin belongs to it
-//! logs/7.bin    validator 7's records, from its first; after a hole they go on in logs/7-from-N.bin
+//! logs/7.bin    validator 7's records, from its first; after a hole, or from a cut, they are in logs/7-from-N.bin
 //! bodies.bin    every bundle that those records stamp
 //! index/        where things lie in those files, for whoever extends them. Readers never look at it
 //! set-aside/    tails that had to make way. Nothing reads them
@@ -71,6 +71,9 @@ struct Manifest {
     bodies_bytes: u64,
     #[serde(default, skip_serializing_if = "Sight::is_whole")]
     sight: Sight,
+    /// Where each log begins, in an export that began at a cut.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    starts: Vec<Sequence>,
     cut: Cut,
 }
 
@@ -100,14 +103,21 @@ impl Export {
     /// Opens an export for extending, first making an empty one if there is none. Until this is dropped, others
     /// can read it and cannot extend it.
     pub fn open_or_create(network: &Network, folder: &Path) -> Result<Self, Error> {
+        Self::open_or_begin_at(network, folder, &Cut::empty(network))
+    }
+
+    /// The same, but one that is made now will hold only what comes after `since`.
+    pub fn open_or_begin_at(network: &Network, folder: &Path, since: &Cut) -> Result<Self, Error> {
         let lock = FolderLock::acquire(folder).map_err(Error::file(folder))?;
         DataFolder::Audit.claim(folder).map_err(Error::Folder)?;
         std::fs::create_dir_all(folder.join("logs")).map_err(Error::file(folder))?;
         let manifest = folder.join(MANIFEST);
         if !manifest.try_exists().map_err(Error::file(&manifest))? {
+            let ends = network.validators().map(|(validator, _)| since.end(validator));
+            let starts = if since.heads.iter().any(Option::is_some) { ends.collect() } else { Vec::new() };
             json::write(
                 &manifest,
-                &Manifest { bodies_bytes: 0, sight: Sight::Whole, cut: Cut::empty(network) },
+                &Manifest { bodies_bytes: 0, sight: Sight::Whole, starts, cut: since.clone() },
             )?;
         }
         let export =
@@ -125,7 +135,7 @@ impl Export {
         let manifest: Manifest = json::read(&folder.join(MANIFEST))?;
         manifest.cut.verify(network)?;
         let bodies = RwLock::new(Bodies::open(folder.join("bodies.bin"), manifest.bodies_bytes, index)?);
-        let (logs, max_lost_payments) = (Logs::new(folder), Self::MAX_LOST_PAYMENTS);
+        let (logs, max_lost_payments) = (Logs::new(folder, manifest.starts.clone()), Self::MAX_LOST_PAYMENTS);
         Ok(Self {
             max_lost_payments,
             least_growth_bytes: Self::LEAST_GROWTH_BYTES,
@@ -213,7 +223,8 @@ impl Export {
         let (bodies, logs) = (self.bodies.get_mut(), self.folder.join("logs"));
         bodies.sync().map_err(Error::file(&path))?;
         File::open(&logs).and_then(|logs| logs.sync_all()).map_err(Error::file(&logs))?;
-        let extended = Manifest { bodies_bytes: bodies.end(), sight: self.manifest.sight, cut };
+        let (sight, starts) = (self.manifest.sight, self.manifest.starts.clone());
+        let extended = Manifest { bodies_bytes: bodies.end(), sight, starts, cut };
         json::write(&self.folder.join(MANIFEST), &extended)?;
         self.manifest = extended;
         self.logs.remember(&self.manifest.cut);
@@ -244,6 +255,7 @@ impl Source for Export {
     }
 
     fn first_held(&self, validator: ValidatorIndex, from: Sequence) -> Result<Option<Sequence>, Fault> {
+        let from = self.logs.held_from(validator, from);
         Ok(self.cut().stretches(validator).find(|it| from < it.end).map(|stretch| stretch.start.max(from)))
     }
 

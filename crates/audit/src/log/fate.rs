@@ -7,6 +7,7 @@ use tallyline_protocol::{Account, Choice, Claim, Count, Fate, PaymentId, Quorum,
 
 use super::Entry;
 use super::frontier::{Direction, Frontier};
+use super::period::Counting;
 use crate::error::Error;
 use crate::scratch::{Item, Merge};
 use crate::votes::tally_bytes;
@@ -21,6 +22,7 @@ pub(super) struct Contender {
     pub tally: Tally,
     /// Its entry, but for the state and the round.
     pub unconfirmed: Option<Entry>,
+    pub is_placed: bool,
 }
 
 impl Item for Contender {
@@ -40,13 +42,13 @@ impl Item for Contender {
 /// Gives each unconfirmed payment's finished entry to `decided`, unless it has no yes and is not dead. Returns those of
 /// them that liars' hidden noes could have killed.
 pub(super) fn sweep(
-    quorum: Quorum,
+    (quorum, period): (Quorum, &Counting),
     shard: Merge<Contender>,
     mut decided: impl FnMut(Entry) -> Result<(), Error>,
 ) -> Result<Vec<PaymentId>, Error> {
     let (mut line, mut ahead, mut nearly_dead) = (None, Frontier::new(quorum, Direction::Down), Vec::new());
     for contender in shard {
-        let Contender { payer, claim, mut tally, unconfirmed, .. } = contender?;
+        let Contender { payer, claim, mut tally, unconfirmed, is_placed, .. } = contender?;
         if line.replace(payer) != Some(payer) {
             ahead.clear();
         }
@@ -55,7 +57,7 @@ pub(super) fn sweep(
                 .rivals_of(&claim)
                 .for_each(|(validator, round, ())| tally.insert(round, Choice::No, validator));
             let Standing { fate, round } = tally.standing(quorum, claim.kind);
-            if entry.votes > 0 || fate == Fate::Dead {
+            if (entry.votes > 0 || fate == Fate::Dead) && period.lists(fate, is_placed) {
                 decided(Entry { state: fate, round, ..entry })?;
                 let could_kill =
                     |count: Count| count.no + quorum.byzantine() >= claim.kind.deadly_noes(quorum);

@@ -1,13 +1,11 @@
 //! What stands in for a missing vote.
 
 use std::borrow::Cow;
-use std::collections::BTreeSet;
 
 use foldhash::HashMap;
 use tallyline_protocol::{MAX_ISSUED_AHEAD, PaymentId, Timestamp, ValidatorIndex};
 
 use crate::cut::{Cut, Hole};
-use crate::error::Error;
 
 /// The times of a cut's heads, and of the votes under them whose bodies or records were lost.
 pub(super) struct Heads {
@@ -25,18 +23,6 @@ impl Heads {
                 .for_each(|&id| lost.entry(id).or_default().push((body.validator, body.timestamp)));
         }
         Self { times: cut.timestamps(), lost, holes: cut.holes.clone() }
-    }
-
-    /// The payments that a notice names, and that are not among the `listed`.
-    pub fn only_lost(
-        &self,
-        mut listed: impl Iterator<Item = Result<PaymentId, Error>>,
-    ) -> Result<BTreeSet<PaymentId>, Error> {
-        let mut lost: BTreeSet<_> = self.lost.keys().copied().collect();
-        if !lost.is_empty() {
-            listed.try_for_each(|id| id.map(|id| _ = lost.remove(&id)))?;
-        }
-        Ok(lost)
     }
 
     /// Whether the payment may have a vote under the heads that the log does not show.

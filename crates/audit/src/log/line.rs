@@ -10,6 +10,7 @@ use super::fate::Contender;
 use super::frontier::{Direction, Frontier, unknown_from};
 use super::heads::Heads;
 use super::offence::{Offence, Offences, PlacedVote};
+use super::period::{Counting, Seen};
 use super::sightings::Sighting;
 use super::summary::VoteSummary;
 use super::votes::Votes;
@@ -19,6 +20,7 @@ use crate::scratch::{Merge, Sorter, Spool};
 pub(super) struct Sweep<'a> {
     pub quorum: Quorum,
     pub heads: &'a Heads,
+    pub period: &'a Counting,
     pub shelf: &'a Spool,
     pub entries: &'a Sorter<Entry>,
     pub contenders: &'a Sorter<Contender>,
@@ -38,39 +40,49 @@ impl Sweep<'_> {
         while let Some(payment) = shard.next().transpose()? {
             let Sighting { payer, claim, id, issued_at, .. } = payment;
             // Valid copies come first, so this payment has none.
-            if !payment.valid {
-                let yeses = payment.votes(self.shelf)?.filter(|vote| vote.choice() == Some(Choice::Yes));
-                yeses.for_each(|vote| offences.note(Offence::InvalidVote(vote)));
+            if !payment.valid && !self.period.vouches_for(&id) {
+                let mut votes = Votes::new(self.quorum);
+                for yes in payment.votes(self.shelf)?.filter(|vote| vote.choice() == Some(Choice::Yes)) {
+                    offences.note(Offence::InvalidVote(yes.clone()));
+                    votes.add(yes, &mut Offences::default());
+                }
+                // They count if a later period has a valid copy.
+                self.period.count((id, issued_at, claim.kind), &votes, self.heads)?;
                 continue;
             }
             if line.replace(payer) != Some(payer) {
                 behind.clear();
                 unconfirmed_to = 0;
             }
-            let (mut tally, entry, held) = match &payment.alone {
-                Some((summary, voters)) if shard.peek().is_none_or(|next| next.id != id) => {
+            let is_only = shard.peek().is_none_or(|next| next.id != id) && !self.period.carries(&id);
+            let (mut tally, entry, is_placed, held) = match &payment.alone {
+                Some((summary, voters)) if is_only => {
                     let mut tally = Tally::default();
                     tally.add(Round::FIRST, Choice::Yes, voters.set());
                     let entry = payment.entry(*summary, tally.standing(self.quorum, claim.kind));
-                    (tally, entry, Held::Shelved(Box::new(payment)))
+                    (tally, entry, true, Held::Shelved(Box::new(payment)))
                 }
                 _ => {
                     let votes = self.read(&payment, &mut shard, &mut offences)?;
-                    let (tally, heads) = (votes.tally(), self.heads.for_payment(&id, issued_at));
+                    if votes.is_empty() {
+                        continue;
+                    }
+                    let (Seen { tally, first_yeses, .. }, is_placed) =
+                        self.period.count((id, issued_at, claim.kind), &votes, self.heads)?;
                     let standing = tally.standing(self.quorum, claim.kind);
-                    let deciding = tally.voters(standing.round, Choice::Yes);
-                    let summary = VoteSummary::of(self.quorum, votes.first_yeses(), deciding, &heads);
-                    (tally, payment.entry(summary, standing), Held::Read(votes))
+                    let (deciding, heads) =
+                        (tally.voters(standing.round, Choice::Yes), self.heads.for_payment(&id, issued_at));
+                    let summary = VoteSummary::of(self.quorum, first_yeses, deciding, &heads);
+                    (tally, payment.entry(summary, standing), is_placed, Held::Read(votes))
                 }
             };
-            if tally.counts().next().is_none() {
-                continue;
-            }
             for (validator, round, rival) in behind.rivals_of(&claim) {
                 tally.insert(round, Choice::No, validator);
-                if tally.voters(round, Choice::Yes).contains(validator) {
-                    let [first, second] = [rival, &held].map(|it| self.yes(it, validator, round));
-                    offences.note(Offence::OverlappingVotes(first?, second?));
+                if tally.voters(round, Choice::Yes).contains(validator)
+                    && let Some(first) = self.yes(rival, validator, round)?
+                    && let Some(second) = self.yes(&held, validator, round)?
+                {
+                    offences.note(Offence::OverlappingVotes(first, second));
                 }
             }
             if shard.peek().is_some_and(|next| next.payer == payer) {
@@ -78,11 +90,12 @@ impl Sweep<'_> {
             }
             let unconfirmed = (entry.state != Fate::Confirmed).then_some(entry);
             match unconfirmed {
-                None => self.entries.push(entry)?,
+                None if self.period.lists(entry.state, is_placed) => self.entries.push(entry)?,
+                None => {}
                 Some(_) => unconfirmed_to = unconfirmed_to.max(claim.range.end.0),
             }
             if unknown_from(&claim) < unconfirmed_to {
-                self.contenders.push(Contender { payer, claim, id, tally, unconfirmed })?;
+                self.contenders.push(Contender { payer, claim, id, tally, unconfirmed, is_placed })?;
             }
         }
         Ok(offences)
@@ -112,11 +125,11 @@ impl Sweep<'_> {
         Ok(votes)
     }
 
-    fn yes(&self, held: &Held, validator: ValidatorIndex, round: Round) -> Result<PlacedVote, Error> {
-        let yes = match held {
+    /// There is none if it was carried from an earlier period, which keeps no proof of it.
+    fn yes(&self, held: &Held, validator: ValidatorIndex, round: Round) -> Result<Option<PlacedVote>, Error> {
+        Ok(match held {
             Held::Shelved(payment) => payment.votes(self.shelf)?.find(|vote| vote.validator() == validator),
             Held::Read(votes) => votes.yes(validator, round).cloned(),
-        };
-        Ok(yes.expect("it was counted"))
+        })
     }
 }

@@ -4,6 +4,8 @@
 //! 2. `line` goes up each account's line, counting votes. `fate` comes back down for what is not confirmed.
 //! 3. The entries are sorted by id and hashed.
 //!
+//! The passes may start at an earlier cut. `period` then decides which payments are the period's.
+//!
 //! No pass depends on the order of what its sort leaves tied, so neither the source nor the threads show in the
 //! result. None holds more than a buffer for each thread, and the log itself stays on disk.
 
@@ -14,6 +16,7 @@ mod hidden;
 mod lapsed;
 mod line;
 mod offence;
+mod period;
 mod public;
 mod sightings;
 mod summary;
@@ -34,11 +37,14 @@ use self::heads::Heads;
 use self::hidden::HiddenVotes;
 use self::line::Sweep;
 use self::offence::Offences;
+pub(crate) use self::period::Seen;
+use self::period::{Counting, Period};
 pub use self::public::{PublicEntry, PublicLog};
 use self::sightings::Sighting;
 use crate::cut::Cut;
 use crate::error::Error;
 use crate::progress::Progress;
+use crate::saved_cut::AuditedCut;
 use crate::scratch::{Item, Sorted, Sorter, Spool};
 use crate::source::Source;
 use crate::statement::verify_receipt;
@@ -56,6 +62,7 @@ pub struct Log {
     lost: BTreeSet<PaymentId>,
     lapsed: BTreeSet<PaymentId>,
     nearly_dead: Vec<PaymentId>,
+    period: Period,
     past_perfect: Timestamp,
     gaps: Vec<(ValidatorIndex, Gap)>,
     evidence: Vec<Evidence>,
@@ -119,13 +126,23 @@ impl Entry {
 impl Log {
     /// Rebuilds the log at `cut`, checking every signature and every link.
     pub fn at(network: &Network, cut: &Cut, source: &dyn Source, progress: &Progress) -> Result<Self, Error> {
-        let (stamps, Remarks { gaps, reversals }) =
-            stamps::read(network, (&Cut::empty(network), cut), source, progress)?;
-        let heads = Heads::of(cut);
-        let sightings = sightings::read(network, (stamps, &heads), source, progress)?;
-        let (entries, offences, nearly_dead) = judge(network.quorum(), &heads, sightings)?;
+        Self::since(network, (&AuditedCut::beginning(network), cut), source, progress)
+    }
 
-        let lost = heads.only_lost(entries.iter().map(|entry| Ok(entry?.id)))?;
+    /// The same for what lies between an earlier audit's cut and `cut`. It confirms only the payments that no earlier period has.
+    pub fn since(
+        network: &Network,
+        (since, cut): (&AuditedCut, &Cut),
+        source: &dyn Source,
+        progress: &Progress,
+    ) -> Result<Self, Error> {
+        let (stamps, Remarks { gaps, reversals }) =
+            stamps::read(network, (&since.cut, cut), source, progress)?;
+        let (heads, period) = (Heads::of(cut), Counting::new(network, since));
+        let sightings = sightings::read(network, (stamps, &heads), source, progress)?;
+        let (entries, offences, nearly_dead) = judge(network.quorum(), (&heads, &period), sightings)?;
+
+        let (period, lost) = period.finish((cut, &heads), entries.iter().map(|entry| Ok(entry?.id)))?;
 
         let mut evidence = offences.prove(network, source)?;
         evidence.extend(reversals);
@@ -147,22 +164,35 @@ impl Log {
             &gaps,
             convictions,
         );
-        let (digest, lapsed) = (Domain::Audit.hash(&content), BTreeSet::new());
-        Ok(Self { digest, entries, counts, lost, lapsed, nearly_dead, past_perfect, gaps, evidence })
+        let (digest, lapsed) = (period.digest(network, Domain::Audit.hash(&content)), BTreeSet::new());
+        Ok(Self { digest, entries, counts, lost, lapsed, nearly_dead, period, past_perfect, gaps, evidence })
+    }
+
+    /// What the audit of the next period starts from. Take it once every receipt has been added. Those must be only for the
+    /// payments that [`Self::short_of_hidden_votes`] names, or the next period may count one again.
+    pub fn audited(&self, cut: &Cut) -> Result<AuditedCut, Error> {
+        let ended =
+            self.entries().filter_map(|it| it.map(|it| it.state.is_final().then_some(it.id)).transpose());
+        self.period.audited(cut, self.count(Fate::Confirmed), ended)
+    }
+
+    /// How many payments have a yes in the period, and too few first yeses to show that they had not ended before it.
+    pub fn unplaced(&self) -> u64 {
+        self.period.unplaced
     }
 
     /// The payments that may have a receipt though the logs under `cut` do not show it: those that have long lacked no more votes
     /// than liars can hide, and those whose votes more than β validators have lost.
     pub fn short_of_hidden_votes(&self, network: &Network, cut: &Cut) -> Result<Vec<PaymentId>, Error> {
         let hidden = HiddenVotes::under(network, cut);
-        let bodiless = self.lost.iter().copied().filter(|id| hidden.are_lost(id));
+        let unlisted = self.period.short_of_hidden_votes(&hidden, &self.lost).into_iter();
         if self.count(Fate::Pending) + self.count(Fate::Contested) == 0 {
-            return Ok(bodiless.collect());
+            return Ok(unlisted.collect());
         }
         let is_short = |it: &Entry| !it.state.is_final() && hidden.may_confirm(&it.id, it.votes, it.sway);
         self.entries()
             .filter_map(|entry| entry.map(|it| is_short(&it).then_some(it.id)).transpose())
-            .chain(bodiless.map(Ok))
+            .chain(unlisted.map(Ok))
             .collect()
     }
 
@@ -175,8 +205,9 @@ impl Log {
     ) -> Result<u64, Error> {
         let mut proved = BTreeMap::new();
         for receipt in receipts {
-            let entry = Entry::proved_by(network, &receipt?)?;
-            proved.entry(entry.id).or_insert(entry);
+            let receipt = receipt?;
+            let entry = Entry::proved_by(network, &receipt)?;
+            proved.entry(entry.id).or_insert((entry, self.period.is_placed_by(&entry.id, &receipt.0.parts)));
         }
         if proved.is_empty() {
             return Ok(0);
@@ -184,7 +215,8 @@ impl Log {
         let (entries, before) = (Sorter::new(), self.count(Fate::Confirmed));
         for entry in self.entries.iter() {
             let logged = entry?;
-            let Some(proved) = proved.remove(&logged.id).filter(|_| logged.state != Fate::Confirmed) else {
+            let Some((proved, _)) = proved.remove(&logged.id).filter(|_| logged.state != Fate::Confirmed)
+            else {
                 entries.push(logged)?;
                 continue;
             };
@@ -192,9 +224,10 @@ impl Log {
             self.counts[Fate::Confirmed as usize] += 1;
             entries.push(proved)?;
         }
+        proved.retain(|_, &mut (_, is_placed)| is_placed);
         self.counts[Fate::Confirmed as usize] += proved.len() as u64;
         self.lost.retain(|id| !proved.contains_key(id));
-        proved.into_values().try_for_each(|entry| entries.push(entry))?;
+        proved.into_values().try_for_each(|(entry, _)| entries.push(entry))?;
         self.entries = entries.finish()?;
         Ok(self.count(Fate::Confirmed) - before)
     }
@@ -304,15 +337,16 @@ impl Item for Entry {
 
 fn judge(
     quorum: Quorum,
-    heads: &Heads,
+    (heads, period): (&Heads, &Counting),
     (sightings, shelf): (Sorted<Sighting>, Spool),
 ) -> Result<(Sorted<Entry>, Offences, Vec<PaymentId>), Error> {
     let (entries, contenders) = (Sorter::new(), Sorter::new());
-    let up = Sweep { quorum, heads, shelf: &shelf, entries: &entries, contenders: &contenders };
+    let up = Sweep { quorum, heads, period, shelf: &shelf, entries: &entries, contenders: &contenders };
     let mut offences = Offences::default();
     sightings.map_shards(|shard| up.run(shard))?.into_iter().for_each(|found| offences.absorb(found));
-    let nearly_dead =
-        contenders.finish()?.map_shards(|shard| fate::sweep(quorum, shard, |entry| entries.push(entry)))?;
+    let nearly_dead = contenders
+        .finish()?
+        .map_shards(|shard| fate::sweep((quorum, period), shard, |entry| entries.push(entry)))?;
     Ok((entries.finish()?, offences, nearly_dead.concat()))
 }
 

@@ -16,12 +16,14 @@ use tallyline_protocol::{
 use super::heads::Heads;
 use super::hidden::HiddenVotes;
 use super::offence::{Offences, PlacedVote};
+use super::period::{Counting, Period, Seen};
 use super::summary::VoteSummary;
 use super::votes::Votes;
 use super::{Entry, Log};
 use crate::cut::Cut;
 use crate::error::Error;
 use crate::progress::Progress;
+use crate::saved_cut::AuditedCut;
 use crate::scratch::{Address, Item, Merge, Sorted, Sorter, Spool};
 use crate::source::Source;
 use crate::votes::bundles::earliest;
@@ -36,6 +38,7 @@ pub struct PublicLog {
     lost: BTreeSet<PaymentId>,
     past_perfect: Timestamp,
     remarks: Remarks,
+    period: Period,
 }
 
 /// A payment that has a yes, without its terms. Only its own noes can show a stranger that it is dead.
@@ -67,16 +70,40 @@ struct Glimpse {
 impl PublicLog {
     /// Rebuilds the public log at `cut` from veiled bodies or whole ones, checking every seal and every link.
     pub fn at(network: &Network, cut: &Cut, source: &dyn Source, progress: &Progress) -> Result<Self, Error> {
-        let (stamps, remarks) = stamps::read(network, (&Cut::empty(network), cut), source, progress)?;
-        let (heads, entries) = (Heads::of(cut), Sorter::new());
+        Self::since(network, (&AuditedCut::beginning(network), cut), source, progress)
+    }
+
+    /// See [`Log::since`].
+    pub fn since(
+        network: &Network,
+        (since, cut): (&AuditedCut, &Cut),
+        source: &dyn Source,
+        progress: &Progress,
+    ) -> Result<Self, Error> {
+        let (stamps, remarks) = stamps::read(network, (&since.cut, cut), source, progress)?;
+        let (heads, entries, period) = (Heads::of(cut), Sorter::new(), Counting::new(network, since));
         let (glimpses, shelf) = glimpse(network, (stamps, &heads), source, progress)?;
-        let confirmed =
-            glimpses.map_shards(|shard| count(network.quorum(), (&heads, &shelf), shard, &entries))?;
+        let confirmed = glimpses
+            .map_shards(|shard| count(network.quorum(), (&heads, &shelf, &period), shard, &entries))?;
         let (entries, past_perfect) =
             (entries.finish()?, network.quorum().past_perfect(&heads.before_holes()));
-        let digest = digest(network, (cut, past_perfect), &entries, |entry| entry)?;
-        let lost = heads.only_lost(entries.iter().map(|entry| Ok(entry?.id)))?;
-        Ok(Self { digest, entries, confirmed: confirmed.iter().sum(), lost, past_perfect, remarks })
+        let (period, lost) = period.finish((cut, &heads), entries.iter().map(|entry| Ok(entry?.id)))?;
+        let digest = period.digest(network, digest(network, (cut, past_perfect), &entries, |entry| entry)?);
+        Ok(Self { digest, entries, confirmed: confirmed.iter().sum(), lost, past_perfect, remarks, period })
+    }
+
+    /// See [`Log::audited`].
+    pub fn audited(&self, cut: &Cut) -> Result<AuditedCut, Error> {
+        let ended = self
+            .entries
+            .iter()
+            .filter_map(|it| it.map(|it| it.state.is_final().then_some(it.id)).transpose());
+        self.period.audited(cut, self.confirmed, ended)
+    }
+
+    /// See [`Log::unplaced`].
+    pub fn unplaced(&self) -> u64 {
+        self.period.unplaced
     }
 
     /// See [`Log::short_of_hidden_votes`].
@@ -88,14 +115,16 @@ impl PublicLog {
             .entries
             .iter()
             .filter_map(|entry| entry.map(|it| is_short(&it).then_some(it.id)).transpose());
-        listed.chain(self.lost.iter().copied().filter(|id| hidden.are_lost(id)).map(Ok)).collect()
+        listed.chain(self.period.short_of_hidden_votes(&hidden, &self.lost).into_iter().map(Ok)).collect()
     }
 
     /// Confirms the payments of those receipts that hold, where the logs do not. The digest stays that of the cut alone.
     pub fn add_receipts(&mut self, network: &Network, receipts: &[VeiledReceipt]) -> Result<(), Error> {
-        let mut proved = BTreeMap::from_iter(
-            receipts.iter().filter_map(|it| PublicEntry::proved_by(network, it)).map(|it| (it.id, it)),
-        );
+        let proved_by = |receipt: &VeiledReceipt| {
+            let entry = PublicEntry::proved_by(network, receipt)?;
+            Some((entry.id, (entry, self.period.is_placed_by(&entry.id, &receipt.parts))))
+        };
+        let mut proved = BTreeMap::from_iter(receipts.iter().filter_map(proved_by));
         if proved.is_empty() {
             return Ok(());
         }
@@ -105,11 +134,12 @@ impl PublicLog {
             if logged.state == Fate::Confirmed {
                 proved.remove(&logged.id);
             }
-            if !proved.contains_key(&logged.id) {
-                entries.push(logged)?;
+            match proved.get_mut(&logged.id) {
+                Some((_, is_placed)) => *is_placed = true,
+                None => entries.push(logged)?,
             }
         }
-        for (id, entry) in proved {
+        for (id, (entry, _)) in proved.into_iter().filter(|&(_, (_, is_placed))| is_placed) {
             entries.push(entry)?;
             self.lost.remove(&id);
             self.confirmed += 1;
@@ -167,7 +197,7 @@ impl PublicLog {
 impl Log {
     /// The digest that a stranger gets for `cut`, which is this log's. Take it before adding any receipts.
     pub fn public_digest(&self, network: &Network, cut: &Cut) -> Result<Digest, Error> {
-        digest(
+        let of_the_log = digest(
             network,
             (cut, self.past_perfect),
             &self.entries,
@@ -179,7 +209,8 @@ impl Log {
                 timestamp,
                 sway,
             },
-        )
+        )?;
+        Ok(self.period.digest(network, of_the_log))
     }
 }
 
@@ -270,7 +301,7 @@ fn glimpse(
 /// Counts each id's votes over all its copies, and keeps those that have a yes. Returns how many are confirmed.
 fn count(
     quorum: Quorum,
-    (heads, shelf): (&Heads, &Spool),
+    (heads, shelf, period): (&Heads, &Spool, &Counting),
     mut shard: Merge<Glimpse>,
     entries: &Sorter<PublicEntry>,
 ) -> Result<u64, Error> {
@@ -278,27 +309,27 @@ fn count(
     // Their proofs would quote the payments.
     let mut unprovable = Offences::default();
     while let Some(first @ Glimpse { id, issued_at, alone, .. }) = shard.next().transpose()? {
-        let (state, round, VoteSummary { votes, timestamp, sway }) = match alone
-            .filter(|_| shard.peek().is_none_or(|next| next.id != id))
-        {
-            Some(summary) if summary.timestamp.is_some() => (Fate::Confirmed, Round::FIRST, summary),
-            _ => {
-                let (mut votes, mut next) = (Votes::new(quorum), Some(first));
-                while let Some(copy) = next {
-                    PlacedVote::all(shelf.get(copy.stamped)?, copy.index)
-                        .for_each(|it| votes.add(it, &mut unprovable));
-                    next = shard.next_if(|next| next.id == id)?;
+        let (Standing { fate: state, round }, VoteSummary { votes, timestamp, sway }, is_placed) =
+            match alone.filter(|_| shard.peek().is_none_or(|next| next.id != id) && !period.carries(&id)) {
+                Some(summary) if summary.timestamp.is_some() => {
+                    (Standing { fate: Fate::Confirmed, round: Round::FIRST }, summary, true)
                 }
-                let (tally, heads) = (votes.tally(), heads.for_payment(&id, issued_at));
-                let Standing { fate, round } = tally.standing(quorum, Kind::Transfer);
-                (
-                    fate,
-                    round,
-                    VoteSummary::of(quorum, votes.first_yeses(), tally.voters(round, Choice::Yes), &heads),
-                )
-            }
-        };
-        if votes > 0 {
+                _ => {
+                    let (mut votes, mut next) = (Votes::new(quorum), Some(first));
+                    while let Some(copy) = next {
+                        PlacedVote::all(shelf.get(copy.stamped)?, copy.index)
+                            .for_each(|it| votes.add(it, &mut unprovable));
+                        next = shard.next_if(|next| next.id == id)?;
+                    }
+                    let (Seen { tally, first_yeses, .. }, is_placed) =
+                        period.count((id, issued_at, Kind::Transfer), &votes, heads)?;
+                    let standing = tally.standing(quorum, Kind::Transfer);
+                    let (deciding, heads) =
+                        (tally.voters(standing.round, Choice::Yes), heads.for_payment(&id, issued_at));
+                    (standing, VoteSummary::of(quorum, first_yeses, deciding, &heads), is_placed)
+                }
+            };
+        if votes > 0 && period.lists(state, is_placed) {
             entries.push(PublicEntry { id, state, round, votes, timestamp, sway })?;
             confirmed += u64::from(state == Fate::Confirmed);
         }

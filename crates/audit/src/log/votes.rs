@@ -63,6 +63,15 @@ impl Votes {
         self.first_yeses.timestamps()
     }
 
+    /// Each validator's earliest yes among these.
+    pub fn first_votes(&self) -> impl Iterator<Item = &PlacedVote> {
+        self.first_yeses.by_validator().iter().flatten()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.by_validator.iter().all(Vec::is_empty)
+    }
+
     pub fn yes(&self, validator: ValidatorIndex, round: Round) -> Option<&PlacedVote> {
         self.by_validator[validator.as_usize()].iter().find(|it| it.0 == round)?.1[Choice::Yes as usize]
             .as_ref()

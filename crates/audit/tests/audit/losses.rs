@@ -49,7 +49,7 @@ fn extend(export: &mut Export, transcript: &Transcript, sources: &[&dyn Source])
 }
 
 /// Each of `voters` stamps the bundle, and later says that it has lost it.
-fn stamp_and_lose(transcript: &mut Transcript, bundle: &Bundle, voters: impl IntoIterator<Item = u16>) {
+pub fn stamp_and_lose(transcript: &mut Transcript, bundle: &Bundle, voters: impl IntoIterator<Item = u16>) {
     for voter in voters {
         transcript.submit(bundle.payments(), [voter]);
         let lost = LostBody {

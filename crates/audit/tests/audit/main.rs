@@ -8,6 +8,7 @@ mod losses;
 mod model;
 mod money;
 mod patchy;
+mod periods;
 mod remote;
 mod rounds;
 mod statements;

@@ -7,12 +7,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde::Serialize;
-use tallyline_audit::{Archive, Books, Cut, Flaw, Hole, Log, PublicLog, json, listing};
+use tallyline_audit::{
+    Archive, AuditedCut, Books, Cut, Error, Flaw, Hole, Log, PublicLog, SavedCut, json, listing,
+};
 use tallyline_paperwork::dates;
 use tallyline_protocol::{
-    Digest, Evidence, Fate, Gap, Network, Order, PaymentId, Sequence, Sight, Timestamp, ValidatorIndex,
-    VeiledReceipt,
+    Digest, Evidence, Fate, Gap, Network, Order, Part, PaymentId, Receipt, Sequence, Sight, Timestamp,
+    ValidatorIndex, VeiledReceipt,
 };
+use tokio::runtime::Runtime;
 
 use crate::exit::Usage;
 use crate::log_source::{Fetched, LogSource, LogSources, with_progress};
@@ -20,10 +23,13 @@ use crate::overdue::ArchiveLookups;
 use crate::statements::StatementFolder;
 
 const PROOFS_AT_ONCE: usize = 1024;
+const NOT_CHECKED: &str =
+    "what lies under the earlier cut, and whether a vote since then contradicts one there";
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tallyline audit --network net/network.toml --save-cut cut.json --export exported
+  tallyline audit --network net/network.toml --since monday.json --save-cut tuesday.json
   tallyline audit --network net/network.toml --cut cut.json --from archive-1 --json
   tallyline audit --network net/network.toml --from exported --csv payments.csv
   tallyline audit --network net/network.toml --order PAYMENT_ID OTHER_ID
@@ -41,7 +47,11 @@ pub struct Args {
     /// Audit this cut instead of the newest. Given a folder of statements, it audits the cut of the last, and counts their receipts
     #[arg(long, value_name = "FILE")]
     cut: Option<PathBuf>,
-    /// Write the cut that was audited
+    /// Check only what came after this cut, which `--save-cut` wrote, and count the payments that have been confirmed since.
+    /// What that audit found is believed
+    #[arg(long, value_name = "FILE")]
+    since: Option<PathBuf>,
+    /// Write the cut that was audited, with the votes of the payments that it leaves undecided
     #[arg(long, value_name = "FILE")]
     save_cut: Option<PathBuf>,
     /// Keep the signed output here, for auditing offline. If it is an export already, only what is new is fetched
@@ -67,6 +77,7 @@ pub struct Args {
 struct Audit<'a> {
     args: &'a Args,
     network: &'a Network,
+    since: &'a AuditedCut,
     cut: &'a Cut,
     fetched: &'a Fetched,
 }
@@ -84,10 +95,20 @@ struct Whole {
     lost: usize,
 }
 
+/// What an audit of one period adds.
+#[derive(Serialize)]
+struct Period {
+    confirmed_before: u64,
+    unplaced: u64,
+    not_checked: &'static str,
+}
+
 #[derive(Serialize)]
 struct Report {
     #[serde(flatten)]
     whole: Option<Whole>,
+    #[serde(flatten)]
+    period: Option<Period>,
     public_digest: Digest,
     confirmed: u64,
     /// A stranger cannot sort these into the counts of [`Whole`].
@@ -127,18 +148,28 @@ pub fn run(args: Args) -> Result<()> {
     let network = args.sources.network(&args.network)?;
     let statements = args.cut.as_deref().filter(|it| it.is_dir()).map(StatementFolder::open).transpose()?;
     let given: Option<Cut> = match &statements {
+        Some(_) if args.since.is_some() => {
+            let why = "statements' receipts belong to no period, so with `--since`, `--cut` must name a file";
+            return Err(Usage(why.into()).into());
+        }
         Some(statements) if statements.last()?.is_none() => {
             return Err(Usage("the folder that `--cut` names has no statements".into()).into());
         }
         Some(statements) => Some(statements.cut(&Books::temporary(&network))?),
-        None => args.cut.as_deref().map(json::read).transpose()?,
+        None => args.cut.as_deref().map(SavedCut::read).transpose()?.map(|saved| saved.cut()),
     };
     let sources = args.sources.or(LogSource::Network).for_audit(&network).veiled_if_need_be();
+    let since = match &args.since {
+        Some(path) => start_of_period(&network, path, &sources, args.cut.is_none())?,
+        None => AuditedCut::beginning(&network),
+    };
+    let sources = sources.since(since.cut());
     let fetched =
         with_progress(|progress| sources.fetch(&network, given.as_ref(), args.export.as_deref(), progress))?;
     let audit = Audit {
         args: &args,
         network: &network,
+        since: &since,
         cut: given.as_ref().unwrap_or(fetched.export.cut()),
         fetched: &fetched,
     };
@@ -154,22 +185,79 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-/// Ends the payments whose proofs have a vote that a liar keeps out of its log. Returns how many that confirms, and how many it kills.
-fn add_archives_proofs(
+/// If the file has only a cut, as those of earlier releases have, all that lies under it is audited again.
+fn start_of_period(
+    network: &Network,
+    path: &Path,
+    sources: &LogSources,
+    asks_archives: bool,
+) -> Result<AuditedCut> {
+    let saved = SavedCut::read(path)?;
+    if let Some(audited) = saved.audited(network)? {
+        return Ok(audited);
+    }
+    tracing::warn!(
+        "{} does not say which payments were undecided, or has been changed, so the history before it is read once more; \
+         check that `confirmed_before` is what was counted then",
+        path.display()
+    );
+    let cut = &saved.cut();
+    let export = &with_progress(|progress| sources.fetch(network, Some(cut), None, progress))?;
+    // The audit that saved the cut cannot have had a receipt with a later vote.
+    let saved_at = cut.heads.iter().flatten().map(|head| head.header.timestamp).max();
+    let existed =
+        |parts: &[Part]| parts.iter().flat_map(|it| &it.votes).all(|it| Some(it.timestamp) <= saved_at);
+    let asked = |ids: Vec<PaymentId>| if asks_archives { ids } else { Vec::new() };
+    Ok(match export.export.sight() {
+        Sight::Whole => {
+            let mut log = with_progress(|progress| Ok(Log::at(network, cut, &export.export, progress)?))?;
+            let ids = asked(log.short_of_hidden_votes(network, cut)?);
+            add_archives_receipts(network, sources, &ids, &mut log, |it| existed(&it.0.parts))?;
+            log.audited(cut)?
+        }
+        Sight::Veiled => {
+            let mut log =
+                with_progress(|progress| Ok(PublicLog::at(network, cut, &export.export, progress)?))?;
+            let mut receipts =
+                veiled_receipts(network, sources, &asked(log.short_of_hidden_votes(network, cut)?))?;
+            receipts.retain(|it| existed(&it.parts));
+            log.add_receipts(network, &receipts)?;
+            log.audited(cut)?
+        }
+    })
+}
+
+/// Has the archives confirm these payments, whose receipts may have a vote that a liar keeps out of its log. Returns how many they do.
+fn add_archives_receipts(
     network: &Network,
     sources: &LogSources,
-    cut: &Cut,
+    ids: &[PaymentId],
     log: &mut Log,
-) -> Result<(u64, u64)> {
-    let ids = log.short_of_hidden_votes(network, cut)?;
+    counts: impl Fn(&Receipt) -> bool,
+) -> Result<u64> {
+    with_lookups(network, sources, |runtime, lookups| {
+        let receipts = ids.chunks(PROOFS_AT_ONCE).flat_map(|ids| runtime.block_on(lookups.receipts(ids)));
+        log.add_receipts(network, receipts.filter(counts).map(Ok))
+    })
+}
+
+/// The same for the payments that such a vote may have killed.
+fn add_archives_deaths(network: &Network, sources: &LogSources, log: &mut Log) -> Result<u64> {
+    let ids = log.short_of_hidden_noes().to_vec();
+    with_lookups(network, sources, |runtime, lookups| {
+        log.add_deaths(ids.chunks(PROOFS_AT_ONCE).flat_map(|ids| runtime.block_on(lookups.deaths(ids))))
+    })
+}
+
+fn with_lookups(
+    network: &Network,
+    sources: &LogSources,
+    ask: impl FnOnce(&Runtime, &mut ArchiveLookups) -> Result<u64, Error>,
+) -> Result<u64> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let archives = sources.archives(network);
     let mut lookups = ArchiveLookups::new(network, &archives).known_by(sources.membership.identity(network)?);
-    let receipts = ids.chunks(PROOFS_AT_ONCE).flat_map(|ids| runtime.block_on(lookups.receipts(ids)));
-    let by_receipt = log.add_receipts(network, receipts.map(Ok))?;
-    let ids = log.short_of_hidden_noes().to_vec();
-    let deaths = ids.chunks(PROOFS_AT_ONCE).flat_map(|ids| runtime.block_on(lookups.deaths(ids)));
-    Ok((by_receipt, log.add_deaths(deaths)?))
+    Ok(ask(&runtime, &mut lookups)?)
 }
 
 /// The receipts that the archives give a stranger for these payments, and that hold.
@@ -222,23 +310,30 @@ fn list(path: &Path, write: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>)
 
 impl Audit<'_> {
     fn whole(&self, sources: &LogSources, statements: Option<&StatementFolder>) -> Result<Report> {
-        let &Self { args, network, cut, fetched } = self;
-        let mut log = with_progress(|progress| Ok(Log::at(network, cut, &fetched.export, progress)?))?;
+        let &Self { args, network, since, cut, fetched } = self;
+        let mut log =
+            with_progress(|progress| Ok(Log::since(network, (since, cut), &fetched.export, progress)?))?;
         let public_digest = log.public_digest(network, cut)?;
         // Auditors who agree on a cut expect the same result, which what an archive knows would change.
         let (by_receipt, by_death_proof) = match args.cut {
             Some(_) => {
                 (log.add_receipts(network, statements.into_iter().flat_map(StatementFolder::receipts))?, 0)
             }
-            None => add_archives_proofs(network, sources, cut, &mut log)?,
+            None => {
+                let ids = log.short_of_hidden_votes(network, cut)?;
+                let by_receipt = add_archives_receipts(network, sources, &ids, &mut log, |_| true)?;
+                (by_receipt, add_archives_deaths(network, sources, &mut log)?)
+            }
         };
         log.find_lapsed(network, cut)?;
         args.jsonl.iter().try_for_each(|path| list(path, |out| listing::json_lines(&log, out)))?;
         args.csv.iter().try_for_each(|path| list(path, |out| listing::csv(&log, out)))?;
         let [confirmed, pending, contested, dead] =
             [Fate::Confirmed, Fate::Pending, Fate::Contested, Fate::Dead].map(|fate| log.count(fate));
-        let report =
-            self.finish((public_digest, confirmed, log.past_perfect()), log.gaps(), log.evidence())?;
+        let counts = (confirmed, log.unplaced());
+        let report = self.finish((public_digest, counts, log.past_perfect()), log.gaps(), log.evidence())?;
+        let order = args.order.first_chunk().map(|[first, second]| log.order(first, second)).transpose()?;
+        self.save_cut(|| log.audited(cut))?;
         Ok(Report {
             whole: Some(Whole {
                 digest: log.digest(),
@@ -250,40 +345,49 @@ impl Audit<'_> {
                 lapsed: log.lapsed().len(),
                 lost: log.lost().len(),
             }),
-            order: args.order.first_chunk().map(|[first, second]| log.order(first, second)).transpose()?,
+            order,
             ..report
         })
     }
 
     fn public(&self, sources: &LogSources) -> Result<Report> {
-        let &Self { args, network, cut, fetched } = self;
-        let mut log = with_progress(|progress| Ok(PublicLog::at(network, cut, &fetched.export, progress)?))?;
+        let &Self { args, network, since, cut, fetched } = self;
+        let mut log = with_progress(|progress| {
+            Ok(PublicLog::since(network, (since, cut), &fetched.export, progress)?)
+        })?;
         if args.cut.is_none() {
             let receipts = veiled_receipts(network, sources, &log.short_of_hidden_votes(network, cut)?)?;
             log.add_receipts(network, &receipts)?;
         }
         args.jsonl.iter().try_for_each(|path| list(path, |out| listing::public_json_lines(&log, out)))?;
         args.csv.iter().try_for_each(|path| list(path, |out| listing::public_csv(&log, out)))?;
-        let report =
-            self.finish((log.digest(), log.confirmed(), log.past_perfect()), log.gaps(), log.evidence())?;
-        Ok(Report {
-            unconfirmed: Some(log.unconfirmed()),
-            order: args.order.first_chunk().map(|[a, b]| log.order(a, b)).transpose()?,
-            ..report
-        })
+        let counts = (log.confirmed(), log.unplaced());
+        let report = self.finish((log.digest(), counts, log.past_perfect()), log.gaps(), log.evidence())?;
+        let order = args.order.first_chunk().map(|[a, b]| log.order(a, b)).transpose()?;
+        self.save_cut(|| log.audited(cut))?;
+        Ok(Report { unconfirmed: Some(log.unconfirmed()), order, ..report })
     }
 
-    /// Saves the cut and the evidence, and returns what every audit reports.
+    /// It comes last, since the file may be that of `--since`, and an audit that fails must leave the same period to the next.
+    fn save_cut(&self, audited: impl FnOnce() -> Result<AuditedCut, Error>) -> Result<(), Error> {
+        let Some(path) = &self.args.save_cut else { return Ok(()) };
+        // A statement may carry the receipt of a payment whose votes lie beyond its cut, which the next period would count again.
+        match self.args.cut.as_deref().is_some_and(Path::is_dir) {
+            true => json::write(path, self.cut),
+            false => audited()?.save(self.network, path),
+        }
+    }
+
+    /// Saves the evidence, and returns what every audit reports.
     fn finish(
         &self,
-        (public_digest, confirmed, past_perfect): (Digest, u64, Timestamp),
+        (public_digest, (confirmed, unplaced), past_perfect): (Digest, (u64, u64), Timestamp),
         gaps: &[(ValidatorIndex, Gap)],
         evidence: &[Evidence],
     ) -> Result<Report> {
         let (&Self { args, network, cut, .. }, flaws) = (self, &self.fetched.flaws);
         // A broken link ends a log, so it always lies just outside the cut.
         let evidence: Vec<_> = evidence.iter().chain(flaws.iter().filter_map(Flaw::evidence)).collect();
-        args.save_cut.iter().try_for_each(|path| json::write(path, cut))?;
         args.evidence.iter().try_for_each(|folder| crate::evidence::save(network, folder, &evidence))?;
         let conviction =
             |found: &&Evidence| ConvictionRow { validator: found.accused(), offence: found.kind() };
@@ -294,6 +398,11 @@ impl Audit<'_> {
         };
         Ok(Report {
             whole: None,
+            period: args.since.is_some().then(|| Period {
+                confirmed_before: self.since.confirmed(),
+                unplaced,
+                not_checked: NOT_CHECKED,
+            }),
             public_digest,
             confirmed,
             unconfirmed: None,
@@ -314,7 +423,6 @@ impl Audit<'_> {
 impl Whole {
     fn print(&self, confirmed: u64) {
         let &Self { digest, by_receipt, by_death_proof, pending, contested, dead, lapsed, lost } = self;
-        println!("Every signature and link under the cut was checked.");
         println!("  digest        {digest}");
         println!("  confirmed     {confirmed} ({pending} pending, {contested} contested, {dead} dead)");
         if by_receipt > 0 {
@@ -341,13 +449,25 @@ impl Whole {
 impl Report {
     fn print(&self) {
         let &Self { public_digest, confirmed, past_perfect, evidence, .. } = self;
+        let span = if self.period.is_some() { "between the two cuts" } else { "under the cut" };
         if let Some(whole) = &self.whole {
+            println!("Every signature and link {span} was checked.");
             whole.print(confirmed);
         } else {
             println!(
-                "Every seal and link under the cut was checked. This network shows payments' terms only with --keys."
+                "Every seal and link {span} was checked. This network shows payments' terms only with --keys."
             );
             println!("  confirmed     {confirmed} ({} unconfirmed)", self.unconfirmed.unwrap_or_default());
+        }
+        if let Some(Period { confirmed_before, unplaced, not_checked }) = self.period {
+            println!(
+                "  before        {confirmed_before} confirmed, which makes {} in all",
+                confirmed_before + confirmed
+            );
+            println!(
+                "  unplaced      {unplaced} (with too few first votes to tell whether they had ended before)"
+            );
+            println!("  not checked   {not_checked}");
         }
         println!("  public_digest {public_digest}");
         println!("  past_perfect  {past_perfect} ({})", dates::readable(past_perfect));

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
-use tallyline_audit::{Books, Cut, CutOff, Error, Export, Progress, Statement, json};
+use tallyline_audit::{Books, Cut, CutOff, Error, Export, Progress, SavedCut, Statement, json};
 use tallyline_paperwork::{amounts, dates};
 use tallyline_protocol::{Network, PROMISED, PaymentId, ProofFile, Receipt, Timestamp};
 use tallyline_service::{Clock, SystemClock};
@@ -119,7 +119,7 @@ fn add_as_told(
 ) -> Result<Statement> {
     let receipts = args.receipt.iter().map(|path| read_receipt(network, path)).collect::<Result<Vec<_>>>()?;
     let reach = match (&args.cut, args.until) {
-        (Some(file), _) => Reach::Cut(json::read(file)?),
+        (Some(file), _) => Reach::Cut(SavedCut::read(file)?.cut()),
         (None, Some(time)) => Reach::CutOff(time),
         (None, None) => Reach::Newest,
     };

@@ -58,6 +58,51 @@ fn one_cut_gives_one_digest_from_every_source() {
 }
 
 #[test]
+fn periods_add_up_with_a_payment_across_a_cut_and_from_a_cut_that_carries_nothing() {
+    let mut rig = Rig::without_banks();
+    rig.kill(Role::Archive, 0..3);
+    let [late, across, new] = [0, 10, 20].map(|offset| rig.payment(offset, 10));
+    rig.stamp_at(0..5, late);
+    rig.stamp_at(0..3, across);
+    assert_eq!(audit(&rig, "--from validators --save-cut first.json").json()["confirmed"], 1);
+    rig.stamp_at(5..6, late);
+    rig.stamp_at(3..5, across);
+    rig.stamp_at(0..6, new);
+    let counts =
+        |it: &Value| ["confirmed_before", "confirmed", "unplaced"].map(|name| it[name].as_u64().unwrap());
+    let ran = audit(&rig, "--from validators --since first.json --save-cut second.json --export day");
+    assert!(!ran.stderr.contains("once more"), "{}", ran.stderr);
+    let period = ran.json();
+    assert_eq!(counts(&period), [1, 2, 1]);
+    assert_eq!(audit(&rig, "--from validators --cut second.json").json()["confirmed"], 3);
+
+    let mut bare: Value =
+        serde_json::from_slice(&fs::read(rig.devnet.dir().join("first.json")).unwrap()).unwrap();
+    bare.as_object_mut().unwrap().remove("audited").unwrap();
+    fs::write(rig.devnet.dir().join("bare.json"), bare.to_string()).unwrap();
+    let ran = audit(&rig, "--from validators --since bare.json --cut second.json");
+    assert!(ran.stderr.contains("once more"), "{}", ran.stderr);
+    assert_eq!(ran.json(), period);
+
+    assert_eq!(
+        counts(&audit(&rig, "--from validators --since second.json --save-cut second.json").json()),
+        [3, 0, 0]
+    );
+    assert!(
+        audit(&rig, "--from validators --since second.json --cut first.json")
+            .expect(1)
+            .stderr
+            .contains("behind")
+    );
+    assert_eq!(settle(&rig, "--from validators --cut second.json").json()["payments"], 3);
+    audit(&rig, "--since first.json --cut books").expect(2);
+
+    rig.runtime.block_on(rig.processes.stop());
+    assert_eq!(audit(&rig, "--from day --since first.json").json(), period);
+    assert!(audit(&rig, "--from day").expect(1).stderr.contains("--since"));
+}
+
+#[test]
 fn a_reader_an_audit_and_the_statements_agree_on_a_split_vote_that_a_later_round_ends() {
     let mut rig = Rig::without_banks();
     let (winner, loser) = (rig.payment(0, 10), rig.payment(0, 7));

@@ -143,8 +143,7 @@ fn a_payment_that_only_a_bare_quorum_stamped_outlives_all_their_disks() {
     rig.stamp_at(0..6, rig.payment(10, 10));
     rig.assert_audit(2);
     rig.run("audit --network network.toml --save-cut cut.json --json").json();
-    let cut = std::fs::read(rig.devnet.dir().join("cut.json")).unwrap();
-    let cut: tallyline_audit::Cut = serde_json::from_slice(&cut).unwrap();
+    let cut = tallyline_audit::SavedCut::read(&rig.devnet.dir().join("cut.json")).unwrap().cut();
     assert_eq!(cut.losses, []);
 }
 

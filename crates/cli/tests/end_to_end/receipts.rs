@@ -142,6 +142,16 @@ fn an_audit_confirms_by_its_receipt_a_payment_that_the_logs_never_will() {
         audit("--save-cut cut.json --export exported").filter(|(is_confirmed, _)| *is_confirmed)
     });
     assert_eq!(audit("--cut cut.json --from exported"), Some((false, digest)), "the cut alone says no more");
+
+    // The next period must not count it again, even from a cut that does not say what was counted.
+    let mut cut: Value =
+        serde_json::from_slice(&fs::read(rig.devnet.dir().join("cut.json")).unwrap()).unwrap();
+    let counted = cut.as_object_mut().unwrap().remove("audited").unwrap()["confirmed"].clone();
+    fs::write(rig.devnet.dir().join("bare.json"), cut.to_string()).unwrap();
+    for since in ["cut.json", "bare.json"] {
+        let period = rig.run(&format!("audit --network network.toml --json --since {since}")).json();
+        assert_eq!((&period["confirmed_before"], &period["by_receipt"]), (&counted, &0.into()), "{since}");
+    }
 }
 
 #[test]

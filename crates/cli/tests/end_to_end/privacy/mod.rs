@@ -195,6 +195,15 @@ fn a_stranger_rebuilds_the_auditors_order_and_sees_no_terms() {
         assert_eq!(rows("public.jsonl"), rows("whole.jsonl"));
     }
     assert_eq!(["public.jsonl", "veiled/bodies.bin"].map(|name| scene.leak_in(&read(name))), [None; 2]);
+    rig.run("pay --dir . --from bob --to alice --amount 6 --direct").expect(0);
+    let since = "audit --network network.toml --json --since cut.json";
+    let strangers = scene.as_stranger(&format!("{since} --from validators --save-cut next.json")).json();
+    let period = rig.run(&format!("{since} --cut next.json")).json();
+    assert_eq!(period["confirmed_before"], auditors["confirmed"]);
+    assert!(
+        period["confirmed"] != 0
+            && ["public_digest", "confirmed"].iter().all(|it| strangers[it] == period[it])
+    );
     assert!(
         rig.run("audit --network network.toml --export veiled").expect(1).stderr.contains("cannot hold both")
     );
