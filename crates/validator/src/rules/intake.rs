@@ -24,7 +24,7 @@ use tallyline_protocol::{BatchLibrary, BundleRoot, LONE_BYTES_PER_S, MAX_PAYMENT
 use super::fair_queue::FairQueue;
 use super::{Client, Pace, Sender, Submission};
 
-/// A batch takes this many payments, if so many wait. It is what gathers for one seal at the peak.
+/// A batch takes at least this many payments, if so many wait. It is what gathers for one seal at the peak.
 const FULL_BATCH: usize = 600;
 
 /// The same for strangers. It is smaller, since a forgery spoils a whole batch and theirs are likelier.
@@ -33,16 +33,8 @@ const STRANGERS_BATCH: usize = 384;
 /// A larger batch is a little cheaper for each payment, up to this size.
 const LARGEST_BATCH: usize = 2000;
 
-/// But a batch has only one thread. If the first took most of a queue, the oldest bundles would be answered long after those
-/// that came later and went to the other threads. So a batch grows beyond full only to one part in this many of what waits.
-const BATCHES_PER_QUEUE: usize = 8;
-
-/// This many threads take any batch that is due. A further one starts only if a full batch waits for each that is busy. Batches are
-/// also slow when the machine is crowded, and more threads would then only take turns from the links and the disk.
-const EAGER_THREADS: usize = 4;
-
-/// A batch may have this many payments for each busy thread, so a busier validator has larger batches, which are cheaper.
-const GATHERED_A_THREAD: usize = FULL_BATCH / EAGER_THREADS;
+/// How many threads a queue is shared among, until [`Intake::handle_threads`] says how many are free.
+const USUAL_THREADS: usize = 8;
 
 /// How long the sender of a bad bundle is not served, and its address comes last among strangers. It makes spoiled
 /// batches rare, and costs a gateway that was merely faulty little.
@@ -130,8 +122,9 @@ pub struct Intake {
     unanswered: BTreeMap<(Client, BundleRoot), Vec<usize>>,
     last_batch_at: Option<Duration>,
     strangers_next: bool,
-    /// How many batches are being checked.
+    /// How many threads are checking a batch, and how many more could.
     busy: usize,
+    free: usize,
 }
 
 /// How long the strangers' share of the log takes to pay for this many bytes.
@@ -157,6 +150,7 @@ impl Intake {
             last_batch_at: None,
             strangers_next: false,
             busy: 0,
+            free: USUAL_THREADS,
         }
     }
 
@@ -165,14 +159,9 @@ impl Intake {
         checked_payments < self.quotas.checked_payments
     }
 
-    /// Whether enough waits to start another batch beside those that are being checked.
-    pub fn is_worth_a_thread(&self) -> bool {
-        self.busy < EAGER_THREADS || self.waiting() >= self.busy * FULL_BATCH
-    }
-
-    /// Says how many batches are being checked.
-    pub fn handle_busy(&mut self, busy: usize) {
-        self.busy = busy;
+    /// Says how many of the validator's `threads` are checking a batch.
+    pub fn handle_threads(&mut self, busy: usize, threads: usize) {
+        (self.busy, self.free) = (busy, threads.saturating_sub(busy));
     }
 
     /// The cost of what is waiting to be checked.
@@ -273,13 +262,21 @@ impl Intake {
         }
         listed.then(|| {
             (self.strangers_next, self.last_batch_at) = (true, Some(uptime));
-            self.listed
-                .take_batch((self.listed.cost() / BATCHES_PER_QUEUE).clamp(self.full_batch(), LARGEST_BATCH))
+            // A batch has only one thread, so a long queue is shared out, as long as what is left is due for the next.
+            let share = self.due_payments(self.busy + 1).max(FULL_BATCH);
+            let threads = (self.listed.cost() / share).min(self.free).max(1);
+            self.listed.take_batch(self.listed.cost().div_ceil(threads).min(LARGEST_BATCH))
         })
     }
 
-    fn full_batch(&self) -> usize {
-        (self.busy * GATHERED_A_THREAD).clamp(FULL_BATCH, LARGEST_BATCH)
+    /// A batch gathers once for each that is being checked. So the less time a validator has, the fewer and larger are its batches,
+    /// and with them its seals. It needs no queue for that. See journal/validators/batches-that-clock-themselves.md.
+    fn due_payments(&self, busy: usize) -> usize {
+        (busy.max(1) * self.quotas.due_payments).min(LARGEST_BATCH)
+    }
+
+    fn batch_interval(&self) -> Duration {
+        self.quotas.batch_interval * self.busy.max(1) as u32
     }
 
     fn remove(&mut self, sender: Sender, unwanted: impl Fn(&Submission) -> bool) -> Vec<Submission> {
@@ -288,9 +285,8 @@ impl Intake {
     }
 
     fn listed_due(&self) -> Option<Duration> {
-        let paced = self.last_batch_at.filter(|_| self.listed.cost() < self.quotas.due_payments);
-        (self.listed.cost() > 0)
-            .then(|| paced.map_or(Duration::ZERO, |last| last + self.quotas.batch_interval))
+        let paced = self.last_batch_at.filter(|_| self.listed.cost() < self.due_payments(self.busy));
+        (self.listed.cost() > 0).then(|| paced.map_or(Duration::ZERO, |last| last + self.batch_interval()))
     }
 
     fn strangers_due(&self) -> Option<Duration> {

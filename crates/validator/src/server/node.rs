@@ -228,7 +228,6 @@ impl Node {
 
     fn can_check(&self) -> bool {
         self.checking < self.verify_threads
-            && self.parts.intake.is_worth_a_thread()
             && self.has_room()
             && self.may_vote
             && self.parts.intake.may_check(self.parts.stamper.waiting_payments())
@@ -249,7 +248,7 @@ impl Node {
             self.parts.metrics.queue_seconds.observe(read_at.elapsed().as_secs_f64());
         }
         self.checking += 1;
-        self.parts.intake.handle_busy(self.checking);
+        self.parts.intake.handle_threads(self.checking, self.verify_threads);
         self.work.spawn_blocking(move || {
             super::threads::give_way();
             let started = Instant::now();
@@ -371,7 +370,7 @@ impl Node {
 
     fn handle_verdicts(&mut self, batch: &[Submission], verdicts: Vec<Result<Checked, ProposalError>>) {
         self.checking -= 1;
-        self.parts.intake.handle_busy(self.checking);
+        self.parts.intake.handle_threads(self.checking, self.verify_threads);
         for (sent, verdict) in batch.iter().zip(verdicts) {
             match verdict {
                 Ok(bundle) => self.parts.stamper.handle_bundle(sent.client, bundle),

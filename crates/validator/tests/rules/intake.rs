@@ -128,7 +128,7 @@ fn a_batch_gathers_for_one_seal_interval_but_a_full_one_never_waits() {
     assert!(intake.poll_batch(MS).is_some());
     intake.handle_submission(sent.clone());
     assert_eq!(intake.deadline(), Some(MS + Pace::default().seal_interval));
-    (0..3).for_each(|_| intake.handle_submission(sent.clone()));
+    (0..2).for_each(|_| intake.handle_submission(sent.clone()));
     assert_eq!(intake.poll_batch(MS).unwrap().len(), 3);
 }
 
@@ -145,15 +145,43 @@ fn with_the_slower_library_a_smaller_batch_does_not_wait() {
 }
 
 #[test]
-fn no_thread_takes_most_of_a_queue_but_a_long_one_goes_in_the_cheapest_batches() {
-    let first_batches = |waiting: usize| {
+fn a_queue_is_shared_among_the_free_threads_and_the_last_takes_all_of_it() {
+    let batches = |waiting: usize, busy: usize| {
         let (mut intake, sent) = (Intake::new(Quotas::default()), of_size(Sender::Listed(0), 100));
         (0..waiting / 100).for_each(|_| intake.handle_submission(sent.clone()));
-        [(); 4].map(|()| 100 * intake.poll_batch(MS).map_or(0, |batch| batch.len()))
+        Vec::from_iter((busy..4).map(|busy| {
+            intake.handle_threads(busy, 4);
+            100 * intake.poll_batch(MS * 100 * busy as u32).map_or(0, |batch| batch.len())
+        }))
     };
-    assert_eq!(first_batches(2400), [600; 4]);
-    assert_eq!(first_batches(8000), [1000, 900, 800, 700]);
-    assert_eq!(first_batches(30_000), [2000; 4]);
+    assert_eq!(batches(2400, 0), [600, 1800, 0, 0]);
+    assert_eq!(batches(8000, 0), [2000; 4]);
+    assert_eq!(batches(1500, 3), [1500]);
+    assert_eq!(batches(30_000, 3), [2000]);
+}
+
+#[test]
+fn a_slower_validator_keeps_up_by_larger_batches_with_no_queue() {
+    // A bundle of 120 comes each millisecond. A batch takes 3 ms, and so many microseconds for each payment.
+    let largest_batch_and_queue = |us: u32| {
+        let (mut intake, sent) = (Intake::new(Quotas::default()), of_size(Sender::Listed(0), 120));
+        let (mut ends, mut largest) = (Vec::new(), (0, 0));
+        for now in (0..2000).map(|ms| MS * ms) {
+            intake.handle_submission(sent.clone());
+            ends.retain(|&end| now < end);
+            intake.handle_threads(ends.len(), 4);
+            let (waiting, batch) =
+                (intake.waiting(), (ends.len() < 4).then(|| intake.poll_batch(now)).flatten());
+            if let Some(payments) = batch.map(|batch| 120 * batch.len()) {
+                ends.push(now + 3 * MS + MS * us * payments as u32 / 1000);
+                largest = (largest.0.max(payments), largest.1.max(waiting - payments));
+            }
+        }
+        largest
+    };
+    assert_eq!(largest_batch_and_queue(8), (600, 0));
+    let (batch, queue) = largest_batch_and_queue(28);
+    assert!(batch >= 1800 && queue == 0, "{batch} and {queue}");
 }
 
 #[test]
