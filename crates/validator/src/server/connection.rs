@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tallyline_link::{Awaited, Link, Outbox, Receiver, SharedRate, outbox, source};
 use tallyline_protocol::wire::{
@@ -38,6 +38,9 @@ const FOLLOW_BYTES: usize = 64 << 10;
 /// Requests for bodies or places that may wait on one link before it is no longer read.
 const BODY_REQUESTS: usize = 4;
 
+/// With 150 validators, a seal then reaches readers up to 30 ms after it is signed. No payer or till waits for that.
+const WRITES_TO_A_READER_PER_S: u32 = 5000;
+
 type Answered = mpsc::UnboundedReceiver<FromValidator>;
 
 enum Request {
@@ -65,6 +68,12 @@ struct Connection {
     sight: Sight,
     outbox: Outbox,
     awaited: Awaited,
+}
+
+/// A reader has a link to every validator, so its cost is in packets. Under load each write carries two seals, and in a large network
+/// as many as keep all validators together to [`WRITES_TO_A_READER_PER_S`].
+fn between_writes(validators: usize) -> Duration {
+    (Duration::from_secs(validators as u64) / WRITES_TO_A_READER_PER_S).max(2 * SEAL_INTERVAL)
 }
 
 /// Serves one link until it ends.
@@ -306,9 +315,8 @@ impl Connection {
                 self.outbox.push(frame).await?;
                 next = next.next();
             }
-            // A reader has a link to every validator, so its cost is in packets. Under load, each write carries two seals.
             if next >= served_log.published() {
-                tokio::time::sleep(2 * SEAL_INTERVAL).await;
+                tokio::time::sleep(between_writes(served_log.identity.network.quorum().validators())).await;
             }
         }
     }
