@@ -9,8 +9,10 @@ use tallyline_protocol::Sequence;
 use crate::history::PORTION_ENTRIES;
 use crate::{Entry, Error, History};
 
-/// At two steps a second, this is more than a validator writes.
-const STEP_ENTRIES: usize = 128;
+/// A step reads a quarter more entries than have been written since the last. If those are few, it goes on until it has read this many
+/// entries or payments. A validator that is short of time writes larger entries, and must not be given more to read for that.
+const STEP_ENTRIES: u64 = 128;
+const STEP_PAYMENTS: u32 = 128 * 600;
 
 /// The first reading holds up readiness, so it goes much faster.
 const FIRST_READING_STEP_ENTRIES: u64 = 4096;
@@ -32,6 +34,8 @@ pub struct Scrubber {
 struct State {
     /// What is left of this pass over the log.
     unread: Range<u64>,
+    /// The end of the log at the last step.
+    stepped_at: Option<u64>,
     /// Whether this pass goes past the cache, and how long ago the last such pass began.
     reads_disk: bool,
     steps_since_disk_pass: u64,
@@ -109,9 +113,18 @@ impl Scrubber {
             self.continue_first_reading()?;
         }
         let reads_disk = self.continue_pass()?;
-        // Until the first reading is over, a pass would only ask for the same entries again.
-        let most = if self.is_checked() { STEP_ENTRIES } else { 0 };
-        let unread = std::iter::from_fn(|| self.take_unread()).take(most);
+        let end = self.history.next().0;
+        let written = end.saturating_sub(self.state.lock().stepped_at.replace(end).unwrap_or(end));
+        let (due, is_checked) = ((written + written / 4).min(FIRST_READING_STEP_ENTRIES), self.is_checked());
+        let (mut entries, mut payments) = (0, 0);
+        let unread = std::iter::from_fn(|| {
+            // Until the first reading is over, a pass would only ask for the same entries again.
+            let goes_on = is_checked && (entries < due || entries < STEP_ENTRIES && payments < STEP_PAYMENTS);
+            let sequence = goes_on.then(|| self.take_unread())??;
+            entries += 1;
+            payments += self.history.head(sequence).map_or(0, |head| head.payments);
+            Some(sequence)
+        });
         for sequence in self.take_noted().into_iter().chain(unread) {
             if reads_disk {
                 self.history.reader.uncache_ahead(sequence.0)?;

@@ -66,3 +66,33 @@ fn the_scrubber_reads_the_disk_though_the_log_is_cached() {
     (0..70).for_each(|_| chain.scrubber().step().unwrap());
     assert!(read_from_disk() - before >= 6_000_000);
 }
+
+/// How many steps it takes to find rot in the last of so many entries, which are written before the first step or just after it.
+fn steps_to_find_rot(entries: u64, payments: u32, is_new: bool) -> Option<usize> {
+    let (folder, network) = (tempfile::tempdir().unwrap(), Arc::new(Sample::new(1, 6).network));
+    let disk = Arc::new(RealDisk::open(folder.path()).unwrap());
+    let mut chain = Chain::open(disk, Options::default(), network, ValidatorIndex(0)).unwrap();
+    let mut entry = Entry { payload: vec![7].into(), ..Entry::genesis(ValidatorIndex(0)) };
+    entry.head.payments = payments;
+    if is_new {
+        chain.scrubber().step().unwrap();
+    }
+    for _ in 0..entries {
+        chain.append(&entry).unwrap();
+        let header = &mut entry.head.header;
+        (header.previous, header.sequence) = (header.hash(chain.history().network()), header.sequence.next());
+    }
+    chain.sync().unwrap();
+    let file = oldest(folder.path(), ".log");
+    let mut bytes = fs::read(&file).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(file, bytes).unwrap();
+    (1..10).find(|_| chain.scrubber().step().map(|()| chain.scrubber().poll_damaged()).unwrap().is_some())
+}
+
+#[test]
+fn the_scrubber_keeps_pace_with_the_log_and_reads_no_more_for_larger_entries() {
+    assert_eq!(steps_to_find_rot(1000, 1, true), Some(1));
+    assert_eq!(steps_to_find_rot(256, 600, false), Some(2));
+    assert_eq!(steps_to_find_rot(256, 1200, false), Some(4));
+}
