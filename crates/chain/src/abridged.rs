@@ -76,11 +76,11 @@ impl Abridged {
     }
 
     fn yeses(&self, network: &Network, body: &Body) -> Option<Bytes> {
-        let cast = |Payment { terms, .. }: &Payment| Cast {
-            id: terms.id(network),
-            account: self.salt.key(&terms.payer),
-            vote: Kept::Yes(Yes::new(terms)),
-        };
-        Some(wire::encode(&Vec::from_iter(body.payments().ok()?.iter().map(cast))))
+        let payments = body.payments().ok()?;
+        let terms = || payments.iter().map(|payment| &payment.terms);
+        let names =
+            Payment::ids(network, &payments).into_iter().zip(self.salt.keys(terms().map(|it| &it.payer)));
+        let cast = |((id, account), terms)| Cast { id, account, vote: Kept::Yes(Yes::new(terms)) };
+        Some(wire::encode(&Vec::from_iter(names.zip(terms()).map(cast))))
     }
 }

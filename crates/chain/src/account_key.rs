@@ -36,10 +36,20 @@ impl Salt {
 
     /// The account's name.
     pub fn key(&self, account: &Account) -> AccountKey {
-        let bank = account.bank.0.to_le_bytes();
-        let mut key = first_half(Domain::Account.hash_bytes(&[&self.0, &bank, &account.key.0]).0);
-        key[BANK_AT..][..bank.len()].copy_from_slice(&bank);
-        AccountKey(key)
+        self.keys(std::iter::once(account)).next().expect("there is one for each account")
+    }
+
+    /// The names of many, in less time for each.
+    pub fn keys<'a>(
+        &self,
+        accounts: impl ExactSizeIterator<Item = &'a Account> + Clone,
+    ) -> impl Iterator<Item = AccountKey> {
+        let parts = accounts.map(|account| (self.0, account.bank.0.to_le_bytes(), &account.key));
+        Domain::Account.hash_each(parts.clone()).into_iter().zip(parts).map(|(hash, (_, bank, _))| {
+            let mut key = first_half(hash.0);
+            key[BANK_AT..][..bank.len()].copy_from_slice(&bank);
+            AccountKey(key)
+        })
     }
 }
 

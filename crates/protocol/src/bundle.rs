@@ -195,10 +195,9 @@ impl Bundle {
     }
 
     fn hashed(network: &Network, body: Body, payments: Vec<Payment>) -> Self {
-        let ids: Vec<_> = payments.iter().map(|payment| payment.id(network)).collect();
-        let tree = Tree::new(
-            ids.iter().zip(&payments).map(|(id, payment)| payment_leaf(id, &payment.signature_hash())),
-        );
+        let ids = Payment::ids(network, &payments);
+        let leaves = Domain::PaymentLeaf.hash_each(ids.iter().zip(Payment::signature_hashes(&payments)));
+        let tree = Tree::new(leaves.into_iter());
         Self { root: BundleRoot(tree.root().0), body, contents: Contents::Whole(payments), ids, tree }
     }
 

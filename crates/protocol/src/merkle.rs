@@ -3,6 +3,8 @@
 //! Nodes pair up from the left, and an odd one out moves up unchanged. Leaves, nodes and roots have separate
 //! domains and the root binds the leaf count, so a path proves one leaf at one index and nothing else.
 
+use commonware_cryptography::Hasher as _;
+use commonware_parallel::Sequential;
 use serde::{Deserialize, Serialize};
 
 use crate::hash::{Digest, Domain};
@@ -43,13 +45,9 @@ impl Tree {
         nodes.extend(leaves);
         let mut level = 0..count;
         while level.len() > 1 {
-            for left in level.clone().step_by(2) {
-                nodes.push(if left + 1 < level.end {
-                    node(&nodes[left], &nodes[left + 1])
-                } else {
-                    nodes[left]
-                });
-            }
+            let (pairs, odd) = nodes[level.clone()].as_chunks::<2>();
+            let (above, odd) = (Domain::Node.hash_each(pairs.iter()), odd.first().copied());
+            nodes.extend(above.into_iter().chain(odd));
             level = level.end..nodes.len();
         }
         Self { nodes, count }
@@ -96,5 +94,49 @@ impl Path {
             (width, position) = (width.div_ceil(2), position / 2);
         }
         siblings.next().is_none().then(|| root(usize::from(self.count), &hash))
+    }
+}
+
+/// Everything that is hashed once for each payment is shorter.
+const USUAL_BYTES: usize = 416;
+
+impl Domain {
+    /// [`Self::hash`] of each value. With AVX-512 the library hashes sixteen of one length at once.
+    pub fn hash_each<T: Serialize>(self, values: impl ExactSizeIterator<Item = T>) -> Vec<Digest> {
+        let (label, mut digests) = (self.label(), vec![Digest([0; 32]); values.len()]);
+        let (mut text, mut spans, mut end) = (Vec::new(), Vec::with_capacity(digests.len()), 0);
+        for (position, value) in values.enumerate() {
+            let start = end + 1 + label.len();
+            if text.len() < start + USUAL_BYTES {
+                // The values still to come are taken to be like those so far.
+                text.resize(start + USUAL_BYTES + end / position.max(1) * (digests.len() - position), 0);
+            }
+            text[end] = label.len() as u8;
+            text[end + 1..start].copy_from_slice(label);
+            match postcard::to_slice(&value, &mut text[start..]) {
+                Ok(bytes) => {
+                    spans.push((position, end..start + bytes.len()));
+                    end = start + bytes.len();
+                }
+                Err(_) => digests[position] = self.hash(&value),
+            }
+        }
+        spans.sort_unstable_by_key(|(_, span)| span.len());
+        let messages = Vec::from_iter(spans.iter().map(|(_, span)| &text[span.clone()]));
+        let hashed = commonware_cryptography::Sha256::hash_many(&messages, &Sequential);
+        spans.iter().zip(hashed).for_each(|(&(position, _), digest)| digests[position] = Digest(digest.0));
+        digests
+    }
+}
+
+#[cfg(test)]
+proptest::proptest! {
+    #[test]
+    fn hashing_values_together_gives_each_its_own_hash(
+        lengths in proptest::collection::vec(proptest::sample::select(&[0, 40, 46, 47, 110, 300, 5000][..]), 0..200),
+    ) {
+        let values = Vec::from_iter((0..).zip(lengths).map(|(byte, length)| vec![byte as u8; length]));
+        let alone = Vec::from_iter(values.iter().map(|value| Domain::Node.hash(value)));
+        proptest::prop_assert_eq!(Domain::Node.hash_each(values.iter()), alone);
     }
 }

@@ -291,6 +291,27 @@ impl Payment {
         Domain::Signature.hash_bytes(&[&self.signature.0]).into()
     }
 
+    /// [`Self::id`] of each payment, in less time.
+    pub fn ids(network: &Network, payments: &[Self]) -> Vec<PaymentId> {
+        let terms = || payments.iter().map(|payment| &payment.terms);
+        let hashes = Domain::Terms.hash_each(terms().map(|terms| (network.id(), terms)));
+        let ids = Domain::Payment.hash_each(terms().map(|terms| terms.issued_at).zip(&hashes));
+        let id = |(terms, id): (&Terms, Digest)| match terms.format {
+            Format::One => terms.id(network),
+            Format::Two => PaymentId(id.0),
+        };
+        terms().zip(ids).map(id).collect()
+    }
+
+    /// The same for [`Self::signature_hash`].
+    pub(crate) fn signature_hashes(payments: &[Self]) -> impl ExactSizeIterator<Item = SignatureHash> {
+        let hashes = Domain::Signature.hash_each(payments.iter().map(|payment| &payment.signature));
+        payments.iter().zip(hashes).map(|(payment, hash)| match payment.terms.format {
+            Format::One => payment.signature_hash(),
+            Format::Two => hash.into(),
+        })
+    }
+
     /// Checks the terms, and returns the payer's signature and then a founding bank's, for checking in a batch.
     /// `id` must be this payment's.
     pub fn signature_checks(
@@ -326,8 +347,7 @@ impl Payment {
     pub fn verify_each(network: &Network, payments: &[Self]) -> Vec<Result<PaymentId, Invalid>> {
         let (mut checks, mut owners) = (Vec::with_capacity(2 * payments.len()), Vec::new());
         let mut verdicts = Vec::with_capacity(payments.len());
-        for (position, payment) in payments.iter().enumerate() {
-            let id = payment.id(network);
+        for (position, (payment, id)) in payments.iter().zip(Self::ids(network, payments)).enumerate() {
             verdicts.push(payment.signature_checks(network, id).map(|own| {
                 checks.extend(own);
                 owners.resize(checks.len(), position);

@@ -8,9 +8,9 @@ use std::hash::BuildHasher as _;
 use foldhash::HashMap;
 use foldhash::quality::RandomState;
 
-use crate::hash::Domain;
+use crate::hash::{Digest, Domain};
 use crate::network::Network;
-use crate::payment::Terms;
+use crate::payment::{Payment, Terms};
 
 /// A shard is small, so that growing one holds up no batch.
 const SHARDS: usize = 1 << 10;
@@ -32,14 +32,22 @@ pub(super) struct Secret([u8; 16], RandomState);
 pub(super) struct Allowances(Vec<HashMap<u32, [u8; 8]>>);
 
 impl Secret {
-    /// `None` if the network has no such key of the payer's bank.
-    pub fn fingerprint(&self, network: &Network, terms: &Terms) -> Option<Fingerprint> {
-        let Terms { format, payer, allowance, .. } = terms;
-        let key = network.bank_key(payer.bank, allowance.term).ok()?;
-        let digest = Domain::Allowance.hash(&(&self.0, network.id(), key, format, payer, allowance));
-        let place = self.1.hash_one(payer);
-        let allowance = *digest.0.first_chunk().expect("32 bytes hold 8");
-        Some(Fingerprint { shard: (place >> 32) as usize % SHARDS, account: place as u32, allowance })
+    /// One for each payment, or `None` if the network has no such key of its payer's bank.
+    pub fn fingerprints(&self, network: &Network, payments: &[Payment]) -> Vec<Option<Fingerprint>> {
+        let terms = || payments.iter().map(|payment| &payment.terms);
+        let keys = Vec::from_iter(terms().map(|it| network.bank_key(it.payer.bank, it.allowance.term).ok()));
+        let checked =
+            terms().zip(&keys).map(|(it, key)| (network.id(), key, it.format, &it.payer, &it.allowance));
+        let digests = Domain::Allowance.hash_each(checked.map(|all| (&self.0, all)));
+        let print = |((terms, key), digest): ((&Terms, &Option<_>), Digest)| {
+            let (place, allowance) = (self.1.hash_one(terms.payer), *digest.0.first_chunk()?);
+            key.map(|_| Fingerprint {
+                shard: (place >> 32) as usize % SHARDS,
+                account: place as u32,
+                allowance,
+            })
+        };
+        terms().zip(&keys).zip(digests).map(print).collect()
     }
 }
 

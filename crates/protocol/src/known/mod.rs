@@ -55,10 +55,8 @@ impl KnownValid {
         network: &Network,
         bundles: Vec<Arc<Bundle>>,
     ) -> Vec<Result<ValidBundle, BundleError>> {
-        let fingerprints = |bundle: &Arc<Bundle>| {
-            Vec::from_iter(bundle.payments().iter().map(|it| self.secret.fingerprint(network, &it.terms)))
-        };
-        let prints: Vec<_> = bundles.iter().map(fingerprints).collect();
+        let prints: Vec<_> =
+            bundles.iter().map(|it| self.secret.fingerprints(network, it.payments())).collect();
         let known: Vec<_> =
             bundles.iter().zip(&prints).map(|(it, prints)| self.look_up(it, prints)).collect();
         let verdicts = Bundle::verify_unknown(network, bundles, |bundle, index| known[bundle][index]);

@@ -136,7 +136,8 @@ impl Checked {
 
     pub(super) fn facts(&self, salt: &Salt) -> &[Facts] {
         self.facts.get_or_init(|| {
-            let mut all = Vec::from_iter(self.bundle.payments().iter().map(|it| Facts::new(&it.terms, salt)));
+            let terms = || self.bundle.payments().iter().map(|payment| &payment.terms);
+            let mut all = Vec::from_iter(terms().zip(salt.keys(terms().map(|it| &it.payer))).map(Facts::new));
             all.iter_mut().zip(&self.key_ends).for_each(|(facts, &end)| *facts = facts.ending_by(end));
             all
         })

@@ -8,7 +8,7 @@
 //! - In later rounds every vote is remembered until the floor passes it. A forgotten yes could be the rival only of a payment that
 //!   starts below the floor or whose `known` is below it, and those get no yes.
 
-use tallyline_chain::{AccountKey, Cast, Kept, LaterVote, Salt, Yes};
+use tallyline_chain::{AccountKey, Cast, Kept, LaterVote, Yes};
 use tallyline_protocol::wire::Refusal;
 use tallyline_protocol::{
     BankRefusal, Choice, Claim, Kind, MAX_ISSUED_AHEAD, OwnYes, PaymentId, Round, Terms, Timestamp,
@@ -44,9 +44,8 @@ pub(super) struct Case<'a> {
 }
 
 impl Facts {
-    pub fn new(terms: &Terms, salt: &Salt) -> Self {
-        let Terms { payer, issued_at, deadline, .. } = terms;
-        Self { key: salt.key(payer), yes: Yes::new(terms), issued_at: *issued_at, deadline: *deadline }
+    pub fn new((terms, key): (&Terms, AccountKey)) -> Self {
+        Self { key, yes: Yes::new(terms), issued_at: terms.issued_at, deadline: terms.deadline }
     }
 
     /// These facts with a deadline of `end` at the latest.
