@@ -134,6 +134,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 
 ## Validators and witnesses
 
+- [Batches that clock themselves](validators/batches-that-clock-themselves.md): a slow validator gets cheaper without a queue.
 - [Two thirds of the CPU, and a shorter wait](validators/two-thirds.md)
 - [Checking an allowance once](validators/known-allowances.md)
 - [244 bytes a payment to the witness](validators/bytes-to-the-witness.md)
