@@ -158,12 +158,11 @@ impl VerifiedCertificates {
     /// The same for several lists at once, if they all hold. Their votes have the same keys, so this costs far less.
     fn verify_together(network: &Network, lists: &[&Bytes]) -> Option<Vec<Self>> {
         let lists = lists.iter().map(|it| Self::decode(network, it).ok()).collect::<Option<Vec<_>>>()?;
-        let mut checks = Vec::new();
-        for Certificate { bundle, votes } in lists.iter().flatten() {
-            for vote in votes.iter() {
-                checks.push(vote.signature_check(network, bundle).ok()?);
-            }
-        }
+        let checks_of = |list: &Vec<Certificate>| {
+            let votes = list.iter().flat_map(|it| it.votes.iter().map(|vote| (vote, &it.bundle)));
+            votes.map(|(vote, bundle)| vote.signature_check(network, bundle).ok()).collect()
+        };
+        let checks = lists.iter().map(checks_of).collect::<Option<Vec<_>>>()?;
         crate::known::votes::all_hold(&checks).then(|| lists.into_iter().map(Self).collect())
     }
 

@@ -171,7 +171,7 @@ impl Vote {
             checks.push(vote.signature_check(network, &bundle)?);
             voters.push(vote.validator);
         }
-        crate::known::votes::failures(&checks)
+        crate::known::votes::failures(checks)
             .first()
             .map_or(Ok(()), |&failed| Err(ProofError::BadSignature(voters[failed])))
     }

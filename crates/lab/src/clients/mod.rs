@@ -9,7 +9,9 @@
 //! [`ledger`]. Meanwhile the nodes count their [`traffic`].
 
 mod accounts;
+mod checks;
 mod counter;
+mod flash;
 mod ledger;
 mod paying;
 mod phones;
@@ -70,8 +72,8 @@ pub struct Crowd {
     devnet: Devnet,
     shard: Shard,
     workers: Vec<Child>,
-    /// The folder with their sockets.
-    _counters: TempDir,
+    /// The folder with their sockets and their shared checks.
+    _shared: TempDir,
     /// The files of the history that they write.
     pub files: Vec<PathBuf>,
 }
@@ -97,7 +99,7 @@ impl Crowd {
             .max((tills * FILES_A_TILL).div_ceil(room::open_files()))
             .max(1);
         eprintln!("{count} processes open {tills} tills, and as many have each phone make its first payment");
-        let (mut workers, mut files, counters) = (Vec::new(), Vec::new(), tempfile::tempdir()?);
+        let (mut workers, mut files, shared) = (Vec::new(), Vec::new(), tempfile::tempdir()?);
         for (index, side) in (0..count).flat_map(|index| [(index, Side::Phones), (index, Side::Tills)]) {
             let part = Shard { index: index as u64, count: count as u64 };
             // More threads than a process needs cost an eighth more CPU in waking each other.
@@ -111,14 +113,14 @@ impl Crowd {
                 // Each launch would otherwise fault in again the memory that the last one gave back.
                 command.args(["clients", &threads.to_string()]).env("MIMALLOC_PURGE_DELAY", "-1")
             })?;
-            let counter = counters.path().join(index.to_string());
+            let [counter, checks] = [&index.to_string(), "checks"].map(|name| shared.path().join(name));
             worker
-                .tell(&serde_json::to_string(&Role { cast: cast.clone(), part, side, counter, history })?)
+                .tell(&serde_json::to_string(&Role { cast: cast.clone(), part, side, counter, checks, history })?)
                 .await;
             workers.push(worker);
         }
         try_join_all(workers.iter_mut().map(Child::next_line)).await?;
-        Ok(Self { devnet, shard: cast.shard, workers, _counters: counters, files })
+        Ok(Self { devnet, shard: cast.shard, workers, _shared: shared, files })
     }
 
     /// Plays the load from `start`, and waits for its ends until `patience` after that.

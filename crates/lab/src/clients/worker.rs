@@ -19,6 +19,7 @@ use tokio::time::timeout;
 
 use super::Cast;
 use super::accounts::Accounts;
+use super::checks::Checks;
 use super::counter::Counter;
 use super::ledger::Ledger;
 use super::paying::{AHEAD, Customers};
@@ -47,6 +48,8 @@ pub struct Role {
     pub side: Side,
     /// The socket at which the part's two processes meet.
     pub counter: PathBuf,
+    /// The file in which the shard's processes share their checks.
+    pub checks: PathBuf,
     /// Its file of the history.
     pub history: Option<PathBuf>,
 }
@@ -85,8 +88,9 @@ pub async fn run(storage: &mut Option<TempDir>) -> Result<()> {
 }
 
 async fn work(role: &Role, folder: &Path, cue: oneshot::Receiver<Cue>) -> Result<(Paid, Sold)> {
-    Vote::share_checks();
-    let (Role { cast, part, side, counter, history }, began) = (role, Instant::now());
+    let (Role { cast, part, side, counter, checks, history }, began) = (role, Instant::now());
+    let checks = Checks::open(checks)?;
+    Vote::share_checks(move |proofs| checks.all_hold(proofs));
     let script = Script::write(&cast.source, cast.shard, *part)?;
     let accounts = Accounts::of(cast, *part).await?;
     let sold = Sold { shard: cast.shard.index, banks: accounts.banks.indexes().len(), ..Sold::default() };

@@ -1,76 +1,35 @@
-//! The signatures of votes that have lately been found to hold, for a process that stands in for many wallets.
-//!
-//! A check is remembered whole, with its key, its hash and its signature, so a remembered verdict is the one that checking would give.
+//! Who checks the signatures of votes. A process that stands in for many wallets may put a checker of its own in the library's place.
 
-use std::collections::HashSet;
-use std::sync::{OnceLock, RwLock};
+use std::sync::OnceLock;
 
-use crate::hash::Digest;
-use crate::signature::{Signature, SignatureCheck};
-use crate::{PublicKey, Vote};
+use crate::Vote;
+use crate::signature::SignatureCheck;
 
-/// Each of the two sets holds this many, which is some seconds of 150 validators' seals.
-const REMEMBERED: usize = 1 << 16;
+type AllHold = dyn Fn(&[Vec<SignatureCheck>]) -> bool + Send + Sync;
 
-/// The newer set and the older. It is absent unless [`Vote::share_checks`] has been called.
-static HELD: OnceLock<RwLock<[HashSet<Key>; 2]>> = OnceLock::new();
-
-type Key = (PublicKey, &'static [u8], Digest, Signature);
+/// It is absent unless [`Vote::share_checks`] has been called.
+static SHARED: OnceLock<Box<AllHold>> = OnceLock::new();
 
 impl Vote {
-    /// From now on, this process checks a vote's signature only once within some seconds, whichever wallet or till is shown it.
-    // Gain: with 150 validators, a load generator saves the 120 signature checks of nearly every receipt. Off because a lone wallet
-    // sees no vote twice. Turn it on in a process that plays many. See journal/testing/real-clients.md.
-    pub fn share_checks() {
-        HELD.get_or_init(RwLock::default);
+    /// From now on, `all_hold` says for this process whether all signatures of some proofs' votes hold. It gets one list for each proof,
+    /// and must give the verdict of [`SignatureCheck::all_hold`]. Only the first call counts.
+    // Gain: with 150 validators, a load generator checks a receipt in 0.5 ms, where its phone and its till would each take 1.2. Off because
+    // a lone wallet sees no vote twice. Turn it on in a process that plays many. See journal/wallets/clients-cpu.md.
+    pub fn share_checks(all_hold: impl Fn(&[Vec<SignatureCheck>]) -> bool + Send + Sync + 'static) {
+        SHARED.get_or_init(|| Box::new(all_hold));
     }
 }
 
-/// [`SignatureCheck::all_hold`], for votes.
-pub(crate) fn all_hold(checks: &[SignatureCheck]) -> bool {
-    let Some(held) = HELD.get() else { return SignatureCheck::all_hold(checks) };
-    let key = |it: &SignatureCheck| (it.key, it.domain.label(), it.digest, it.signature);
-    let new = {
-        let sets = held.read().expect("nothing panics under this lock");
-        Vec::from_iter(checks.iter().copied().filter(|it| !sets.iter().any(|set| set.contains(&key(it)))))
-    };
-    let all_hold = SignatureCheck::all_hold(&new);
-    if all_hold && !new.is_empty() {
-        let [newer, older] = &mut *held.write().expect("nothing panics under this lock");
-        if newer.len() >= REMEMBERED {
-            *older = std::mem::take(newer);
-        }
-        newer.extend(new.iter().map(key));
-    }
-    all_hold
+/// [`SignatureCheck::all_hold`], for the votes of several proofs.
+pub(crate) fn all_hold(proofs: &[Vec<SignatureCheck>]) -> bool {
+    SHARED.get().map_or_else(|| SignatureCheck::all_hold(&proofs.concat()), |all_hold| all_hold(proofs))
 }
 
-/// [`SignatureCheck::failures`], for votes.
-pub(crate) fn failures(checks: &[SignatureCheck]) -> Vec<usize> {
-    if HELD.get().is_some() && all_hold(checks) { Vec::new() } else { SignatureCheck::failures(checks) }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::hash::Domain;
-    use crate::sample;
-
-    #[test]
-    fn a_shared_check_vouches_for_no_other() {
-        Vote::share_checks();
-        let ([key, other], digest) = ([0, 1].map(|it| sample::key(1, "shared", it)), Digest([1; 32]));
-        let signature = key.sign(Domain::Vote, &digest);
-        let good = SignatureCheck { key: key.public(), domain: Domain::Vote, digest, signature };
-        let bad = [
-            SignatureCheck { key: other.public(), ..good },
-            SignatureCheck { domain: Domain::Allowance, ..good },
-            SignatureCheck { digest: Digest([2; 32]), ..good },
-            SignatureCheck { signature: other.sign(Domain::Vote, &digest), ..good },
-        ];
-        for _again in 0..2 {
-            assert!(all_hold(&[good]));
-            bad.into_iter().for_each(|bad| assert_eq!(failures(&[good, bad]), [1]));
-        }
+/// [`SignatureCheck::failures`], for the votes of one proof.
+pub(crate) fn failures(checks: Vec<SignatureCheck>) -> Vec<usize> {
+    let proofs = [checks];
+    match SHARED.get() {
+        Some(all_hold) if all_hold(&proofs) => Vec::new(),
+        _ => SignatureCheck::failures(&proofs[0]),
     }
 }
