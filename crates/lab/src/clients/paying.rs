@@ -5,10 +5,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tallyline_protocol::{Account, Amount, Payment, PaymentId, PaymentRequest, Timestamp};
 use tallyline_wallet::{Bill, Error, Fate};
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use super::accounts::{Accounts, REQUESTS_AT_ONCE, aside};
@@ -22,8 +24,9 @@ use crate::workload::scatter;
 
 /// How long before it pays a phone is launched, if it is launched ahead.
 pub const AHEAD: Duration = Duration::from_millis(500);
-/// How many phones of one request make their first payments at a time.
-const PHONES_AT_ONCE: usize = 16;
+/// As many phones make their first payments at a time as pay in this much of the load, so that preparing is no overload of its own.
+const AT_ONCE_US: u64 = 500_000;
+const LEAST_AT_ONCE: usize = 32;
 const FIRST_PAYMENT: Amount = Amount(1);
 const FIRST_PAYMENT_PATIENCE: Duration = Duration::from_secs(120);
 
@@ -34,6 +37,8 @@ pub struct Customers {
     accounts: Accounts,
     ledger: Arc<Mutex<Ledger>>,
     ahead_share: f64,
+    /// The turns to make a first payment.
+    turns: Semaphore,
 }
 
 impl Customers {
@@ -49,11 +54,15 @@ impl Customers {
             Phones::new(accounts.network.clone(), folder.to_owned(), script.phones.len(), room::open_files());
         let shops = script.shops.iter().map(|&number| accounts.signer.wallet(number).0).collect();
         let groups = accounts.by_bank((accounts.first_phone..).take(script.phones.len()));
-        let customers = Arc::new(Self { phones, shops, accounts, ledger, ahead_share });
+        let length_us = script.sales.last().map_or(0, |it| it.at_us).max(AT_ONCE_US);
+        let at_once = LEAST_AT_ONCE.max((script.sales.len() as u64 * AT_ONCE_US / length_us) as usize);
+        // A group spends about as long waiting for its bank's orders as it does paying.
+        let groups_at_once = REQUESTS_AT_ONCE.max(3 * at_once * groups.len() / script.phones.len().max(1));
+        let customers = Arc::new(Self { phones, shops, accounts, ledger, ahead_share, turns: Semaphore::new(at_once) });
         let funds = Arc::<[Funds]>::from(&script.phones[..]);
         stream::iter(groups)
             .map(async |some| tokio::spawn(customers.clone().equip(some, funds.clone())).await?)
-            .buffer_unordered(REQUESTS_AT_ONCE)
+            .buffer_unordered(groups_at_once)
             .try_collect::<()>()
             .await?;
         Ok(customers)
@@ -127,7 +136,8 @@ impl Customers {
             let (customers, phone, key) = (&self, phone(number), self.accounts.signer.wallet(number).1);
             let Funds { known, unknown } = funds[phone];
             async move {
-                customers.phones.create(phone, account, &key)?;
+                let _turn = customers.turns.acquire().await?;
+                customers.phones.create(phone, account, key).await?;
                 let attempt = || async {
                     let (mut launched, began) = (customers.phones.launch(phone).await?, Instant::now());
                     let bill = Bill::new(customers.accounts.supplier, FIRST_PAYMENT, aside(0));
@@ -138,7 +148,7 @@ impl Customers {
                     launched.leave(began).await;
                     Ok(paid.receipt.payment().terms)
                 };
-                let terms = timeout(FIRST_PAYMENT_PATIENCE, persist(&customers.ledger, attempt)).await;
+                let terms = timeout(FIRST_PAYMENT_PATIENCE, Box::pin(persist(&customers.ledger, attempt))).await;
                 let mut ledger = customers.ledger.lock();
                 let terms =
                     terms.with_context(|| format!("a phone cannot pay: {:?}", ledger.clients().errors))?;
@@ -147,7 +157,7 @@ impl Customers {
                 anyhow::Ok(())
             }
         };
-        stream::iter(some.clone()).map(pay).buffer_unordered(PHONES_AT_ONCE).try_collect::<()>().await?;
+        FuturesUnordered::from_iter(some.iter().copied().map(pay)).try_collect::<()>().await?;
         let rest =
             |(number, account): &(u64, Account)| deposits(account, "unknown", funds[phone(*number)].unknown);
         let rest = String::from_iter(some.iter().map(rest));

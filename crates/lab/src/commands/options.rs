@@ -103,10 +103,10 @@ pub struct LoadOptions {
     /// The share of the real phones that are launched half a second before they pay, and so are connected by then
     #[arg(long, default_value_t = 10.0, value_parser = percent, requires = "real_clients")]
     ahead_percent: f64,
-    /// The fewest processes of real phones, each beside one of tills. Each has open files for some 4,000 waiting phones, and a phone that finds none is launched late
+    /// The fewest processes of real phones, each beside one of tills. Each has open files for some 6,000 waiting phones, and a phone that finds none is launched late
     #[arg(long, value_name = "N", default_value_t = 1, requires = "real_clients")]
     client_processes: usize,
-    /// Where real phones and tills keep their files, at some 50 kB a phone. It should be in memory
+    /// Where real phones and tills keep their files, at some 12 kB a phone. It should be in memory
     #[arg(long, value_name = "DIR", default_value = "/dev/shm", requires = "real_clients")]
     clients_dir: PathBuf,
     /// How many merchants have a till, the busiest first. Real clients pay no others

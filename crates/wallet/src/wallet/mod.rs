@@ -30,6 +30,7 @@ use tallyline_protocol::{
 };
 use tallyline_service::Passes;
 use tallyline_service::amendments::Amendments;
+use tallyline_store::Log;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::timeout_at;
 use tokio_util::task::AbortOnDropHandle;
@@ -83,9 +84,12 @@ impl Wallet {
     pub fn create(folder: impl AsRef<Path>, bank: BankIndex, key: &SecretKey) -> Result<Account, Error> {
         let identity = Identity { bank, key: key.clone(), address: None };
         identity.save(folder.as_ref())?;
-        let mut log = storage::open(folder.as_ref())?;
-        crate::disk::write(&mut log, [(wire::encode(&Entry::Behind(false)), [])].into_iter())?;
-        Ok(identity.account())
+        Self::begin(&mut storage::open(folder.as_ref())?).map(|()| identity.account())
+    }
+
+    /// Makes an empty log that of a key which has never paid, for [`Self::open_with`].
+    pub fn begin(log: &mut Log) -> Result<(), Error> {
+        Ok(crate::disk::write(log, [(wire::encode(&Entry::Behind(false)), [])].into_iter())?)
     }
 
     /// Makes a wallet in `folder` for a new key of an existing account. It can spend once the bank has installed that key, and
@@ -106,12 +110,23 @@ impl Wallet {
         options: WalletOptions,
     ) -> Result<Self, Error> {
         let identity = Identity::load(folder.as_ref())?;
+        tallyline_store::DataFolder::Wallet.claim(folder.as_ref()).map_err(Error::Folder)?;
+        let log = turnstile::enter(folder.as_ref()).await?;
+        Self::open_with(folder, (identity, log), network, options)
+    }
+
+    /// Opens a wallet whose key and log the caller keeps, with only its notes in `folder`, which must exist. The caller answers for what
+    /// [`Self::open`] checks: that nobody else has the log open, and that it is no old copy. Needs a Tokio runtime.
+    pub fn open_with(
+        folder: impl AsRef<Path>,
+        (identity, log): (Identity, Log),
+        network: Arc<Network>,
+        options: WalletOptions,
+    ) -> Result<Self, Error> {
         let amendments = Amendments::of_client(&network, folder.as_ref());
         let network = amendments.network();
         let (account, key) = (identity.account(), Arc::new(identity.key.clone()));
         let mut payer = Payer::new(network.clone(), account, identity.key);
-        tallyline_store::DataFolder::Wallet.claim(folder.as_ref()).map_err(Error::Folder)?;
-        let log = turnstile::enter(folder.as_ref()).await?;
         let folder = std::path::absolute(folder).map_err(tallyline_store::Error::from)?;
         let storage = Storage::load(&folder, network.clone(), log.reader(), &mut payer)?;
         if log.next() == 0 {
