@@ -1,15 +1,17 @@
 //! Looking up host names, for links and for HTTP clients.
 //!
 //! A lookup takes 5 s while a machine's first name server is down, which is longer than any caller waits. So a lookup belongs
-//! to no caller: it goes on when they give up, and its answer serves the next attempt.
+//! to no caller: it goes on when they give up, and its answer serves the next attempt. Addresses that are under a second old
+//! are used as they are, since a lookup takes a thread, and a process may connect to one host many times a second.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use tallyline_protocol::PROMISED;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -44,6 +46,8 @@ struct Names {
 struct Name {
     is_being_looked_up: bool,
     last_answer: Option<Result<Vec<IpAddr>, Arc<io::Error>>>,
+    /// When addresses were last found.
+    found_at: Option<Instant>,
 }
 
 impl Names {
@@ -53,12 +57,14 @@ impl Names {
 
     async fn look_up(&self, host: &str) -> io::Result<Vec<IpAddr>> {
         let name = self.known.lock().entry(host.to_owned()).or_default().clone();
-        if name.send_if_modified(|name| !std::mem::replace(&mut name.is_being_looked_up, true)) {
+        let is_old = name.borrow().found_at.is_none_or(|it| it.elapsed() >= PROMISED);
+        if is_old && name.send_if_modified(|name| !std::mem::replace(&mut name.is_being_looked_up, true)) {
             let (answered, host, ask_system) = (name.clone(), host.to_owned(), self.ask_system);
             // A thread of its own outlives the caller's runtime, and keeps none from stopping.
             let started = std::thread::Builder::new().name("lookup".into()).spawn(move || {
-                let last_answer = Some(ask_system(&host).map_err(Arc::new));
-                answered.send_replace(Name { is_being_looked_up: false, last_answer });
+                let answer = ask_system(&host).map_err(Arc::new);
+                let found_at = answer.is_ok().then(Instant::now);
+                answered.send_replace(Name { is_being_looked_up: false, last_answer: Some(answer), found_at });
             });
             started.inspect_err(|_| name.send_modify(|name| name.is_being_looked_up = false))?;
         }
@@ -94,7 +100,9 @@ mod tests {
         // Each answer is used while the next is awaited, and gives way to it.
         for number in 1..=2 {
             MAY_END.store(number, SeqCst);
-            while names.look_up("witness").await.unwrap() != [IpAddr::from([192, 0, 2, number])] {}
+            while names.look_up("witness").await.unwrap() != [IpAddr::from([192, 0, 2, number])] {
+                tokio::time::sleep(WAIT_FOR_NEWS).await;
+            }
             assert_eq!(names.look_up("witness").await.unwrap(), [IpAddr::from([192, 0, 2, number])]);
         }
         assert!(BEGUN.load(SeqCst) <= 3);
