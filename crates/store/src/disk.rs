@@ -29,6 +29,10 @@ pub trait Disk: Send + Sync {
     }
     /// Removes a name. Handles that are already open keep working.
     fn remove(&self, name: &str) -> io::Result<()>;
+    /// Gives an empty file another name. A crash may leave it both names, or neither.
+    fn rename_empty(&self, from: &str, to: &str) -> io::Result<()> {
+        self.create(to).and_then(|_| self.remove(from))
+    }
     /// Makes every earlier `create` and `remove` durable.
     fn sync(&self) -> io::Result<()>;
     /// How much more could be written.

@@ -116,6 +116,11 @@ impl Disk for RealDisk {
         fs::remove_file(self.checked_path()?.join(name)).map_err(at(&self.path))
     }
 
+    fn rename_empty(&self, from: &str, to: &str) -> io::Result<()> {
+        let folder = &self.folder.0;
+        rustix::fs::renameat(folder, from, folder, to).map_err(|error| at(&self.path)(error.into()))
+    }
+
     fn sync(&self) -> io::Result<()> {
         self.folder.0.sync_all().map_err(at(&self.path))
     }

@@ -1,7 +1,5 @@
 //! A durable number that only ever rises, kept as the name of an empty file.
 
-use std::io;
-
 use crate::{Disk, Result};
 
 /// It has no contents that could be torn or damaged.
@@ -27,23 +25,25 @@ impl Watermark {
 
     /// Does nothing unless `to` is higher.
     pub fn raise(&mut self, disk: &dyn Disk, to: u64) -> Result<()> {
-        self.replace(disk, to, || disk.sync())
-    }
-
-    /// Saves a sync. A power cut may take the watermark back, even to 0.
-    pub fn raise_lazily(&mut self, disk: &dyn Disk, to: u64) -> Result<()> {
-        self.replace(disk, to, || Ok(()))
-    }
-
-    fn replace(&mut self, disk: &dyn Disk, to: u64, secure: impl FnOnce() -> io::Result<()>) -> Result<()> {
         if to > self.value {
             disk.create(&self.name(to))?;
-            secure()?;
+            disk.sync()?;
             let superseded = std::mem::replace(&mut self.value, to);
             if superseded > 0 {
                 disk.remove(&self.name(superseded))?;
             }
         }
+        Ok(())
+    }
+
+    /// Saves a sync. A power cut may take the watermark back, even to 0.
+    pub fn raise_lazily(&mut self, disk: &dyn Disk, to: u64) -> Result<()> {
+        match self.value {
+            value if value >= to => return Ok(()),
+            0 => disk.create(&self.name(to)).map(drop)?,
+            value => disk.rename_empty(&self.name(value), &self.name(to))?,
+        }
+        self.value = to;
         Ok(())
     }
 
