@@ -27,6 +27,10 @@ const WINDOW: usize = 16;
 /// So many new items take turns. Later ones wait in their order.
 const LOOK_AHEAD: usize = 16_384;
 
+/// A note costs two syncs. So a queue whose items are mostly found done in the till's own files lets its note fall this far behind,
+/// unless somebody waits for it.
+const UNNOTED: u64 = 64;
+
 /// Where a receipt came from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub(crate) enum Source {
@@ -79,6 +83,8 @@ struct Worker<W> {
     seal: Box<dyn Fn(u64) -> Option<String> + Send + Sync>,
     lane: Box<dyn Fn(u64) -> Lane + Send + Sync>,
     work: W,
+    /// How many items may be done and not noted.
+    slack: u64,
     /// Every item below this is done, or in one of the following.
     next: u64,
     fresh: Lanes,
@@ -88,7 +94,7 @@ struct Worker<W> {
 impl WorkQueue {
     /// `count` is how many items there are, and `note` is the file that says how many are done. `seal` gives a text
     /// that stands for the first so many items, and a note counts only if it has that text.
-    pub fn start<W, F>(
+    fn start<W, F>(
         note: PathBuf,
         count: watch::Receiver<u64>,
         seal: impl Fn(u64) -> Option<String> + Send + Sync + 'static,
@@ -98,10 +104,10 @@ impl WorkQueue {
         W: Fn(u64) -> F + Send + Sync + 'static,
         F: Future<Output = Result<(), Error>> + Send + 'static,
     {
-        Self::in_lanes(note, count, seal, |_| None, work)
+        Self::spawn((note, 0), count, seal, |_| None, work)
     }
 
-    /// The same, for items that take turns by their lanes.
+    /// The same, for items that take turns by their lanes, and that are cheap to repeat.
     pub fn in_lanes<W, F>(
         note: PathBuf,
         count: watch::Receiver<u64>,
@@ -113,6 +119,16 @@ impl WorkQueue {
         W: Fn(u64) -> F + Send + Sync + 'static,
         F: Future<Output = Result<(), Error>> + Send + 'static,
     {
+        Self::spawn((note, UNNOTED), count, seal, lane, work)
+    }
+
+    fn spawn<F: Future<Output = Result<(), Error>> + Send + 'static>(
+        (note, slack): (PathBuf, u64),
+        count: watch::Receiver<u64>,
+        seal: impl Fn(u64) -> Option<String> + Send + Sync + 'static,
+        lane: impl Fn(u64) -> Lane + Send + Sync + 'static,
+        work: impl Fn(u64) -> F + Send + Sync + 'static,
+    ) -> Self {
         let (mut done, backlog) = (read_note(&note, &seal).unwrap_or(0), *count.borrow());
         // The items were put back from an older copy than the note, so their numbers will be used again.
         if done > backlog {
@@ -123,7 +139,7 @@ impl WorkQueue {
             (watch::channel(Progress { done, tried: done }), Arc::<Notify>::default());
         let (fresh, failed) = Default::default();
         let worker =
-            Worker { note, seal: Box::new(seal), lane: Box::new(lane), work, next: done, fresh, failed };
+            Worker { note, seal: Box::new(seal), lane: Box::new(lane), work, slack, next: done, fresh, failed };
         let again = Arc::<Notify>::default();
         let task = tokio::spawn(worker.run(backlog, count.clone(), reporter, hurry.clone(), again.clone()));
         Self { count, progress, hurry, again, _task: AbortOnDropHandle::new(task) }
@@ -223,13 +239,15 @@ impl<W: Fn(u64) -> F, F: Future<Output = Result<(), Error>>> Worker<W> {
         hurry: Arc<Notify>,
         again: Arc<Notify>,
     ) {
+        let (mut noted, mut slack) = (self.next, 0);
         loop {
             let seen = *count.borrow();
             let is_cut_short = self.round(end).await;
             let done = self.failed.numbers().chain(self.fresh.numbers()).fold(self.next, u64::min);
-            if done > reporter.borrow().done
+            if done > noted + slack
                 && let Some(seal) = (self.seal)(done)
             {
+                noted = done;
                 let (note, text) = (self.note.clone(), format!("{done} {seal}"));
                 let _at_worst_the_work_is_repeated = spawn_blocking(move || write_atomic(note, text)).await;
             }
@@ -242,7 +260,7 @@ impl<W: Fn(u64) -> F, F: Future<Output = Result<(), Error>>> Worker<W> {
             let items = tokio::select! {
                 biased;
                 () = again.notified() => {
-                    (self.next, self.fresh, self.failed) = Default::default();
+                    (noted, self.next, self.fresh, self.failed) = Default::default();
                     reporter.send_replace(Progress { done: 0, tried: 0 });
                     continue;
                 }
@@ -250,10 +268,9 @@ impl<W: Fn(u64) -> F, F: Future<Output = Result<(), Error>>> Worker<W> {
             };
             let Ok(items) = items else { return };
             // After this pause, archives and banks nearly always have a payment from the logs.
-            end = if tokio::time::timeout(PROMISED, hurry.notified()).await.is_ok() {
-                *count.borrow()
-            } else {
-                items
+            (end, slack) = match tokio::time::timeout(PROMISED, hurry.notified()).await {
+                Ok(()) => (*count.borrow(), 0),
+                Err(_) => (items, self.slack),
             };
         }
     }
