@@ -48,6 +48,9 @@ pub(crate) struct Owed {
     pub payment: Box<dyn Fn(usize, PaymentId) -> Result<Payment, Error> + Send + Sync>,
 }
 
+/// The payment of an item, if an archive that lists it is owed nothing of that item. It spares reading the proof.
+pub(crate) type LoneId = dyn Fn(u64) -> Option<PaymentId> + Send + Sync;
+
 /// Works until it is dropped.
 pub(crate) struct WorkQueue {
     count: watch::Receiver<u64>,
@@ -157,24 +160,32 @@ impl WorkQueue {
     pub fn forwarding(
         folder: &Path,
         inquirer: &Arc<Inquirer>,
-        listed: Option<&Listed>,
+        listed: Option<(&Listed, Arc<LoneId>)>,
         count: &watch::Receiver<u64>,
         seal: impl Fn(u64) -> Option<String> + Clone + Send + Sync + 'static,
         read: impl Fn(u64) -> Result<Owed, Error> + Clone + Send + Sync + 'static,
     ) -> Forwarding {
-        let (amendments, listed) = (inquirer.amendments.clone(), listed.cloned());
+        let (amendments, listed) = (inquirer.amendments.clone(), listed.map(|(listed, id)| (listed.clone(), id)));
         let (folder, inquirer, count) = (folder.to_owned(), inquirer.clone(), count.clone());
         let start = move |archive: &ServiceInfo| {
-            let listed = listed.clone().map(|listed| (listed, archive.link_key));
+            let listed = listed.clone().map(|(listed, id)| (listed, archive.link_key, id));
             let (inquirer, url, read) = (inquirer.clone(), archive.http.clone(), read.clone());
             Self::start(
                 folder.join(format!("forwarded-{:.16}", archive.link_key)),
                 count.clone(),
                 seal.clone(),
                 move |number| {
-                    let (inquirer, url, listed, owed) =
-                        (inquirer.clone(), url.clone(), listed.clone(), read(number));
-                    async move { forward(&inquirer, &url, listed, owed?).await }
+                    let (inquirer, url, listed, read) = (inquirer.clone(), url.clone(), listed.clone(), read.clone());
+                    async move {
+                        if let Some((listed, key, lone_id)) = &listed
+                            && let Some(id) = lone_id(number)
+                            && listed.by(key, id).await
+                        {
+                            return Ok(());
+                        }
+                        let listed = listed.map(|(listed, key, _)| (listed, key));
+                        Box::pin(forward(&inquirer, &url, listed, read(number)?)).await
+                    }
                 },
             )
         };

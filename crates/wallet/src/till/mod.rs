@@ -119,8 +119,13 @@ impl Till {
             let payment = move |at, _| Ok(held(&saved)?.head(number + at as u64)?.payment);
             Ok(Owed { proof, source, payment: Box::new(payment) })
         };
+        let saved = Arc::downgrade(&store);
+        let lone_id = Arc::new(move |number| {
+            let head = saved.upgrade()?.head(number).ok()?;
+            (head.source == Source::Network && head.is_last()).then_some(head.id)
+        });
         let forwarding =
-            WorkQueue::forwarding(&home, &inquirer, Some(&listed), &count, seal(&store), receipt);
+            WorkQueue::forwarding(&home, &inquirer, Some((&listed, lone_id)), &count, seal(&store), receipt);
         Ok(Self {
             store,
             inbox,

@@ -47,6 +47,13 @@ pub(super) struct Head {
     cursors: Option<Cursors>,
 }
 
+impl Head {
+    /// Whether it ends a write, so that no later record shares its proof.
+    pub fn is_last(&self) -> bool {
+        self.cursors.is_some()
+    }
+}
+
 pub(crate) struct TillStore {
     folder: PathBuf,
     writer: Mutex<Writer>,
