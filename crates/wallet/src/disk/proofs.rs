@@ -5,6 +5,7 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Instant;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -15,9 +16,11 @@ use tallyline_protocol::{
 use tallyline_service::amendments::once_learned_blocking;
 use tallyline_store::{Error, LogReader, Result};
 
+use crate::inquiry::PATIENCE;
 use crate::{Confirmed, Fate, Paid};
 
 /// How many votes and payments stay in memory, verified. It is some seconds' worth at a busy shop, and about 30 MB.
+/// A quiet shop keeps only those of the last [`PATIENCE`], by when they have long been read.
 const MAX_CACHED: usize = 1 << 16;
 
 /// A confirmed payment, whose receipt is put together only for whoever asks.
@@ -59,8 +62,8 @@ pub(crate) struct Proofs {
 struct Cache {
     /// Each batch, with the index of its entry for each of its records.
     places: BTreeMap<u64, (Arc<VerifiedBatch>, Vec<usize>)>,
-    /// Each batch's first record and weight, oldest first.
-    batches: VecDeque<(u64, usize)>,
+    /// Each batch's first record, weight and time of coming, oldest first.
+    batches: VecDeque<(u64, usize, Instant)>,
     weight: usize,
 }
 
@@ -194,14 +197,14 @@ impl Cache {
     fn add(&mut self, first: u64, batch: &Arc<VerifiedBatch>, entries: &[usize]) {
         let weight = votes(batch) + batch.entries.len();
         self.weight += weight;
-        while self.weight > MAX_CACHED
-            && let Some((oldest, weight)) = self.batches.pop_front()
+        let now = Instant::now();
+        while let Some((oldest, weight, _)) = self.batches.pop_front_if(|it| self.weight > MAX_CACHED || now - it.2 > PATIENCE)
         {
             self.weight -= weight;
             self.places.remove(&oldest);
         }
         self.places.insert(first, (batch.clone(), entries.to_vec()));
-        self.batches.push_back((first, weight));
+        self.batches.push_back((first, weight, now));
     }
 }
 

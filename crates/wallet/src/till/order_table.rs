@@ -246,8 +246,9 @@ impl OrderTable {
             connection.execute_batch(setup).map(|()| Mutex::new(connection))
         };
         // The checkpoint syncs what a process wrote that was killed before its own sync, since that is about to be shown.
+        // A sale writes some seven pages to the log, so those of a new database are small.
         let writer = connect(
-            "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA cache_size = -65536;
+            "PRAGMA page_size = 1024; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA cache_size = -65536;
              PRAGMA wal_autocheckpoint = 16384; PRAGMA wal_checkpoint;
              CREATE TABLE IF NOT EXISTS orders (stem TEXT PRIMARY KEY, body BLOB NOT NULL) STRICT;
              CREATE INDEX IF NOT EXISTS second ON orders (stem);

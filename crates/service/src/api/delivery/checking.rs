@@ -17,7 +17,7 @@ use crate::amendments::while_learning;
 /// Three seconds of bundles at the peak. Decoded votes take about four times as much again. Watches that drift further apart than
 /// this each decode their own votes, which adds to each payment's cost just when the process is behind.
 const MAX_KEPT_BYTES: usize = 32 << 20;
-/// A lone till or bank gets each certificate once, and has no use for that memory.
+/// A lone till or bank gets each certificate once, and has no use for that memory. Each further holder adds this much.
 const KEPT_BYTES_PER_HOLDER: usize = 256 << 10;
 /// Encoded certificates end in a signature, which tells them apart.
 const KEY_BYTES: usize = 16;
@@ -67,7 +67,7 @@ impl Checker {
 
     async fn verify(self: &Arc<Self>, parcel: OpenParcel) -> Result<VerifiedParcel, ParcelError> {
         let encoded = parcel.certificates();
-        let room = MAX_KEPT_BYTES.min(KEPT_BYTES_PER_HOLDER.saturating_mul(Arc::strong_count(self)));
+        let room = MAX_KEPT_BYTES.min(KEPT_BYTES_PER_HOLDER.saturating_mul(Arc::strong_count(self) - 1));
         let check = encoded.last_chunk().map(|key| self.kept.lock().find_or_add(*key, encoded, room));
         let run = || while_learning(|| self.signatures.run(encoded.clone()), ParcelError::lacks_a_key);
         // The key only finds a candidate. A verdict is shared only if every byte is the same.
