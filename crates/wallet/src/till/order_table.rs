@@ -2,6 +2,9 @@
 //!
 //! SQLite has no checksums, so each row has one of its own, and an order is unknown only if two indexes both lack it. It also takes a damaged write-ahead log for one that a crash cut
 //! short, and drops the rest. So the database counts its commits, and a note beside it has the count of some durable commit.
+//!
+//! A sale reads its order a dozen times, and each read would take two locks. So the latest rows are kept in memory. Before any process
+//! commits, it adds the coming count to the note, and the memory is used only while the note shows no later commit than its own.
 
 use std::fs::{File, Metadata, OpenOptions};
 use std::io::{self, ErrorKind};
@@ -10,6 +13,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, UNIX_EPOCH};
 
+use foldhash::HashMap;
 use parking_lot::{Mutex, MutexGuard};
 use rusqlite::{Connection, ErrorCode, TransactionBehavior};
 use tallyline_store::{DataFolder, create_folder_durably};
@@ -26,7 +30,12 @@ const LOG: &str = "orders/orders.sqlite-wal";
 const NOTE: &str = "orders/commits";
 /// An order's row by the first index, and whether the second has one. It is one statement, so no commit comes between the two.
 const SELECT: &str = "SELECT (SELECT body FROM orders INDEXED BY sqlite_autoindex_orders_1 WHERE stem = ?1),
-                             EXISTS (SELECT 1 FROM orders INDEXED BY second WHERE stem = ?1)";
+                             EXISTS (SELECT 1 FROM orders INDEXED BY second WHERE stem = ?1),
+                             (SELECT coalesce(max(count), 0) FROM commits)";
+/// The note has a durable count with its checksum, and then the count of the last commit that was begun.
+const DURABLE_BYTES: usize = 12;
+/// How many orders are kept in memory.
+const MAX_KEPT: usize = 1024;
 /// How long a write waits for another process's.
 const BUSY: Duration = Duration::from_secs(60);
 
@@ -49,11 +58,43 @@ struct Connections {
     reader: Mutex<Connection>,
     writer: Mutex<Connection>,
     note: File,
+    kept: Mutex<Kept>,
     /// Those of the note, the database and its log, when they were opened.
     identities: [Option<u128>; 3],
 }
 
+/// Some orders, as they were after so many commits.
+#[derive(Default)]
+struct Kept {
+    commits: i64,
+    orders: HashMap<String, Order>,
+}
+
+impl Kept {
+    /// Adds orders as they were after so many `commits`. No other has changed since there were `earlier` many.
+    fn add(&mut self, (earlier, commits): (i64, i64), orders: impl IntoIterator<Item = (String, Order)>) {
+        if self.commits <= commits {
+            if self.commits < earlier || self.orders.len() >= MAX_KEPT {
+                self.orders.clear();
+            }
+            self.commits = commits;
+            self.orders.extend(orders);
+        }
+    }
+}
+
 impl Connections {
+    /// The order with this stem, if it is in memory, and no commit has been begun since.
+    fn kept(&self, stem: &str) -> Option<Order> {
+        let (commits, order) = {
+            let kept = self.kept.lock();
+            (kept.commits.to_be_bytes(), kept.orders.get(stem)?.clone())
+        };
+        let mut note = [0; DURABLE_BYTES + 8];
+        self.note.read_exact_at(&mut note, 0).ok()?;
+        (note.starts_with(&commits) && note.ends_with(&commits)).then_some(order)
+    }
+
     /// The writer's connection if it is free, since each commit empties the other's cache of pages.
     fn reader(&self) -> MutexGuard<'_, Connection> {
         self.writer.try_lock().unwrap_or_else(|| self.reader.lock())
@@ -68,7 +109,13 @@ impl OrderTable {
 
     /// The order with this stem, which is empty if the till knows nothing of it.
     pub async fn read(self: &Arc<Self>, stem: &str) -> Result<Order, Error> {
-        self.connections().await?.map_or_else(|| Ok(Order::default()), |it| self.select(&it.reader(), stem))
+        let Some(connections) = self.connections().await? else { return Ok(Order::default()) };
+        if let Some(order) = connections.kept(stem) {
+            return Ok(order);
+        }
+        let (order, commits) = self.select(&connections.reader(), stem)?;
+        connections.kept.lock().add((commits, commits), [(stem.to_owned(), order.clone())]);
+        Ok(order)
     }
 
     /// The orders of the stems that are given. Beginning a transaction costs far more than a row does, so they share one.
@@ -77,13 +124,16 @@ impl OrderTable {
         stems: &[Option<impl AsRef<str>>],
     ) -> Result<Vec<Option<Order>>, Error> {
         let connections = if stems.iter().any(Option::is_some) { self.connections().await? } else { None };
-        let Some(mut reader) = connections.map(Connections::reader) else {
-            return Ok(vec![None; stems.len()]);
-        };
+        let Some(connections) = connections else { return Ok(vec![None; stems.len()]) };
+        let kept = |stem: &Option<_>| stem.as_ref().map_or(Some(None), |it| connections.kept(AsRef::<str>::as_ref(it)).map(Some));
+        if let Some(all) = stems.iter().map(kept).collect() {
+            return Ok(all);
+        }
+        let mut reader = connections.reader();
         let transaction = reader.transaction().map_err(|error| self.explain(error))?;
         stems
             .iter()
-            .map(|stem| stem.as_ref().map(|it| self.select(&transaction, it.as_ref())).transpose())
+            .map(|stem| stem.as_ref().map(|it| Ok(self.select(&transaction, it.as_ref())?.0)).transpose())
             .collect()
     }
 
@@ -138,30 +188,32 @@ impl OrderTable {
         &self,
         changes: impl IntoIterator<Item = (impl AsRef<str>, impl FnOnce(&mut Order) -> Result<(), Error>)>,
     ) -> Result<Vec<Result<Order, Error>>, Error> {
-        let (Connections { writer, note, .. }, mut has_changed) = (self.connect()?, false);
+        let (Connections { writer, note, kept, .. }, mut changed_rows, mut earlier) = (self.connect()?, Vec::new(), 0);
         self.check_in_place()?;
         let (mut writer, failed) = (writer.lock(), |error| self.explain(error));
         let transaction = writer.transaction_with_behavior(TransactionBehavior::Immediate).map_err(failed)?;
         let upsert = "INSERT INTO orders VALUES (?1, ?2) ON CONFLICT (stem) DO UPDATE SET body = ?2";
         let (mut upsert, mut orders) = (transaction.prepare_cached(upsert).map_err(failed)?, Vec::new());
         for (stem, change) in changes {
-            let changed = self.select(&transaction, stem.as_ref()).and_then(|saved| {
+            let changed = self.select(&transaction, stem.as_ref()).and_then(|(saved, commits)| {
+                earlier = commits;
                 let mut order = saved.clone();
                 change(&mut order).map(|()| (order != saved, order))
             });
             if let Ok((true, order)) = &changed {
                 let body = with_checksum(&order.to_row(stem.as_ref()));
                 upsert.execute((stem.as_ref(), body)).map_err(failed)?;
-                has_changed = true;
+                changed_rows.push((stem.as_ref().to_owned(), order.clone()));
             }
             orders.push(changed.map(|(_, order)| order));
         }
         drop(upsert);
-        if has_changed {
-            let count = "INSERT INTO commits VALUES (0, 1) ON CONFLICT (id) DO UPDATE SET count = count + 1";
-            transaction.prepare_cached(count).and_then(|mut count| count.execute(())).map_err(failed)?;
-            let count = commits(&transaction).map_err(failed)?;
+        if !changed_rows.is_empty() {
+            let (upsert, count) = ("INSERT OR REPLACE INTO commits VALUES (0, ?1)", earlier + 1);
+            transaction.prepare_cached(upsert).and_then(|mut it| it.execute([count])).map_err(failed)?;
+            note.write_all_at(&count.to_be_bytes(), DURABLE_BYTES as u64).map_err(|error| at(&self.home.join(NOTE))(error))?;
             transaction.commit().map_err(failed)?;
+            kept.lock().add((earlier, count), changed_rows);
             // The orders are saved whatever becomes of the note, which a power cut can only leave too low.
             _ = note.write_all_at(&with_checksum(&count.to_be_bytes()), 0);
             self.check_in_place()?;
@@ -214,18 +266,20 @@ impl OrderTable {
         }
     }
 
-    fn select(&self, connection: &Connection, stem: &str) -> Result<Order, Error> {
+    /// An order, and how many commits there have been.
+    fn select(&self, connection: &Connection, stem: &str) -> Result<(Order, i64), Error> {
         let select = connection.prepare_cached(SELECT);
         let row =
-            select.and_then(|mut select| select.query_row([stem], |row| Ok((row.get(0)?, row.get(1)?))));
-        let body: Vec<u8> = match row.map_err(|error| self.explain(error))? {
-            (None, false) => return Ok(Order::default()),
+            select.and_then(|mut select| select.query_row([stem], |row| Ok(((row.get(0)?, row.get(1)?), row.get(2)?))));
+        let (row, commits) = row.map_err(|error| self.explain(error))?;
+        let body: Vec<u8> = match row {
+            (None, false) => return Ok((Order::default(), commits)),
             (None, true) => return Err(self.damaged(format!("an index lacks the order {stem:?}"))),
             (Some(body), _) => body,
         };
         // A damaged index can lead to another order's row.
         let saved = checked(&body).and_then(Order::from_row);
-        let order = saved.and_then(|(owner, order)| (owner == stem).then_some(order));
+        let order = saved.and_then(|(owner, order)| (owner == stem).then_some((order, commits)));
         order.ok_or_else(|| self.damaged(format!("the order {stem:?} fails its checksum")))
     }
 
@@ -256,7 +310,7 @@ impl OrderTable {
              CREATE TABLE IF NOT EXISTS taken (id INTEGER PRIMARY KEY, mark TEXT NOT NULL) STRICT",
         );
         let connections = writer.and_then(|writer| {
-            Ok(Connections { reader: connect("")?, writer, note, identities: self.identities() })
+            Ok(Connections { reader: connect("")?, writer, note, kept: Mutex::default(), identities: self.identities() })
         });
         let connections = connections.map_err(|error| self.explain(error))?;
         if commits(&connections.reader.lock()).map_err(|error| self.explain(error))? < noted {
@@ -271,8 +325,8 @@ impl OrderTable {
     /// The note, and its count. One that is new or torn has 0.
     fn open_note(&self) -> io::Result<(File, i64)> {
         let path = self.home.join(NOTE);
-        let note = OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(&path)?;
-        let count = checked(&std::fs::read(path)?).and_then(|count| count.try_into().ok());
+        let note = OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(0o600).open(&path)?;
+        let count = std::fs::read(path)?.get(..DURABLE_BYTES).and_then(checked).and_then(|count| count.try_into().ok());
         Ok((note, count.map_or(0, i64::from_be_bytes)))
     }
 
