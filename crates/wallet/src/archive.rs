@@ -3,6 +3,9 @@
 
 use std::time::Duration;
 
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use parking_lot::Mutex;
 use reqwest::{Client, RequestBuilder};
 use serde::de::DeserializeOwned;
 use tallyline_link::Backoff;
@@ -13,6 +16,8 @@ use tallyline_service::amendments::once_learned;
 use tallyline_service::api::archive::{History, Lookup, PaymentStatus, Proof};
 use tallyline_service::api::client::CallError;
 use tallyline_service::api::text::Base64;
+use tokio::runtime::Handle;
+use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::Inquirer;
@@ -20,6 +25,9 @@ use crate::inquiry::PATIENCE;
 
 /// The most payments that an archive puts on a page.
 pub(crate) const PAGE: usize = 500;
+
+/// An archive that hangs keeps no more of a client's connections than this.
+const MAX_ABANDONED: usize = 16;
 
 pub(crate) fn lie(how: &str) -> CallError {
     CallError::Malformed(how.to_owned())
@@ -42,7 +50,7 @@ impl Inquirer {
 }
 
 impl Archive<'_> {
-    pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, CallError> {
+    pub async fn get<T: DeserializeOwned + Send + 'static>(&self, path: &str) -> Result<T, CallError> {
         self.call(|http| http.get(format!("{}/v1/{path}", self.url))).await
     }
 
@@ -70,14 +78,16 @@ impl Archive<'_> {
     }
 
     /// Waits out an archive that asks for a slower pace.
-    async fn call<T: DeserializeOwned>(
+    async fn call<T: DeserializeOwned + Send + 'static>(
         &self,
         request: impl Fn(&Client) -> RequestBuilder,
     ) -> Result<T, CallError> {
         let (http, deadline, mut backoff) =
             (self.inquirer.http().await?, Instant::now() + self.patience, Backoff::new());
         loop {
-            match self.inquirer.passes.call(request(http), self.patience).await {
+            let (passes, request, patience) = (self.inquirer.passes.clone(), request(http), self.patience);
+            let call = Box::pin(async move { passes.call(request, patience).await });
+            match Call(Some(call), &self.inquirer.abandoned).answer().await {
                 Err(CallError::Refused(problem))
                     if matches!(&*problem.code, "busy" | "rate_limited") && Instant::now() < deadline =>
                 {
@@ -85,6 +95,29 @@ impl Archive<'_> {
                 }
                 answer => return answer,
             }
+        }
+    }
+}
+
+/// A request that goes on when its caller has left, as after a majority's answers. Hanging up would lose the connection, and a new one
+/// costs an archive more than the answer does.
+struct Call<'a, T: Send + 'static>(Option<BoxFuture<'static, T>>, &'a Mutex<JoinSet<()>>);
+
+impl<T: Send + 'static> Call<'_, T> {
+    async fn answer(mut self) -> T {
+        let answer = self.0.as_mut().expect("it has not ended").await;
+        self.0 = None;
+        answer
+    }
+}
+
+impl<T: Send + 'static> Drop for Call<'_, T> {
+    fn drop(&mut self) {
+        let (Some(call), Ok(runtime)) = (self.0.take(), Handle::try_current()) else { return };
+        let mut abandoned = self.1.lock();
+        while abandoned.try_join_next().is_some() {}
+        if abandoned.len() < MAX_ABANDONED {
+            abandoned.spawn_on(call.map(drop), &runtime);
         }
     }
 }

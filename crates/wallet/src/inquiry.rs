@@ -79,6 +79,8 @@ pub struct Inquirer {
     pub(crate) amendments: Amendments,
     pub(crate) passes: Passes,
     http: LazyClient,
+    /// The requests to archives for which nobody waits any more.
+    pub(crate) abandoned: Mutex<tokio::task::JoinSet<()>>,
 }
 
 impl Inquirer {
@@ -93,6 +95,7 @@ impl Inquirer {
             network: amendments.network(),
             amendments,
             http: LazyClient::default(),
+            abandoned: Mutex::default(),
             passes: Passes::default(),
         }
     }

@@ -20,8 +20,6 @@ use tallyline_protocol::{
 use tallyline_service::api::archive::{Awaited, RequestState};
 use tallyline_service::api::client::CallError;
 use tallyline_service::archives;
-use tokio::sync::oneshot;
-use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::findings::{Findings, Reach};
@@ -51,8 +49,6 @@ pub enum Holdup {
 pub(super) struct Archives {
     inquirer: Arc<Inquirer>,
     account: Account,
-    /// Questions about expiries go on when a majority has answered, since hanging up on the last archive would lose its connection.
-    expiries: Mutex<JoinSet<()>>,
 }
 
 /// The confirmed payments that the archives have shown so far. They count even if the question is cut short.
@@ -90,7 +86,7 @@ struct Visit<'a> {
 
 impl Archives {
     pub fn new(inquirer: Arc<Inquirer>, account: Account) -> Self {
-        Self { inquirer, account, expiries: Mutex::default() }
+        Self { inquirer, account }
     }
 
     /// Asks for what the order lacks. If too few answer, it also says why.
@@ -209,7 +205,7 @@ impl Visit<'_> {
         let path = format!(
             "expiry?payee={payee}&amount={amount}&reference={reference}&wait_ms={wait_ms}&brief=true"
         );
-        Ok(match self.get_to_the_end(path).await? {
+        Ok(match self.archive.get(&path).await? {
             RequestState::Expired { statement } => {
                 let is_its_own = |it: &SignedExpiry| {
                     it.verify(network, request)
@@ -230,24 +226,6 @@ impl Visit<'_> {
                 Err(Holdup::Payment)
             }
         })
-    }
-
-    /// Asks in a task of its own, which does not end with the question.
-    async fn get_to_the_end(&self, path: String) -> Result<RequestState, CallError> {
-        let (inquirer, (reply, answer)) = (self.archives.inquirer.clone(), oneshot::channel());
-        let (url, patience) = (self.archive.url.clone(), self.archive.patience);
-        let ask = async move {
-            if let Some(mut archive) = inquirer.each_archive().into_iter().find(|it| it.url == url) {
-                archive.patience = patience;
-                let _the_question_has_ended = reply.send(archive.get(&path).await);
-            }
-        };
-        {
-            let mut tasks = self.archives.expiries.lock();
-            while tasks.try_join_next().is_some() {}
-            tasks.spawn(ask);
-        }
-        answer.await.unwrap_or(Err(CallError::Silent))
     }
 
     /// Makes all of a question's searches, again and again until the archive has come as far as the question needs.
