@@ -54,8 +54,6 @@ pub(super) struct Company {
     pub began_at: Timestamp,
     /// Whether they were saved before their reader began, or have waited for it. A slow clock could take those for new.
     pub has_waited: bool,
-    /// Whether they are part of a backlog.
-    pub is_large: bool,
     /// Bounds the questions to the archives.
     pub questions: Arc<Semaphore>,
 }
@@ -137,7 +135,7 @@ impl Requests {
         let is_new = is_since_start && is_news(confirmed_at, began_at, SystemClock.now());
         let has_none = (is_new && !company.is_some_and(|it| it.has_waited))
             || !case.terms.can_be_paid_back()
-            || (company.is_some_and(|it| it.is_large) && Box::pin(self.survey(&mut case, began_at)).await?);
+            || (company.is_some() && Box::pin(self.survey(&mut case, began_at)).await?);
         let sight = match (has_none, is_since_start) {
             (true, _) => Sight::Whole,
             (_, true) => Sight::Current,

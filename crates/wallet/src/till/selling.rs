@@ -107,8 +107,19 @@ impl Requests {
                     break taking;
                 }
             };
-            news = taking.filter(|it| is_news(it.timestamp(), asked_at, SystemClock.now())).map(|it| it.id());
+            news = match taking {
+                Some(it) if is_news(it.timestamp(), asked_at, SystemClock.now()) => Some(it.id()),
+                Some(it) => Box::pin(self.is_kept(reference, it.id(), asked_at)).await?.then_some(it.id()),
+                None => None,
+            };
         }
+    }
+
+    /// Whether a survey since `asked_at` shows that nothing has gone back of a payment that has come late. After an outage all come
+    /// late, and a search for each would keep the archives from catching up.
+    async fn is_kept(&self, reference: Reference, id: PaymentId, asked_at: Timestamp) -> Result<bool, Error> {
+        let Some(terms) = self.read(reference).await?.1.terms(id) else { return Ok(false) };
+        Ok(self.surveyor.clear(&self.inquirer, id, &terms, asked_at).await.is_some())
     }
 
     /// A request's expiry and standing, if the archives could add nothing.

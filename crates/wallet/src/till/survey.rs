@@ -1,6 +1,6 @@
 //! One look through the account's own latest payments, which answers for many takings at once.
 //!
-//! Every pay-back and every mark of giving up is a payment by the shop. A shop makes few, so a till that has a backlog reads those
+//! Every pay-back and every mark of giving up is a payment by the shop. A shop makes few, so a till whose takings are late reads those
 //! once a second, and asks only about the takings that they name.
 
 use std::collections::BTreeSet;

@@ -134,7 +134,6 @@ impl Takings {
         let company = Company {
             began_at: self.began_at,
             has_waited: numbers.start < self.first_new,
-            is_large: self.waiting() > TOGETHER,
             questions: self.questions.clone(),
         };
         let task = judge(self.store.clone(), self.requests.clone(), numbers, company, sender);
