@@ -64,7 +64,11 @@ impl Names {
             let started = std::thread::Builder::new().name("lookup".into()).spawn(move || {
                 let answer = ask_system(&host).map_err(Arc::new);
                 let found_at = answer.is_ok().then(Instant::now);
-                answered.send_replace(Name { is_being_looked_up: false, last_answer: Some(answer), found_at });
+                answered.send_replace(Name {
+                    is_being_looked_up: false,
+                    last_answer: Some(answer),
+                    found_at,
+                });
             });
             started.inspect_err(|_| name.send_modify(|name| name.is_being_looked_up = false))?;
         }

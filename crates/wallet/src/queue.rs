@@ -141,8 +141,16 @@ impl WorkQueue {
         let ((reporter, progress), hurry) =
             (watch::channel(Progress { done, tried: done }), Arc::<Notify>::default());
         let (fresh, failed) = Default::default();
-        let worker =
-            Worker { note, seal: Box::new(seal), lane: Box::new(lane), work, slack, next: done, fresh, failed };
+        let worker = Worker {
+            note,
+            seal: Box::new(seal),
+            lane: Box::new(lane),
+            work,
+            slack,
+            next: done,
+            fresh,
+            failed,
+        };
         let again = Arc::<Notify>::default();
         let task = tokio::spawn(worker.run(backlog, count.clone(), reporter, hurry.clone(), again.clone()));
         Self { count, progress, hurry, again, _task: AbortOnDropHandle::new(task) }
@@ -165,7 +173,8 @@ impl WorkQueue {
         seal: impl Fn(u64) -> Option<String> + Clone + Send + Sync + 'static,
         read: impl Fn(u64) -> Result<Owed, Error> + Clone + Send + Sync + 'static,
     ) -> Forwarding {
-        let (amendments, listed) = (inquirer.amendments.clone(), listed.map(|(listed, id)| (listed.clone(), id)));
+        let (amendments, listed) =
+            (inquirer.amendments.clone(), listed.map(|(listed, id)| (listed.clone(), id)));
         let (folder, inquirer, count) = (folder.to_owned(), inquirer.clone(), count.clone());
         let start = move |archive: &ServiceInfo| {
             let listed = listed.clone().map(|(listed, id)| (listed, archive.link_key, id));
@@ -175,7 +184,8 @@ impl WorkQueue {
                 count.clone(),
                 seal.clone(),
                 move |number| {
-                    let (inquirer, url, listed, read) = (inquirer.clone(), url.clone(), listed.clone(), read.clone());
+                    let (inquirer, url, listed, read) =
+                        (inquirer.clone(), url.clone(), listed.clone(), read.clone());
                     async move {
                         if let Some((listed, key, lone_id)) = &listed
                             && let Some(id) = lone_id(number)

@@ -68,7 +68,11 @@ impl Checks {
     }
 
     /// Notes the verdict of `all_hold` on these proofs, and returns it.
-    fn check(&self, proofs: &[(Digest, &Vec<SignatureCheck>)], all_hold: impl Fn(&[SignatureCheck]) -> bool) -> bool {
+    fn check(
+        &self,
+        proofs: &[(Digest, &Vec<SignatureCheck>)],
+        all_hold: impl Fn(&[SignatureCheck]) -> bool,
+    ) -> bool {
         let checks = Vec::from_iter(proofs.iter().flat_map(|(_, checks)| checks.iter().copied()));
         let all_hold = checks.is_empty() || all_hold(&checks);
         proofs.iter().for_each(|(name, _)| self.write(name, if all_hold { HOLDS } else { IN_DOUBT }));
@@ -126,7 +130,8 @@ mod tests {
 
     #[test]
     fn a_shared_check_vouches_for_no_other_and_a_bad_proof_spoils_no_good_one_in_its_batch() {
-        let (file, [key, other]) = (tempfile::NamedTempFile::new().unwrap(), [1, 2].map(|it| SecretKey::from_seed([it; 32])));
+        let (file, [key, other]) =
+            (tempfile::NamedTempFile::new().unwrap(), [1, 2].map(|it| SecretKey::from_seed([it; 32])));
         let processes = [(); 2].map(|()| Checks::open(file.path()).unwrap());
         let signed = |byte| {
             let (domain, digest) = (Domain::Vote, Digest([byte; 32]));

@@ -60,7 +60,8 @@ impl File for Contents {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.truncate(self.len()?.max(offset + bytes.len() as u64))?;
         let (_, pieces) = &mut *self.0.lock();
-        spans(offset as usize, bytes.len()).for_each(|(piece, to, from)| pieces[piece][to].copy_from_slice(&bytes[from]));
+        spans(offset as usize, bytes.len())
+            .for_each(|(piece, to, from)| pieces[piece][to].copy_from_slice(&bytes[from]));
         Ok(())
     }
 
@@ -69,7 +70,8 @@ impl File for Contents {
         if offset as usize + buffer.len() > *len {
             return Err(ErrorKind::UnexpectedEof.into());
         }
-        spans(offset as usize, buffer.len()).for_each(|(piece, from, to)| buffer[to].copy_from_slice(&pieces[piece][from]));
+        spans(offset as usize, buffer.len())
+            .for_each(|(piece, from, to)| buffer[to].copy_from_slice(&pieces[piece][from]));
         Ok(())
     }
 

@@ -115,7 +115,14 @@ impl Crowd {
             })?;
             let [counter, checks] = [&index.to_string(), "checks"].map(|name| shared.path().join(name));
             worker
-                .tell(&serde_json::to_string(&Role { cast: cast.clone(), part, side, counter, checks, history })?)
+                .tell(&serde_json::to_string(&Role {
+                    cast: cast.clone(),
+                    part,
+                    side,
+                    counter,
+                    checks,
+                    history,
+                })?)
                 .await;
             workers.push(worker);
         }

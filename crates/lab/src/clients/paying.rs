@@ -58,7 +58,8 @@ impl Customers {
         let at_once = LEAST_AT_ONCE.max((script.sales.len() as u64 * AT_ONCE_US / length_us) as usize);
         // A group spends about as long waiting for its bank's orders as it does paying.
         let groups_at_once = REQUESTS_AT_ONCE.max(3 * at_once * groups.len() / script.phones.len().max(1));
-        let customers = Arc::new(Self { phones, shops, accounts, ledger, ahead_share, turns: Semaphore::new(at_once) });
+        let customers =
+            Arc::new(Self { phones, shops, accounts, ledger, ahead_share, turns: Semaphore::new(at_once) });
         let funds = Arc::<[Funds]>::from(&script.phones[..]);
         stream::iter(groups)
             .map(async |some| tokio::spawn(customers.clone().equip(some, funds.clone())).await?)
@@ -148,7 +149,8 @@ impl Customers {
                     launched.leave(began).await;
                     Ok(paid.receipt.payment().terms)
                 };
-                let terms = timeout(FIRST_PAYMENT_PATIENCE, Box::pin(persist(&customers.ledger, attempt))).await;
+                let terms =
+                    timeout(FIRST_PAYMENT_PATIENCE, Box::pin(persist(&customers.ledger, attempt))).await;
                 let mut ledger = customers.ledger.lock();
                 let terms =
                     terms.with_context(|| format!("a phone cannot pay: {:?}", ledger.clients().errors))?;

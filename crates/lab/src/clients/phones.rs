@@ -61,7 +61,7 @@ impl Phones {
     pub async fn create(&self, phone: usize, account: Account, key: SecretKey) -> Result<()> {
         let (identity, log) = (Identity { bank: account.bank, key, address: None }, Arc::<Flash>::default());
         std::fs::create_dir(self.folder.join(phone.to_string()))?;
-        Wallet::begin(&mut open(&log).await?)?;
+        Wallet::create_in(&mut open(&log).await?)?;
         *self.phones[phone].lock().await = Some(Phone { identity, log, limit: Offset(0) });
         Ok(())
     }
@@ -69,10 +69,16 @@ impl Phones {
     /// Opens a phone's wallet, once its last launch has ended.
     pub async fn launch(&self, phone: usize) -> Result<Launched<'_>, Error> {
         let folder = self.folder.join(phone.to_string());
-        let phone = MutexGuard::map(self.phones[phone].lock().await, |it| it.as_mut().expect("it has been created"));
+        let phone =
+            MutexGuard::map(self.phones[phone].lock().await, |it| it.as_mut().expect("it has been created"));
         let room = self.room.acquire().await.expect("it is never closed");
         let options = WalletOptions { resume: false, patience: PATIENCE, ..WalletOptions::default() };
-        let wallet = Wallet::open_with(folder, (phone.identity.clone(), open(&phone.log).await?), self.network.clone(), options)?;
+        let wallet = Wallet::open_with(
+            folder,
+            (phone.identity.clone(), open(&phone.log).await?),
+            self.network.clone(),
+            options,
+        )?;
         Ok(Launched { wallet, phone, _room: room })
     }
 }
@@ -104,7 +110,8 @@ impl Launched<'_> {
 
     /// Whether this payment is under a higher limit than the phone's last was.
     pub fn has_new_allowance(&mut self, payment: &Payment) -> bool {
-        std::mem::replace(&mut self.phone.limit, payment.terms.allowance.limit) < payment.terms.allowance.limit
+        std::mem::replace(&mut self.phone.limit, payment.terms.allowance.limit)
+            < payment.terms.allowance.limit
     }
 
     /// Stays open for as long as the product does after a payment that `began` then, and closes the wallet with all its connections.

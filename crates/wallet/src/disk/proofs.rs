@@ -198,7 +198,8 @@ impl Cache {
         let weight = votes(batch) + batch.entries.len();
         self.weight += weight;
         let now = Instant::now();
-        while let Some((oldest, weight, _)) = self.batches.pop_front_if(|it| self.weight > MAX_CACHED || now - it.2 > PATIENCE)
+        while let Some((oldest, weight, _)) =
+            self.batches.pop_front_if(|it| self.weight > MAX_CACHED || now - it.2 > PATIENCE)
         {
             self.weight -= weight;
             self.places.remove(&oldest);

@@ -125,7 +125,9 @@ impl OrderTable {
     ) -> Result<Vec<Option<Order>>, Error> {
         let connections = if stems.iter().any(Option::is_some) { self.connections().await? } else { None };
         let Some(connections) = connections else { return Ok(vec![None; stems.len()]) };
-        let kept = |stem: &Option<_>| stem.as_ref().map_or(Some(None), |it| connections.kept(AsRef::<str>::as_ref(it)).map(Some));
+        let kept = |stem: &Option<_>| {
+            stem.as_ref().map_or(Some(None), |it| connections.kept(AsRef::<str>::as_ref(it)).map(Some))
+        };
         if let Some(all) = stems.iter().map(kept).collect() {
             return Ok(all);
         }
@@ -188,7 +190,8 @@ impl OrderTable {
         &self,
         changes: impl IntoIterator<Item = (impl AsRef<str>, impl FnOnce(&mut Order) -> Result<(), Error>)>,
     ) -> Result<Vec<Result<Order, Error>>, Error> {
-        let (Connections { writer, note, kept, .. }, mut changed_rows, mut earlier) = (self.connect()?, Vec::new(), 0);
+        let (Connections { writer, note, kept, .. }, mut changed_rows, mut earlier) =
+            (self.connect()?, Vec::new(), 0);
         self.check_in_place()?;
         let (mut writer, failed) = (writer.lock(), |error| self.explain(error));
         let transaction = writer.transaction_with_behavior(TransactionBehavior::Immediate).map_err(failed)?;
@@ -211,7 +214,8 @@ impl OrderTable {
         if !changed_rows.is_empty() {
             let (upsert, count) = ("INSERT OR REPLACE INTO commits VALUES (0, ?1)", earlier + 1);
             transaction.prepare_cached(upsert).and_then(|mut it| it.execute([count])).map_err(failed)?;
-            note.write_all_at(&count.to_be_bytes(), DURABLE_BYTES as u64).map_err(|error| at(&self.home.join(NOTE))(error))?;
+            note.write_all_at(&count.to_be_bytes(), DURABLE_BYTES as u64)
+                .map_err(|error| at(&self.home.join(NOTE))(error))?;
             transaction.commit().map_err(failed)?;
             kept.lock().add((earlier, count), changed_rows);
             // The orders are saved whatever becomes of the note, which a power cut can only leave too low.
@@ -269,8 +273,9 @@ impl OrderTable {
     /// An order, and how many commits there have been.
     fn select(&self, connection: &Connection, stem: &str) -> Result<(Order, i64), Error> {
         let select = connection.prepare_cached(SELECT);
-        let row =
-            select.and_then(|mut select| select.query_row([stem], |row| Ok(((row.get(0)?, row.get(1)?), row.get(2)?))));
+        let row = select.and_then(|mut select| {
+            select.query_row([stem], |row| Ok(((row.get(0)?, row.get(1)?), row.get(2)?)))
+        });
         let (row, commits) = row.map_err(|error| self.explain(error))?;
         let body: Vec<u8> = match row {
             (None, false) => return Ok((Order::default(), commits)),
@@ -310,7 +315,13 @@ impl OrderTable {
              CREATE TABLE IF NOT EXISTS taken (id INTEGER PRIMARY KEY, mark TEXT NOT NULL) STRICT",
         );
         let connections = writer.and_then(|writer| {
-            Ok(Connections { reader: connect("")?, writer, note, kept: Mutex::default(), identities: self.identities() })
+            Ok(Connections {
+                reader: connect("")?,
+                writer,
+                note,
+                kept: Mutex::default(),
+                identities: self.identities(),
+            })
         });
         let connections = connections.map_err(|error| self.explain(error))?;
         if commits(&connections.reader.lock()).map_err(|error| self.explain(error))? < noted {
@@ -325,8 +336,12 @@ impl OrderTable {
     /// The note, and its count. One that is new or torn has 0.
     fn open_note(&self) -> io::Result<(File, i64)> {
         let path = self.home.join(NOTE);
-        let note = OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(0o600).open(&path)?;
-        let count = std::fs::read(path)?.get(..DURABLE_BYTES).and_then(checked).and_then(|count| count.try_into().ok());
+        let note =
+            OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(0o600).open(&path)?;
+        let count = std::fs::read(path)?
+            .get(..DURABLE_BYTES)
+            .and_then(checked)
+            .and_then(|count| count.try_into().ok());
         Ok((note, count.map_or(0, i64::from_be_bytes)))
     }
 

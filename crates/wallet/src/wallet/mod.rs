@@ -84,11 +84,11 @@ impl Wallet {
     pub fn create(folder: impl AsRef<Path>, bank: BankIndex, key: &SecretKey) -> Result<Account, Error> {
         let identity = Identity { bank, key: key.clone(), address: None };
         identity.save(folder.as_ref())?;
-        Self::begin(&mut storage::open(folder.as_ref())?).map(|()| identity.account())
+        Self::create_in(&mut storage::open(folder.as_ref())?).map(|()| identity.account())
     }
 
     /// Makes an empty log that of a key which has never paid, for [`Self::open_with`].
-    pub fn begin(log: &mut Log) -> Result<(), Error> {
+    pub fn create_in(log: &mut Log) -> Result<(), Error> {
         Ok(crate::disk::write(log, [(wire::encode(&Entry::Behind(false)), [])].into_iter())?)
     }
 
