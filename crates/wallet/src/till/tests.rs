@@ -121,6 +121,30 @@ async fn a_killed_till_whose_orders_are_then_damaged_has_them_all_or_says_so() {
 }
 
 #[tokio::test]
+async fn an_order_in_memory_gives_way_to_another_process_s_commit_even_if_that_died_before_noting_it() {
+    for is_noted in [true, false] {
+        let scratch = scratch();
+        let (table, note) =
+            (changed(scratch.path(), &["first"]).await, scratch.path().join("orders/commits"));
+        assert_eq!(table.read("second").await.unwrap(), Order::default());
+        let before = std::fs::read(&note).unwrap();
+        let truth = changed(scratch.path(), &["second"]).await.read("second").await.unwrap();
+        if !is_noted {
+            std::fs::write(&note, [&before[..12], &std::fs::read(&note).unwrap()[12..]].concat()).unwrap();
+            assert_eq!(table.read("second").await.unwrap(), truth);
+        }
+        // A commit of its own must not vouch for what it had before the other's.
+        let change = |order: &mut Order| {
+            order.former = None;
+            Ok(())
+        };
+        table.update("first", change).await.unwrap();
+        assert_eq!(table.read("second").await.unwrap(), truth);
+        assert_ne!(truth, Order::default());
+    }
+}
+
+#[tokio::test]
 async fn no_order_is_taken_for_another() {
     let scratch = scratch();
     let table = changed(scratch.path(), &["order-1"]).await;
@@ -136,7 +160,7 @@ async fn no_damage_to_the_database_makes_an_order_look_unknown() {
     let path = scratch.path().join("orders/orders.sqlite");
     let whole = std::fs::read(&path).unwrap();
     // The first page has only the schema, and most of the others is empty.
-    for at in (4096..whole.len()).filter(|&at| whole[at] != 0) {
+    for at in (1024..whole.len()).filter(|&at| whole[at] != 0) {
         let mut flipped = whole.clone();
         flipped[at] ^= 1;
         std::fs::write(&path, flipped).unwrap();

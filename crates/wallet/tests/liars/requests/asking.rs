@@ -69,6 +69,26 @@ async fn a_payment_that_is_heard_late_or_by_a_slow_clock_is_asked_about() {
 }
 
 #[tokio::test]
+async fn a_late_payment_takes_no_search_unless_the_shop_s_own_list_shows_a_refund() {
+    for is_refunded in [false, true] {
+        let shop = Shop::new().await;
+        let mut till = shop.till_abreast().await;
+        let request = till.requests().open_sale(PRICE, "tea", LONG).await.unwrap().0;
+        let sale =
+            shop.confirmed_at(shop.pay(1, &request, right), |_| SystemClock.now() - Duration::from_secs(3));
+        if is_refunded {
+            let refund = shop.wallet.begin_refund(&sale, Default::default()).await.unwrap();
+            shop.stream(&[&shop.wallet.receipt(refund).await.unwrap()]);
+        }
+        let standing = shop.while_waiting(&till, || sale.clone()).await;
+        let taking = timeout(PATIENCE, till.next()).await.unwrap().unwrap();
+        assert!(standing.is_sale_paid());
+        assert_eq!([standing.returned, taking.returned].map(|it| it == Some(Amount(0))), [!is_refunded; 2]);
+        assert_eq!(shop.searches() > 0, is_refunded);
+    }
+}
+
+#[tokio::test]
 async fn a_till_whose_orders_are_lost_or_rolled_back_does_not_open_a_paid_label_again() {
     for is_lost in [true, false] {
         let shop = Shop::new().await;
