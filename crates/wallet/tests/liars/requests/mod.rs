@@ -105,8 +105,8 @@ fn archive_routes(sample: &Sample, index: usize, shown: &Arc<Mutex<Shown>>) -> R
                 unconfirmed_horizon: None,
                 payments,
                 next: None,
-                caught_up_to: SystemClock.now(),
-                horizon: None,
+                caught_up_to: if shown.lags { Timestamp(0) } else { SystemClock.now() },
+                horizon: shown.horizon,
                 fresh: !shown.is_cut_off && query.contains_key("fresh"),
             })
         })
