@@ -5,6 +5,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
@@ -14,7 +15,7 @@ use tallyline_service::api::client::CallError;
 use tallyline_service::write_atomic;
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::disk::Stored;
@@ -27,9 +28,9 @@ const WINDOW: usize = 16;
 /// So many new items take turns. Later ones wait in their order.
 const LOOK_AHEAD: usize = 16_384;
 
-/// A note costs two syncs. So a queue whose items are mostly found done in the till's own files lets its note fall this far behind,
-/// unless somebody waits for it.
-const UNNOTED: u64 = 64;
+/// A note costs two syncs. So a queue whose items are mostly found done in the till's own files saves it only this often, unless somebody
+/// waits for it.
+const BETWEEN_NOTES: Duration = PROMISED.saturating_mul(10);
 
 /// Where a receipt came from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -86,8 +87,7 @@ struct Worker<W> {
     seal: Box<dyn Fn(u64) -> Option<String> + Send + Sync>,
     lane: Box<dyn Fn(u64) -> Lane + Send + Sync>,
     work: W,
-    /// How many items may be done and not noted.
-    slack: u64,
+    between_notes: Duration,
     /// Every item below this is done, or in one of the following.
     next: u64,
     fresh: Lanes,
@@ -107,7 +107,7 @@ impl WorkQueue {
         W: Fn(u64) -> F + Send + Sync + 'static,
         F: Future<Output = Result<(), Error>> + Send + 'static,
     {
-        Self::spawn((note, 0), count, seal, |_| None, work)
+        Self::spawn((note, Duration::ZERO), count, seal, |_| None, work)
     }
 
     /// The same, for items that take turns by their lanes, and that are cheap to repeat.
@@ -122,11 +122,11 @@ impl WorkQueue {
         W: Fn(u64) -> F + Send + Sync + 'static,
         F: Future<Output = Result<(), Error>> + Send + 'static,
     {
-        Self::spawn((note, UNNOTED), count, seal, lane, work)
+        Self::spawn((note, BETWEEN_NOTES), count, seal, lane, work)
     }
 
     fn spawn<F: Future<Output = Result<(), Error>> + Send + 'static>(
-        (note, slack): (PathBuf, u64),
+        (note, between_notes): (PathBuf, Duration),
         count: watch::Receiver<u64>,
         seal: impl Fn(u64) -> Option<String> + Send + Sync + 'static,
         lane: impl Fn(u64) -> Lane + Send + Sync + 'static,
@@ -146,7 +146,7 @@ impl WorkQueue {
             seal: Box::new(seal),
             lane: Box::new(lane),
             work,
-            slack,
+            between_notes,
             next: done,
             fresh,
             failed,
@@ -260,15 +260,17 @@ impl<W: Fn(u64) -> F, F: Future<Output = Result<(), Error>>> Worker<W> {
         hurry: Arc<Notify>,
         again: Arc<Notify>,
     ) {
-        let (mut noted, mut slack) = (self.next, 0);
+        let (mut noted, mut note_at) = (self.next, Instant::now());
         loop {
             let seen = *count.borrow();
             let is_cut_short = self.round(end).await;
             let done = self.failed.numbers().chain(self.fresh.numbers()).fold(self.next, u64::min);
-            if done > noted + slack
+            let looked_at = Instant::now();
+            if done > noted
+                && note_at <= looked_at
                 && let Some(seal) = (self.seal)(done)
             {
-                noted = done;
+                (noted, note_at) = (done, Instant::now() + self.between_notes);
                 let (note, text) = (self.note.clone(), format!("{done} {seal}"));
                 let _at_worst_the_work_is_repeated = spawn_blocking(move || write_atomic(note, text)).await;
             }
@@ -285,13 +287,14 @@ impl<W: Fn(u64) -> F, F: Future<Output = Result<(), Error>>> Worker<W> {
                     reporter.send_replace(Progress { done: 0, tried: 0 });
                     continue;
                 }
+                () = sleep_until(note_at), if done > noted && note_at > looked_at => continue,
                 items = async { count.wait_for(|&count| count > done).await.map(|count| *count) } => items,
             };
             let Ok(items) = items else { return };
             // After this pause, archives and banks nearly always have a payment from the logs.
-            (end, slack) = match tokio::time::timeout(PROMISED, hurry.notified()).await {
-                Ok(()) => (*count.borrow(), 0),
-                Err(_) => (items, self.slack),
+            (end, note_at) = match tokio::time::timeout(PROMISED, hurry.notified()).await {
+                Ok(()) => (*count.borrow(), Instant::now()),
+                Err(_) => (items, note_at),
             };
         }
     }
@@ -385,8 +388,6 @@ fn read_note(note: &Path, seal: impl Fn(u64) -> Option<String>) -> Option<u64> {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use tokio::time::{sleep, timeout};
 
     use super::*;
