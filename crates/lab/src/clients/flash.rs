@@ -14,6 +14,7 @@ pub struct Flash(Mutex<BTreeMap<String, Arc<Contents>>>);
 
 /// A file, in pieces of one size. Buffers that grew would leave the allocator with freed blocks of every size.
 #[derive(Default)]
+#[allow(clippy::vec_box, reason = "a piece never moves")]
 struct Contents(Mutex<(usize, Vec<Box<[u8; PIECE]>>)>);
 
 const PIECE: usize = 1024;
