@@ -94,7 +94,10 @@ class Network:
         content = sized(file["name"].encode()) + integer(quorum.beta) + integer(quorum.gamma)
         content += b"".join(integer(len(group)) + b"".join(group) for group in keys)
         seconds = file.get("times", {}).get("longest_deadline_s", 3600)
-        content += b"" if seconds == 3600 else integer(seconds)
+        content += b"" if seconds == 3600 and "outflow" not in file else integer(seconds)
+        if outflow := file.get("outflow"):
+            own = [it[field] for it in outflow.get("banks", []) for field in ("bank", "an_hour")]
+            content += b"".join(map(integer, (outflow["an_hour"], len(own) // 2, *own)))
         archives = [bytes.fromhex(archive["link_key"]) for archive in file.get("archives", [])]
         currency = file.get("currency", {}).get("code", "XTS")
         id, is_closed = digest(b"tl/network", content), file.get("closed", False)

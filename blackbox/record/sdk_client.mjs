@@ -7,7 +7,7 @@ import { Died, Network, SecretKey, Till, Wallet, accountOf, watchIncoming } from
 import { FileJournal } from "@tallyline/sdk/node";
 
 const names = ["network", "wallet", "to", "amount", "reference", "request", "receipt"];
-names.push("timeout-s", "within-s", "expires-in-s", "expires-at", "payment", "number");
+names.push("abort-s", "timeout-s", "within-s", "expires-in-s", "expires-at", "payment", "number");
 const flags = { json: { type: "boolean" }, wait: { type: "boolean" } };
 const options = { ...flags, ...Object.fromEntries(names.map((name) => [name, { type: "string" }])) };
 const { values, positionals } = parseArgs({ options, allowPositionals: true });
@@ -69,10 +69,11 @@ const actions = {
   async pay() {
     const began = Date.now();
     const withinMs = values["within-s"] && 1000 * Number(values["within-s"]);
+    const signal = values["abort-s"] && AbortSignal.timeout(1000 * Number(values["abort-s"]));
     try {
       const paid = await (values.request
         ? wallet.payRequest(values.request)
-        : wallet.pay({ payee: values.to, amount: BigInt(values.amount), reference: values.reference, withinMs }));
+        : wallet.pay({ payee: values.to, amount: BigInt(values.amount), reference: values.reference, withinMs }, { signal }));
       print({ ...describe(paid), elapsed_ms: Date.now() - began });
       if (values.receipt) writeFileSync(values.receipt, paid.proof);
     } catch (error) {

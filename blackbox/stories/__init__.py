@@ -20,6 +20,7 @@ from . import (  # noqa: F401 (their stories)
     nodes,
     offices,
     open_bugs,
+    outflow,
     packets,
     seats,
     tills,

@@ -17,7 +17,7 @@ from ..journal import OVERTIME_S, SECOND, now
 from ..record.customer import deposit
 from ..rig import Node, Rig, amending, packets, planned
 from ..rig.handover import Handover
-from . import banks, offices, tokens
+from . import banks, offices, outflow, tokens
 from .registry import Telling, story
 from .stage import Broken, Stage, comes_true
 
@@ -29,6 +29,8 @@ PARTS = (
     offices.several_tills_agree_with_the_money,
     tokens.each_token_does_only_its_job,
 )
+# These need every node to have been upgraded.
+LATER_PARTS = (outflow.a_bad_banks_debt_has_a_bound,)
 SEED_OFFSET = int(os.environ.get("TOGETHER_SEED_OFFSET", 0))
 BEGIN_WITHIN_S = 40
 # As docs/operations.md has it. Each witness and its validator come before these.
@@ -138,7 +140,9 @@ async def operate(stage: Stage, chance: random.Random) -> str:
     for step, node in steps:
         await asyncio.sleep(chance.uniform(0, 1))
         await step(stage, node)
-    return f"every node was upgraded, {', '.join(map(str, renewed))} got new keys, and {left} a new operator"
+    later = [await telling(stage) for telling in LATER_PARTS]
+    done = f"every node was upgraded, {', '.join(map(str, renewed))} got new keys, and {left} a new operator"
+    return "; ".join([done, *later])
 
 
 async def cut_off(stage: Stage, role: str, chance: random.Random, is_over: Callable[[], bool]) -> None:
@@ -152,7 +156,7 @@ async def cut_off(stage: Stage, role: str, chance: random.Random, is_over: Calla
 
 
 @story(
-    "B18 D3 D25 D26 D28 D32 D33 D34 D37 D45 D53 D54 D55 D59 D61 D65 D66",
+    "B18 D3 D25 D26 D28 D32 D33 D34 D37 D45 D53 D54 D55 D59 D61 D65 D66 D67",
     variants=("1", "2", "3"),
     is_in_ci=False,
     shapes_packets=True,

@@ -119,6 +119,9 @@ class Network:
         keys = b"".join(enc(len(group), *(terms[0] for terms in group)) for group in (self.validators, self.banks))
         seconds: int = file.get("times", {}).get("longest_deadline_s", 3600)
         self.longest_deadline, setting = seconds * 1_000_000, b"" if seconds == 3600 else enc(seconds)
+        if outflow := file.get("outflow"):
+            own = [enc(each["bank"], each["an_hour"]) for each in outflow.get("banks", [])]
+            setting = enc(seconds, outflow["an_hour"], len(own), *own)
         self.id = digest("tl/network", len(name), name, file["byzantine"], file["omission"], keys, setting)
 
 

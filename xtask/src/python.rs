@@ -61,6 +61,7 @@ const TYPED: &[&str] = &[
     "stories/nodes",
     "stories/offices",
     "stories/open_bugs",
+    "stories/outflow",
     "stories/seats",
     "stories/tills",
     "stories/together",

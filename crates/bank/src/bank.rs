@@ -19,6 +19,7 @@ use crate::directory::Directory;
 use crate::disk::{Database, JournalReader};
 use crate::feed::Knowledge;
 use crate::floor_schedule::Floors;
+use crate::pace::Pace;
 use crate::teller::{Refused, Request, Teller};
 use crate::writer::{self, Status, Work, Writer};
 use crate::{Config, Error, Result, backup};
@@ -33,6 +34,7 @@ pub struct Bank {
     pub passes: Passes,
     pub directory: Arc<Directory>,
     pub floors: Mutex<Floors>,
+    pace: Mutex<Pace>,
     pub status: watch::Sender<Status>,
     /// How many copies of the journal had to be repaired before they could be opened.
     pub repaired_at_start: u64,
@@ -83,11 +85,11 @@ impl Bank {
         }
         let (teller, repaired_at_start) =
             (Teller::new(network.clone(), key.clone(), books, config.pay_back), journal.repaired_copies());
-        let (writer, (sender, inbox)) =
-            (Writer::new(teller, journal, directory.clone(), monitor), mpsc::channel());
-        let (status, began) = (writer.status.clone(), writer.began);
         let (amendments, floors) =
             (Amendments::open(&network, &config.data), Mutex::new(Floors::new(network.floor_age())));
+        let (writer, (sender, inbox)) =
+            (Writer::new(teller, journal, directory.clone(), amendments.clone(), monitor), mpsc::channel());
+        let (status, began) = (writer.status.clone(), writer.began);
         let passes =
             Passes::of_bank(network.clone(), index, key.clone()).shunning_removed(amendments.clone());
         let bank = Self {
@@ -100,6 +102,7 @@ impl Bank {
             passes,
             directory,
             floors,
+            pace: Mutex::default(),
             status,
             repaired_at_start,
             lost_before: OnceLock::new(),
@@ -239,6 +242,16 @@ impl Bank {
         let lost = self.lost_before.get();
         let highest = lost.map_or(standing.limit(), |it| it.highest_limit(&key, standing));
         let grant = grant.map(|it| Grant { limit: it.limit.min(highest.max(it.floor)), ..it });
+        let is_paced = signs
+            && standing.control.daily_limit.is_some()
+            && self.amendments.network().outflow_limit(self.index).is_some();
+        let grant = grant.map(|it| match is_paced {
+            true => Grant {
+                limit: self.pace.lock().grant(key, standing, it.limit, now.steady).max(it.floor),
+                ..it
+            },
+            false => it,
+        });
         let &Standing { control, deposited, received, paid, withdrawn, released, paid_back_until, .. } =
             standing;
         // The opening orders of an earlier release may not say that history was lost.

@@ -24,6 +24,7 @@ mod last_run;
 mod older_books;
 mod openings;
 pub mod owed;
+mod pace;
 mod scrub;
 mod sender;
 mod statements;

@@ -13,6 +13,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::Histogram;
 use tallyline_payer::Now;
 use tallyline_protocol::{PayBack, Timestamp, random};
+use tallyline_service::amendments::Amendments;
 use tallyline_service::{Clock, Monitor, Shutdown, SystemClock};
 use tokio::sync::{oneshot, watch};
 
@@ -37,6 +38,7 @@ pub struct Writer {
     pub status: watch::Sender<Status>,
     pub directory: Arc<Directory>,
     pub began: Instant,
+    amendments: Amendments,
     metrics: Metrics,
 }
 
@@ -114,6 +116,7 @@ impl Writer {
         teller: Teller<Database>,
         journal: Journal,
         directory: Arc<Directory>,
+        amendments: Amendments,
         monitor: &Monitor,
     ) -> Self {
         let metrics = Metrics {
@@ -132,7 +135,7 @@ impl Writer {
                 .gauge("bank_incomplete", "1 if an earlier release of the bank skipped lost history"),
         };
         let (callers, status) = Default::default();
-        Self { teller, journal, callers, status, directory, began: Instant::now(), metrics }
+        Self { teller, journal, callers, status, directory, began: Instant::now(), amendments, metrics }
     }
 
     pub fn now(&self) -> Now {
@@ -161,6 +164,8 @@ impl Writer {
                 }
             }
             let now = self.now();
+            let bank = self.teller.books.treasury().bank;
+            self.teller.handle_outflow_limit(self.amendments.network().outflow_limit(bank));
             self.teller.advance(now, random::value())?;
             self.commit(now)?;
             self.act(&sender);

@@ -1,7 +1,7 @@
 //! The part of an entry that rebuilds the validator's table. A start reads only this, which is a fifth of the bytes.
 
 use bytes::Bytes;
-use tallyline_protocol::{PublicKey, wire};
+use tallyline_protocol::{BankIndex, Bucket, PublicKey, wire};
 
 use crate::{Cast, Entry, Error};
 
@@ -15,19 +15,29 @@ pub struct Payload<'a> {
     pub casts: Vec<Vec<Cast>>,
     /// The checkpoint's share.
     pub slices: &'a [u8],
-    /// The link keys of the archives for which a start need not wait. The list comes last, and takes no bytes at all if it is empty.
+    /// The link keys of the archives for which a start need not wait.
     pub excused: Vec<PublicKey>,
+    /// The buckets of some banks' outflow. These two lists come last, and take no bytes at all while they are empty to the end.
+    pub buckets: Vec<(BankIndex, Bucket)>,
 }
 
 impl<'a> Payload<'a> {
-    /// `casts` has each stamp's, encoded. `slices` is told how many bytes those took.
-    pub fn encode(casts: &[Bytes], excused: &[PublicKey], slices: impl FnOnce(usize) -> Vec<u8>) -> Bytes {
+    /// `casts` has each stamp's, encoded. `checkpoint` is told how many bytes those took, and gives the slices and the buckets.
+    pub fn encode(
+        casts: &[Bytes],
+        excused: &[PublicKey],
+        checkpoint: impl FnOnce(usize) -> (Vec<u8>, Vec<(BankIndex, Bucket)>),
+    ) -> Bytes {
         let count = wire::encode(&casts.len());
-        let slices = slices(count.len() + casts.iter().map(Bytes::len).sum::<usize>());
+        let (slices, buckets) = checkpoint(count.len() + casts.iter().map(Bytes::len).sum::<usize>());
         let length = wire::encode(&slices.len());
-        let excused = if excused.is_empty() { Bytes::new() } else { wire::encode(excused) };
+        let lists = match (excused, &buckets[..]) {
+            ([], []) => Bytes::new(),
+            (_, []) => wire::encode(excused),
+            both => wire::encode(&both),
+        };
         let parts = [&FORMAT_TAG[..], &count].into_iter().chain(casts.iter().map(|casts| &casts[..]));
-        parts.chain([&length[..], &slices, &excused]).collect::<Vec<_>>().concat().into()
+        parts.chain([&length[..], &slices, &lists]).collect::<Vec<_>>().concat().into()
     }
 
     /// The lines of format 1 are closed, so its entries add nothing to the table.
@@ -41,11 +51,10 @@ impl<'a> Payload<'a> {
 
     fn from_bytes(bytes: &'a [u8]) -> Option<Self> {
         let ((casts, slices), rest) = postcard::take_from_bytes(bytes).ok()?;
-        Some(Self {
-            casts,
-            slices,
-            excused: if rest.is_empty() { Vec::new() } else { wire::decode(rest).ok()? },
-        })
+        let (excused, rest) =
+            if rest.is_empty() { (Vec::new(), rest) } else { postcard::take_from_bytes(rest).ok()? };
+        let buckets = if rest.is_empty() { Vec::new() } else { wire::decode(rest).ok()? };
+        Some(Self { casts, slices, excused, buckets })
     }
 }
 
@@ -63,9 +72,22 @@ mod tests {
     #[test]
     fn a_payload_that_excuses_nobody_has_the_bytes_that_earlier_releases_wrote() {
         let earlier = [0xff, 0x7f, 0, 2, 8, 9];
-        assert_eq!(Payload::encode(&[], &[], |_| vec![8, 9]), earlier[..]);
+        assert_eq!(Payload::encode(&[], &[], |_| (vec![8, 9], Vec::new())), earlier[..]);
         let entry = Entry { payload: earlier.to_vec().into(), ..Entry::genesis(ValidatorIndex(0)) };
         let Payload { slices, excused, .. } = Payload::decode(&entry).unwrap();
         assert_eq!((slices, excused), (&[8, 9][..], Vec::new()));
+    }
+
+    #[test]
+    fn a_payload_without_buckets_has_the_bytes_that_earlier_releases_wrote() {
+        let (excused, earlier) = ([PublicKey([7; 32])], [&[0xff, 0x7f, 0, 0, 1][..], &[7; 32]].concat());
+        assert_eq!(Payload::encode(&[], &excused, |_| Default::default()), earlier);
+        for (excused, banks) in [(&excused[..], 0), (&excused, 2), (&[], 2)] {
+            let buckets = vec![(BankIndex(3), Bucket::default()); banks];
+            let payload = Payload::encode(&[], excused, |_| (Vec::new(), buckets.clone()));
+            let entry = Entry { payload, ..Entry::genesis(ValidatorIndex(0)) };
+            let read = Payload::decode(&entry).unwrap();
+            assert_eq!((&read.excused[..], read.buckets), (excused, buckets));
+        }
     }
 }

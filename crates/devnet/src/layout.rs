@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use tallyline_protocol::{
-    AuditorInfo, BankInfo, Currency, DeliveryInfo, Network, NetworkError, NetworkFile, Quorum, SecretKey,
-    ServiceInfo, ValidatorInfo,
+    AuditorInfo, BankInfo, Currency, DeliveryInfo, Network, NetworkError, NetworkFile, Outflow, Quorum,
+    SecretKey, ServiceInfo, ValidatorInfo,
 };
 use tallyline_service::NodeKeys;
 
@@ -88,6 +88,7 @@ pub(crate) fn assemble(
         amendments: Vec::new(),
         closed: plan.closed,
         times: plan.times,
+        outflow: plan.outflow_an_hour.map(Outflow::of_each),
         auditors: Vec::from_iter(
             auditor.map(|keys| AuditorInfo { name: AUDITOR.to_owned(), link_key: keys.link.public() }),
         ),

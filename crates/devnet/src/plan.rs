@@ -36,6 +36,9 @@ pub struct Plan {
     /// Its longest deadline, and the wait before a floor rises.
     #[serde(default, skip_serializing_if = "Times::are_usual")]
     pub times: Times,
+    /// What each bank's customers may pay to other banks in an hour, if that has a limit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub outflow_an_hour: Option<Amount>,
     /// The first of the ports used, three to a node. If `None`, a free stretch on this machine is found.
     pub base_port: Option<u16>,
     /// Derives every key, which makes them all guessable. If `None`, keys are random.
@@ -70,6 +73,7 @@ impl Default for Plan {
             key_only_banks: 0,
             closed: false,
             times: Times::default(),
+            outflow_an_hour: None,
             base_port: None,
             seed: None,
             hosts: BTreeMap::new(),

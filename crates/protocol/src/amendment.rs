@@ -1,4 +1,4 @@
-//! Amendments: a quorum of validators adds or suspends a bank, lists or removes a node, gives a member a new key, or
+//! Amendments: a quorum of validators adds, limits or suspends a bank, lists or removes a node, gives a member a new key, or
 //! passes a seat to a new operator.
 //!
 //! An amendment states all there is to say about one [`Topic`], so only its highest version matters, and whoever missed
@@ -14,7 +14,7 @@ use crate::encoding::{Fields, field, fields, starts_with_signer};
 use crate::hash::{Digest, Domain, NetworkId};
 use crate::signature::{PublicKey, Signature};
 use crate::topic::Topic;
-use crate::units::{BankIndex, Term, Timestamp, ValidatorIndex};
+use crate::units::{Amount, BankIndex, Term, Timestamp, ValidatorIndex};
 
 /// What an amendment is about.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -38,6 +38,8 @@ pub enum Subject {
     Retirement { validator: ValidatorIndex, term: Term, from: Timestamp },
     /// The node with this link key is listed or, if it is `suspended`, removed. Gateways and archives have an `address`.
     Node { role: NodeRole, address: Option<String> },
+    /// What a bank's customers may pay to other banks in an hour, if that has a limit. The key is the bank's first.
+    Outflow { bank: BankIndex, an_hour: Option<Amount> },
 }
 
 /// The kinds of node that an amendment can list.
@@ -145,6 +147,8 @@ pub enum BankRefusal {
     OverQuota,
     #[error("the allowance names a key that its bank is not known to have")]
     UnknownKey,
+    #[error("the payer's bank has too little left of what its customers may pay to other banks in an hour")]
+    OverLimit,
 }
 
 impl BankRefusal {
@@ -177,6 +181,7 @@ impl Amendment {
             Subject::ValidatorKey { validator, term, .. } => Topic::ValidatorKey(validator, term),
             Subject::Retirement { validator, term, .. } => Topic::Retirement(validator, term),
             Subject::Node { .. } => Topic::Node(self.key),
+            Subject::Outflow { bank, .. } => Topic::Outflow(bank),
         }
     }
 
@@ -209,6 +214,7 @@ impl Serialize for Amendment {
                 (head(3, validator.0), term, from, rest).serialize(out)
             }
             Subject::Node { role, address } => (head(4, 0), role, address, rest).serialize(out),
+            Subject::Outflow { bank, an_hour } => (head(6, bank.0), an_hour, rest).serialize(out),
         }
     }
 }
@@ -239,6 +245,7 @@ impl<'de> Fields<'de> for Amendment {
             },
             3 => Subject::Retirement { validator, term: field(input)?, from: field(input)? },
             4 if tagged as u16 == 0 => Subject::Node { role: field(input)?, address: field(input)? },
+            6 => Subject::Outflow { bank, an_hour: field(input)? },
             _ => return Err(A::Error::custom("no amendment has such a subject")),
         };
         let (version, suspended, key, name, http) = field(input)?;

@@ -53,6 +53,8 @@ pub enum DraftError {
         "bank {0} has not joined, as far as this validator knows; a bank joins suspended, and is then resumed"
     )]
     JoinsUnsuspended(BankIndex),
+    #[error("bank {0} has not joined, as far as this validator knows; add it first")]
+    UnknownBank(BankIndex),
     #[error("the name has a control character")]
     UnprintableName,
     #[error("this validator has signed another draft for that term")]
@@ -146,6 +148,9 @@ impl Drafts {
                 require_new(draft.key).and(require_new(link_key))
             }
             Subject::Retirement { validator, .. } => Err(AmendmentError::NotByHolder(validator).into()),
+            Subject::Outflow { bank, .. } => {
+                require(network.bank(bank).is_some(), DraftError::UnknownBank(bank))
+            }
             Subject::Node { role, .. } => match network.role_of(&draft.key) {
                 Some(NodeRole::Archive) if draft.suspended => {
                     require(network.file().archives.len() > 1, DraftError::LastArchive)

@@ -42,6 +42,7 @@ mod known;
 mod lost;
 pub mod merkle;
 mod network;
+mod outflow;
 mod packed;
 mod parcel;
 mod pass;
@@ -102,6 +103,7 @@ pub use network::{
     AuditorInfo, BankInfo, DeliveryInfo, MAX_BANKS, Network, NetworkError, NetworkFile, ServiceInfo,
     ValidatorInfo, explain_toml,
 };
+pub use outflow::{BankOutflow, Bucket, Outflow};
 pub use packed::{PackedReceipt, PackedVote};
 pub use parcel::{KnownCertificates, OpenParcel, Parcel, ParcelError, VerifiedCertificates, VerifiedParcel};
 pub use pass::{Applicant, Application, Holder, Pass, PassError, Viewer};

@@ -59,6 +59,7 @@ impl Sample {
             http: None,
         };
         let file = NetworkFile {
+            outflow: None,
             name: format!("sample-{seed}"),
             byzantine: quorum.byzantine(),
             omission: quorum.omission(),
@@ -86,6 +87,21 @@ impl Sample {
     pub fn with_archives(self, count: u64) -> Self {
         let file = NetworkFile { archives: self.services("archive", count), ..self.network.file().clone() };
         Self { network: Network::new(file).expect("archives do not make a network invalid"), ..self }
+    }
+
+    /// The same members, in a network where each bank's customers may pay other banks so much an hour.
+    pub fn with_outflow(self, an_hour: u64) -> Self {
+        let file = NetworkFile {
+            outflow: Some(crate::Outflow::of_each(Amount(an_hour))),
+            ..self.network.file().clone()
+        };
+        Self { network: Network::new(file).expect("the limit is in range"), ..self }
+    }
+
+    /// A draft that changes such a limit.
+    pub fn outflow_amendment(&self, bank: BankIndex, version: u32, an_hour: Option<u64>) -> Amendment {
+        let subject = Subject::Outflow { bank, an_hour: an_hour.map(Amount) };
+        Amendment { version, ..Amendment::of_key(&self.network, subject, self.bank_key(bank).public()) }
     }
 
     /// The same network, closed to strangers.

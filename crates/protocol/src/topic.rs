@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::signature::PublicKey;
 use crate::units::{BankIndex, Term, ValidatorIndex};
 
-/// In text, a bank's is its index. The others are like `node-5f1c…`, `key-3-1`, `retirement-3-1` and `bankkey-3-1`.
+/// In text, a bank's is its index. The others are like `node-5f1c…`, `key-3-1`, `retirement-3-1`, `bankkey-3-1` and `outflow-3`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 #[allow(missing_docs, reason = "there is one for each kind of subject")]
@@ -18,6 +18,7 @@ pub enum Topic {
     ValidatorKey(ValidatorIndex, Term),
     Retirement(ValidatorIndex, Term),
     BankKey(BankIndex, Term),
+    Outflow(BankIndex),
 }
 
 /// Some text names no topic.
@@ -28,7 +29,7 @@ pub struct NotATopic;
 impl Topic {
     /// Whether it is about a change of keys. Such an amendment has only version 1, so it is never replaced.
     pub fn is_permanent(self) -> bool {
-        !matches!(self, Self::Bank(_) | Self::Node(_))
+        !matches!(self, Self::Bank(_) | Self::Node(_) | Self::Outflow(_))
     }
 
     fn parse(text: &str) -> Option<Self> {
@@ -37,6 +38,9 @@ impl Topic {
         };
         if kind == "node" {
             return rest.parse().ok().map(Self::Node);
+        }
+        if kind == "outflow" {
+            return Some(Self::Outflow(BankIndex(rest.parse().ok()?)));
         }
         let (index, term) = rest.split_once('-')?;
         let (index, term) = (index.parse().ok()?, Term(term.parse().ok()?));
@@ -57,6 +61,7 @@ impl fmt::Display for Topic {
             Self::ValidatorKey(validator, term) => write!(f, "key-{validator}-{term}"),
             Self::Retirement(validator, term) => write!(f, "retirement-{validator}-{term}"),
             Self::BankKey(bank, term) => write!(f, "bankkey-{bank}-{term}"),
+            Self::Outflow(bank) => write!(f, "outflow-{bank}"),
         }
     }
 }

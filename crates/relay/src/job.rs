@@ -200,7 +200,8 @@ fn screen(network: &Network, batch: &[Waiting]) -> Screened {
             BankRefusal::Suspended
             | BankRefusal::UnknownBank
             | BankRefusal::UnknownKey
-            | BankRefusal::OverQuota => {
+            | BankRefusal::OverQuota
+            | BankRefusal::OverLimit => {
                 is_doubtful[position] = true;
                 continue;
             }

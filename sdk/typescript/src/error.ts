@@ -20,15 +20,35 @@ export function ensure(holds: unknown, code: string, message: string): asserts h
   if (!holds) throw new TallylineError(code, message);
 }
 
+const BANK_REFUSALS = {
+  unknown_bank: "the payer's or the payee's bank is not known to have been added to the network",
+  suspended: "the payer's bank is suspended",
+  forged_allowance: "the bank's signature on the allowance does not hold",
+  over_quota: "the payer's bank has as many accounts and holes as validators keep for one bank",
+  unknown_key: "the allowance names a key that its bank is not known to have",
+  over_limit: "the payer's bank has too little left of what its customers may pay to other banks in an hour",
+};
+
+/** Why validators give a valid payment no vote for now. */
+export type BankRefusal = keyof typeof BANK_REFUSALS;
+
+/** The reason in a gateway's `bank_refused`, if it is a known one. A server's own words never reach the payer's message. */
+export function bankRefusalIn({ code, members: { reason } }: TallylineError): BankRefusal | undefined {
+  return Object.keys(BANK_REFUSALS).find((it): it is BankRefusal => code === "bank_refused" && it === reason);
+}
+
 /** The waiting ended, and the payment did not: it is saved, and may still go through until its deadline. */
 export class TimedOut extends TallylineError {
   constructor(
     /** The payment. `wallet.fate(id)` tells how it ends. */
     readonly id: string,
+    /** Why a gateway last said that validators refuse it. That is no proof, and the payment may go through all the same. */
+    readonly refusal?: BankRefusal,
   ) {
+    const why = refusal ? `; validators are said to refuse it for now, since ${BANK_REFUSALS[refusal]}` : "";
     const advice =
       "so do not pay the bill another way: `wallet.fate(id)`, or the same call again, tells how it ends";
-    super("timed_out", `payment ${id} has no receipt yet and may still go through, ${advice}`, true);
+    super("timed_out", `payment ${id} has no receipt yet and may still go through, ${advice}${why}`, true);
   }
 }
 

@@ -5,7 +5,7 @@ export { type BankAllowance, BankOperator, fetchAllowance } from "./client/bank.
 export { Courier, type CourierOptions, type DeliveryOptions } from "./client/courier.js";
 export { call, fromBase64, refusesCursor } from "./client/http.js";
 export type { Waiting } from "./client/time.js";
-export { Closed, Died, TallylineError, TimedOut, Unknown } from "./error.js";
+export { type BankRefusal, Closed, Died, TallylineError, TimedOut, Unknown } from "./error.js";
 export { BrowserJournal } from "./journal/browser.js";
 export type { Journal } from "./journal/journal.js";
 export { type Account, accountOf, parseAccount, parseAddress } from "./protocol/account.js";

@@ -60,6 +60,7 @@ const Bank = {
     forged_allowance: {},
     over_quota: {},
     unknown_key: {},
+    over_limit: {},
   }),
 };
 const refusal = variants({

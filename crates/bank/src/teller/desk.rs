@@ -139,7 +139,7 @@ impl<R: Rows> Teller<R> {
         } else if (must_clear || desk.has_payments() || desk.spender.is_busy())
             && desk.spender.clear(now, &self.books, &mut self.outbox)?
         {
-            let drafts = self.plan_at_desk(&mut desk, &account, &standing);
+            let drafts = self.plan_at_desk(now, &mut desk, &account, &standing);
             if !drafts.is_empty() {
                 desk.spender.sign(now, &standing, drafts, &mut self.outbox);
             }
@@ -185,7 +185,13 @@ impl<R: Rows> Teller<R> {
 
     /// The next run. Every point below it is settled, so the books know each name and pay-back that this line has paid.
     /// It has withdrawals or pay-backs, and never both, since a withdrawal's receipt shows that no pay-back is on its way.
-    fn plan_at_desk(&mut self, desk: &mut Desk, account: &PublicKey, standing: &Standing) -> Vec<Draft> {
+    fn plan_at_desk(
+        &mut self,
+        now: Now,
+        desk: &mut Desk,
+        account: &PublicKey,
+        standing: &Standing,
+    ) -> Vec<Draft> {
         let balance = Amount(standing.limit().0.saturating_sub(standing.known().0));
         let (mut drafts, mut references, mut left) = (Vec::new(), BTreeSet::new(), balance);
         let overdrawn = standing.limit().0 - self.books.lost_before().highest_limit(account, standing).0;
@@ -221,6 +227,7 @@ impl<R: Rows> Teller<R> {
                     .is_none_or(|&(first, ..): &Draft| is_withdrawal(first) == is_withdrawal(payee))
                 && drafts.len() < MAX_RUN_BILLS
                 && references.insert(reference.appearance())
+                && (payee.bank == self.books.treasury().bank || self.pay_backs.take_room(now, amount))
             {
                 left.0 -= amount.0;
                 drafts.push(draft);

@@ -27,7 +27,7 @@ pub use calendar::Calendar;
 pub use request::{Change, MAX_DEPOSIT, Refused, Request, Ticket};
 use tallyline_payer::Now;
 use tallyline_protocol::{
-    Account, Death, Format, Network, PaymentId, PublicKey, SecretKey, Terms, Timestamp,
+    Account, Amount, Death, Format, Network, PaymentId, PublicKey, SecretKey, Terms, Timestamp,
 };
 pub use tallyline_service::api::bank::State;
 use tallyline_wallet::{Delivery, Outcome};
@@ -134,6 +134,11 @@ impl<R: Rows> Teller<R> {
         self.undecided = payments;
     }
 
+    /// What the bank's customers may now pay to other banks in an hour.
+    pub fn handle_outflow_limit(&mut self, limit: Option<Amount>) {
+        self.pay_backs.outflow_limit = limit;
+    }
+
     /// Whether [`Self::handle_opened`] has been called.
     pub fn has_opened(&self) -> bool {
         self.has_opened
@@ -196,7 +201,7 @@ impl<R: Rows> Teller<R> {
             Outcome::Contested | Outcome::Overlaps => self.handle_contested(id),
             // An account's quota of holes does not bind the bank.
             Outcome::Holes { .. } => {}
-            Outcome::Overdue => {}
+            Outcome::Overdue | Outcome::Barred(_) => {}
             Outcome::Invalid(reason) => unreachable!("the bank has signed an invalid payment: {reason}"),
         }
         Ok(())

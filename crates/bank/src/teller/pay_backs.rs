@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tallyline_payer::Now;
-use tallyline_protocol::{Account, BankIndex, PaymentId, Timestamp};
+use tallyline_protocol::{Account, Amount, BankIndex, Bucket, PaymentId, Timestamp};
 
 use super::desk::Errand;
 use super::{Arrival, MAX_DEPOSIT, Teller};
@@ -25,10 +25,16 @@ const PER_PAYER: usize = 32;
 /// Nothing goes back from beyond this point, or a stranger could use up an address's line before it is opened. The
 /// bank's second account is never opened, and an earlier release's skip may have taken it beyond.
 const LAST_POINT: u64 = 1 << 60;
+/// Pay-backs to other banks use at most one of so many parts of the bank's limit on outflow. Anyone can cause them, by paying an address
+/// that was never opened, and must not be able to stop the bank's customers so.
+const PARTS_OF_THE_OUTFLOW: u64 = 4;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct PayBacks {
     pub failed: u64,
+    pub outflow_limit: Option<Amount>,
+    /// Each attempt is taken from it, since one that dies has had yeses too. Its times are steady.
+    outflow: Bucket,
     /// Whether it gives new orders. Those that were given are carried out anyway.
     is_on: bool,
     /// The payments that have an errand.
@@ -46,6 +52,19 @@ pub(super) struct PayBacks {
 impl PayBacks {
     pub fn new(is_on: bool) -> Self {
         Self { is_on, ..Self::default() }
+    }
+
+    /// Whether so much more may be signed to another bank. It then counts as signed.
+    pub fn take_room(&mut self, now: Now, amount: Amount) -> bool {
+        self.share().is_none_or(|share| self.outflow.take(amount, share, now.steady))
+    }
+
+    fn has_room(&self, now: Now, amount: Amount) -> bool {
+        self.share().is_none_or(|share| amount <= self.outflow.room(share, now.steady))
+    }
+
+    fn share(&self) -> Option<Amount> {
+        self.outflow_limit.map(|it| Amount(it.0 / PARTS_OF_THE_OUTFLOW))
     }
 
     pub fn handle_end(&mut self, id: &PaymentId, has_succeeded: bool) {
@@ -97,6 +116,7 @@ impl<R: Rows> Teller<R> {
                     self.books.keep(&owed);
                 } else if (self.pay_backs.is_on || is_due)
                     && !self.treasury.opening.contains(&owed.payee)
+                    && (bank == self.books.treasury().bank || self.pay_backs.has_room(now, owed.amount))
                     && self.pay_backs.under_way.insert(owed.id)
                 {
                     let (ticket, arrival) = self.admit(now);

@@ -478,3 +478,20 @@ fn a_lost_payment_that_went_back_funds_just_its_pay_back_whatever_turns_up_and_w
         assert!(!is_carols(&world, &bank, paid));
     }
 }
+
+#[test]
+fn a_strangers_round_trips_use_a_quarter_of_the_banks_outflow() {
+    let mut world = World::new();
+    let mut bank = world.start(None);
+    bank.teller.handle_outflow_limit(Some(Amount(4000)));
+    (0..5).for_each(|_| _ = world.pay(1, NOBODY, 400));
+    world.pay(CAROL, NOBODY, 5000);
+    world.run(&mut bank, 20);
+    assert_eq!((world.paid_to(1), world.paid_to(CAROL)), (vec![400; 2], vec![5000]));
+    world.wait(std::time::Duration::from_secs(3600));
+    world.run(&mut bank, 20);
+    assert_eq!(world.paid_to(1), [400; 4]);
+    bank.teller.handle_outflow_limit(None);
+    world.run(&mut bank, 20);
+    assert_eq!(world.paid_to(1), [400; 5]);
+}

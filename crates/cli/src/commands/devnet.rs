@@ -10,6 +10,7 @@ use tallyline_devnet::{Devnet, Error, Manifest, Node, Plan, Processes, Role};
 use tallyline_service::Shutdown;
 use tallyline_store::{DataFolder, FolderLock};
 
+use super::network::Limit;
 use crate::exit::Usage;
 
 /// Long, because a resumed network may have much to catch up on, and a node that fails is noticed at once.
@@ -42,6 +43,9 @@ pub struct Args {
     private: bool,
     #[command(flatten)]
     times: super::network::TimeArgs,
+    /// What each bank's customers may pay to other banks in an hour, in minor units [default: none]
+    #[arg(long, value_name = "N|none")]
+    outflow_an_hour: Option<Limit>,
     /// The first port to use; each node takes three [default: a free stretch]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     base_port: Option<u16>,
@@ -55,6 +59,7 @@ impl Args {
             delivery: self.deliveries.map_or(plan.delivery, usize::from),
             closed: self.private || plan.closed,
             times: self.times.applied_to(plan.times),
+            outflow_an_hour: self.outflow_an_hour.map_or(plan.outflow_an_hour, |it| it.0),
             base_port: self.base_port.or(plan.base_port),
             ..plan
         }
@@ -102,7 +107,8 @@ fn resume(args: &Args) -> Result<Devnet> {
         let (dir, base_port) = (args.dir.display(), base_port.unwrap_or_default());
         let private = if *closed { " --private" } else { "" };
         let made_with = format!(
-            "--validators {validators} --gateways {gateways} --deliveries {delivery} --base-port {base_port}{private}"
+            "--validators {validators} --gateways {gateways} --deliveries {delivery} --base-port {base_port}{private} --outflow-an-hour {}",
+            Limit(plan.outflow_an_hour)
         );
         bail!(Usage(format!("{dir} was made with {made_with}; resume it as it is, or use a new folder")));
     }

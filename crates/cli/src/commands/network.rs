@@ -1,19 +1,23 @@
 //! `tallyline network`: joins the members' public parts into a network file. No secret is involved.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tallyline_protocol::{
-    AuditorInfo, BankInfo, Currency, DeliveryInfo, Network, NetworkFile, Quorum, ServiceInfo, Times,
-    ValidatorInfo,
+    Amount, AuditorInfo, BankIndex, BankInfo, BankOutflow, Currency, DeliveryInfo, Network, NetworkFile,
+    Outflow, Quorum, ServiceInfo, Times, ValidatorInfo,
 };
 use tallyline_service::{config, load_network, write_atomic};
 
+use crate::exit::Usage;
+
 pub const EXAMPLES: &str = "Examples:
-  tallyline network assemble --name nordic --currency EUR --out network.toml parts/*.toml
+  tallyline network assemble --name nordic --currency EUR --outflow-an-hour 500000000 --out network.toml parts/*.toml
   tallyline network show --network network.toml";
 
 const TWO_ARCHIVES: &str = "exactly two archives are listed, so a majority is both of them. While either is down, no request expires, and \
@@ -36,7 +40,7 @@ pub enum Args {
 
 #[derive(clap::Args)]
 #[command(after_help = "Example:
-  tallyline network assemble --name nordic --currency EUR --out network.toml parts/*.toml
+  tallyline network assemble --name nordic --currency EUR --outflow-an-hour 500000000 --out network.toml parts/*.toml
 
 Members are sorted by name, so everyone who assembles the same parts gets the same file and the same id.")]
 pub struct Assemble {
@@ -57,6 +61,12 @@ pub struct Assemble {
     decimals: u8,
     #[command(flatten)]
     times: TimeArgs,
+    /// What each bank's customers may pay to other banks in an hour, in minor units, or `none`. It bounds what a bad bank can come to owe
+    #[arg(long, value_name = "N|none")]
+    outflow_an_hour: Limit,
+    /// Another such limit for the bank of this name. Give it once for each such bank
+    #[arg(long, value_name = "NAME=N", value_parser = named_limit)]
+    outflow_of: Vec<(String, Amount)>,
     /// Show every payment and every account's limit to anyone who asks
     // Gain: clients need no pass, and audits no key. Off because a stranger could read everyone's salary. Turn it on for a
     // network with no real customers. See journal/network/closed-networks.md.
@@ -71,6 +81,52 @@ pub struct Assemble {
     /// The members' public parts
     #[arg(required = true)]
     parts: Vec<PathBuf>,
+}
+
+/// A limit on a bank's outflow, or the word `none`.
+#[derive(Clone, Copy)]
+pub struct Limit(pub Option<Amount>);
+
+impl FromStr for Limit {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text.trim().parse() {
+            Ok(amount) if (1..=Outflow::MOST.0).contains(&amount) => Ok(Self(Some(Amount(amount)))),
+            _ if text.trim().eq_ignore_ascii_case("none") => Ok(Self(None)),
+            _ => Err(format!(
+                "a limit is `none`, or a whole number of minor units from 1 to {}, in digits only",
+                Outflow::MOST
+            )),
+        }
+    }
+}
+
+impl fmt::Display for Limit {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.0 {
+            Some(amount) => amount.fmt(f),
+            None => f.write_str("none"),
+        }
+    }
+}
+
+impl Limit {
+    /// What a bank's customers may do, in words.
+    pub fn describe(self, network: &Network) -> String {
+        match self.0 {
+            Some(amount) => format!("may pay other banks {} an hour", network.currency().format(amount)),
+            None => "may pay other banks without limit".to_owned(),
+        }
+    }
+}
+
+fn named_limit(text: &str) -> Result<(String, Amount), String> {
+    let (name, limit) = text.rsplit_once('=').ok_or("give the bank's name, `=` and its limit")?;
+    Ok((
+        name.trim().to_owned(),
+        limit.parse::<Limit>()?.0.ok_or("only an amendment can lift one bank's limit")?,
+    ))
 }
 
 /// The lengths of time that a new network sets for itself.
@@ -156,6 +212,7 @@ fn assemble(args: &Assemble) -> Result<Network> {
         byzantine,
         omission,
         currency,
+        outflow: outflow(args, &banks)?,
         validators,
         banks,
         gateways,
@@ -166,6 +223,25 @@ fn assemble(args: &Assemble) -> Result<Network> {
         times: args.times.applied_to(Times::default()),
         auditors,
     })?)
+}
+
+fn outflow(args: &Assemble, founders: &[BankInfo]) -> Result<Option<Outflow>> {
+    let mut banks = BTreeMap::new();
+    for (name, an_hour) in &args.outflow_of {
+        let index = founders.iter().position(|it| it.name == *name);
+        let bank =
+            BankIndex(index.ok_or_else(|| Usage(format!("no part has a bank named {name:?}")))? as u16);
+        ensure!(
+            banks.insert(bank, *an_hour).is_none(),
+            Usage(format!("the bank {name:?} is given two limits"))
+        );
+    }
+    let banks = Vec::from_iter(banks.into_iter().map(|(bank, an_hour)| BankOutflow { bank, an_hour }));
+    ensure!(
+        args.outflow_an_hour.0.is_some() || banks.is_empty(),
+        Usage("with --outflow-of, --outflow-an-hour must be a number, for the banks that join later".into())
+    );
+    Ok(args.outflow_an_hour.0.map(|an_hour| Outflow { an_hour, banks }))
 }
 
 fn join(paths: &[PathBuf]) -> Result<PublicPart> {
@@ -219,7 +295,9 @@ pub fn show(path: &Path, json: bool) -> Result<()> {
     for (index, bank) in network.banks() {
         let state = if network.is_suspended(index) { " (suspended)" } else { "" };
         let (_, key) = network.keys_of_bank(index).pop().expect("a bank has a key");
+        let limit = Limit(network.outflow_limit(index)).describe(&network);
         println!("  bank      {index:<4} {key}  {}{state}", bank.name.escape_debug());
+        println!("                 Its customers {limit}.");
     }
     for (role, nodes) in [("gateway", &file.gateways), ("archive", &file.archives)] {
         for (index, node) in nodes.iter().enumerate() {

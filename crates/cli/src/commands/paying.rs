@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use serde_json::json;
-use tallyline_protocol::{DeathProof, Network, PayBack, ProofFile, Reference};
+use tallyline_protocol::{BankRefusal, DeathProof, Network, PayBack, PaymentId, ProofFile, Reference};
 use tallyline_service::write_atomic;
 use tallyline_wallet::{Declined, Error, Fate, Pending, Wait, Wallet, WalletOptions};
 pub use tallyline_wallet::{HAND_OVER, time_to_linger};
@@ -52,7 +52,7 @@ impl Paying {
         let paying = self.sending.wait_for(&pending, within.unwrap_or_default());
         let paid = tokio::select! {
             biased;
-            never = report_long_waits(&pending) => match never {},
+            never = report_long_waits(wallet, &pending) => match never {},
             paid = paying => paid,
         };
         let is_earlier = paid.as_ref().is_ok_and(|paid| !pending.has_signed(paid.confirmation.id()));
@@ -127,7 +127,7 @@ impl Paying {
         if let Error::TimedOut { id, .. } | Error::Declined(Declined::Waiting(Wait::Payment(id))) = error
             && let Some(refusal) = wallet.bank_refusal(id).await
         {
-            eprintln!("Validators refuse payment {id} for now: {refusal}.");
+            report_refusal(id, refusal);
         }
         match error {
             Error::TimedOut { id, state } if self.json => {
@@ -190,10 +190,24 @@ pub fn explain(network: &Network, error: Error) -> anyhow::Error {
     }
 }
 
-async fn report_long_waits(pending: &Pending) -> Infallible {
-    let mut reported = None;
+fn report_refusal(id: PaymentId, refusal: BankRefusal) {
+    eprintln!("Validators refuse payment {id} for now: {refusal}.");
+    if refusal == BankRefusal::OverLimit {
+        eprintln!(
+            "It may still go through, so do not pay it another way. This wallet's later payments wait for it; `tallyline wallet cancel` calls it off."
+        );
+    }
+}
+
+async fn report_long_waits(wallet: &Wallet, pending: &Pending) -> Infallible {
+    let (mut reported, mut refused) = (None, None);
     loop {
         tokio::time::sleep(LONG_WAIT).await;
+        if let Some(id) = pending.payment()
+            && let Some(refusal) = wallet.reported_refusal(id).filter(|&it| refused.replace(it) != Some(it))
+        {
+            report_refusal(id, refusal);
+        }
         let Some(wait) = pending.wait().filter(|&wait| reported.replace(wait) != Some(wait)) else {
             continue;
         };

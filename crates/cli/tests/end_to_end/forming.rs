@@ -43,7 +43,10 @@ fn separate_banks_form_a_network_from_public_parts() {
     }
 
     let assemble = |parts: &[String], options: &str| {
-        run(dir, &format!("network assemble --name test {options} {}", parts.join(" ")))
+        run(
+            dir,
+            &format!("network assemble --outflow-an-hour none --name test {options} {}", parts.join(" ")),
+        )
     };
     assert!(assemble(&parts, "--out unsafe --byzantine 1 --omission 1").expect(1).stderr.contains("5β"));
     assert!(assemble(&parts, "--out repeated m1/public.toml").expect(1).stderr.contains("more than once"));
@@ -105,8 +108,7 @@ fn two_members(dir: &Path) {
     for name in ["north", "south"] {
         run(dir, &format!("member init --dir {name} --name {name} {EVERY_ROLE}")).expect(0);
     }
-    let assemble =
-        "network assemble --name test --out north/network.toml north/public.toml south/public.toml";
+    let assemble = "network assemble --outflow-an-hour none --name test --out north/network.toml north/public.toml south/public.toml";
     assert!(run(dir, assemble).expect(1).stderr.contains("exactly two archives"));
     assert!(!dir.join("north/network.toml").exists());
     run(dir, "member init --dir west --name west --archive a").expect(0);
@@ -211,7 +213,7 @@ fn a_validator_with_no_archive_to_wait_for_must_be_told_to_prune_anyway() {
     let folder = tempfile::tempdir().unwrap();
     let dir = folder.path();
     run(dir, "member init --dir . --name north --validator v --witness w --bank b --one-disk").expect(0);
-    run(dir, "network assemble --name test --out network.toml public.toml").expect(0);
+    run(dir, "network assemble --outflow-an-hour none --name test --out network.toml public.toml").expect(0);
     assert!(run(dir, "member check --dir .").expect(1).stdout.contains("prune_after_archives = []"));
 }
 
@@ -235,7 +237,7 @@ fn an_amendment_refuses_the_roles_that_it_cannot_add() {
     let folder = tempfile::tempdir().unwrap();
     let dir = folder.path();
     run(dir, "member init --dir . --name north --validator v --witness w --bank b --one-disk").expect(0);
-    run(dir, "network assemble --name test --out network.toml public.toml").expect(0);
+    run(dir, "network assemble --outflow-an-hour none --name test --out network.toml public.toml").expect(0);
     run(dir, "member init --dir west --name west --bank b --one-disk --gateway g").expect(0);
     let refused =
         run(dir, "amendment propose --network network.toml --add west/public.toml --out draft").expect(2);
@@ -316,7 +318,7 @@ fn a_bank_s_mirror_must_be_named_and_on_another_disk() {
     };
     assert!(init("").expect(2).stderr.contains("--mirror"));
     init("--mirror unmounted").expect(0);
-    run(dir, "network assemble --name test --out network.toml public.toml").expect(0);
+    run(dir, "network assemble --outflow-an-hour none --name test --out network.toml public.toml").expect(0);
     assert!(run(dir, "member check --dir .").stdout.contains("same disk"));
     fs::create_dir(dir.join("unmounted")).unwrap();
     assert!(run(dir, "member check --dir .").expect(1).stdout.contains("same disk"));
@@ -337,7 +339,9 @@ fn a_member_gets_one_vote_and_no_say_over_the_others_screens() {
         (read("south").replace("south", "north"), "more than once"),
     ] {
         fs::write(dir.join("part"), part).unwrap();
-        let refused = run(dir, "network assemble --name test --out out north/public.toml part").expect(1);
+        let refused =
+            run(dir, "network assemble --outflow-an-hour none --name test --out out north/public.toml part")
+                .expect(1);
         assert!(refused.stderr.contains(words), "{refused:?}");
     }
 }

@@ -97,9 +97,14 @@ impl Alarm {
 }
 
 /// Whether a payer can make a payment fail so, as often as it likes and at no cost. A payment from a bank that does not exist
-/// needs no account at all. A suspended bank's customers do need one, and most of them have not heard of the suspension.
+/// needs no account at all. The customers of a bank that is suspended or at its limit do need one, and most of them have not heard of that.
 pub(crate) fn is_waste(failure: &Failure) -> bool {
-    !matches!(failure, Failure::Busy { .. } | Failure::NoQuorum | Failure::Bank(BankRefusal::Suspended))
+    !matches!(
+        failure,
+        Failure::Busy { .. }
+            | Failure::NoQuorum
+            | Failure::Bank(BankRefusal::Suspended | BankRefusal::OverLimit)
+    )
 }
 
 /// How many of these payments are copies of another. The relay answers all the copies that it has in hand as one, so

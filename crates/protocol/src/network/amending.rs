@@ -7,6 +7,7 @@ use crate::amendment::{
     Amendment, AmendmentError, BankRefusal, NodeRole, SignedAmendment, Subject, ValidatorSignature,
 };
 use crate::hash::{Digest, Domain};
+use crate::outflow::Outflow;
 use crate::signature::{PublicKey, SecretKey, SignatureCheck};
 use crate::topic::Topic;
 use crate::units::{BankIndex, Term, Timestamp, ValidatorIndex};
@@ -153,7 +154,7 @@ impl Network {
         require(self.is_well_formed(amendment), AmendmentError::Malformed)?;
         require(!key.has_small_order(), AmendmentError::WeakKey)?;
         match amendment.subject {
-            Subject::Bank(bank) => require(
+            Subject::Bank(bank) | Subject::Outflow { bank, .. } => require(
                 self.bank(bank).is_none_or(|known| known.key == key),
                 AmendmentError::AnotherKey(bank),
             ),
@@ -196,6 +197,7 @@ impl Network {
         let is_later_term = |validator: &ValidatorIndex, term: &Term| {
             validator.as_usize() < self.quorum.validators() && !term.is_first()
         };
+        let is_bare = !suspended && name.is_empty() && http.is_none();
         // Every client must be able to hold the time in JSON and in TOML.
         if let Subject::BankKey { old_until: time, .. } | Subject::Retirement { from: time, .. } = subject
             && time.0 >> 53 > 0
@@ -218,6 +220,9 @@ impl Network {
                 address.is_some() == (!suspended && matches!(role, NodeRole::Gateway | NodeRole::Archive))
                     && http.is_some() == (!suspended && *role != NodeRole::Auditor)
                     && address.iter().all(is_short)
+            }
+            Subject::Outflow { bank, an_hour } => {
+                is_bare && bank.as_usize() < MAX_BANKS && an_hour.is_none_or(Outflow::is_a_limit)
             }
         };
         fits_subject && *version > 0 && is_short(name) && http.iter().all(is_short)

@@ -288,7 +288,7 @@ impl Network {
                 has_retirements.get_or_init(|| ());
             }
             Subject::BankKey { bank, term, .. } => _ = lock(banks).entry((bank, term)).or_insert(*key),
-            Subject::Bank(_) | Subject::Node { .. } => {}
+            Subject::Bank(_) | Subject::Node { .. } | Subject::Outflow { .. } => {}
         }
     }
 }

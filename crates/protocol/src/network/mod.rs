@@ -1,7 +1,8 @@
 //! The network file: who validates, who issues allowances, and where to find them.
 //!
 //! The network id covers what signatures depend on: the name, β, γ, the longest deadline, and the founding signing
-//! keys in order. The currency, addresses, link keys and the untrusted nodes stay outside it, so that they can change
+//! keys in order. It also covers the banks' first limits, which bind only if all validators have the same.
+//! The currency, addresses, link keys and the untrusted nodes stay outside it, so that they can change
 //! without making every past receipt foreign. So do amendments, which carry a quorum's signatures instead.
 
 mod amending;
@@ -18,6 +19,7 @@ use crate::amendment::{AmendmentError, SignedAmendment};
 use crate::bounds::{Quorum, QuorumError};
 use crate::currency::Currency;
 use crate::hash::{Domain, NetworkId};
+use crate::outflow::Outflow;
 use crate::sight::Sight;
 use crate::signature::PublicKey;
 use crate::timing::Times;
@@ -47,6 +49,9 @@ pub struct NetworkFile {
     /// The longest deadline, and the wait before a floor rises.
     #[serde(default, skip_serializing_if = "Times::are_usual")]
     pub times: Times,
+    /// What each bank's customers may pay to other banks in an hour, until an amendment changes that. Without it there is no limit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub outflow: Option<Outflow>,
     /// The validators, in index order, with their first keys.
     pub validators: Vec<ValidatorInfo>,
     /// The founding banks, in index order.
@@ -158,6 +163,11 @@ pub enum NetworkError {
     /// A wallet could not pay, or a floor would rise at once.
     #[error("under `[times]`, `longest_deadline_s` is from 10 to 3600, and `floor_age_s` is at least 1")]
     Times,
+    /// A limit is out of range, or is no founder's.
+    #[error(
+        "under `[outflow]`, each `an_hour` is from 1 to 2^53 - 1, and `banks` names founders in ascending order"
+    )]
+    Outflow,
     /// An amendment in it is false, or lacks a quorum.
     #[error(transparent)]
     Amendment(#[from] AmendmentError),
@@ -213,6 +223,9 @@ impl Network {
         if !file.times.are_allowed() {
             return Err(NetworkError::Times);
         }
+        if file.outflow.as_ref().is_some_and(|it| !it.fits(&file)) {
+            return Err(NetworkError::Outflow);
+        }
         let quorum = Quorum::new(file.validators.len(), file.byzantine, file.omission)?;
         let validator_keys: Vec<_> = file.validators.iter().map(|validator| validator.key).collect();
         let bank_keys: Vec<_> = file.banks.iter().map(|bank| bank.key).collect();
@@ -229,9 +242,12 @@ impl Network {
             }
         }
         let membership = (&file.name, file.byzantine, file.omission, &validator_keys, &bank_keys);
-        let id = NetworkId(match file.times.longest_deadline_s {
-            usual if usual == Times::default().longest_deadline_s => Domain::Network.hash(&membership).0,
-            other => Domain::Network.hash(&(membership, other)).0,
+        let id = NetworkId(match (file.times.longest_deadline_s, &file.outflow) {
+            (usual, None) if usual == Times::default().longest_deadline_s => {
+                Domain::Network.hash(&membership).0
+            }
+            (other, None) => Domain::Network.hash(&(membership, other)).0,
+            (seconds, Some(outflow)) => Domain::Network.hash(&(membership, seconds, outflow)).0,
         });
         (file.validators.iter_mut().flat_map(|validator| &mut validator.http))
             .chain(file.banks.iter_mut().flat_map(|bank| &mut bank.http))

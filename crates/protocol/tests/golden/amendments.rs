@@ -127,6 +127,22 @@ fn amendments() {
         signed("a handover that the holder has not signed", "not_by_holder", |it| {
             *it = handover(10, "east", "v.example:7100")
         }),
+        signed("a limit on a bank's outflow", "ok", |it| {
+            *it = SAMPLE.outflow_amendment(BankIndex(1), 7, Some(5000))
+        }),
+        signed("such a limit is lifted", "ok", |it| *it = SAMPLE.outflow_amendment(BankIndex(1), 8, None)),
+        signed("a limit of nothing", "malformed", |it| {
+            *it = SAMPLE.outflow_amendment(BankIndex(1), 1, Some(0))
+        }),
+        signed("a limit that suspends", "malformed", |it| {
+            *it = Amendment { suspended: true, ..SAMPLE.outflow_amendment(BankIndex(1), 1, Some(1)) }
+        }),
+        signed("a limit with another bank's key", "another_key", |it| {
+            *it = Amendment {
+                key: SAMPLE.banks[0].public(),
+                ..SAMPLE.outflow_amendment(BankIndex(1), 1, Some(1))
+            }
+        }),
     ];
     pin("amendments.jsonl", &cases);
 }

@@ -144,7 +144,12 @@ fn from_gateway(bundle: &Bundle) -> Vec<Value> {
         Failure::Split,
     ];
     let failed = invalid.chain(others).map(|failure| (id, failure)).collect();
-    let of_banks = [BankRefusal::Suspended, BankRefusal::ForgedAllowance, BankRefusal::OverQuota];
+    let of_banks = [
+        BankRefusal::Suspended,
+        BankRefusal::ForgedAllowance,
+        BankRefusal::OverQuota,
+        BankRefusal::OverLimit,
+    ];
     let of_banks = FromGateway::Failed(of_banks.map(|refusal| (id, Failure::Bank(refusal))).into());
     cases(&[
         FromGateway::Receipts(batch(bundle, Choice::Yes)),

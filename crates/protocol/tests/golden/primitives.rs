@@ -4,7 +4,8 @@ use serde_json::json;
 use tallyline_protocol::merkle::Tree;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{
-    BankIndex, Digest, Domain, Network, NetworkFile, PublicKey, Signature, SignatureCheck,
+    Amount, BankIndex, BankOutflow, Digest, Domain, Network, NetworkFile, Outflow, PublicKey, Signature,
+    SignatureCheck,
 };
 
 use crate::{code, crafted, encoded, network, pin, pinned};
@@ -46,8 +47,22 @@ fn networks() {
         case("a floor's age keeps the id", "ok", |file| file.times.floor_age_s = 5),
         case("a deadline of over an hour", "times", |file| file.times.longest_deadline_s = 3601),
         case("a weak key", "weak_key", |file| file.validators[2].key = PublicKey([0; 32])),
+        case("a limit on outflow changes the id", "ok", |file| file.outflow = outflow(5000, &[])),
+        case("so do founders' own limits", "ok", |file| {
+            file.outflow = outflow(5000, &[(0, 1), (2, Outflow::MOST.0)])
+        }),
+        case("a limit of nothing", "outflow", |file| file.outflow = outflow(0, &[])),
+        case("a limit for a bank that is no founder", "outflow", |file| {
+            file.outflow = outflow(5000, &[(3, 1)])
+        }),
+        case("two limits for one bank", "outflow", |file| file.outflow = outflow(5000, &[(1, 1), (1, 2)])),
     ];
     pin("networks.jsonl", &cases);
+}
+
+fn outflow(an_hour: u64, banks: &[(u16, u64)]) -> Option<Outflow> {
+    let own = |&(bank, an_hour)| BankOutflow { bank: BankIndex(bank), an_hour: Amount(an_hour) };
+    Some(Outflow { an_hour: Amount(an_hour), banks: banks.iter().map(own).collect() })
 }
 
 #[test]

@@ -14,7 +14,7 @@
 //! | 409 | `overlaps` | yes | Its range is taken, but nothing proves by what. It may be confirmed: ask again, or ask an archive. |
 //! | 409 | `too_many_holes` | yes | First cancel the ranges in the member `holes`, each a [`Hole`]. |
 //! | 503 | `busy`, `no_quorum`, `early` | yes | Send the same bytes again. `busy` has the member `retry_after_ms`, and `no_quorum` may. |
-//! | 503 | `bank_refused` | yes | The member `reason` is `unknown_bank`, `suspended`, `forged_allowance` or `over_quota`. |
+//! | 503 | `bank_refused` | yes | The member `reason` is `unknown_bank`, `suspended`, `forged_allowance`, `unknown_key`, `over_quota` or `over_limit`. |
 
 use axum::http::StatusCode;
 use serde::de::DeserializeOwned;

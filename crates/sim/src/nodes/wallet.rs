@@ -140,7 +140,7 @@ impl Wallet {
                     None => _ = self.due.insert((now + ms(500), tag as usize)),
                 }
             }
-            Outcome::Overlaps | Outcome::Contested | Outcome::Overdue => {}
+            Outcome::Overlaps | Outcome::Contested | Outcome::Overdue | Outcome::Barred(_) => {}
             Outcome::Dead(_) => context.judge().called_dead(Address::Wallet, id),
             Outcome::Holes { route, holes } => self.fill_holes(context, route, &holes),
         }

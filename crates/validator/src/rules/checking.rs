@@ -7,8 +7,8 @@ use bytes::Bytes;
 use tallyline_chain::Salt;
 use tallyline_protocol::wire::{self, FromValidator};
 use tallyline_protocol::{
-    Body, Bundle, BundleRoot, KnownValid, MAX_PAYMENT_BYTES, Network, Positions, Proposal, ProposalError,
-    Round, Timestamp, ValidBundle, ValidatorIndex,
+    Amount, Body, Bundle, BundleRoot, KnownValid, MAX_PAYMENT_BYTES, Network, Positions, Proposal,
+    ProposalError, Round, Terms, Timestamp, ValidBundle, ValidatorIndex,
 };
 
 use super::Client;
@@ -49,6 +49,8 @@ pub struct Checked {
     pub(super) purpose: Purpose,
     /// For each payment, when its allowance's key goes out of use. It is empty while no bank has a second key.
     key_ends: Vec<Timestamp>,
+    /// For each payment to another bank, the limit on its own bank's outflow.
+    limits: Vec<Option<Amount>>,
     facts: OnceLock<Vec<Facts>>,
     all_yeses: OnceLock<Bytes>,
 }
@@ -120,12 +122,24 @@ impl Submission {
 
 impl Checked {
     fn new(bundle: ValidBundle, purpose: Purpose) -> Self {
-        Self { bundle, purpose, key_ends: Vec::new(), facts: OnceLock::new(), all_yeses: OnceLock::new() }
+        Self {
+            bundle,
+            purpose,
+            key_ends: Vec::new(),
+            limits: Vec::new(),
+            facts: OnceLock::new(),
+            all_yeses: OnceLock::new(),
+        }
     }
 
     /// Does on this thread the part of voting that needs no state, which the stamper would otherwise do.
     pub(crate) fn prepare(&self, salt: &Salt) {
         self.all_yeses(salt);
+    }
+
+    /// The limit that the payment at `index` counts against, if any.
+    pub(super) fn limit(&self, index: usize) -> Option<Amount> {
+        *self.limits.get(index)?
     }
 
     /// What the log gets if every payment has a yes in round 0, as nearly always.
@@ -170,7 +184,11 @@ pub fn check_batch(
         let purpose = sent.purpose(network, me, &bundle)?;
         let terms = bundle.payments().iter().map(|it| &it.terms).take_while(|_| has_key_ends);
         let key_ends = terms.map(|it| network.end_of_bank_key(it.payer.bank, it.allowance.term)).collect();
-        Ok(Checked { key_ends, ..Checked::new(bundle, purpose) })
+        let limit = |Terms { payer, payee, .. }: &Terms| {
+            network.outflow_limit(payer.bank).filter(|_| payer.bank != payee.bank)
+        };
+        let limits = bundle.payments().iter().map(|it| limit(&it.terms)).collect();
+        Ok(Checked { key_ends, limits, ..Checked::new(bundle, purpose) })
     };
     batch.iter().zip(decoded).map(check).collect()
 }

@@ -43,6 +43,11 @@ impl Checkpoint {
         self.written_at[self.cursor]
     }
 
+    /// Whether the first shard is in the entry `sequence`. No replay starts after the last such entry.
+    pub(super) fn begins_cycle(&self, sequence: Sequence) -> bool {
+        self.written_at[0] == sequence
+    }
+
     /// The slices that are due in the entry `sequence`, whose votes take `vote_bytes` and are in `ranges` already.
     pub(super) fn slices_due(&mut self, ranges: &Ranges, sequence: Sequence, vote_bytes: usize) -> Vec<u8> {
         self.owed_bytes += (vote_bytes as u64 + ENTRY_WEIGHT) as i64;

@@ -9,7 +9,8 @@ use bytes::Bytes;
 use tallyline_chain::{Cast, Error, Head, History, Kept, Payload, Salt, precedes_every_vote};
 use tallyline_protocol::wire::{self, Refusal};
 use tallyline_protocol::{
-    Ballot, Choice, Positions, PublicKey, Round, SealHeader, Sequence, Stamp, Timestamp,
+    Amount, Ballot, BankIndex, BankRefusal, Bucket, Choice, Positions, PublicKey, Round, SealHeader,
+    Sequence, Stamp, Timestamp,
 };
 
 use super::absence::accounted_to;
@@ -17,6 +18,7 @@ use super::ahead::in_order;
 use super::checking::{Checked, Purpose};
 use super::checkpoint::Checkpoint;
 use super::log_budget::LogBudget;
+use super::outflows::Outflows;
 use super::ranges::{Ranges, Rebuilding, Search, Slice, WARMED};
 use super::recent::{self, Logged, Recent};
 use super::voting::{Asked, Case, Facts};
@@ -25,7 +27,7 @@ use super::{Identity, Pace};
 /// However quiet the network was, a restart looks no further back than this for recent payments.
 const MAX_RECENT_ENTRIES: u64 = 50_000;
 
-/// The ranges, the recent stamps and the checkpoint's progress, as of the newest entry.
+/// The ranges, the banks' outflows, the recent stamps and the checkpoint's progress, as of the newest entry.
 pub struct Memory {
     /// The newest entry's header.
     pub(super) tip: SealHeader,
@@ -33,6 +35,7 @@ pub struct Memory {
     pub(super) accounted_to: Timestamp,
     salt: Salt,
     ranges: Ranges,
+    outflows: Outflows,
     pub(super) recent: Recent,
     checkpoint: Checkpoint,
 }
@@ -54,6 +57,7 @@ struct Decoded {
     head: Head,
     casts: Vec<Vec<Cast>>,
     slices: Vec<Slice>,
+    buckets: Vec<(BankIndex, Bucket)>,
 }
 
 impl Memory {
@@ -85,8 +89,12 @@ impl Memory {
             Err(error) if error.damaged().is_some() && sequence < start.0 => Ok(None),
             entry => entry.map(Some),
         };
+        let mut outflows = Outflows::default();
         let take = |entry| {
-            let Some(Decoded { head: Head { header, stamps, .. }, casts, slices }) = entry else { return };
+            let Some(Decoded { head: Head { header, stamps, .. }, casts, slices, buckets }) = entry else {
+                return;
+            };
+            outflows.handle_logged(buckets);
             for (stamp, casts) in stamps.into_iter().zip(casts) {
                 if header.sequence >= recent_from && !identity.has_inherited(&header) {
                     recent.insert(&Logged::new(stamp, header.sequence, header.timestamp), &casts);
@@ -101,7 +109,15 @@ impl Memory {
         in_order(start.min(recent_from).0..history.next().0, pace.replay_threads, read, take)?;
         let ranges = ranges.finish().ok_or(Error::Foreign(newest.header.sequence))?;
         let accounted_to = accounted_to(history, &newest.header)?;
-        Ok(Self { tip: newest.header, accounted_to, salt: identity.salt, ranges, recent, checkpoint })
+        Ok(Self {
+            tip: newest.header,
+            accounted_to,
+            salt: identity.salt,
+            ranges,
+            outflows,
+            recent,
+            checkpoint,
+        })
     }
 
     /// The number of accounts with any stamped range.
@@ -112,6 +128,11 @@ impl Memory {
     /// How much of its quota the bank with the most ranges has used, in hundredths.
     pub fn quota_used_percent(&self) -> usize {
         self.ranges.quota_used_percent()
+    }
+
+    /// How much of its limit on outflow a bank has used, in hundredths.
+    pub fn outflow_used_percent(&self, bank: BankIndex, limit: Amount) -> u64 {
+        self.outflows.bucket(bank).used_percent(limit, self.tip.timestamp)
     }
 
     /// The holes of the accounts that have more than 32 ranges.
@@ -195,7 +216,13 @@ impl Memory {
         for (index, (facts, &id)) in all.iter().zip(bundle.ids()).enumerate() {
             self.warm(all, index);
             let (key, case) = (facts.key, Case { ranges: &self.ranges, id, facts, now });
-            match case.first_round(bundle.bank_refusal(index), by_bank.contains(index)) {
+            let mut vote = case.first_round(bundle.bank_refusal(index), by_bank.contains(index));
+            if let (Ok(Some(yes)), Some(limit)) = (&vote, checked.limit(index))
+                && !self.outflows.take(key.bank(), yes.claim.range.amount(), limit, now)
+            {
+                vote = Err(Refusal::Bank(BankRefusal::OverLimit));
+            }
+            match vote {
                 Ok(Some(yes)) => self.keep(Cast { id, account: key, vote: Kept::Yes(yes) }, &mut outcome),
                 Ok(None) => ballot.say_no(index),
                 Err(refusal) => {
@@ -287,7 +314,8 @@ impl Memory {
         excused: &[PublicKey],
     ) -> (Bytes, Sequence) {
         let payload = Payload::encode(casts, excused, |bytes| {
-            self.checkpoint.slices_due(&self.ranges, sequence, bytes)
+            let slices = self.checkpoint.slices_due(&self.ranges, sequence, bytes);
+            (slices, self.outflows.poll_logged(self.checkpoint.begins_cycle(sequence), self.tip.timestamp))
         });
         (payload, self.checkpoint.replay_from())
     }
@@ -313,7 +341,7 @@ fn recent_from(history: &History, payments: usize, now: Timestamp) -> Result<Seq
 
 fn decode(history: &History, sequence: Sequence, shards: usize) -> Result<Decoded, Error> {
     let entry = history.entry(sequence)?;
-    let Payload { casts, slices, .. } = Payload::decode(&entry)?;
+    let Payload { casts, slices, buckets, .. } = Payload::decode(&entry)?;
     let slices = Slice::decode_all(slices, shards).ok_or(Error::Foreign(sequence))?;
-    Ok(Decoded { head: entry.head, casts, slices })
+    Ok(Decoded { head: entry.head, casts, slices, buckets })
 }

@@ -20,6 +20,7 @@ mod intake;
 mod log_budget;
 mod loss;
 mod memory;
+mod outflows;
 mod ranges;
 mod recent;
 mod reconcile;

@@ -1,7 +1,7 @@
 //! What an operator can see of a validator.
 
-use prometheus_client::metrics::{counter::Counter, gauge::Gauge, histogram::Histogram};
-use tallyline_protocol::Sequence;
+use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge, histogram::Histogram};
+use tallyline_protocol::{Network, Sequence};
 use tallyline_service::Monitor;
 
 use super::pruning::Pruned;
@@ -27,6 +27,7 @@ pub(super) struct Metrics {
     pub(super) accounts: Gauge,
     pub(super) busy_holes: Gauge,
     pub(super) quota_used_percent: Gauge,
+    outflow_used_percent: Family<[(&'static str, u16); 1], Gauge>,
     pub(super) clients: Gauge,
     pub(super) verify_threads: Gauge,
     pub(super) free_bytes: Gauge,
@@ -81,6 +82,11 @@ impl Metrics {
                 .gauge("validator_busy_holes", "Holes of the accounts that have more than 32 ranges"),
             quota_used_percent: monitor
                 .gauge("validator_quota_used_percent", "How much of `ranges_a_bank` the fullest bank has"),
+            outflow_used_percent: monitor.register(
+                "validator_outflow_used_percent",
+                "How much a bank has used of its limit on payments to other banks; on a closed network, to the nearest ten",
+                Family::default(),
+            ),
             clients: monitor.gauge("validator_clients", "Connected clients"),
             verify_threads: monitor
                 .gauge("validator_verify_threads", "The most threads that may check signatures at once"),
@@ -99,6 +105,23 @@ impl Metrics {
                 .histogram("validator_sync_seconds", "From making an entry to its local fsync"),
             witness_seconds: monitor
                 .histogram("validator_witness_seconds", "From making an entry to its witness's"),
+        }
+    }
+
+    /// Anyone may read a validator's metrics, so a closed network's do not show what single payments add.
+    pub(super) fn show_outflows(&self, stamper: &Stamper, network: &Network) {
+        for (bank, _) in network.banks() {
+            let label = [("bank", bank.0)];
+            let Some(limit) = network.outflow_limit(bank) else {
+                self.outflow_used_percent.remove(&label);
+                continue;
+            };
+            let used = stamper.memory().outflow_used_percent(bank, limit) as i64;
+            self.outflow_used_percent.get_or_create(&label).set(if network.is_closed() {
+                (used + 5) / 10 * 10
+            } else {
+                used
+            });
         }
     }
 

@@ -445,6 +445,7 @@ impl Node {
         self.report_readiness();
         let Parts { metrics, stamper, served_log, pruning, .. } = &self.parts;
         metrics.show(stamper);
+        metrics.show_outflows(stamper, &self.parts.amendments.to_vote_by());
         let payments_before = std::mem::replace(&mut self.payments_before, metrics.payments.get());
         let lately = self.payments_before - payments_before
             + ARCHIVES_WEIGHT * std::mem::take(&mut self.from_archives);

@@ -9,6 +9,7 @@ mod first_round;
 mod holes;
 mod intake;
 mod later_rounds;
+mod outflow;
 mod pruning;
 mod restarts;
 mod rig;

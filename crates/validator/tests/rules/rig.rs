@@ -60,9 +60,16 @@ fn over_link(request: &ToWitness) -> ToWitness {
 
 impl Site {
     pub fn new() -> Self {
-        let sample = Sample::new(1, 6).with_archives(3);
+        Self::of(Self::sample(), ValidatorIndex(2))
+    }
+
+    pub fn sample() -> Sample {
+        Sample::new(1, 6).with_archives(3)
+    }
+
+    pub fn of(sample: Sample, index: ValidatorIndex) -> Self {
         let network = Arc::new(sample.network.clone());
-        let identity = Identity::new(network, ValidatorIndex(2), sample.validators[2].clone());
+        let identity = Identity::new(network, index, sample.validators[index.as_usize()].clone());
         let (disk, witness_disk) = (FaultyDisk::new(), FaultyDisk::new());
         open(&identity, &disk).create().unwrap();
         open(&identity, &witness_disk).create().unwrap();

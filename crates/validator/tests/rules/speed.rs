@@ -4,7 +4,7 @@
 
 use std::time::Instant;
 
-use tallyline_protocol::{Choice, Timestamp};
+use tallyline_protocol::{Choice, Timestamp, ValidatorIndex};
 use tallyline_validator::rules::{Pace, Sender};
 
 use crate::rig::Site;
@@ -45,5 +45,35 @@ fn of_each_way_to_end_a_payment() {
         }
         times.sort_unstable();
         println!("{name}: {:?} a payment, in the median bundle", times[times.len() / 2]);
+    }
+}
+
+/// Two validators get the same payments in turn, and one keeps a bucket for each bank.
+#[test]
+#[ignore = "it measures time"]
+fn with_and_without_a_limit_on_outflow() {
+    let mut voters = [Site::sample(), Site::sample().with_outflow(100 * BUNDLE * BUNDLES)].map(|sample| {
+        let mut site = Site::of(sample, ValidatorIndex(2));
+        site.pace = Pace::default();
+        (Voter::at(site), Vec::new(), Vec::new(), 0)
+    });
+    for number in 0..BUNDLES {
+        let each = |payer| Pay { payer: number * BUNDLE + payer, ..pay(0, 1 + payer % 100) };
+        let pays = Vec::from_iter((0..BUNDLE).map(each));
+        for turn in [number, number + 1] {
+            let (voter, wholes, stampings, bytes) = &mut voters[turn as usize % 2];
+            let (bundle, began) = (voter.bundle(&pays), Instant::now());
+            voter.queue(GATEWAY, &bundle, None).unwrap();
+            let checked = Instant::now();
+            let publication = voter.site.commit(&mut voter.running, &[]);
+            wholes.push(began.elapsed() / BUNDLE as u32);
+            stampings.push(checked.elapsed() / BUNDLE as u32);
+            *bytes += publication.entry.payload.len();
+            assert!((0..BUNDLE as usize).all(|index| said(&publication.answers[0].1, index) == Ok(Choice::Yes)));
+        }
+    }
+    for (name, (_, wholes, stampings, bytes)) in ["no limit", "a limit"].into_iter().zip(voters) {
+        let [whole, stamping] = [wholes, stampings].map(|mut times| *times.select_nth_unstable(BUNDLES as usize / 2).1);
+        println!("{name}: {whole:?} a payment in the median bundle, {stamping:?} after its check; {bytes} bytes of payloads");
     }
 }

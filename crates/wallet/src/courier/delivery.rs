@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_protocol::{
-    Confirmation, Death, DeathBatch, DeathProof, Invalid, Network, Payment, PaymentId, ProofError, Range,
-    Receipt, VerifiedBatch,
+    BankRefusal, Confirmation, Death, DeathBatch, DeathProof, Invalid, Network, Payment, PaymentId,
+    ProofError, Range, Receipt, VerifiedBatch,
 };
 
 /// How a courier behaves.
@@ -105,6 +105,9 @@ pub enum Outcome {
     /// The gateways have not kept their promise, so it is time to ask the archives. It comes at most once, if it is
     /// [asked for](CourierOptions::tells_overdue), and always before a proof that no gateway has brought.
     Overdue,
+    /// A gateway says that validators refuse it for now, because of its bank. That proves nothing, and the courier goes on trying. It
+    /// comes only if [`Self::Overdue`] is asked for.
+    Barred(BankRefusal),
     /// Validators want cancels of these ranges [sent](super::Courier::resend) first. The courier goes on trying.
     Holes {
         /// The route that says so.
@@ -117,7 +120,7 @@ pub enum Outcome {
 impl Outcome {
     /// Whether the courier has finished with the payment.
     pub fn is_final(&self) -> bool {
-        !matches!(self, Self::Contested | Self::Overdue | Self::Holes { .. })
+        !matches!(self, Self::Contested | Self::Overdue | Self::Barred(_) | Self::Holes { .. })
     }
 }
 

@@ -168,7 +168,7 @@ impl Driver {
     /// The courier comes before the callers, so that the network works while they are told.
     fn act(&mut self, receipts: &HashMap<PaymentId, Proven>) {
         let (mut state, mut for_courier, mut answers) = (self.shared.state.lock(), Vec::new(), Vec::new());
-        let State { payer, callers: Some(Callers { tasks, ends }), .. } = &mut *state else { return };
+        let State { payer, barred, callers: Some(Callers { tasks, ends }), .. } = &mut *state else { return };
         while let Some(action) = payer.poll_action() {
             let shared = || self.shared.clone();
             match action {
@@ -190,7 +190,7 @@ impl Driver {
                 Action::Answered(ticket, answer) => {
                     answers.extend(tasks.remove(&ticket).map(|task| (task, answer)))
                 }
-                Action::Ended(id) => _ = ends.remove(&id),
+                Action::Ended(id) => _ = (ends.remove(&id), barred.remove(&id)),
             }
         }
         drop(state);
@@ -247,8 +247,8 @@ impl Driver {
     }
 
     fn take_news(&mut self, news: Vec<Delivery>) {
-        let (payer, network, now) =
-            (&mut self.shared.state.lock().payer, &self.shared.network, self.shared.now());
+        let (State { payer, barred, .. }, network, now) =
+            (&mut *self.shared.state.lock(), &self.shared.network, self.shared.now());
         for Delivery { id, outcome, .. } in news {
             match outcome {
                 // An archive may have been first, with other votes.
@@ -264,6 +264,7 @@ impl Driver {
                 Outcome::Dead(dead) => payer.handle_fate(now, Fate::Dead(dead.proof(network))),
                 Outcome::Contested | Outcome::Overlaps => payer.handle_refusal(now, id),
                 Outcome::Overdue => payer.handle_overdue(now, id),
+                Outcome::Barred(reason) => _ = barred.insert(id, reason),
                 Outcome::Holes { route, holes } => payer.handle_holes(now, route, &holes),
                 Outcome::Invalid(reason) => {
                     tracing::error!(%id, %reason, "the wallet's log holds an invalid payment");

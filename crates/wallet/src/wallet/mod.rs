@@ -286,7 +286,19 @@ impl Wallet {
     pub async fn bank_refusal(&self, id: PaymentId) -> Option<BankRefusal> {
         let Terms { payer, payee, .. } = self.payment(id).ok()?.payment.terms;
         self.shared.inquirer.learn_amendments().await;
-        self.shared.inquirer.clears(payer.bank, payee.bank).await.err().map(|it| it.reason)
+        self.shared
+            .inquirer
+            .clears(payer.bank, payee.bank)
+            .await
+            .err()
+            .map(|it| it.reason)
+            .or_else(|| self.reported_refusal(id))
+    }
+
+    /// Why a gateway last said that validators refuse an open payment, such as that its bank is at its limit on outflow. That is no
+    /// proof: the payment may still be confirmed, or have been already. Only [`Self::cancel`] or its deadline ends it otherwise.
+    pub fn reported_refusal(&self, id: PaymentId) -> Option<BankRefusal> {
+        self.shared.state.lock().barred.get(&id).copied()
     }
 
     /// Offers every archive the receipts and releases that it lacks, and says whether each had them within `patience`. Call it when a payee

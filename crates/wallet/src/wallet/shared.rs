@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use tallyline_payer::{Now, Payer, Settlement, Ticket};
 use tallyline_protocol::{
-    Account, Amount, Network, Offset, Payment, PaymentId, ProofFile, Receipt, Timestamp,
+    Account, Amount, BankRefusal, Network, Offset, Payment, PaymentId, ProofFile, Receipt, Timestamp,
 };
 use tallyline_service::{Clock, SystemClock};
 use tokio::sync::{Notify, watch};
@@ -55,6 +55,8 @@ pub(super) struct State {
     pub looked_at: Option<Instant>,
     /// When it last asked for fresh lists that a majority of the archives then gave.
     pub checked_at: Option<Instant>,
+    /// Why validators refuse some open payments, as a gateway last said. It is only for telling the user.
+    pub barred: HashMap<PaymentId, BankRefusal>,
 }
 
 #[derive(Default)]
@@ -79,6 +81,7 @@ impl State {
             list_failure: None,
             looked_at: None,
             checked_at: None,
+            barred: HashMap::default(),
         }
     }
 }

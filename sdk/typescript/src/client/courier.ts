@@ -3,7 +3,7 @@
 // The same bytes go to every server, so no number of copies can pay twice. Only a verified proof ends the work. A
 // refusal is a reason to try elsewhere and nothing more, since a gateway that says "invalid" or "dead" may be lying.
 
-import { ensure, TallylineError } from "../error.js";
+import { type BankRefusal, bankRefusalIn, ensure, TallylineError } from "../error.js";
 import { ReceiptBatch, verifyVotes } from "../protocol/batch.js";
 import { Body } from "../protocol/body.js";
 import { bytes, decode, encode, type Hex, list } from "../protocol/codec.js";
@@ -46,6 +46,8 @@ export interface DeliveryOptions {
   fill?: (holes: Range[], gateway: string) => Promise<unknown>;
   /** The gateways have not kept their promise. It is called at most once, and always before a proof that no gateway has brought. */
   onOverdue?: () => void;
+  /** A server says that validators refuse it for now. That proves nothing, and the delivery goes on. */
+  onBarred?: (refusal: BankRefusal) => void;
 }
 
 /** Payments that are sent in one request. */
@@ -243,7 +245,7 @@ export class Courier {
   }
 
   async #submit(
-    { body, signal, fill, headStart }: Delivery,
+    { body, signal, fill, headStart, onBarred }: Delivery,
     gateway: string,
     attempt: Attempt,
     hold: boolean,
@@ -258,6 +260,8 @@ export class Courier {
       if (!(error instanceof TallylineError)) throw error;
       if (error.members.code === "dead") return fromBase64(error.members.proof);
       if (error.code === "overlaps" || error.code === "split") headStart.end();
+      const refusal = bankRefusalIn(error);
+      if (refusal) onBarred?.(refusal);
       if (error.code === "too_many_holes") {
         const holes = error.members.holes as { start: string; end: string }[];
         const ranges = holes

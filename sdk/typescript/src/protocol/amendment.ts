@@ -35,6 +35,8 @@ interface Subject {
   validator_key?: { validator: number; term: number; link_key: Hex; address?: string | null };
   retirement?: { validator: number; term: number; from: number };
   node?: { role: (typeof ROLES)[number]; address?: string | null };
+  /** What the bank's customers may pay to other banks in an hour, if that has a limit. */
+  outflow?: { bank: number; an_hour?: number | null };
 }
 
 /** What a member is, from this version on. */
@@ -74,8 +76,14 @@ const DETAILS = [
   struct({ term: u16, link_key: hash, address: text }),
 ];
 
+const OUTFLOW = 6;
+const OutflowDetails = optional(mapped(u64, Number, BigInt));
+
 const Signed = followedBy(struct({ network: hash, subject: u32 }), ({ subject }) => {
-  const details = DETAILS[subject >>> 16] as ReturnType<typeof constant<unknown>> | undefined;
+  const tag = subject >>> 16;
+  const details = (tag === OUTFLOW ? OutflowDetails : DETAILS[tag]) as
+    | ReturnType<typeof constant<unknown>>
+    | undefined;
   ensure(details, "malformed", "no amendment has such a subject");
   return struct({ details, version: u32, suspended: bool, key: hash, name: text, http: optional(text) });
 });
@@ -96,7 +104,8 @@ export function fromCarried({ amendment, signatures }: Decoded<typeof Carried>):
 }
 
 /** What an amendment is filed under. Of those with one topic, only the highest version counts. */
-export function topicOf({ bank, bank_key, validator_key, retirement, key }: Amendment): string {
+export function topicOf({ bank, bank_key, validator_key, retirement, outflow, key }: Amendment): string {
+  if (outflow) return `outflow-${outflow.bank}`;
   if (bank_key) return `bankkey-${bank_key.bank}-${bank_key.term}`;
   if (validator_key) return `key-${validator_key.validator}-${validator_key.term}`;
   if (retirement) return `retirement-${retirement.validator}-${retirement.term}`;
@@ -109,8 +118,19 @@ const isWithin = (value: number, least: number, end: number) =>
   Number.isInteger(value) && least <= value && value < end;
 const isText = (text: unknown) => typeof text === "string" && utf8ToBytes(text).length <= 256;
 
+export const isALimit = (anHour: number): boolean => isWithin(anHour, 1, 2 ** 53);
+
+function subjectOfOutflow(amendment: Amendment): [subject: number, details: unknown] | false {
+  const { outflow, suspended, name, http = null } = amendment;
+  const { bank = -1, an_hour = null } = outflow ?? {};
+  const isBare = !suspended && name === "" && http === null && !SUBJECTS.some((it) => it in amendment);
+  const fits = isWithin(bank, 0, MAX_BANKS) && (an_hour === null || isALimit(an_hour));
+  return isBare && fits && [OUTFLOW * 65_536 + bank, an_hour];
+}
+
 /** The subject as it is signed, if the amendment has just the fields that it needs. */
 function subjectOf({ keys }: Signers, amendment: Amendment): [subject: number, details: unknown] | false {
+  if ("outflow" in amendment) return subjectOfOutflow(amendment);
   const {
     bank = -1,
     bank_key,
@@ -155,7 +175,7 @@ function subjectOf({ keys }: Signers, amendment: Amendment): [subject: number, d
 /** The rules that depend on the keys that are known. */
 function ensureFitsKeys(
   network: Signers,
-  { bank, bank_key, validator_key, retirement, node, key }: Amendment,
+  { outflow, bank = outflow?.bank, bank_key, validator_key, retirement, node, key }: Amendment,
 ): void {
   const { keys } = network;
   const ensureKnown = (known: unknown) =>

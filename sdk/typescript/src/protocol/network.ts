@@ -3,9 +3,9 @@
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { parse } from "smol-toml";
 import { ensure, TallylineError } from "../error.js";
-import { MAX_BANKS, type SignedAmendment, topicOf, verifyAmendment } from "./amendment.js";
+import { isALimit, MAX_BANKS, type SignedAmendment, topicOf, verifyAmendment } from "./amendment.js";
 import { Quorum } from "./bounds.js";
-import { bytes, type Hex, hash, list, struct, u16 } from "./codec.js";
+import { bytes, type Hex, hash, list, mapped, struct, u16, u64 } from "./codec.js";
 import { Keyring } from "./keyring.js";
 import { digest, isWeak } from "./signature.js";
 
@@ -36,6 +36,7 @@ export interface NetworkFile {
   currency?: Currency;
   closed?: boolean;
   times?: { longest_deadline_s?: number; floor_age_s?: number };
+  outflow?: { an_hour: number; banks?: { bank: number; an_hour: number }[] };
   validators: (Member & { link_key: Hex })[];
   banks: Member[];
   gateways?: Service[];
@@ -53,9 +54,15 @@ const Membership = struct({
 });
 
 const WithDeadline = struct({ membership: Membership, seconds: u16 });
+const limit = mapped(u64, Number, BigInt);
+const WithOutflow = struct({
+  rest: WithDeadline,
+  an_hour: limit,
+  banks: list(struct({ bank: u16, an_hour: limit })),
+});
 const AMENDMENT_FIELDS =
   `amendment signatures signature network version suspended key name http bank bank_key validator_key retirement
-  node validator term replaces old_until link_key from role address`.split(/\s+/);
+  node validator term replaces old_until link_key from role address outflow an_hour`.split(/\s+/);
 
 export class Network {
   readonly id: Hex;
@@ -134,8 +141,18 @@ export class Network {
     );
     this.longestDeadline = BigInt(seconds) * 1_000_000n;
     const membership = { name: utf8ToBytes(name), byzantine, omission, ...keys };
-    this.id =
-      seconds === 3600
+    const outflow = file.outflow && { banks: [], ...file.outflow };
+    const isInOrder = (it: { bank: number; an_hour: number }, at: number) =>
+      isALimit(it?.an_hour) && this.banks[it.bank] && it.bank > (outflow?.banks[at - 1]?.bank ?? -1);
+    ensure(
+      !outflow ||
+        (isALimit(outflow.an_hour) && Array.isArray(outflow.banks) && outflow.banks.every(isInOrder)),
+      "outflow",
+      "each `an_hour` is from 1 to 2^53 - 1, and `banks` names founders in ascending order",
+    );
+    this.id = outflow
+      ? digest("tl/network", WithOutflow, { rest: { membership, seconds }, ...outflow })
+      : seconds === 3600
         ? digest("tl/network", Membership, membership)
         : digest("tl/network", WithDeadline, { membership, seconds });
     const founding = new Set([...keys.validators, ...keys.banks, ...linkKeys.slice(0, validators.length)]);

@@ -9,7 +9,7 @@ import { Courier, type CourierOptions } from "../client/courier.js";
 import { FIRST_DEADLINE_MS } from "../client/retry.js";
 import { inSlices, nextTurn, SLICE, Turnstile } from "../client/slices.js";
 import { backoffMs, listenersOf, pause, Scope, until } from "../client/time.js";
-import { ensure, TallylineError } from "../error.js";
+import { type BankRefusal, ensure, TallylineError } from "../error.js";
 import type { Journal } from "../journal/journal.js";
 import { type Account, parseAccount } from "../protocol/account.js";
 import { ReceiptBatch } from "../protocol/batch.js";
@@ -83,6 +83,8 @@ interface Delivery {
   overdueMs: number;
   /** When the archives were last asked why, if they answered. */
   askedMs?: number;
+  /** Why a server last said that validators refuse it. */
+  refusal?: BankRefusal;
 }
 
 type Errand = "history" | "head" | "bank" | "news" | "pause";
@@ -680,9 +682,13 @@ export class Driver {
     if (!signal.aborted) this.store.saveAmendments(bank);
   }
 
+  refusalOf(id: Hex): BankRefusal | undefined {
+    return this.#deliveries.get(id)?.refusal;
+  }
+
   async #deliver({ id, payment }: OutgoingPayment): Promise<void> {
     const [{ ledger }, scope, sinceMs] = [this, new Scope().showing(this.store.passes), performance.now()];
-    const delivery = { scope, sinceMs, overdueMs: Infinity };
+    const delivery: Delivery = { scope, sinceMs, overdueMs: Infinity };
     this.#deliveries.set(id, delivery);
     try {
       await this.store.saved();
@@ -693,6 +699,9 @@ export class Driver {
         isOld: ledger.adopted.has(id),
         onOverdue: () => {
           delivery.overdueMs = performance.now();
+        },
+        onBarred: (refusal) => {
+          delivery.refusal = refusal;
         },
         withheld: () => ledger.held.has(id) || ledger.calledOff.has(id),
         fill: (holes, gateway) => this.#fill(holes, gateway, scope.signal),

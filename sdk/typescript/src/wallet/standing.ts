@@ -56,7 +56,7 @@ export async function conclude(
     const id = driver.ledger.takenOver.get(task);
     if (!id || driver.ledger.get(id).state === "dead") throw error;
     driver.ensureOpen();
-    throw error.retry ? new TimedOut(id) : new Unknown(error, id);
+    throw error.retry ? new TimedOut(id, driver.refusalOf(id)) : new Unknown(error, id);
   }
   driver.ensureOpen();
   const isInformed = !task.earlier() && (await driver.glance(sinceMs, signal));
@@ -65,6 +65,6 @@ export async function conclude(
   if (!earlier) throw isInformed ? error : new Unknown(error, undefined, driver.store.passes.isShutOut);
   const { id, state } = earlier.outgoing;
   if (!earlier.isSame) throw new Unknown(error, id);
-  if (state === "pending") throw new TimedOut(id);
+  if (state === "pending") throw new TimedOut(id, driver.refusalOf(id));
   return id;
 }

@@ -6,7 +6,7 @@ import { fetchCredit } from "../client/bank.js";
 import { fetchPayBacks, type PayBacks, returnedBy } from "../client/search.js";
 import { Queue } from "../client/slices.js";
 import { backoffMs, pause, Scope, until, type Waiting } from "../client/time.js";
-import { Closed, Died, ensure, TallylineError, TimedOut, Unknown } from "../error.js";
+import { type BankRefusal, Closed, Died, ensure, TallylineError, TimedOut, Unknown } from "../error.js";
 import { type Account, accountOf, parseAccount, parseAddress } from "../protocol/account.js";
 import type { Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
@@ -453,15 +453,26 @@ export class Wallet {
     return this.#follow(id, waiting, firstSentMs);
   }
 
+  /**
+   * Why a gateway last said that validators refuse a pending payment, such as `over_limit`. That is no proof: the payment may still
+   * be confirmed, or have been already.
+   */
+  refusal(id: Hex): BankRefusal | undefined {
+    return this.#driver.refusalOf(id);
+  }
+
   async #follow(id: Hex, { signal }: Waiting, firstSentMs?: number): Promise<Fate> {
     const { payer, ledger } = this.#driver;
     const wasPending = ledger.get(id).state === "pending";
     try {
       return await this.#signing(() => until(this.#driver.fate(id, firstSentMs), signal));
     } catch (error) {
+      const refusal = this.refusal(id);
       if (wasPending) payer.setAbandoned(id, true);
       if (error instanceof TallylineError && error.code === "closed") throw new Closed(id);
-      throw error === signal?.reason && signal?.reason?.name === "TimeoutError" ? new TimedOut(id) : error;
+      throw error === signal?.reason && signal?.reason?.name === "TimeoutError"
+        ? new TimedOut(id, refusal)
+        : error;
     }
   }
 

@@ -9,7 +9,7 @@ use tallyline_protocol::{
 };
 use tallyline_service::{Clock, NodeKeys, SystemClock, config};
 
-use crate::commands::network::PublicPart;
+use crate::commands::network::{Limit, PublicPart};
 use crate::exit::Usage;
 
 #[derive(clap::Args)]
@@ -33,6 +33,12 @@ pub struct DraftArgs {
     /// Let them again
     #[arg(long, value_name = "BANK", group = "change")]
     resume: Option<u16>,
+    /// Change what the customers of the bank with this index may pay to other banks
+    #[arg(long, value_name = "BANK", group = "change", requires = "outflow_an_hour")]
+    limit: Option<u16>,
+    /// How much that is in an hour, in minor units, or `none`
+    #[arg(long, value_name = "N|none", requires = "limit")]
+    outflow_an_hour: Option<Limit>,
     /// Give the bank with this index a new key
     #[arg(long, value_name = "BANK", group = "change", requires_all = ["new_keys", "overlap_s"])]
     bank_key: Option<u16>,
@@ -85,6 +91,11 @@ impl DraftArgs {
                     ..Amendment::of_key(network, Subject::Node { role, address: None }, link_key)
                 }
             }
+            Self { limit: Some(bank), outflow_an_hour: Some(Limit(an_hour)), .. } => Amendment::of_key(
+                network,
+                Subject::Outflow { bank: BankIndex(bank), an_hour },
+                known(bank)?.key,
+            ),
             Self { bank_key: Some(bank), new_keys: Some(ref path), overlap_s: Some(overlap_s), .. } => {
                 known(bank)?;
                 return self.replace_key(
@@ -205,6 +216,14 @@ pub fn describe(network: &Network, amendment: &Amendment) -> String {
         Subject::Bank(bank) => {
             let state = if *suspended { "is suspended" } else { "may pay other banks" };
             (format!("From version {version}, bank {bank} ({name:?}) {state}."), line("http", http))
+        }
+        Subject::Outflow { bank, an_hour } => {
+            let (name, limit) =
+                (network.bank(*bank).map_or("", |it| &it.name), Limit(*an_hour).describe(network));
+            (
+                format!("From version {version}, the customers of bank {bank} ({name:?}) {limit}."),
+                String::new(),
+            )
         }
         Subject::Node { .. } if *suspended => {
             (format!("From version {version}, the node with this link key is not listed."), String::new())

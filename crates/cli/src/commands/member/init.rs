@@ -199,7 +199,9 @@ Run a proxy that serves the HTTPS address in {PUBLIC_PART}, or run this again wi
         );
     }
     println!("\nNext:\n  1. Send {} to the other members, and collect theirs.", public.display());
-    println!("  2. tallyline network assemble --name NAME --out {dir}/network.toml PARTS...");
+    println!(
+        "  2. tallyline network assemble --name NAME --outflow-an-hour LIMIT --out {dir}/network.toml PARTS..."
+    );
     println!("  3. tallyline member check --dir {dir}");
 }
 

@@ -152,6 +152,7 @@ impl Device {
                 Fate::Paid(Paid { receipt: it.receipt(&network), confirmation: it.confirmation() })
             }
             Outcome::Dead(dead) => Fate::Dead(dead.proof(&network)),
+            Outcome::Barred(_) => return,
             Outcome::Overdue => return payer.handle_overdue(now(context), id),
             Outcome::Contested | Outcome::Overlaps => return payer.handle_refusal(now(context), id),
             Outcome::Holes { route, holes } => {

@@ -6,7 +6,9 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{Account, MAX_LIFETIME, PayBack, PaymentId, PaymentRequest, Terms, Timestamp};
+use tallyline_protocol::{
+    Account, BankRefusal, MAX_LIFETIME, PayBack, PaymentId, PaymentRequest, Terms, Timestamp,
+};
 use tallyline_service::Problem;
 use tallyline_service::api::text::Base64;
 use tallyline_service::http::{Json, Path, Query};
@@ -64,6 +66,10 @@ pub struct Outgoing {
     /// `pending`, `confirmed` or `dead`.
     #[schema(value_type = String)]
     state: PaymentState,
+    /// Why a gateway last said that validators refuse it, such as `over_limit`. It is still pending, and may yet be confirmed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    refusal: Option<BankRefusal>,
     /// Its receipt or its proof of death, in base64, which `tallyline verify` checks. Only `GET` gives it.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
@@ -212,6 +218,12 @@ impl Shop {
 
     fn outgoing(&self, id: PaymentId) -> Result<Outgoing, Problem> {
         let found = self.wallet()?.payment(id).map_err(|error| self.problem(error))?;
-        Ok(Outgoing { payment: Payment::new(id, &found.payment.terms), state: found.state, proof: None })
+        let refusal = self.wallet()?.reported_refusal(id);
+        Ok(Outgoing {
+            payment: Payment::new(id, &found.payment.terms),
+            state: found.state,
+            refusal,
+            proof: None,
+        })
     }
 }
