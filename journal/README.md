@@ -32,6 +32,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [Amendments](protocol/amendments.md): adding and suspending banks, without any verifier having to know.
 - [Nodes and keys](protocol/keys.md): what a retired key can still do. [A cap on a bank's net debit](protocol/net-debit-cap.md) is a design only.
 - [A seat passes to a new operator](protocol/handover.md): why with its data folder, whom evidence then accuses, and the [three](protocol/seats.md) [designs](protocol/seats/checkpoints/design.md) [that lost](protocol/seats/own-table/design.md).
+- [A limit on each bank's outflow](protocol/outflow-limit.md): its true bound, and what one customer can do to it.
 - [Addresses](protocol/addresses.md): a checksum, so that a typo pays nobody, and `verify` for merchants.
 - [Which Ed25519](protocol/ed25519-library.md): three libraries, their speed, and their verdicts on crafted signatures.
 - [Receipts](protocol/receipts.md): a signature on each stamp, against Merkle paths and BLS.

@@ -63,7 +63,8 @@ async def add_a_bad_bank(stage: Stage) -> int:
 @story("D67", options=LIMITED)
 async def a_bad_banks_debt_has_a_bound(stage: Stage) -> str:
     """A bank that has joined later makes money without end. Every validator restarts, and then its limit is raised."""
-    bank, shop, validators = await add_a_bad_bank(stage), await Customer(stage.session, bank=1).open(), stage.named("validator")
+    bank, validators = await add_a_bad_bank(stage), stage.named("validator")
+    shop = await Customer(stage.session, bank=1).open()
 
     async def payment(amount: int, payee: Customer = shop) -> Payment:
         return (await Customer(stage.session, bank=bank).open(10**12)).sign(payee.account, 0, amount)
@@ -105,7 +106,7 @@ async def a_bad_banks_debt_has_a_bound(stage: Stage) -> str:
 
 @story("D67", options=LIMITED)
 async def one_customer_cannot_stop_its_bank(stage: Stage) -> str:
-    """Two customers have daily limits. One has its points released again and again, and the other sends money out and back."""
+    """Under daily limits, one has its points released again and again, and another sends money out and back."""
     session, daily = stage.session, LIMIT // 10
     splitter, tripper, neighbour = [await Customer(session, bank=0).open(FUNDS) for _ in range(3)]
     abroad = await Customer(session, bank=1).open(FUNDS)

@@ -69,11 +69,16 @@ fn with_and_without_a_limit_on_outflow() {
             wholes.push(began.elapsed() / BUNDLE as u32);
             stampings.push(checked.elapsed() / BUNDLE as u32);
             *bytes += publication.entry.payload.len();
-            assert!((0..BUNDLE as usize).all(|index| said(&publication.answers[0].1, index) == Ok(Choice::Yes)));
+            assert!(
+                (0..BUNDLE as usize).all(|index| said(&publication.answers[0].1, index) == Ok(Choice::Yes))
+            );
         }
     }
     for (name, (_, wholes, stampings, bytes)) in ["no limit", "a limit"].into_iter().zip(voters) {
-        let [whole, stamping] = [wholes, stampings].map(|mut times| *times.select_nth_unstable(BUNDLES as usize / 2).1);
-        println!("{name}: {whole:?} a payment in the median bundle, {stamping:?} after its check; {bytes} bytes of payloads");
+        let [whole, stamping] =
+            [wholes, stampings].map(|mut times| *times.select_nth_unstable(BUNDLES as usize / 2).1);
+        println!(
+            "{name}: {whole:?} a payment in the median bundle, {stamping:?} after its check; {bytes} bytes of payloads"
+        );
     }
 }
