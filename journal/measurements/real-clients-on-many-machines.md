@@ -28,3 +28,10 @@ One run of `82b76446` at 8,000 a second for 15 s was enough, so the higher rates
 - **A machine's tunnel has one thread,** and that was 80% busy at a gateway and at an archive. So a gateway takes about 2,500 new connections a second here, whatever its cores, and the peak needs 48.
 
 The settings of `deploy/sysctl` were not installed, by an oversight. The machines were held for four and a half minutes, which is 25 core-hours.
+
+## The second question, written before the run
+
+Do three archives, the delivery nodes, 150 banks and the lab itself carry 120,000 payments a second from real phones to 60,000 real tills? If not, which gives out first?
+
+An archive is asked about expiries, passes and surveys by every till and bank, so its load grows with the whole scheme and no slice shows it. Nor has the lab ever opened over 7,500 real tills or 70,000 phones.
+None of that depends on the number of validators, and 150 would double the machines. So this run has 11, and finds what would otherwise spoil a run at full size: 150 machines, with 990 cores.
