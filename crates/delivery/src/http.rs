@@ -43,7 +43,14 @@ const BANK_PAUSE: Duration = Duration::from_millis(100);
         title = "Tallyline delivery node",
         description = "A delivery node is untrusted. Check the receipts that it serves, and ask the archives whether any is missing."
     ),
-    paths(follow_account, account_receipts, follow_bank, bank_receipts, follow_parcels)
+    paths(
+        follow_account,
+        account_receipts,
+        follow_bank,
+        bank_receipts,
+        follow_parcels,
+        crate::expiries::expiries
+    )
 )]
 struct Api;
 

@@ -6,7 +6,6 @@
 //! once, and a dead one costs no time.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tallyline_poll::{Answer, Coverage, Need, Poll};
@@ -18,8 +17,7 @@ use tallyline_service::doors::Keeper;
 use tallyline_service::{Passes, Problem};
 use tokio::sync::{mpsc, oneshot};
 
-/// The pause after a batch that was not full.
-const BETWEEN_BATCHES: Duration = PROMISED.checked_div(50).expect("it is not by zero");
+use crate::batching;
 
 /// A pass, and who waits for the archives' word on it.
 type Question = (Pass, oneshot::Sender<PassStanding>);
@@ -40,15 +38,9 @@ struct Hearing {
 impl AskingArchives {
     /// `own` are the node's own passes.
     pub fn start(amendments: Amendments, http: reqwest::Client, own: Passes) -> Self {
-        let ((questions, mut asked), listing) = (mpsc::unbounded_channel(), amendments.clone());
-        tokio::spawn(async move {
-            let mut batch = Vec::new();
-            while asked.recv_many(&mut batch, MAX_PASSES).await > 0 {
-                tokio::spawn(ask(listing.network(), http.clone(), own.clone(), std::mem::take(&mut batch)));
-                if asked.len() < MAX_PASSES {
-                    tokio::time::sleep(BETWEEN_BATCHES).await;
-                }
-            }
+        let listing = amendments.clone();
+        let questions = batching::start(MAX_PASSES, move |batch| {
+            ask(listing.network(), http.clone(), own.clone(), batch)
         });
         Self { amendments, questions }
     }

@@ -9,7 +9,9 @@
 //! none is missing.
 
 mod archives;
+mod batching;
 mod config;
+mod expiries;
 mod gateways;
 mod handing_in;
 mod hedging;
@@ -102,9 +104,10 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
         shelf.clone(),
         metrics.clone(),
     ));
+    let expiries = expiries::routes(amendments.clone(), http.clone(), passes.clone());
     let keeper = AskingArchives::start(amendments.clone(), http, passes);
     upkeep.spawn(async move { amendments.follow().await });
-    let routes = http::routes(network, shelf, peers, metrics);
+    let routes = http::routes(network, shelf, peers, metrics).merge(expiries);
     Ok(server.serve(doors::guard(routes, doors::DELIVERY, keeper), shutdown).await?)
 }
 

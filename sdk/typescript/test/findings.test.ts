@@ -28,7 +28,7 @@ async function judge(t: TestContext, answers: object[], list: object = NOTHING):
     ),
   );
   const inquiry = new Inquiry(
-    { network, nodes: { archives }, isWanted: () => true, onFound: async () => {} },
+    { network, nodes: { archives, delivery: [] }, isWanted: () => true, onFound: async () => {} },
     parseRequest(network, given.uri),
   );
   let heard = 0;
@@ -56,7 +56,7 @@ test("a brief statement needs no search", async (t) => {
       says(200, response.req.url?.startsWith("/v1/expiry") ? FIRST : NOTHING)(response),
     ),
   ];
-  const till = { network, nodes: { archives }, isWanted: () => true, onFound: async () => {} };
+  const till = { network, nodes: { archives, delivery: [] }, isWanted: () => true, onFound: async () => {} };
   const signal = AbortSignal.timeout(20_000);
   equal(await new Inquiry(till, parseRequest(network, given.uri)).proveExpiry(signal, () => {}), true);
 });
@@ -84,4 +84,23 @@ test("an archive that takes too long over an answer is given longer", async (t) 
     new AbortController().signal,
   );
   equal(asked, 2);
+});
+
+test("a delivery node's statements count for their signers, and only if they are brief", async (t) => {
+  const [, brief] = cases("expiries.jsonl").find(({ name }) => name === "a brief statement").statements;
+  const second = base64.encode(hex.decode(brief));
+  const outcome = async (statements: string[], answer: object) => {
+    const isExpiry = (url = "") => url.startsWith("/v1/expiry");
+    const archives = [await liar(t, (it) => says(200, isExpiry(it.req.url) ? answer : NOTHING)(it))];
+    const nodes = { archives, delivery: [await liar(t, says(200, { statements }))] };
+    const [till, stop] = [
+      { network, nodes, isWanted: () => true, onFound: async () => {} },
+      new AbortController(),
+    ];
+    return new Inquiry(till, parseRequest(network, given.uri)).proveExpiry(stop.signal, () => stop.abort());
+  };
+  equal(await outcome([second], FIRST), true);
+  equal(await outcome([second, second], open("payment")), false);
+  equal(await outcome([SECOND.statement], FIRST), false);
+  equal(await outcome(["AAAA"], FIRST), false);
 });

@@ -95,6 +95,7 @@ type Answer<T> = Result<T, Problem>;
         lines::old_receipts,
         lines::import,
         requests::expiry,
+        requests::expiries,
         banks::feed,
         banks::exceptions,
         banks::survey,
@@ -116,6 +117,7 @@ pub(crate) fn routes(
     last_resort: &LastResort,
 ) -> Router {
     let monitor = frontend.metrics.monitor.router();
+    let identity = Arc::new(identity);
     let keeper = passes::Revocations::new(frontend.clone(), amendments.clone());
     let routes = Router::new()
         .route("/", get(async || Html(EXPLORER)))
@@ -140,7 +142,8 @@ pub(crate) fn routes(
         .route("/v1/accounts/{account}/settled", get(lines::settled))
         .route("/v1/accounts/{account}/old-receipts", get(lines::old_receipts))
         .route("/v1/releases", post(lines::import))
-        .route("/v1/expiry", get(requests::expiry).layer(Extension(Arc::new(identity))))
+        .route("/v1/expiry", get(requests::expiry).layer(Extension(identity.clone())))
+        .route("/v1/expiries", post(requests::expiries).layer(Extension(identity)))
         .route("/v1/banks/{bank}/feed", get(banks::feed))
         .route("/v1/banks/{bank}/exceptions", get(banks::exceptions))
         .route("/v1/banks/{bank}/survey", post(banks::survey))

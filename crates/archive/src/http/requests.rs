@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use axum::extract::{Query, State};
 use axum::{Extension, Json};
-use tallyline_protocol::{PaymentRequest, SecretKey};
+use tallyline_protocol::{PROMISED, PaymentRequest, SecretKey, Timestamp};
 use tallyline_service::Problem;
-use tallyline_service::api::archive::{Awaited, ExpiryQuery, RequestState};
+use tallyline_service::api::archive::{Awaited, ExpiryQuery, MAX_EXPIRIES, RequestState, Unpaid};
+use tallyline_service::api::text::Base64;
 use tallyline_service::doors::Visitor;
 
 use super::{Answer, Wait};
@@ -25,16 +26,9 @@ pub(super) async fn expiry(
     let request = PaymentRequest::named(query.payee, query.amount, query.reference)
         .ok_or_else(|| Problem::bad_request("malformed", "the reference is not that of a payment request"))?;
     let wait = Wait::new(query.wait_ms);
-    let has_passed = || {
-        let summary = frontend.store.summary.read();
-        let heads = summary.validators.iter().filter_map(|log| log.head.as_ref());
-        heads.filter(|it| it.header.timestamp > request.expires_at).count()
-            >= frontend.store.network.quorum().size()
-    };
     loop {
-        // A till asks at the very moment of the expiry, which the logs reach a little later. Waiting for that takes no thread and no disk.
         if query.brief {
-            while !has_passed() && wait.pause().await {}
+            await_logs(&frontend, request.expires_at, &wait).await;
         }
         // An expiry rests on the seals that it quotes, so the archive may sign one before it is ready.
         let (state, completeness) = frontend
@@ -48,4 +42,37 @@ pub(super) async fn expiry(
             }));
         }
     }
+}
+
+/// A brief statement for each of up to 512 requests whose time is up, in order. It is null for one that a payment names, or that the
+/// logs do not pass within half a second. A delivery node asks this for its tills.
+#[utoipa::path(post, path = "/v1/expiries", request_body = Vec<Unpaid>,
+    responses((status = 200, body = Vec<Option<Base64>>), (status = "default", body = Problem, content_type = "application/problem+json")))]
+pub(super) async fn expiries(
+    State(frontend): State<Frontend>,
+    Extension(identity): Extension<Arc<SecretKey>>,
+    Json(unpaid): Json<Vec<Unpaid>>,
+) -> Answer<Json<Vec<Option<Base64>>>> {
+    if unpaid.len() > MAX_EXPIRIES {
+        return Err(Problem::bad_request("malformed", format!("send up to {MAX_EXPIRIES} requests")));
+    }
+    let requests =
+        Vec::from_iter(unpaid.iter().map(|it| PaymentRequest::named(it.payee, it.amount, it.reference)));
+    let latest = requests.iter().flatten().map(|it| it.expires_at).max().unwrap_or_default();
+    await_logs(&frontend, latest, &Wait::up_to(PROMISED / 2)).await;
+    let statements = frontend.query(Pool::Proofs, |context| {
+        let sign = |it: &Option<_>| it.as_ref().map_or(Ok(None), |it| context.brief_expiry(it, &identity));
+        requests.iter().map(sign).collect()
+    });
+    Ok(Json(statements.await?.partial().0))
+}
+
+/// A till asks at the very moment of an expiry, which a quorum of logs pass a little later. Waiting for that takes no thread and no disk.
+async fn await_logs(frontend: &Frontend, time: Timestamp, wait: &Wait) {
+    let have_passed = || {
+        let summary = frontend.store.summary.read();
+        let heads = summary.validators.iter().filter_map(|log| log.head.as_ref());
+        heads.filter(|it| it.header.timestamp > time).count() >= frontend.store.network.quorum().size()
+    };
+    while !have_passed() && wait.pause().await {}
 }

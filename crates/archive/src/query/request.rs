@@ -58,6 +58,19 @@ impl QueryContext<'_> {
         })
     }
 
+    /// The brief statement that `request` has expired, if there can be one. It reads at most one row, whatever a payer has sent, so
+    /// that no request of a batch holds up the others.
+    pub fn brief_expiry(&mut self, request: &PaymentRequest, identity: &SecretKey) -> Result<Option<Base64>> {
+        let longest = std::mem::take(&mut self.max_rows);
+        let state = self.request_state(request, identity, true);
+        self.max_rows = longest;
+        match state {
+            Ok(RequestState::Expired { statement }) => Ok(Some(statement)),
+            Ok(_) | Err(Error::LongSearch) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
     /// How much of each log is held. Bodies that are lost from after `until` do not count.
     fn held_logs(&self, until: Timestamp) -> Result<Vec<Option<HeldLog>>> {
         let summary = self.store.summary.read();

@@ -37,6 +37,7 @@ pub const GATEWAY: Table = &[
 pub const DELIVERY: Table = &[
     ("GET", "/v1/accounts/{account}/receipts", Account),
     ("POST", "/v1/accounts/{account}/receipts", Account),
+    ("GET", "/v1/accounts/{account}/expiry", Account),
     ("GET", "/v1/banks/{bank}/receipts", Bank),
     ("POST", "/v1/banks/{bank}/receipts", Bank),
     ("GET", "/v1/parcels", Members),
@@ -77,6 +78,7 @@ pub const ARCHIVE: Table = &[
     ("POST", "/v1/banks/{bank}/receipts", Bank),
     ("POST", "/v1/parcels", Members),
     ("POST", "/v1/passes", Members),
+    ("POST", "/v1/expiries", Members),
     ("GET", "/v1/positions", Members),
     ("GET", "/v1/evidence", Members),
 ];

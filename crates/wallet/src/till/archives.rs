@@ -22,6 +22,7 @@ use tallyline_service::api::client::CallError;
 use tallyline_service::archives;
 use tokio::time::sleep;
 
+use super::expiries::Errands;
 use super::findings::{Findings, Reach};
 use super::order::Order;
 use super::{VoteTimes, secrets};
@@ -49,6 +50,7 @@ pub enum Holdup {
 pub(super) struct Archives {
     inquirer: Arc<Inquirer>,
     account: Account,
+    errands: Errands,
 }
 
 /// The confirmed payments that the archives have shown so far. They count even if the question is cut short.
@@ -86,7 +88,7 @@ struct Visit<'a> {
 
 impl Archives {
     pub fn new(inquirer: Arc<Inquirer>, account: Account) -> Self {
-        Self { inquirer, account }
+        Self { inquirer, account, errands: Errands::default() }
     }
 
     /// Asks for what the order lacks. If too few answer, it also says why.
@@ -98,9 +100,15 @@ impl Archives {
         let reasons = Mutex::new(vec![Holdup::Archives; visits.len()]);
         // No archive signs for a request of format 1. Its word will do, since whatever is confirmed after all is unrequested.
         let is_old = order.old_expiry().is_some();
+        let is_ordinary = question.is_plain && !is_old;
+        let brought = if is_ordinary { self.errands.statements(&self.inquirer, request).await } else { None };
         let answer = async |visit: &Visit<'_>| {
             let blame = |reason| reasons.lock()[visit.place] = reason;
-            let statement = if is_over && !is_old { visit.expiry(request).await } else { Ok(Ok(None)) };
+            let statement = match &brought {
+                Some(all) => Ok(Ok(Some(all.iter().find(|it| it.0 == visit.archive.url)?.1.clone()))),
+                None if is_over && !is_old => visit.expiry(request).await,
+                None => Ok(Ok(None)),
+            };
             // With very few validators, an archive of a closed network cannot even judge the pass.
             if let Err(CallError::Refused(problem)) = &statement
                 && problem.extensions.get("waits_for").is_some_and(|it| it == "validators")

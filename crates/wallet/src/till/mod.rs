@@ -10,6 +10,7 @@ mod archives;
 mod catching_up;
 mod checked_files;
 mod checkup;
+mod expiries;
 mod findings;
 mod giving_up;
 mod hearing;

@@ -17,6 +17,7 @@ import { least } from "../protocol/range.js";
 import { votesIn } from "../protocol/receipt.js";
 import { type PaymentRequest, parseReference } from "../protocol/request.js";
 import { quickly } from "../protocol/signature.js";
+import { inOrder } from "./streams.js";
 
 /** How long an archive is asked to wait for a request to end. */
 const LONG_POLL_MS = 1000;
@@ -72,7 +73,7 @@ export function markSearch(shop: Account, reference: Hex, onFound: Search["onFou
 
 export interface Inquirer {
   network: Network;
-  nodes: Pick<Nodes, "archives">;
+  nodes: Pick<Nodes, "archives" | "delivery">;
   /** Whether it is a right payment that the till lacks. */
   isWanted: (id: Hex, terms: Terms) => boolean;
   onFound: (paid: Paid) => Promise<void>;
@@ -130,6 +131,31 @@ export class Inquiry {
 
   /** Asks until the request is proved to have expired, or the signal aborts. Says which. */
   async proveExpiry(signal: AbortSignal, onHoldup: () => void): Promise<boolean> {
+    await this.#askNode(signal).catch(() => {
+      // Whatever else a node says or does counts for nothing.
+    });
+    return this.#verdict.is === "absent" || this.#askArchives(signal, onHoldup);
+  }
+
+  /** The account's first delivery node asks the archives for all of its tills at once, and brings their brief statements. */
+  async #askNode(signal: AbortSignal): Promise<void> {
+    const [{ network, nodes }, { payee, amount }] = [this.till, this.request];
+    const [[node], reference] = [inOrder(nodes.delivery, payee), utf8ToBytes(this.request.reference)];
+    if (!node || !parseReference(reference)) return;
+    const path = `/v1/accounts/${payee}/expiry?amount=${amount}&reference=${hex.encode(reference)}`;
+    const { statements } = await call<{ statements: string[] }>(node, path, {
+      signal,
+      withinMs: 2 * LONG_POLL_MS,
+    });
+    for (const text of statements.slice(0, network.archives.length)) {
+      const statement = decode(SignedExpiry, fromBase64(text));
+      if (!isBrief(statement)) return;
+      const signer = network.archives[await quickly(() => verifyExpiry(network, this.request, statement))];
+      if (signer) this.#signers.add(signer.link_key);
+    }
+  }
+
+  async #askArchives(signal: AbortSignal, onHoldup: () => void): Promise<boolean> {
     const scope = new Scope(signal);
     const isProved = () => this.#verdict.is === "absent";
     const persist = async (archive: string) => {
@@ -153,7 +179,7 @@ export class Inquiry {
     await Promise.all(this.till.nodes.archives.map(persist)).finally(scope.end);
     if (isProved() || signal.aborted || listed === this.till.network.archives) return isProved();
     this.#awaited.clear();
-    return this.proveExpiry(signal, onHoldup);
+    return this.#askArchives(signal, onHoldup);
   }
 
   /** Returns what the archive waits for, unless it has signed. */

@@ -56,12 +56,7 @@ export class Streams implements Watch {
 
   #takeLists(): void {
     const [{ account }, { archives, delivery }] = [this.listener, this.listener.nodes];
-    const rank = (url: string) =>
-      hex.encode(sha256(utf8ToBytes(url.replace(/\/+$/, "") + receiptsPath(account))));
-    this.roles = new Roles(
-      [...delivery].sort((a, b) => (rank(a) < rank(b) ? -1 : 1)),
-      archives,
-    );
+    this.roles = new Roles(inOrder(delivery, account), archives);
     this.#listings = new Map(archives.map((url) => [url, { payments: new Map(), readAt: -Infinity }]));
   }
 
@@ -196,4 +191,11 @@ export class Streams implements Watch {
       if (!signal.aborted) this.handleChange();
     }
   }
+}
+
+/** The delivery nodes in the order in which this account tries them, so that accounts spread evenly. */
+export function inOrder(nodes: readonly string[], account: StreamOptions["account"]): string[] {
+  const rank = (url: string) =>
+    hex.encode(sha256(utf8ToBytes(url.replace(/\/+$/, "") + receiptsPath(account))));
+  return [...nodes].sort((a, b) => (rank(a) < rank(b) ? -1 : 1));
 }

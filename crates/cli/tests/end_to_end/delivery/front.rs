@@ -22,12 +22,14 @@ pub enum Conduct {
     Forges,
     /// It names payments that do not exist, in place of those that do.
     Invents,
-    /// It sends everything three times, with a cursor that is far ahead.
+    /// It sends everything three times, with a cursor that is far ahead. About any expiry it repeats its last answer.
     Repeats,
     /// It holds each page for just less than the time after which a till turns to another source.
     Dawdles,
     /// It hides every payment, and sends the last parcel that it passed on again, as fast as that is read.
     Floods,
+    /// As an archive, it refuses every question about an expiry.
+    SignsNothing,
 }
 
 pub struct Front {
@@ -36,6 +38,8 @@ pub struct Front {
     http: reqwest::Client,
     conduct: Mutex<Conduct>,
     last: Mutex<Page>,
+    last_expiry: Mutex<Bytes>,
+    pub replays: AtomicUsize,
     pub requests: AtomicUsize,
     pub parcels: AtomicUsize,
 }
@@ -49,6 +53,8 @@ impl Front {
             http: client::new().unwrap(),
             conduct: Conduct::Honest.into(),
             last: Mutex::default(),
+            last_expiry: Mutex::default(),
+            replays: 0.into(),
             requests: 0.into(),
             parcels: 0.into(),
         });
@@ -67,6 +73,7 @@ impl Front {
         self.parcels.fetch_add(page.parcels.len(), SeqCst);
         let conduct = *self.conduct.lock().unwrap();
         match conduct {
+            Conduct::SignsNothing => {}
             Conduct::Honest if page.parcels.is_empty() => {}
             Conduct::Honest => *self.last.lock().unwrap() = page.clone(),
             Conduct::Hides | Conduct::Floods => (page.parcels, page.ids) = Default::default(),
@@ -99,10 +106,22 @@ async fn answer(
     body: Bytes,
 ) -> Result<Response, StatusCode> {
     front.requests.fetch_add(1, SeqCst);
+    let (is_expiry, conduct) = (uri.path().ends_with("/expiry"), *front.conduct.lock().unwrap());
+    if is_expiry && conduct == Conduct::SignsNothing {
+        return Err(StatusCode::SERVICE_UNAVAILABLE);
+    }
+    if is_expiry && conduct == Conduct::Repeats {
+        front.replays.fetch_add(1, SeqCst);
+        return Ok(Response::new(front.last_expiry.lock().unwrap().clone().into()));
+    }
     let request = front.http.request(method, format!("{}{uri}", front.behind)).body(body);
     let response = client::open(request).await.or(Err(StatusCode::BAD_GATEWAY))?;
     if !uri.path().ends_with("/receipts") {
-        return Ok(Response::new(response.bytes().await.or(Err(StatusCode::BAD_GATEWAY))?.into()));
+        let body = response.bytes().await.or(Err(StatusCode::BAD_GATEWAY))?;
+        if is_expiry {
+            front.last_expiry.lock().unwrap().clone_from(&body);
+        }
+        return Ok(Response::new(body.into()));
     }
     let state = (front, response, PageDecoder::default());
     Ok(Page::stream(stream::unfold(state, async |(front, mut response, mut decoder)| {

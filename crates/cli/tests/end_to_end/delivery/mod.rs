@@ -1,5 +1,6 @@
 //! Delivery nodes that die, stall, hide and lie, while payments keep coming. Each payment must reach its payee once.
 
+mod expiries;
 mod front;
 mod handing_in;
 

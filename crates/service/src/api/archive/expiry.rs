@@ -27,6 +27,23 @@ pub struct ExpiryQuery {
     pub brief: bool,
 }
 
+/// The most requests in one question about many.
+pub const MAX_EXPIRIES: usize = 512;
+
+/// One of many requests whose time is up, about which a delivery node asks for its tills.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Unpaid {
+    /// Who is to be paid.
+    #[schema(value_type = String, pattern = "^tl1[02-9ac-hj-np-z]{61}$")]
+    pub payee: Account,
+    /// How much.
+    #[schema(value_type = String, pattern = "^[0-9]{1,19}$")]
+    pub amount: Amount,
+    /// Its reference, in hex.
+    #[schema(value_type = String, pattern = "^([0-9a-fA-F]{2}){1,90}$")]
+    pub reference: Reference,
+}
+
 /// What one archive says of a payment request.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "state", rename_all = "snake_case")]

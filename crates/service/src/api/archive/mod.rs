@@ -14,6 +14,7 @@
 //! | `GET /v1/accounts/{account}/settled` | [`SettledQuery`] → [`Settled`] |
 //! | `POST /v1/releases` | [`Proof`] → [`Filed`], once it is durable |
 //! | `GET /v1/expiry` | [`ExpiryQuery`] → [`RequestState`] |
+//! | `POST /v1/expiries` | Many [`Unpaid`] requests → a brief statement, or none, for each |
 //! | `GET /v1/accounts/{account}/incoming` | [`CursorQuery`] → server-sent `payment` events, each an [`Incoming`] |
 //! | `GET`, `POST /v1/accounts/{account}/receipts`; `POST /v1/banks/{bank}/receipts`, `/v1/parcels` | See [`super::delivery`] |
 //! | `GET /v1/banks/{bank}/feed`, `…/exceptions` | [`FeedQuery`] → [`FeedPage`] |
@@ -42,7 +43,7 @@ mod survey;
 
 pub use crate::amendments::Amended;
 pub use accounts::{CursorQuery, Direction, History, HistoryQuery, Incoming, SearchQuery};
-pub use expiry::{Awaited, ExpiryQuery, RequestState};
+pub use expiry::{Awaited, ExpiryQuery, MAX_EXPIRIES, RequestState, Unpaid};
 pub use feed::{Feed, FeedError, FeedPage, FeedQuery, MAX_FEED_PAGE_BYTES};
 pub use logs::{Accusation, BundleBody, LogPage, LogQuery};
 pub use passes::{MAX_PASSES, PassStanding};

@@ -5,6 +5,7 @@
 //! | `GET /v1/accounts/{account}/receipts` | [`StreamQuery`] → an endless stream of [`Page`]s |
 //! | `GET /v1/banks/{bank}/receipts` | The same, from a delivery node only. An archive has the bank's feed. |
 //! | `POST` to either | Up to [`MAX_WANTED`] ids, end to end → one [`Page`] with the receipts of the first few that are held |
+//! | `GET /v1/accounts/{account}/expiry` | [`ExpiriesQuery`] → [`Expiries`], from a delivery node only |
 //! | `GET /v1/parcels` | From a delivery node, a stream that names the first payment of each parcel that it has sent out |
 //! | `POST /v1/parcels` | To an archive, one [`Parcel`] of up to [`MAX_HANDED_IN`] payments that it has not named |
 //!
@@ -28,10 +29,13 @@ pub use recent::RecentIds;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 pub use source::{PageDecoder, Pages, Source};
-use tallyline_protocol::{Account, BankIndex, DeliveryInfo, Network, Parcel, PaymentId, Terms, wire};
+use tallyline_protocol::{
+    Account, Amount, BankIndex, DeliveryInfo, Network, Parcel, PaymentId, Reference, Terms, wire,
+};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::Problem;
+use crate::api::text::Base64;
 pub use crate::http::PAGES;
 
 /// The most ids on one page, and in one request for receipts.
@@ -74,6 +78,25 @@ pub struct StreamQuery {
     /// With `ids`, the link key of the delivery node that sends the client its proofs. A node then also sends the proofs with
     /// which that one is late.
     pub lead: Option<String>,
+}
+
+/// Names one of an account's payment requests.
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ExpiriesQuery {
+    /// How much it asks for.
+    #[param(value_type = String, pattern = "^[0-9]{1,19}$")]
+    pub amount: Amount,
+    /// Its reference, in hex.
+    #[param(value_type = String, pattern = "^([0-9a-fA-F]{2}){1,90}$")]
+    pub reference: Reference,
+}
+
+/// What a delivery node has got from the archives about one request.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Expiries {
+    /// Each is a `SignedExpiry` in its wire encoding, which the node has not checked.
+    pub statements: Vec<Base64>,
 }
 
 /// Some of an audience's confirmed payments.
