@@ -35,3 +35,22 @@ Do three archives, the delivery nodes, 150 banks and the lab itself carry 120,00
 
 An archive is asked about expiries, passes and surveys by every till and bank, so its load grows with the whole scheme and no slice shows it. Nor has the lab ever opened over 7,500 real tills or 70,000 phones.
 None of that depends on the number of validators, and 150 would double the machines. So this run has 11, and finds what would otherwise spoil a run at full size: 150 machines, with 990 cores.
+
+### The answer: the archives, and then the clients' machines
+
+One run of `dca6f9b8`, for 20 s, was [a **collapse**](runs/real-clients/eleven-120000.json): 89,000 payments were confirmed in the second second and 53,000 in the last, and 40% had no receipt when the run ended. There was no violation and no wrong answer. One of the 70 client machines gave no report.
+The lab itself worked: it opened 60,000 real tills and their phones in 88 s. The machines had IFMA, and were held for seven minutes, which is 119 core-hours.
+
+| Role | Machines, cores | Its own cores | All busy cores | Withheld by the host: half, 90% |
+|---|---|---|---|---|
+| Phones and tills, at 1,700 a second | 70, 8 | 3.7 | 5.8 | 9%, 39% |
+| Gateway, at 2,700 a second | 44, 4 | 1.0 | 2.4 | 6%, 26% |
+| Archive | 3, 8 | 3.6 | 6.1 | 4%, 10% |
+| Delivery node | 10, 6 | 1.5 | 2.7 | 16%, 47% |
+| 15 banks | 10, 6 | 2.0 | 3.0 | 10%, 17% |
+| A validator and a witness | 11, 8 | 1.9 | 3.0 | 9%, 28% |
+
+- **The archives could not be reached.** Each had 15,000 connections open and its tunnel full, and had answered 27,000 questions about expiries, of over 100,000 unpaid requests. [Tills now ask through delivery nodes](../wallets/expiries-by-way-of-a-node.md).
+- **Nearly every client machine that lost over 7% of its time to its host fell behind for good.** Those that lost under 5% had a p99 of 483 to 1,655 ms, while the gateways' own was 215. So a machine of eight cores should have at most 1,200 payments a second here.
+- **Late phones made it worse.** They went straight to the validators and filled their places for strangers, and once the load had ended only 5,000 a second were confirmed.
+- Validators and gateways had room throughout.
