@@ -193,6 +193,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [Who asks an archive, and what that costs at the peak](archives/who-asks-an-archive.md)
 - [A network in its third year: the plan](archives/third-year.md)
 - [Packing the journal into periods](archives/periods.md)
+- [Old periods in cold storage, and a start from there](archives/cold-storage.md)
 - [Cursors that outlive a disk](archives/dated-cursors.md)
 - [One poll](archives/one-poll.md): twenty copies of "a majority says so", how they differed, and what replaced them.
 - [Storage](archives/archive-storage.md): one journal, and an index that is a function of it. *Partly superseded.*

@@ -100,6 +100,11 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} has a damaged journal that no other archive has mended" }
+      - alert: ArchiveColdFailing
+        expr: tallyline_archive_cold_failing > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} cannot move its history to cold storage" }
       - alert: ArchiveDiskFilling
         expr: predict_linear(tallyline_archive_disk_free_bytes[1h], 86400) < 1e9
         for: 15m

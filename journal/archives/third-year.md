@@ -18,9 +18,9 @@ This entry designs the whole remedy, so that no step has to be migrated by a lat
 | 1 | [Cursors with a date](dated-cursors.md) | Done |
 | 2 | Each signature is checked once | Done; its goal is missed |
 | 3 | [Periods](periods.md), and a smaller index | Done; its goals are missed |
-| 4 | Periods in cold storage | Designed |
-| 5 | An index for each period | Designed |
-| 6 | A new archive that serves the present first | Designed |
+| 4 | [Periods in cold storage](cold-storage.md) | Done |
+| 5 | An index for each period | Replaced by a stored copy of the whole index. A lost one comes back, but the local disk has no bound. |
+| 6 | A new archive that serves the present first | Done for a replaced disk, from that copy. Designed for an archive with a new key. |
 | 7 | `audit --since` | Designed |
 | 8 | Votes through later seals | An option, for a later format |
 
@@ -39,17 +39,11 @@ The premise was also off. A signature in a batch of one key takes 3 to 4 µs wit
 
 ### 4. Cold storage
 
-A period is uploaded under the hash of its bytes, read back, and listed in a small manifest. Only then is the local file removed. A `Disk` that reads listed files from the store by ranges then serves it, with no change above `journal/files.rs`.
-
-- An entry takes three dependent reads: an offset, a head and a strand. Over S3 fetch the whole block, about 130 kB, and keep each period's offsets, 14 kB.
-- A slow or missing object must read as *unreadable*, and never as damaged, or it would start a salvage. `Files::stretch` opens files under its lock, so opening must not touch the network.
-- The scrubber, `short_files` and `has_room_for_a_copy` must leave cold periods out, or go by the manifest. A mended entry stays in its local plain file.
-- Periods differ between archives, since each has its own order. So hashes do not let two archives share objects, and they should not: they are each other's copies.
-- With the manifest beside the objects, an archive that loses its disk has its past back at once. It can trust what it wrote itself, if the manifest is signed with its link key. With step 5 that is the quickest way to a new archive.
+[Its own entry](cold-storage.md) has what was built. Periods differ between archives, since each has its own order. So hashes do not let two archives share objects, and they should not: they are each other's copies.
 
 ### 5. An index for each period
 
-Merge layers only within a span of periods, and close the span with a filter for ids and one for accounts. A closed span is saved beside its periods with its checkpoint, so a lost index is built only from the last one, and the local disk has a bound.
+This was not built, and [has flaws](cold-storage.md#what-is-left) that the plan missed. Merge layers only within a span of periods, and close the span with a filter for ids and one for accounts. A closed span is saved beside its periods with its checkpoint, so a lost index is built only from the last one, and the local disk has a bound.
 
 - Tallies change after their period has ended, by late votes. A later span's row already hides an earlier one, so closed spans need no change.
 - A closed span can leave out the ballots of a bundle that is wholly confirmed, since its period has them in a few neighbouring blocks. That takes about 400 of the 1,700 bytes a payment.
@@ -59,6 +53,7 @@ Merge layers only within a span of periods, and close the span with a filter for
 
 ### 6. The present first
 
+This is only needed by an archive that has no cold storage of its own to start from.
 The journal cannot take a log's past after its present: addresses rise with sequence numbers, and outcomes are announced in order. So keep two journals. The *present* begins each log an hour and a minute before the start, as after a skip,
 and gives a `horizon`, which clients already understand. The *past* is filled from the first record by the code of today, follows nobody's deadline, and takes over when it has caught up. The present is then dropped, once its imported receipts are copied.
 

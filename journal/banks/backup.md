@@ -48,4 +48,4 @@ The crate's tests of lost, short, swapped and damaged objects passed against tha
 
 - `object_store` adds 23 packages, and turns on HTTP/2 in the HTTP client, which our own clients now turn off.
 - A bank that has lost one copy of its journal still copies the other whole before it starts, and books that are found damaged are still rebuilt from the journal, since their backup may have the same damage.
-- CI uses a folder. `COLD_PLACE=s3://…` runs the crate's tests against a server.
+- CI runs the crate's tests against a folder and against SeaweedFS. The bank's own use a folder.

@@ -10,6 +10,7 @@ mod node;
 mod python;
 mod quick;
 mod rust;
+mod s3;
 mod schedule;
 mod shell;
 
@@ -36,6 +37,7 @@ const ALL: &[Step] = &[
     ("build", rust::build),
     ("rust", rust::test),
     ("closed", rust::closed),
+    ("s3", s3::test),
     ("sdk", node::sdk),
     ("python-wallet", python::example),
     ("explorer", node::explorer),

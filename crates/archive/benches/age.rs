@@ -1,37 +1,40 @@
 //! What history costs: `PROGRAM=$PWD/target/release/tallyline cargo bench -p tallyline-archive --bench age`. Linux only.
 //!
 //! Scripted validators hold logs of the recent past. One archive reads them, a second copies the first once the validators have pruned,
-//! a third start has lost its index, and an audit reads the copy. All of those are `PROGRAM`, so any release can be measured, and
+//! the first then loses its index and its disk, and an audit reads it. All of those are `PROGRAM`, so any release can be measured, and
 //! several can be given with commas between them.
 //!
 //! | Variable | Default | |
 //! |---|---|---|
 //! | `VALIDATORS`, `SECONDS_TO_RUN` | 150, 30 | The size of the history. |
 //! | `RATE`, `BUNDLES`, `SEALS` | 1157, 700, 66 | Payments and bundles a second, and each validator's seals. That is an ordinary day. The peak is 120000, 2400, 100. |
-//! | `LIVE` | 0 | 1 gives the first archive the records at the pace at which they were sealed. |
+//! | `LIVE` | 0 | So many seconds at the end of the history reach the first archive at the pace at which they were sealed, once it has the rest. |
+//! | `COLD` | | Cold storage for the first archive, which then keeps no period on its own disk. It is a folder or a bucket, and is not emptied afterwards. |
+//! | `LOGS` | 0 | 1 shows what the archives log. |
 //! | `AUDIT` | 1 | 0 leaves it out, and leaves most payments unsigned. |
-//! | `PERIOD_KIB` | | The archives' setting, which older releases lack. A short history needs a small one to be packed. The journal's bytes are then those of its periods, scaled up to all of it. |
+//! | `PERIOD_KIB` | | The archives' setting, which older releases lack. A short history needs a small one to be packed. Checkpoints come four times as often, as by default. The journal's bytes are those of its periods, scaled up to all of it. |
 
 #[path = "../tests/archive/committee.rs"]
 mod committee;
 
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use committee::Committee;
 use rayon::prelude::*;
-use tallyline_archive::DEFAULT_CHECKPOINT_KIB;
+use tallyline_archive::DEFAULT_PERIOD_KIB;
 use tallyline_protocol::{
-    Amount, BundleRoot, HEARTBEAT, Payment, PaymentId, PublicKey, Record, SealHeader, Signature, Stamp,
-    Terms, Timestamp, random,
+    Amount, BundleRoot, HEARTBEAT, Payment, PaymentId, ProofFile, PublicKey, Record, SealHeader, Signature,
+    Stamp, Terms, Timestamp, Verdict, random,
 };
-use tallyline_service::api::archive::Status;
+use tallyline_service::api::archive::{Proof, Status};
 use tallyline_service::{Clock, SystemClock};
 
 const GATEWAYS: usize = 32;
 const RECEIPTS: usize = 500;
+const LOT: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(50);
 
 struct History {
@@ -51,13 +54,15 @@ fn setting<T: std::str::FromStr>(name: &str, default: T) -> T {
 #[tokio::main(worker_threads = 4)]
 async fn main() {
     let folder = tempfile::tempdir().unwrap();
-    let committee =
-        Committee::start(folder.path(), setting("VALIDATORS", 150), 2, DEFAULT_CHECKPOINT_KIB).await;
-    for config in &committee.configs {
+    let checkpoint_kib = setting("PERIOD_KIB", DEFAULT_PERIOD_KIB) / 4;
+    let committee = Committee::start(folder.path(), setting("VALIDATORS", 150), 2, checkpoint_kib).await;
+    for (archive, config) in committee.configs.iter().enumerate() {
         let text = std::fs::read_to_string(config).unwrap();
-        let others = text.lines().filter(|line| !line.starts_with("period_kib")).map(str::to_owned);
+        let others = text.lines().filter(|line| !line.contains("period")).map(str::to_owned);
         let period = std::env::var("PERIOD_KIB").map(|kib| format!("period_kib = {kib}"));
-        std::fs::write(config, Vec::from_iter(period.into_iter().chain(others)).join("\n")).unwrap();
+        let cold = std::env::var("COLD").map(|place| format!("cold = {place:?}\nlocal_periods_mib = 0"));
+        let own = period.into_iter().chain(cold.ok().filter(|_| archive == 0));
+        std::fs::write(config, Vec::from_iter(own.chain(others)).join("\n")).unwrap();
     }
     let history = History::write(committee.clone(), folder.path());
     println!("{} payments and {} seals in {} s", history.payments, history.seals, history.seconds);
@@ -115,18 +120,18 @@ impl History {
     }
 
     async fn measure(&self, program: &str) {
-        let (is_live, committee) = (setting("LIVE", 0) == 1, self.committee.clone());
-        let logs = Vec::from_iter(committee.logs.iter().map(|log| log.lock().log.clone()));
-        let sealed = Vec::from_iter(logs.iter().map(|log| log.len()));
-        committee.logs.iter().for_each(|log| log.lock().first = 0);
-        committee.logs.iter().filter(|_| is_live).for_each(|log| log.lock().log.clear());
+        let committee = self.committee.clone();
+        let sealed = Vec::from_iter(committee.logs.iter().map(|log| log.lock().log.len()));
+        let mut records = Vec::new();
+        for mut log in committee.logs.iter().map(|log| log.lock()) {
+            records.append(&mut log.log);
+            log.first = 0;
+        }
         let sealing = tokio::spawn(async move {
-            if is_live {
-                replay(&committee, logs).await;
-            }
+            replay(&committee, records).await;
             loop {
                 (0..committee.logs.len() as u16).for_each(|validator| committee.seal(validator, Vec::new()));
-                tokio::time::sleep(Duration::from_secs(1)).await;
+                tokio::time::sleep(HEARTBEAT).await;
             }
         });
         let first = self.fill("from the validators", program, 0, &sealed).await;
@@ -134,9 +139,18 @@ impl History {
         let cpu = cpu_seconds(first.id(), 13);
         let second = self.fill("from an archive", program, 1, &sealed).await;
         self.show("  its source", None, cpu_seconds(first.id(), 13) - cpu);
+        let on_disk = |part| self.files(0, part).iter().map(|(_, bytes)| bytes).sum::<u64>() as f64 / 1e6;
+        println!(
+            "  on the first's own disk: {:.0} MB of journal, {:.0} of index",
+            on_disk("journal"),
+            on_disk("index")
+        );
+        stop(first);
+        std::fs::remove_dir_all(self.data(0).join("index")).unwrap();
+        stop(self.fill("with a lost index", program, 0, &sealed).await);
+        std::fs::remove_dir_all(self.data(0)).unwrap();
+        let first = self.fill("with a lost disk", program, 0, &sealed).await;
         stop(second);
-        std::fs::remove_dir_all(self.data(1).join("index")).unwrap();
-        stop(self.fill("with a lost index", program, 1, &sealed).await);
         if setting("AUDIT", 1) == 1 {
             let (began, cpu) = (Instant::now(), cpu_seconds(std::process::id(), 15));
             let mut audit = Command::new(program);
@@ -152,7 +166,7 @@ impl History {
         sealing.abort();
         for part in ["journal", "index"] {
             let (mut all, mut packed, mut unpacked) = (0, 0, 0);
-            for (name, bytes) in self.files(0, part) {
+            for (name, bytes) in self.files(1, part) {
                 let length = name.strip_suffix(".period").and_then(|it| it.split('-').nth(1));
                 let length = length.map(|hex| u64::from_str_radix(hex, 16).unwrap());
                 all += length.unwrap_or(bytes);
@@ -169,25 +183,24 @@ impl History {
         (0..2).for_each(|archive| std::fs::remove_dir_all(self.data(archive)).unwrap());
     }
 
-    /// Starts an archive, and waits until it holds all the history.
+    /// Starts an archive, and waits until it holds all the history, and answers about the present.
     async fn fill(&self, how: &str, program: &str, archive: usize, sealed: &[usize]) -> Child {
         let (began, mut command) = (Instant::now(), Command::new(program));
         command.args(["archive", "--config"]).arg(&self.committee.configs[archive]);
-        let mut child = command.stderr(Stdio::null()).spawn().unwrap();
-        let http = reqwest::Client::builder().no_proxy().build().unwrap();
-        let url = format!("{}/v1/status", self.committee.url(archive));
-        let status = async || http.get(&url).send().await.ok()?.json::<Status>().await.ok();
-        while !status().await.is_some_and(|status| {
-            status.confirmed == self.payments
-                && status.validators.iter().zip(sealed).all(|(held, &sealed)| held.next.0 >= sealed as u64)
-        }) {
+        let mut child = command
+            .stderr(if setting("LOGS", 0) == 1 { Stdio::inherit() } else { Stdio::null() })
+            .spawn()
+            .unwrap();
+        let serves = |it: Status| it.ready && it.confirmed == self.payments && holds(&it, sealed);
+        while !status(&self.committee, archive).await.is_some_and(serves) {
             assert!(child.try_wait().unwrap().is_none(), "the archive has stopped");
             tokio::time::sleep(POLL).await;
         }
-        let took = began.elapsed();
-        let is_plain = |(name, _): &&(String, u64)| name.ends_with(".journal");
+        let (took, moves) = (began.elapsed(), archive == 0 && std::env::var("COLD").is_ok());
+        let stays =
+            |(name, _): &&(String, u64)| name.ends_with(".journal") || (moves && name.ends_with(".period"));
         while std::env::var("PERIOD_KIB").is_ok()
-            && self.files(archive, "journal").iter().filter(is_plain).count() > 2
+            && self.files(archive, "journal").iter().filter(stays).count() > 2
         {
             tokio::time::sleep(POLL).await;
         }
@@ -200,8 +213,11 @@ impl History {
         for id in &self.ids {
             let (began, url) =
                 (Instant::now(), format!("{}/v1/payments/{id}/receipt", self.committee.url(0)));
-            http.get(url).send().await.unwrap().error_for_status().unwrap().bytes().await.unwrap();
+            let Proof { proof } = http.get(url).send().await.unwrap().json().await.unwrap();
             times.push(began.elapsed());
+            let network = &self.committee.sample.network;
+            let verdict = ProofFile::decode(network, &proof.0).unwrap().verify(network).unwrap();
+            assert!(matches!(verdict, Verdict::Confirmed(it) if it.id() == *id));
         }
         times.sort_unstable();
         println!("  an old receipt: {:.2?} at the median", times[times.len() / 2]);
@@ -218,14 +234,33 @@ impl History {
     }
 }
 
-/// Puts the records back in their logs, as far apart as they were sealed.
-async fn replay(committee: &Committee, logs: Vec<Vec<Record>>) {
-    let mut records = Vec::from_iter(logs.into_iter().flatten());
-    records.sort_by_key(|record| record.seal.header.timestamp);
-    let (began, first) = (Instant::now(), records[0].seal.header.timestamp);
+async fn status(committee: &Committee, archive: usize) -> Option<Status> {
+    static HTTP: LazyLock<reqwest::Client> =
+        LazyLock::new(|| reqwest::Client::builder().no_proxy().build().unwrap());
+    HTTP.get(format!("{}/v1/status", committee.url(archive))).send().await.ok()?.json().await.ok()
+}
+
+fn holds(status: &Status, sealed: &[usize]) -> bool {
+    status.validators.iter().zip(sealed).all(|(held, &sealed)| held.next.0 >= sealed as u64)
+}
+
+/// Puts the records back in their logs. The live ones come as far apart as they were sealed, and the others as fast as the first
+/// archive takes them. A scripted validator sends all that it has before any body, so it is not given too much at once.
+async fn replay(committee: &Committee, mut records: Vec<Record>) {
+    let time = |record: &Record| record.seal.header.timestamp;
+    records.sort_by_key(time);
+    let live_from = time(records.last().unwrap()) - Duration::from_secs(setting("LIVE", 0));
+    let (mut began, mut lot_from) = (None, time(&records[0]));
     for record in records {
         let SealHeader { validator, timestamp, .. } = record.seal.header;
-        if let Some(wait) = timestamp.since(first).checked_sub(began.elapsed()) {
+        if began.is_none() && (timestamp > live_from || timestamp > lot_from + LOT) {
+            let given = Vec::from_iter(committee.logs.iter().map(|log| log.lock().log.len()));
+            while !status(committee, 0).await.is_some_and(|it| holds(&it, &given)) {
+                tokio::time::sleep(POLL).await;
+            }
+            (began, lot_from) = ((timestamp > live_from).then(Instant::now), timestamp);
+        }
+        if let Some(wait) = began.and_then(|began| timestamp.since(lot_from).checked_sub(began.elapsed())) {
             tokio::time::sleep(wait).await;
         }
         committee.logs[validator.as_usize()].append(timestamp, |log, _| log.log.push(record));

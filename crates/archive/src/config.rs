@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+use tallyline_cold::is_a_bucket;
 use tallyline_protocol::{Network, ValidatorIndex};
 use tallyline_service::{ConfigError, HttpConfig, NodeConfig};
 
@@ -37,6 +38,13 @@ pub struct Config {
     /// The journal begins a new file whenever it has grown by this much. All but the last two are packed into periods, which never change.
     #[serde(default = "default_period_kib")]
     pub period_kib: u64,
+    /// Cold storage: a folder on another disk, or `s3://bucket/path`, which the `AWS_` environment variables say how to reach. Old periods
+    /// move there, and a lost index or disk comes back from there. Without it, all history stays in `data`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cold: Option<PathBuf>,
+    /// With `cold`, how much of the newest periods stays in `data` too. Reading any other takes a round trip to cold storage.
+    #[serde(default = "default_local_periods_mib")]
+    pub local_periods_mib: u64,
 }
 
 /// The operator's word on [lost history](Config::skip_lost_history).
@@ -79,7 +87,19 @@ fn default_period_kib() -> u64 {
     DEFAULT_PERIOD_KIB
 }
 
+/// The default of [`Config::local_periods_mib`]. It is about an hour of the peak, or an ordinary day.
+pub const DEFAULT_LOCAL_PERIODS_MIB: u64 = 100 << 10;
+
+fn default_local_periods_mib() -> u64 {
+    DEFAULT_LOCAL_PERIODS_MIB
+}
+
 impl Config {
+    /// Its `cold`, unless that is a bucket.
+    pub fn cold_folder(&self) -> Option<&PathBuf> {
+        self.cold.as_ref().filter(|it| !is_a_bucket(it))
+    }
+
     /// Refuses a `skip_lost_history` that names a validator which the network does not have.
     pub fn check_gone(&self, network: &Network) -> Result<(), ConfigError> {
         let gone = self.skip_lost_history.gone().unwrap_or_default();
@@ -92,6 +112,7 @@ impl Config {
 
 impl NodeConfig for Config {
     fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
-        [&mut self.network, &mut self.keys, &mut self.data].into_iter().chain(self.http.paths())
+        let cold = self.cold.as_mut().filter(|it| !is_a_bucket(it));
+        [&mut self.network, &mut self.keys, &mut self.data].into_iter().chain(cold).chain(self.http.paths())
     }
 }

@@ -33,6 +33,8 @@ pub enum Error {
          and it salvages the rest"
     )]
     UnreadableJournal,
+    #[error("cannot start from cold storage: {0}; mend `cold` or the storage, and start again")]
+    Cold(io::Error),
     #[error("the journal cannot be mended in place, and must be salvaged")]
     #[doc(hidden)]
     NeedsSalvage,
@@ -47,6 +49,16 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether it only says that the archive was stopped while it waited for cold storage.
+    pub(crate) fn is_given_up(&self) -> bool {
+        let error = match self {
+            Self::Io(error) | Self::Cold(error) => Some(error),
+            Self::Index(TablesError::Disk(error)) => error.downcast_ref(),
+            _ => None,
+        };
+        error.is_some_and(|error| error.kind() == tallyline_cold::GIVEN_UP)
+    }
+
     /// Whether building the index again from the journal should cure it. A journal that does not replay is then salvaged.
     pub(crate) fn is_damage_to_index(&self) -> bool {
         matches!(self, Self::DamagedIndex | Self::NeedsSalvage | Self::Index(TablesError::Damaged(_)))

@@ -13,11 +13,13 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tallyline_protocol::{Network, Sequence, ValidatorIndex};
-use tallyline_store::{DataFolder, Disk, FolderLock, RealDisk};
+use tallyline_store::{DataFolder, FolderLock};
 use tokio::sync::watch;
 
 use crate::Config;
 use crate::address::Address;
+use crate::cold::Cold;
+use crate::disk::summary::Summary;
 use crate::disk::{Index, Journal};
 use crate::error::{Error, Result};
 use crate::newest_seals::{self, NewestSeals};
@@ -36,20 +38,20 @@ pub(crate) struct SalvagePlan {
 /// the index must be built, the newest `seals` are given first.
 pub(crate) fn open(
     network: &Arc<Network>,
-    config: &Config,
+    (config, cold): (&Config, &Arc<Cold>),
     plan: &SalvagePlan,
     seals: &watch::Sender<NewestSeals>,
 ) -> Result<(Writer, Vec<Stall>)> {
-    open_on(&|path| Ok(Arc::new(RealDisk::open(path)?)), network, config, plan, seals)
+    open_on(&|path| cold.open_journal(path), network, (config, cold), plan, seals)
 }
 
-/// Opens the folder of a journal.
-type Disks<'a> = &'a dyn Fn(&Path) -> Result<Arc<dyn Disk>>;
+/// Opens the journal in a folder.
+type Journals<'a> = &'a dyn Fn(&Path) -> Result<Journal>;
 
 fn open_on(
-    disk: Disks,
+    open: Journals,
     network: &Arc<Network>,
-    config: &Config,
+    (config, cold): (&Config, &Arc<Cold>),
     plan: &SalvagePlan,
     seals: &watch::Sender<NewestSeals>,
 ) -> Result<(Writer, Vec<Stall>)> {
@@ -57,26 +59,29 @@ fn open_on(
     // The journal's own lock does not cover its renaming.
     let _lock = FolderLock::acquire(data)?;
     let (journal, index) = (data.join("journal"), data.join("index"));
+    if Cold::has_lost_its_list(&journal)? {
+        tallyline_cold::forget(&journal)?;
+        set_aside(data, "its list of what is in cold storage is lost")?;
+    }
+    if !journal.try_exists()? {
+        cold.restore_journal(&journal)?;
+    }
     let has_index = index.try_exists()?;
-    let find_seals = |journal: &Journal| {
+    let find_seals = |journal: &Journal, indexed: &Summary| {
         // A journal that has been set aside may have newer ones.
         if numbered(data, "damaged")?.is_empty() {
-            seals.send_replace(newest_seals::find(journal, network)?);
+            seals.send_replace(newest_seals::find(journal, network, indexed)?);
         }
         Ok(())
     };
     let sizes = Sizes { checkpoint_kib: config.checkpoint_kib, period_kib: config.period_kib };
-    let replay = || Writer::open_with(network.clone(), disk(&journal)?, &index, sizes, &find_seals);
+    let replay = || Writer::open_with(network.clone(), open(&journal)?, (&index, cold), sizes, &find_seals);
     let mut writer = match replay() {
         Err(Error::DamagedJournal(byte)) => {
             if has_index {
-                Journal::open(disk(&journal)?)?.check_readable(Address(0)..Address::MAX)?;
+                open(&journal)?.check_readable(Address(0)..Address::MAX)?;
             }
-            let number = numbered(data, "damaged")?.into_iter().chain(numbered(data, "salvaged")?).max();
-            let aside = path(data, "damaged", number.map_or(1, |last| last + 1));
-            tracing::error!(byte, kept_as = %aside.display(), "the journal is damaged; salvaging it into a new one");
-            drop(Index::create(&index)?);
-            rename(data, &journal, &aside)?;
+            set_aside(data, &format!("it does not read at byte {byte}"))?;
             replay()
         }
         opened => opened,
@@ -89,21 +94,29 @@ fn open_on(
             fs::File::create(journal.join(DataFolder::STOP))?;
             fs::File::open(&journal)?.sync_all()?;
         }
-        stalls.extend(salvage(&mut writer, disk, data, number, plan)?);
+        stalls.extend(salvage(&mut writer, open, data, number, plan)?);
     }
     Ok((writer, stalls))
 }
 
+fn set_aside(data: &Path, why: &str) -> Result<()> {
+    let number = numbered(data, "damaged")?.into_iter().chain(numbered(data, "salvaged")?).max();
+    let aside = path(data, "damaged", number.map_or(1, |last| last + 1));
+    tracing::error!(why, kept_as = %aside.display(), "the journal is damaged; salvaging it into a new one");
+    Index::erase(&data.join("index"))?;
+    rename(data, &data.join("journal"), &aside)
+}
+
 fn salvage(
     writer: &mut Writer,
-    disk: Disks,
+    open: Journals,
     data: &Path,
     number: u32,
     plan: &SalvagePlan,
 ) -> Result<Vec<Stall>> {
     let damaged = path(data, "damaged", number);
     let keys_known = writer.store.network.key_amendment_count();
-    let journal = Journal::open(disk(&damaged)?)?;
+    let journal = open(&damaged)?;
     let Remainder { stalls, lacks_keys } = writer.salvage(&journal, &plan.skip_until.lock())?;
     let is_all_read = journal.unread().is_empty();
     if !is_all_read {
@@ -157,7 +170,7 @@ mod tests {
     use tallyline_protocol::sample::Sample;
     use tallyline_protocol::{Bundle, Seal, SealHeader, SecretKey, Term, wire};
     use tallyline_service::HttpConfig;
-    use tallyline_store::FaultyDisk;
+    use tallyline_store::{FaultyDisk, RealDisk};
     use tokio::time::timeout;
 
     use super::*;
@@ -175,6 +188,8 @@ mod tests {
             skip_lost_history: Default::default(),
             checkpoint_kib: 24,
             period_kib: crate::DEFAULT_PERIOD_KIB,
+            cold: None,
+            local_periods_mib: crate::DEFAULT_LOCAL_PERIODS_MIB,
         }
     }
 
@@ -203,14 +218,18 @@ mod tests {
         }
 
         fn open(&self) -> Result<Writer> {
-            let disk = |path: &Path| -> Result<Arc<dyn Disk>> {
+            let disk = |path: &Path| {
                 let is_simulated = path.join(Self::MARK).exists();
-                Ok(if is_simulated { Arc::new(self.disk.clone()) } else { Arc::new(RealDisk::open(path)?) })
+                Journal::open(if is_simulated {
+                    Arc::new(self.disk.clone())
+                } else {
+                    Arc::new(RealDisk::open(path)?)
+                })
             };
             Ok(open_on(
                 &disk,
                 &self.network,
-                &config(self.data.path()),
+                (&config(self.data.path()), &Arc::default()),
                 &SalvagePlan::default(),
                 &watch::Sender::default(),
             )?
@@ -271,8 +290,9 @@ mod tests {
         fs::create_dir(data.join("index")).unwrap();
 
         let (network, seals) = (Arc::new(sample.network), watch::Sender::default());
-        let disk = |_: &Path| -> Result<Arc<dyn Disk>> { Ok(Arc::new(disk.clone())) };
-        let opened = open_on(&disk, &network, &config(data), &SalvagePlan::default(), &seals);
+        let disk = |_: &Path| Journal::open(Arc::new(disk.clone()));
+        let opened =
+            open_on(&disk, &network, (&config(data), &Arc::default()), &SalvagePlan::default(), &seals);
         assert!(matches!(opened, Err(Error::UnreadableJournal)));
         (seals, heads[2].as_ref().unwrap().seal)
     }
@@ -333,7 +353,7 @@ mod tests {
             let pass = || {
                 let (writer, stalls) = open(
                     &Arc::new(sample.network.clone()),
-                    &config,
+                    (&config, &Arc::default()),
                     &SalvagePlan::default(),
                     &watch::Sender::default(),
                 )

@@ -14,6 +14,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use futures_util::future::OptionFuture;
+use tallyline_cold::in_a_hurry;
 use tallyline_protocol::ServiceInfo;
 use tallyline_service::{Problem, Shutdown};
 use tokio::sync::{Semaphore, oneshot, watch};
@@ -30,6 +31,8 @@ use crate::store::Store;
 use crate::writer::{Input, Stall};
 
 static THREADS_PER_POOL: LazyLock<usize> = LazyLock::new(|| (crate::threads() / 4).max(2));
+/// How many reads may wait for cold storage at once. Any more are refused.
+const COLD_READS: usize = 64;
 /// About a millisecond.
 const SHORT_SEARCH_ROWS: usize = 1024;
 pub(crate) const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -85,7 +88,9 @@ pub(crate) struct Frontend {
     pub roll_call: Arc<RollCall>,
     /// Whether enough validators have given their amendments, since the start, for the archive to know whether it has been removed.
     pub knows_listing: watch::Sender<bool>,
-    pools: Arc<[Semaphore; 13]>,
+    pools: Arc<[Arc<Semaphore>; 13]>,
+    /// A read that must wait for cold storage trades its place in a pool for one of these.
+    cold_pool: Arc<Semaphore>,
     places: Shares<(IpAddr, Pool)>,
 }
 
@@ -97,7 +102,7 @@ impl Frontend {
         others: Arc<[ServiceInfo]>,
         stalls: Vec<Stall>,
     ) -> Self {
-        let pools = Arc::new(std::array::from_fn(|_| Semaphore::new(*THREADS_PER_POOL)));
+        let pools = Arc::new(std::array::from_fn(|_| Arc::new(Semaphore::new(*THREADS_PER_POOL))));
         let roll_call = Arc::new(RollCall::new(store.network.quorum()));
         Self {
             store,
@@ -109,6 +114,7 @@ impl Frontend {
             roll_call,
             knows_listing: watch::Sender::new(false),
             pools,
+            cold_pool: Arc::new(Semaphore::new(COLD_READS)),
             places: Shares::default(),
         }
     }
@@ -121,19 +127,25 @@ impl Frontend {
         let turn = async {
             let place =
                 CLIENT.try_get().ok().map(|client| self.places.enter((client, pool), *THREADS_PER_POOL));
-            (OptionFuture::from(place).await, self.pools[pool as usize].acquire().await)
+            (OptionFuture::from(place).await, self.pools[pool as usize].clone().acquire_owned().await)
         };
-        let _turn = timeout(QUEUE_TIMEOUT, turn).await.map_err(|_| Self::busy())?;
-        tokio::task::block_in_place(|| self.metrics.completeness.find(|| read(&self.store))).map_err(
-            |error| {
-                tracing::error!(%error, "cannot read the archive's own disk");
-                // Only what the store reports counts: no cursor that a client makes up may cost a rebuild.
-                if matches!(error, Error::Index(_)) && error.is_damage_to_index() {
-                    self.index_damaged.trigger();
-                }
-                Problem::unavailable("damaged", "this archive cannot read its disk; ask another")
-            },
-        )
+        let (_place, turn) = timeout(QUEUE_TIMEOUT, turn).await.map_err(|_| Self::busy())?;
+        let (mut turn, mut cold_pool) = (turn.ok(), Some(self.cold_pool.clone()));
+        let may_wait = move || {
+            if let Some(pool) = cold_pool.take() {
+                turn = pool.try_acquire_owned().ok();
+            }
+            turn.is_some()
+        };
+        let find = || self.metrics.completeness.find(|| read(&self.store));
+        tokio::task::block_in_place(|| in_a_hurry(QUEUE_TIMEOUT, may_wait, find)).map_err(|error| {
+            tracing::error!(%error, "cannot read the archive's own disk or its cold storage");
+            // Only what the store reports counts: no cursor that a client makes up may cost a rebuild.
+            if matches!(error, Error::Index(_)) && error.is_damage_to_index() {
+                self.index_damaged.trigger();
+            }
+            Problem::unavailable("damaged", "this archive cannot read its disk; ask another")
+        })
     }
 
     /// For an answer that rests on votes, which is held back until they are durable. Whoever hears that a payment is

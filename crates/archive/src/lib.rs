@@ -13,10 +13,12 @@
 //! It may also fall behind at any time. `completeness` decides whether it may say that something is missing.
 //!
 //! Memory holds the index rows since the last checkpoint and a few bounded caches. It does not grow with history.
+//! Old periods of the journal move to `cold` storage, with a copy of the index from which a new disk starts.
 
 mod address;
 mod background;
 mod caches;
+mod cold;
 mod completeness;
 mod config;
 mod cursor;
@@ -50,6 +52,8 @@ mod turns;
 mod unheard;
 mod writer;
 
-pub use config::{Config, DEFAULT_CHECKPOINT_KIB, DEFAULT_PERIOD_KIB, SkipLostHistory};
+pub use config::{
+    Config, DEFAULT_CHECKPOINT_KIB, DEFAULT_LOCAL_PERIODS_MIB, DEFAULT_PERIOD_KIB, SkipLostHistory,
+};
 pub use error::Error;
 pub use node::{run, threads};

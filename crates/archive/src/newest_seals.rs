@@ -11,22 +11,23 @@ use tallyline_protocol::{Network, Seal};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
+use crate::disk::summary::Summary;
 use crate::disk::{Entry, Journal};
 use crate::error::{Error, Result};
 
 /// Each validator's newest seal in the journal, once they have been looked for.
 pub(crate) type NewestSeals = Option<Vec<Option<Seal>>>;
 
-/// Reads the journal's files from the last backwards, until every log has been seen. Each is read from its start, which is the only place
+/// Reads the journal's files from the last backwards, until every log has been seen or the `indexed` part is reached. Each is read from its start, which is the only place
 /// where an entry surely begins. Returns `None` if damage may hide a seal.
-pub(crate) fn find(journal: &Journal, network: &Network) -> Result<NewestSeals> {
-    match read_backwards(journal, network) {
+pub(crate) fn find(journal: &Journal, network: &Network, indexed: &Summary) -> Result<NewestSeals> {
+    match read_backwards(journal, network, indexed) {
         Err(Error::DamagedJournal(_)) => Ok(None),
         found => found.map(Some),
     }
 }
 
-fn read_backwards(journal: &Journal, network: &Network) -> Result<Vec<Option<Seal>>> {
+fn read_backwards(journal: &Journal, network: &Network, indexed: &Summary) -> Result<Vec<Option<Seal>>> {
     let (mut newest, mut next_file) = (vec![None; network.quorum().validators()], None);
     for start in journal.file_starts().into_iter().rev() {
         let (mut at, mut in_file) = (start, vec![None; newest.len()]);
@@ -52,11 +53,11 @@ fn read_backwards(journal: &Journal, network: &Network) -> Result<Vec<Option<Sea
             Some(_) => return Err(Error::DamagedJournal(at.0)),
         }
         newest.iter_mut().zip(in_file).for_each(|(later, seal)| *later = later.or(seal));
-        if newest.iter().all(Option::is_some) {
+        if start <= indexed.end || newest.iter().all(Option::is_some) {
             break;
         }
     }
-    Ok(newest)
+    Ok(newest.into_iter().zip(indexed.heads()).map(|(later, head)| later.or(head)).collect())
 }
 
 /// Once the seals are found, answers that one question on every link, and hangs up on any other.
@@ -117,7 +118,10 @@ mod tests {
         let (sample, disk) = (Sample::new(1, 6), FaultyDisk::new());
         let (heads, last) = write(&sample, &disk);
         let journal = Journal::open(Arc::new(disk.clone())).unwrap();
-        assert_eq!(find(&journal, &sample.network).unwrap(), Some(heads.clone()));
+        assert_eq!(
+            find(&journal, &sample.network, &Summary::new(&sample.network)).unwrap(),
+            Some(heads.clone())
+        );
 
         let starts = journal.file_starts();
         let newest = *starts.iter().rfind(|&&start| start <= last).unwrap();
@@ -125,7 +129,7 @@ mod tests {
             let (file, mut byte) = (disk.open(&format!("{:016x}.journal", start.0)).unwrap(), [0]);
             file.read_at(offset, &mut byte).unwrap();
             file.write_at(offset, &[!byte[0]]).unwrap();
-            assert_eq!(find(&journal, &sample.network).unwrap(), None);
+            assert_eq!(find(&journal, &sample.network, &Summary::new(&sample.network)).unwrap(), None);
             file.write_at(offset, &byte).unwrap();
         }
     }

@@ -1,4 +1,4 @@
-//! The process: one thread follows, one writes, one recalls, one scrubs, one calls the roll, and the runtime serves. If any part fails, all stop.
+//! The process: one thread follows, one writes, one recalls, one scrubs, two look after cold storage, one calls the roll, and the runtime serves. If any part fails, all stop.
 //!
 //! If it was the index that failed, they start again with a new one. Only validators are answered until that is built.
 //! They also start again for each pass over a damaged journal, and once an entry that stopped them has been mended.
@@ -18,8 +18,8 @@ use tallyline_service::{NodeKeys, Shutdown, load_network};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::address::Address;
+use crate::cold::{self, Cold};
 use crate::completeness::logs_that_see_all;
-use crate::disk::Index;
 use crate::error::{Error, Result};
 use crate::folder::SalvagePlan;
 use crate::follow::{Following, Leave};
@@ -62,9 +62,19 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
 
     let amendments = Amendments::open(&network, &config.data);
     let last_resort = LastResort::start(&amendments, config.http.max_connections)?;
-    let (plan, found_whole) = Default::default();
-    let node =
-        Node { config, network, amendments, identity, listener, last_resort, plan, found_whole, shutdown };
+    let ((plan, found_whole), cold) = (Default::default(), Cold::new(&config, &network, &identity));
+    let node = Node {
+        config,
+        network,
+        amendments,
+        identity,
+        listener,
+        last_resort,
+        plan,
+        cold,
+        found_whole,
+        shutdown,
+    };
     let mut ended = node.run_once(server, on_disk).await;
     while !node.shutdown.is_triggered() {
         match ended {
@@ -89,6 +99,7 @@ struct Node {
     listener: Listener,
     last_resort: LastResort,
     plan: Arc<SalvagePlan>,
+    cold: Cold,
     /// The entries that have stopped it since its index was made, and that then read whole.
     found_whole: Mutex<BTreeSet<u64>>,
     shutdown: Shutdown,
@@ -101,16 +112,17 @@ impl Node {
         let (config, network, plan) = (self.config.clone(), self.network.clone(), self.plan.clone());
         // This can take hours, and is safe against a kill at any moment. So a stop leaves it to end with the process.
         let seals = watch::Sender::default();
-        let found = seals.clone();
+        let (found, stop) = (seals.clone(), self.shutdown.child());
+        let cold = Arc::new(self.cold.until(stop.clone()));
         let opening = async {
             tokio::select! {
-                opened = on_thread("replay", move || folder::open(&network, &config, &plan, &found)) => opened,
+                opened = on_thread("replay", move || folder::open(&network, (&config, &cold), &plan, &found)) => opened,
                 never = newest_seals::serve(&self.listener, &seals) => match never {},
             }
         };
         let Some((writer, stalls)) = self.shutdown.until(opening).await.transpose()? else { return Ok(()) };
         let store = writer.store.clone();
-        let ended = self.work(writer, stalls, server, on_disk).await;
+        let ended = self.work(writer, stalls, server, on_disk, stop).await;
         let has_bad_index = ended.as_ref().is_err_and(Error::is_damage_to_index);
         if has_bad_index || (ended.is_ok() && !self.shutdown.is_triggered()) {
             // A read outlives the task that began it, and keeps the old index open.
@@ -121,7 +133,7 @@ impl Node {
         drop(store);
         if has_bad_index {
             self.found_whole.lock().clear();
-            Index::create(&self.config.data.join("index"))?;
+            self.cold.discard_index(&self.config.data.join("index"))?;
         }
         ended
     }
@@ -132,9 +144,10 @@ impl Node {
         stalls: Vec<Stall>,
         server: Server,
         on_disk: Arc<Network>,
+        stop: Shutdown,
     ) -> Result<()> {
         writer.link_key = Some(self.identity.public());
-        let (stop, metrics) = (self.shutdown.child(), Arc::new(Metrics::new(&self.network)));
+        let metrics = Arc::new(Metrics::new(&self.network));
         self.show_listing(&writer.store, &metrics);
         let ((inputs, inbox), (transmits, outbox)) =
             (std::sync::mpsc::sync_channel(QUEUED_BATCHES), mpsc::channel(QUEUED_TRANSMITS));
@@ -161,6 +174,15 @@ impl Node {
             let (identity, stop) = (self.identity.clone(), stop.clone());
             move || block_on(scrubber::run(&store, &metrics, &identity), &stop)
         });
+        let sampling = on_thread("scrub-cold", {
+            let (store, metrics) = (writer.store.clone(), metrics.clone());
+            let (identity, stop) = (self.identity.clone(), stop.clone());
+            move || block_on(scrubber::run_on_cold(&store, &metrics, &identity), &stop)
+        });
+        let moving = on_thread("move", {
+            let (store, metrics, stop) = (writer.store.clone(), metrics.clone(), stop.clone());
+            move || block_on(cold::keep_moving(&store, &metrics), &stop)
+        });
         let calling = on_thread("roll-call", {
             let (roll_call, amendments) = (frontend.roll_call.clone(), self.amendments.clone());
             let (identity, stop) = (self.identity.clone(), stop.clone());
@@ -184,7 +206,7 @@ impl Node {
         let watching = async {
             stop.until(frontend.index_damaged.wait()).await.map_or(Ok(()), |()| Err(Error::DamagedIndex))
         };
-        let (followed, recalled, scrubbed, called, written, served, watched, ..) = tokio::join!(
+        let (followed, recalled, scrubbed, called, written, served, watched, sampled, moved, ..) = tokio::join!(
             then_stop(following, &stop),
             then_stop(recalling, &stop),
             then_stop(scrubbing, &stop),
@@ -192,6 +214,8 @@ impl Node {
             then_stop(writing, &stop),
             then_stop(serving, &stop),
             then_stop(watching, &stop),
+            then_stop(sampling, &stop),
+            then_stop(moving, &stop),
             stop.until(async {
                 self.new_keys_for_a_salvage().await;
                 stop.trigger();
@@ -209,7 +233,10 @@ impl Node {
                 self.amendments.follow().await
             }),
         );
-        match written.and(followed).and(recalled).and(scrubbed).and(called).and(served).and(watched) {
+        match [written, followed, recalled, scrubbed, called, served, watched, sampled, moved]
+            .into_iter()
+            .collect()
+        {
             Err(Error::DamagedJournal(at)) if self.may_mend(&frontend, at) => self.mend(frontend, at).await,
             ended => ended,
         }
@@ -299,5 +326,5 @@ fn block_on(part: impl Future<Output = Result<()>>, stop: &Shutdown) -> Result<(
 async fn then_stop(part: impl Future<Output = Result<()>>, stop: &Shutdown) -> Result<()> {
     let result = part.await;
     stop.trigger();
-    result
+    result.or_else(|error| if error.is_given_up() { Ok(()) } else { Err(error) })
 }

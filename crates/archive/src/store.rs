@@ -9,6 +9,7 @@ use tokio::sync::watch;
 
 use crate::address::Address;
 use crate::caches::{Announcements, Certificates, KnownConfirmed};
+use crate::cold::Cold;
 use crate::dates::Vouched;
 use crate::disk::summary::Summary;
 use crate::disk::{Index, Journal, account_tag};
@@ -26,6 +27,7 @@ pub(crate) struct Store {
     pub partly_read: Mutex<Vec<Arc<Journal>>>,
     pub salvaged_seals: Mutex<SalvagedSeals>,
     pub index: Index,
+    pub cold: Arc<Cold>,
     pub summary: RwLock<Summary>,
     /// How far it had caught up when it last announced the quorums in its logs. The summary's heads move a moment before that.
     pub announced_up_to: Mutex<Timestamp>,
@@ -82,7 +84,13 @@ pub(crate) struct Subscription {
 }
 
 impl Store {
-    pub fn new(network: Arc<Network>, journal: Arc<Journal>, index: Index, summary: Summary) -> Self {
+    pub fn new(
+        network: Arc<Network>,
+        journal: Arc<Journal>,
+        index: Index,
+        summary: Summary,
+        cold: Arc<Cold>,
+    ) -> Self {
         Self {
             announced_up_to: Mutex::new(summary.caught_up_to(network.quorum())),
             listing: watch::Sender::new(network.clone()),
@@ -91,6 +99,7 @@ impl Store {
             partly_read: Mutex::default(),
             salvaged_seals: Mutex::default(),
             index,
+            cold,
             summary: RwLock::new(summary),
             vouched: RwLock::default(),
             recent: RwLock::default(),

@@ -77,7 +77,7 @@ impl Bank {
         DataFolder::Mirror.check(&config.mirror)?;
         DataFolder::Bank.claim(&config.data)?;
         let (owner, directory) = ((network.id(), index), Arc::new(Directory::default()));
-        let journal = backup::open_journal(config, owner, &key)?;
+        let Some(journal) = backup::open_journal(config, owner, &key, shutdown)? else { return Ok(None) };
         let database = Database::open(&config.books(), owner, directory.clone())?;
         let mut books = Books::open(database, network.quorum(), index)?;
         if !writer::replay(&mut books, &journal, &directory, shutdown)? {

@@ -3,12 +3,11 @@
 //! An object holds its piece's blocks, and then the hash of each block. Its name is the hash of that list. So one block can be read
 //! and checked without the others.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tallyline_store::File;
@@ -17,18 +16,16 @@ use crate::ColdStore;
 
 /// The folder of the pieces.
 pub const PIECES: &str = "pieces";
-const PIECE_BYTES: u64 = 32 << 20;
-const BLOCK_BYTES: u64 = 256 << 10;
+pub(crate) const PIECE_BYTES: u64 = 32 << 20;
+pub(crate) const BLOCK_BYTES: u64 = 256 << 10;
 const HASH_BYTES: u64 = 32;
-/// Up to 32 MiB.
-const CACHED_BLOCKS: usize = 128;
 
 /// Names a piece.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Hash([u8; HASH_BYTES as usize]);
+pub struct Hash(pub(crate) [u8; HASH_BYTES as usize]);
 
 /// All that it takes to read a stored file back, and to check it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ColdFile {
     bytes: u64,
     hashes: Vec<Hash>,
@@ -36,18 +33,8 @@ pub struct ColdFile {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Piece {
-    hash: Hash,
-    bytes: u64,
-}
-
-/// A piece, and a place in its object.
-type Start = (Hash, u64);
-
-/// Reads files in cold storage, and keeps the blocks that it read last.
-pub(crate) struct Reader {
-    pub store: ColdStore,
-    /// A damaged block has no bytes, since a scrubber goes on to try each of its sectors.
-    cache: Mutex<VecDeque<(Start, Option<Bytes>)>>,
+    pub hash: Hash,
+    pub bytes: u64,
 }
 
 impl Hash {
@@ -56,7 +43,7 @@ impl Hash {
         hex::FromHex::from_hex(name).ok().map(Self)
     }
 
-    fn of(bytes: &[u8]) -> Self {
+    pub(crate) fn of(bytes: &[u8]) -> Self {
         Self(Sha256::digest(bytes).into())
     }
 
@@ -64,7 +51,7 @@ impl Hash {
         format!("{PIECES}/{}", hex::encode(self.0))
     }
 
-    fn damage(self) -> io::Error {
+    pub(crate) fn damage(self) -> io::Error {
         io::Error::new(
             ErrorKind::InvalidData,
             format!("{} is damaged or missing in cold storage", self.object()),
@@ -90,13 +77,21 @@ impl ColdFile {
 
 impl Piece {
     /// Where its object has the hashes of its blocks.
-    fn list(self) -> Range<u64> {
+    pub fn list(self) -> Range<u64> {
         self.bytes..self.bytes + self.bytes.div_ceil(BLOCK_BYTES) * HASH_BYTES
     }
 }
 
 fn list_of(blocks: &[u8]) -> Vec<u8> {
     blocks.chunks(BLOCK_BYTES as usize).flat_map(|block| Hash::of(block).0).collect()
+}
+
+fn object_of(file: &dyn File, start: u64, length: u64) -> io::Result<(Hash, Vec<u8>)> {
+    let mut object = vec![0; length as usize];
+    file.read_at(start, &mut object)?;
+    let list = list_of(&object);
+    object.extend(&list);
+    Ok((Hash::of(&list), object))
 }
 
 impl ColdStore {
@@ -108,21 +103,51 @@ impl ColdStore {
         present: &mut BTreeSet<Hash>,
         go_on: impl Fn() -> io::Result<()>,
     ) -> io::Result<ColdFile> {
-        let mut hashes = Vec::new();
-        for start in (0..bytes).step_by(PIECE_BYTES as usize) {
+        let mut stored = ColdFile::default();
+        while stored.bytes < bytes {
             go_on()?;
-            let mut object = vec![0; PIECE_BYTES.min(bytes - start) as usize];
-            file.read_at(start, &mut object)?;
-            let list = list_of(&object);
-            let hash = Hash::of(&list);
-            if !present.contains(&hash) {
-                object.extend(list);
-                self.put(&hash.object(), object)?;
-                present.insert(hash);
-            }
-            hashes.push(hash);
+            self.store_more(&mut stored, (file, bytes), present)?;
         }
-        Ok(ColdFile { bytes, hashes })
+        Ok(stored)
+    }
+
+    /// One step of [`Self::store`], which adds a piece to what has been `stored` of the file.
+    pub fn store_more(
+        &self,
+        stored: &mut ColdFile,
+        (file, bytes): (&dyn File, u64),
+        present: &mut BTreeSet<Hash>,
+    ) -> io::Result<()> {
+        let length = PIECE_BYTES.min(bytes - stored.bytes);
+        let (hash, object) = object_of(file, stored.bytes, length)?;
+        if !present.contains(&hash) {
+            self.put(&hash.object(), object)?;
+            present.insert(hash);
+        }
+        stored.hashes.push(hash);
+        stored.bytes += length;
+        Ok(())
+    }
+
+    /// Reads a piece back. If it is damaged or missing, it is stored again from the `original`, provided that that is as it was.
+    pub fn check(&self, stored: &ColdFile, index: usize, original: &dyn File) -> io::Result<()> {
+        let damage = match self.fetch(stored, index) {
+            Err(error) if error.kind() == ErrorKind::InvalidData => error,
+            fetched => return fetched.map(drop),
+        };
+        let piece = stored.piece(index);
+        let (hash, object) = object_of(original, index as u64 * PIECE_BYTES, piece.bytes)?;
+        if hash != piece.hash {
+            return Err(damage);
+        }
+        tracing::warn!(%damage, "a piece is stored again");
+        self.put(&hash.object(), object)?;
+        self.fetch(stored, index).map(drop)
+    }
+
+    /// The pieces that the store says that it has.
+    pub fn pieces(&self) -> io::Result<BTreeSet<Hash>> {
+        Ok(self.list(PIECES)?.iter().filter_map(|it| Hash::parse(&it.name)).collect())
     }
 
     /// One piece of a file. It fails with [`ErrorKind::InvalidData`] if that is damaged or missing.
@@ -136,56 +161,18 @@ impl ColdStore {
     }
 
     /// Unchecked bytes of a piece's object, unless that is missing or too short.
-    fn part(&self, piece: Piece, range: Range<u64>) -> io::Result<Option<Bytes>> {
+    pub(crate) fn part(&self, piece: Piece, range: Range<u64>) -> io::Result<Option<Bytes>> {
         let name = piece.hash.object();
         match self.get_range(&name, range.clone()) {
             Ok(bytes) => Ok((bytes.len() as u64 == range.end - range.start).then_some(bytes)),
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            Err(_) if self.length_of(&name).is_ok_and(|length| length < range.end) => Ok(None),
+            Err(error) if error.kind() == ErrorKind::NotFound => self.check_in_place().map(|()| None),
+            Err(error)
+                if error.kind() == ErrorKind::Other
+                    && self.length_of(&name).is_ok_and(|it| it < range.end) =>
+            {
+                Ok(None)
+            }
             Err(error) => Err(error),
         }
-    }
-}
-
-impl Reader {
-    pub fn new(store: ColdStore) -> Self {
-        Self { store, cache: Mutex::default() }
-    }
-
-    /// See [`File::read_at`].
-    pub fn read_at(&self, file: &ColdFile, mut offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
-        if offset + buffer.len() as u64 > file.bytes {
-            return Err(ErrorKind::UnexpectedEof.into());
-        }
-        while !buffer.is_empty() {
-            let block =
-                self.block(file.piece((offset / PIECE_BYTES) as usize), offset % PIECE_BYTES / BLOCK_BYTES)?;
-            let read = io::Read::read(&mut &block[(offset % BLOCK_BYTES) as usize..], buffer)?;
-            (offset, buffer) = (offset + read as u64, &mut buffer[read..]);
-        }
-        Ok(())
-    }
-
-    fn block(&self, piece: Piece, index: u64) -> io::Result<Bytes> {
-        let list = self.checked(piece, piece.list(), piece.hash)?;
-        let (start, hash) = (index * BLOCK_BYTES, Hash(list.as_chunks().0[index as usize]));
-        self.checked(piece, start..piece.bytes.min(start + BLOCK_BYTES), hash)
-    }
-
-    /// The part of an object that has this hash.
-    fn checked(&self, piece: Piece, range: Range<u64>, hash: Hash) -> io::Result<Bytes> {
-        let (key, mut cache) = ((piece.hash, range.start), self.cache.lock());
-        let cached = cache.iter().rposition(|(it, _)| *it == key).and_then(|at| cache.remove(at));
-        let bytes = match cached {
-            Some((_, bytes)) => bytes,
-            None => parking_lot::MutexGuard::unlocked(&mut cache, || {
-                self.store.part(piece, range).map(|it| it.filter(|bytes| Hash::of(bytes) == hash))
-            })?,
-        };
-        if cache.len() >= CACHED_BLOCKS {
-            cache.pop_front();
-        }
-        cache.push_back((key, bytes.clone()));
-        bytes.ok_or(piece.hash.damage())
     }
 }

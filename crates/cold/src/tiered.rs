@@ -1,128 +1,189 @@
-//! A local folder some of whose files are still in cold storage.
+//! A local folder some of whose files are also, or only, in cold storage.
 //!
-//! One file in the folder lists them. A local file of a listed name is whole, since it is fetched under another name, and so it takes
-//! the cold one's place. A file is fetched before it is written to, and a thread fetches the others. Then the list is removed.
+//! The folder's list names the stored files. A local file of a listed name is whole, since it is fetched under another name, and so it
+//! takes the stored one's place. A file is listed before its local copy goes, and is fetched before it is written to.
 
-use std::collections::BTreeMap;
-use std::fs;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use parking_lot::{Mutex, MutexGuard};
-use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
-use tallyline_store::{DataFolder, Disk, File, RealDisk};
-use tempfile::NamedTempFile;
+use parking_lot::{Mutex, MutexGuard, RwLock};
+use tallyline_store::{Disk, File, RealDisk};
 
-use crate::pieces::Reader;
-use crate::{ColdFile, ColdStore};
+use crate::list::{self, LIST, List, UNFINISHED};
+use crate::reader::Reader;
+use crate::{ColdFile, ColdStore, Files, Stop};
 
-const LIST: &str = "cold-files";
-/// The names of unfinished files begin with this.
-const UNFINISHED: &str = "fetching-";
 /// A thread that could not fetch every file tries the rest again after this long.
 const AFTER_A_FAILURE: Duration = Duration::from_secs(10);
+/// One request to a bucket seldom fills a line.
+const PIECES_AT_ONCE: usize = 4;
 
-/// A folder's files, by their names.
-pub type Files = BTreeMap<String, ColdFile>;
-
-#[derive(Serialize, Deserialize)]
-struct List {
-    place: PathBuf,
-    prefix: String,
-    files: Files,
-}
-
-struct TieredDisk(Arc<Shared>, Arc<RealDisk>);
+/// The folder, held exclusively for as long as this value lives.
+pub struct TieredDisk(Arc<Shared>, Arc<RealDisk>);
 
 struct Shared {
     folder: PathBuf,
     reader: Reader,
-    /// It is `None` once the disk is closed, after which nothing in the folder may change.
+    /// It is `None` once the disk is closed, after which nothing in the folder may change. Never held across I/O that may be long.
     state: Mutex<Option<State>>,
+    /// Its lock is the turn to change the list, or a listed file's local copy. It is taken before the state's.
+    turn: Mutex<()>,
 }
 
 struct State {
     local: Arc<RealDisk>,
-    /// The files that have yet to be fetched.
-    cold: Files,
-    /// Whether the list on the disk names any other.
-    has_fetched: bool,
+    stored: Files,
+    /// The stored files that have no local copy.
+    cold: BTreeSet<String>,
+    handles: BTreeMap<String, Vec<Weak<Handle>>>,
 }
 
-/// A file that was cold when it was opened.
-struct LateFile {
+/// An open file, which goes on working when it is fetched or let go.
+struct Handle {
     shared: Arc<Shared>,
     name: String,
-    cold: ColdFile,
-    local: OnceLock<Arc<dyn File>>,
+    source: RwLock<Source>,
 }
 
-/// Whether a folder has files that have yet to be fetched.
-pub fn is_cold(folder: &Path) -> bool {
-    folder.join(LIST).exists()
+#[derive(Clone)]
+enum Source {
+    Local(Arc<dyn File>),
+    Cold(Arc<ColdFile>),
 }
 
-/// Makes a folder that is not in use stand for these files, all at once, in place of any of the same names.
-pub fn lay_out(folder: &Path, store: &ColdStore, files: &Files) -> io::Result<()> {
-    let local = RealDisk::open(folder)?;
-    DataFolder::write_number(folder)?;
-    local.list()?.iter().filter(|name| files.contains_key(*name)).try_for_each(|name| local.remove(name))?;
-    local.sync()?;
-    write_list(folder, store, files)
-}
-
-/// Opens a folder as [`RealDisk::open`] does. It reads any cold files from the place that [`lay_out`] was given.
+/// Opens a folder as [`RealDisk::open`] does. It reads any cold files from the place that [`lay_out`](crate::lay_out) was given, while a
+/// thread fetches them all, and then removes the list.
 pub fn open(folder: &Path) -> io::Result<Arc<dyn Disk>> {
-    let local = Arc::new(RealDisk::open(folder)?);
-    if !is_cold(folder) {
-        return Ok(local);
+    let local = RealDisk::open(folder)?;
+    let Some(List { place, prefix, files }) = list::read(folder)? else { return Ok(Arc::new(local)) };
+    let disk = TieredDisk::new(folder, local, ColdStore::new(place, prefix), files)?;
+    // A log's newest files come first, since they are the most read.
+    disk.fetch_behind(disk.cold().into_iter().rev().collect(), |shared| shared.change_list(Files::clear))?;
+    Ok(Arc::new(disk))
+}
+
+impl TieredDisk {
+    /// Opens a folder whose stored files are in `store`.
+    pub fn open(folder: &Path, store: ColdStore) -> io::Result<Self> {
+        let local = RealDisk::open(folder)?;
+        Self::new(folder, local, store, list::read(folder)?.map(|list| list.files).unwrap_or_default())
     }
-    let List { place, prefix, files: mut cold } = read_list(folder)?;
-    for name in local.list()? {
-        cold.remove(&name);
-        if name.starts_with(UNFINISHED) {
-            local.remove(&name)?;
+
+    /// The store that a folder's list names, if it has a list.
+    pub fn store_of(folder: &Path, stop: Stop) -> io::Result<Option<ColdStore>> {
+        Ok(list::read(folder)?.map(|list| ColdStore::new(list.place, list.prefix).until(stop)))
+    }
+
+    fn new(folder: &Path, local: RealDisk, store: ColdStore, stored: Files) -> io::Result<Self> {
+        let (local, mut cold) = (Arc::new(local), BTreeSet::from_iter(stored.keys().cloned()));
+        for name in local.list()? {
+            cold.remove(&name);
+            if name.starts_with(UNFINISHED) {
+                local.remove(&name)?;
+            }
+        }
+        let state = Mutex::new(Some(State { local: local.clone(), stored, cold, handles: BTreeMap::new() }));
+        let (folder, reader) = (folder.to_owned(), Reader::new(store));
+        Ok(Self(Arc::new(Shared { folder, reader, state, turn: Mutex::default() }), local))
+    }
+
+    /// Where its files are stored.
+    pub fn store(&self) -> &ColdStore {
+        &self.0.reader.store
+    }
+
+    /// The files that are in cold storage, with or without a local copy.
+    pub fn stored(&self) -> Files {
+        self.0.state().map(|state| state.stored.clone()).unwrap_or_default()
+    }
+
+    /// The names of those without.
+    pub fn cold(&self) -> Vec<String> {
+        self.0.state().map(|state| Vec::from_iter(state.cold.iter().cloned())).unwrap_or_default()
+    }
+
+    /// Whether a file is in cold storage.
+    pub fn is_stored(&self, name: &str) -> bool {
+        self.0.state().is_ok_and(|state| state.stored.contains_key(name))
+    }
+
+    /// Whether it is only there.
+    pub fn is_cold(&self, name: &str) -> bool {
+        self.0.state().is_ok_and(|state| state.cold.contains(name))
+    }
+
+    /// Durably lists a file that will never change, and was stored from this handle. It does nothing if the file has been removed since.
+    pub fn note_stored(&self, name: &str, handle: &dyn File, stored: ColdFile) -> io::Result<()> {
+        let _turn = self.0.turn.lock();
+        match handle.check_in_place() {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            checked => {
+                checked.and_then(|()| self.0.change_list(|all| _ = all.insert(name.to_owned(), stored)))
+            }
         }
     }
-    let shared = Arc::new(Shared {
-        folder: folder.to_owned(),
-        reader: Reader::new(ColdStore::new(place, prefix)),
-        state: Mutex::new(Some(State { local: local.clone(), cold, has_fetched: true })),
-    });
-    let fetcher = shared.clone();
-    std::thread::Builder::new().name("fetch".into()).spawn(move || fetcher.fetch_all())?;
-    Ok(Arc::new(TieredDisk(shared, local)))
-}
 
-fn read_list(folder: &Path) -> io::Result<List> {
-    let bytes = fs::read(folder.join(LIST))?;
-    let whole = bytes.split_first_chunk::<32>().filter(|(hash, rest)| Sha256::digest(rest) == **hash);
-    whole.and_then(|(_, rest)| postcard::from_bytes(rest).ok()).ok_or_else(|| {
-        io::Error::other(format!("{} is damaged; move its folder aside", folder.join(LIST).display()))
-    })
-}
-
-/// With no file left, it removes the list.
-fn write_list(folder: &Path, store: &ColdStore, files: &Files) -> io::Result<()> {
-    if files.is_empty() {
-        fs::remove_file(folder.join(LIST))
-            .or_else(|error| if is_cold(folder) { Err(error) } else { Ok(()) })?;
-    } else {
-        let list = postcard::to_stdvec(&(&store.place, &store.prefix, files)).map_err(io::Error::other)?;
-        let mut file = unfinished_in(folder)?;
-        file.write_all(&[&Sha256::digest(&list)[..], &list].concat())?;
-        file.as_file().sync_all()?;
-        file.persist(folder.join(LIST))?;
+    /// Removes the local copy of a listed file, once all that was stored of it has been read back. What does not is stored again first.
+    pub fn let_go(&self, name: &str) -> io::Result<()> {
+        let Some(stored) = self.0.state()?.stored.get(name).cloned() else { return Ok(()) };
+        let original = self.open(name)?;
+        if self.is_cold(name) {
+            return Ok(());
+        }
+        (0..stored.hashes().len()).try_for_each(|at| self.store().check(&stored, at, &*original))?;
+        let _turn = self.0.turn.lock();
+        if self.0.state()?.stored.get(name) == Some(&stored) {
+            self.1.remove(name)?;
+            let _closed_after_unlocking = self.0.state()?.turn_cold(name);
+        }
+        Ok(())
     }
-    fs::File::open(folder)?.sync_all()
-}
 
-fn unfinished_in(folder: &Path) -> io::Result<NamedTempFile> {
-    tempfile::Builder::new().prefix(UNFINISHED).tempfile_in(folder)
+    /// Gives a listed file a local copy, if it has none.
+    pub fn fetch(&self, name: &str) -> io::Result<()> {
+        self.0.fetch(name)
+    }
+
+    /// Has a thread fetch these files in turn, until the disk is closed.
+    pub fn fetch_soon(&self, names: Vec<String>) -> io::Result<()> {
+        if names.is_empty() { Ok(()) } else { self.fetch_behind(names, |_| Ok(())) }
+    }
+
+    fn fetch_behind(&self, names: Vec<String>, then: fn(&Shared) -> io::Result<()>) -> io::Result<()> {
+        let shared = self.0.clone();
+        let fetch_all = move || {
+            loop {
+                let failure =
+                    names.iter().filter_map(|name| shared.fetch(name).err()).reduce(|first, _| first);
+                let (_turn, folder) = (shared.turn.lock(), shared.folder.display());
+                match failure.map_or_else(|| then(&shared), Err) {
+                    Ok(()) => return tracing::info!(%folder, "every file has been fetched from cold storage"),
+                    Err(_) if shared.state().is_err() => return,
+                    Err(error) => {
+                        tracing::error!(%folder, %error, "cannot fetch every file from cold storage yet")
+                    }
+                }
+                drop(_turn);
+                std::thread::sleep(AFTER_A_FAILURE);
+            }
+        };
+        std::thread::Builder::new().name("fetch".into()).spawn(fetch_all).map(drop)
+    }
+
+    fn handle(&self, name: &str, source: Source, state: &mut State) -> Arc<dyn File> {
+        let (shared, source) = (self.0.clone(), RwLock::new(source));
+        let handle = Arc::new(Handle { shared, name: name.to_owned(), source });
+        state.handles.retain(|_, handles| {
+            handles.retain(|it| it.strong_count() > 0);
+            !handles.is_empty()
+        });
+        state.handles.entry(name.to_owned()).or_default().push(Arc::downgrade(&handle));
+        handle
+    }
 }
 
 impl Shared {
@@ -130,93 +191,124 @@ impl Shared {
         MutexGuard::try_map(self.state.lock(), Option::as_mut).or(Err(io::Error::other("the disk is closed")))
     }
 
-    fn cold(&self, name: &str) -> io::Result<Option<ColdFile>> {
-        Ok(self.state()?.cold.get(name).cloned())
-    }
-
-    /// Runs until the list is gone, or the disk is closed. A log's newest files come first, since they are the most read.
-    fn fetch_all(&self) {
-        while let Ok(names) = self.state().map(|state| Vec::from_iter(state.cold.keys().rev().cloned())) {
-            let mut failure = None;
-            for name in names {
-                failure = failure.or(self.fetch(&name).err());
-            }
-            let folder = self.folder.display();
-            match failure.map_or_else(|| self.state()?.save(self), Err) {
-                Ok(()) => return tracing::info!(%folder, "every file has been fetched from cold storage"),
-                Err(_) if self.state().is_err() => return,
-                Err(error) => {
-                    tracing::error!(%folder, %error, "cannot fetch every file from cold storage yet")
-                }
-            }
-            std::thread::sleep(AFTER_A_FAILURE);
-        }
+    /// The caller has the turn.
+    fn change_list(&self, change: impl FnOnce(&mut Files)) -> io::Result<()> {
+        let (local, mut stored) = self.state().map(|state| (state.local.clone(), state.stored.clone()))?;
+        change(&mut stored);
+        local.sync()?;
+        list::write(&self.folder, &self.reader.store, &stored)?;
+        let mut state = self.state()?;
+        state.cold.retain(|name| stored.contains_key(name));
+        state.stored = stored;
+        Ok(())
     }
 
     fn fetch(&self, name: &str) -> io::Result<()> {
-        let Some(cold) = self.cold(name)? else { return Ok(()) };
-        let mut file = self.state().and_then(|_open| unfinished_in(&self.folder))?;
-        for index in 0..cold.hashes().len() {
-            if !self.state()?.cold.contains_key(name) {
+        let Some(cold) = self.state()?.cold_file(name) else { return Ok(()) };
+        let mut file = self.state().and_then(|_open| list::unfinished_in(&self.folder))?;
+        for indexes in Vec::from_iter(0..cold.hashes().len()).chunks(PIECES_AT_ONCE) {
+            if !self.state()?.cold.contains(name) {
                 return Ok(());
             }
-            file.write_all(&self.reader.store.fetch(&cold, index)?)?;
+            std::thread::scope(|scope| {
+                let (store, cold) = (&self.reader.store, &cold);
+                let fetch = |&index: &usize| {
+                    std::thread::Builder::new().spawn_scoped(scope, move || store.fetch(cold, index))
+                };
+                let mut pieces = Vec::from_iter(indexes.iter().map(fetch)).into_iter();
+                pieces.try_for_each(|piece| file.write_all(&piece?.join().expect("a fetch does not panic")?))
+            })?;
             // One sync at the end of a large file would hold up every other on the disk.
             file.as_file().sync_data()?;
         }
-        let mut state = self.state()?;
-        if state.cold.contains_key(name) {
+        let _turn = self.turn.lock();
+        let local = self.state()?.local.clone();
+        if self.state()?.cold.contains(name) {
             file.persist(self.folder.join(name))?;
             // Whoever writes to it next takes its name to be durable.
-            state.local.sync()?;
+            local.sync()?;
+            let (source, mut state) = (Source::Local(local.open(name)?), self.state()?);
             state.cold.remove(name);
-            state.has_fetched = true;
+            state.redirect(name, &source);
         }
         Ok(())
     }
 }
 
 impl State {
-    fn save(&mut self, shared: &Shared) -> io::Result<()> {
-        self.local.sync()?;
-        write_list(&shared.folder, &shared.reader.store, &self.cold)?;
-        self.has_fetched = false;
-        Ok(())
+    fn cold_file(&self, name: &str) -> Option<ColdFile> {
+        self.stored.get(name).filter(|_| self.cold.contains(name)).cloned()
+    }
+
+    /// For a listed file that has no local copy any more. Returns what its handles had.
+    fn turn_cold(&mut self, name: &str) -> Vec<Source> {
+        let Some(stored) = self.stored.get(name).cloned() else { return Vec::new() };
+        self.cold.insert(name.to_owned());
+        self.redirect(name, &Source::Cold(Arc::new(stored)))
+    }
+
+    fn redirect(&self, name: &str, source: &Source) -> Vec<Source> {
+        let handles = self.handles.get(name).into_iter().flatten().filter_map(Weak::upgrade);
+        handles.map(|handle| std::mem::replace(&mut *handle.source.write(), source.clone())).collect()
     }
 }
 
 impl Drop for TieredDisk {
     fn drop(&mut self) {
+        let _turn = self.0.turn.lock();
         self.0.state.lock().take();
     }
 }
 
 impl Disk for TieredDisk {
     fn list(&self) -> io::Result<Vec<String>> {
-        let state = self.0.state()?;
-        let mut names = self.1.list()?;
+        let _turn = self.0.turn.lock();
+        let mut names = BTreeSet::from_iter(self.1.list()?);
         names.retain(|name| name != LIST && !name.starts_with(UNFINISHED));
-        names.extend(state.cold.keys().cloned());
-        Ok(names)
+        names.extend(self.0.state()?.stored.keys().cloned());
+        Ok(Vec::from_iter(names))
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        if self.0.cold(name)?.is_some() { Err(ErrorKind::AlreadyExists.into()) } else { self.1.create(name) }
-    }
-
-    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        let Some(cold) = self.0.cold(name)? else { return self.1.open(name) };
-        Ok(Arc::new(LateFile { shared: self.0.clone(), name: name.to_owned(), cold, local: OnceLock::new() }))
-    }
-
-    /// The list forgets the name first, or the cold file would come back at the next start.
-    fn remove(&self, name: &str) -> io::Result<()> {
-        let mut state = self.0.state()?;
-        match state.cold.remove(name) {
-            Some(cold) => state.save(&self.0).inspect_err(|_| _ = state.cold.insert(name.to_owned(), cold)),
-            None if state.has_fetched => state.save(&self.0).and_then(|()| self.1.remove(name)),
-            None => self.1.remove(name),
+        if self.is_stored(name) {
+            return Err(ErrorKind::AlreadyExists.into());
         }
+        let source = Source::Local(self.1.create(name)?);
+        Ok(self.handle(name, source, &mut *self.0.state()?))
+    }
+
+    /// A listed file whose local copy has been lost is read from cold storage.
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let mut state = self.0.state()?;
+        let source = match self.1.open(name) {
+            Err(error) if error.kind() == ErrorKind::NotFound && state.stored.contains_key(name) => {
+                state.turn_cold(name);
+                Source::Cold(Arc::new(state.stored[name].clone()))
+            }
+            opened => Source::Local(opened?),
+        };
+        Ok(self.handle(name, source, &mut state))
+    }
+
+    fn len_of(&self, name: &str) -> io::Result<u64> {
+        match self.1.len_of(name) {
+            Err(error) if error.kind() == ErrorKind::NotFound && self.is_stored(name) => {
+                self.open(name)?.len()
+            }
+            length => length,
+        }
+    }
+
+    /// The list forgets the name first, or the stored file would come back at the next start.
+    fn remove(&self, name: &str) -> io::Result<()> {
+        // An empty file never joins the list. A journal removes one at each sync, and must not wait for a long list to be written.
+        let _turn = (self.is_stored(name) || self.1.len_of(name)? > 0).then(|| self.0.turn.lock());
+        let was_cold = self.is_cold(name);
+        if self.is_stored(name) {
+            self.0.change_list(|all| _ = all.remove(name))?;
+        }
+        self.0.state()?.handles.remove(name);
+        if was_cold { Ok(()) } else { self.1.remove(name) }
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -232,44 +324,41 @@ impl Disk for TieredDisk {
     }
 }
 
-impl LateFile {
-    /// The local file, once there is one.
-    fn local(&self) -> io::Result<Option<&Arc<dyn File>>> {
-        if self.local.get().is_none()
-            && let Ok(state) = self.shared.state()
-            && !state.cold.contains_key(&self.name)
-        {
-            match state.local.open(&self.name) {
-                // It has been removed, and a handle must go on working.
-                Err(error) if error.kind() == ErrorKind::NotFound => {}
-                opened => _ = self.local.set(opened?),
-            }
-        }
-        Ok(self.local.get())
+impl Handle {
+    fn source(&self) -> Source {
+        self.source.read().clone()
     }
 
-    fn fetched(&self) -> io::Result<&Arc<dyn File>> {
-        if self.local.get().is_none() {
+    fn fetched(&self) -> io::Result<Arc<dyn File>> {
+        if let Source::Cold(_) = self.source() {
             self.shared.fetch(&self.name)?;
         }
-        self.local()?.ok_or(ErrorKind::NotFound.into())
+        let Source::Local(file) = self.source() else { return Err(ErrorKind::NotFound.into()) };
+        Ok(file)
+    }
+
+    fn if_local(&self, act: impl FnOnce(&dyn File) -> io::Result<()>) -> io::Result<()> {
+        if let Source::Local(file) = self.source() { act(&*file) } else { Ok(()) }
     }
 }
 
-impl File for LateFile {
+impl File for Handle {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.fetched()?.write_at(offset, bytes)
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        match self.local()? {
-            Some(local) => local.read_at(offset, buffer),
-            None => self.shared.reader.read_at(&self.cold, offset, buffer),
+        match self.source() {
+            Source::Local(file) => file.read_at(offset, buffer),
+            Source::Cold(file) => self.shared.reader.read_at(&file, offset, buffer),
         }
     }
 
     fn len(&self) -> io::Result<u64> {
-        self.local()?.map_or(Ok(self.cold.bytes()), |local| local.len())
+        match self.source() {
+            Source::Local(file) => file.len(),
+            Source::Cold(file) => Ok(file.bytes()),
+        }
     }
 
     fn truncate(&self, len: u64) -> io::Result<()> {
@@ -277,14 +366,21 @@ impl File for LateFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.local()?.map_or(Ok(()), |local| local.sync())
+        self.if_local(|file| file.sync())
     }
 
     fn check_in_place(&self) -> io::Result<()> {
-        self.local()?.map_or(Ok(()), |local| local.check_in_place())
+        self.if_local(|file| file.check_in_place())
     }
 
     fn uncache(&self, bytes: Range<u64>) -> io::Result<()> {
-        self.local()?.map_or(Ok(()), |local| local.uncache(bytes))
+        match self.source() {
+            Source::Local(file) => file.uncache(bytes),
+            Source::Cold(file) if bytes.start == 0 => {
+                self.shared.reader.uncache(&file);
+                Ok(())
+            }
+            Source::Cold(_) => Ok(()),
+        }
     }
 }

@@ -52,6 +52,9 @@ impl DataFolder {
     /// salvage the journal. It reads this as the number of a newer format, and stops.
     pub const PACKED: &str = "FORMAT-03";
 
+    /// The same for a journal whose periods may be only in cold storage.
+    pub const COLD: &str = "FORMAT-04";
+
     /// Makes the folder if need be, and gives it this program's number. If it is in another format or is another role's, it fails with
     /// [`ErrorKind::Unsupported`] and changes nothing. Several processes may call it at once.
     pub fn claim(self, folder: &Path) -> io::Result<()> {
@@ -169,7 +172,10 @@ fn mark(folder: &Path) -> PathBuf {
 
 /// The format that a file of this name stands for.
 pub(crate) fn number(name: &str) -> Option<u64> {
-    name.strip_prefix(PREFIX).filter(|_| name != DataFolder::PACKED)?.parse().ok()
+    name.strip_prefix(PREFIX)
+        .filter(|_| ![DataFolder::PACKED, DataFolder::COLD].contains(&name))?
+        .parse()
+        .ok()
 }
 
 pub(crate) fn names_in(folder: &Path) -> io::Result<Vec<String>> {

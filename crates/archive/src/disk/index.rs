@@ -10,24 +10,28 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
+use tallyline_cold::TieredDisk;
 use tallyline_protocol::{
     Account, Amount, BankIndex, BundleRoot, Claim, Domain, Format, Kind, Offset, Payment, PaymentId, Quorum,
     Record, Run, SealHeader, Sequence, Stamp, Tally, Terms, Timestamp, ValidatorIndex, ValidatorSet, Vote,
     wire,
 };
 use tallyline_service::api::delivery::Audience;
-use tallyline_store::{Disk, RealDisk};
+use tallyline_store::File;
 
 use super::logs::Logs;
 use super::losses::Losses;
 use super::table::{Layered, Table, Value};
 use super::{Checkpoint, Direction, Outcome, Search, VoidReport};
 use crate::address::{Address, Bitmap, Location, without};
+use crate::cold::Cold;
 use crate::dates::Date;
 use crate::error::{Error, Result};
 use crate::tally::{BundleTally, HeldBallot, News, Trust};
 
 pub(crate) const TABLES: u8 = 24;
+const TALLIES: u8 = 0;
+const ROOTS: u8 = 1;
 /// What a checkpoint starts with. An index that has another is built again. Raise the number whenever a key, a value, the
 /// checkpoint, or the rule for which rows exist changes.
 const LAYOUT: &[u8] = b"archive index 11\n";
@@ -39,6 +43,8 @@ thread_local! {
 
 pub(crate) struct Index {
     disk: Arc<tallyline_store::Index>,
+    /// Its folder, if that has cold storage behind it.
+    pub tier: Option<Arc<TieredDisk>>,
     /// Root → the bundle.
     roots: Table<4, Address>,
     /// Bundle → its stamps so far.
@@ -73,7 +79,7 @@ pub(crate) struct Index {
     once_ruled_out: Table<1, Location>,
     /// Outcome → the banks whose feeds show it.
     pub outcomes: Table<1, Vec<BankIndex>>,
-    /// The bundles that have ever been open when the review queue had no room for them.
+    /// The bundles that were open when the review queue had no room for them, and have not been seen to be closed since.
     pub parked: Table<1, ()>,
     pub losses: Losses,
     /// The entries that other archives copy, since no log may show them: receipts, awaited votes and evidence.
@@ -180,27 +186,59 @@ fn words(hash: &[u8; 32]) -> [u64; 4] {
 }
 
 impl Index {
+    /// Durably leaves `folder` with an empty index that has no checkpoint.
+    pub fn erase(folder: &Path) -> Result<()> {
+        Self::create(folder, &Cold::default()).map(drop)
+    }
+
     /// Makes an empty index, durably, in place of whatever is in `folder`.
-    pub fn create(folder: &Path) -> Result<Self> {
-        Ok(Self::new(tallyline_store::Index::create(Arc::new(RealDisk::open(folder)?), TABLES)?))
+    pub fn create(folder: &Path, cold: &Cold) -> Result<Self> {
+        tallyline_cold::forget(folder)?;
+        let (disk, tier) = cold.index_disk(folder)?;
+        Ok(Self::new(tallyline_store::Index::create(disk, TABLES)?, tier))
     }
 
     /// The index in `folder` and the checkpoint that it shows, unless there has been none of this [`LAYOUT`].
-    pub fn open(folder: &Path) -> Result<Option<(Self, Checkpoint)>> {
-        let disk = RealDisk::open(folder)?;
+    pub fn open(folder: &Path, cold: &Cold) -> Result<Option<(Self, Checkpoint)>> {
+        if tallyline_cold::is_cold(folder) && !tallyline_cold::is_list_whole(folder)? {
+            return Err(Error::DamagedIndex);
+        }
+        let (disk, tier) = cold.index_disk(folder)?;
         if disk.list()?.is_empty() {
             return Ok(None);
         }
-        let disk = tallyline_store::Index::open(Arc::new(disk), TABLES)?;
-        let checkpoint = disk.view().note().strip_prefix(LAYOUT).and_then(|note| wire::decode(note).ok());
-        Ok(checkpoint.map(|checkpoint| (Self::new(disk), checkpoint)))
+        let index = Self::new(tallyline_store::Index::open(disk, TABLES)?, tier);
+        Ok(index.checkpoint().map(|checkpoint| (index, checkpoint)))
     }
 
-    fn new(disk: tallyline_store::Index) -> Self {
+    /// The checkpoint that is on the disk now.
+    pub fn checkpoint(&self) -> Option<Checkpoint> {
+        self.disk.view().note().strip_prefix(LAYOUT).and_then(|note| wire::decode(note).ok())
+    }
+
+    /// Has a thread fetch the files that are only in cold storage. Small ones come first. Of the large, the writer searches those of
+    /// `roots` for each new bundle, and only a question about an old payment reads those of `tallies`.
+    pub fn fetch_soon(&self) -> Result<()> {
+        let Some(tier) = &self.tier else { return Ok(()) };
+        let (mut names, stored) = (tier.cold(), tier.stored());
+        let [roots, tallies] = [ROOTS, TALLIES].map(|table| self.disk.view().files_of(table));
+        names.sort_by_key(|name| {
+            let pieces = stored.get(name).map_or(0, |file| file.hashes().len());
+            (pieces > 1, !roots.contains(name), tallies.contains(name), pieces)
+        });
+        Ok(tier.fetch_soon(names)?)
+    }
+
+    /// See [`tallyline_store::Index::files`].
+    pub fn files(&self) -> Result<Vec<(String, Arc<dyn File>)>> {
+        Ok(self.disk.files()?)
+    }
+
+    fn new(disk: tallyline_store::Index, tier: Option<Arc<TieredDisk>>) -> Self {
         let disk = Arc::new(disk);
         Self {
-            tallies: Table::new(&disk, 0),
-            roots: Table::new(&disk, 1),
+            tallies: Table::new(&disk, TALLIES),
+            roots: Table::new(&disk, ROOTS),
             logs: Logs::new(&disk, 2),
             branches: Table::new(&disk, 22),
             voted: Table::new(&disk, 3),
@@ -221,6 +259,7 @@ impl Index {
             named: Table::new(&disk, 18),
             fronts: Table::new(&disk, 23),
             disk,
+            tier,
         }
     }
 

@@ -30,7 +30,7 @@ pub(crate) use index::COPIES_WALKED;
 #[cfg(any(test, feature = "fuzzing"))]
 pub(crate) use index::TABLES;
 pub(crate) use index::{Index, Name, Payments, Stamped, account_tag, id_tag, line_tag, search_tag};
-pub(crate) use journal::{Appender, Journal};
+pub(crate) use journal::{Appender, Journal, PeriodFile};
 pub(crate) use search::Search;
 pub(crate) use table::Table;
 pub(crate) use tallyline_store::Direction;

@@ -12,7 +12,7 @@ fn fixture() -> (Fixture, tempfile::TempDir) {
 }
 
 fn was_rebuilt(folder: &Path) -> bool {
-    Index::open(folder).unwrap().is_none()
+    Index::open(folder, &Default::default()).unwrap().is_none()
 }
 
 #[test]

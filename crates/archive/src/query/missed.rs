@@ -30,12 +30,15 @@ pub(crate) struct Receipts {
 }
 
 impl Store {
-    /// The last record made before `time`, or the first. Records that were skipped count as earlier.
+    /// The last record made before `time`, or the first. Records that were skipped count as earlier. It steps back from the head, so that a
+    /// recent time costs no read of cold storage.
     pub fn sequence_before(&self, validator: ValidatorIndex, time: Timestamp) -> Result<Sequence> {
         let head = self.summary.read().head(validator);
         let (mut low, mut high) = (0, head.map_or(0, |head| head.header.sequence.0));
+        let mut step = 1_u64;
         while low < high {
-            let middle = high - (high - low) / 2;
+            let middle = high - step.min((high - low) / 2);
+            step = step.saturating_mul(2);
             let record = self.records(validator, Sequence(middle), 1)?.pop();
             if record.is_none_or(|record| record.seal.header.timestamp < time) {
                 low = middle;

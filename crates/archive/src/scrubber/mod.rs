@@ -4,6 +4,7 @@
 //! checked, and written back in its place. One that nobody gives keeps the alarm raised, and all else is served.
 //! Other entries have no exact copy anywhere, and need a salvage: `salvaging` decides when.
 
+mod cold;
 mod needed;
 mod recent;
 mod salvaging;
@@ -23,6 +24,7 @@ use tallyline_protocol::wire::{FromArchive, ToArchive};
 use tallyline_protocol::{Bundle, LossNotice, Record, SealHeader, SecretKey, ServiceInfo};
 use tokio::time::sleep;
 
+pub(crate) use self::cold::run_on_cold;
 pub(crate) use self::salvaging::until_more_can_be_read;
 use crate::address::Address;
 use crate::background;
@@ -187,15 +189,27 @@ impl Scrubber<'_> {
         self.read(at, self.store.journal.written()).await;
     }
 
+    /// It passes over what is only in cold storage, since this thread also packs, and must not wait out an outage there.
     async fn read(&self, mut at: Address, end: Address) {
         self.store.journal.close_displaced_files();
         while at < end {
-            at = match self.end_of_damage(at).or_else(|| self.after_on_disk(at)) {
-                Some(next) => next,
-                None => self.note_damage(at, Address(at.0 + 1)).await,
+            at = match self.store.journal.cold_period_at(at) {
+                Some(period) => period.end,
+                None => self.read_entry(at).await,
             };
-            self.pace().await;
         }
+    }
+
+    /// Returns where the entry ends, or the damage in its place.
+    async fn read_entry(&self, at: Address) -> Address {
+        let next = match self.end_of_damage(at).or_else(|| self.after_on_disk(at)) {
+            Some(next) => next,
+            // A read that was given up says nothing of the journal.
+            None if self.store.cold.is_stopping() => Address::MAX,
+            None => self.note_damage(at, Address(at.0 + 1)).await,
+        };
+        self.pace().await;
+        next
     }
 
     /// Raises the alarm for damage that begins at `from` and goes at least as far as `to`. Returns where it ends.
@@ -205,6 +219,7 @@ impl Scrubber<'_> {
         while to < end {
             to = match journal.read_if_whole(to) {
                 Ok(Some(_)) => break,
+                Err(error) if error.is_given_up() => return end,
                 Ok(None) | Err(Error::DamagedJournal(_)) => journal.next_byte(to).map(|it| it.unwrap_or(end)),
                 Err(error) => Err(error),
             }
@@ -251,6 +266,7 @@ impl Scrubber<'_> {
     }
 
     async fn mend(&self) -> Result<()> {
+        self.mend_from_cold();
         let wanted = self.wanted().await?;
         let others = peer::others(self.store, self.identity);
         join_all(others.iter().map(|info| self.mend_from(info, &wanted))).await;

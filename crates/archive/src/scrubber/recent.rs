@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tallyline_cold::in_a_hurry;
+
 use super::Scrubber;
 use crate::address::Address;
 use crate::error::Result;
@@ -12,8 +14,8 @@ pub(super) const AGE: Duration = Duration::from_secs(600);
 impl Scrubber<'_> {
     pub(super) async fn keep_reading_recent(&self, age: Duration) -> Result<()> {
         let end = self.store.journal.written();
-        // The last run has left some unread. An error here is damage, which may be anywhere.
-        let mut from = self.first_within(2 * age).unwrap_or(Some(Address(0))).unwrap_or(end).min(end);
+        // The last run has left some unread.
+        let mut from = self.first_within(2 * age).unwrap_or(end).min(end);
         loop {
             let to = self.store.journal.written();
             self.rest(age).await;
@@ -22,13 +24,18 @@ impl Scrubber<'_> {
     }
 
     /// About where the last `time` of the journal begins. It goes by the median log, since some may have stopped, or lie.
-    fn first_within(&self, time: Duration) -> Result<Option<Address>> {
+    fn first_within(&self, time: Duration) -> Option<Address> {
         let (heads, mut starts) = (self.store.summary.read().heads(), Vec::new());
         for head in heads.into_iter().flatten().map(|seal| seal.header) {
-            let first = self.store.sequence_before(head.validator, head.timestamp - time)?;
-            starts.extend(self.store.first_at(head.validator, first, Address(0))?.map(|(_, at)| at));
+            let search = || {
+                let first = self.store.sequence_before(head.validator, head.timestamp - time)?;
+                self.store.first_at(head.validator, first, Address(0))
+            };
+            // If that fails, there is damage, which may be anywhere, or all that the local disk has is recent.
+            let first = in_a_hurry(Duration::ZERO, || false, search);
+            starts.extend(first.map_or(Some(Address(0)), |first| first.map(|(_, at)| at)));
         }
         starts.sort_unstable();
-        Ok(starts.get(starts.len() / 2).copied())
+        starts.get(starts.len() / 2).copied()
     }
 }

@@ -66,6 +66,7 @@ impl Scrubber<'_> {
             self.store.index.imported.walk([from.0]..=[to.0 - 1]).next().is_some()
         };
         !stretches.is_empty()
+            && self.store.journal.damaged_but_stored().is_empty()
             && !peer::others(self.store, self.identity).is_empty()
             && self.store.journal.has_room_for_a_copy().unwrap_or(false)
             && self.holds_up_no_log(&stretches).await.unwrap_or(false)

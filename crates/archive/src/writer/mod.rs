@@ -11,6 +11,7 @@
 
 mod branches;
 mod case;
+mod cold_reads;
 mod contradictions;
 mod doubts;
 mod ended_lots;
@@ -43,6 +44,7 @@ use tallyline_protocol::{
 use tallyline_reader::Followed;
 pub(crate) use thread::Input;
 
+use self::cold_reads::ColdReads;
 use self::doubts::Doubts;
 use self::ended_lots::EndedLots;
 pub(crate) use self::searches::Found;
@@ -76,6 +78,7 @@ pub(crate) struct Writer {
     unfinished: BTreeMap<Address, Bitmap>,
     ended_lots: EndedLots,
     vouching: Vouching,
+    cold_reads: ColdReads,
     /// The latest time that the writer has been given.
     now: Duration,
 }

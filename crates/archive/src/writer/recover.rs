@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tallyline_protocol::Network;
-use tallyline_store::Disk;
 
 use super::{Indexer, Writer};
 use crate::address::Address;
+use crate::cold::Cold;
 use crate::disk::summary::Summary;
 use crate::disk::{Checkpoint, Entry, Index, Journal};
 use crate::endings::Proposer;
@@ -28,37 +28,38 @@ pub(crate) struct Sizes {
     pub period_kib: u64,
 }
 
-/// Is shown the journal before a replay that may take long.
-type BeforeARebuild<'a> = &'a dyn Fn(&Journal) -> Result<()>;
+/// Is shown the journal, and how much of it is indexed, before a replay that may take long.
+type BeforeARebuild<'a> = &'a dyn Fn(&Journal, &Summary) -> Result<()>;
 
 impl Writer {
     /// [`Self::open_with`], where nobody waits for the newest seals.
     #[cfg(any(test, feature = "fuzzing"))]
     pub fn open(
         network: Arc<Network>,
-        disk: Arc<dyn Disk>,
+        disk: Arc<dyn tallyline_store::Disk>,
         folder: &Path,
         checkpoint_kib: u64,
     ) -> Result<Self> {
         let sizes = Sizes { checkpoint_kib, period_kib: crate::DEFAULT_PERIOD_KIB };
-        Self::open_with(network, disk, folder, sizes, &|_| Ok(()))
+        Self::open_with(network, Journal::open(disk)?, (folder, &Arc::default()), sizes, &|_, _| Ok(()))
     }
 
-    /// Opens the journal on `disk` and the index in `folder`, and replays what the index lacks.
+    /// Opens the index in `folder`, and replays what it lacks of the journal.
     pub fn open_with(
         network: Arc<Network>,
-        disk: Arc<dyn Disk>,
-        folder: &Path,
+        journal: Journal,
+        (folder, cold): (&Path, &Arc<Cold>),
         sizes: Sizes,
         before_a_rebuild: BeforeARebuild,
     ) -> Result<Self> {
-        let journal = Arc::new(Journal::open(disk)?);
+        let journal = Arc::new(journal);
         journal.rewrite_tail()?;
-        let replay = || Self::replay(network.clone(), journal.clone(), folder, sizes, before_a_rebuild);
+        let replay =
+            || Self::replay(network.clone(), journal.clone(), (folder, cold), sizes, before_a_rebuild);
         match replay() {
             Err(error) if error.is_damage_to_index() => {
                 tracing::warn!(%error, "the index does not read back");
-                drop(Index::create(folder)?);
+                cold.discard_index(folder)?;
                 replay()
             }
             opened => opened,
@@ -68,18 +69,19 @@ impl Writer {
     fn replay(
         network: Arc<Network>,
         journal: Arc<Journal>,
-        folder: &Path,
+        (folder, cold): (&Path, &Arc<Cold>),
         sizes: Sizes,
         before_a_rebuild: BeforeARebuild,
     ) -> Result<Self> {
-        let (index, summary, open) = open_index(&network, &journal, folder)?;
+        let (index, summary, open) = open_index(&network, &journal, folder, cold)?;
+        index.fetch_soon()?;
         // An index whose building was interrupted has a checkpoint, and may still be far from the end.
         let unindexed = journal.length()?.saturating_sub(summary.end.0);
         if unindexed > 0 && (summary.end == Address(0) || unindexed > LONG_REPLAY_BYTES) {
-            before_a_rebuild(&journal)?;
+            before_a_rebuild(&journal, &summary)?;
         }
         let checkpointed = summary.end;
-        let store = Arc::new(Store::new(network, journal.clone(), index, summary));
+        let store = Arc::new(Store::new(network, journal.clone(), index, summary, cold.clone()));
         let mut indexer = Indexer {
             store: store.clone(),
             review_queue: ReviewQueue::new(),
@@ -97,7 +99,7 @@ impl Writer {
         let end = store.summary.read().end;
         let appender = journal.append_from(end, sizes.period_kib.max(1).saturating_mul(1024))?;
         let opened = Entry::Opened { network: store.network.id(), run: tallyline_protocol::random::value() };
-        let ((searches, unfinished, ended_lots, vouching, now), proposer) =
+        let ((searches, unfinished, ended_lots, vouching, cold_reads, now), proposer) =
             (Default::default(), Proposer::new(store.network.clone(), None));
         let mut writer = Self {
             store,
@@ -109,6 +111,7 @@ impl Writer {
             unfinished,
             ended_lots,
             vouching,
+            cold_reads,
             now,
         };
         writer.commit(&[opened])?;
@@ -119,22 +122,42 @@ impl Writer {
     }
 }
 
-/// Returns the index with its summary and review queue. Unless a checkpoint fits the journal, nothing in
-/// the index can be believed, and it is built afresh.
-fn open_index(network: &Network, journal: &Journal, folder: &Path) -> Result<(Index, Summary, Vec<Address>)> {
-    match Index::open(folder)? {
-        Some((_, checkpoint)) if checkpoint.network != network.id() => {
-            return Err(Error::WrongNetwork(checkpoint.network));
+/// An index with its summary and review queue.
+type Opened = (Index, Summary, Vec<Address>);
+
+/// Unless a checkpoint fits the journal, nothing in an index can be believed. If none in cold storage does either, it is built afresh.
+fn open_index(network: &Network, journal: &Journal, folder: &Path, cold: &Cold) -> Result<Opened> {
+    if let Some(opened) = open_if_it_fits(network, journal, folder, cold)? {
+        return Ok(opened);
+    }
+    for saved in cold.saved_indexes(journal)? {
+        cold.lay_out_index(folder, &saved)?;
+        match open_if_it_fits(network, journal, folder, cold) {
+            Ok(Some(opened)) => {
+                tracing::warn!(up_to = opened.1.end.0, "the index comes back from cold storage");
+                return Ok(opened);
+            }
+            Err(error) if !error.is_damage_to_index() => return Err(error),
+            _ => tracing::warn!("an index in cold storage is damaged, or does not fit"),
         }
-        Some((index, Checkpoint { summary, open, .. }))
-            if summary.fits(network) && is_of(&summary, journal)? =>
-        {
-            return Ok((index, summary, open));
-        }
-        _ => {}
     }
     tracing::info!(journal_bytes = journal.length()?, "building the index from the journal");
-    Ok((Index::create(folder)?, Summary::new(network), Vec::new()))
+    Ok((Index::create(folder, cold)?, Summary::new(network), Vec::new()))
+}
+
+fn open_if_it_fits(
+    network: &Network,
+    journal: &Journal,
+    folder: &Path,
+    cold: &Cold,
+) -> Result<Option<Opened>> {
+    let Some((index, Checkpoint { network: id, summary, open })) = Index::open(folder, cold)? else {
+        return Ok(None);
+    };
+    if id != network.id() {
+        return Err(Error::WrongNetwork(id));
+    }
+    Ok((summary.fits(network) && is_of(&summary, journal)?).then_some((index, summary, open)))
 }
 
 /// Whether the summary was made from this journal, and not from another archive's or from a copy that has gone its own way.

@@ -7,6 +7,7 @@
 //!
 //! This runs on the writer's thread, so no payer may make it long. It hands on long searches, and stops after a while.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -90,9 +91,13 @@ impl<'a, 'b> Review<'a, 'b> {
         Self { is_completing, ..self }
     }
 
-    /// Looks at the open payments, or `only` at some of them.
-    pub fn run(mut self, only: Option<&Bitmap>) -> Result<(Findings, CaseVotes<'a>)> {
-        self.decide_open(only)?;
+    /// Looks at the open payments, or `only` at some of them. It leaves the rest once it `has_waited` for cold storage.
+    pub fn run(
+        mut self,
+        only: Option<&Bitmap>,
+        has_waited: &Cell<bool>,
+    ) -> Result<(Findings, CaseVotes<'a>)> {
+        self.decide_open(only, has_waited)?;
         self.complete(only).map(|()| (self.findings, self.votes))
     }
 
@@ -104,7 +109,7 @@ impl<'a, 'b> Review<'a, 'b> {
         self.votes.context.store
     }
 
-    fn decide_open(&mut self, only: Option<&Bitmap>) -> Result<()> {
+    fn decide_open(&mut self, only: Option<&Bitmap>, has_waited: &Cell<bool>) -> Result<()> {
         let (bundle, quorum) = (self.findings.outcome.bundle, self.context().quorum);
         let (contents, tally) = (self.context().contents(bundle)?, self.context().tally(bundle)?);
         let is_asked = |&index: &usize| {
@@ -131,7 +136,7 @@ impl<'a, 'b> Review<'a, 'b> {
         for index in open.iter() {
             let (location, is_valid) = (bundle.location(index), !invalid.contains(index));
             let is_suspect = tally.verdicts.suspect.contains(index);
-            if self.context().work >= MAX_WORK && !is_suspect {
+            if (self.context().work >= MAX_WORK || has_waited.get()) && !is_suspect {
                 self.findings.unfinished.insert(index);
                 continue;
             }

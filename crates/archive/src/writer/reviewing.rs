@@ -1,6 +1,7 @@
 //! Which bundle is reviewed next, and what is done with the [`Findings`].
 
 use std::borrow::Cow;
+use std::cell::Cell;
 use std::time::Duration;
 
 use tallyline_protocol::{MAX_BUNDLE_PAYMENTS, PROMISED, ValidatorSet};
@@ -97,10 +98,12 @@ impl Writer {
             let next = index.parked.scan([from.0]..=[u64::MAX], Direction::Ascending, 1)?;
             let next = next.first().map(|&([bundle], ())| Address(bundle));
             review_queue.handle_parked(next, now);
-            if let Some(bundle) = next.filter(|&bundle| !review_queue.holds(bundle))
-                && index.tally(bundle, BundleTally::needs_review)?
-            {
-                return Ok(Some(bundle));
+            if let Some(bundle) = next.filter(|&bundle| !review_queue.holds(bundle)) {
+                if index.tally(bundle, BundleTally::needs_review)? {
+                    return Ok(Some(bundle));
+                }
+                // Or every start would read the tallies of every outage that there has ever been.
+                index.parked.remove([bundle.0])?;
             }
         }
         Ok(None)
@@ -147,7 +150,13 @@ impl Writer {
         let is_early = self.now < since + PROMISED;
         let is_completing = awaits_logs && !is_early && self.proposer.admit_confirmed(bundle, self.now);
         let review = Review::new(&store, &self.indexer.splits, &self.searches, bundle);
-        let (findings, mut votes) = review.with_found(found).completing(is_completing).run(only.as_ref())?;
+        let run = |has_waited: &_| {
+            review.with_found(found).completing(is_completing).run(only.as_ref(), has_waited)
+        };
+        // Only a review that was simply due is sure to come up again.
+        let reviewed =
+            if may_be_a_lot { self.cold_reads.attempt(run)? } else { Some(run(&Cell::new(false))?) };
+        let Some((findings, mut votes)) = reviewed else { return Ok(Bitmap::default()) };
         let is_whole = only.is_none() && findings.unfinished.is_empty() && !findings.has_passed_over;
         self.indexer.doubts.handle_reviewed(bundle, findings.in_doubt, is_whole);
         let again = self.proposer.consider(

@@ -23,6 +23,7 @@ use tallyline_reader::Followed;
 
 use super::Writer;
 use crate::address::Address;
+use crate::cold::Mover;
 use crate::disk::{Entry, Journal};
 use crate::error::Result;
 use crate::query::QueryContext;
@@ -86,7 +87,7 @@ impl Writer {
             .map(|head| Strand { unbroken: head.is_none(), stall: None, end: Address(0) })
             .collect();
         let (mut end, mut lacks_keys, mut files) = (Address(0), false, 0);
-        let mut tried = BTreeSet::new();
+        let (mut tried, mut mover) = (BTreeSet::new(), Mover::default());
         while let Some((address, entry, next)) = damaged.find_whole(end)? {
             if address != end {
                 tracing::warn!(from = end.0, to = address.0, "passing over damaged bytes of the old journal");
@@ -105,10 +106,11 @@ impl Writer {
             }
             lacks_keys |= self.store.network.key_misses() > misses && self.appender.end() == written;
             self.checkpoint_if_due()?;
-            // The disk need have room only for a copy that is packed like the original.
+            // The disk need have room only for a copy that is packed and moved like the original.
             if std::mem::replace(&mut files, self.store.journal.file_count()) != files {
                 let packing = self.store.journal.pack(&self.store.network, &mut tried, async || {});
                 packing.now_or_never().expect("it has nothing to wait for")?;
+                while mover.take_turn(&self.store).is_ok_and(|has_more| has_more) {}
             }
         }
         self.store.journal.sync()?;

@@ -81,6 +81,8 @@ fn configure(folder: &Path, index: usize, checkpoint_kib: u64) -> (PathBuf, Serv
         skip_lost_history: Default::default(),
         checkpoint_kib,
         period_kib: tallyline_archive::DEFAULT_PERIOD_KIB,
+        cold: None,
+        local_periods_mib: tallyline_archive::DEFAULT_LOCAL_PERIODS_MIB,
     };
     keys.save(&config.keys).unwrap();
     let path = folder.join(format!("{name}.toml"));

@@ -1,6 +1,7 @@
 //! Real archive processes, following scripted validators over real links.
 
 mod behind;
+mod cold;
 mod committee;
 mod fates;
 mod faults;

@@ -10,7 +10,7 @@ use crate::process::Process;
 use crate::rig::{Bank, Rig, eventually};
 use crate::salvage::alarm_becomes;
 
-fn files(rig: &Rig, archive: usize, extension: &str) -> Vec<PathBuf> {
+pub fn files(rig: &Rig, archive: usize, extension: &str) -> Vec<PathBuf> {
     let all = fs::read_dir(rig.data(archive).join("journal")).unwrap().map(|file| file.unwrap().path());
     let mut files = Vec::from_iter(all.filter(|path| path.extension().is_some_and(|it| it == extension)));
     files.sort();
@@ -18,7 +18,7 @@ fn files(rig: &Rig, archive: usize, extension: &str) -> Vec<PathBuf> {
 }
 
 /// Waits until all that an archive has now is in periods.
-async fn packs_all(rig: &Rig, archive: usize) {
+pub async fn packs_all(rig: &Rig, archive: usize) {
     rig.catch_up(archive).await;
     let plain = files(rig, archive, "journal");
     eventually("it has packed them", async || plain.iter().all(|it| !it.exists()).then_some(())).await;
@@ -43,13 +43,13 @@ async fn packed() -> (Rig, Vec<Payment>, [Process; 2]) {
     (rig, payments, [archive, other])
 }
 
-async fn assert_whole(rig: &Rig, payments: &[Payment]) {
+pub async fn assert_whole(rig: &Rig, payments: &[Payment]) {
     assert!(rig.catch_up(0).await.validators.iter().all(|log| log.whole_since.is_none()));
     assert_has_all(rig, &mut Bank { index: 1, ..Bank::default() }, payments).await;
 }
 
 /// Flips a bit where the first archive's periods have these bytes.
-fn damage(rig: &Rig, wanted: &[u8]) {
+pub fn damage(rig: &Rig, wanted: &[u8]) {
     let find = |path: PathBuf| {
         let bytes = fs::read(&path).unwrap();
         Some((bytes.windows(wanted.len()).position(|it| it == wanted)?, bytes, path))

@@ -148,7 +148,7 @@ impl Rig {
     pub fn configure(&self, archive: usize, key: &str, value: &str) {
         let path = &self.committee.configs[archive];
         let mut config: toml::Table = std::fs::read_to_string(path).unwrap().parse().unwrap();
-        config[key] = value.parse().unwrap();
+        config.insert(key.to_owned(), value.parse().unwrap());
         std::fs::write(path, config.to_string()).unwrap();
     }
 

@@ -16,7 +16,7 @@ pub use restore::open_journal;
 use tallyline_service::{Clock, Monitor, SystemClock};
 use tokio::time::{Instant, sleep};
 
-use self::catalogue::Backups;
+use self::catalogue::backups_of;
 use crate::api::Shelf;
 use crate::bank::Bank;
 use crate::{Config, Error, Result};
@@ -34,7 +34,7 @@ pub async fn run(bank: Arc<Bank>, config: Config, shelf: Shelf, monitor: Monitor
     let failing = monitor.gauge("bank_backup_failing", "1 if the last backup failed, or lacks a piece");
     let restoring =
         monitor.gauge("bank_restoring", "1 while some of the bank's files are only in its backup");
-    let Some(backups) = Backups::of(&config, (bank.network.id(), bank.index), &bank.key).map(Arc::new) else {
+    let Some(backups) = backups_of(&config, (bank.network.id(), bank.index), &bank.key).map(Arc::new) else {
         return std::future::pending().await;
     };
     let every = Duration::from_secs(config.backup_every_s.map_or(EVERY_S, u32::from).into());

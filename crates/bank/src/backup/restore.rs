@@ -2,27 +2,40 @@
 
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
-use tallyline_cold::{is_cold, lay_out};
+use tallyline_cold::{Catalogues, GIVEN_UP, is_cold, lay_out};
 use tallyline_protocol::{BankIndex, NetworkId, SecretKey};
+use tallyline_service::Shutdown;
 use tallyline_store::{Index, RealDisk};
 
-use super::catalogue::{Backups, Catalogue};
+use super::catalogue::{Catalogue, backups_of};
 use super::{last_catalogue, save};
 use crate::disk::Journal;
 use crate::{Config, DAMAGED_BOOKS, Error, Result};
 
 /// Opens the journal. If the bank has a backup, that takes the place of a journal with no copy left, and of books that are missing.
-pub fn open_journal(config: &Config, owner: (NetworkId, BankIndex), key: &SecretKey) -> Result<Journal> {
+/// It gives up at `shutdown`.
+pub fn open_journal(
+    config: &Config,
+    owner: (NetworkId, BankIndex),
+    key: &SecretKey,
+    shutdown: &Shutdown,
+) -> Result<Option<Journal>> {
     let folders = config.journal_folders();
-    let Some(backups) = Backups::of(config, owner, key) else { return Journal::open(folders, owner) };
+    let Some(mut backups) = backups_of(config, owner, key) else {
+        return Journal::open(folders, owner).map(Some);
+    };
+    let shutdown = shutdown.clone();
+    backups.store = backups.store.until(Arc::new(move || shutdown.is_triggered()));
     let has_journal = folders.iter().any(|it| RealDisk::has_log(it) || is_cold(it));
     // Books that were found damaged are rebuilt from the journal, since their backup may have the same damage.
     let wants_books = lacks_rows(&config.books())? && !config.data.join(DAMAGED_BOOKS).try_exists()?;
     if has_journal && !wants_books {
-        return Journal::open(folders, owner);
+        return Journal::open(folders, owner).map(Some);
     }
     let catalogue = match best(&backups) {
+        Err(error) if error.kind() == GIVEN_UP => return Ok(None),
         Err(error) if has_journal => {
             tracing::warn!(%error, "the backup cannot be used, so the books are rebuilt from the journal");
             None
@@ -51,7 +64,7 @@ pub fn open_journal(config: &Config, owner: (NetworkId, BankIndex), key: &Secret
             lay_out(&config.books(), &backups.store, &catalogue.books)?;
         }
     }
-    Ok(journal)
+    Ok(Some(journal))
 }
 
 fn lacks_rows(folder: &Path) -> Result<bool> {
@@ -59,13 +72,13 @@ fn lacks_rows(folder: &Path) -> Result<bool> {
 }
 
 /// The newest backup that has all its pieces, or else the newest from which the bank can start. `None` if it has never made one.
-fn best(backups: &Backups) -> io::Result<Option<Catalogue>> {
-    let (objects, pieces, mut newest) = (backups.list()?, backups.pieces()?, None);
+fn best(backups: &Catalogues) -> io::Result<Option<Catalogue>> {
+    let (objects, pieces, mut newest) = (backups.list()?, backups.store.pieces()?, None);
     for object in objects.iter().rev() {
-        let Some(catalogue) = backups.read(object)? else { continue };
+        let Some(catalogue) = backups.read::<Catalogue>(object)? else { continue };
         if !has_journals_ends(backups, &catalogue)? {
             tracing::warn!(backup = object.name, "this backup is damaged, so an older one is tried");
-        } else if catalogue.hashes().all(|hash| pieces.contains(hash)) {
+        } else if catalogue.hashes().is_subset(&pieces) {
             return Ok(Some(catalogue));
         } else {
             newest = newest.or(Some(catalogue));
@@ -78,7 +91,7 @@ fn best(backups: &Backups) -> io::Result<Option<Catalogue>> {
 }
 
 /// Whether the journal's oldest and newest files read back. A journal opens without those between.
-fn has_journals_ends(backups: &Backups, catalogue: &Catalogue) -> io::Result<bool> {
+fn has_journals_ends(backups: &Catalogues, catalogue: &Catalogue) -> io::Result<bool> {
     for file in
         catalogue.journal.iter().flat_map(|it| [it.values().next(), it.values().next_back()]).flatten()
     {

@@ -6,14 +6,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use sha2::{Digest, Sha256};
-use tallyline_cold::{ColdFile, Files, Hash};
+use tallyline_cold::{Catalogues, ColdFile, Files, Hash};
 use tallyline_protocol::wire;
 use tallyline_service::write_private;
 use tallyline_store::File;
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 
-use super::catalogue::{Backups, Catalogue};
+use super::catalogue::Catalogue;
 use crate::Result;
 use crate::api::Shelf;
 use crate::bank::Bank;
@@ -25,7 +25,7 @@ const CHECKED_OVER: usize = 1000;
 const CHECKED_AT_LEAST: usize = 8;
 
 struct Saver {
-    backups: Arc<Backups>,
+    backups: Arc<Catalogues>,
     present: BTreeSet<Hash>,
     /// It is closed once nobody waits for the backup.
     caller: oneshot::Sender<()>,
@@ -33,7 +33,7 @@ struct Saver {
     damage: Option<io::Error>,
 }
 
-pub async fn back_up(bank: &Bank, backups: Arc<Backups>, last_file: PathBuf, shelf: Shelf) -> Result<()> {
+pub async fn back_up(bank: &Bank, backups: Arc<Catalogues>, last_file: PathBuf, shelf: Shelf) -> Result<()> {
     // The indexes are taken before the journal, so that it has all that they show.
     let (index, journal, books) =
         (bank.index, bank.journal().await?, bank.with(|it| Ok(it.teller.books.rows().index())).await?);
@@ -51,7 +51,7 @@ pub async fn back_up(bank: &Bank, backups: Arc<Backups>, last_file: PathBuf, she
     let (end, copies) = bank.with(|it| Ok((it.teller.books.rows().place, it.journal.files()))).await?;
     let (caller, _waiting) = oneshot::channel();
     aside(move || {
-        let mut saver = Saver { present: backups.pieces()?, backups, caller, damage: None };
+        let mut saver = Saver { present: backups.store.pieces()?, backups, caller, damage: None };
         saver.check_some(&last)?;
         let mut catalogue = Catalogue { end, ..Catalogue::default() };
         for (((disk, files), stored), last) in
@@ -65,7 +65,7 @@ pub async fn back_up(bank: &Bank, backups: Arc<Backups>, last_file: PathBuf, she
         catalogue.statements = saver.store_all(&last.statements, statements)?;
         saver.backups.add(&catalogue)?;
         remember(&last_file, &catalogue)?;
-        saver.backups.keep_newest(KEPT, &catalogue)?;
+        saver.backups.keep_newest(KEPT, catalogue.hashes(), Catalogue::hashes)?;
         saver.damage.map_or(Ok(()), |error| Err(error.into()))
     })
     .await

@@ -21,6 +21,11 @@ impl View {
         &self.note
     }
 
+    /// The names of a table's files.
+    pub fn files_of(&self, table: u8) -> Vec<String> {
+        self.tables[usize::from(table)].iter().map(|layer| layer.name()).collect()
+    }
+
     /// A row's value.
     pub fn get(&self, table: u8, key: &[u8]) -> Result<Option<Vec<u8>>> {
         let mut newest_first = self.tables[usize::from(table)].iter().rev();

@@ -7,8 +7,9 @@
 //! A torn entry and a damaged one look alike, so each sync notes how far it reached before anybody is told. Only what
 //! lies beyond the note is ever cut off.
 //!
-//! Older files are packed into periods, in which every entry keeps its address.
+//! Older files are packed into periods, in which every entry keeps its address. Those may move to cold storage.
 
+mod cold;
 mod files;
 mod packing;
 
@@ -19,8 +20,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
+use tallyline_cold::TieredDisk;
 use tallyline_store::{Disk, File, Watermark};
 
+pub(crate) use self::cold::PeriodFile;
 use self::files::{Files, Stretch, name};
 use super::Entry;
 use super::damage::Damage;
@@ -38,6 +41,8 @@ const REFILLING: &str = "refilling";
 /// Reads and syncs the journal from any thread.
 pub(crate) struct Journal {
     disk: Arc<dyn Disk>,
+    /// The same disk, if it has cold storage behind it.
+    pub tier: Option<Arc<TieredDisk>>,
     files: Mutex<Files>,
     /// Where the last finished write ended. A file's length may be in the middle of an entry.
     written: AtomicU64,
@@ -80,6 +85,7 @@ impl Journal {
             unread: Mutex::default(),
             is_refilling: AtomicBool::new(is_new || is_marked),
             disk,
+            tier: None,
             files: Mutex::new(files),
             written: AtomicU64::new(0),
             durable: AtomicU64::new(0),
@@ -438,6 +444,9 @@ impl Journal {
     fn has_whole_period(&self, start: u64, next: u64) -> Result<bool> {
         let packed = self.files.lock().packed.get(&start).map(|it| (it.shape, it.whole_length));
         let Some((shape, mut whole_length)) = packed else { return Ok(false) };
+        if self.is_cold(shape) {
+            return Ok(shape.end().0 >= next);
+        }
         let length = match self.disk.len_of(&shape.name()) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 self.files.lock().forget_period(start);

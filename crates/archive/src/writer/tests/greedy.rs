@@ -414,7 +414,7 @@ fn a_liar_cannot_lengthen_a_review_by_putting_a_rival_in_many_bundles() {
         let (writer, root) = (&stage.writer, Bundle::new(&stage.sample.network, vec![own]).root());
         let bundle = writer.store.index.bundle(&root).unwrap().unwrap();
         let review = Review::new(&writer.store, &writer.indexer.splits, &writer.searches, bundle);
-        review.run(None).unwrap().1.context.work
+        review.run(None, &Default::default()).unwrap().1.context.work
     };
     let (few, many) = (work(500), work(2000));
     assert!(many <= 2 * few, "a rival's review reads {many} rows for 2,000 copies, and {few} for 500");

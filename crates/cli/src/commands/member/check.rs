@@ -149,6 +149,10 @@ impl FileCheck<'_> {
         let config = tallyline_archive::Config::load(&self.path)?;
         let key = self.keys(&config.network, &config.keys, &config.http)?.link.public();
         config.check_gone(self.network)?;
+        if let Some(cold) = config.cold_folder().filter(|it| !it.is_dir()) {
+            self.warnings
+                .push(format!("its `cold`, {}, is neither a folder nor an s3:// bucket", cold.display()));
+        }
         self.service(
             "archive",
             &self.network.file().archives,

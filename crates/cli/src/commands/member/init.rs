@@ -19,9 +19,18 @@ use crate::commands::network::PublicPart;
 use crate::exit::Usage;
 
 const NETWORK_FILE: &str = "network.toml";
-/// These keys of a bank's config say which bank it is, and what its accounts began with, so they are never discarded.
-const KEPT_FOR_A_BANK: [&str; 7] =
-    ["index", "opening_orders", "backup", "backup_every_s", "read_token", "money_token", "control_token"];
+/// These keys of a config say which bank it is, what its accounts began with, and where a node's history is, so they are never discarded.
+const KEPT: [&str; 9] = [
+    "cold",
+    "local_periods_mib",
+    "index",
+    "opening_orders",
+    "backup",
+    "backup_every_s",
+    "read_token",
+    "money_token",
+    "control_token",
+];
 const BANK_PORT: u16 = 7501;
 const DELIVERY_PORT: u16 = 7601;
 
@@ -319,14 +328,12 @@ impl Member<'_> {
         } else {
             self.public_http(host, port)
         };
-        let mut config = toml! {
+        let config = toml! {
             mirror = mirror
             one_disk = (self.args.one_disk)
             operator_token = "bank.token"
             http = table
         };
-        let earlier: Table = config::load(self.args.dir.join("bank.toml")).unwrap_or_default();
-        config.extend(earlier.into_iter().filter(|(key, _)| KEPT_FOR_A_BANK.contains(&key.as_str())));
         self.configure("bank", config);
         self.part.banks.push(BankInfo { name: self.args.name.clone(), key, http: Some(http) });
         Ok(())
@@ -347,6 +354,8 @@ impl Member<'_> {
         if self.is_away(role) {
             return;
         }
+        let earlier: Table = config::load(self.args.dir.join(format!("{role}.toml"))).unwrap_or_default();
+        config.extend(earlier.into_iter().filter(|(key, _)| KEPT.contains(&key.as_str())));
         config.extend(toml! {
             network = NETWORK_FILE
             keys = (format!("{role}.key"))

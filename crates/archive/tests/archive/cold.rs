@@ -1,0 +1,348 @@
+//! An archive whose old periods are only in cold storage, when the validators have pruned them.
+//!
+//! The storage is a folder. To use a bucket, name it in `COLD_PLACE`, and set the `AWS_` variables.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use tallyline_cold::{ColdStore, PIECES};
+use tallyline_protocol::{Payment, wire};
+use tallyline_service::api::archive::{PaymentStatus, Proof, State};
+
+use crate::faults::{acknowledged_and_pruned, copy, pay};
+use crate::periods::{assert_whole, damage, files, packs_all};
+use crate::process::Process;
+use crate::rig::{Rig, eventually};
+use crate::salvage::alarm_becomes;
+
+struct Moved {
+    rig: Rig,
+    payments: Vec<Payment>,
+    place: PathBuf,
+}
+
+fn holds(bytes: &[u8], payment: &Payment) -> bool {
+    bytes.windows(64).any(|it| it == &wire::encode(&payment.signature)[..])
+}
+
+impl Moved {
+    /// The first archive is killed after each lot of payments, and so at any step of its moving.
+    async fn new(local_periods_mib: u64) -> (Self, [Process; 2]) {
+        Self::at(std::env::var_os("COLD_PLACE").map(PathBuf::from), local_periods_mib).await
+    }
+
+    async fn at(bucket: Option<PathBuf>, local_periods_mib: u64) -> (Self, [Process; 2]) {
+        let rig = Rig::new().await;
+        let folder = rig.data(0).with_file_name("cold");
+        fs::create_dir(&folder).unwrap();
+        let own = folder.parent().and_then(Path::file_name).unwrap();
+        let place = bucket.map_or(folder.clone(), |it| it.join(format!("test{}", own.display())));
+        rig.configure(0, "period_kib", "8");
+        rig.configure(0, "cold", &format!("{place:?}"));
+        rig.configure(0, "local_periods_mib", &local_periods_mib.to_string());
+        let (other, mut payments) = (rig.start(1).await, Vec::new());
+        for round in 0..5 {
+            let _killed = rig.start(0).await;
+            payments.extend(pay(&rig, round));
+            rig.catch_up(0).await;
+        }
+        let (archive, moved) = (rig.spawn(0), Self { rig, payments, place });
+        moved.rig.catch_up(1).await;
+        acknowledged_and_pruned(&moved.rig).await;
+        moved.rig.committee.forget_bodies();
+        moved.saves_all().await;
+        (moved, [archive, other])
+    }
+
+    async fn metric(&self, name: &str) -> u64 {
+        let read = async || {
+            let all = self.rig.request("/metrics").send().await.ok()?.text().await.ok()?;
+            all.lines().find_map(|it| it.strip_prefix(&format!("tallyline_archive_{name} "))?.parse().ok())
+        };
+        eventually("it gives its metrics", read).await
+    }
+
+    /// Waits until cold storage has an index, and the periods, of all that the archive has now.
+    async fn saves_all(&self) {
+        packs_all(&self.rig, 0).await;
+        let end = self.metric("journal_bytes").await;
+        eventually("it has saved them", async || {
+            (self.metric("cold_index_bytes").await >= end).then_some(())
+        })
+        .await;
+    }
+
+    async fn lets_go_of_all(&self) {
+        let periods = files(&self.rig, 0, "period");
+        eventually("they are gone", async || periods.iter().all(|it| !it.exists()).then_some(())).await;
+    }
+
+    fn periods(&self) -> ColdStore {
+        ColdStore::new(self.place.clone(), format!("{}-periods", self.rig.network().id()))
+    }
+
+    fn catalogues(&self) -> ColdStore {
+        let network = self.rig.network();
+        ColdStore::new(
+            self.place.clone(),
+            format!("{}-{}", network.id(), network.file().archives[0].link_key),
+        )
+    }
+
+    /// The objects that have this payment, by their names.
+    fn objects_with(&self, payment: &Payment) -> BTreeMap<String, Vec<u8>> {
+        let (store, mut objects) = (self.periods(), BTreeMap::new());
+        for name in store.list(PIECES).unwrap().iter().map(|it| format!("{PIECES}/{}", it.name)) {
+            let bytes = store.get(&name).unwrap();
+            objects.extend(holds(&bytes, payment).then(|| (name, bytes.to_vec())));
+        }
+        assert!(!objects.is_empty());
+        objects
+    }
+
+    async fn assert_unavailable(&self, payment: &Payment) {
+        let path = format!("/v1/payments/{}", self.rig.id(payment));
+        let status = self.rig.get::<PaymentStatus>(&path).await.unwrap_err();
+        let receipt = self.rig.get::<Proof>(&format!("{path}/receipt")).await.unwrap_err();
+        assert_eq!([(status.status, status.retry), (receipt.status, receipt.retry)], [(503, true); 2]);
+    }
+
+    fn assert_not_salvaged(&self) {
+        assert!(["damaged-1", "salvaged-1"].iter().all(|it| !self.rig.data(0).join(it).exists()));
+    }
+}
+
+#[tokio::test]
+async fn moved_periods_answer_and_fill_another_archive() {
+    let (moved, [archive, other]) = Moved::new(0).await;
+    let rig = &moved.rig;
+    moved.lets_go_of_all().await;
+    archive.stop();
+    let _archive = rig.spawn(0);
+    assert_whole(rig, &moved.payments).await;
+    let _other = rig.replace_disk(1, other).await;
+    assert_eq!(rig.catch_up(1).await.confirmed, moved.payments.len() as u64);
+    moved.assert_not_salvaged();
+}
+
+/// The first payment's period is lost and the other archive is down, so a replay or a refill could not get past it.
+#[tokio::test]
+async fn a_lost_index_and_a_lost_disk_come_back_without_reading_old_periods() {
+    for lost in ["index", ""] {
+        let (moved, archives) = Moved::new(0).await;
+        let (rig, objects) = (&moved.rig, moved.objects_with(&moved.payments[0]));
+        moved.lets_go_of_all().await;
+        drop(archives);
+        objects.keys().for_each(|name| moved.periods().delete(name).unwrap());
+        fs::remove_dir_all(rig.data(0).join(lost)).unwrap();
+        let archive = rig.spawn(0);
+        let mut payments = [&moved.payments[..], &pay(rig, 9)].concat();
+        assert_eq!(rig.state(payments.last().unwrap()).await, State::Confirmed);
+        assert_eq!(rig.state(&payments[99]).await, State::Confirmed);
+        moved.assert_unavailable(&payments[0]).await;
+        alarm_becomes(rig, 0, 1).await;
+
+        objects.into_iter().for_each(|(name, bytes)| moved.periods().put(&name, bytes).unwrap());
+        alarm_becomes(rig, 0, 0).await;
+        payments.extend(pay(rig, 10));
+        assert_whole(rig, &payments).await;
+        archive.stop();
+        moved.assert_not_salvaged();
+    }
+}
+
+#[tokio::test]
+async fn a_new_disk_denies_nothing_that_came_after_its_catalogue() {
+    let (moved, [archive, other]) = Moved::new(0).await;
+    let rig = &moved.rig;
+    drop(archive);
+    let late = pay(rig, 9);
+    rig.catch_up(1).await;
+    let hidden = rig.payment(77, 1, 0, 1);
+    let archive = {
+        rig.configure(0, "period_kib", "1000000");
+        rig.start(0).await
+    };
+    rig.post_unlogged_receipt(hidden).await;
+    eventually("the other has the receipt", async || (rig.catch_up(1).await.confirmed == 121).then_some(()))
+        .await;
+    acknowledged_and_pruned(rig).await;
+    drop((archive, other));
+    fs::remove_dir_all(rig.data(0)).unwrap();
+
+    let _archive = rig.spawn(0);
+    let old = format!("/v1/payments/{}/receipt", rig.id(&moved.payments[0]));
+    eventually("it gives an old receipt", async || {
+        rig.request(&old).send().await.ok()?.error_for_status().ok()
+    })
+    .await;
+    for payment in [&late[0], &hidden] {
+        moved.assert_unavailable(payment).await;
+    }
+    assert!(!rig.request("/ready").send().await.unwrap().status().is_success());
+    let _other = rig.spawn(1);
+    eventually("it is ready", async || rig.request("/ready").send().await.ok()?.error_for_status().ok())
+        .await;
+    assert_eq!(rig.catch_up(0).await.confirmed, 121);
+    assert_eq!([rig.state(&late[0]).await, rig.state(&hidden).await], [State::Confirmed; 2]);
+}
+
+#[tokio::test]
+async fn what_a_damaged_object_had_is_unavailable_until_another_archive_gives_it() {
+    let (moved, archives) = Moved::new(0).await;
+    let (rig, payment) = (&moved.rig, &moved.payments[0]);
+    moved.lets_go_of_all().await;
+    drop(archives);
+    for (name, mut bytes) in moved.objects_with(payment) {
+        bytes[20] ^= 1;
+        moved.periods().put(&name, bytes).unwrap();
+    }
+    let _archive = rig.start(0).await;
+    moved.assert_unavailable(payment).await;
+    let _other = rig.spawn(1);
+    let receipt = format!("/v1/payments/{}/receipt", rig.id(payment));
+    eventually("it is mended", async || rig.get::<Proof>(&receipt).await.ok()).await;
+    assert_eq!(rig.state(payment).await, State::Confirmed);
+    moved.assert_not_salvaged();
+}
+
+#[tokio::test]
+async fn either_copy_of_a_stored_period_mends_the_other() {
+    let (moved, archives) = Moved::new(100).await;
+    let (rig, payments) = (&moved.rig, &moved.payments);
+    drop(archives);
+    damage(rig, &wire::encode(&payments[15].signature));
+    let rotten = moved.objects_with(&payments[15]);
+    let spoilt =
+        Vec::from_iter(moved.objects_with(&payments[95]).into_keys().filter(|it| !rotten.contains_key(it)));
+    assert!(!spoilt.is_empty());
+    spoilt.iter().for_each(|name| moved.periods().put(name, "spoilt").unwrap());
+    let before = files(rig, 0, "period");
+    let archive = rig.spawn(0);
+    eventually("the rotten copy is gone", async || before.iter().any(|it| !it.exists()).then_some(())).await;
+    alarm_becomes(rig, 0, 0).await;
+    drop(archive);
+    rig.configure(0, "local_periods_mib", "0");
+    let archive = rig.spawn(0);
+    moved.lets_go_of_all().await;
+    drop(archive);
+    let _archive = rig.spawn(0);
+    assert_whole(rig, payments).await;
+    moved.assert_not_salvaged();
+}
+
+#[tokio::test]
+async fn a_damaged_catalogue_and_a_damaged_index_are_passed_over() {
+    let (moved, [archive, _other]) = Moved::new(0).await;
+    let (rig, store) = (&moved.rig, moved.catalogues());
+    drop(archive);
+    let newest = format!("catalogues/{}", store.list("catalogues").unwrap().pop().unwrap().name);
+    let mut bytes = store.get(&newest).unwrap().to_vec();
+    // The first period's first piece gets another name, which only the MAC shows.
+    let after_its_name = bytes.windows(7).position(|it| it == b".period").unwrap() + 20;
+    bytes[after_its_name] ^= 1;
+    store.put(&newest, bytes).unwrap();
+    for piece in store.list(PIECES).unwrap() {
+        store.put(&format!("{PIECES}/{}", piece.name), "spoilt").unwrap();
+    }
+    fs::remove_dir_all(rig.data(0)).unwrap();
+    let _archive = rig.spawn(0);
+    assert_whole(rig, &moved.payments).await;
+    moved.assert_not_salvaged();
+}
+
+#[tokio::test]
+async fn a_lost_list_and_an_old_disk_lose_no_period() {
+    let (moved, [archive, other]) = Moved::new(0).await;
+    let (rig, old) = (&moved.rig, moved.rig.data(0).with_file_name("old"));
+    moved.lets_go_of_all().await;
+    drop(archive);
+    copy(&rig.data(0), &old);
+    let (archive, payments) = (rig.spawn(0), [&moved.payments[..], &pay(rig, 9)].concat());
+    moved.saves_all().await;
+    drop((archive, other));
+
+    fs::write(rig.data(0).join("journal/cold-files"), "rot").unwrap();
+    let archive = rig.spawn(0);
+    assert_whole(rig, &payments).await;
+    drop(archive);
+
+    copy(&old, &rig.data(0));
+    let _archive = rig.spawn(0);
+    assert_whole(rig, &payments).await;
+    eventually("the newer catalogue is kept", async || moved.catalogues().list("earlier").unwrap().pop())
+        .await;
+}
+
+/// A pipe that nobody writes to stands for storage that hangs, and an empty folder for a volume that is not mounted.
+#[tokio::test]
+async fn storage_that_hangs_or_is_away_holds_up_only_the_past() {
+    let (moved, [archive, _other]) = Moved::at(None, 0).await;
+    let (rig, aside) = (&moved.rig, moved.place.with_file_name("aside"));
+    moved.lets_go_of_all().await;
+    drop(archive);
+    let objects = moved.objects_with(&moved.payments[0]);
+    let path = |name: &String| moved.place.join(format!("{}-periods/{name}", rig.network().id()));
+    for name in objects.keys() {
+        fs::remove_file(path(name)).unwrap();
+        assert!(Command::new("mkfifo").arg(path(name)).status().unwrap().success());
+    }
+    let archive = rig.start(0).await;
+    let mut payments = [&moved.payments[..], &pay(rig, 9)].concat();
+    let (_, state) = tokio::join!(moved.assert_unavailable(&payments[0]), rig.state(&payments[100]));
+    assert_eq!(state, State::Confirmed);
+
+    fs::rename(&moved.place, &aside).unwrap();
+    fs::create_dir(&moved.place).unwrap();
+    moved.assert_unavailable(&payments[0]).await;
+    // Only an old period shows what this payment has for a rival.
+    eventually("all is reviewed", async || (rig.catch_up(0).await.open_bundles == 0).then_some(())).await;
+    let (reviews, rival) = (moved.metric("reviews_total").await, rig.payment(10, 2, 0, 1));
+    rig.stamp(&[rival], [5], &[]);
+    eventually("it has come up", async || (moved.metric("reviews_total").await > reviews).then_some(()))
+        .await;
+    payments.extend(pay(rig, 10));
+    assert_eq!(rig.state(&payments[120]).await, State::Confirmed);
+    eventually("it says so", async || (moved.metric("cold_failing").await == 1).then_some(())).await;
+    assert_eq!(moved.metric("damaged").await, 0);
+    drop(archive);
+
+    fs::remove_dir_all(&moved.place).unwrap();
+    fs::rename(&aside, &moved.place).unwrap();
+    objects.into_iter().for_each(|(name, bytes)| moved.periods().put(&name, bytes).unwrap());
+    let _archive = rig.spawn(0);
+    assert_whole(rig, &payments).await;
+    assert_eq!(rig.state(&rival).await, State::Dead);
+}
+
+/// A folder in its place makes the write fail, as on a full disk.
+#[tokio::test]
+async fn no_period_leaves_the_disk_while_its_catalogue_cannot_be_written() {
+    let (moved, [archive, _other]) = Moved::at(None, 0).await;
+    let (rig, network) = (&moved.rig, moved.rig.network());
+    drop(archive);
+    let folder =
+        moved.place.join(format!("{}-{}/catalogues", network.id(), network.file().archives[0].link_key));
+    let last = moved.catalogues().list("catalogues").unwrap().pop().unwrap().name.parse::<u64>().unwrap();
+    let blocked = folder.join(format!("{:020}", last + 1));
+    fs::create_dir(&blocked).unwrap();
+    let archive = rig.spawn(0);
+    let payments = [&moved.payments[..], &pay(rig, 9)].concat();
+    let is_stored = || {
+        let pieces = moved.periods().list(PIECES).unwrap();
+        pieces
+            .iter()
+            .any(|it| holds(&moved.periods().get(&format!("{PIECES}/{}", it.name)).unwrap(), &payments[100]))
+    };
+    packs_all(rig, 0).await;
+    eventually("it has stored them", async || is_stored().then_some(())).await;
+    packs_all(rig, 0).await;
+    eventually("it says so", async || (moved.metric("cold_failing").await == 1).then_some(())).await;
+    assert!(files(rig, 0, "period").iter().any(|it| holds(&fs::read(it).unwrap(), &payments[100])));
+    fs::remove_dir(blocked).unwrap();
+    moved.lets_go_of_all().await;
+    let _archive = rig.replace_disk(0, archive).await;
+    assert_whole(rig, &payments).await;
+}
