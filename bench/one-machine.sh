@@ -54,9 +54,10 @@ real() {
 
 # Two validators are away from the third second to the given one, and a quarter of the gateways die meanwhile for good.
 # A wallet signs only once its last payment has ended, so no phone pays twice here, and no new payment waits for its own backlog.
+# The phones get enough processes that none lacks open files while the others wait.
 outage() {
     real "({validators: [0, 1]} | during(\"$1\"; 3; $2 - 3)), {entry_points: [0], kind: \"kill\", at_s: 4}" \
-        --seconds $(($2 + 10)) --shape new-payers --wallets 14000000
+        --seconds $(($2 + 10)) --shape new-payers --wallets 14000000 --client-processes $((1 + real_rate * $2 / 3000))
 }
 
 options() {

@@ -71,7 +71,7 @@ async fn receipts(api: &Api, client: SocketAddr, attempt: Attempt, payments: Vec
             }
             FromGateway::Deaths(batch) => batch.0.entries.iter().for_each(|entry| _ = open.remove(&entry.id)),
             FromGateway::Failed(failures) => failures.iter().for_each(|(id, _)| _ = open.remove(id)),
-            FromGateway::Alive => {}
+            FromGateway::Alive | FromGateway::Outage(_) => {}
         }
     }
     wire::encode(&batches)

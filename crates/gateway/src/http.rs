@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Bytes;
 use axum::extract::{ConnectInfo, FromRequest, Query, Request, State};
@@ -10,11 +11,14 @@ use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Json, Router};
+use futures_util::future::OptionFuture;
 use tallyline_protocol::wire::{self, Attempt, Failure};
 use tallyline_protocol::{DeathProof, Network, PROMISED, Payment, ProofFile, Retry};
 use tallyline_relay::{Ending, Relay};
 use tallyline_service::api::BINARY;
-use tallyline_service::api::gateway::{Confirmed, HoldQuery, Hole, Submission, SubmitQuery, problem};
+use tallyline_service::api::gateway::{
+    Confirmed, HoldQuery, Hole, Submission, SubmitQuery, problem, problem_of_outage,
+};
 use tallyline_service::api::text::Base64;
 use tallyline_service::{Clock, Problem, SystemClock};
 use utoipa::OpenApi;
@@ -88,10 +92,16 @@ async fn submit(
     State(api): State<Arc<Api>>,
     ConnectInfo(client): ConnectInfo<SocketAddr>,
     Query(SubmitQuery { attempt }): Query<SubmitQuery>,
-    Query(HoldQuery { hold }): Query<HoldQuery>,
+    Query(HoldQuery { hold, notice_after_ms }): Query<HoldQuery>,
     Posted { payment, accepts_binary }: Posted,
 ) -> Result<Response, Problem> {
-    let ending = api.confirm(client.ip(), attempt, hold, payment).await;
+    let notice_after = notice_after_ms.filter(|_| hold).map(|ms| Duration::from_millis(ms.into()));
+    let notice = notice_after.map(|wait| api.parking.notices.next(payment.terms.issued_at, wait));
+    let ending = tokio::select! {
+        biased;
+        ending = api.confirm(client.ip(), attempt, hold, payment) => ending,
+        Some(notice) = OptionFuture::from(notice) => return Err(problem_of_outage(&notice)),
+    };
     let receipt = match ending {
         Ok(Ending::Confirmed(batch)) => batch.receipt_file(&api.network, &batch.entries[0], payment),
         Ok(Ending::Dead(batch)) => {
@@ -144,7 +154,12 @@ impl Api {
         let ask = |attempt| self.relay.confirm_from(self.origin(client), attempt, payment);
         let (is_expired, has_quorum) =
             (|| payment.terms.deadline < SystemClock.now(), || self.relay.has_quorum());
-        if !hold || attempt != Attempt::Backlog || self.parking.is_cut_off() {
+        let is_held_at_once = match attempt {
+            Attempt::First => self.parking.holds_at_once(has_quorum()),
+            Attempt::Retry => false,
+            Attempt::Backlog => !self.parking.is_cut_off(),
+        };
+        if !hold || !is_held_at_once {
             match self.parking.admit(client, Kind::of(attempt, is_expired()), ask(attempt)).await {
                 Err(failure) if hold && self.parking.is_shortage(&failure, has_quorum()) => {
                     if attempt == Attempt::Retry {

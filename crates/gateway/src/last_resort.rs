@@ -36,7 +36,8 @@ impl LastResort {
         let archives = Archives::new(amendments.clone()).map_err(std::io::Error::other)?;
         // It holds no payment: an archive has few connections to spare.
         let standing = tokio::sync::watch::channel(Standing::CutOff).1;
-        let parking = Parking::new(max_connections.div_ceil(CONNECTIONS_PER_OWN), standing);
+        let parking =
+            Parking::new(max_connections.div_ceil(CONNECTIONS_PER_OWN), standing, Default::default());
         Ok(Self { routes: crate::http::payment_routes(network, relay, archives, parking), _running })
     }
 }

@@ -37,7 +37,7 @@ use tokio::runtime::{Builder, Handle};
 
 use crate::archives::Archives;
 use crate::metrics::Metrics;
-use crate::outage::Standing;
+use crate::outage::{Notices, Standing};
 use crate::parking::Parking;
 
 /// A bundler encrypts and sends every bundle once for each validator, and has a thread for each so many of those.
@@ -73,9 +73,11 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
         Listener::bind_reserving(links::listed(&network), config.listen, &identity, links::MAX_FRAME_BYTES)
             .await?;
     let (judged, standing) = tokio::sync::watch::channel(Standing::Unsure);
-    let parking = Parking::new(config.http.max_connections, standing.clone());
+    let notices = Arc::<Notices>::default();
+    let parking = Parking::new(config.http.max_connections, standing.clone(), notices.clone());
     // Links need no places for retries or a second request, so three in four may wait.
-    let parking_for_links = Arc::new(Parking::new(listener.room_for_strangers() * 3 / 2, standing));
+    let parking_for_links =
+        Arc::new(Parking::new(listener.room_for_strangers() * 3 / 2, standing, notices.clone()));
     let server = Server::bind(config.http).await?;
     tracing::info!(links = %listener.local_addr(), http = %server.local_addr(), "listening");
 
@@ -100,7 +102,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
         () = metrics::report_readiness(&monitor, network.quorum(), &relay) => Ok(()),
         never = amendments.follow() => match never {},
         never = amendments.keep_listing(&listener, links::listed) => match never {},
-        never = outage::judge(judged, &relay, &amendments, client::new()?) => match never {},
+        never = outage::judge(judged, &notices, &relay, &amendments, client::new()?) => match never {},
         () = links::serve(&listener, &amendments, &relay, &monitor, parking_for_links) => Ok(()),
     }
 }

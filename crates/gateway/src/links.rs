@@ -2,12 +2,14 @@
 //! its own payments.
 //!
 //! If the relay has no room or no quorum for a payment that came alone, the link has it [held](crate::parking), and the wallet hears of
-//! no refusal. A link has one such payment at most, and ending the link withdraws it.
+//! no refusal. A link has one such payment at most, and ending the link withdraws it. While it waits in an outage, the wallet is sent
+//! [notices](crate::outage), at times that double.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
+use std::pin::pin;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Fuse, FusedFuture};
@@ -15,8 +17,8 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tallyline_link::{Awaited, Error, Link, Listener, Receiver, Sender, SharedRate};
 use tallyline_protocol::wire::{self, Attempt, Failure, FromGateway, LONGEST_BACKOFF, ToGateway};
-use tallyline_protocol::{MAX_BODY_BYTES, MAX_BUNDLE_PAYMENTS, Network, Payment, PaymentId};
-use tallyline_relay::{Ending, Origin, Relay, Replies, SLACK, Submitter, TIMEOUT};
+use tallyline_protocol::{MAX_BODY_BYTES, MAX_BUNDLE_PAYMENTS, Network, OutageNotice, Payment, Timestamp};
+use tallyline_relay::{Ending, OUTAGE, Origin, Relay, Replies, SLACK, Submitter, TIMEOUT};
 use tallyline_service::amendments::Amendments;
 use tallyline_service::{Clock, Monitor, SystemClock};
 use tokio::sync::Notify;
@@ -48,10 +50,21 @@ struct Wallet {
     submitted: Notify,
     judged: Notify,
     awaited: Awaited,
-    /// The newest payment that came alone, and was no hedge.
-    alone: Mutex<Option<Payment>>,
+    lone: Mutex<Lone>,
     network: Arc<Network>,
     parking: Arc<Parking>,
+}
+
+/// What the two halves of a link share of the payments that came alone, and were no hedges.
+#[derive(Default)]
+struct Lone {
+    newest: Option<Payment>,
+    /// Its date, until the wallet has had any answer.
+    issued_at: Option<Timestamp>,
+    /// Whether the link has one held, or is about to.
+    is_holding: bool,
+    /// The one that it is about to hold.
+    to_hold: Option<Payment>,
 }
 
 /// The delivery nodes and the edges.
@@ -87,9 +100,9 @@ pub(crate) async fn serve(
             } else if let Some(edge) = link.peer().and_then(|key| amendments.network().gateway_place(&key)) {
                 listed.spawn(edges::serve(link, edge, relay.session()));
             } else {
-                let (reputation, submitted, judged, alone) = Default::default();
+                let (reputation, submitted, judged, lone) = Default::default();
                 let (alarm, network, parking, awaited) = (alarm.clone(), network.clone(), parking.clone(), link.awaited());
-                let wallet = Wallet { alarm, reputation, submitted, judged, awaited, alone, network, parking };
+                let wallet = Wallet { alarm, reputation, submitted, judged, awaited, lone, network, parking };
                 links.spawn(wallet.serve(link, relay.clone(), rates.clone()));
             },
             Some(_ended) = listed.join_next() => {}
@@ -106,7 +119,7 @@ impl Wallet {
         let (client, evicted) = (link.peer_address(), link.evicted());
         let (mut receiver, mut sender) = link.split();
         let error = tokio::select! {
-            Err(error) = self.read(&mut receiver, submitter, rates) => error,
+            Err(error) = self.read(&mut receiver, &relay, submitter, rates) => error,
             Err(error) = self.write(&mut sender, replies, &relay, (client.ip(), origin)) => error,
             error = evicted => error,
         };
@@ -114,24 +127,41 @@ impl Wallet {
         sender.hang_up(&error).await;
     }
 
-    async fn read(&self, receiver: &mut Receiver, submitter: Submitter, rates: Rates) -> Result<(), Error> {
+    async fn read(
+        &self,
+        receiver: &mut Receiver,
+        relay: &Relay,
+        submitter: Submitter,
+        rates: Rates,
+    ) -> Result<(), Error> {
         loop {
             // What has been read is decoded and held, so in a flood a link is read no further ahead than it has earned.
             let in_flood = self.alarm.lock().is_raised(Instant::now());
             let enough = if in_flood { self.reputation.lock().left() } else { usize::MAX };
             for (attempt, payments) in arrived(receiver, enough.min(MAX_BUNDLE_PAYMENTS)).await? {
+                let is_held = attempt != Attempt::Retry && self.note_lone(&payments, relay);
                 self.submitted.notify_one();
-                if attempt != Attempt::Retry {
-                    *self.alone.lock() = payments.first().copied().filter(|_| payments.len() == 1);
-                }
                 rates.read.inc_by(payments.len() as u64);
                 let repeats = repeats(&payments);
                 self.awaited.add(payments.len() - repeats);
                 self.handle_waste(repeats, 0);
                 self.reputation.lock().handle_submitted(attempt, payments.len() - repeats);
-                self.submit(&submitter, &rates, attempt, payments).await;
+                if !is_held {
+                    self.submit(&submitter, &rates, attempt, payments).await;
+                }
             }
         }
+    }
+
+    /// Notes whether these payments are one that came alone, and says whether that is held at once.
+    fn note_lone(&self, payments: &[Payment], relay: &Relay) -> bool {
+        let (mut lone, alone) = (self.lone.lock(), payments.first().copied().filter(|_| payments.len() == 1));
+        (lone.newest, lone.issued_at) = (alone, alone.map(|it| it.terms.issued_at));
+        let is_held = alone.is_some() && !lone.is_holding && self.parking.holds_at_once(relay.has_quorum());
+        if is_held {
+            (lone.is_holding, lone.to_hold) = (true, lone.newest.take());
+        }
+        is_held
     }
 
     async fn submit(&self, submitter: &Submitter, rates: &Rates, attempt: Attempt, payments: Vec<Payment>) {
@@ -163,7 +193,12 @@ impl Wallet {
         client: (IpAddr, Origin),
     ) -> Result<(), Error> {
         let mut held: Fuse<BoxFuture<FromGateway>> = Fuse::terminated();
+        let mut notice: Fuse<BoxFuture<(OutageNotice, Instant)>> = Fuse::terminated();
+        let mut silence = pin!(Fuse::terminated());
         loop {
+            if let Some(payment) = self.lone.lock().to_hold.take() {
+                held = self.hold(relay, client, payment).boxed().fuse();
+            }
             let (mut reply, was_held) = match replies.try_next() {
                 Some(reply) => (reply, false),
                 None => {
@@ -171,12 +206,28 @@ impl Wallet {
                     let is_holding = !held.is_terminated();
                     tokio::select! {
                         reply = replies.next() => (reply.ok_or(Error::TimedOut)?, false),
-                        reply = &mut held => (reply, true),
-                        // A sign of life keeps a wallet from other ways to the validators, which it needs while this one is cut.
-                        () = self.submitted.notified().then(|()| sleep(SLACK)) => match relay.has_quorum() || self.parking.is_outage() {
-                            true => (FromGateway::Alive, false),
-                            false => continue,
-                        },
+                        reply = &mut held => {
+                            self.lone.lock().is_holding = false;
+                            (reply, true)
+                        }
+                        () = self.submitted.notified() => {
+                            if silence.is_terminated() {
+                                silence.set(sleep(SLACK).fuse());
+                            }
+                            continue;
+                        }
+                        () = &mut silence => {
+                            notice = self.notice(Instant::now(), Duration::ZERO).boxed().fuse();
+                            // A sign of life keeps a wallet from other ways to the validators, which it needs while this one is cut.
+                            match relay.has_quorum() || self.parking.is_outage() {
+                                true => (FromGateway::Alive, false),
+                                false => continue,
+                            }
+                        }
+                        (shown, since) = &mut notice => {
+                            notice = self.notice(since, since.elapsed() + OUTAGE).boxed().fuse();
+                            (FromGateway::Outage(shown), false)
+                        }
                         // After so long a silence, count the link as awaiting nothing. The count can be too high, since copies of
                         // one payment may share an answer, and a wallet that still waits has sent another copy by now.
                         () = sleep(2 * LONGEST_BACKOFF), if !is_holding => {
@@ -188,40 +239,54 @@ impl Wallet {
             };
             if let (FromGateway::Failed(failed), false) = (&mut reply, was_held) {
                 let is_shortage = |failure: &Failure| self.parking.is_shortage(failure, relay.has_quorum());
+                let mut lone = self.lone.lock();
                 if let [(id, failure)] = &failed[..]
                     && is_shortage(failure)
-                    && held.is_terminated()
-                    && let Some(payment) = self.alone.lock().take_if(|it| it.id(&self.network) == *id)
+                    && !lone.is_holding
+                    && let Some(payment) = lone.newest.take_if(|it| it.id(&self.network) == *id)
                 {
-                    held = self.hold(relay, client, (*id, payment)).boxed().fuse();
+                    (lone.is_holding, lone.to_hold) = (true, Some(payment));
                     continue;
                 }
                 let excused = failed.iter_mut().map(|(_, failure)| failure).filter(|it| is_shortage(it));
                 excused.for_each(|failure| *failure = self.parking.excuse(failure.clone()));
+            }
+            if !matches!(reply, FromGateway::Alive | FromGateway::Outage(_)) {
+                silence.set(Fuse::terminated());
+                // A refusal of a hedge leaves the held payment as it was.
+                if held.is_terminated() {
+                    (notice, self.lone.lock().issued_at) = (Fuse::terminated(), None);
+                }
             }
             self.judge(&reply);
             timeout(TIMEOUT, sender.feed(&wire::encode(&reply))).await.map_err(|_| Error::TimedOut)??;
         }
     }
 
+    /// The next notice for the payment that came alone, if one has waited `since` then.
+    async fn notice(&self, since: Instant, at_least: Duration) -> (OutageNotice, Instant) {
+        let Some(issued_at) = ({ self.lone.lock().issued_at }) else { return std::future::pending().await };
+        (self.parking.notices.next(issued_at, at_least).await, since)
+    }
+
     async fn hold(
         &self,
         relay: &Relay,
         (address, origin): (IpAddr, Origin),
-        (id, payment): (PaymentId, Payment),
+        payment: Payment,
     ) -> FromGateway {
         let is_expired = || payment.terms.deadline < SystemClock.now();
         let ask = || relay.confirm_from(origin, Attempt::Backlog, payment);
         match self.parking.hold(address, is_expired, || relay.has_quorum(), ask).await {
             Ok(Ending::Confirmed(batch)) => FromGateway::Receipts(batch),
             Ok(Ending::Dead(batch)) => FromGateway::Deaths(batch),
-            Err(failure) => FromGateway::Failed(vec![(id, failure)]),
+            Err(failure) => FromGateway::Failed(vec![(payment.id(&self.network), failure)]),
         }
     }
 
     fn judge(&self, reply: &FromGateway) {
         match reply {
-            FromGateway::Alive => return,
+            FromGateway::Alive | FromGateway::Outage(_) => return,
             FromGateway::Deaths(batch) => {
                 self.awaited.remove(batch.0.entries.len());
                 let waste = self.reputation.lock().handle_deaths(batch.0.entries.len());

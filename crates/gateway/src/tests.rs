@@ -27,7 +27,7 @@ const OTHER: IpAddr = IpAddr::V4(Ipv4Addr::new(192, 0, 2, 2));
 
 pub(crate) fn parking(max_connections: usize, standing: Standing) -> (Parking, watch::Sender<Standing>) {
     let (judged, standing) = watch::channel(standing);
-    (Parking::new(max_connections, standing), judged)
+    (Parking::new(max_connections, standing, Arc::default()), judged)
 }
 
 /// Its runtime never runs, so no request is ever answered, and each that gets a place keeps it.

@@ -60,6 +60,7 @@ pub enum Domain {
     Warrant,
     Application,
     Consent,
+    Outage,
 }
 
 impl Domain {
@@ -90,6 +91,7 @@ impl Domain {
             Self::Warrant => b"tl/warrant",
             Self::Application => b"tl/apply",
             Self::Consent => b"tl/consent",
+            Self::Outage => b"tl/outage",
         }
     }
 

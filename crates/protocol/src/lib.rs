@@ -42,6 +42,7 @@ mod known;
 mod lost;
 pub mod merkle;
 mod network;
+mod outage;
 mod outflow;
 mod packed;
 mod parcel;
@@ -103,6 +104,7 @@ pub use network::{
     AuditorInfo, BankInfo, DeliveryInfo, MAX_BANKS, Network, NetworkError, NetworkFile, ServiceInfo,
     ValidatorInfo, explain_toml,
 };
+pub use outage::{Outage, OutageNotice, SignedOutage};
 pub use outflow::{BankOutflow, Bucket, Outflow};
 pub use packed::{PackedReceipt, PackedVote};
 pub use parcel::{KnownCertificates, OpenParcel, Parcel, ParcelError, VerifiedCertificates, VerifiedParcel};
@@ -124,7 +126,9 @@ pub use shorthand::Shorthand;
 pub use sight::Sight;
 pub use signature::{BatchLibrary, PublicKey, SecretKey, Signature, SignatureCheck};
 pub use stamp::{Ballot, Choice, MAX_BALLOT_DATES, Stamp};
-pub use timing::{FLOOR_AGE, HEARTBEAT, MAX_LIFETIME, PROMISED, PROPOSE_AFTER, STILL_HERE, TURN, Times};
+pub use timing::{
+    FLOOR_AGE, HEARTBEAT, MAX_LIFETIME, PROMISED, PROPOSE_AFTER, QUORUM_SILENCE, STILL_HERE, TURN, Times,
+};
 pub use topic::{NotATopic, Topic};
 pub use units::{Amount, BankIndex, Generation, Offset, Round, Sequence, Term, Timestamp, ValidatorIndex};
 pub use validator_set::ValidatorSet;

@@ -10,6 +10,9 @@ pub const PROMISED: Duration = Duration::from_secs(1);
 /// How often an idle validator seals. So honest logs can be this far apart, and past-perfect time can lag by as much.
 pub const HEARTBEAT: Duration = Duration::from_millis(100);
 
+/// An archive signs that there is an outage once fewer than a quorum of the logs have grown for this long. It is three heartbeats.
+pub const QUORUM_SILENCE: Duration = HEARTBEAT.saturating_mul(3);
+
 /// Unless the network says otherwise, a floor passes only what ended this long ago. That leaves readers time to bring a payment to the validators that missed it.
 pub const FLOOR_AGE: Duration = Duration::from_secs(3600);
 

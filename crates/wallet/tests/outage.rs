@@ -118,7 +118,7 @@ fn the_expired_end_by_the_bundle_at_half_capacity_while_new_payments_keep_their_
                     courier.handle_deaths(now, 0, &VerifiedDeaths::new(&network, batch).unwrap().into())
                 }
                 FromGateway::Failed(failures) => courier.handle_failures(now, 0, failures),
-                FromGateway::Alive => {}
+                FromGateway::Alive | FromGateway::Outage(_) => {}
             }
         }
         for delivery in courier.poll_deliveries() {

@@ -1,13 +1,13 @@
 // The retry rule, in virtual time.
 
-import { deepEqual, ok, rejects } from "node:assert/strict";
+import { deepEqual, equal, ok, rejects } from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { setImmediate as nextTurn } from "node:timers/promises";
 import { hex } from "@scure/base";
 import { Courier, decode, Network, Payment, verifyProof } from "@tallyline/sdk";
-import { Copies } from "../src/client/copies.js";
+import { Copies, type Keeping } from "../src/client/copies.js";
 import { touch } from "../src/client/http.js";
-import { Scope, until } from "../src/client/time.js";
+import { pause, Scope, until } from "../src/client/time.js";
 import { TallylineError } from "../src/error.js";
 import { cases, network, read } from "./vectors.js";
 
@@ -50,7 +50,7 @@ test("a payment goes to the gateway that was found ready, with no header that ne
   deepEqual(requests, [
     ["a/ready", undefined],
     ["b/ready", undefined],
-    ["b/v1/payments?attempt=first&hold=true", { accept: "application/octet-stream" }],
+    ["b/v1/payments?attempt=first&hold=true&notice_after_ms=0", { accept: "application/octet-stream" }],
   ]);
 });
 
@@ -260,7 +260,9 @@ test("a gateway that is asked whether it is ready is shown no pass", async (t) =
   );
 });
 
-type Server = "hangs" | "is dead" | "pays" | { code: string; retry_after_ms?: number };
+/** One that `showsUntil` a time holds the payment, and shows notices as an honest one does, of an outage that lasts until then. */
+type Server =
+  "hangs" | "is dead" | "pays" | { showsUntil: number } | { code: string; retry_after_ms?: number };
 const [OUTAGE, NO_QUORUM] = [{ code: "busy", retry_after_ms: 30_000 }, { code: "no_quorum" }];
 
 /** The copies of a new payment for so long, among eight gateways and three archives. Gateways are numbered in the order of the copies. */
@@ -275,12 +277,24 @@ async function copiesOf(
   const issuedAt = BigInt(Date.now()) * 1000n;
   const terms = { ...payment.terms, issuedAt, deadline: issuedAt + 86_400_000_000n };
   const [began, stop] = [performance.now(), new AbortController()];
-  const seen = { atGateways: [] as number[], atArchives: [] as number[], open: 0, isOverdue: false };
+  const seen = {
+    atGateways: [] as number[],
+    atArchives: [] as number[],
+    open: 0,
+    renewals: 0,
+    isOverdue: false,
+  };
   let paidAt: number | undefined;
-  const ask = async (server: string, _: unknown, signal: AbortSignal) => {
+  const ask = async (server: string, _: unknown, signal: AbortSignal, { noticeAfterMs }: Keeping = {}) => {
     const [at, isArchive] = [performance.now() - began, server.startsWith("archive")];
-    const does = isArchive ? archive(at) : gateway(seen.atGateways.length);
-    seen[isArchive ? "atArchives" : "atGateways"].push(at);
+    if (noticeAfterMs) seen.renewals++;
+    else seen[isArchive ? "atArchives" : "atGateways"].push(at);
+    const does = isArchive ? archive(at) : gateway(seen.atGateways.length - 1);
+    if (typeof does === "object" && "showsUntil" in does) {
+      await pause(noticeAfterMs || 200, signal);
+      const outage = Math.min(performance.now() - began, does.showsUntil);
+      throw new TallylineError("busy", server, true, { outage });
+    }
     if (does === "pays") return at;
     if (does === "is dead") throw new TallylineError("unreachable", server);
     if (does !== "hangs") throw new TallylineError(does.code, server, true, does);
@@ -292,6 +306,7 @@ async function copiesOf(
     withheld: () => withheld?.(performance.now() - began) ?? false,
     gateways: () => [..."abcdefgh"],
     lastResorts: () => ["archive-0", "archive-1", "archive-2"],
+    lastedMs: Number,
     onSuccess: () => {},
     onSetback: () => {},
     onOverdue: () => Object.assign(seen, { isOverdue: true }),
@@ -307,18 +322,38 @@ async function copiesOf(
   return result;
 }
 
-/** The first gateway and those of later copies hold the payment, and those of the hedges say why. */
-const outage = (copy: number) => (copy >= 1 && copy < 4 ? OUTAGE : "hangs");
+/** The first gateway and those of later copies hold the payment, and that of the hedge says why. None has a notice. */
+const outage = (copy: number) => (copy === 1 ? OUTAGE : "hangs");
 
-test("through ten minutes of outage a wallet keeps one request open, and asks one archive every four seconds", async (t) => {
-  const seen = await copiesOf(virtualTime(t), 600_000, outage, () => NO_QUORUM);
-  deepEqual(seen.atGateways, [0, 500, 600, 700, 30_000, 120_000, 480_000]);
-  deepEqual([seen.open, seen.isOverdue, seen.atArchives[0]], [1, false, 2200]);
-  ok(seen.atArchives.length <= 153, "too many");
-  ok(
-    seen.atArchives.every((at, place) => at - (seen.atArchives[place - 1] ?? 0) <= 4000),
-    "too late",
+test("through ten minutes of notices a wallet makes four connections, and none to an archive", async (t) => {
+  const seen = await copiesOf(
+    virtualTime(t),
+    600_000,
+    () => ({ showsUntil: Infinity }),
+    () => NO_QUORUM,
   );
+  deepEqual([seen.atGateways, seen.atArchives, seen.isOverdue], [[0, 30_000, 120_000, 480_000], [], false]);
+  ok(seen.renewals <= 12, `${seen.renewals} requests more`);
+});
+
+test("without notices its copies grow with the logarithm of the wait, whatever the archives say", async (t) => {
+  const timed = virtualTime(t);
+  const seen = await copiesOf(timed, 100_000, outage, () => NO_QUORUM);
+  deepEqual(seen.atGateways, [0, 500, 8400, 20_800, 45_600, 95_200]);
+  deepEqual([seen.atArchives, seen.open, seen.isOverdue], [[2200, 8400, 20_800, 45_600, 95_200], 1, false]);
+  const unheard = await copiesOf(timed, 20_000, outage, () => "hangs");
+  deepEqual(
+    [unheard.atGateways, unheard.atArchives],
+    [
+      [0, 500, 4500, 9000, 18_000],
+      [2200, 6200, 12_400],
+    ],
+  );
+});
+
+test("a notice from before a payment's date excuses nothing", async (t) => {
+  const gateway = (copy: number) => (copy < 3 ? { showsUntil: -1 } : "pays");
+  equal((await copiesOf(virtualTime(t), 1000, gateway, () => "hangs")).paidAt, 700);
 });
 
 test("gateways that pretend an outage keep a payment from the archives only as long as a stall lasts", async (t) => {
@@ -329,27 +364,24 @@ test("gateways that pretend an outage keep a payment from the archives only as l
   }
 });
 
-test("a payment whose holder keeps it is paid within four seconds of the outage's end", async (t) => {
+test("a holder that keeps a payment after an outage costs it as long again, and four seconds", async (t) => {
   const timed = virtualTime(t);
-  for (const end of [3000, 7000, 31_000])
-    ok(
-      (await copiesOf(timed, end + 4100, outage, (at) => (at < end ? NO_QUORUM : "pays"))).paidAt,
-      `${end} ms`,
+  for (const end of [300, 3000, 7000, 31_000]) {
+    const unproved = await copiesOf(timed, 2 * end + 4100, outage, (at) => (at < end ? NO_QUORUM : "pays"));
+    const proved = await copiesOf(
+      timed,
+      2 * end + 4100,
+      () => ({ showsUntil: end }),
+      () => "hangs",
     );
-});
-
-test("an outage that no archive bears out keeps a payment from no gateway", async (t) => {
-  const timed = virtualTime(t);
-  const never = await copiesOf(timed, 9000, outage, () => "hangs");
-  deepEqual(never.atGateways, [0, 500, 600, 700, 4700, 8700]);
-  const atFirst = await copiesOf(timed, 20_000, outage, (at) => (at < 7000 ? NO_QUORUM : "is dead"));
-  deepEqual(atFirst.atGateways, [0, 500, 600, 700, 14_200, 18_200]);
+    ok(unproved.paidAt && proved.atGateways.some((at) => at >= end), `${end} ms`);
+  }
 });
 
 test("a payment that is withheld while it waits is shown to no archive", async (t) => {
   const isWithheld = (at: number) => at > 3000;
   const seen = await copiesOf(virtualTime(t), 40_000, outage, () => NO_QUORUM, isWithheld);
-  deepEqual([seen.atGateways, seen.atArchives], [[0, 500, 600, 700], [2200]]);
+  deepEqual([seen.atGateways, seen.atArchives], [[0, 500], [2200]]);
 });
 
 test("in an outage only the copies that go to a gateway too make an archive ask the others for a proof", async (t) => {
@@ -360,14 +392,14 @@ test("in an outage only the copies that go to a gateway too make an archive ask 
   const [timed, stop, holds] = [virtualTime(t), new AbortController(), [] as boolean[]];
   t.mock.method(globalThis, "fetch", (url: string) => {
     const isArchive = url.startsWith("archive");
-    if (isArchive) holds.push(url.endsWith("hold=true"));
+    if (isArchive) holds.push(url.includes("hold=true"));
     if (!isArchive && !url.includes("=retry")) return new Promise(() => {});
     return Promise.resolve(new Response(JSON.stringify(isArchive ? NO_QUORUM : OUTAGE), { status: 503 }));
   });
   const courier = new Courier(listed, { archives: ["archive-0", "archive-1", "archive-2"] });
   const delivery = courier.deliver({ ...payment, terms }, { id: "", signal: stop.signal });
-  await timed(new Promise((resolve) => setTimeout(resolve, 31_000)));
-  deepEqual(holds, [...Array(7).fill(false), true]);
+  await timed(new Promise((resolve) => setTimeout(resolve, 9000)));
+  deepEqual(holds, [false, true]);
   stop.abort();
   await rejects(delivery);
 });

@@ -22,6 +22,7 @@ import {
 } from "../src/protocol/codec.js";
 import { DeathProof } from "../src/protocol/death.js";
 import { Evidence } from "../src/protocol/evidence.js";
+import { OutageNotice } from "../src/protocol/outage.js";
 import { Payment, Terms } from "../src/protocol/payment.js";
 import { Proof } from "../src/protocol/proof.js";
 import { Endorsement } from "../src/protocol/receipt.js";
@@ -150,6 +151,7 @@ const types: Record<string, Codec<unknown>> = {
     Failed: { failures: list(struct({ id: hash, failure })) },
     Alive: {},
     Deaths: batch,
+    Outage: { notice: OutageNotice },
   }),
   ToArchive: variants({
     NewestSeal: { validator: u16 },

@@ -25,6 +25,7 @@ import {
 import { Ballot, choiceAt, firstYesAt } from "../src/protocol/ballot.js";
 import { SignedExpiry, verifyExpiry } from "../src/protocol/expiry.js";
 import { Path, pathRoot, treeRoot } from "../src/protocol/merkle.js";
+import { OutageNotice, outageLastedUntil } from "../src/protocol/outage.js";
 import { openParcel, Parcel, verifyParcel } from "../src/protocol/parcel.js";
 import { fitOf, makeRequest, requestSecretOf, stemOf } from "../src/protocol/request.js";
 import { areRivals, runOf } from "../src/protocol/rivals.js";
@@ -85,6 +86,13 @@ test("expiry statements", () => {
       expect,
       name,
     );
+  }
+});
+
+test("notices of an outage", () => {
+  for (const { name, archives, bytes, expect } of cases("outages.jsonl")) {
+    const until = outageLastedUntil(withArchives(archives), decode(OutageNotice, hex.decode(bytes)));
+    equal(until === undefined ? null : Number(until), expect.lasted_until, name);
   }
 });
 

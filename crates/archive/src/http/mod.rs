@@ -24,6 +24,7 @@ mod handed_in;
 mod held;
 mod lines;
 mod logs;
+mod outage;
 mod passes;
 mod payments;
 mod receipts;
@@ -74,6 +75,7 @@ type Answer<T> = Result<T, Problem>;
     ),
     paths(
         status,
+        outage::word,
         network,
         passes::check,
         passes::check_each,
@@ -122,6 +124,7 @@ pub(crate) fn routes(
     let routes = Router::new()
         .route("/", get(async || Html(EXPLORER)))
         .route("/v1/status", get(status))
+        .route("/v1/outage", get(outage::word).layer(Extension(identity.clone())))
         // A wallet uses HEAD to see whether it can send payments here.
         .route("/v1/network", get(network).head(async || ()))
         .route("/v1/pass", get(passes::check))

@@ -17,8 +17,9 @@ use crate::refill::answer;
 use crate::rig::{Rig, eventually};
 
 /// None of these says that anything is missing, or has ended.
-const EXEMPT: [&str; 8] = [
+const EXEMPT: [&str; 9] = [
     "get /v1/status",
+    "get /v1/outage",
     "get /v1/accounts/{account}/incoming",
     "post /v1/amendments",
     "post /v1/parcels",

@@ -36,7 +36,7 @@ async fn deliver(rig: &Rig, gateway: usize, payments: &[Payment]) -> Vec<Failure
     sender.send(&ToGateway::Submit(Attempt::First, payments.to_vec())).await.unwrap();
     while !open.is_empty() {
         match receiver.next().await.unwrap() {
-            FromGateway::Alive => {}
+            FromGateway::Alive | FromGateway::Outage(_) => {}
             FromGateway::Deaths(batch) => panic!("{} died", batch.0.entries.len()),
             FromGateway::Receipts(batch) => {
                 let batch = batch.verify(network).unwrap();

@@ -12,20 +12,21 @@ mod window;
 use std::future::pending;
 use std::hash::BuildHasher;
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::quality::RandomState;
 use parking_lot::Mutex;
 use tallyline_link::{Slots, source};
-use tallyline_protocol::PROMISED;
 use tallyline_protocol::wire::{Attempt, Failure, LONGEST_BACKOFF, LONGEST_RETRY_AFTER};
+use tallyline_protocol::{PROMISED, QUORUM_SILENCE};
 use tallyline_relay::ROUND;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use self::window::{LANES, Window};
+use self::window::{Lane, Window};
 use crate::lag::Lag;
-use crate::outage::Standing;
+use crate::outage::{Notices, Standing};
 
 /// Retries may hold one connection in so many, and so may expired payments. The rest of the backlog may hold half of them.
 const CONNECTIONS_PER_PLACE: usize = 8;
@@ -53,6 +54,7 @@ pub(crate) struct Parking {
     /// When all that have been sent away will have come back.
     booked_until: Mutex<Instant>,
     standing: watch::Receiver<Standing>,
+    pub notices: Arc<Notices>,
     lag: Lag,
 }
 
@@ -68,17 +70,18 @@ impl Kind {
 }
 
 impl Parking {
-    pub fn new(max_connections: usize, standing: watch::Receiver<Standing>) -> Self {
+    pub fn new(max_connections: usize, standing: watch::Receiver<Standing>, notices: Arc<Notices>) -> Self {
         let places = |times| Slots::for_requests(times * max_connections.div_ceil(CONNECTIONS_PER_PLACE));
         Self {
             retries: places(1),
             backlog: places(CONNECTIONS_PER_PLACE / 2),
             expired: places(1),
             lane_of: RandomState::default(),
-            window: Window::new(),
-            expired_window: Window::new(),
+            window: Window::default(),
+            expired_window: Window::default(),
             booked_until: Mutex::new(Instant::now()),
             standing,
+            notices,
             lag: Lag::default(),
         }
     }
@@ -97,7 +100,7 @@ impl Parking {
                 Kind::First | Kind::Retry => answer.await,
                 Kind::Backlog | Kind::Expired => {
                     match timeout(PROMISED, self.window(kind).turn(self.lane_of(client))).await {
-                        Ok(turn) => self.window(kind).within(turn, answer).await,
+                        Ok(turn) => turn.take(answer).await,
                         Err(_) => Err(self.send_away(Duration::ZERO)),
                     }
                 }
@@ -114,13 +117,19 @@ impl Parking {
     pub fn is_shortage(&self, failure: &Failure, has_quorum: bool) -> bool {
         match failure {
             Failure::Busy { .. } => true,
-            Failure::NoQuorum => !has_quorum && !self.is_cut_off(),
+            Failure::NoQuorum => self.holds_at_once(has_quorum),
             _ => false,
         }
     }
 
     pub fn is_outage(&self) -> bool {
         *self.standing.borrow() == Standing::Outage
+    }
+
+    /// Whether a payment that may be held stays away from the relay. What that passes on without a quorum is confirmed all at once
+    /// when the quorum returns, in front of the new payments.
+    pub fn holds_at_once(&self, has_quorum: bool) -> bool {
+        !has_quorum && !self.is_cut_off()
     }
 
     pub fn is_cut_off(&self) -> bool {
@@ -146,26 +155,27 @@ impl Parking {
     ) -> Result<T, Failure> {
         let kind = || Kind::of(Attempt::Backlog, is_expired());
         let served = async {
-            let mut standing = self.standing.clone();
             loop {
-                let known = standing.wait_for(|it| matches!(it, Standing::HasQuorum | Standing::CutOff));
-                if !known.await.is_ok_and(|it| *it == Standing::HasQuorum) {
-                    return Err(Failure::NoQuorum);
-                }
-                let window = self.window(kind());
-                let turn = window.turn(self.lane_of(client)).await;
-                if *standing.borrow() != Standing::HasQuorum {
-                    continue;
-                }
-                match window.within(turn, ask()).await {
+                let turn = self.window(kind()).turn(self.lane_of(client)).await;
+                // Those that have a turn keep it through an outage, so the rest stay in their order.
+                _ = self.standing.clone().wait_for(|&it| it == Standing::HasQuorum).await;
+                match turn.take(ask()).await {
                     Err(failure) if self.is_shortage(&failure, has_quorum()) => sleep(PROMISED).await,
                     answer => return answer,
                 }
             }
         };
+        let unseated = async {
+            self.full(client, kind()).await;
+            // Let its wallet have the notice first, or it would ask the archives itself.
+            if self.is_outage() {
+                sleep(2 * QUORUM_SILENCE).await;
+            }
+        };
         tokio::select! {
             biased;
-            () = self.full(client, kind()) => Err(self.send_away(LONGEST_BACKOFF)),
+            _ = async { self.standing.clone().wait_for(|&it| it == Standing::CutOff).await.is_ok() } => Err(Failure::NoQuorum),
+            () = unseated => Err(self.send_away(LONGEST_BACKOFF)),
             answer = served => answer,
         }
     }
@@ -183,8 +193,8 @@ impl Parking {
         if kind == Kind::Expired { &self.expired_window } else { &self.window }
     }
 
-    fn lane_of(&self, client: IpAddr) -> usize {
-        self.lane_of.hash_one(source(client)) as usize % LANES
+    fn lane_of(&self, client: IpAddr) -> Lane {
+        self.lane_of.hash_one(source(client)) as Lane
     }
 
     /// Holds a place for a request, and returns only once it has none. A first attempt needs one once its second is over.

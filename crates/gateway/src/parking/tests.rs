@@ -110,7 +110,7 @@ async fn a_gateway_that_finds_itself_cut_off_lets_its_payments_go() {
 
 #[tokio::test(start_paused = true)]
 async fn those_who_find_no_seat_come_back_at_a_steady_pace_and_never_beyond_the_bound() {
-    let (parking, _judged) = parking(8, Standing::Outage);
+    let (parking, _judged) = parking(8, Standing::Unsure);
     let mut held = Vec::from_iter((0..20_004).map(|_| Box::pin(unconstrained(hold(&parking, pending)))));
     let answers = Vec::from_iter(held.iter_mut().filter_map(|request| request.now_or_never()));
     let expected = [4002, 6002, 30_000].map(|retry_after_ms| Err(Failure::Busy { retry_after_ms }));

@@ -100,24 +100,37 @@ impl Connections {
         Ok(())
     }
 
-    /// Posts a payment to a gateway, whose number may be beyond the end of the list.
-    pub async fn post(self: &Arc<Self>, gateway: usize, attempt: Attempt, payment: &Payment) -> Reply {
+    /// Posts a payment to a gateway, whose number may be beyond the end of the list. If `take_notice` finds a notice in a problem,
+    /// it says when the next is wanted, and the payment is posted again on the same connection.
+    pub async fn post(
+        self: &Arc<Self>,
+        gateway: usize,
+        attempt: Attempt,
+        payment: &Payment,
+        take_notice: impl Fn(&[u8]) -> Option<Duration>,
+    ) -> Reply {
         if (self.connect, attempt) == (Connect::Ahead, Attempt::First) {
             // Payers open their wallets as fast as others pay.
             tokio::spawn(self.clone().open_ahead(gateway % self.gateways));
         }
-        self.post_to(gateway % self.gateways, attempt, payment).await
+        self.post_to(gateway % self.gateways, attempt, payment, take_notice).await
     }
 
     /// The same, to an archive.
     pub async fn post_to_archive(&self, archive: usize, attempt: Attempt, payment: &Payment) -> Reply {
         match archive.checked_rem(self.servers.len() - self.gateways) {
-            Some(archive) => self.post_to(self.gateways + archive, attempt, payment).await,
+            Some(archive) => self.post_to(self.gateways + archive, attempt, payment, |_| None).await,
             None => Reply::NotConnected,
         }
     }
 
-    async fn post_to(&self, server: usize, attempt: Attempt, payment: &Payment) -> Reply {
+    async fn post_to(
+        &self,
+        server: usize,
+        attempt: Attempt,
+        payment: &Payment,
+        take_notice: impl Fn(&[u8]) -> Option<Duration>,
+    ) -> Reply {
         let is_shared = self.connect == Connect::Shared;
         let stream = match (is_shared || attempt == Attempt::First).then(|| self.take(server)).flatten() {
             Some(stream) => Ok(stream),
@@ -129,13 +142,25 @@ impl Connections {
             if attempt != Attempt::Retry && server < self.gateways { Duration::MAX } else { REQUEST_TIMEOUT };
         let (host, body) = (&self.servers[server].host, wire::encode(payment));
         let hold = server < self.gateways;
-        let attempt = ["first", "retry", "backlog"][attempt as usize];
-        let head = format!(
-            "POST /v1/payments?hold={hold}&attempt={attempt} HTTP/1.1\r\nhost: {host}\r\naccept: {BINARY}\r\n\
-             content-type: {BINARY}\r\ncontent-length: {}\r\n\r\n",
-            body.len()
-        );
-        match timeout(patience, exchange(&mut stream, &[head.as_bytes(), &body].concat())).await {
+        let request = |attempt: Attempt, notice_after: Duration| {
+            let (attempt, ms) = (["first", "retry", "backlog"][attempt as usize], notice_after.as_millis());
+            let head = format!(
+                "POST /v1/payments?hold={hold}&attempt={attempt}&notice_after_ms={ms} HTTP/1.1\r\nhost: {host}\r\naccept: {BINARY}\r\n\
+                 content-type: {BINARY}\r\ncontent-length: {}\r\n\r\n",
+                body.len()
+            );
+            [head.as_bytes(), &body].concat()
+        };
+        let answered = async {
+            let mut reply = exchange(&mut stream, &request(attempt, Duration::ZERO)).await?;
+            while let Reply::Problem(json) = &reply
+                && let Some(notice_after) = take_notice(json)
+            {
+                reply = exchange(&mut stream, &request(Attempt::Backlog, notice_after)).await?;
+            }
+            io::Result::Ok(reply)
+        };
+        match timeout(patience, answered).await {
             Ok(Ok(reply)) => {
                 if is_shared {
                     self.put_back(server, stream);

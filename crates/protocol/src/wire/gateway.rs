@@ -9,6 +9,7 @@ use crate::amendment::BankRefusal;
 use crate::batch::{DeathBatch, ReceiptBatch};
 use crate::hash::PaymentId;
 use crate::invalid::Invalid;
+use crate::outage::OutageNotice;
 use crate::payment::Payment;
 use crate::range::Range;
 
@@ -67,6 +68,8 @@ pub enum FromGateway {
     Alive,
     /// Proofs of death for payments submitted on this link.
     Deaths(DeathBatch),
+    /// Why the payment that came alone on this link has no proof yet. The gateway still has it.
+    Outage(OutageNotice),
 }
 
 /// Why a gateway has no receipt. Only `Invalid`, which the wallet can check, means that there never will be.

@@ -14,6 +14,7 @@ mod expiries;
 mod format_1;
 mod keys;
 mod messages;
+mod outages;
 mod packed;
 mod passes;
 mod pasted;

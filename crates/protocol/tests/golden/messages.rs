@@ -157,6 +157,7 @@ fn from_gateway(bundle: &Bundle) -> Vec<Value> {
         FromGateway::Alive,
         of_banks,
         FromGateway::Deaths(DeathBatch(batch(bundle, Choice::No))),
+        FromGateway::Outage(tallyline_protocol::OutageNotice(vec![crate::outages::word(0, 9)])),
     ])
 }
 

@@ -170,7 +170,7 @@ impl Edge {
     /// A refusal leaves its payment unproved in the race, so a bundler that refuses all is left like one that keeps all.
     fn take_reply(&mut self, now: Timestamp, way: usize, reply: FromGateway) {
         match reply {
-            FromGateway::Alive => self.ways[way].pulse.handle_answer(now),
+            FromGateway::Alive | FromGateway::Outage(_) => self.ways[way].pulse.handle_answer(now),
             FromGateway::Receipts(batch) => self.take_proofs(now, way, Choice::Yes, batch),
             FromGateway::Deaths(batch) => self.take_proofs(now, way, Choice::No, batch.0),
             FromGateway::Failed(failed) => {

@@ -170,7 +170,7 @@ impl Relay {
             Some(FromGateway::Receipts(batch)) => Ok(Ending::Confirmed(batch)),
             Some(FromGateway::Deaths(batch)) => Ok(Ending::Dead(batch)),
             Some(FromGateway::Failed(mut failed)) => Err(failed.swap_remove(0).1),
-            Some(FromGateway::Alive) | None => Err(Failure::NoQuorum),
+            Some(FromGateway::Alive | FromGateway::Outage(_)) | None => Err(Failure::NoQuorum),
         }
     }
 

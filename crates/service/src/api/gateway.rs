@@ -13,14 +13,16 @@
 //! | 409 | `split` | yes | Round 0 can end it neither way. The archives will: ask one, or ask again. |
 //! | 409 | `overlaps` | yes | Its range is taken, but nothing proves by what. It may be confirmed: ask again, or ask an archive. |
 //! | 409 | `too_many_holes` | yes | First cancel the ranges in the member `holes`, each a [`Hole`]. |
-//! | 503 | `busy`, `no_quorum`, `early` | yes | Send the same bytes again. `busy` has the member `retry_after_ms`, and `no_quorum` may. |
+//! | 503 | `busy`, `no_quorum`, `early` | yes | Send the same bytes again. `busy` has the member `retry_after_ms`, and `no_quorum` may. `busy` has `outage` if that was [asked for](HoldQuery). |
 //! | 503 | `bank_refused` | yes | The member `reason` is `unknown_bank`, `suspended`, `forged_allowance`, `unknown_key`, `over_quota` or `over_limit`. |
 
 use axum::http::StatusCode;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::wire::{Attempt, Failure};
-use tallyline_protocol::{Network, NetworkFile, NetworkId, Offset, Payment, PaymentId, Range, wire};
+use tallyline_protocol::{
+    Network, NetworkFile, NetworkId, Offset, OutageNotice, Payment, PaymentId, Range, wire,
+};
 use utoipa::{IntoParams, ToSchema};
 
 use super::text::{self, Base64};
@@ -52,6 +54,11 @@ pub struct HoldQuery {
     /// give up. A `retry` is never kept, and an archive keeps nothing.
     #[serde(default)]
     pub hold: bool,
+    /// With `hold`: once so many ms have passed, answer `busy` if the archives have signed that there is an outage, with their notice as the
+    /// member `outage`. Unless this is 0, the notice is newer than the request.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[param(format = "uint32", maximum = 4294967295u32)]
+    pub notice_after_ms: Option<u32>,
 }
 
 /// A payment that the gateway says is final.
@@ -148,6 +155,16 @@ pub fn failure(problem: &Problem) -> Option<Failure> {
 /// The proof file in a `dead` problem.
 pub fn proof_of_death(problem: &Problem) -> Option<Base64> {
     member(problem, "proof").filter(|_| problem.code == "dead")
+}
+
+/// How a gateway passes on a notice over HTTP.
+pub fn problem_of_outage(notice: &OutageNotice) -> Problem {
+    problem(&Failure::BUSY).with("outage", Base64(wire::encode(notice)))
+}
+
+/// The inverse of [`problem_of_outage`].
+pub fn outage_notice(problem: &Problem) -> Option<OutageNotice> {
+    wire::decode(&member::<Base64>(problem, "outage")?.0).ok()
 }
 
 fn member<T: DeserializeOwned>(problem: &Problem, name: &str) -> Option<T> {

@@ -47,6 +47,7 @@ pub const DELIVERY: Table = &[
 pub const ARCHIVE: Table = &[
     ("GET", "/", Anyone),
     ("GET", "/v1/status", Anyone),
+    ("GET", "/v1/outage", Anyone),
     ("GET", "/v1/network", Anyone),
     ("GET", "/v1/amendments", Anyone),
     ("POST", "/v1/amendments", Anyone),

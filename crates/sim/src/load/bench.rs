@@ -210,7 +210,7 @@ impl Bench {
 
     fn receive(&mut self, at: Duration, session: u64, reply: FromGateway) {
         let outcomes: Vec<_> = match reply {
-            FromGateway::Alive => return,
+            FromGateway::Alive | FromGateway::Outage(_) => return,
             FromGateway::Deaths(batch) => {
                 let deaths = batch.verify(&self.world.scenario.network).expect("the gateway is honest");
                 return self.dead.extend(deaths.iter().map(|death| death.id()));

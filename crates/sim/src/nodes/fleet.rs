@@ -142,7 +142,9 @@ impl Fleet {
                 context.meter().work(now).busy += busy.count() as u64;
                 self.courier.handle_failures(context.steady(), route, failures)
             }
-            FromGateway::Alive | FromGateway::Deaths(_) => self.courier.handle_alive(route),
+            FromGateway::Alive | FromGateway::Outage(_) | FromGateway::Deaths(_) => {
+                self.courier.handle_alive(route)
+            }
             FromGateway::Receipts(batch) => match batch.clone().verify(&context.scenario.network) {
                 Ok(batch) => self.courier.handle_receipts(context.steady(), route, &Arc::new(batch)),
                 // An edge passes on a forger's receipts until it has found that out. A courier then ends its link to the edge.

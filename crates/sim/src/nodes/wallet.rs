@@ -40,7 +40,7 @@ pub(super) fn take_reply(
     let (network, now) = (&context.scenario.network, context.steady());
     match reply {
         FromGateway::Failed(failures) => courier.handle_failures(now, route, failures),
-        FromGateway::Alive => courier.handle_alive(route),
+        FromGateway::Alive | FromGateway::Outage(_) => courier.handle_alive(route),
         FromGateway::Receipts(batch) => {
             courier.handle_receipts(now, route, &Arc::new(batch.verify(network)?))
         }

@@ -86,6 +86,13 @@ pub(super) fn take_reply(reply: FromGateway, line: &Line) -> Result<(), ProofErr
         FromGateway::Receipts(_) | FromGateway::Alive | FromGateway::Deaths(_) => {
             shared.decide(|dispatcher, _| dispatcher.handle_alive(index))
         }
+        FromGateway::Outage(notice) => {
+            // One that does not hold may only name an archive that is newer than this wallet's list.
+            let network = shared.amendments.get().map_or_else(|| shared.network.clone(), |it| it.network());
+            if let Some(outage) = shared.is_on_demand.then(|| notice.verify(&network)).flatten() {
+                shared.decide(|dispatcher, now| dispatcher.handle_outage(now, index, outage));
+            }
+        }
         FromGateway::Failed(failures) => {
             shared.decide(|dispatcher, now| dispatcher.handle_failures(now, index, failures));
         }

@@ -63,7 +63,7 @@ pub(super) async fn post(
     let client = shared.http.get_or_try_init(async || client::new()).await?;
     let (network, id) = (&shared.network, payment.id(&shared.network));
     let request = client.post(format!("{}/v1/payments", server.http)).query(&SubmitQuery { attempt });
-    let request = request.query(&HoldQuery { hold });
+    let request = request.query(&HoldQuery { hold, notice_after_ms: None });
     let request = request.header(CONTENT_TYPE, BINARY).header(ACCEPT, BINARY).body(wire::encode(payment));
     let proof = match client::open(request.timeout(2 * TIMEOUT)).await {
         Ok(answer) => client::body(answer, MAX_FRAME_BYTES).await?.into(),

@@ -21,7 +21,7 @@ use crate::retry::COPIES_IN_TIME;
 /// How many archives may have a new payment at once. One may hang.
 const ARCHIVES_AT_ONCE: usize = 2;
 
-/// How the dispatcher marks a [check](crate::retry::Checks). No other copy for the last resort has this mark.
+/// How the dispatcher marks a [check](crate::retry::Lease). No other copy for the last resort has this mark.
 pub(super) const CHECK: Attempt = Attempt::Retry;
 
 struct Way<'a> {

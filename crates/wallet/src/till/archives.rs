@@ -120,6 +120,11 @@ impl Archives {
                 Ok(Some(it)) if question.is_plain && it.expiry.is_brief() => {
                     (Coverage::new(None, request.expires_at, false), request.expires_at)
                 }
+                // A till that hears every payment has nothing to search for while it waits out an outage.
+                Err(Holdup::Validators) if question.is_plain => {
+                    blame(Holdup::Validators);
+                    return None;
+                }
                 // Search only after getting the statement, so that no payment can be confirmed unseen between the two.
                 _ => visit.search(question, &is_heard).await.ok()?,
             };

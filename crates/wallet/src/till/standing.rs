@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use tallyline_link::Backoff;
+use tallyline_protocol::wire::LONGEST_RETRY_AFTER;
 use tallyline_protocol::{
     Amount, Fit, MAX_LIFETIME, PaymentId, PaymentRequest, Reference, RequestReference, Timestamp,
 };
@@ -122,12 +123,14 @@ impl Requests {
         let (mut backoff, mut patience) = (Backoff::new(), PATIENCE);
         loop {
             let asked_at = Instant::now();
-            match self.ask(request.reference, patience).await?.state {
-                RequestState::Open => {}
-                outcome => return Ok(outcome),
+            let Standing { state, holdup, .. } = self.ask(request.reference, patience).await?;
+            if state != RequestState::Open {
+                return Ok(state);
             }
-            // Wait twice as long next time, so that slow archives cannot keep a request open for good.
-            if asked_at.elapsed() >= patience {
+            // Wait twice as long next time, so that slow archives cannot keep a request open for good. In an outage they then
+            // keep the question for longer, and still answer as soon as it ends.
+            let is_outage = holdup == Some(Holdup::Validators) && patience < LONGEST_RETRY_AFTER;
+            if asked_at.elapsed() >= patience || is_outage {
                 patience *= 2;
             }
             backoff.wait().await;

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{Attempt, Failure};
-use tallyline_wallet::{CourierOptions, Dialling, Dispatcher, LinkOrder, Outcome};
+use tallyline_protocol::{OutageNotice, SignedOutage};
+use tallyline_wallet::{CourierOptions, Dialling, Dispatcher, LinkOrder, Outcome, retry};
 
 use crate::Bench;
 
@@ -22,6 +23,8 @@ enum Gateway {
     Hung,
     /// It gives signs of life, and no proof.
     Holds,
+    /// The same, and it shows notices as an honest one does, of an outage that lasts until this time.
+    Shows(u64),
     /// It ends each link as soon as it is made.
     Full,
     /// It gives this answer to every copy.
@@ -31,6 +34,8 @@ enum Gateway {
 enum Event {
     Link(bool),
     Alive,
+    /// From a gateway that has had the payment since this time.
+    Notice(u64),
     Failure(&'static Failure),
     Receipt,
 }
@@ -65,7 +70,7 @@ fn launch_beside(
     gateway: impl Fn(usize) -> Gateway,
     archives: impl Fn(u64) -> Gateway,
 ) -> Launch {
-    let sample = Sample::new(1, 6).with_gateways(GATEWAYS as u64);
+    let sample = Sample::new(1, 6).with_gateways(GATEWAYS as u64).with_archives(1);
     let dialling = Dialling::OnDemand { handshake: known_ms.map(Duration::from_millis) };
     let options = CourierOptions {
         dialling,
@@ -78,17 +83,29 @@ fn launch_beside(
     let dispatcher = Dispatcher::new(Arc::new(sample.network.clone()), GATEWAYS, options);
     let mut bench = Bench { sample, dispatcher, now: Sample::EPOCH, made: 0 };
     let mut payment = bench.sample.payment(0, 1, 0, 1);
-    (payment.terms.issued_at, payment.terms.deadline) = (bench.now, bench.now + Duration::from_secs(86_400));
+    (payment.terms.issued_at, payment.terms.deadline) =
+        (bench.now + Duration::from_micros(1), bench.now + Duration::from_secs(86_400));
     bench.dispatcher.handle_connect_ahead(bench.now);
     bench.dispatcher.handle_submission(bench.now, payment.id(&bench.sample.network), payment.into());
     let (mut seen, mut lines, mut events) =
-        (Launch::default(), BTreeMap::new(), Vec::<(u64, usize, Event)>::new());
+        (Launch::default(), BTreeMap::<usize, Gateway>::new(), Vec::<(u64, usize, Event)>::new());
     for at in 0..for_ms {
         for (_, route, event) in Vec::from_iter(events.extract_if(.., |(due, ..)| *due <= at)) {
             match event {
                 Event::Link(true) => bench.dispatcher.handle_connected(bench.now, route),
                 Event::Link(false) => bench.dispatcher.handle_disconnected(bench.now, route),
                 Event::Alive => bench.dispatcher.handle_alive(route),
+                Event::Notice(since) => {
+                    let (Gateway::Shows(until), network) = (lines[&route], &bench.sample.network) else {
+                        panic!()
+                    };
+                    let time = Sample::EPOCH + Duration::from_millis(at.min(until));
+                    let notice =
+                        OutageNotice(vec![SignedOutage::new(network, &bench.sample.archive_key(0), time)]);
+                    bench.dispatcher.handle_outage(bench.now, route, notice.verify(network).unwrap());
+                    let next = retry::next_notice_after(Duration::from_millis(at - since));
+                    events.push((at + next.as_millis() as u64, route, Event::Notice(since)));
+                }
                 Event::Failure(failure) => bench.fail(route, &[payment], failure.clone()),
                 Event::Receipt => bench.confirm(route, payment),
             }
@@ -113,6 +130,7 @@ fn launch_beside(
             let answers = match server {
                 Some(Gateway::Sound) => vec![(50, Event::Alive), (QUORUM_MS, Event::Receipt)],
                 Some(Gateway::Holds) => vec![(50, Event::Alive)],
+                Some(Gateway::Shows(_)) => vec![(50, Event::Alive), (250, Event::Notice(at))],
                 Some(Gateway::Full) => vec![(0, Event::Link(false))],
                 Some(Gateway::Refuses(failure)) => vec![(0, Event::Failure(failure))],
                 _ => vec![],
@@ -188,9 +206,9 @@ fn a_network_that_fails_everywhere_is_not_dialled_from_end_to_end() {
 const OUTAGE: Gateway = Gateway::Refuses(&Failure::Busy { retry_after_ms: 30_000 });
 const NO_QUORUM: Gateway = Gateway::Refuses(&Failure::NoQuorum);
 
-/// The first gateway and those of later copies hold the payment, and those of the hedges say why.
+/// The first gateway and those of later copies hold the payment, and that of the hedge says why. None has a notice.
 fn outage(number: usize) -> Gateway {
-    if (1..4).contains(&number) { OUTAGE } else { Gateway::Holds }
+    if number == 1 { OUTAGE } else { Gateway::Holds }
 }
 
 fn times(seen: &Launch, is_at_last_resort: bool) -> Vec<u64> {
@@ -199,24 +217,43 @@ fn times(seen: &Launch, is_at_last_resort: bool) -> Vec<u64> {
 }
 
 #[test]
-fn through_ten_minutes_of_outage_a_wallet_keeps_one_link_and_asks_one_archive_every_four_seconds() {
+fn through_ten_minutes_of_notices_a_wallet_makes_four_connections_and_none_to_an_archive() {
+    let seen = launch_beside(1, Some(2), 600_000, |_| Gateway::Shows(u64::MAX), |_| NO_QUORUM);
+    assert_eq!(
+        (times(&seen, false), times(&seen, true)),
+        (vec![0, 300, 1200, 4800], vec![]),
+        "in tenths of a second"
+    );
+    assert_eq!((seen.dials.len(), seen.lines, seen.overdue_at), (4, 1, None));
+}
+
+#[test]
+fn without_notices_its_copies_grow_with_the_logarithm_of_the_wait_whatever_the_archives_say() {
     let seen = launch_beside(1, Some(2), 600_000, outage, |_| NO_QUORUM);
-    assert_eq!(times(&seen, false), [0, 5, 6, 7, 300, 1200, 4800], "in tenths of a second");
-    let checks = times(&seen, true);
-    assert!(checks[0] == 22 && checks.len() <= 153, "{checks:?}");
-    assert!(checks.windows(2).all(|pair| pair[1] - pair[0] <= 41), "{checks:?}");
-    let may_go_straight = seen.copies.iter().filter(|it| (it.1, it.2) == (LAST_RESORT, Attempt::Backlog));
-    assert_eq!(may_go_straight.count(), 3);
-    assert_eq!((seen.dials.len(), seen.lines, seen.overdue_at), (7, 1, None));
+    assert_eq!(times(&seen, false), [0, 5, 84, 208, 456, 952, 1945, 3929], "in tenths of a second");
+    assert_eq!(times(&seen, true), [22, 84, 208, 456, 952, 1945, 3929]);
+    assert_eq!((seen.lines, seen.overdue_at), (1, None));
+    let seen = launch(1, Some(2), 60_000, outage);
+    assert_eq!(times(&seen, false), [0, 5, 45, 90, 180, 360]);
+    assert_eq!(times(&seen, true), [22, 62, 124, 248, 496]);
     assert_eq!(launch(1, Some(2), 1100, outage).lines, 1);
 }
 
 #[test]
-fn a_wallet_that_finds_no_seat_keeps_no_link_and_comes_back_when_it_is_told_and_then_ever_less_often() {
+fn a_notice_from_before_a_payment_s_date_excuses_nothing() {
+    let mut lease = retry::Lease::default();
+    assert!(lease.handle_notice(Duration::from_secs(1), Duration::from_secs(3600)));
+    assert_eq!(lease.copy_by(), Duration::from_secs(6), "a slow clock gains a liar nothing");
+    let seen = launch(10, Some(20), 2000, first(3, Gateway::Shows(0)));
+    assert!(seen.paid_at.is_some_and(|at| at < 1000), "{seen:?}");
+}
+
+#[test]
+fn a_wallet_that_finds_no_seat_keeps_no_link_and_comes_back_ever_less_often() {
     let full = Gateway::Refuses(&Failure::Busy { retry_after_ms: 9000 });
     let gateway = |number| if number == 0 { full } else { OUTAGE };
     let seen = launch_beside(1, Some(2), 200_000, gateway, |_| NO_QUORUM);
-    assert_eq!(times(&seen, false), [0, 0, 5, 6, 7, 90, 180, 360, 720, 1441]);
+    assert_eq!(times(&seen, false), [0, 0, 5, 6, 7, 14, 84, 208, 456, 912, 1825]);
     assert_eq!((seen.lines, seen.overdue_at), (0, None));
 }
 
@@ -224,8 +261,8 @@ fn a_wallet_that_finds_no_seat_keeps_no_link_and_comes_back_when_it_is_told_and_
 fn one_gateway_s_word_excuses_nothing_and_any_other_refusal_ends_the_excuse() {
     let alone = launch(1, Some(2), 6000, |number| if number == 0 { Gateway::Holds } else { Gateway::Dead });
     let cut_off = launch(1, Some(2), 6000, |number| match number {
-        2 => Gateway::Refuses(&Failure::Early),
-        _ => outage(number),
+        1 => Gateway::Refuses(&Failure::Early),
+        _ => outage(number - number.min(1)),
     });
     for (seen, overdue_at) in [(alone, 4702), (cut_off, 1002)] {
         assert_eq!((seen.overdue_at, times(&seen, true)), (Some(overdue_at), vec![22, 47]), "{seen:?}");
@@ -242,20 +279,20 @@ fn gateways_that_pretend_an_outage_keep_a_payment_from_the_archives_only_as_long
 }
 
 #[test]
-fn a_payment_whose_holder_keeps_it_is_paid_within_four_seconds_of_the_outage_s_end() {
-    for end in [3000, 7000, 31_000, 200_000] {
+fn a_holder_that_keeps_a_payment_after_an_outage_costs_it_as_long_again_and_four_seconds() {
+    for end in [300, 3000, 7000, 31_000, 200_000] {
         let archives = |at| if at < end { NO_QUORUM } else { Gateway::Sound };
-        let seen = launch_beside(1, Some(2), end + 4200, outage, archives);
-        assert!(seen.paid_at.is_some(), "{seen:?}");
+        let unproved = launch_beside(1, Some(2), 2 * end + 4200, outage, archives);
+        assert!(unproved.paid_at.is_some(), "{unproved:?}");
+        // With no archive, it is left to the next gateway.
+        let held = times(&launch(1, Some(2), 2 * end + 4200, |_| Gateway::Shows(end)), false);
+        assert!(held.last().is_some_and(|&at| 100 * at >= end), "{held:?}");
     }
 }
 
 #[test]
 fn an_outage_that_no_archive_bears_out_keeps_a_payment_from_no_gateway() {
-    let gateway = |number| if number < 5 { outage(number) } else { Gateway::Sound };
-    let seen = launch(1, Some(2), 9000, gateway);
-    assert_eq!((times(&seen, false), seen.paid_at.is_some()), (vec![0, 5, 6, 7, 47, 87], true));
-    let seen =
-        launch_beside(1, Some(2), 20_000, outage, |at| if at < 7000 { NO_QUORUM } else { Gateway::Hung });
-    assert_eq!(times(&seen, false), [0, 5, 6, 7, 142, 182]);
+    let gateway = |number| if number < 3 { outage(number) } else { Gateway::Sound };
+    let seen = launch(1, Some(2), 9200, gateway);
+    assert_eq!((times(&seen, false), seen.paid_at.is_some()), (vec![0, 5, 45, 90], true));
 }

@@ -7,18 +7,16 @@ import {
   archivesToAsk,
   attemptAt,
   beforeDeadlineMs,
-  Checks,
   COPIES_IN_TIME,
   EARLY_MS,
-  Excuse,
   FIRST_DEADLINE_MS,
   isReasonToWait,
+  Lease,
   LONGEST_BACKOFF_MS,
+  nextNoticeAfterMs,
   PROMISED_MS,
   patienceAfterBusyHedgeMs,
   patienceMs,
-  patienceWhenHeldMs,
-  pauseMs,
   ROUND_MS,
   reliesOnGateways,
 } from "./retry.js";
@@ -35,6 +33,12 @@ export interface Success {
   hasBeatenHedge: boolean;
 }
 
+/** How a copy is to be kept. A check is not held, and a gateway that holds one answers with a notice of an outage if that is asked for. */
+export interface Keeping {
+  isCheck?: boolean;
+  noticeAfterMs?: number | undefined;
+}
+
 export interface CopiesOptions<T> {
   payments: readonly Payment[];
   /** Whether gateways hold it while it must wait. They hold only single payments. */
@@ -48,7 +52,9 @@ export interface CopiesOptions<T> {
   /** The gateways in their order. If `isFirstLost`, those after the first are in another. */
   gateways(isFirstLost: boolean): readonly string[];
   lastResorts(): readonly string[];
-  ask(server: string, attempt: Attempt, signal: AbortSignal, isCheck?: boolean): Promise<T>;
+  ask(server: string, attempt: Attempt, signal: AbortSignal, keeping?: Keeping): Promise<T>;
+  /** For how long after the payment's date the outage of a gateway's notice has lasted, if the notice holds. */
+  lastedMs?: ((notice: unknown) => number | undefined) | undefined;
   onSuccess(success: Success): void;
   onSetback(server: string, error: unknown): void;
   onOverdue?: (() => void) | undefined;
@@ -60,9 +66,8 @@ export class Copies<T> {
   #resolve: (answer: T) => void = () => {};
   readonly #startedMs: number;
   readonly #deadlineAgesMs: number[];
-  readonly #excuse = new Excuse();
-  readonly #checks = new Checks();
-  /** The age at which the next copy leaves, unless the checks call for one sooner. */
+  readonly #lease = new Lease();
+  /** The age at which the next copy leaves, unless the lease ends sooner. */
   #plannedMs = 0;
   readonly #firstArchive = Math.floor(Math.random() * 256);
   #gateways: readonly string[];
@@ -74,6 +79,8 @@ export class Copies<T> {
   #sentToArchives = 0;
   /** The number of the unanswered copy that is no hedge. */
   #awaited: number | undefined;
+  /** Whether that is of a kind which a gateway holds. */
+  #isAwaitedHeld = false;
   #isAsNew = true;
   /** Whether a gateway has given a reason to wait, in the first second or else since the last copy. */
   #isHeard = false;
@@ -89,7 +96,7 @@ export class Copies<T> {
         this.#age + Number(terms.deadline / 1000n) - Math.max(Date.now(), Number(terms.issuedAt / 1000n)),
     );
     if (payments.some(({ terms }) => Date.now() - Number(terms.issuedAt / 1000n) > LONGEST_BACKOFF_MS))
-      this.#excuse.handleDoubt();
+      this.#lease.handleDoubt();
     this.#gateways = options.gateways(false);
     this.#requests = new Scope(signal);
     this.answer = new Promise((resolve) => {
@@ -110,6 +117,10 @@ export class Copies<T> {
     return performance.now() - this.#startedMs;
   }
 
+  get #checkByMs(): number {
+    return this.options.lastResorts().length > 0 ? this.#lease.checkByMs : Infinity;
+  }
+
   #schedule(ms: number): void {
     const waitMs = this.#deadlineAgesMs.reduce((least, at) => beforeDeadlineMs(least, at - this.#age), ms);
     this.#plannedMs = this.#age + waitMs;
@@ -117,59 +128,55 @@ export class Copies<T> {
   }
 
   #setTimer(): void {
-    const { isHeld, withheld, signal, lastResorts } = this.options;
+    const { isHeld, withheld, signal } = this.options;
     clearTimeout(this.#timer);
     if (signal.aborted) return;
     const isChecked = isHeld && this.#sent > 0 && !withheld?.();
-    const checkMs = isChecked ? this.#checks.nextMs(lastResorts().length > 0) : Infinity;
+    const checkMs = isChecked ? Math.min(this.#lease.copyByMs, this.#checkByMs) : Infinity;
     const act = checkMs < this.#plannedMs ? () => this.#check() : () => this.#send();
     this.#timer = setTimeout(act, Math.max(Math.min(checkMs, this.#plannedMs) - this.#age, 0));
   }
 
-  /** A single payment has waited as long as its checks allow. */
+  /** A single payment has waited as long as its lease allows. */
   #check(): void {
     const ageMs = this.#age + EARLY_MS;
-    if (ageMs >= this.#checks.copyByMs || this.options.withheld?.()) {
+    if (ageMs >= this.#lease.copyByMs || this.options.withheld?.()) {
       this.#send();
       return;
     }
-    if (ageMs >= this.#checks.nextMs(this.options.lastResorts().length > 0)) this.#sendToArchive(true);
+    if (ageMs >= this.#checkByMs) this.#sendToArchive(true);
     this.#setTimer();
   }
 
   #review(ageMs = this.#age): void {
-    if (this.#excuse.isOverdue(ageMs, this.options.lastResorts().length > 0)) this.options.onOverdue?.();
+    if (this.#lease.isOverdue(ageMs, this.options.lastResorts().length > 0)) this.options.onOverdue?.();
   }
 
   #send(): void {
-    const { isHeld, isOld, withheld, signal, ask } = this.options;
+    const { isHeld, isOld, withheld, signal } = this.options;
     if (withheld?.()) {
       this.#schedule(patienceMs(this.#age));
       if (this.#age >= FIRST_DEADLINE_MS - ROUND_MS) this.options.onOverdue?.();
       return;
     }
-    const restMs = this.#excuse.takeRestMs(this.#age);
-    if (restMs !== undefined && this.#age + EARLY_MS < this.#checks.copyByMs) {
-      this.#schedule(restMs);
-      return;
-    }
     this.#review();
     const copy = this.#sent++;
-    this.#checks.handleCopy(this.#age);
+    this.#lease.handleCopy(this.#age);
     const attempt = copy === 0 && isOld ? "first" : attemptAt(this.#age, this.#isAsNew);
-    if (this.#awaited === undefined || attempt === "backlog") this.#awaited = copy;
+    if (this.#awaited === undefined || attempt === "backlog")
+      [this.#awaited, this.#isAwaitedHeld] = [copy, isHeld && attempt !== "retry"];
     this.#isAsNew = false;
     const gateway = this.#gateways[copy % this.#gateways.length] ?? "";
     this.#first ??= { gateway, ageMs: Math.max(this.#age, 0) };
     this.#sendToArchives(copy);
-    this.#schedule((isHeld ? patienceWhenHeldMs : patienceMs)(this.#age));
+    this.#schedule(isHeld ? this.#lease.patienceMs(this.#age) : patienceMs(this.#age));
     if (attempt === "backlog") this.#isHeard = false;
     if (attempt === "backlog" && isHeld) {
       this.#requests.end();
       this.#requests = new Scope(signal);
     }
     const [first, request] = [this.#first, this.#requests.signal];
-    ask(gateway, attempt, request).then(
+    this.#ask(gateway, attempt, request, isHeld && attempt !== "retry" ? 0 : undefined).then(
       (answer) => {
         this.#resolve(answer);
         const hasBeatenHedge = copy === 0 && this.#sent > 1;
@@ -184,9 +191,31 @@ export class Copies<T> {
     );
   }
 
+  /** A notice ends a request, so the payment is posted again at once, on the same connection. */
+  async #ask(gateway: string, attempt: Attempt, signal: AbortSignal, noticeAfterMs?: number): Promise<T> {
+    const dueMs = this.#age + (noticeAfterMs ?? Infinity) - EARLY_MS;
+    try {
+      return await this.options.ask(gateway, attempt, signal, { noticeAfterMs });
+    } catch (error) {
+      const notice = error instanceof TallylineError ? error.members.outage : undefined;
+      if (notice === undefined || this.#age < dueMs || signal.aborted || this.options.withheld?.())
+        throw error;
+      const lastedMs = this.options.lastedMs?.(notice);
+      if (lastedMs === undefined) return this.#ask(gateway, "backlog", signal);
+      if (this.#lease.handleNotice(this.#age, lastedMs)) this.#leaveWithHolder();
+      return this.#ask(gateway, "backlog", signal, nextNoticeAfterMs(this.#age));
+    }
+  }
+
+  /** An excused payment needs no copy until its lease ends, unless no gateway has it. */
+  #leaveWithHolder(): void {
+    if (this.#awaited !== undefined && this.#isAwaitedHeld) this.#schedule(this.#lease.copyByMs - this.#age);
+  }
+
   #sendToArchives(copy: number): void {
     const [age, archives] = [this.#age, this.options.lastResorts()];
-    if (reliesOnGateways(age, this.#isHeard) || this.#excuse.sparesArchives(age)) return;
+    if (reliesOnGateways(age, this.#isHeard) || (this.#lease.isExcused && age + EARLY_MS < this.#checkByMs))
+      return;
     const wanted = archivesToAsk(age, copy, this.#gateways.length, archives.length - this.#sentToArchives);
     for (let left = Math.min(wanted, archives.length); left > 0; left--) this.#sendToArchive(false);
   }
@@ -195,16 +224,17 @@ export class Copies<T> {
     const { lastResorts, ask, signal, onSetback, onOverdue } = this.options;
     const archives = lastResorts();
     const archive = archives[(this.#firstArchive + this.#sentToArchives++) % archives.length] ?? "";
-    this.#checks.handleCheck(this.#age);
-    ask(archive, attemptAt(this.#age, true), signal, isCheck).then(
+    this.#lease.handleCheck(this.#age);
+    ask(archive, attemptAt(this.#age, true), signal, { isCheck }).then(
       (answer) => {
         onOverdue?.();
         this.#resolve(answer);
       },
       (error) => {
         onSetback(archive, error);
-        if (["busy", "no_quorum"].includes(error?.code)) this.#checks.handleShortage();
-        else if (error?.code !== "unreachable") this.#excuse.handleDoubt();
+        if (!["busy", "no_quorum", "unreachable"].includes(error?.code)) this.#lease.handleDoubt();
+        else if (error.code !== "unreachable" && this.#lease.handleShortage(this.#age))
+          this.#leaveWithHolder();
         this.#review();
       },
     );
@@ -216,26 +246,26 @@ export class Copies<T> {
     const [askedMs, isLost] = [failure?.members.retry_after_ms, failure?.code === "unreachable"];
     this.#isHeard ||= isReasonToWait(failure?.code);
     if (copy === this.#awaited) this.#lost = isLost ? this.#lost + 1 : 0;
-    if (failure?.code === "busy" && this.options.isHeld)
-      this.#excuse.handleBusy(askedMs, gateway !== this.#first?.gateway);
-    else if (!isLost || this.#lost >= COPIES_IN_TIME) this.#excuse.handleDoubt();
+    const isBusy = failure?.code === "busy" && this.options.isHeld;
+    const isExcused = isBusy && gateway !== this.#first?.gateway && this.#lease.handleSecondOpinion(askedMs);
+    if (!isBusy && (!isLost || this.#lost >= COPIES_IN_TIME)) this.#lease.handleDoubt();
     this.#review();
     if (copy !== this.#awaited) {
       const isNewestHedge = this.#awaited !== undefined && copy === this.#sent - 1;
       const ms = patienceAfterBusyHedgeMs(this.#age, askedMs);
-      if (isNewestHedge && ms !== undefined) this.#schedule(ms);
+      if (isExcused) this.#leaveWithHolder();
+      else if (isNewestHedge && ms !== undefined) this.#schedule(ms);
       return;
     }
     this.#awaited = undefined;
     this.#isAsNew = isLost && attempt === "first" && this.#sent < this.#gateways.length;
     if (this.#isAsNew && this.#sent === 1) this.#gateways = this.options.gateways(true);
-    if (isLost) this.#excuse.handleLoss();
     // All the wallets that a gateway held learn of its death at once, and must not all call the next at once.
-    const isBereft = isLost && this.#excuse.holds && this.#age >= PROMISED_MS;
+    const isBereft = isLost && this.#lease.isExcused && this.#age >= PROMISED_MS;
     this.#schedule(
       isBereft
         ? Math.random() * Math.min(this.#age, LONGEST_BACKOFF_MS)
-        : pauseMs(attempt, this.#age, askedMs),
+        : this.#lease.pauseMs(attempt, this.#age, askedMs),
     );
   }
 }

@@ -8,13 +8,14 @@ import { ReceiptBatch, verifyVotes } from "../protocol/batch.js";
 import { Body } from "../protocol/body.js";
 import { bytes, decode, encode, type Hex, list } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
+import { OutageNotice, outageLastedUntil } from "../protocol/outage.js";
 import { Payment, verifyPayment } from "../protocol/payment.js";
 import { base64 } from "../protocol/platform.js";
 import { checkFate, type Fate, type Paid } from "../protocol/proof.js";
 import type { Range } from "../protocol/range.js";
 import { quickly } from "../protocol/signature.js";
 import { learnKeysOnDemand } from "./amendments.js";
-import { Copies, type CopiesOptions, type Success } from "./copies.js";
+import { Copies, type CopiesOptions, type Keeping, type Success } from "./copies.js";
 import { Distance, type DistanceMemory } from "./distance.js";
 import { call, fromBase64, post } from "./http.js";
 import { Lateness } from "./lateness.js";
@@ -208,19 +209,23 @@ export class Courier {
   }
 
   #send(delivery: Delivery, payment: Payment): Promise<Fate> {
-    const ask = async (server: string, attempt: Attempt, signal: AbortSignal, isCheck = false) =>
+    const ask = async (server: string, attempt: Attempt, signal: AbortSignal, keeping: Keeping = {}) =>
       checkFate(
         this.network,
         delivery.id,
-        await this.#submit({ ...delivery, signal }, server, attempt, !isCheck),
+        await this.#submit({ ...delivery, signal }, server, attempt, keeping),
       );
-    return this.#retry(delivery, { payments: [payment], isHeld: true, ask });
+    const lastedMs = (notice: unknown) => {
+      const until = outageLastedUntil(this.network, decode(OutageNotice, fromBase64(notice)));
+      return until === undefined ? undefined : Number(until - payment.terms.issuedAt) / 1000;
+    };
+    return this.#retry(delivery, { payments: [payment], isHeld: true, ask, lastedMs });
   }
 
   /** Follows the retry rule until `ask` succeeds. */
   #retry<T>(
     { signal, ageMs = 0, isOld, withheld, onOverdue }: DeliveryOptions & { signal: AbortSignal },
-    what: Pick<CopiesOptions<T>, "payments" | "isHeld" | "ask">,
+    what: Pick<CopiesOptions<T>, "payments" | "isHeld" | "ask" | "lastedMs">,
   ): Promise<T> {
     const [beganMs, order] = [performance.now(), this.#gateways];
     const onSuccess = ({ gateway, first, tookMs, hasBeatenHedge }: Success) => {
@@ -248,13 +253,14 @@ export class Courier {
     { body, signal, fill, headStart, onBarred }: Delivery,
     gateway: string,
     attempt: Attempt,
-    hold: boolean,
+    { isCheck, noticeAfterMs }: Keeping,
   ): Promise<Uint8Array> {
     try {
       // A request that may be held has no time limit. The next copy of the backlog ends it.
       const withinMs = attempt === "retry" || this.#lastResorts.includes(gateway) ? undefined : Infinity;
       // An archive holds nothing. But if it is told to, it asks the others for the proof even while it has no quorum, which is too much for a check.
-      const path = `/v1/payments?attempt=${attempt}&hold=${hold}`;
+      const notice = noticeAfterMs === undefined ? "" : `&notice_after_ms=${noticeAfterMs}`;
+      const path = `/v1/payments?attempt=${attempt}&hold=${!isCheck}${notice}`;
       return await this.#distance.time(gateway, post(gateway, path, body, signal, withinMs));
     } catch (error) {
       if (!(error instanceof TallylineError)) throw error;

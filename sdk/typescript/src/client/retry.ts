@@ -30,14 +30,6 @@ export function patienceMs(ageMs: number): number {
   return untilHedgeMs(ageMs) ?? LONGEST_BACKOFF_MS;
 }
 
-/**
- * The same for a single payment, which a gateway holds for as long as it must wait. While archives bear that out, another copy
- * is needed only if they are wrong too, so each leaves at four times the age of the last.
- */
-export function patienceWhenHeldMs(ageMs: number): number {
-  return untilHedgeMs(ageMs) ?? Math.max(LONGEST_BACKOFF_MS, 3 * ageMs);
-}
-
 /** How long to wait after a copy that is no hedge was refused. `askedMs` is whatever the gateway said. */
 export function pauseMs(refused: Attempt, ageMs: number, askedMs: unknown): number {
   if (refused === "first") return 0;
@@ -46,23 +38,74 @@ export function pauseMs(refused: Attempt, ageMs: number, askedMs: unknown): numb
   return untilHedgeMs(ageMs) ?? Math.min(ageMs, longestMs);
 }
 
-/**
- * What gateways have said of a single payment. It is *excused* if one other than the first has asked it to wait for 4 s or more, and none
- * has said anything else. The whole network is then short of room or of a quorum, and more copies, or questions to archives, would only add to that.
- */
-export class Excuse {
-  #leastAskedMs = LONGEST_RETRY_AFTER_MS;
-  #isSeconded = false;
-  #isDoubted = false;
-  #hasRested = false;
+const isLong = (askedMs: unknown): askedMs is number =>
+  typeof askedMs === "number" && askedMs >= LONGEST_BACKOFF_MS;
+const asLongAgainMs = (ageMs: number) => ageMs + Math.max(ageMs, LONGEST_BACKOFF_MS);
 
-  get holds(): boolean {
-    return this.#isSeconded && !this.#isDoubted && this.#leastAskedMs >= LONGEST_BACKOFF_MS;
+/** How long a wallet that has just had a notice asks its holder to wait before the next. That comes well before the lease ends. */
+export const nextNoticeAfterMs = (ageMs: number): number => Math.round(Math.max(ageMs, 0)) + OUTAGE_MS;
+
+/**
+ * How long a single payment is left with the gateway that holds it, and when an archive gets a copy, which is called a *check*.
+ *
+ * Whatever anyone says or fails to say, the next copy leaves once the payment has waited as long again, and so does the next check. So a holder
+ * that hangs or lies can only double a wait, and copies grow with the logarithm of the wait. The archives' word that there is an outage starts
+ * both times anew. A holder renews that word, so an honest outage costs no copy at all.
+ */
+export class Lease {
+  /** The ages by which the next gateway gets a copy, and the next archive. */
+  copyByMs = LONGEST_BACKOFF_MS;
+  checkByMs = OUTAGE_MS;
+  #copiedAtMs = 0;
+  /** For how long after its date the newest notice shows an outage. */
+  #noticedMs = -1;
+  #isVouchedFor = false;
+  #isDoubted = false;
+
+  /**
+   * Whether somebody other than its holder says that the whole network is short of room or of a quorum, and nobody has said anything else.
+   * Hedges, and copies for archives beside the checks, would then only add to that.
+   */
+  get isExcused(): boolean {
+    return this.#isVouchedFor && !this.#isDoubted;
   }
 
-  handleBusy(askedMs: unknown, isAnother: boolean): void {
-    this.#leastAskedMs = Math.min(this.#leastAskedMs, typeof askedMs === "number" ? askedMs : 0);
-    this.#isSeconded ||= isAnother;
+  handleCopy(ageMs: number): void {
+    this.#copiedAtMs = ageMs;
+    this.copyByMs = Math.max(this.copyByMs, asLongAgainMs(ageMs));
+  }
+
+  handleCheck(ageMs: number): void {
+    this.checkByMs = Math.max(this.checkByMs, asLongAgainMs(ageMs));
+  }
+
+  /** A gateway other than the first copy's is busy, and has asked for this. Says whether that excuses the payment. */
+  handleSecondOpinion(askedMs: unknown): boolean {
+    this.#isVouchedFor ||= isLong(askedMs);
+    return isLong(askedMs) && this.isExcused;
+  }
+
+  /** An archive has refused a copy for want of room or of a quorum. It may lie, so that only bears out an excuse. Says whether it does. */
+  handleShortage(ageMs: number): boolean {
+    if (this.isExcused) this.checkByMs = Math.max(this.checkByMs, this.#extend(ageMs));
+    return this.isExcused;
+  }
+
+  /** A notice shows that an outage has lasted for so long after the payment's date. Says whether that is news. */
+  handleNotice(ageMs: number, lastedMs: number): boolean {
+    if (lastedMs < 0 || lastedMs <= this.#noticedMs) return false;
+    // A gateway comes first, since the archives have room for few.
+    this.checkByMs = Math.max(this.checkByMs, 2 * this.#extend(Math.min(lastedMs, ageMs)));
+    [this.#noticedMs, this.#isVouchedFor] = [lastedMs, true];
+    return this.copyByMs > ageMs;
+  }
+
+  /** Archives that are cut off must not let one liar keep a payment for good, so a copy leaves at 30 s, and then at four times the age of the last. */
+  #extend(ageMs: number): number {
+    const longestMs = Math.max(LONGEST_RETRY_AFTER_MS, 4 * this.#copiedAtMs);
+    const untilMs = Math.min(2 * ageMs + LONGEST_BACKOFF_MS, longestMs);
+    this.copyByMs = Math.max(this.copyByMs, untilMs);
+    return untilMs;
   }
 
   /** A gateway has refused the payment for another reason, or it was signed a while ago and may have ended, or later copies find no gateway. */
@@ -70,66 +113,20 @@ export class Excuse {
     this.#isDoubted = true;
   }
 
-  /** The copy that a gateway held is lost, so the next must not wait for it. */
-  handleLoss(): void {
-    this.#hasRested = true;
+  /** The same as `pauseMs`, but an excused payment that has found no seat waits for as long as it was asked to. */
+  pauseMs(refused: Attempt, ageMs: number, askedMs: unknown): number {
+    const isUnseated = this.isExcused && refused !== "retry" && isLong(askedMs);
+    return Math.max(pauseMs(refused, ageMs, askedMs), isUnseated ? askedMs : 0);
   }
 
-  /**
-   * Whether to ask the archives about the payment. They are spared that in a stall too, unless there is a doubt. A wallet that
-   * `hasLastResort` never needs to ask about an excused payment, since its copies for archives bring the proof.
-   */
+  /** Whether to ask all the archives about the payment. A wallet that `hasLastResort` needs that only in a doubt, since its checks bring the proof. */
   isOverdue(ageMs: number, hasLastResort: boolean): boolean {
-    const isExcused = hasLastResort && this.holds;
-    return !isExcused && ageMs >= (this.#isDoubted || !hasLastResort ? PROMISED_MS : OUTAGE_MS);
+    return ageMs >= PROMISED_MS && (this.#isDoubted || !hasLastResort);
   }
 
-  /** Whether copies keep away from the archives. Gateways may lie, so that lasts only as long as a stall does. */
-  sparesArchives(ageMs: number): boolean {
-    return this.holds && ageMs < OUTAGE_MS;
-  }
-
-  /** For how long to put off the first copy after the hedges, which is due now. */
-  takeRestMs(ageMs: number): number | undefined {
-    if (ageMs < PROMISED_MS || !this.holds || this.#hasRested) return undefined;
-    this.#hasRested = true;
-    return this.#leastAskedMs > ageMs ? this.#leastAskedMs - ageMs : undefined;
-  }
-}
-
-/**
- * The limit on every wait of a single payment, whatever gateways say or fail to say. From the end of a stall, an archive gets a copy every 4 s.
- * Such a *check* brings the proof if the network works. The next gateway gets one as often, unless an archive has lately refused the payment
- * for want of room or of a quorum.
- */
-export class Checks {
-  /** The ages at the newest copy for a gateway, and for an archive. */
-  #copiedAtMs = 0;
-  #checkedAtMs: number | undefined;
-  #borneOutUntilMs = 0;
-
-  handleCopy(ageMs: number): void {
-    this.#copiedAtMs = ageMs;
-  }
-
-  handleCheck(ageMs: number): void {
-    this.#checkedAtMs = ageMs;
-  }
-
-  /** An archive has said `busy` or `no_quorum`. That counts until the next check has had its time. */
-  handleShortage(): void {
-    this.#borneOutUntilMs = (this.#checkedAtMs ?? 0) + 2 * LONGEST_BACKOFF_MS;
-  }
-
-  /** The age by which the next gateway gets a copy. */
-  get copyByMs(): number {
-    return Math.max(this.#borneOutUntilMs, this.#copiedAtMs + LONGEST_BACKOFF_MS);
-  }
-
-  /** The age by which either is due. */
-  nextMs(hasLastResort: boolean): number {
-    const checkByMs = this.#checkedAtMs === undefined ? OUTAGE_MS : this.#checkedAtMs + LONGEST_BACKOFF_MS;
-    return hasLastResort ? Math.min(checkByMs, this.copyByMs) : this.copyByMs;
+  /** How long to wait for the answer to a copy that has just left. */
+  patienceMs(ageMs: number): number {
+    return (this.isExcused ? undefined : untilHedgeMs(ageMs)) ?? Math.max(this.copyByMs - ageMs, 0);
   }
 }
 

@@ -19,7 +19,7 @@ import { PKCS8, platform } from "./platform.js";
 import { Recent, remembering } from "./recent.js";
 
 export type Label =
-  | `tl/${"amendment" | "allowance" | "payment" | "seal" | "vote" | "no" | "expiry" | "pass" | "warrant" | "apply"}`
+  | `tl/${"amendment" | "allowance" | "payment" | "seal" | "vote" | "no" | "expiry" | "outage" | "pass" | "warrant" | "apply"}`
   | `tl/${"network" | "terms" | "signature" | "run" | "nonce" | "leaf/pay" | "leaf/stamp" | "node" | "root" | "statement"}`;
 
 function writeLabelled<T>(label: Label, codec: Pick<Codec<T>, "write">, value: T, out: Output): void {

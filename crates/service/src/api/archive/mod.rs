@@ -3,6 +3,7 @@
 //! | Route | Answer |
 //! |---|---|
 //! | `GET /v1/status` | [`Status`] |
+//! | `GET /v1/outage` | [`OutageWord`] |
 //! | `GET /v1/payments` | [`SearchQuery`] → [`History`] |
 //! | `GET /v1/payments/{id}` | [`StatusQuery`] → [`PaymentStatus`]; 404 `unknown_payment` |
 //! | `GET /v1/payments/{id}/receipt`, `…/death` | [`ReceiptQuery`] → [`GivenProof`]; 404 `unknown_payment`, `not_confirmed`, `not_dead` |
@@ -53,7 +54,7 @@ pub use payments::{
 };
 pub use positions::{Position, Positions};
 pub use settled::{Filed, OldReceiptsQuery, Settled, SettledQuery, Settlement};
-pub use status::{Gap, Status, ValidatorStatus};
+pub use status::{Gap, OutageWord, Status, ValidatorStatus};
 pub use survey::{MAX_SURVEYED, Reached, Survey, Surveyed, SurveyedLine};
 
 /// A stream of incoming payments is never silent for longer than this, so that a client can tell a dead connection.

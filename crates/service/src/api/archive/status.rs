@@ -36,6 +36,13 @@ pub struct Status {
     pub validators: Vec<ValidatorStatus>,
 }
 
+/// Whether an archive hears a quorum of the validators.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct OutageWord {
+    /// Null if it does, or has yet to catch up since its start. Otherwise a `SignedOutage`, in its wire encoding.
+    pub signed: Option<crate::api::text::Base64>,
+}
+
 /// What an archive knows of one validator.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ValidatorStatus {

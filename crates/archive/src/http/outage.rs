@@ -1,0 +1,25 @@
+//! The archive's signed word that it hears no quorum, which gateways pass on to waiting wallets.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::{Extension, Json};
+use tallyline_protocol::{QUORUM_SILENCE, SecretKey, SignedOutage, wire};
+use tallyline_service::api::archive::OutageWord;
+use tallyline_service::api::text::Base64;
+use tallyline_service::{Clock, Problem, SystemClock};
+
+use crate::frontend::Frontend;
+
+/// Whether fewer than a quorum of the validators' logs have grown here in the last 300 ms.
+#[utoipa::path(get, path = "/v1/outage",
+    responses((status = 200, body = OutageWord), (status = "default", body = Problem, content_type = "application/problem+json")))]
+pub(super) async fn word(
+    State(Frontend { metrics, store, .. }): State<Frontend>,
+    Extension(identity): Extension<Arc<SecretKey>>,
+) -> Json<OutageWord> {
+    let heard = Vec::from_iter(metrics.contacts.lock().iter().filter_map(|it| Some(it.last?.0.elapsed())));
+    let is_outage = heard.iter().filter(|&&ago| ago < QUORUM_SILENCE).count() < store.network.quorum().size();
+    let sign = || Base64(wire::encode(&SignedOutage::new(&store.network, &identity, SystemClock.now())));
+    Json(OutageWord { signed: (is_outage && metrics.is_ready()).then(sign) })
+}
