@@ -22,6 +22,7 @@ from . import (  # noqa: F401 (their stories)
     open_bugs,
     outflow,
     packets,
+    returns,
     seats,
     tills,
     together,

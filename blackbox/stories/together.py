@@ -17,7 +17,7 @@ from ..journal import OVERTIME_S, SECOND, now
 from ..record.customer import deposit
 from ..rig import Node, Rig, amending, packets, planned
 from ..rig.handover import Handover
-from . import banks, offices, outflow, tokens
+from . import banks, offices, outflow, returns, tokens
 from .registry import Telling, story
 from .stage import Broken, Stage, comes_true
 
@@ -27,6 +27,7 @@ PARTS = (
     offices.a_cut_off_gives_one_statement,
     offices.a_shops_server_is_safe_to_ask_again,
     offices.several_tills_agree_with_the_money,
+    returns.a_victims_money_is_returned_once,
     tokens.each_token_does_only_its_job,
 )
 # These need every node to have been upgraded.
@@ -156,7 +157,7 @@ async def cut_off(stage: Stage, role: str, chance: random.Random, is_over: Calla
 
 
 @story(
-    "B18 D3 D25 D26 D28 D32 D33 D34 D37 D45 D53 D54 D55 D59 D61 D65 D66 D67",
+    "B18 D3 D25 D26 D28 D32 D33 D34 D37 D45 D53 D54 D55 D59 D61 D65 D66 D67 D68",
     variants=("1", "2", "3"),
     is_in_ci=False,
     shapes_packets=True,

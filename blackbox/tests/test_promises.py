@@ -24,8 +24,8 @@ def local(scenario: str, findings=(), excused=()) -> Result:
 
 class Table(unittest.TestCase):
     def test_every_promise_of_the_list_has_a_row(self):
-        self.assertEqual(PROMISES, [f"{kind}{n + 1}" for kind, rows in zip("BDE", (21, 66, 6)) for n in range(rows)])
-        self.assertIn("0 held, 0 BROKEN, 93 not checked", table([]))
+        self.assertEqual(PROMISES, [f"{kind}{n + 1}" for kind, rows in zip("BDE", (21, 68, 6)) for n in range(rows)])
+        self.assertIn("0 held, 0 BROKEN, 95 not checked", table([]))
 
     def test_the_runs_name_only_promises_of_the_list(self):
         named = [light.EVERY_RECORD, *(it.tries for it in SCENARIOS.values())]

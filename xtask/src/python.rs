@@ -62,6 +62,7 @@ const TYPED: &[&str] = &[
     "stories/offices",
     "stories/open_bugs",
     "stories/outflow",
+    "stories/returns",
     "stories/seats",
     "stories/tills",
     "stories/together",

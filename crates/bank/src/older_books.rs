@@ -24,6 +24,9 @@ const PATIENCE: Duration = Duration::from_secs(3);
 /// The pause between two searches doubles from the first of these to the second.
 const PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(60)];
 
+/// Says which rows the books have. It rises whenever a release adds a kind.
+const NEWEST_ROWS: [u8; 1] = [2];
+
 type Spelling = (PublicKey, Amount, Reference);
 
 /// Adds, once, what the journal can give. Says whether it came to the end.
@@ -34,8 +37,10 @@ pub fn add_newer_rows(
 ) -> Result<bool> {
     let (done, put_off) = (Key::note("appearances and old dates"), Key::note("entries without newer rows"));
     let (all, earlier): (_, Vec<u64>) = match books.rows().get(&done)? {
-        Some(_) => (0..0, books.rows().get(&put_off)?.map_or(Ok(Vec::new()), |it| decode(&it))?),
-        None => (0..books.rows().place.entries, Vec::new()),
+        Some(rows) if rows == NEWEST_ROWS => {
+            (0..0, books.rows().get(&put_off)?.map_or(Ok(Vec::new()), |it| decode(&it))?)
+        }
+        _ => (0..books.rows().place.entries, Vec::new()),
     };
     let mut unread = Vec::new();
     for entries in all.chain(earlier) {
@@ -45,12 +50,12 @@ pub fn add_newer_rows(
         match journal.read_unless_lost(entries)? {
             // A bank goes on from its books without such a record, and the scrubber raises the alarm. Each start tries it again.
             None => unread.push(entries),
-            Some(facts) => books.add_newer_rows(&facts),
+            Some(facts) => books.add_newer_rows(&facts)?,
         }
         books.rows().checkpoint_if_due()?;
     }
     books.rows().set(put_off, Some(&wire::encode(&unread)));
-    books.rows().set(done, Some(&[1]));
+    books.rows().set(done, Some(&NEWEST_ROWS));
     Ok(unread.is_empty() || books.knows_its_unspelled()? || do_without_records(books, journal, shutdown)?)
 }
 

@@ -13,7 +13,7 @@ pub enum Category {
     Deposit,
     /// A bank moves money from an account to its treasury.
     Withdrawal,
-    /// A bank returns what was paid to an account that it had not opened.
+    /// A bank returns what was paid to an account that it had not opened, or that it has frozen.
     PayBack,
     /// A bank records a decision. No money moves.
     Order,

@@ -72,7 +72,7 @@ struct Address {
         accounts::list, accounts::state, accounts::credit, accounts::release,
         orders::open, orders::close, orders::freeze, orders::unfreeze, orders::replace_key,
         orders::set_daily_limit, orders::lift_daily_limit,
-        orders::deposit, orders::read_deposit, orders::withdraw, orders::read_withdrawal, orders::many,
+        orders::deposit, orders::read_deposit, orders::withdraw, orders::read_withdrawal, orders::return_payment, orders::many,
         events::read, statements::of_bank, statements::of_account,
     ),
     modifiers(&OperatorToken)
@@ -137,6 +137,7 @@ pub fn router(
             &account("/withdrawals/{name}"),
             money(put(orders::withdraw)).merge(read_back(get(orders::read_withdrawal))),
         )
+        .route(&account("/returns/{id}"), money(put(orders::return_payment)))
         .route("/v1/orders", orders(post(orders::many)))
         .route("/v1/events", read(get(events::read)))
         .route("/v1/statement", read(get(statements::of_bank)))
@@ -153,7 +154,9 @@ fn catching_up(reason: &str) -> Problem {
 /// How to answer an order that was refused. A refusal may rest on a payment that the books lack.
 fn refusal(knowledge: Knowledge, refused: Refused) -> Problem {
     match refused {
-        Refused::NotOpen | Refused::Insufficient(_) => knowledge.deny(refused.into()),
+        Refused::NotOpen | Refused::Insufficient(_) | Refused::NotReceived | Refused::NotFrozen => {
+            knowledge.deny(refused.into())
+        }
         _ => refused.into(),
     }
 }
@@ -220,12 +223,12 @@ impl Api {
         self.bank.status.borrow().skipped_until.map_or(Ok(()), |_| Err(history_lost()))
     }
 
-    /// Returns what the bank knew for the order. Only a deposit or a withdrawal may be refused for a payment that the books lack, so
+    /// Returns what the bank knew for the order. Only an order that moves money may be refused for a payment that the books lack, so
     /// no other order, and above all no freeze, waits for the archives before it takes effect.
     async fn carry_out(&self, key: PublicKey, request: Request) -> Result<Knowledge, Problem> {
         self.check_caught_up()?;
         let order = |request| self.bank.order(vec![(key, request)]);
-        let (knowledge, answers) = if let Request::Move(..) = request {
+        let (knowledge, answers) = if let Request::Move(..) | Request::Return(..) = request {
             let knowledge = self.knowledge().await?;
             self.check_old_money(knowledge, &key, &request).await?;
             (Ok(knowledge), order(request).await)

@@ -43,13 +43,25 @@ pub struct Named {
     name: String,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub struct Received {
+    /// Its address.
+    #[param(pattern = "^tl1[02-9ac-hj-np-z]{61}$")]
+    account: String,
+    /// The id of a payment to it.
+    #[param(pattern = "^[0-9a-fA-F]{64}$")]
+    id: String,
+}
+
 /// How the document describes any order's failure.
 struct Failure;
 
 impl IntoResponses for Failure {
     fn responses() -> BTreeMap<String, RefOr<Response>> {
-        let description = "400 `malformed`, `replaces_required`; 401 `unauthorized`; 403 `out_of_scope`; 404 `unknown_account`, `unknown_order`; \
-            409 `account_closed`, `stale_generation`, `deposit_conflict`, `deposit_too_large`, `withdrawal_conflict`, `insufficient_funds`; or 503 \
+        let description = "400 `malformed`, `replaces_required`; 401 `unauthorized`; 403 `out_of_scope`; 404 `unknown_account`, `unknown_order`, `unknown_payment`; \
+            409 `account_closed`, `stale_generation`, `deposit_conflict`, `deposit_too_large`, `withdrawal_conflict`, `insufficient_funds`, \
+            `not_frozen`, `not_returnable`, `return_conflict`, `return_too_large`, `history_lost`; or 503 \
             `catching_up`, after which the order may still take effect, so repeat it until the answer is another";
         let problem = ContentBuilder::new().schema(Some(Ref::from_schema_name("Problem"))).build();
         [(
@@ -76,6 +88,11 @@ impl From<Refused> for Problem {
             Refused::Conflict(Movement::Withdrawal, _) | Refused::LookAlike(Movement::Withdrawal) => {
                 conflict("withdrawal_conflict", Retry::No)
             }
+            Refused::NotReceived => Self::not_found("unknown_payment", refused),
+            Refused::NotReturnable => conflict("not_returnable", Retry::No),
+            Refused::Returned(_) => conflict("return_conflict", Retry::No),
+            Refused::LessIsLeft(_) => conflict("return_too_large", Retry::No),
+            Refused::NotFrozen => conflict("not_frozen", Retry::No),
             Refused::TooLarge(_) => conflict("deposit_too_large", Retry::No),
             Refused::Insufficient(_) => conflict("insufficient_funds", Retry::Later),
             Refused::OtherLines(_) => conflict("other_journal", Retry::No),
@@ -185,6 +202,20 @@ pub async fn withdraw(
     sum: Json<Sum>,
 ) -> Answer<AccountState> {
     transfer(&api, Movement::Withdrawal, at, &sum).await
+}
+
+/// Sends all or part of a payment back to its payer, once, from an account that is frozen or closed. It counts as a refund of that payment.
+#[utoipa::path(put, path = "/v1/accounts/{account}/returns/{id}", params(Received), request_body = Sum, security(("operator" = [])),
+    responses((status = 200, description = "The order is in effect", body = AccountState), Failure))]
+pub async fn return_payment(
+    api: Shared,
+    Path(at): Path<Received>,
+    _: Query<NoFields>,
+    sum: Json<Sum>,
+) -> Answer<AccountState> {
+    api.check_never_skipped()?;
+    let request = Request::Return(at.id.parse().map_err(lines::malformed)?, lines::amount(sum.amount)?);
+    order(&api, &at.account, request).await
 }
 
 /// Reads a deposit back.

@@ -54,7 +54,7 @@ impl Scopes {
     /// The one that an order needs.
     pub fn of(request: &Request) -> Self {
         match request {
-            Request::Move(..) => Self::MONEY,
+            Request::Move(..) | Request::Return(..) => Self::MONEY,
             Request::Open { .. } | Request::Change(..) => Self::CONTROL,
             Request::Boundary(..) | Request::Unrecorded(_) => Self::READ,
         }

@@ -75,12 +75,13 @@ impl<R: Rows> Books<R> {
         self.read(&Key::named(account, movement, name.as_bytes()))
     }
 
-    /// Adds the rows that an older release did not write when it took these facts: how names look, and the dates of payments of format 1.
-    pub(crate) fn add_newer_rows(&mut self, facts: &[Fact]) {
+    /// Adds the rows that an older release did not write when it took these facts: how names look, the dates of payments of format 1, and refunds.
+    pub(crate) fn add_newer_rows(&mut self, facts: &[Fact]) -> Result<()> {
         let mut names = Vec::new();
         for fact in facts {
             if let Fact::Confirmed(entry) = fact {
                 self.note_order(entry);
+                self.note_refund(entry)?;
             }
             if let Fact::Confirmed(entry @ Entry { format: Format::One, .. }) = fact {
                 self.note_date(entry.issued_at, &entry.id, &entry.into());
@@ -90,6 +91,7 @@ impl<R: Rows> Books<R> {
             }
         }
         self.handle_spellings(&names);
+        Ok(())
     }
 
     /// The end of an account's highest revoking cancel that has a receipt.
@@ -158,6 +160,7 @@ impl<R: Rows> Books<R> {
         let posting = Posting::from(entry);
         self.write(key, &posting);
         self.note_order(entry);
+        self.note_refund(entry)?;
         // An account's opening covers all that it did in format 1.
         if format == Format::One {
             self.note_date(entry.issued_at, &entry.id, &posting);
@@ -247,7 +250,9 @@ impl<R: Rows> Books<R> {
             self.overview.treasury_end = self.overview.treasury_end.max(entry.range.end);
         } else if !entry.by_bank {
             standing.count_for_the_day(entry.timestamp, amount);
-        } else if let Some(PayBack { original, .. }) = PayBack::from_reference(&entry.reference) {
+        } else if let Some(PayBack { original, number: PayBack::AUTOMATIC }) =
+            PayBack::from_reference(&entry.reference)
+        {
             if self.is_written_off(&entry.payer.key, &original)? {
                 self.effect = Effect::WriteOff { is_repeat: false };
             } else {

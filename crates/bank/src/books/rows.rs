@@ -26,7 +26,7 @@ pub trait Rows {
 /// What a row is about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Table {
-    /// The books' overview, the feeds' cursors, the statements' boundaries, and where each account's revoking cancels end.
+    /// The books' overview, the feeds' cursors, the statements' boundaries, where each account's revoking cancels end, and refunds.
     Notes,
     /// Each account's standing.
     Accounts,
@@ -141,6 +141,14 @@ impl Key {
 
     pub(super) fn paid_back(account: &PublicKey) -> Self {
         Self::note(&format!("paid back {account}"))
+    }
+
+    pub(super) fn pay_back(id: &PaymentId) -> Self {
+        Self::note(&format!("pay-back {id}"))
+    }
+
+    pub(super) fn refunds(account: &PublicKey, to: &Account, original: &PaymentId) -> Self {
+        Self::note(&format!("refunds {account} {} {} {original}", to.bank, to.key))
     }
 
     pub(super) fn account(account: &PublicKey) -> Self {

@@ -1,4 +1,4 @@
-//! The bank's work on one customer's line: cancels, withdrawals and pay-backs. A desk exists only while it has any.
+//! The bank's work on one customer's line: cancels, withdrawals, returns and pay-backs. A desk exists only while it has any.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -38,6 +38,12 @@ pub(super) enum Errand {
     /// Waits until the generations below this are revoked.
     Revoke(Generation),
     Withdraw(String, Amount),
+    /// Its `draft` is made anew for each run.
+    Return {
+        payment: PaymentId,
+        amount: Amount,
+        draft: Option<Result<Draft, Refused>>,
+    },
     /// It `is_ordered` once the books have the order that allows it.
     PayBack {
         owed: Unclaimed,
@@ -139,6 +145,11 @@ impl<R: Rows> Teller<R> {
         } else if (must_clear || desk.has_payments() || desk.spender.is_busy())
             && desk.spender.clear(now, &self.books, &mut self.outbox)?
         {
+            for (_, errand) in desk.errands.values_mut() {
+                if let Errand::Return { payment, amount, draft } = errand {
+                    *draft = Some(self.draft_return((&account, &standing), payment, *amount)?);
+                }
+            }
             let drafts = self.plan_at_desk(now, &mut desk, &account, &standing);
             if !drafts.is_empty() {
                 desk.spender.sign(now, &standing, drafts, &mut self.outbox);
@@ -160,12 +171,13 @@ impl<R: Rows> Teller<R> {
     ) -> Result<Option<Result<(), Refused>>> {
         Ok(match errand {
             Errand::Revoke(generation) => (standing.revoked_below >= *generation).then_some(Ok(())),
-            Errand::Withdraw(..) if !standing.was_opened => {
+            Errand::Withdraw(..) | Errand::Return { .. } if !standing.was_opened => {
                 self.is_current(arrival).then_some(Err(Refused::NotOpen))
             }
             Errand::Withdraw(name, amount) => {
                 self.earlier_answer(account, Movement::Withdrawal, name, *amount)?
             }
+            Errand::Return { payment, amount, .. } => self.earlier_return(account, payment, *amount)?,
             Errand::PayBack { owed, .. } => {
                 let stays = standing.generation >= OPENING && !self.books.is_due_back(account, &owed.id)?;
                 (stays || self.books.is_returned(&owed.id)?).then_some(Ok(()))
@@ -199,12 +211,19 @@ impl<R: Rows> Teller<R> {
         desk.errands.retain(|&ticket, (arrival, errand)| {
             let kept = match errand {
                 Errand::Withdraw(name, _) if !LostBefore::takes_back(name.as_bytes()) => overdrawn,
+                Errand::Return { .. } => overdrawn,
                 _ => 0,
             };
             let balance = Amount(balance.0.saturating_sub(kept));
             let draft @ (payee, reference, amount) = match errand {
-                Errand::Withdraw(..) if !standing.was_opened => return true,
-                Errand::Withdraw(_, amount) if *amount > balance && self.is_current(*arrival) => {
+                Errand::Withdraw(..) | Errand::Return { .. } if !standing.was_opened => return true,
+                Errand::Return { draft: Some(Err(refused)), .. } if self.is_current(*arrival) => {
+                    self.answer(ticket, Err(*refused));
+                    return false;
+                }
+                Errand::Withdraw(_, amount) | Errand::Return { amount, .. }
+                    if *amount > balance && self.is_current(*arrival) =>
+                {
                     self.answer(ticket, Err(Refused::Insufficient(balance)));
                     return false;
                 }
@@ -213,6 +232,7 @@ impl<R: Rows> Teller<R> {
                     Reference::new(name.as_bytes()).expect("a name is short"),
                     *amount,
                 ),
+                Errand::Return { draft: Some(Ok(draft)), .. } => *draft,
                 Errand::PayBack { owed, is_ordered } if self.may_pay_back(*arrival, owed, *is_ordered) => (
                     owed.payer,
                     PayBack { original: owed.id, number: PayBack::AUTOMATIC }.reference(),
@@ -220,6 +240,7 @@ impl<R: Rows> Teller<R> {
                 ),
                 _ => return true,
             };
+            let is_ordered_by_operator = !matches!(errand, Errand::PayBack { .. });
             let is_withdrawal = |to: Account| to == self.books.treasury();
             if amount.0 <= left.0.saturating_sub(kept)
                 && drafts
@@ -227,7 +248,9 @@ impl<R: Rows> Teller<R> {
                     .is_none_or(|&(first, ..): &Draft| is_withdrawal(first) == is_withdrawal(payee))
                 && drafts.len() < MAX_RUN_BILLS
                 && references.insert(reference.appearance())
-                && (payee.bank == self.books.treasury().bank || self.pay_backs.take_room(now, amount))
+                && (is_ordered_by_operator
+                    || payee.bank == self.books.treasury().bank
+                    || self.pay_backs.take_room(now, amount))
             {
                 left.0 -= amount.0;
                 drafts.push(draft);

@@ -5,7 +5,7 @@
 //!
 //! - Deposits and orders are payments of the `treasury`. A process has *started* once one of its own has a receipt, and is
 //!   *superseded* once its books show a higher one that is not its own.
-//! - Withdrawals and pay-backs are payments on the customer's own line, made at that account's `desk`. They spend the money
+//! - Withdrawals, returns and pay-backs are payments on the customer's own line, made at that account's `desk`. They spend the money
 //!   that they move, so no disk's age can make any.
 //! - An answer that a later order could make false is given only with the receipt of a treasury run that was signed after the
 //!   request came. A superseded process gets none.
@@ -16,6 +16,7 @@ mod knocks;
 mod outbox;
 mod pay_backs;
 mod request;
+mod returns;
 mod spender;
 mod treasury;
 
@@ -157,6 +158,9 @@ impl<R: Rows> Teller<R> {
             }
             Request::Move(Movement::Withdrawal, name, amount) => {
                 self.desk(account).add(ticket, arrival, Errand::Withdraw(name, amount));
+            }
+            Request::Return(payment, amount) => {
+                self.desk(account).add(ticket, arrival, Errand::Return { payment, amount, draft: None });
             }
             request => self.queue_at_treasury(ticket, arrival, account, request)?,
         }

@@ -1,6 +1,6 @@
 //! What the operator asks of the bank, and why it may be turned down.
 
-use tallyline_protocol::{Amount, Generation, PublicKey, Timestamp};
+use tallyline_protocol::{Amount, Generation, PaymentId, PublicKey, Timestamp};
 use tallyline_service::api::bank::State;
 
 use crate::books::{Control, Movement};
@@ -25,6 +25,8 @@ pub enum Request {
     },
     /// Moves money, once for each name. A name fits in a reference, and an amount is above zero.
     Move(Movement, String, Amount),
+    /// Sends so much of a payment that it has received back to the payer, once. It must be frozen or closed.
+    Return(PaymentId, Amount),
     /// Changes who may spend, but only while this is the account's generation. A freeze or a closing may leave the generation out.
     Change(Change, Option<Generation>),
     /// Records that a statement starts or ends at this time. The account is the treasury.
@@ -74,6 +76,16 @@ pub enum Refused {
         "the name is the id of a payment of format 1 that is not in `bank.undecided.jsonl`, so it is part of the account's opening, or went back to its payer"
     )]
     BeforeUpgrade,
+    #[error("the account has received no payment with that id, or only as a deposit")]
+    NotReceived,
+    #[error("that payment is a pay-back, is of format 1, or goes back anyway since the account was not open")]
+    NotReturnable,
+    #[error("{0} of that payment has been returned already, and a payment is returned only once")]
+    Returned(Amount),
+    #[error("only {0} of that payment has not been refunded")]
+    LessIsLeft(Amount),
+    #[error("a payment is returned only from an account that is frozen or closed")]
+    NotFrozen,
     #[error("the account has only {0}")]
     Insufficient(Amount),
     #[error(

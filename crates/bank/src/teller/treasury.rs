@@ -276,6 +276,7 @@ impl<R: Rows> Teller<R> {
                 Some(given) if given == checksum => Verdict::Final(Ok(())),
                 Some(_) => Verdict::Final(Err(Refused::OtherLines(time))),
             },
+            Request::Return(..) => unreachable!("it goes to the account's desk"),
             Request::Unrecorded(until) if self.books.is_unrecorded_until(until)? => Verdict::Final(Ok(())),
             Request::Unrecorded(until) => Verdict::Order(Order::Unrecorded { until }),
             Request::Open { paid_before, paid_back_until } if !standing.was_opened => {

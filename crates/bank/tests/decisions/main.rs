@@ -4,4 +4,5 @@ mod books;
 mod floors;
 mod orders;
 mod pay_backs;
+mod returns;
 mod world;
