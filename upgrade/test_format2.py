@@ -4,10 +4,12 @@ import shutil
 import subprocess
 import unittest
 
+from blackbox.processes import Pid
+
 from upgrade import sample
 from upgrade.answers import TAKINGS, answers
 from upgrade.case import NETWORK, SETTLE
-from upgrade.devnet import PATIENCE_S, Json, until
+from upgrade.devnet import PATIENCE_S, Json, ask, until
 
 FACTS = sample.facts(2)
 ACCOUNTS, DEPOSIT = FACTS["accounts"], int(FACTS["deposit"])
@@ -103,3 +105,44 @@ class Format2(unittest.TestCase):
             shutil.rmtree(self.net.folder / lost)
         self.enterContext(self.net.running())
         self.assert_answers_are_as_they_were()
+
+
+class LaterFeatures(unittest.TestCase):
+    """On what 71bb985d stored."""
+
+    def setUp(self) -> None:
+        self.net, self.facts = sample.copy("2b"), sample.facts("2b")
+        self.addCleanup(shutil.rmtree, self.net.folder)
+        self.enterContext(self.net.running())
+
+    def test_a_bank_returns_only_what_was_not_refunded_before_the_upgrade(self) -> None:
+        net, bob = self.net, self.facts["accounts"]["bob"]
+        before, path = net.order(1, f"{bob}/frozen"), f"{bob}/returns/{self.facts['bill']['id']}"
+        token = (net.folder / "keys/bank-1.token").read_text().strip()
+        self.assertIsNone(ask(f"{net.of('bank')[1]['http']}/v1/accounts/{path}", "PUT", {"amount": "701"}, token))
+        self.assertEqual(int(net.order(1, path, {"amount": "700"})["paid"]), int(before["paid"]) + 700)
+
+    def test_a_seat_passes_on_with_its_stored_log(self) -> None:
+        net, east = self.net, self.net.folder / "east"
+        holder, port = net.of("validator")[0], int(net.options[1]) + sample.PORTS - 3
+        places = ("--validator", f"127.0.0.1:{port}", "--witness", f"127.0.0.2:{port}", "--data", ".")
+        net.run("member", "init", "--dir", east, "--name", "east", *places)
+        net.run(
+            "amendment", "hand-over", "--config", holder["argv"][-1], "--to", east / "public.toml", "--out", "draft"
+        )
+        for validator in net.of("validator"):
+            net.run("amendment", "sign", "--config", validator["argv"][-1], "draft")
+        net.run("amendment", "publish", *NETWORK, "draft")
+        until("the holder has halted", lambda: not Pid(holder["pid"]).is_alive())
+        shutil.copytree(holder["data"], east / "validator")
+        net.run("amendment", "fetch", "--network", shutil.copy(net.folder / "network.toml", east))
+        subprocess.run([net.program, "validator", "--config", east / "validator.toml", "--take-over"], check=True)
+        net.nodes.remove(holder)
+        net.start_nodes([east / "witness.toml", east / "validator.toml"])
+
+        net.run("verify", *NETWORK, "bill.receipt")
+        audit = net.run("audit", *NETWORK, "--cut", "cut.json", "--from", "validators")[-1]
+        self.assertEqual(audit["digest"], self.facts["audit"]["digest"])
+        # Every vote is now needed.
+        net.kill(net.of("validator")[:1])
+        net.wallet("alice", "pay", "--to", self.facts["accounts"]["bob"], "--amount", 1, "--reference", "by east")

@@ -33,7 +33,6 @@ async def a_victims_money_is_returned_once(stage: Stage) -> str:
     """The shop has refunded a part already. Its bank loses both disks after the order, which is then given again."""
     session, banks, server = stage.session, sorted(stage.named("bank"), key=str), Server(stage)
     alice, bob, server.is_killed_often = await stage.account("alice"), await stage.account("bob"), False
-    await need(lambda: str(stage.rig.tallyline) in banks[1].argv, "the bank has been upgraded", 600)
     serving, token = asyncio.create_task(server.run()), stage.wallet("bob")[1] / "api-token"
     await need(lambda: token.exists() and token.read_text(), "the server has made its token")
     server.token = token.read_text().strip()
@@ -41,6 +40,7 @@ async def a_victims_money_is_returned_once(stage: Stage) -> str:
     id = (await stage.command("pay", *stage.wallet("alice"), "--request", uri, "--timeout-s", 100))["id"]
     await server.get("GET", "sales/fraud?wait_s=60")
     await server.get("PUT", f"payments/{id}/refunds/1", {"amount": str(REFUND)})
+    await need(lambda: str(stage.rig.tallyline) in banks[1].argv, "the bank has been upgraded", 600)
 
     async def orders_give(*expected: tuple[int, str | None]) -> None:
         for amount, code in expected:

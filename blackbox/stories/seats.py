@@ -46,7 +46,7 @@ async def terms_served(stage: Stage, validator: Node, end: int) -> set[int]:
     """The terms of the keys that have signed the log before `end`, as the validator serves it."""
     network, terms, sequence = stage.session.network, set[int](), -1
     with contextlib.closing(await greet(network, validator.settings()["listen"])) as link:
-        link.send(FOLLOW + b"\0" + integer(end - 100))
+        link.send(FOLLOW + b"\0" + integer(max(0, end - 100)))
         while sequence + 1 < end:
             message = Decoder(await link.receive())
             verdict(message.integer() == RECORD, f"{validator} does not serve the log that it has inherited")
