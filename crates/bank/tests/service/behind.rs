@@ -39,7 +39,7 @@ async fn every_route_of_a_bank_that_is_cut_off_gives_a_horizon_or_asks_for_a_ret
         let votes = Base64(wire::encode(&VoidVotes::of_cancel(sample.endorsement(&cancel, 0, 0..5))));
         let (query, body) = match (method, route.rsplit('/').next().unwrap()) {
             ("put", "{account}") if wallet == 3 => continue,
-            ("put", "{name}" | "daily-limit") => (String::new(), json!({"amount": "9000"})),
+            ("put", "{name}" | "{id}" | "daily-limit") => (String::new(), json!({"amount": "9000"})),
             (_, "signer") => (String::new(), json!({"key": sample.wallet(9).public()})),
             (_, "releases") => (String::new(), json!(Release { votes })),
             (_, "orders") => (String::new(), json!({"withdraw": account, "name": "all", "amount": "99999"})),

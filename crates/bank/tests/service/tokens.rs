@@ -42,7 +42,7 @@ async fn each_route_takes_only_the_tokens_of_its_scope() {
             let wanted: &[&str] = match (method.as_str(), path.trim_start_matches("/v1/accounts/{account}")) {
                 ("get", "/v1/accounts" | "/v1/events" | "/v1/statement" | "/statement") => &[READ],
                 ("get", "/deposits/{name}" | "/withdrawals/{name}") => &[READ, MONEY],
-                ("put", "/deposits/{name}" | "/withdrawals/{name}") => &[MONEY],
+                ("put", "/deposits/{name}" | "/withdrawals/{name}" | "/returns/{id}") => &[MONEY],
                 ("put" | "delete", "" | "/frozen" | "/signer" | "/daily-limit") => &[CONTROL],
                 ("post", "/v1/orders") => &[MONEY, CONTROL],
                 other => panic!("{other:?} has no scope here"),

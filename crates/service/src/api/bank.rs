@@ -11,6 +11,7 @@
 //! | `PUT /v1/accounts/{account}/signer` | the operator | [`Signer`] replaces its key |
 //! | `PUT`, `DELETE /v1/accounts/{account}/daily-limit` | the operator | [`Sum`] limits what it pays in a day, or lifts that |
 //! | `PUT /v1/accounts/{account}/deposits/{name}`, `…/withdrawals/{name}` | the operator | [`Sum`] moves money; `GET` gives the [`Transfer`] |
+//! | `PUT /v1/accounts/{account}/returns/{id}` | the operator | [`Sum`] of that payment goes back to its payer |
 //! | `POST /v1/orders` | the operator | lines of [`OrderLine`] → lines of [`OrderResult`] |
 //! | `GET /v1/events`, `/v1/statement`, `/v1/accounts/{account}/statement` | the operator | See `docs/bank.md`. |
 //!
