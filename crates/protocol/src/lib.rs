@@ -101,7 +101,7 @@ pub use invalid::Invalid;
 pub use known::KnownValid;
 pub use lost::{LossNotice, LostBody};
 pub use network::{
-    AuditorInfo, BankInfo, DeliveryInfo, MAX_BANKS, Network, NetworkError, NetworkFile, ServiceInfo,
+    AuditorInfo, BankInfo, DeliveryInfo, MAX_BANKS, Network, NetworkError, NetworkFile, ServiceInfo, Tenure,
     ValidatorInfo, explain_toml,
 };
 pub use outage::{Outage, OutageNotice, SignedOutage};

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::keys::Tenure;
 use crate::amendment::{AmendmentError, SignedAmendment};
 use crate::bounds::{Quorum, QuorumError};
 use crate::currency::Currency;
