@@ -31,7 +31,7 @@ def find_and_spoil(
     gc.freeze()
     spoilers = [([name], spoil) for name, own, spoil in SPOILERS if own == scenario]
     # Each in a new process, which has its own copy of the record.
-    with FORK.Pool(min(8, os.cpu_count()), maxtasksperchild=1) as pool:
+    with FORK.Pool(min(8, len(os.sched_getaffinity(0))), maxtasksperchild=1) as pool:
         found, *spoiled = pool.starmap(_find, [(list(names), bool), *spoilers], chunksize=1)
     assert isinstance(found, dict), found
     return found, [

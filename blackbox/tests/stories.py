@@ -24,5 +24,5 @@ def holds(name: str) -> bool:
     return result.is_good
 
 
-with ThreadPoolExecutor(max(1, (os.cpu_count() or 1) // 6)) as pool:
+with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // 6)) as pool:
     sys.exit(not all(list(pool.map(holds, LONGEST_FIRST))))
