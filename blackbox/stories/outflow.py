@@ -141,7 +141,7 @@ async def is_told_why(stage: Stage, sdk: bool) -> str:
     """It is never told that the bill is unpaid, and the same bill is paid once when the limit is lifted."""
     purse = await Purse(stage.session, "refused", sdk, bank=0).open()
     shop, said = await Customer(stage.session, bank=1).open(), []
-    bill = "--to", shop.account, "--amount", LIMIT + 1, "--reference", "car"
+    bill: tuple[object, ...] = "--to", shop.account, "--amount", LIMIT + 1, "--reference", "car"
 
     async def is_told() -> bool:
         said.append(done := await purse.command("pay", *bill, "--abort-s" if purse.sdk else "--timeout-s", 3))
@@ -150,6 +150,12 @@ async def is_told_why(stage: Stage, sdk: bool) -> str:
 
     await expect(is_told, "the payer is told of its bank's limit")
     verdict("may still go through" in said[-1]["error"], f"the payer is told: {said[-1]['error']}")
+    if not sdk:
+        (file := stage.session.folder / "wages.csv").write_text(
+            f"address,amount,reference\n{shop.account},{LIMIT + 1},car\n"
+        )
+        bill = "--batch", file, "--report", file.with_name("paid.csv")
+        await expect(is_told, "a batch's payer is told of its bank's limit")
     await amend(stage, "--limit", 0, "--outflow-an-hour", "none")
     await purse.insist(shop.account, LIMIT + 1, "car")
     await expect(lambda: stage.has_balance(shop, LIMIT + 1), "the shop has the price once")

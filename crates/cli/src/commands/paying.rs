@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use serde_json::json;
-use tallyline_protocol::{BankRefusal, DeathProof, Network, PayBack, PaymentId, ProofFile, Reference};
+use tallyline_protocol::{DeathProof, Network, PayBack, ProofFile, Reference};
 use tallyline_service::write_atomic;
 use tallyline_wallet::{Declined, Error, Fate, Pending, Wait, Wallet, WalletOptions};
 pub use tallyline_wallet::{HAND_OVER, time_to_linger};
@@ -124,11 +124,7 @@ impl Paying {
 
     /// Prints the JSON for a bill that got no receipt, and gives its error.
     pub async fn report_failure(&self, wallet: &Wallet, error: Error) -> anyhow::Error {
-        if let Error::TimedOut { id, .. } | Error::Declined(Declined::Waiting(Wait::Payment(id))) = error
-            && let Some(refusal) = wallet.bank_refusal(id).await
-        {
-            report_refusal(id, refusal);
-        }
+        report_any_refusal(wallet, &error).await;
         match error {
             Error::TimedOut { id, state } if self.json => {
                 println!("{}", json!({"error": "timed_out", "id": id, "state": state}));
@@ -190,12 +186,12 @@ pub fn explain(network: &Network, error: Error) -> anyhow::Error {
     }
 }
 
-fn report_refusal(id: PaymentId, refusal: BankRefusal) {
-    eprintln!("Validators refuse payment {id} for now: {refusal}.");
-    if refusal == BankRefusal::OverLimit {
-        eprintln!(
-            "It may still go through, so do not pay it another way. This wallet's later payments wait for it; `tallyline wallet cancel` calls it off."
-        );
+/// Says why validators refuse the payment that was waited for in vain, if they do.
+pub async fn report_any_refusal(wallet: &Wallet, error: &Error) {
+    if let Error::TimedOut { id, .. } | Error::Declined(Declined::Waiting(Wait::Payment(id))) = *error
+        && let Some(refusal) = wallet.bank_refusal(id).await
+    {
+        eprintln!("Validators refuse payment {id} for now: {refusal}.");
     }
 }
 
@@ -206,7 +202,9 @@ async fn report_long_waits(wallet: &Wallet, pending: &Pending) -> Infallible {
         if let Some(id) = pending.payment()
             && let Some(refusal) = wallet.reported_refusal(id).filter(|&it| refused.replace(it) != Some(it))
         {
-            report_refusal(id, refusal);
+            eprintln!(
+                "A gateway says that {refusal}. The payment may still go through, and this wallet's later ones wait for it; `tallyline wallet cancel` calls it off."
+            );
         }
         let Some(wait) = pending.wait().filter(|&wait| reported.replace(wait) != Some(wait)) else {
             continue;

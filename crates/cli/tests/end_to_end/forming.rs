@@ -372,3 +372,36 @@ fn a_member_s_keys_outlast_a_power_cut() {
     power.cut();
     assert_eq!(fs::read(dir.join("new/north/bank.key")).unwrap(), key);
 }
+
+#[test]
+fn a_network_is_assembled_only_with_a_limit_on_outflow_or_with_the_word_none() {
+    let folder = tempfile::tempdir().unwrap();
+    let dir = folder.path();
+    for (name, port) in [("north", 7000), ("south", 7010)] {
+        let roles = format!("--validator h:{port} --witness h:{} --bank h:{} --one-disk", port + 2, port + 4);
+        run(dir, &format!("member init --dir {name} --name {name} --data data {roles}")).expect(0);
+    }
+    let assemble = |options: &str| {
+        run(
+            dir,
+            &format!("network assemble --name test --out out {options} south/public.toml north/public.toml"),
+        )
+    };
+    for (options, cause) in [
+        ("", "--outflow-an-hour"),
+        ("--outflow-an-hour 0", "from 1 to"),
+        ("--outflow-an-hour 1,000", "digits only"),
+        ("--outflow-an-hour 5 --outflow-of west=7", "no part has a bank named"),
+        ("--outflow-an-hour 5 --outflow-of south=7 --outflow-of south=8", "two limits"),
+        ("--outflow-an-hour none --outflow-of south=7", "must be a number"),
+    ] {
+        assert!(assemble(options).expect(2).stderr.contains(cause), "{options}");
+    }
+    let limits = |options| {
+        assemble(options).expect(0);
+        let network = tallyline_service::load_network(dir.join("out")).unwrap();
+        [0, 1, 2].map(|bank| network.outflow_limit(tallyline_protocol::BankIndex(bank)).map(|it| it.0))
+    };
+    assert_eq!(limits("--outflow-an-hour 5 --outflow-of south=7"), [Some(5), Some(7), Some(5)]);
+    assert_eq!(limits("--outflow-an-hour none"), [None; 3]);
+}

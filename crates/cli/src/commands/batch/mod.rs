@@ -210,6 +210,11 @@ impl Payroll<'_> {
                     outdated.push(at);
                     continue;
                 }
+                if let Err(error) = &outcome
+                    && !is_stuck
+                {
+                    super::paying::report_any_refusal(self.wallet, error).await;
+                }
                 self.statuses[at] =
                     outcome.map_or_else(|error| status(self.wallet.network(), error), Status::Paid);
                 is_stuck |= !matches!(self.statuses[at], Status::Paid(_) | Status::Failed(_));
