@@ -104,8 +104,8 @@ impl GiveUpStep {
 impl<'a> RequestReference<'a> {
     /// What `reference` says, if it has the form of a request's. The nonce is not checked.
     pub fn parse(reference: &'a Reference) -> Option<Self> {
-        fn number<T: FromStr + ToString>(text: &str) -> Option<T> {
-            text.parse().ok().filter(|number: &T| number.to_string() == text)
+        fn number<T: FromStr>(text: &str) -> Option<T> {
+            text.parse().ok().filter(|_| text == "0" || !text.starts_with(['0', '+']))
         }
         let mut parts = str::from_utf8(reference.as_bytes()).ok()?.rsplitn(4, '.');
         let nonce =

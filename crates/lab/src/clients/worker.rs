@@ -111,9 +111,10 @@ async fn work(role: &Role, folder: &Path, cue: oneshot::Receiver<Cue>) -> Result
             let cue = be_ready(script.phones.len()).await?;
             ledger.lock().count_due(&script, cue.start);
             let counter = Arc::new(Counter::over(UnixStream::connect(counter).await?));
-            let used =
-                play(&script, cue, AHEAD, |sale, due| customers.clone().play(counter.clone(), sale, due))
-                    .await;
+            let used = play(script.sales, cue, AHEAD, move |sale, due| {
+                customers.clone().play(counter.clone(), sale, due)
+            })
+            .await;
             ledger.lock().paid.process = used;
         }
         Side::Tills => {
@@ -122,8 +123,10 @@ async fn work(role: &Role, folder: &Path, cue: oneshot::Receiver<Cue>) -> Result
             let cue = be_ready(script.shops.len() + 1).await?;
             let (counter, probed) = (Arc::new(Counter::over(door.accept().await?.0)), ledger.clone());
             tokio::spawn(probe(move |late| probed.lock().sold.heard.lateness.record(late)));
-            let used =
-                play(&script, cue, LEAD, |sale, due| street.clone().play(counter.clone(), sale, due)).await;
+            let used = play(script.sales, cue, LEAD, move |sale, due| {
+                street.clone().play(counter.clone(), sale, due)
+            })
+            .await;
             let sold = &mut ledger.lock().sold;
             (sold.tills, sold.process) = (script.shops.len(), used);
         }
@@ -131,24 +134,28 @@ async fn work(role: &Role, folder: &Path, cue: oneshot::Receiver<Cue>) -> Result
     ledger.lock().finish()
 }
 
-/// Begins each sale `lead` before it is due, and returns what the process used meanwhile.
+/// Begins each sale `lead` before it is due, and returns what the process used meanwhile. It runs on a worker, since the main thread
+/// would be woken by one for each sale, and would wake another.
 async fn play<F: Future<Output = ()> + Send + 'static>(
-    script: &Script,
+    script: Vec<Sale>,
     Cue { start, give_up_at }: Cue,
     lead: Duration,
-    begin: impl Fn(Sale, Timestamp) -> F,
+    begin: impl Fn(Sale, Timestamp) -> F + Send + 'static,
 ) -> Samples {
     let (meter, mut sales) = (Metered::start(std::process::id()), JoinSet::new());
-    for &sale in &script.sales {
-        let due = start + Duration::from_micros(sale.at_us);
-        if due > clock::now() + lead {
-            clock::sleep_until(clock::before(due, lead)).await;
+    let playing = async move {
+        for sale in script {
+            let due = start + Duration::from_micros(sale.at_us);
+            if due > clock::now() + lead {
+                clock::sleep_until(clock::before(due, lead)).await;
+            }
+            sales.spawn(begin(sale, due));
+            while sales.try_join_next().is_some() {}
         }
-        sales.spawn(begin(sale, due));
-        while sales.try_join_next().is_some() {}
-    }
-    let all_ended = async { while sales.join_next().await.is_some() {} };
-    let _or_the_rest_count_as_never_ended = timeout(give_up_at.since(clock::now()), all_ended).await;
-    sales.shutdown().await;
+        let all_ended = async { while sales.join_next().await.is_some() {} };
+        let _or_the_rest_count_as_never_ended = timeout(give_up_at.since(clock::now()), all_ended).await;
+        sales.shutdown().await;
+    };
+    tokio::spawn(playing).await.expect("playing does not panic");
     meter.samples()
 }

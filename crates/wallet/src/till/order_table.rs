@@ -16,7 +16,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use foldhash::HashMap;
 use parking_lot::{Mutex, MutexGuard};
 use rusqlite::{Connection, ErrorCode, TransactionBehavior};
-use tallyline_store::{DataFolder, create_folder_durably};
+use tallyline_store::{DataFolder, RealDisk, create_folder_durably};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 
@@ -59,6 +59,7 @@ struct Connections {
     writer: Mutex<Connection>,
     note: File,
     kept: Mutex<Kept>,
+    is_in_memory: bool,
     /// Those of the note, the database and its log, when they were opened.
     identities: [Option<u128>; 3],
 }
@@ -169,12 +170,20 @@ impl OrderTable {
         self.connect().map(Some)
     }
 
+    /// Whether the orders are open in a folder that is kept in memory. A small write then takes less time than handing it to another thread.
+    pub(super) fn is_in_memory(&self) -> bool {
+        self.connections.get().is_some_and(|it| it.is_in_memory)
+    }
+
     /// Changes an order, and returns it once that is durable. The changes that arrive during one sync share the next.
     pub(super) async fn update(
         self: &Arc<Self>,
         stem: &str,
         change: impl Change + Send + 'static,
     ) -> Result<Order, Error> {
+        if self.is_in_memory() && self.connect().is_ok_and(|it| !it.writer.is_locked()) {
+            return self.update_all([(stem, change)])?.remove(0);
+        }
         let (reply, answer) = oneshot::channel();
         let start = || {
             let table = self.clone();
@@ -320,6 +329,7 @@ impl OrderTable {
                 writer,
                 note,
                 kept: Mutex::default(),
+                is_in_memory: RealDisk::is_in_memory(&self.home),
                 identities: self.identities(),
             })
         });

@@ -23,6 +23,9 @@ pub(super) const MAX_UNSAVED: usize = 1024;
 /// How many earlier takings the orders are told of between two looks for new ones.
 const TOLD_TOGETHER: u64 = 64;
 
+/// So many takings are saved by the task itself, if the folder is in memory.
+const FEW: usize = 4;
+
 /// What a till hears from the network.
 pub(super) enum Arrival {
     /// Verified payments to the account.
@@ -136,8 +139,12 @@ impl Recorder {
             if must_look || !payments.is_empty() || (!has_told_all(told) && self.requests.files.has_secrets())
             {
                 let (recorder, cursors) = (self.clone(), cursors.clone());
+                let is_small = !must_look && has_told_all(told) && payments.len() <= FEW;
                 let save = move || recorder.save(payments, &cursors, must_look, told);
-                told = spawn_blocking(save).await.map_err(|_| Error::TillStopped)??;
+                told = match is_small && self.requests.files.orders.is_in_memory() {
+                    true => save()?,
+                    false => spawn_blocking(save).await.map_err(|_| Error::TillStopped)??,
+                };
             }
             let hearing = &self.requests.hearing;
             hearing.set(if is_abreast && has_told_all(told) && !self.has_missed.load(Relaxed) {

@@ -22,6 +22,9 @@ const KEPT_BYTES_PER_HOLDER: usize = 256 << 10;
 /// Encoded certificates end in a signature, which tells them apart.
 const KEY_BYTES: usize = 16;
 
+/// The few votes in so many bytes take about as long to check as to hand to another thread and back.
+const FEW_VOTES_BYTES: usize = 1 << 10;
+
 type Verdict = Result<VerifiedCertificates, ParcelError>;
 
 /// Verifies parcels. It keeps the last certificates decoded for those who share it, and checks no signature twice within about a minute.
@@ -29,6 +32,7 @@ pub struct Checker {
     /// The network.
     pub network: Arc<Network>,
     kept: Mutex<Kept>,
+    known: Arc<KnownCertificates>,
     signatures: Arc<Batches<Bytes, Verdict>>,
 }
 
@@ -47,29 +51,44 @@ struct Check {
 impl Checker {
     /// A checker that remembers nothing yet.
     pub fn new(network: Arc<Network>) -> Self {
-        let (known, own) = (KnownCertificates::default(), network.clone());
+        let known = Arc::<KnownCertificates>::default();
+        let (shared, own) = (known.clone(), network.clone());
         let signatures =
-            Batches::new(Threads::Blocking, move |lists: Vec<Bytes>| known.verify_each(&own, &lists));
-        Self { network, kept: Mutex::default(), signatures }
+            Batches::new(Threads::Blocking, move |lists: Vec<Bytes>| shared.verify_each(&own, &lists));
+        Self { network, kept: Mutex::default(), known, signatures }
     }
 
-    /// Verifies the parcels that still have a payment. Signatures are checked on blocking threads.
+    /// Verifies the parcels that still have a payment. Signatures are checked on blocking threads, unless they are very few.
     pub async fn verify_all(
         self: &Arc<Self>,
         mut parcels: Vec<OpenParcel>,
     ) -> Result<Vec<VerifiedParcel>, ParcelError> {
         parcels.retain(|parcel| parcel.payments().len() > 0);
         if parcels.len() == 1 {
-            return Ok(vec![self.verify(parcels.remove(0)).await?]);
+            return Ok(vec![self.verify(parcels.remove(0), true).await?]);
         }
-        stream::iter(parcels).map(|parcel| self.verify(parcel)).buffered(BATCHED_AT_ONCE).try_collect().await
+        stream::iter(parcels)
+            .map(|parcel| self.verify(parcel, false))
+            .buffered(BATCHED_AT_ONCE)
+            .try_collect()
+            .await
     }
 
-    async fn verify(self: &Arc<Self>, parcel: OpenParcel) -> Result<VerifiedParcel, ParcelError> {
+    async fn verify(
+        self: &Arc<Self>,
+        parcel: OpenParcel,
+        is_alone: bool,
+    ) -> Result<VerifiedParcel, ParcelError> {
         let encoded = parcel.certificates();
         let room = MAX_KEPT_BYTES.min(KEPT_BYTES_PER_HOLDER.saturating_mul(Arc::strong_count(self) - 1));
         let check = encoded.last_chunk().map(|key| self.kept.lock().find_or_add(*key, encoded, room));
-        let run = || while_learning(|| self.signatures.run(encoded.clone()), ParcelError::lacks_a_key);
+        let once = || async move {
+            match is_alone && encoded.len() <= FEW_VOTES_BYTES {
+                true => self.known.verify_each(&self.network, std::slice::from_ref(encoded)).remove(0),
+                false => self.signatures.run(encoded.clone()).await,
+            }
+        };
+        let run = || while_learning(once, ParcelError::lacks_a_key);
         // The key only finds a candidate. A verdict is shared only if every byte is the same.
         let certificates = match check.filter(|check| check.encoded == encoded) {
             Some(check) => {
@@ -140,7 +159,7 @@ mod tests {
         for numbers in [Vec::from_iter((0..200).step_by(2)), Vec::from_iter(0..200)] {
             *checker.kept.lock() = Kept::default();
             let check = async |&number| {
-                assert_eq!(checker.verify_all(vec![parcel(number)]).await.is_err(), is_false(number));
+                assert_eq!(checker.verify(parcel(number), false).await.is_err(), is_false(number));
             };
             join_all(numbers.iter().map(check)).await;
         }
