@@ -60,7 +60,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [A wallet asks no archive for an ordinary payment](wallets/checkups.md)
 - [An expiry takes one short question](wallets/cheap-expiries.md)
 - [An ordinary sale asks the archives nothing](wallets/a-sale-asks-nothing.md)
-- [What one launch of a wallet costs](wallets/a-phones-cpu.md)
+- [What one launch of a wallet costs](wallets/a-phones-cpu.md), and [where phones' and tills' time goes](wallets/clients-cpu.md)
 - [A new till catches up](wallets/a-new-till-catches-up.md)
 - [A new phone's first payment](wallets/a-new-phone.md)
 - [Repeated rows](wallets/repeated-rows.md): a batch compares payee, amount and time, and no spellings.
