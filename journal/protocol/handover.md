@@ -44,3 +44,22 @@ A seat that has lost both disks, forgiving a key that lied, and changing the num
   We did not prove that for a log whose checkpoint is crafted to replay differently from two starting points, which might make a newcomer follow its own no with a yes.
 - Archives and readers keep one piece of evidence of each kind for a seat, whoever held it.
 - The witness has no copy of the signatures. If the newcomer loses its own disk in the seconds before the archives have the old log's end, the file must be copied again.
+
+## What was measured
+
+The stories `all-founders-leave-…` make seven handovers among six validators: each founder in turn, and then the last newcomer again. Each is under a load of 2,000 payments a second for 20 s, from clients that start with the founding file.
+Three stale copies are tried before the true one. One founder's key signs yeses for both sides of a double spend at each handover, while its validator votes honestly. All ran on four cores of a busy machine, in a test build.
+
+| Run | Confirmed | Slowest payment of each load | Seat empty for | Verdict |
+|---|---|---|---|---|
+| Open network | 280,000 of 280,000 | 187 to 543 ms | 3 to 13 s | Held |
+| Closed, six handovers, at a load average of 480 | 240,000 of 240,000 | up to 6,603 ms | 3 to 21 s | Failed on time. Five validators reported a slow disk together, before that load's handover was published. |
+| Closed, while the machine was out of memory | 261,225 of 280,000 | | | Failed. The whole network stood still for two minutes before the first handover. |
+| Closed | 280,000 of 280,000 | 264 to 548 ms | 4 to 16 s | Held |
+
+The slowest payments were often near 540 ms, which is one retry. In a further run that showed each second, the only such payment was in a load's first second, after three seats had changed hands. Its clients had probably yet to fetch those keys.
+No second of a handover had one over 280 ms. In lighter runs, the slowest of a load took 198 ms with no event, 154 with a restart, 166 with a new key, and 139 to 221 with a handover.
+
+The story `a-seat-passes-from-a-holder-that-hears-nothing` failed with each of five planted mistakes: gateways do not hang up, readers do not, the copy is not checked, the newcomer signs the old log, and it repeats an old vote.
+
+*Not measured:* a log of an hour at the peak, where each side reads 720,000 entries and signs or checks each, and 150 validators.
