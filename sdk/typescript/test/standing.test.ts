@@ -11,6 +11,7 @@ import {
   type Account,
   accountOf,
   type Closed,
+  type Paid,
   SecretKey,
   TallylineError,
   type Unknown,
@@ -87,6 +88,41 @@ describe("a call that gets no receipt", { timeout: 5 * PATIENCE_MS }, () => {
     await wallet.close();
     const cutOff = await devnet.wallet(key, { archives: [await liar(t, says(502, ""))], patienceMs: 500 });
     await rejects(cutOff.pay(slip), { code: "unknown", id });
+  });
+
+  test("asks about few of many repeated bills, but finds the one that went back, and believes no archive that lags", async (t) => {
+    const [key, shop] = [await devnet.customer(), await devnet.wallet(await devnet.customer())];
+    const wallet = await devnet.wallet(key, { patienceMs: PATIENCE_MS });
+    const wages = Array.from({ length: 200 }, (_, at) => ({
+      payee: shop.account,
+      amount: 1n,
+      reference: `wage-${at}`,
+    }));
+    const payAll = (wallet: Wallet) =>
+      Promise.all(
+        wages.map((it) =>
+          wallet.pay(it).then(
+            ({ id }) => id,
+            ({ code }) => code,
+          ),
+        ),
+      );
+    const ids = await payAll(wallet);
+    const refund = await shop.refund((await wallet.fate(ids[150])) as Paid, { number: 1 });
+    await devnet.archived(refund.id);
+    const { mock } = t.mock.method(globalThis, "fetch");
+    // A busy machine may make one look too slow, and its bills then ask one by one.
+    await eventually("one look has answered for most", async () => {
+      mock.resetCalls();
+      deepEqual(await payAll(wallet), ids.with(150, "returned"));
+      return mock.calls.filter((it) => String(it.arguments[0]).includes("pays_back")).length < 3 * 100;
+    });
+    await wallet.close();
+    for (const lack of [{ fresh: false }, { horizon: 2 ** 52 }]) {
+      const archives = [await liar(t, says(200, { ...EMPTY, ...lack }))];
+      const doubting = await devnet.wallet(key, { archives, patienceMs: 500 });
+      deepEqual(new Set(await payAll(doubting).finally(() => doubting.close())), new Set(["unknown"]));
+    }
   });
 
   test("names the payment by which another device has replaced one that went back", async () => {

@@ -23,6 +23,7 @@ import type { Network } from "../protocol/network.js";
 import { applicantOf } from "../protocol/pass.js";
 import { isCancel } from "../protocol/payment.js";
 import { base64 } from "../protocol/platform.js";
+import { Recent } from "../protocol/recent.js";
 import type { SecretKey } from "../protocol/signature.js";
 import { Ledger, type LedgerEntry } from "./ledger.js";
 import { Releases } from "./releases.js";
@@ -48,6 +49,7 @@ type Entry =
 
 /** A line that has a receipt, a release or a batch of receipts. Payments with the same votes are asked about by one `sample`. */
 type Owed = { line: number; sample?: Hex };
+type Proofs = SavedProof | { confirmed: Hex[]; batch: ReceiptBatch };
 type Offer = Owed & { isCounted: boolean };
 
 export interface StoreOptions {
@@ -75,6 +77,8 @@ export class Store {
   readonly #amendments: SavedAmendments;
   readonly #owed: RowList<Owed>;
   readonly #forwarding: ArchiveQueues<Offer>;
+  /** The lines of proofs that were read last, by number. The bills of a run that is paid again all want the same. */
+  readonly #lines = new Recent<Promise<Proofs>>(8);
   #checkup: Checkup = { atMs: 0, counted: 0, owed: 0 };
   /** The spending at the opening, or at the bank's last answer. The bank may not have heard of later payments yet. */
   #earlier: Spending = { proofs: 0, spent: 0n };
@@ -292,11 +296,24 @@ export class Store {
     return !(await this.#writer.recall<{ isMixed?: true }>(line)).isMixed;
   }
 
+  async #recallProofs(line: number): Promise<Proofs> {
+    try {
+      const entry = await this.#writer.recall<SavedProof | { confirmed: Hex[]; receipts: string }>(line);
+      return "proof" in entry
+        ? entry
+        : { ...entry, batch: decode(ReceiptBatch, base64.decode(entry.receipts)) };
+    } catch (error) {
+      this.#lines.clear();
+      throw error;
+    }
+  }
+
   /** The proofs in a line, or `only` one payment's. Those of a batch are put together one by one. */
   async #proofsAt(line: number, only?: Hex): Promise<Iterable<SavedProof>> {
-    const entry = await this.#writer.recall<SavedProof | { confirmed: Hex[]; receipts: string }>(line);
+    const entry = await (this.#lines.get(String(line)) ??
+      this.#lines.set(String(line), this.#recallProofs(line)));
     if ("proof" in entry) return [entry];
-    const [{ ledger, options }, batch] = [this, decode(ReceiptBatch, base64.decode(entry.receipts))];
+    const [{ ledger, options }, { batch }] = [this, entry];
     const wanted = new Set(only ? [only] : entry.confirmed);
     return (function* () {
       for (const it of batch.entries.filter(({ id }) => wanted.has(id)))

@@ -4,7 +4,6 @@ import { fetchAmendments } from "../client/amendments.js";
 import { fetchReceipt, GLANCE_MS, haveSkipped, noArchive, PATIENCE_MS } from "../client/archives.js";
 import { fetchCredit } from "../client/bank.js";
 import { fetchPayBacks, type PayBacks, returnedBy } from "../client/search.js";
-import { Queue } from "../client/slices.js";
 import { backoffMs, pause, Scope, until, type Waiting } from "../client/time.js";
 import { type BankRefusal, Closed, Died, ensure, TallylineError, TimedOut, Unknown } from "../error.js";
 import { type Account, accountOf, parseAccount, parseAddress } from "../protocol/account.js";
@@ -21,6 +20,7 @@ import { Driver, type DriverOptions, now } from "./driver.js";
 import type { OutgoingPayment } from "./outgoing.js";
 import type { Task } from "./payer.js";
 import { type Refund, RefundTask } from "./refunds.js";
+import { Repeats } from "./repeats.js";
 import { conclude, notSignedIfLate, unknownIfUnsaved } from "./standing.js";
 import { historyLost, NotSigned, type Wait } from "./wait.js";
 
@@ -50,8 +50,7 @@ export class Wallet {
   readonly #told: Hex[] = [];
   /** Those, and the earlier ones that the journal has yet to save as heard. */
   readonly #unsaved = new Set<Hex>();
-  /** Few repeated bills ask the archives at once, so that each gets its whole patience. */
-  readonly #questions = new Queue(16);
+  readonly #repeats: Repeats;
   #closing: Promise<void> | undefined;
 
   private constructor(options: WalletOptions) {
@@ -60,6 +59,7 @@ export class Wallet {
     this.#network = options.network;
     this.#warrant = () => applicantOf(this.account, key).warrant;
     this.#driver = new Driver(options, this.account);
+    this.#repeats = new Repeats(this.account, () => this.#driver.archives, this.#driver.store.passes);
     requestSecrets.set(this, requestSecretOf(options.key));
     if (parseAccount(this.account).key !== key.publicKey) laterKeys.add(this);
     noteWriters.set(this, (reference, signal) => this.#signing(() => this.#putInLog(reference, signal)));
@@ -376,8 +376,8 @@ export class Wallet {
       if (state !== "confirmed") return false;
       // Archives that have just started cannot say yet, so they are asked for as long as a bill waits for anything else.
       for (let failures = 0; ; await pause(backoffMs(failures++), signal ?? new AbortController().signal)) {
-        const returned = await this.#questions
-          .run(() => this.returned(id, { signal }))
+        const returned = await this.#repeats
+          .returned(id, payment.terms.issuedAt, () => this.returned(id, { signal }), signal)
           .catch((error) => (notSignedIfLate(error, signal) === error ? Promise.reject(error) : null));
         if (returned !== null) return returned >= payment.terms.amount;
         if (performance.now() > endMs || signal?.aborted || driver.store.passes.isShutOut) throw doubt();
