@@ -180,8 +180,8 @@ fn a_receipt_with_a_hidden_vote_counts_once_though_its_payment_was_too_young_at_
     assert_eq!(period(&transcript), 0);
     transcript.wait(MAX_LIFETIME / 2);
     assert_eq!(period(&transcript), 1);
-    // The liar now logs its vote, the slowest validator gives its first, and a later round has all six.
-    transcript.submit(bundle.payments(), [0, 5]);
+    // The two others now give their first yeses, a liar gives its second, and a later round has all six.
+    transcript.submit(bundle.payments(), [0, 1, 5]);
     vote(&mut transcript, &bundle, 1, Choice::Yes, 0..6);
     transcript.wait(MAX_LIFETIME / 4);
     assert_eq!(period(&transcript), 0);
@@ -207,6 +207,35 @@ fn a_receipt_whose_votes_are_lost_counts_only_in_the_period_of_those_votes() {
     stamp_and_lose(&mut transcript, &earlier, 0..2);
     let log = with_receipts(&transcript, &mut since, &[&bundle, &earlier]);
     assert_eq!((log.count(Fate::Confirmed), log.lost().len()), (0, 2));
+}
+
+#[test]
+fn a_payment_that_was_counted_with_its_votes_lost_is_not_counted_when_the_rest_come() {
+    let mut transcript = Transcript::new(6);
+    let mut since = AuditedCut::beginning(transcript.network());
+    let bundle = transcript.bundle(&[transcript.sample.payment(0, 1, 0, 10)]);
+    stamp_and_lose(&mut transcript, &bundle, 0..2);
+    assert_eq!(with_receipts(&transcript, &mut since, &[&bundle]).count(Fate::Confirmed), 1);
+    transcript.submit(bundle.payments(), 2..6);
+    vote(&mut transcript, &bundle, 1, Choice::Yes, 0..6);
+    let log = with_receipts(&transcript, &mut since, &[&bundle]);
+    assert_eq!((log.count(Fate::Confirmed), log.lost().len()), (0, 1));
+}
+
+#[test]
+fn a_liars_yes_for_a_forged_copy_counts_on_either_side_of_a_cut() {
+    for is_first in [true, false] {
+        let mut transcript = Transcript::new(6);
+        let mut since = AuditedCut::beginning(transcript.network());
+        let payment = transcript.sample.payment(0, 1, 0, 10);
+        let forged = payment.terms.sign(transcript.network(), &transcript.sample.wallet(9));
+        let [honest, lying] = [(payment, 1..5), (forged, 0..1)];
+        let counts = if is_first { [lying, honest] } else { [honest, lying] }.map(|(copy, voters)| {
+            transcript.submit(&[copy], voters);
+            transcript.next_period(&mut since).count(Fate::Confirmed)
+        });
+        assert_eq!((counts, transcript.audit().count(Fate::Confirmed)), ([0, 1], 1));
+    }
 }
 
 #[test]
