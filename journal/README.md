@@ -62,6 +62,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [An ordinary sale asks the archives nothing](wallets/a-sale-asks-nothing.md)
 - [What one launch of a wallet costs](wallets/a-phones-cpu.md), and [where phones' and tills' time goes](wallets/clients-cpu.md)
 - [A new till catches up](wallets/a-new-till-catches-up.md)
+- [The SDK reads faster](wallets/the-sdk-reads-faster.md): its till and a new phone, and how far they are from their roofline.
 - [A new phone's first payment](wallets/a-new-phone.md)
 - [Repeated rows](wallets/repeated-rows.md): a batch compares payee, amount and time, and no spellings.
 - [Bills that went back](wallets/bills-that-went-back.md): why a receipt does not show that a repeated bill is paid.
@@ -229,6 +230,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [Surveys without receipts](banks/surveys.md): raising 14 million floors an hour.
 - [A bank's mirror](banks/bank-mirror.md): why it holds credits too, and how each copy mends the other. *Partly superseded.*
 - [A bank's core system](banks/core-systems.md): the journal as a stream, and statements that never change.
+- [Auditing one period](banks/auditing-one-period.md): counting each payment once, by its first yeses.
 - [The audit](banks/audit.md): copy first, then compute, so that every source gives one digest.
 - [Statements](banks/statements.md): they keep their own copy of the log, and an index of what is settled.
 - [Statements after a fork](banks/statements-after-a-fork.md): when a source cannot recompute one, and what can be done.
@@ -272,6 +274,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 
 - [The whole scheme at full size](measurements/whole-scheme-at-full-size.md): six questions, and what gave out each time.
 - [What format 2 costs an honest payment](measurements/honest-payments.md), in each role.
+- [Each interface](measurements/each-interface.md), on inputs that nobody had tuned for, and the worst gap.
 - [The highest rate](measurements/highest-rate.md): 400,000 a second, and what stops 500,000.
 - [Format 2's earlier figures](measurements/format-2.md): full size on quieter machines, and outages before holding.
 - [Format 1's figures](measurements/format-1.md): everything that was published before format 2.

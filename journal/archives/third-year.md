@@ -21,7 +21,7 @@ This entry designs the whole remedy, so that no step has to be migrated by a lat
 | 4 | [Periods in cold storage](cold-storage.md) | Done |
 | 5 | An index for each period | Replaced by a stored copy of the whole index. A lost one comes back, but the local disk has no bound. |
 | 6 | A new archive that serves the present first | Done for a replaced disk, from that copy. Designed for an archive with a new key. |
-| 7 | `audit --since` | Designed |
+| 7 | [`audit --since`](../banks/auditing-one-period.md) | Done |
 | 8 | Votes through later seals | An option, for a later format |
 
 ### 2. Checking an old log

@@ -1,5 +1,5 @@
 // A new till's backlog in Node and in Chromium, with any number of validators. It signs the votes itself, with the keys of a devnet
-// that need not be running, and leaves out the network.
+// that need not be running, and leaves out the network. Its payers' and banks' signatures are false, since a till takes a quorum's word for those.
 //
 //   npx tsx sdk/typescript/bench/scripted-till.ts FOLDER SALES SALES_A_BUNDLE BUNDLES_A_SEAL
 
