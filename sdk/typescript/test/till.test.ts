@@ -121,7 +121,9 @@ describe("a till on a real network", { timeout: 5 * PATIENCE_MS }, () => {
       claims.clear();
       mock.resetCalls();
       const { number, mark, disposition, returned, ...paid } = await till.next().finally(() => till.close());
-      deepEqual([number, mock.callCount() >= devnet.network.quorum.size], [0, isRestarted]);
+      // The bank pays all this back, and the till checks those receipts too. Only this one has the payer's signature.
+      const checked = mock.calls.map((it) => Buffer.from(it.arguments[2] as Uint8Array).toString("hex"));
+      deepEqual([number, checked.includes(paid.payment.signature)], [0, isRestarted]);
       deepEqual(paid, verifyProof(devnet.network, paid.proof));
     }
   });
