@@ -11,7 +11,7 @@
 //! | `LIVE` | 0 | So many seconds at the end of the history reach the first archive at the pace at which they were sealed, once it has the rest. |
 //! | `COLD` | | Cold storage for the first archive, which then keeps no period on its own disk. It is a folder or a bucket, and is not emptied afterwards. |
 //! | `LOGS` | 0 | 1 shows what the archives log. |
-//! | `AUDIT` | 1 | 0 leaves it out, and leaves most payments unsigned. |
+//! | `AUDIT` | 1 | 0 leaves it out, and leaves most payments unsigned, for which an archive may convict the validators. |
 //! | `PERIOD_KIB` | | The archives' setting, which older releases lack. A short history needs a small one to be packed. Checkpoints come four times as often, as by default. The journal's bytes are those of its periods, scaled up to all of it. |
 
 #[path = "../tests/archive/committee.rs"]
@@ -77,6 +77,7 @@ impl History {
     fn write(committee: Arc<Committee>, folder: &Path) -> Self {
         let (seconds, rate): (u64, u64) = (setting("SECONDS_TO_RUN", 30), setting("RATE", 1157));
         let (count, end) = (seconds * setting("BUNDLES", 700).min(rate), SystemClock.now());
+        assert!(count <= 100_000, "scripted validators keep no more bundles than that");
         let (began, signs) = (end - Duration::from_secs(seconds + 1), setting("AUDIT", 1) == 1);
         let bundle = |number: u64| {
             let time = Timestamp(began.0 + random::within(0..seconds * 1_000_000));
@@ -244,8 +245,8 @@ fn holds(status: &Status, sealed: &[usize]) -> bool {
     status.validators.iter().zip(sealed).all(|(held, &sealed)| held.next.0 >= sealed as u64)
 }
 
-/// Puts the records back in their logs. The live ones come as far apart as they were sealed, and the others as fast as the first
-/// archive takes them. A scripted validator sends all that it has before any body, so it is not given too much at once.
+/// Puts the records back in their logs. The live ones come as far apart as they were sealed, and the others in lots, as fast as
+/// the first archive takes them.
 async fn replay(committee: &Committee, mut records: Vec<Record>) {
     let time = |record: &Record| record.seal.header.timestamp;
     records.sort_by_key(time);

@@ -12,6 +12,9 @@ use crate::store::Store;
 pub(super) const MAX_PAGE_RECORDS: usize = 2048;
 /// With the largest possible record on top, a page still fits in a frame.
 pub(super) const PAGE_BYTES: usize = wire::MAX_FRAME_BYTES / 2;
+/// A page from cold storage ends with such a stretch of the journal. All logs lie interleaved there, so the page is soon read, and
+/// whoever reads every log in turn finds the others' part of it in the cache.
+const COLD_WINDOW_BYTES: u64 = 32 << 20;
 
 impl Store {
     pub fn record(&self, address: Address) -> Result<Record> {
@@ -25,7 +28,12 @@ impl Store {
     /// be an archive that has lost one of those before it.
     pub fn records(&self, validator: ValidatorIndex, from: Sequence, limit: usize) -> Result<Vec<Record>> {
         let (mut records, mut bytes) = (Vec::new(), 0);
-        for address in self.index.log(validator, from, limit.min(MAX_PAGE_RECORDS))? {
+        let mut addresses = self.index.log(validator, from, limit.min(MAX_PAGE_RECORDS))?;
+        if let Some(&first) = addresses.first().filter(|&&first| self.journal.cold_period_at(first).is_some())
+        {
+            addresses.retain(|address| address.0 / COLD_WINDOW_BYTES == first.0 / COLD_WINDOW_BYTES);
+        }
+        for address in addresses {
             let record = match self.record(address) {
                 Err(Error::DamagedJournal(_)) if !records.is_empty() => break,
                 read => read?,
