@@ -26,16 +26,16 @@ pub fn test() -> Result<()> {
             command(&format!("micromamba create --yes --channel conda-forge {SEAWEEDFS} --prefix"));
         run(install.arg(target().join("seaweedfs")))?;
     }
-    crate::rust::build()?;
-    // A loopback address of this process's own, on which the usual ports are free.
+    // A loopback address of this process's own. So are the ports, since the server names sockets in /tmp after them.
     let ([_, high, middle, low], folder) = (std::process::id().to_be_bytes(), tempfile::tempdir()?);
     let ip = format!("127.{}.{middle}.{low}", 64 + high);
-    let endpoint = format!("http://{ip}:8333");
+    let [master, volume, filer, s3] = [0, 1, 2, 3].map(|it| 2000 + 4 * (std::process::id() % 2000) + it);
+    let endpoint = format!("http://{ip}:{s3}");
     let keys =
         [("AWS_ACCESS_KEY_ID", USER), ("AWS_SECRET_ACCESS_KEY", PASSWORD), ("AWS_REGION", "us-east-1")];
     let options = format!(
         "server -dir=. -ip={ip} -master.telemetry=false -master.volumeSizeLimitMB=256 -volume.max=64 -s3 -s3.port.iceberg=0 \
-         -filer.localSocket=filer.sock -s3.localSocket=s3.sock"
+         -master.port={master} -volume.port={volume} -filer.port={filer} -s3.port={s3} -filer.localSocket=filer.sock -s3.localSocket=s3.sock"
     );
     let (log, mut weed) = (folder.path().join("log"), Command::new(weed));
     weed.args(options.split(' ')).current_dir(&folder).envs(keys).stderr(File::create(&log)?);
