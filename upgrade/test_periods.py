@@ -11,6 +11,10 @@ from upgrade.devnet import Devnet, until
 from upgrade.test_format2 import without_news
 
 
+def is_local(file: Path) -> bool:
+    return file.exists() or any(file.parent.glob(f"{file.stem}-*.period"))
+
+
 class Periods(unittest.TestCase):
     maxDiff = None
 
@@ -49,9 +53,28 @@ class Periods(unittest.TestCase):
     def test_format_2_with_what_71bb985d_added(self) -> None:
         self.check_answers("2b")
 
+    def test_format_2_from_cold_storage_alone(self) -> None:
+        net = self.copy("2b")
+        old = list(net.folder.glob("data/archive-*/journal/0*.journal"))
+        (net.folder / "cold").mkdir()
+        for config in net.folder.glob("config/archive-*.toml"):
+            config.write_text('period_kib = 8\ncold = "../cold"\nlocal_periods_mib = 0\n' + config.read_text())
+        with net.running():
+            until("the old files have moved", lambda: not any(map(is_local, old)))
+        for folder in net.folder.glob("data/archive-*"):
+            shutil.rmtree(folder / "journal")
+            shutil.rmtree(folder / "index")
+        self.enterContext(net.running())
+        self.assertEqual(len(list(net.folder.glob("data/archive-*/journal/cold-files"))), len(old))
+        self.compare_answers(net, "2b")
+
     def check_answers(self, name: sample.Name) -> None:
-        net, facts = self.copy(name), sample.facts(name)
+        net = self.copy(name)
         self.pack_and_index_again(net)
+        self.compare_answers(net, name)
+
+    def compare_answers(self, net: Devnet, name: sample.Name) -> None:
+        facts = sample.facts(name)
         for question, now in answers(net, facts).items():
             with self.subTest(question):
                 self.assertEqual(without_news(now, facts["answers"][question]), facts["answers"][question])

@@ -3,7 +3,7 @@
 **The problem.** An archive kept everything on its own disk, which grew by 170 GB on an ordinary day. A lost index was built again from the first record, and an empty disk copied everything from the others,
 so both took time in proportion to the network's age. The aims were a bound on the local disk, and at most twice the time for ten times the history. These are steps 4 to 6 of [the plan](third-year.md).
 
-The second aim is met. **The first is met for the journal, and missed for the index.**
+The second aim is about met, at the small sizes that were measured. **The first is met for the journal, and missed for the index.**
 
 ## Options
 
@@ -38,8 +38,31 @@ An object that is missing counts as damage only if the place has some other obje
 - **I thought that the present never reads the past.** A test with the storage away showed that packing had stopped. The scrubber shares that thread, and found its starting point by halving each whole log. Readers that start at a given time used the same search. It now steps back from the head.
 - **Three more things grew with age,** and would have read cold storage at each start. The search for validators' newest seals went back to the first record if one log had ended, and now stops at the checkpoint. Bundles that were once parked stayed in that table for ever. And the check for short files read each period's length.
 - **Removing `index` is how an operator orders a salvage,** and the stored index would have undone the order. It is not used for a journal with known damage. Nor is it used after a second damaged index, since it may have the same damage.
-- The benchmark stalled on histories over a minute long, and I suspected the mover. It stood at the second record of each log, before anything had been packed. A scripted validator sends its whole log before any body, and giving it ten seconds at a time cured it.
+- **An audit through S3 failed** on the longer history, and passed on the shorter. A page of one log had 2,048 records, which lie scattered over 36 MB of periods, and eight such pages at once do not fit the cache. I did not capture the auditor's error, but it waits 10 s for a page.
+  A page from cold storage now ends with a fixed window of the journal, so logs that take turns share their reads. The audit then took 65 s, at the usual 36 µs a seal.
+- The benchmark stalled on long histories. I blamed scripted validators for sending a whole log before any body, and gave them ten seconds at a time, which changed nothing. They keep only the newest 100,000 bodies.
 - With `AUDIT=0` most payments are unsigned, and an archive that refills can convict most of the validators of voting for them. One restore took 90 s so, while the machine was also out of memory. The figures below are with signed payments.
+
+## Measured
+
+[The manual](../../docs/performance.md#an-archive-at-the-peak) has the table. It is from `benches/age.rs` with a release build of a draft, which lacked the window for pages and fetched the index in another order. The machine's load was 75 to 190 on 32 cores, so CPU times say more than wall times.
+
+| CPU seconds, with 16,198 payments; with 161,980 | No cold storage | A folder | S3, 20 ms away |
+|---|---|---|---|
+| A lost index | 3.0; 24.4 | 1.4; 1.9 | 3.1; 1.2 |
+| A lost disk | 8.7; 56.8 | 2.3; 3.7 | 4.5; 2.6 |
+| The first filling, moving included | 9.8; 61.2 | 10.3; 59.2 | 10.6; 57.1 |
+
+The lost disk with a folder took 2.2 times as long by the clock, which misses the aim, and 1.6 times the CPU. How far the stored index is behind varies from three to six periods, which is as large an effect.
+The finished code, in a debug build, took 3.7 and 5.6 s for the longer history on S3. An old receipt from there took 77 ms at the median, against 6 from a local period.
+
+With ten seconds of the peak and periods of 32 MiB, filling took 13.4 µs a payment with a folder and 10.1 without, in one run each. So moving costs up to 0.4 cores there, at a low priority. Its effect on the latency of questions at the peak was not measured.
+
+Faults were tried on the real programs, besides the tests:
+
+- A devnet's archive had its data and its cold storage on two small volumes. In 70 s it met 12 kills, 4 lost indexes, 9 lost disks, and 16 and 14 times a full volume. It then gave all 55 receipts, and its audit had the validators' digest.
+- The lab ran the whole scheme at 2,000 a second for 45 s, with three archives that kept no period. They were killed, lost power, were put back from a snapshot, and twice lost their disks. All 90,000 payments confirmed, with no violation.
+- A bank without `data`, beside a server that never answers, stops 0.1 s after SIGTERM, and otherwise is ready after 10.3 s.
 
 ## What is left
 
