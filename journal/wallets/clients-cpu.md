@@ -22,7 +22,7 @@ A share is the most that the change can have saved. Only the two rows with a run
 | A till reads a receipt for an archive only if that has not listed it. | Product | Three readings of 10 kB for each sale, each held for up to a minute. Not timed. |
 | A quiet till drops votes after 3 s, and a new database has pages of 1 kB. | Product | Up to 30 MB of memory, and three quarters of the 28 kB that a sale wrote. A busy shop made 9,566 and 10,418 sales a second, against 10,664 and 10,427 with pages of 4 kB, on a crowded machine. |
 | Late sales share one survey a second, and no question hangs up on the last archive. | Product | A late sale took about one search at each archive, mostly on a new connection, and now takes none. A test counts that. It was not timed. |
-| A till saves on its own thread if its folder is in memory, and checks ten votes or fewer there. The lab begins sales on a worker. | Lab, but for the few votes | See the second series. |
+| A till saves on its own thread if its folder is in memory, and checks ten votes or fewer there. The lab begins sales on a worker. | Lab, but for the few votes | It was not measured. Tills switched threads 5.9 times a payment before it, and waking was a sixth of their profile. |
 
 ### The checks of votes
 
@@ -44,7 +44,7 @@ Writing the note only afterwards would not do: a process that died in between wo
 ## The runs
 
 These are `tallyline-lab run --real-clients --seconds 20 --patience-s 15` with 1,000 tills, old and new in turn, on 32 cores of an EPYC that ran nothing else. Old is `82b76446`. New also has the changes that others made to the nodes meanwhile.
-Times are in ms, and CPU in µs a payment. The first series had no IFMA, and the host withheld at most 1%. It lacks the table's last row, and `perf` sampled some of the new runs for 8 s.
+Times are in ms, and CPU in µs a payment. It had no IFMA, and the host withheld at most 1%. The new code lacks the last change above, and `perf` sampled some of the new runs for 8 s.
 
 | Code, validators, rate | Payer p50, p99, slowest | Till | Phones + tills | Gateway | Idle % |
 |---|---|---|---|---|---|
@@ -58,7 +58,7 @@ Times are in ms, and CPU in µs a payment. The first series had no IFMA, and the
 | New, 6, 8,000, with no orders in memory | 124, **410**, 788 | 159, **590**, 1,006 | 980 + 837 | 240 | 15 |
 | New, 150, 1,000 | 188, **301**, 386 | 202, **330**, 425 | 1,930 + 1,431 | 755 | 10 |
 
-We did not print the old code's wrong answers. In earlier collapses they were tills that had stopped for want of open files.
+**The aim is missed:** at 8,000 the till's p99 is 414. We did not print the old code's wrong answers. In earlier collapses they were tills that had stopped for want of open files.
 
 ## Where the time goes
 
@@ -85,5 +85,6 @@ That is either the kernel's balancing, or the time that a halted virtual core ta
 - A load above the ceiling still collapses, and does not level off.
 - Each connection zeroes a read buffer of 64 kB, which was 1% of a phone.
 - The second commit of a sale stays. The orders must hear of a payment before it is saved, so that none is open beside a taking that pays it.
+- It is not shown that a till catches up at 7,200 a second with 150 validators. `speed shop FOLDER 40000 2` gave 2,667 and 2,799 at a load average of 100, but that program also signs all the votes. By the table above, the checks alone would take 1.4 cores with IFMA and 3.9 without, and a till gives them at most four threads.
 - The survey still reads the shop's whole last hour, and gives up beyond 4,000 payments.
 - `pay` still seeds AWS-LC from CPU jitter, which the lab never sees.
