@@ -95,6 +95,7 @@ async fn submit(
     Query(HoldQuery { hold, notice_after_ms }): Query<HoldQuery>,
     Posted { payment, accepts_binary }: Posted,
 ) -> Result<Response, Problem> {
+    api.parking.pace.handle_new((attempt == Attempt::First).into());
     let notice_after = notice_after_ms.filter(|_| hold).map(|ms| Duration::from_millis(ms.into()));
     let notice = notice_after.map(|wait| api.parking.notices.next(payment.terms.issued_at, wait));
     let ending = tokio::select! {

@@ -11,7 +11,7 @@ use utoipa::OpenApi;
 
 use crate::archives::Archives;
 use crate::outage::Standing;
-use crate::parking::Parking;
+use crate::parking::{Pace, Parking};
 
 /// These routes park requests as a gateway would that had one in so many of the server's connections.
 const CONNECTIONS_PER_OWN: usize = 8;
@@ -36,8 +36,12 @@ impl LastResort {
         let archives = Archives::new(amendments.clone()).map_err(std::io::Error::other)?;
         // It holds no payment: an archive has few connections to spare.
         let standing = tokio::sync::watch::channel(Standing::CutOff).1;
-        let parking =
-            Parking::new(max_connections.div_ceil(CONNECTIONS_PER_OWN), standing, Default::default());
+        let parking = Parking::new(
+            max_connections.div_ceil(CONNECTIONS_PER_OWN),
+            standing,
+            Default::default(),
+            Pace::among(1).into(),
+        );
         Ok(Self { routes: crate::http::payment_routes(network, relay, archives, parking), _running })
     }
 }

@@ -38,7 +38,7 @@ use tokio::runtime::{Builder, Handle};
 use crate::archives::Archives;
 use crate::metrics::Metrics;
 use crate::outage::{Notices, Standing};
-use crate::parking::Parking;
+use crate::parking::{Pace, Parking};
 
 /// A bundler encrypts and sends every bundle once for each validator, and has a thread for each so many of those.
 const VALIDATORS_PER_WRITER: usize = 32;
@@ -73,11 +73,11 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
         Listener::bind_reserving(links::listed(&network), config.listen, &identity, links::MAX_FRAME_BYTES)
             .await?;
     let (judged, standing) = tokio::sync::watch::channel(Standing::Unsure);
-    let notices = Arc::<Notices>::default();
-    let parking = Parking::new(config.http.max_connections, standing.clone(), notices.clone());
+    let (notices, pace) = (Arc::<Notices>::default(), Arc::new(Pace::among(network.file().gateways.len())));
+    let parking = Parking::new(config.http.max_connections, standing.clone(), notices.clone(), pace.clone());
     // Links need no places for retries or a second request, so three in four may wait.
     let parking_for_links =
-        Arc::new(Parking::new(listener.room_for_strangers() * 3 / 2, standing, notices.clone()));
+        Arc::new(Parking::new(listener.room_for_strangers() * 3 / 2, standing, notices.clone(), pace));
     let server = Server::bind(config.http).await?;
     tracing::info!(links = %listener.local_addr(), http = %server.local_addr(), "listening");
 

@@ -141,6 +141,9 @@ impl Wallet {
             for (attempt, payments) in arrived(receiver, enough.min(MAX_BUNDLE_PAYMENTS)).await? {
                 let is_held = attempt != Attempt::Retry && self.note_lone(&payments, relay);
                 self.submitted.notify_one();
+                if attempt == Attempt::First {
+                    self.parking.pace.handle_new(payments.len());
+                }
                 rates.read.inc_by(payments.len() as u64);
                 let repeats = repeats(&payments);
                 self.awaited.add(payments.len() - repeats);

@@ -20,14 +20,14 @@ use crate::api::Api;
 use crate::archives::{Archives, MAX_INQUIRIES};
 use crate::batch::{MAX_OPEN, submit_batch};
 use crate::outage::Standing;
-use crate::parking::{Kind, Parking};
+use crate::parking::{Kind, Pace, Parking};
 
 pub(crate) const CROWD: IpAddr = IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1));
 const OTHER: IpAddr = IpAddr::V4(Ipv4Addr::new(192, 0, 2, 2));
 
 pub(crate) fn parking(max_connections: usize, standing: Standing) -> (Parking, watch::Sender<Standing>) {
     let (judged, standing) = watch::channel(standing);
-    (Parking::new(max_connections, standing, Arc::default()), judged)
+    (Parking::new(max_connections, standing, Arc::default(), Pace::at_least(usize::MAX).into()), judged)
 }
 
 /// Its runtime never runs, so no request is ever answered, and each that gets a place keeps it.

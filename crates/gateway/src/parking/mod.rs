@@ -5,8 +5,9 @@
 //! times to come back at.
 //!
 //! The backlog goes on to the relay through a window, which widens only while its payments take no longer than the quickest did. So it drains in spare
-//! capacity, wherever the bottleneck is. These threads, which know no priorities, are timed with the rest.
+//! capacity, and what is held also keeps to a [pace](pace). These threads, which know no priorities, are timed with the rest.
 
+mod pace;
 mod window;
 
 use std::future::pending;
@@ -24,6 +25,7 @@ use tallyline_relay::ROUND;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
+pub(crate) use self::pace::Pace;
 use self::window::{Lane, Window};
 use crate::lag::Lag;
 use crate::outage::{Notices, Standing};
@@ -55,6 +57,7 @@ pub(crate) struct Parking {
     booked_until: Mutex<Instant>,
     standing: watch::Receiver<Standing>,
     pub notices: Arc<Notices>,
+    pub pace: Arc<Pace>,
     lag: Lag,
 }
 
@@ -70,7 +73,12 @@ impl Kind {
 }
 
 impl Parking {
-    pub fn new(max_connections: usize, standing: watch::Receiver<Standing>, notices: Arc<Notices>) -> Self {
+    pub fn new(
+        max_connections: usize,
+        standing: watch::Receiver<Standing>,
+        notices: Arc<Notices>,
+        pace: Arc<Pace>,
+    ) -> Self {
         let places = |times| Slots::for_requests(times * max_connections.div_ceil(CONNECTIONS_PER_PLACE));
         Self {
             retries: places(1),
@@ -82,6 +90,7 @@ impl Parking {
             booked_until: Mutex::new(Instant::now()),
             standing,
             notices,
+            pace,
             lag: Lag::default(),
         }
     }
@@ -100,7 +109,7 @@ impl Parking {
                 Kind::First | Kind::Retry => answer.await,
                 Kind::Backlog | Kind::Expired => {
                     match timeout(PROMISED, self.window(kind).turn(self.lane_of(client))).await {
-                        Ok(turn) => turn.take(answer).await,
+                        Ok(turn) => turn.take(true, answer).await,
                         Err(_) => Err(self.send_away(Duration::ZERO)),
                     }
                 }
@@ -159,7 +168,7 @@ impl Parking {
                 let turn = self.window(kind()).turn(self.lane_of(client)).await;
                 // Those that have a turn keep it through an outage, so the rest stay in their order.
                 _ = self.standing.clone().wait_for(|&it| it == Standing::HasQuorum).await;
-                match turn.take(ask()).await {
+                match turn.take(!self.pace.wait().await, ask()).await {
                     Err(failure) if self.is_shortage(&failure, has_quorum()) => sleep(PROMISED).await,
                     answer => return answer,
                 }

@@ -70,8 +70,12 @@ impl State {
 }
 
 impl Turn<'_> {
-    /// A prompt proof widens a full window by one. Any other answer narrows it by one, down to what the path has just been seen to carry with no queue.
-    pub async fn take<T>(self, answer: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
+    /// A prompt proof widens a full window by one, if it `may_widen`. Any other answer narrows it by one, down to what the path has just been seen to carry with no queue.
+    pub async fn take<T>(
+        self,
+        may_widen: bool,
+        answer: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T, Failure> {
         let (began, company) = (Instant::now(), self.window.0.lock().at_relay);
         let answer = answer.await;
         let (took, mut state) = (began.elapsed(), self.window.0.lock());
@@ -80,7 +84,7 @@ impl Turn<'_> {
         if quickest.is_none_or(|it| took > it * 3 / 2 + INTERVAL) {
             let carried = quickest.map_or(0, |it| (company as f64 * it.div_duration_f64(took)) as usize);
             state.widened -= usize::from(NARROWEST + state.widened > carried.max(NARROWEST));
-        } else if state.at_relay >= NARROWEST + state.widened {
+        } else if may_widen && state.at_relay >= NARROWEST + state.widened {
             state.widened += 1;
         }
         answer
