@@ -1,5 +1,7 @@
 # Checking a held payment
 
+**Superseded** by [notices of an outage](notices.md).
+
 **Problem.** [Holding](holding.md) let gateways' word keep a payment from every other path. A review with mock servers found that one gateway which says `busy, 30 s`, beside a first that is hung or dead,
 kept the SDK from sound archives for 30 to 42 s, where it had been 2.2. A fault script found that a holder which stays cut off after a real outage made `pay` wait 26 s more and time out.
 Reading the rule showed a third way: the fourfold ladder applied with no excuse at all, so a holder that hung at 5 s kept its payment until 18.8.
