@@ -7,22 +7,21 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tallyline_protocol::{Account, BankIndex, Grant, Network, PublicKey, SecretKey, Term};
-use tallyline_service::amendments::{Amendments, latest_for};
+use tallyline_service::amendments::Amendments;
 use tallyline_service::api::archive::Feed;
 use tallyline_service::api::bank::{AccountState, Unsettled};
-use tallyline_service::{Monitor, NodeKeys, Passes, Shutdown, load_network};
-use tallyline_store::DataFolder;
+use tallyline_service::{Monitor, Passes};
 use tokio::sync::{oneshot, watch};
 
 use crate::books::{Books, Entry, Fact, Key, LostBefore, Rows, Sides, Standing};
 use crate::directory::Directory;
-use crate::disk::{Database, JournalReader};
-use crate::feed::Knowledge;
+use crate::disk::{Database, Journal, JournalReader};
 use crate::floor_schedule::Floors;
+use crate::knowledge::Knowledge;
 use crate::pace::Pace;
 use crate::teller::{Refused, Request, Teller};
 use crate::writer::{self, Status, Work, Writer};
-use crate::{Config, Error, Result, backup};
+use crate::{Config, Error, Result};
 
 const KEY_RECHECK: Duration = Duration::from_millis(20);
 
@@ -50,39 +49,23 @@ pub struct Bank {
     writer: Sender<Option<Work>>,
 }
 
+/// The network, the bank's key, and which bank that makes it.
+pub type Identity = (Arc<Network>, SecretKey, BankIndex);
+
 /// A bank, and its writer with the inbox that it is to be run on.
 pub type Opened = (Bank, Writer, Receiver<Option<Work>>);
 
 impl Bank {
-    /// The network, the bank's key, and which bank that makes it. It gives up at `shutdown`.
-    pub fn identify(
+    /// Takes over `books` that have been brought up to the `journal`, and the `directory` of their accounts.
+    pub fn new(
         config: &Config,
-        shutdown: &Shutdown,
-    ) -> Result<Option<(Arc<Network>, SecretKey, BankIndex)>> {
-        let saved = Amendments::open(&load_network(&config.network)?, &config.data).network();
-        let key = NodeKeys::load(&config.keys)?.signing;
-        let network = latest_for(key.public(), saved, shutdown);
-        if shutdown.is_triggered() && network.indexes_of(&key.public()).is_empty() {
-            return Ok(None);
-        }
-        let index = config.index_in(&network, &key.public())?;
-        Ok(Some((network, key, index)))
-    }
-
-    /// Opens the bank's disks, and brings the books up to the journal. It gives up at `shutdown`.
-    pub fn open(config: &Config, monitor: &Monitor, shutdown: &Shutdown) -> Result<Option<Opened>> {
-        let Some((network, key, index)) = Self::identify(config, shutdown)? else { return Ok(None) };
-        let term = config.term_in(&network, index, &key.public())?;
-        config.check_apart()?;
-        DataFolder::Mirror.check(&config.mirror)?;
-        DataFolder::Bank.claim(&config.data)?;
-        let (owner, directory) = ((network.id(), index), Arc::new(Directory::default()));
-        let Some(journal) = backup::open_journal(config, owner, &key, shutdown)? else { return Ok(None) };
-        let database = Database::open(&config.books(), owner, directory.clone())?;
-        let mut books = Books::open(database, network.quorum(), index)?;
-        if !writer::replay(&mut books, &journal, &directory, shutdown)? {
-            return Ok(None);
-        }
+        monitor: &Monitor,
+        (network, key, index): Identity,
+        term: Term,
+        books: Books<Database>,
+        journal: Journal,
+        directory: Arc<Directory>,
+    ) -> Opened {
         let (teller, repaired_at_start) =
             (Teller::new(network.clone(), key.clone(), books, config.pay_back), journal.repaired_copies());
         let (amendments, floors) =
@@ -110,7 +93,7 @@ impl Bank {
             began,
             writer: sender,
         };
-        Ok(Some((bank, writer, inbox)))
+        (bank, writer, inbox)
     }
 
     /// For how long this process has run.

@@ -11,6 +11,9 @@ use tallyline_cold::is_a_bucket;
 use tallyline_protocol::{Account, Amount, BankIndex, Network, PublicKey, Term};
 use tallyline_service::{ConfigError, HttpConfig, NodeConfig};
 
+/// Where in `data` the last damaged books are kept, since they may show a record that the journal has lost.
+pub(crate) const DAMAGED_BOOKS: &str = "books-damaged";
+
 /// All that a bank's service is told.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]

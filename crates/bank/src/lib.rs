@@ -20,13 +20,17 @@ mod events;
 mod feed;
 mod floor_schedule;
 mod floors;
+mod knowledge;
 mod last_run;
+pub mod lines;
+mod lost_names;
 mod older_books;
 mod openings;
 pub mod owed;
 mod pace;
 mod scrub;
 mod sender;
+mod start;
 mod statements;
 pub mod teller;
 mod writer;
@@ -35,7 +39,7 @@ use std::io;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-pub use api::{Tokens, lines, token_lines};
+pub use api::{Tokens, token_lines};
 pub use config::{Config, OpeningDeposit};
 pub use disk::Journal;
 pub use error::{Error, Result};
@@ -47,9 +51,10 @@ use tallyline_service::{ConfigError, Monitor, Shutdown};
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::{JoinSet, spawn_blocking};
 
-use crate::bank::Bank;
+use crate::config::DAMAGED_BOOKS;
 use crate::feed::Follower;
 use crate::last_run::LastRun;
+use crate::statements::Shelf;
 use crate::teller::Phase;
 
 /// How many threads its runtime needs. They sign allowances; proofs and the disks have threads of their own.
@@ -61,8 +66,6 @@ const LONGEST_STOP: Duration = Duration::from_secs(2);
 /// The file in `data` that keeps a superseded process from being started again, which would stop its successor in turn.
 const SUPERSEDED: &str = "superseded";
 
-/// Where in `data` the last damaged books are kept, since they may show a record that the journal has lost.
-const DAMAGED_BOOKS: &str = "books-damaged";
 /// Keeps a disk that damages every write from making the bank spin.
 const BEFORE_REBUILDING: Duration = Duration::from_secs(1);
 
@@ -125,7 +128,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
 
 /// Reads every entry that a rebuild needs. It gives up at `shutdown`.
 fn check_journal(config: &Config, shutdown: &Shutdown) -> Result<()> {
-    let Some((network, _, index)) = Bank::identify(config, shutdown)? else { return Ok(()) };
+    let Some((network, _, index)) = start::identify(config, shutdown)? else { return Ok(()) };
     Journal::open(config.journal_folders(), (network.id(), index))?.reader().check_whole(shutdown)
 }
 
@@ -137,7 +140,7 @@ async fn serve(config: Config, shutdown: Shutdown) -> Result<()> {
     let (server, monitor, http) = (Server::bind(config.http.clone()).await?, Monitor::new(), client::new()?);
     let (settings, metrics, stop) = (config.clone(), monitor.clone(), shutdown.clone());
     let opened =
-        spawn_blocking(move || Bank::open(&settings, &metrics, &stop)).await.map_err(io::Error::other)??;
+        spawn_blocking(move || start::open(&settings, &metrics, &stop)).await.map_err(io::Error::other)??;
     let Some((bank, writer, inbox)) = opened else { return Ok(()) };
     let (bank, (to_sender, actions)) = (Arc::new(bank), mpsc::channel());
     let writing = spawn_blocking(move || writer.run(inbox, to_sender));
@@ -145,7 +148,7 @@ async fn serve(config: Config, shutdown: Shutdown) -> Result<()> {
     if bank.network.file().archives.is_empty() {
         tracing::warn!("the network file lists no archive, so no payment will be credited");
     }
-    let shelf = api::Shelf::new(config.statements(), shutdown.clone());
+    let shelf = Shelf::new(config.statements(), shutdown.clone());
     let (follower, mut tasks) = (Follower::new(bank.clone(), http.clone(), monitor.clone()), JoinSet::new());
     let chores = Chores::start()?;
     {
@@ -158,7 +161,7 @@ async fn serve(config: Config, shutdown: Shutdown) -> Result<()> {
             match amendments.follow().await {}
         });
         tasks.spawn(disk::watch_room([config.data.clone(), config.mirror.clone()], monitor.clone()));
-        tasks.spawn(older_books::spell_names(bank.clone(), http.clone(), config.opening_orders.clone()));
+        tasks.spawn(lost_names::spell_names(bank.clone(), http.clone(), config.opening_orders.clone()));
         tasks.spawn(backup::run(bank.clone(), config.clone(), shelf.clone(), monitor.clone()));
         tasks.spawn(openings::run(bank.clone(), config));
         tasks.spawn(floors::run(bank.clone(), http.clone(), monitor.clone()));

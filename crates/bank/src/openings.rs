@@ -11,10 +11,10 @@ use tallyline_service::ConfigError;
 use tokio::io::AsyncBufReadExt;
 use tokio::task::spawn_blocking;
 
-use crate::api::lines::{self, Line};
 use crate::bank::Bank;
 use crate::books::{Fact, Movement, Sides};
 use crate::bulk::{self, AT_ONCE};
+use crate::lines::{self, Line};
 use crate::owed::{Owed, hash_of};
 use crate::teller::{Refused, Request};
 use crate::writer::Writer;

@@ -26,6 +26,7 @@
 mod core;
 mod event;
 mod follow;
+mod footprint;
 mod line;
 mod options;
 mod resend;

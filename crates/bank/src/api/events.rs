@@ -15,8 +15,9 @@ use tallyline_service::api::text;
 use tokio::time::{Instant, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 
-use super::{Api, catching_up, lines};
+use super::{Api, catching_up};
 use crate::events::{self, Mark, Page, Uncounted};
+use crate::lines;
 
 const USUAL_PAGE: u32 = 1000;
 const LONGEST_PAGE: u32 = 10_000;

@@ -12,7 +12,7 @@ use tallyline_service::api::client::CallError;
 
 use super::{Api, StatusCode, catching_up};
 use crate::books::{Movement, named_in};
-use crate::feed::Knowledge;
+use crate::knowledge::Knowledge;
 use crate::teller::Request;
 
 const PATIENCE: std::time::Duration = std::time::Duration::from_secs(3);

@@ -3,7 +3,6 @@
 mod accounts;
 mod events;
 mod held_back;
-pub mod lines;
 mod no_fields;
 mod old_boundaries;
 mod orders;
@@ -29,15 +28,16 @@ use tokio::task::{JoinSet, spawn_blocking};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{IntoParams, Modify, OpenApi};
 
-pub use self::statements::Shelf;
 use self::tokens::{Scopes, authorize};
 pub use self::tokens::{Tokens, token_lines};
 use self::turns::Turns;
-use crate::Error;
 use crate::bank::Bank;
 use crate::books::Standing;
-use crate::feed::{Follower, Knowledge};
+use crate::feed::Follower;
+use crate::knowledge::Knowledge;
+use crate::statements::Shelf;
 use crate::teller::{Refused, Request};
+use crate::{Error, lines};
 
 /// Anyone may ask about a credit, so only so many such questions go into one turn of the writer.
 const MAX_LOOKUPS: usize = 256;

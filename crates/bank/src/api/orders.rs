@@ -18,10 +18,10 @@ use tokio::task::spawn_blocking;
 use utoipa::openapi::{ContentBuilder, Ref, RefOr, Response, ResponseBuilder};
 use utoipa::{IntoParams, IntoResponses};
 
-use super::lines::{self, Line};
 use super::no_fields::NoFields;
 use super::{Address, Api, Scopes, refusal};
 use crate::books::Movement;
+use crate::lines::{self, Line};
 use crate::teller::{Change, Refused, Request};
 use crate::{Error, bulk};
 

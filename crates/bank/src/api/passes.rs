@@ -13,7 +13,7 @@ use tallyline_service::{Clock, Problem, SystemClock};
 
 use super::{Address, Api};
 use crate::books::OPENING;
-use crate::feed::Knowledge;
+use crate::knowledge::Knowledge;
 
 /// A pass for the account's present signer, or for one of its terminals.
 ///

@@ -1,7 +1,6 @@
 //! The routes that give an account's statement, or the whole bank's.
 
 use std::ops::Range;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use axum::body::Body;
@@ -14,35 +13,24 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tallyline_paperwork::dates;
 use tallyline_paperwork::statement::{Camt053, Heading, Layout, Line, Spreadsheet};
-use tallyline_protocol::BankIndex;
 use tallyline_protocol::{Account, PublicKey, Retry, Timestamp, wire};
 use tallyline_service::api::text;
-use tallyline_service::{Clock, Problem, Shutdown, SystemClock};
-use tallyline_store::File;
-use tokio::sync::{Mutex, OwnedMutexGuard};
+use tallyline_service::{Clock, Problem, SystemClock};
+use tokio::sync::OwnedMutexGuard;
 use tokio::time::timeout_at;
 use utoipa::{IntoParams, ToSchema};
 
 use super::events::{Payment, due_in};
 use super::old_boundaries::without_orders;
-use super::{Address, Api, lines};
-use crate::Error;
+use super::{Address, Api};
 use crate::books::Fact;
-use crate::disk::JournalReader;
-use crate::statements::{Daybook, Extract};
+use crate::statements::{Daybook, Extract, Shelf};
 use crate::teller::{Refused, Request};
+use crate::{Error, lines};
 
 /// A period that has just ended is complete within about four seconds.
 const USUAL_WAIT_S: u32 = 10;
 const LINES_PER_PIECE: usize = 2048;
-
-/// The daybook, which is opened when it is first needed.
-#[derive(Clone)]
-pub struct Shelf {
-    folder: PathBuf,
-    daybook: Arc<Mutex<Option<Daybook>>>,
-    shutdown: Shutdown,
-}
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -232,23 +220,6 @@ impl Which {
 }
 
 impl Shelf {
-    pub fn new(folder: PathBuf, shutdown: Shutdown) -> Self {
-        Self { folder, daybook: Arc::default(), shutdown }
-    }
-
-    /// The daybook's files, if a statement has ever been asked for. It blocks.
-    pub fn files(
-        &self,
-        bank: BankIndex,
-        journal: &JournalReader,
-    ) -> crate::Result<Vec<(String, Arc<dyn File>)>> {
-        let mut shelved = self.daybook.blocking_lock();
-        if shelved.is_none() && self.folder.try_exists()? {
-            *shelved = Some(Daybook::open(&self.folder, bank, journal, &self.shutdown)?);
-        }
-        shelved.as_ref().map_or(Ok(Vec::new()), Daybook::files)
-    }
-
     /// Books all before `end`, unless that has been done. The work goes on if its caller leaves, for the next to find.
     async fn book(&self, api: &Api, end: Timestamp) -> Result<OwnedMutexGuard<Option<Daybook>>, Problem> {
         let mut shelved = self.daybook.clone().lock_owned().await;

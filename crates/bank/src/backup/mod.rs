@@ -17,8 +17,8 @@ use tallyline_service::{Clock, Monitor, SystemClock};
 use tokio::time::{Instant, sleep};
 
 use self::catalogue::backups_of;
-use crate::api::Shelf;
 use crate::bank::Bank;
+use crate::statements::Shelf;
 use crate::{Config, Error, Result};
 
 const EVERY_S: u32 = 600;

@@ -11,8 +11,9 @@ use tallyline_store::{Index, RealDisk};
 
 use super::catalogue::{Catalogue, backups_of};
 use super::{last_catalogue, save};
+use crate::config::DAMAGED_BOOKS;
 use crate::disk::Journal;
-use crate::{Config, DAMAGED_BOOKS, Error, Result};
+use crate::{Config, Error, Result};
 
 /// Opens the journal. If the bank has a backup, that takes the place of a journal with no copy left, and of books that are missing.
 /// It gives up at `shutdown`.

@@ -15,8 +15,8 @@ use tokio::task::spawn_blocking;
 
 use super::catalogue::Catalogue;
 use crate::Result;
-use crate::api::Shelf;
 use crate::bank::Bank;
+use crate::statements::Shelf;
 
 /// How many backups are kept. Each has the whole history, so the older ones only stand in for a damaged one.
 const KEPT: usize = 3;

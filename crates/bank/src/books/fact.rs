@@ -10,8 +10,7 @@ use tallyline_protocol::{
 };
 use tallyline_service::api::bank::UPGRADE_DEPOSIT;
 
-use super::Standing;
-use crate::statements::Rebooking;
+use super::{Rebooking, Standing};
 
 /// Something that the bank has verified, or has been told by its operator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

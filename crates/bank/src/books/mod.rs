@@ -4,11 +4,13 @@
 //! be offered again, in any order, by anyone, after any crash, and every limit comes out the same. Deposits and orders are payments
 //! too, so books that are lost come back from the archives.
 
+mod checksum;
 mod fact;
 mod names;
 mod old_skips;
 mod order;
 mod payments;
+mod rebooking;
 mod refunds;
 mod releases;
 mod rows;
@@ -19,11 +21,14 @@ mod unclaimed;
 use std::collections::hash_map;
 use std::ops::RangeInclusive;
 
+pub use checksum::Checksum;
+pub(crate) use checksum::MAX_STRAYS;
 pub use fact::{Effect, Entry, Fact, LostBefore, Sides};
 use foldhash::HashMap;
 pub use order::{Control, Order};
 pub(crate) use payments::named_in;
 pub use payments::{Made, Posting};
+pub use rebooking::Rebooking;
 pub use refunds::Refunds;
 pub(crate) use rows::Table;
 pub use rows::{Key, Memory, Movement, Rows};

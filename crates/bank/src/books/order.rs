@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tallyline_protocol::{Amount, Generation, PaymentId, PublicKey, Reference, Timestamp, wire};
 use tallyline_service::api::bank::State;
 
-use crate::statements::Checksum;
+use super::Checksum;
 
 /// No text has this byte, and no pay-back's reference begins with it.
 const TAG: u8 = 0xfe;

@@ -9,11 +9,10 @@ use tallyline_protocol::{
 
 use super::old_skips::WENT_BACK;
 use super::{
-    Books, Effect, Entry, FIRST_ORDER, Fact, Key, LostBefore, Movement, OLD_UNTIL, OPENING, Order, Rows,
-    Standing, Table,
+    Books, Checksum, Effect, Entry, FIRST_ORDER, Fact, Key, LostBefore, Movement, OLD_UNTIL, OPENING, Order,
+    Rows, Standing, Table,
 };
 use crate::Result;
-use crate::statements::Checksum;
 
 /// What the books keep of a confirmed payment, under its date and id. The journal has the rest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

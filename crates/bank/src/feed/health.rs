@@ -14,8 +14,8 @@ use tokio::sync::watch;
 
 use super::bookmark::Progress;
 use super::catch_up::{CatchUp, Kind};
-use super::knowledge::Knowledge;
 use super::polls::Lack;
+use crate::knowledge::Knowledge;
 use crate::writer::{self, Status};
 
 /// A bank is not ready once every feed of credits has stood still, or has trailed the validators' time, for this long. A healthy

@@ -13,7 +13,6 @@ mod bookmark;
 mod catch_up;
 mod delivered;
 mod health;
-mod knowledge;
 mod pages;
 mod poller;
 mod polls;
@@ -41,7 +40,6 @@ use self::bookmark::{Bookmark, Progress};
 use self::catch_up::Kind;
 use self::delivered::Delivered;
 use self::health::Health;
-pub use self::knowledge::Knowledge;
 use self::pages::{Checked, Pages, ReadAhead};
 use self::poller::{LONG_PATIENCE, PATIENCE, Poller};
 use self::polls::{Awaited, Lack, Polls, Question};
@@ -49,6 +47,7 @@ use self::provers::Prover;
 use self::stopwatch::Start;
 use crate::Error;
 use crate::bank::Bank;
+use crate::knowledge::Knowledge;
 use crate::statements::Coverage;
 
 /// Lets a busy feed gather, since each page costs a quorum of signatures and an fsync however small it is.

@@ -54,7 +54,8 @@ fn started_bank(
     let file = NetworkFile { archives: vec![archive_at(http)], ..sample.network.file().clone() };
     std::fs::write(&config.network, Network::new(file).unwrap().to_toml()).unwrap();
     NodeKeys { signing: sample.banks[0].clone(), ..NodeKeys::generate() }.save(&config.keys).unwrap();
-    let (bank, writer, inbox) = Bank::open(&config, &Monitor::new(), &Shutdown::new()).unwrap().unwrap();
+    let (bank, writer, inbox) =
+        crate::start::open(&config, &Monitor::new(), &Shutdown::new()).unwrap().unwrap();
     let ((sender, actions), network) = (mpsc::channel(), &sample.network);
     std::thread::spawn(|| writer.run(inbox, sender));
     let next =

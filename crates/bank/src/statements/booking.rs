@@ -4,39 +4,13 @@
 //! That deposit, less all that the account gained by its payments of format 1, is *carried in* before any period.
 //! A payment that the opening left out has no line, whenever it turns up. A deposit that is made for it has one.
 
-use serde::{Deserialize, Serialize};
 use tallyline_paperwork::Category;
 use tallyline_paperwork::statement::{Line, Particulars};
 use tallyline_protocol::{Account, BankIndex, PaymentId, PublicKey, Timestamp};
 use tallyline_service::api::bank::UPGRADE_DEPOSIT;
 
-use super::Checksum;
-use crate::books::{Fact, Order};
+use crate::books::{Checksum, Fact, Order};
 use crate::events::{Event, Uncounted};
-
-/// A line goes to the side of a boundary on which a statement has shown it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Rebooking {
-    payment: Particulars,
-    is_debit: bool,
-    from: Timestamp,
-    to: Timestamp,
-}
-
-impl Rebooking {
-    pub(super) fn across(boundary: Timestamp, Line { booked_at: from, is_debit, payment }: Line) -> Self {
-        Self { payment, is_debit, from, to: Timestamp(boundary.0 - u64::from(from >= boundary)) }
-    }
-
-    /// The line before its move, and after.
-    pub(super) fn lines(self) -> [Line; 2] {
-        [self.from, self.to].map(|booked_at| Line {
-            booked_at,
-            is_debit: self.is_debit,
-            payment: self.payment,
-        })
-    }
-}
 
 /// What some of the journal adds to the statements.
 #[derive(Debug, Default)]

@@ -14,9 +14,8 @@ use tallyline_protocol::{
 use tallyline_service::Shutdown;
 use tallyline_store::{Direction, Disk, File, Index, Load, TablesError, View};
 
-use super::booking::{Bookings, Rebooking};
-use super::checksum::{Checksum, MAX_STRAYS};
-use crate::books::{Entry, Fact, decode};
+use super::booking::Bookings;
+use crate::books::{Checksum, Entry, Fact, MAX_STRAYS, Rebooking, decode};
 use crate::disk::{JournalReader, Place};
 use crate::{Error, Result};
 

@@ -5,18 +5,17 @@
 //! that time. So a statement never changes, and each one opens with the balance at which the one before closed.
 //!
 //! The journal can be lost, and another receipt can give a payment another timestamp. So each start and end of a period is also an
-//! [`Order::Boundary`](crate::books::Order::Boundary), from whose [`Checksum`] a restored bank books its lines as they were.
+//! [`Order::Boundary`](crate::books::Order::Boundary), from whose [`Checksum`](crate::books::Checksum) a restored bank books its lines as they were.
 //!
 //! Nothing is done until a statement is asked for. The [`Daybook`] then catches up with the journal, off the writer's thread.
 
 mod booking;
-mod checksum;
 mod coverage;
 mod daybook;
+mod shelf;
 #[cfg(test)]
 mod tests;
 
-pub use booking::Rebooking;
-pub use checksum::Checksum;
 pub use coverage::Coverage;
 pub use daybook::{Daybook, Extract};
+pub use shelf::Shelf;

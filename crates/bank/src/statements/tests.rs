@@ -13,9 +13,9 @@ use tallyline_protocol::{
 use tallyline_service::Shutdown;
 use tempfile::TempDir;
 
-use super::{Coverage, Daybook, Rebooking};
+use super::{Coverage, Daybook};
 use crate::Journal;
-use crate::books::{Books, Entry, Fact, Memory, Order};
+use crate::books::{Books, Entry, Fact, Memory, Order, Rebooking};
 use crate::events::{Event, Mark, Page};
 
 const BANK: BankIndex = BankIndex(0);

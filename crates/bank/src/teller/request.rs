@@ -3,8 +3,7 @@
 use tallyline_protocol::{Amount, Generation, PaymentId, PublicKey, Timestamp};
 use tallyline_service::api::bank::State;
 
-use crate::books::{Control, Movement};
-use crate::statements::Checksum;
+use crate::books::{Checksum, Control, Movement};
 
 /// The most that one deposit may be. It keeps a slip of the finger from using up the treasury's line.
 pub const MAX_DEPOSIT: Amount = Amount(1 << 48);

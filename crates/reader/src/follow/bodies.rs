@@ -17,9 +17,9 @@ use super::losses::Losses;
 use super::source::Peer;
 use super::sources::{Offer, SLOW_ANSWER, Sources};
 use super::wanted::{WantList, Wanted};
+use crate::footprint::bundle_bytes;
 use crate::options::Options;
 use crate::timing::TICK;
-use crate::view::bundle_bytes;
 
 /// How many stamps ahead of its head a validator can make the reader look for bodies, as memory allows.
 const LOOKAHEAD_STAMPS: RangeInclusive<usize> = 32..=2048;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
-use crate::view::bundle_bytes;
+use crate::footprint::bundle_bytes;
 use crate::{Event, ScratchError};
 
 /// They may take this part of [`crate::Options::memory_bytes`] on top of it. By default, that is a second or two at the peak.

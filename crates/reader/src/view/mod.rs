@@ -61,7 +61,6 @@ use self::records::Records;
 use self::recovery::Recovery;
 use self::retention::Retention;
 use self::reviews::{Review, Reviews};
-pub(crate) use self::store::bundle_bytes;
 use crate::event::Event;
 use crate::follow::{Followed, Respondent};
 use crate::options::Options;

@@ -5,6 +5,9 @@ use tallyline_protocol::{Fate, Sway, Timestamp};
 use super::index::Key;
 use super::stamps::Stamps;
 use crate::event::Seen;
+use crate::footprint::SLOT_BYTES;
+
+const _: () = assert!(size_of::<Slot>() <= SLOT_BYTES);
 
 /// A bundle, its stamps, and what has been reported of its payments.
 #[derive(Debug)]

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use tallyline_protocol::{
-    Account, Bundle, BundleRoot, Choice, Claim, Fate, FirstVotes, Kind, Payment, PaymentId, Place, Quorum,
-    Range, Round, Tally, Terms, Timestamp, ValidatorIndex, ValidatorSet,
+    Account, Bundle, BundleRoot, Choice, Claim, Fate, FirstVotes, Kind, PaymentId, Place, Quorum, Range,
+    Round, Tally, Terms, Timestamp, ValidatorIndex, ValidatorSet,
 };
 
 use super::cast::Cast;
@@ -19,9 +19,7 @@ use super::past::{Past, Question, Queue};
 use super::remembered::{Entry, Rare, Remembered, Slot};
 use super::stamps::Stamps;
 use crate::event::Seen;
-
-/// What a payment takes beside its encoded form: decoded, its id, its share of the Merkle tree, and its row in the index.
-const PAYMENT_BYTES: usize = size_of::<Payment>() + 3 * 32 + size_of::<Slot>() + size_of::<Claim>() + 40;
+use crate::footprint::bundle_bytes;
 
 #[derive(Debug)]
 pub(super) struct Store {
@@ -358,11 +356,6 @@ impl Store {
                 && self.is_valid(key)
         })
     }
-}
-
-/// About what a bundle takes in memory, without its votes.
-pub(crate) fn bundle_bytes(bundle: &Bundle) -> usize {
-    bundle.body().0.len() + bundle.ids().len() * PAYMENT_BYTES
 }
 
 impl Indexing<BundleKey> for Store {

@@ -11,7 +11,7 @@ use sha2::{Digest, Sha512};
 use tallyline_paperwork::Category;
 use tallyline_paperwork::statement::Line;
 
-use crate::books::named_in;
+use super::named_in;
 
 const BITS: usize = 512;
 /// With so many, the chance that a wrong set of them fits is 2⁻⁶⁴.
@@ -27,7 +27,7 @@ pub struct Checksum([[u8; 32]; 2]);
 
 impl Checksum {
     /// A deposit that stands for a payment counts as that payment, since a bank books whichever of the two it meets first.
-    pub(super) fn of(line: &Line) -> Self {
+    pub(crate) fn of(line: &Line) -> Self {
         let named =
             named_in(line.payment.reference.as_bytes()).filter(|_| line.payment.kind == Category::Deposit);
         let hash = Sha512::new()
@@ -40,7 +40,7 @@ impl Checksum {
     }
 
     /// Those of these lines, the likeliest first, that together have this checksum, if it can tell.
-    pub(super) fn lines_among(self, lines: &[Line]) -> Option<Vec<Line>> {
+    pub(crate) fn lines_among(self, lines: &[Line]) -> Option<Vec<Line>> {
         assert!(lines.len() <= MAX_STRAYS);
         let (candidates, strays) = lines.split_at(lines.len().min(MAX_CANDIDATES - STRAY_BITS));
         self.solve(&lines[..lines.len().min(MAX_CANDIDATES)], &[]).or_else(|| self.solve(candidates, strays))

@@ -15,7 +15,7 @@ pub struct Knowledge {
     /// See [`Coverage::read_until`](crate::statements::Coverage::read_until).
     pub read_until: Timestamp,
     /// Whether a majority of the archives have been read to their ends since the request came.
-    pub(super) is_current: bool,
+    pub is_current: bool,
 }
 
 impl Knowledge {

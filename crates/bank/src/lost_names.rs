@@ -1,0 +1,88 @@
+//! Finding the names of deposits and withdrawals that [older books](crate::older_books) lack, and whose records the journal has lost.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use tallyline_protocol::{Amount, Payment, PaymentId, PublicKey, Reference, wire};
+use tallyline_service::api::archive::PaymentStatus;
+use tallyline_service::api::client::CallError;
+use tokio::io::{AsyncBufReadExt, BufReader};
+
+use crate::Result;
+use crate::bank::Bank;
+use crate::books::Fact;
+use crate::lines::{self, Line};
+
+const PATIENCE: Duration = Duration::from_secs(3);
+/// The pause between two searches doubles from the first of these to the second.
+const PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(60)];
+
+type Spelling = (PublicKey, Amount, Reference);
+
+/// Seeks the names that only lost records had, in the file of opening orders and at the archives. It runs until the bank stops.
+pub async fn spell_names(
+    bank: Arc<Bank>,
+    http: reqwest::Client,
+    orders: Option<PathBuf>,
+) -> Result<Infallible> {
+    let mut pause = PAUSES[0];
+    loop {
+        let wanted = BTreeSet::from_iter(bank.with(|writer| Ok(writer.teller.books.unspelled())).await?);
+        if wanted.is_empty() {
+            return std::future::pending().await;
+        }
+        let take = |names: Vec<Spelling>| {
+            bank.tell(move |writer| {
+                writer.teller.books.handle_spellings(&names);
+                Ok(())
+            })
+        };
+        if let Some(file) = orders.as_ref().filter(|_| wanted.contains(&None)) {
+            take(in_opening_orders(&bank, file).await)?;
+        }
+        let (network, ids) = (bank.amendments.network(), Vec::from_iter(wanted.into_iter().flatten()));
+        let mut searches = Vec::new();
+        for archive in &network.file().archives {
+            searches.push(async { take(at_archive(&bank, &http, &archive.http, &ids).await) });
+        }
+        try_join_all(searches).await?;
+        tokio::time::sleep(pause).await;
+        pause = PAUSES[1].min(2 * pause);
+    }
+}
+
+async fn in_opening_orders(bank: &Bank, file: &Path) -> Vec<Spelling> {
+    let Ok(file) = tokio::fs::File::open(file).await else { return Vec::new() };
+    let (mut texts, mut names) = (BufReader::with_capacity(1 << 20, file).split(b'\n'), Vec::new());
+    while let Ok(Some(text)) = texts.next_segment().await {
+        if let Some(Ok(Line::Carried(fact))) = lines::parse(bank.index, &text)
+            && let Fact::DepositedBefore(account, name, amount) = *fact
+        {
+            names.extend(Reference::new(name.as_bytes()).map(|name| (account, amount, name)));
+        }
+    }
+    names
+}
+
+async fn at_archive(bank: &Bank, http: &reqwest::Client, archive: &str, ids: &[PaymentId]) -> Vec<Spelling> {
+    let mut names = Vec::new();
+    for id in ids {
+        match bank
+            .passes
+            .call::<PaymentStatus>(http.get(format!("{archive}/v1/payments/{id}")), PATIENCE)
+            .await
+        {
+            Ok(status) => {
+                let Ok(Payment { terms, .. }) = wire::decode(&status.payment.0) else { break };
+                names.extend([terms.payer, terms.payee].map(|it| (it.key, terms.amount, terms.reference)));
+            }
+            Err(CallError::Refused(_)) => {}
+            Err(_) => break,
+        }
+    }
+    names
+}
