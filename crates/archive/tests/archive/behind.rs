@@ -93,6 +93,9 @@ async fn assert_every_route_says_so(rig: &Rig) {
             "get" => rig.http.get(url),
             _ if path.ends_with("/receipts") => rig.http.post(url).body(wire::encode(&rig.id(&payment))),
             _ if path.ends_with("/survey") => rig.http.post(url).json(&json!({ "lines": [] })),
+            _ if path.ends_with("/expiries") => {
+                rig.http.post(url).json(&json!([{ "payee": account, "amount": 1, "reference": reference }]))
+            }
             _ => rig.http.post(url).json(&json!({ "payment": Base64(wire::encode(&payment)) })),
         };
         let holder = match path.as_str() {
@@ -107,8 +110,9 @@ async fn assert_every_route_says_so(rig: &Rig) {
             continue;
         }
         let (status, body) = (response.status(), response.json::<Value>().await.unwrap_or_default());
+        let signs_nothing = path == "/v1/expiries" && body == json!([null]);
         wrong.extend(
-            (body["code"] != "catching_up" && body["waits_for"] != "catching_up")
+            (body["code"] != "catching_up" && body["waits_for"] != "catching_up" && !signs_nothing)
                 .then(|| format!("{route}: {status} {body}")),
         );
     }

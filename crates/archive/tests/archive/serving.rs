@@ -238,7 +238,7 @@ async fn bad_input_gets_a_problem_that_says_whether_to_retry() {
     assert_eq!(rig.post::<PaymentStatus>("/v1/payments/lookup", &junk).await.unwrap_err().code, "malformed");
     assert_eq!(rig.post::<PaymentStatus>("/v1/releases", &junk).await.unwrap_err().code, "invalid_release");
     let document: serde_json::Value = rig.get("/openapi.json").await.unwrap();
-    assert_eq!(document["paths"].as_object().unwrap().len(), 31);
+    assert_eq!(document["paths"].as_object().unwrap().len(), 33);
 }
 
 #[tokio::test]
