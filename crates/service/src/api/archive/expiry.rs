@@ -37,7 +37,7 @@ pub struct Unpaid {
     #[schema(value_type = String, pattern = "^tl1[02-9ac-hj-np-z]{61}$")]
     pub payee: Account,
     /// How much.
-    #[schema(value_type = String, pattern = "^[0-9]{1,19}$")]
+    #[schema(value_type = u64)]
     pub amount: Amount,
     /// Its reference, in hex.
     #[schema(value_type = String, pattern = "^([0-9a-fA-F]{2}){1,90}$")]
