@@ -50,7 +50,7 @@ The lab itself worked: it opened 60,000 real tills and their phones in 88 s. The
 | 15 banks | 10, 6 | 2.0 | 3.0 | 10%, 17% |
 | A validator and a witness | 11, 8 | 1.9 | 3.0 | 9%, 28% |
 
-- **The archives could not be reached.** Each had 15,000 connections open and its tunnel full, and had answered 27,000 questions about expiries, of over 100,000 unpaid requests. [Tills now ask through delivery nodes](../wallets/expiries-by-way-of-a-node.md).
+- **The archives could not be reached.** Each had 15,000 connections open and its tunnel full, and had got only 27,000 questions about expiries, for over 100,000 unpaid requests. [Tills now ask through delivery nodes](../wallets/expiries-by-way-of-a-node.md).
 - **Nearly every client machine that lost over 7% of its time to its host fell behind for good.** Those that lost under 5% had a p99 of 483 to 1,655 ms, while the gateways' own was 215. So a machine of eight cores should have at most 1,200 payments a second here.
 - **Late phones made it worse.** They went straight to the validators and filled their places for strangers, and once the load had ended only 5,000 a second were confirmed.
 - Validators and gateways had room throughout.
