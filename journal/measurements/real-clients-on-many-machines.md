@@ -54,3 +54,12 @@ The lab itself worked: it opened 60,000 real tills and their phones in 88 s. The
 - **Nearly every client machine that lost over 7% of its time to its host fell behind for good.** Those that lost under 5% had a p99 of 483 to 1,655 ms, while the gateways' own was 215. So a machine of eight cores should have at most 1,200 payments a second here.
 - **Late phones made it worse.** They went straight to the validators and filled their places for strangers, and once the load had ended only 5,000 a second were confirmed.
 - Validators and gateways had room throughout.
+
+## The third question, written before the run
+
+Does the whole scheme meet the brief: 150 validators at 20 to 80 ms, 150 banks, 60,000 real tills and real phones at 120,000 a second for a minute, at a p99 under 300 ms and within 1.5 times the floor? Does it with the nearest 29 paused, and after half of the validators were away for 10 s?
+
+Since the last run, expiries go through delivery nodes, the clients take less CPU, validators write to followers less often, and a waiting wallet asks no archive. Only the full size shows them together: the slowest of 150 machines sets a quorum's pace, and the archives' load is the whole scheme's.
+By the two runs above, the smallest layout is 150 machines of five cores for validators, 96 of eight for clients, 52 for gateways and 37 for the rest. That is 2,048 cores, which is also the most that can be had.
+
+The floor goes first. If the peak fails, the faults run at half of it and are reported as that, since a fault on top of an overload shows nothing.
