@@ -18,6 +18,7 @@ const [FIRST, SECOND] = given.statements.map((it: string) => ({
   statement: base64.encode(hex.decode(it)),
 }));
 const NOTHING = { payments: [], next: null };
+const TILL = { network, isAbreast: () => true, isWanted: () => true, onFound: async () => {} };
 const open = (waits_for: string) => ({ state: "open", waits_for });
 
 /** What comes of archives that give these answers: `expired`, or else what holds the request up once each has been heard. */
@@ -28,7 +29,7 @@ async function judge(t: TestContext, answers: object[], list: object = NOTHING):
     ),
   );
   const inquiry = new Inquiry(
-    { network, nodes: { archives, delivery: [] }, isWanted: () => true, onFound: async () => {} },
+    { ...TILL, nodes: { archives, delivery: [] } },
     parseRequest(network, given.uri),
   );
   let heard = 0;
@@ -56,7 +57,7 @@ test("a brief statement needs no search", async (t) => {
       says(200, response.req.url?.startsWith("/v1/expiry") ? FIRST : NOTHING)(response),
     ),
   ];
-  const till = { network, nodes: { archives, delivery: [] }, isWanted: () => true, onFound: async () => {} };
+  const till = { ...TILL, nodes: { archives, delivery: [] } };
   const signal = AbortSignal.timeout(20_000);
   equal(await new Inquiry(till, parseRequest(network, given.uri)).proveExpiry(signal, () => {}), true);
 });
@@ -86,20 +87,18 @@ test("an archive that takes too long over an answer is given longer", async (t) 
   equal(asked, 2);
 });
 
-test("a delivery node's statements count for their signers, and only if they are brief", async (t) => {
+test("a delivery node's statements count for their signers, only if they are brief and the till is abreast", async (t) => {
   const [, brief] = cases("expiries.jsonl").find(({ name }) => name === "a brief statement").statements;
   const second = base64.encode(hex.decode(brief));
-  const outcome = async (statements: string[], answer: object) => {
+  const outcome = async (statements: string[], answer: object, isAbreast = true) => {
     const isExpiry = (url = "") => url.startsWith("/v1/expiry");
     const archives = [await liar(t, (it) => says(200, isExpiry(it.req.url) ? answer : NOTHING)(it))];
     const nodes = { archives, delivery: [await liar(t, says(200, { statements }))] };
-    const [till, stop] = [
-      { network, nodes, isWanted: () => true, onFound: async () => {} },
-      new AbortController(),
-    ];
+    const [till, stop] = [{ ...TILL, nodes, isAbreast: () => isAbreast }, new AbortController()];
     return new Inquiry(till, parseRequest(network, given.uri)).proveExpiry(stop.signal, () => stop.abort());
   };
   equal(await outcome([second], FIRST), true);
+  equal(await outcome([second], FIRST, false), false);
   equal(await outcome([second, second], open("payment")), false);
   equal(await outcome([SECOND.statement], FIRST), false);
   equal(await outcome(["AAAA"], FIRST), false);

@@ -5,6 +5,8 @@ import { after, before, describe, test } from "node:test";
 import { promisify } from "node:util";
 import { base64 } from "@scure/base";
 import { Till, type TillOptions, verifyProof, type Waiting, watchIncoming } from "@tallyline/sdk";
+import { voidsIn } from "../src/protocol/proof.js";
+import { votesIn } from "../src/protocol/receipt.js";
 import { claims } from "../src/protocol/signature.js";
 import { Devnet, eventually, inMemory, PATIENCE_MS, stranger } from "./devnet.js";
 import { liar, pages, parcelOf, says } from "./liar.js";
@@ -124,6 +126,9 @@ describe("a till on a real network", { timeout: 5 * PATIENCE_MS }, () => {
       // The bank pays all this back, and the till checks those receipts too. Only this one has the payer's signature.
       const checked = mock.calls.map((it) => Buffer.from(it.arguments[2] as Uint8Array).toString("hex"));
       deepEqual([number, checked.includes(paid.payment.signature)], [0, isRestarted]);
+      const parts = voidsIn(devnet.network, paid.proof).flatMap(({ endorsement }) => endorsement.parts);
+      const unchecked = votesIn(parts).filter(({ proof }) => !checked.includes(proof.signature));
+      if (isRestarted) deepEqual(unchecked, []);
       deepEqual(paid, verifyProof(devnet.network, paid.proof));
     }
   });

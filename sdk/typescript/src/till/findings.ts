@@ -74,6 +74,8 @@ export function markSearch(shop: Account, reference: Hex, onFound: Search["onFou
 export interface Inquirer {
   network: Network;
   nodes: Pick<Nodes, "archives" | "delivery">;
+  /** Whether the till has every payment that a search of the archives would find. */
+  isAbreast: () => boolean;
   /** Whether it is a right payment that the till lacks. */
   isWanted: (id: Hex, terms: Terms) => boolean;
   onFound: (paid: Paid) => Promise<void>;
@@ -137,11 +139,14 @@ export class Inquiry {
     return this.#verdict.is === "absent" || this.#askArchives(signal, onHoldup);
   }
 
-  /** The account's first delivery node asks the archives for all of its tills at once, and brings their brief statements. */
+  /**
+   * The account's first delivery node asks the archives for all of its tills at once, and brings their brief statements. Those have no
+   * date, so a liar could bring old ones after another request has paid the sale. Only a till that is abreast would know of that.
+   */
   async #askNode(signal: AbortSignal): Promise<void> {
     const [{ network, nodes }, { payee, amount }] = [this.till, this.request];
     const [[node], reference] = [inOrder(nodes.delivery, payee), utf8ToBytes(this.request.reference)];
-    if (!node || !parseReference(reference)) return;
+    if (!node || !parseReference(reference) || !this.till.isAbreast()) return;
     const path = `/v1/accounts/${payee}/expiry?amount=${amount}&reference=${hex.encode(reference)}`;
     const { statements } = await call<{ statements: string[] }>(node, path, {
       signal,

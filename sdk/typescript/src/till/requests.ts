@@ -82,8 +82,6 @@ export interface Surroundings extends Omit<Inquirer, "isWanted"> {
   /** A failure shows when the journal is next waited for. */
   save: (entry: RequestEntry) => void;
   payBacksOf: (id: Hex) => PayBacks;
-  /** Whether the till has every payment that a search of the archives would find. */
-  isAbreast: () => boolean;
   /** Has a cancel with this reference confirmed. A terminal cannot. */
   putInLog: ((reference: Uint8Array, signal: AbortSignal) => Promise<void>) | undefined;
 }
