@@ -79,3 +79,4 @@ These entries record what was tried against the system, and what that found. [Th
 - [Three races in the tests of tills and refunds](three-races-at-the-till.md): an unnamed payment, a vote split by its deadline, and a pass that no archive can judge.
 - [A review of the changes that cut clients' requests](review-of-fewer-requests.md): a paid label that opened as unpaid, what one lying gateway costs, and four suspicions.
 - [Backups, tokens and periods, tried from the manual](backups-tokens-and-periods.md): exact books and no missed payment, comments that were tokens, and restores that one bit stopped.
+- [A review of cold storage, handovers, limits and faster tills](review-of-cold-storage-and-faster-tills.md): a replayed expiry, a promise about memory, and which changed tests are weaker.
