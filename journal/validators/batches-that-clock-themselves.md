@@ -49,6 +49,19 @@ A draft with the rule and the new hashing ran in turn with `53a01c02`, on 32 cor
 | 6, 170,000 | 1,860, 7,307 | 1,704, 8,913 |
 | 150, 4,000 | 1,155, 2,310 | 1,044, 4,522 |
 
+`7547b2d8` then ran three times in turn with it, on a host that withheld up to 17% of the time. The p99 of each run is beside the share withheld.
+
+| | `53a01c02` | `7547b2d8` |
+|---|---|---|
+| 6, 60,000 | 249 (12%), 177 (11%), 113 (6%) | 823 (8%), 184 (5%), 74 (0%) |
+| 11, 30,000, two paused | 129 (17%), 78 (10%), 67 (7%) | 132 (5%), 170 (10%), 57 (0%) |
+| 150, 1,000 | 256 (15%) | 326 (13%) |
+| 6, 90,000 | 4,456 (5%) | 6,783 (4%) |
+| 150, 2,300 | 401 (5%) | 553 (0%) |
+
+**When the host withheld time, the present code was worse in every pair but one.** It needs more CPU than the first version, which may be all of the cause. But the rule may share the blame:
+without IFMA a larger batch saves little, and in the run of 823 a check took 71 ms on average and 412 at p99. `82b76446` was not run beside them, so that is open. The first thing to try is to keep batches at 600 without IFMA.
+
 ## Why each aim is missed
 
 | Share of a validator's CPU, by profile | With IFMA, of 18.5 µs | Without, of 42 |
