@@ -259,6 +259,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [The check after parking and edges](testing/check-after-parking.md): nothing wrong, and three promises late.
 - [What could be deleted](testing/size-and-settings.md): dead code, settings, timers and words, and why the code did not shrink.
 - [A shorter manual, and reading the code again](testing/manual-and-code-read-again.md): what was cut, and the circles, words and riddles that are left.
+- [The manual, read by a newcomer](testing/manual-read-by-a-newcomer.md): 377 sentences that could not be understood, and why.
 - [The whole scheme](testing/whole-scheme.md): a benchmark with real banks, tills and settlement.
 - [Load](testing/lab-load.md): a generator that cannot flatter.
 - [Faults](testing/lab-faults.md): liars, cuts and power loss, with no hooks in the product.
