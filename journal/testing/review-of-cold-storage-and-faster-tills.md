@@ -1,7 +1,7 @@
 # A review of cold storage, handovers, limits and faster tills
 
 A reviewer who wrote none of it read the changes after `82b76446`, looking for a wrong answer, lost or doubled money, a lost receipt, a leak, or older data that no longer opens.
-This was reading, with three small experiments in the SDK. No fault was injected, and no Rust test was run for it.
+This was mostly reading, with three small experiments in the SDK and one on an archive. Nothing ran under load, and no Rust test was run for it.
 
 ## Finds
 
@@ -27,10 +27,19 @@ This was reading, with three small experiments in the SDK. No fault was injected
 | Notices of an outage | They change only when copies leave, need a majority, and count only from the payment's date. |
 | Older data | Payloads, amendments and network ids without the new parts keep their bytes. A bank's books gain their rows from the journal. |
 
+## A restore with objects missing
+
+An archive that starts from cold storage checks that its index's pieces are there, and not its old periods'. To see what it then says, the sample that `71bb985d` stored was moved to cold storage, with periods and checkpoints of 8 KiB.
+One archive then lost its disk, and the two oldest of its 17 objects, about 1 MB. It was asked 13 questions about old payments, lists, feeds and a log, in a debug build on a busy machine.
+
+- **It denied nothing.** Twelve got 503 `damaged`. The feed of exceptions had a horizon until the other archives were back. What it answered later was as before.
+- `/ready` gave 200 once it had copied another archive, while those twelve still failed. Only `tallyline_archive_damaged` showed the loss.
+- Mending took between 105 and 120 s, in one run. At 150 s a split payment's status, two lists of incoming payments and a feed still failed. The cause of neither was traced. Outcomes have no copy elsewhere, which may explain the second.
+- With the usual checkpoints it salvaged its journal instead, and answered every question. It was still not ready after 40 s, since it could not read part of the old journal.
+
 ## Left as they are
 
 - A closed network's validators show anyone each bank's outflow in the last hour, to a tenth of its limit. [The page on privacy](../../docs/privacy.md) says so.
-- An archive that starts from cold storage does not check that its old periods are still there, though it does for its index. It counts as a whole copy until a question or the scrubber's sample meets the loss.
 - A return takes the payment's next refund number. A shop that later asks for that number, with the same amount, is given the bank's payment, and with another amount is refused.
 - Whoever can change a saved cut can also make its checksum, and so drop a payment from the next period. The manual says to start only from one's own.
 
