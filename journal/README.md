@@ -245,6 +245,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [Real clients](testing/real-clients.md): a benchmark that runs the product's own wallets and tills, [their first ceiling](measurements/real-clients-ceiling.md), and [the second](measurements/real-clients-second.md), with faults, and [on many machines](measurements/real-clients-on-many-machines.md).
 - [One rig](testing/one-rig.md): the tests of open bugs as stories of the black box.
 - [Three tests that failed now and then](testing/flaky-tests-at-their-roots.md), and their causes.
+- [The record with handovers, limits on outflow, returns and cold storage](testing/record-with-handovers-limits-and-cold-storage.md)
 - [Expiries by way of a delivery node](wallets/expiries-by-way-of-a-node.md): why tills no longer ask the archives themselves.
 - [The promises while requests were cut](testing/record-after-the-requests-were-cut.md): three finds, the reworded promises, and the tests that became weaker.
 - [The quick test](testing/quick-test.md): what a newcomer runs, and what it leaves to the full one.
