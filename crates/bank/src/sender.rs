@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
+use tallyline_courier::{Courier, CourierOptions, Outcome, Route, Submission};
 use tallyline_protocol::{Network, SecretKey, Terms, random};
-use tallyline_wallet::{Courier, CourierOptions, Outcome, Route, Submission};
 use tokio::time::timeout;
 
 use crate::bank::Bank;

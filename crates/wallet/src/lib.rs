@@ -3,12 +3,11 @@
 //! - A [`Wallet`] is a key and a log. It saves a payment, sends it, and verifies the receipt.
 //! - A [`Till`] is a payee's verified record of the payments made to it. It gives each of its [`Requests`] one outcome.
 //! - A [`Watch`] is a till with no disk: it yields the verified payments to an account.
-//! - A [`Courier`] is delivery alone, for whoever signs and saves payments by other means.
+//! - A [`Courier`] is delivery alone, for whoever signs and saves payments by other means. It comes from [`tallyline_courier`].
 //!
 //! The decisions, [`tallyline_payer::Payer`] and [`Dispatcher`], do no I/O. `examples/` has a wallet and a till.
 
 mod archive;
-mod courier;
 mod disk;
 mod error;
 mod history;
@@ -22,20 +21,19 @@ mod leaving;
 mod mark;
 mod old_line;
 mod queue;
-pub mod retry;
 mod till;
 mod wallet;
 mod watch;
 
-pub use courier::{
-    Confirmed, Counts, Courier, CourierOptions, Dead, Deliveries, Delivery, Dialling, Dispatcher, Full,
-    LinkOrder, Outcome, Route, Submission, VerifiedDeaths,
-};
 pub use error::Error;
 pub use identity::Identity;
 pub use inquiry::{Barred, Inquirer};
 pub use leaving::{HAND_OVER, time_to_linger};
 pub use mark::{BadMark, Mark};
+pub use tallyline_courier::{
+    Confirmed, Counts, Courier, CourierOptions, Dead, Deliveries, Delivery, Dialling, Dispatcher, Full,
+    LinkOrder, Outcome, Route, Submission, VerifiedDeaths, retry,
+};
 pub use tallyline_payer::{
     Balance, Bill, BillState, Declined, Fate, Knowledge, LEAST_LIFETIME, OutgoingPayment, Paid, PaymentState,
     Refund, Wait,

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
-use tallyline_protocol::{Network, Payment, PaymentId, ProofFile, PublicKey, ServiceInfo};
+use tallyline_protocol::{Network, PROMISED, Payment, PaymentId, ProofFile, PublicKey, ServiceInfo};
 use tallyline_service::api::client::CallError;
 use tallyline_service::write_atomic;
 use tokio::sync::{Notify, watch};
@@ -20,7 +20,6 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::disk::Stored;
 use crate::lanes::{Lane, Lanes};
-use crate::retry::PROMISED;
 use crate::{Error, Inquirer, Listed};
 
 /// How many items are worked on at once.

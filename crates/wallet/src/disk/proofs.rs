@@ -113,12 +113,14 @@ impl Proofs {
     /// The payloads of these payments' records, which will be numbered from `first`.
     pub fn encode(&self, first: u64, payments: &[Proven]) -> Vec<Vec<u8>> {
         let is_together = |one: &Proven, other: &Proven| {
-            one.shared().zip(other.shared()).is_some_and(|(one, other)| Arc::ptr_eq(&one.batch, &other.batch))
+            one.shared()
+                .zip(other.shared())
+                .is_some_and(|(one, other)| Arc::ptr_eq(one.batch(), other.batch()))
         };
         let mut payloads = Vec::with_capacity(payments.len());
         for group in payments.chunk_by(is_together) {
-            let entries: Vec<_> = group.iter().filter_map(Proven::shared).map(|it| it.entry).collect();
-            let shared = group[0].shared().map(|it| (&it.batch, part_of(&it.batch, &entries)));
+            let entries: Vec<_> = group.iter().filter_map(Proven::shared).map(Confirmed::entry).collect();
+            let shared = group[0].shared().map(|it| (it.batch(), part_of(it.batch(), &entries)));
             // Whoever sent the batch may have padded it with votes that no receipt needs.
             match shared.filter(|(_, part)| votes(part) <= group.len() * self.network.quorum().validators()) {
                 Some((whole, part)) => {
@@ -184,7 +186,7 @@ impl Proofs {
             }
         };
         batch.entries.get(entry).filter(|it| it.id == id).ok_or_else(corrupt)?;
-        Ok(Proven::Shared(Confirmed { payment: Arc::new(payment), batch, entry }))
+        Ok(Proven::Shared(Confirmed::in_batch(Arc::new(payment), batch, entry)))
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::future::OptionFuture;
 use tallyline_link::Backoff;
 use tallyline_protocol::{
-    Amount, Fit, PayBack, PaymentId, PaymentRequest, RequestReference, Terms, Timestamp,
+    Amount, Fit, PROMISED, PayBack, PaymentId, PaymentRequest, RequestReference, Terms, Timestamp,
 };
 use tallyline_service::{Clock, SystemClock};
 use tokio::sync::Semaphore;
@@ -16,7 +16,6 @@ use super::findings::{FRESH, is_news};
 use super::order::{Order, Returned};
 use super::sale::{Awaits, Debt, Disposition, Ruling, Sight};
 use super::{Requests, VoteTimes};
-use crate::retry::PROMISED;
 use crate::{Error, Paid, PaymentState, Wallet};
 
 /// For so long the takings wait at a second payment for one of the two to go back. The till with the key may be off, so it is then

@@ -5,14 +5,13 @@
 
 use std::sync::Arc;
 
-use tallyline_protocol::{Amount, PayBack, PaymentId, Terms, Timestamp};
+use tallyline_protocol::{Amount, PROMISED, PayBack, PaymentId, Terms, Timestamp};
 use tallyline_service::api::client::CallError;
 
 use super::sale::{Debt, Ruling, Sight};
 use super::{Requests, VoteTimes};
 use crate::disk::Proven;
 use crate::inquiry::PATIENCE;
-use crate::retry::PROMISED;
 use crate::{Declined, Error, Inquirer, Paid, Wallet};
 
 /// How long the archives have, if a payment cannot be judged without them.

@@ -78,11 +78,8 @@ impl From<Heard> for Arrival {
         match heard {
             Heard::Cursor { archive, cursor } => Self::Cursor { archive, cursor },
             Heard::Payments(parcel) => {
-                let share = |(entry, &payment)| Confirmed {
-                    payment: Arc::new(payment),
-                    batch: parcel.batch().clone(),
-                    entry,
-                };
+                let share =
+                    |(entry, &payment)| Confirmed::in_batch(Arc::new(payment), parcel.batch().clone(), entry);
                 Self::Payments(parcel.payments().iter().enumerate().map(share).map(Proven::Shared).collect())
             }
         }

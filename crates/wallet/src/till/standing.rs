@@ -6,7 +6,7 @@ use futures_util::future::BoxFuture;
 use tallyline_link::Backoff;
 use tallyline_protocol::wire::LONGEST_RETRY_AFTER;
 use tallyline_protocol::{
-    Amount, Fit, MAX_LIFETIME, PaymentId, PaymentRequest, Reference, RequestReference, Timestamp,
+    Amount, Fit, MAX_LIFETIME, PROMISED, PaymentId, PaymentRequest, Reference, RequestReference, Timestamp,
 };
 use tallyline_service::{Clock, SystemClock};
 use tokio::time::{Instant, timeout};
@@ -17,7 +17,6 @@ use super::requests::key;
 use super::sale::{Lifetime, Sight, Verdict};
 use super::{Findings, Learned, Order, RequestState, Requests, secrets};
 use crate::inquiry::PATIENCE;
-use crate::retry::PROMISED;
 use crate::{Error, POLL};
 
 /// How a request stands, by the archives' answers of this moment.

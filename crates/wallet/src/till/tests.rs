@@ -216,8 +216,7 @@ fn bundle(sample: &Sample, number: u64) -> Vec<Saved> {
     let batch = Arc::new(
         sample.batch(&Bundle::new(&sample.network, payments.clone())).verify(&sample.network).unwrap(),
     );
-    let confirmed =
-        |(entry, payment)| crate::Confirmed { payment: Arc::new(payment), batch: batch.clone(), entry };
+    let confirmed = |(entry, payment)| crate::Confirmed::in_batch(Arc::new(payment), batch.clone(), entry);
     payments
         .into_iter()
         .enumerate()

@@ -13,16 +13,16 @@ use tallyline_relay::{OUTAGE, Relay};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::timeout;
 
-use super::connection::{Line, Queue};
-use super::http;
-use super::route::{pass_on_amendments, take_replies};
+use crate::connection::{Line, Queue};
+use crate::http;
 use crate::retry::COPIES_IN_TIME;
+use crate::route::{pass_on_amendments, take_replies};
 
 /// How many archives may have a new payment at once. One may hang.
 const ARCHIVES_AT_ONCE: usize = 2;
 
 /// How the dispatcher marks a [check](crate::retry::Lease). No other copy for the last resort has this mark.
-pub(super) const CHECK: Attempt = Attempt::Retry;
+pub(crate) const CHECK: Attempt = Attempt::Retry;
 
 struct Way<'a> {
     line: &'a Line,
@@ -31,7 +31,7 @@ struct Way<'a> {
     to_validators: mpsc::Sender<(Attempt, Vec<Payment>)>,
 }
 
-pub(super) async fn run(line: &Line, mut queue: Queue) {
+pub(crate) async fn run(line: &Line, mut queue: Queue) {
     if !line.shared.is_on_demand {
         return straight(line, queue).await;
     }

@@ -108,7 +108,7 @@ pub enum Outcome {
     /// A gateway says that validators refuse it for now, because of its bank. That proves nothing, and the courier goes on trying. It
     /// comes only if [`Self::Overdue`] is asked for.
     Barred(BankRefusal),
-    /// Validators want cancels of these ranges [sent](super::Courier::resend) first. The courier goes on trying.
+    /// Validators want cancels of these ranges [sent](crate::Courier::resend) first. The courier goes on trying.
     Holes {
         /// The route that says so.
         route: usize,
@@ -133,6 +133,22 @@ pub struct Confirmed {
 }
 
 impl Confirmed {
+    /// The share of a payment whose batch came by another way, such as from a disk. The caller must have checked that `entry` is
+    /// this payment's place in the batch.
+    pub fn in_batch(payment: Arc<Payment>, batch: Arc<VerifiedBatch>, entry: usize) -> Self {
+        Self { payment, batch, entry }
+    }
+
+    /// The batch, which other payments may share.
+    pub fn batch(&self) -> &Arc<VerifiedBatch> {
+        &self.batch
+    }
+
+    /// The payment's place in [the batch](Self::batch).
+    pub fn entry(&self) -> usize {
+        self.entry
+    }
+
     /// The payment.
     pub fn payment(&self) -> &Payment {
         &self.payment
@@ -152,8 +168,8 @@ impl Confirmed {
 /// A batch in which every payment has a quorum of noes.
 #[derive(Debug)]
 pub struct VerifiedDeaths {
-    pub(super) batch: DeathBatch,
-    pub(super) deaths: Vec<Death>,
+    pub(crate) batch: DeathBatch,
+    pub(crate) deaths: Vec<Death>,
 }
 
 impl VerifiedDeaths {
@@ -166,14 +182,14 @@ impl VerifiedDeaths {
 /// A payment's verified proof of death.
 #[derive(Clone, Debug)]
 pub struct Dead {
-    pub(super) payment: Arc<Payment>,
-    pub(super) death: Death,
-    pub(super) noes: Noes,
+    pub(crate) payment: Arc<Payment>,
+    pub(crate) death: Death,
+    pub(crate) noes: Noes,
 }
 
 /// Where the votes against a dead payment are.
 #[derive(Clone, Debug)]
-pub(super) enum Noes {
+pub(crate) enum Noes {
     InBatch { batch: Arc<VerifiedDeaths>, entry: usize },
     Alone(Arc<DeathProof>),
 }

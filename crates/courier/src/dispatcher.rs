@@ -17,15 +17,15 @@ use tallyline_protocol::{
 };
 use tallyline_relay::{ROUND, Race};
 
-use super::backlog::BacklogWindow;
-use super::delivery::{
+use crate::backlog::BacklogWindow;
+use crate::delivery::{
     Confirmed, Counts, CourierOptions, Dead, Delivery, Noes, Outcome, Submission, VerifiedDeaths,
 };
-use super::dialler::LinkOrder;
-use super::last_resort::CHECK;
-use super::routes::Routes;
-use super::timers::{BacklogTimers, Timers};
+use crate::dialler::LinkOrder;
+use crate::last_resort::CHECK;
 use crate::retry;
+use crate::routes::Routes;
+use crate::timers::{BacklogTimers, Timers};
 
 /// How many copies one call sends, so that a backlog never keeps new payments or receipts waiting.
 const COPIES_AT_ONCE: usize = 512;
@@ -574,7 +574,7 @@ impl Dispatcher {
             .min()
     }
 
-    /// A link to make or to end, if it [dials on demand](super::Dialling::OnDemand).
+    /// A link to make or to end, if it [dials on demand](crate::Dialling::OnDemand).
     pub fn poll_link_order(&mut self) -> Option<LinkOrder> {
         self.routes.poll_order()
     }

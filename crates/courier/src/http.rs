@@ -12,13 +12,13 @@ use tallyline_service::api::BINARY;
 use tallyline_service::api::client::{self, CallError};
 use tallyline_service::api::gateway::{HoldQuery, SubmitQuery, failure, proof_of_death};
 
-use super::connection::{Line, Queue, take_reply};
+use crate::connection::{Line, Queue, take_reply};
 
 /// The most requests that are under way at once. Each takes a connection.
 const MAX_REQUESTS: usize = 64;
 
 /// Carries the route's payments whenever the gateway answers over HTTP.
-pub(super) async fn carry(gateway: &ServiceInfo, line: &Line, queue: &mut Queue) -> Infallible {
+pub(crate) async fn carry(gateway: &ServiceInfo, line: &Line, queue: &mut Queue) -> Infallible {
     let mut backoff = Backoff::new();
     loop {
         carry_once(gateway, line, queue).await;
@@ -27,7 +27,7 @@ pub(super) async fn carry(gateway: &ServiceInfo, line: &Line, queue: &mut Queue)
 }
 
 /// The same, until the first failure.
-pub(super) async fn carry_once(gateway: &ServiceInfo, line: &Line, queue: &mut Queue) {
+pub(crate) async fn carry_once(gateway: &ServiceInfo, line: &Line, queue: &mut Queue) {
     if let Err(error) = carry_until_failure(gateway, line, queue).await {
         tracing::debug!(gateway = gateway.name, %error, "cannot use a gateway over HTTP");
     }
@@ -52,7 +52,7 @@ async fn carry_until_failure(gateway: &ServiceInfo, line: &Line, queue: &mut Que
 }
 
 /// Submits one payment to a gateway or an archive, verifies the answer, and tells the dispatcher.
-pub(super) async fn post(
+pub(crate) async fn post(
     server: &ServiceInfo,
     attempt: Attempt,
     hold: bool,

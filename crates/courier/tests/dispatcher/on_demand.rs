@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tallyline_courier::{CourierOptions, Dialling, Dispatcher, LinkOrder, Outcome, retry};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{Attempt, Failure};
 use tallyline_protocol::{OutageNotice, SignedOutage};
-use tallyline_wallet::{CourierOptions, Dialling, Dispatcher, LinkOrder, Outcome, retry};
 
 use crate::Bench;
 

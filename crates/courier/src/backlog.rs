@@ -16,7 +16,7 @@ use crate::retry::{FIRST_DEADLINE, PROMISED};
 const NARROWEST: f64 = 512.0;
 
 #[derive(Debug)]
-pub(super) struct BacklogWindow {
+pub(crate) struct BacklogWindow {
     size: f64,
     /// When each copy that counts left.
     open: HashMap<PaymentId, Timestamp>,

@@ -6,13 +6,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use tallyline_courier::{CourierOptions, Dispatcher, Outcome, Submission, VerifiedDeaths};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{Attempt, Failure};
 use tallyline_protocol::{
     BatchEntry, BatchPlace, Bundle, Certificate, DeathBatch, Invalid, MAX_BUNDLE_PAYMENTS, Payment,
     ReceiptBatch, Round, Timestamp,
 };
-use tallyline_wallet::{CourierOptions, Dispatcher, Outcome, Submission, VerifiedDeaths};
 
 struct Bench {
     sample: Sample,

@@ -7,29 +7,29 @@ use tallyline_protocol::{Payment, ProofError};
 use tokio::sync::mpsc;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::{Shared, VerifiedDeaths, last_resort};
+use crate::{Shared, VerifiedDeaths, last_resort};
 
 /// How many frames may wait for one route.
 const MAX_QUEUED_FRAMES: usize = 4096;
 
-pub(super) type Queue = mpsc::Receiver<(Attempt, Vec<Payment>)>;
+pub(crate) type Queue = mpsc::Receiver<(Attempt, Vec<Payment>)>;
 
 /// The way to a route's task, which ends when this is dropped.
 #[derive(Debug)]
-pub(super) struct Frames {
+pub(crate) struct Frames {
     pub queue: mpsc::Sender<(Attempt, Vec<Payment>)>,
     _running: DropGuard,
 }
 
 /// A route, as its task sees it.
-pub(super) struct Line {
+pub(crate) struct Line {
     pub index: usize,
     pub shared: Arc<Shared>,
     hung_up: CancellationToken,
 }
 
 /// Tells the dispatcher that a route is connected, until it is dropped.
-pub(super) struct Connected<'a>(&'a Line);
+pub(crate) struct Connected<'a>(&'a Line);
 
 impl Line {
     pub fn start(index: usize, shared: &Shared) -> Frames {
@@ -72,7 +72,7 @@ impl Drop for Connected<'_> {
     }
 }
 
-pub(super) fn take_reply(reply: FromGateway, line: &Line) -> Result<(), ProofError> {
+pub(crate) fn take_reply(reply: FromGateway, line: &Line) -> Result<(), ProofError> {
     let (index, shared) = (line.index, &line.shared);
     match reply {
         FromGateway::Receipts(batch) if shared.state.lock().dispatcher.awaits(&batch) => {

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tallyline_courier::{Courier, Route};
 use tallyline_link::Listener;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{MAX_FRAME_BYTES, ToGateway};
 use tallyline_protocol::{SecretKey, ServiceInfo};
-use tallyline_wallet::{Courier, Route};
 
 #[tokio::test]
 async fn its_payment_comes_again_on_a_new_link() {

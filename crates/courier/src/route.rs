@@ -10,9 +10,9 @@ use tallyline_relay::{OUTAGE, Relay, Replies};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use super::connection::{Line, Queue, take_reply};
-use super::{Shared, http};
+use crate::connection::{Line, Queue, take_reply};
 use crate::retry::SILENCE;
+use crate::{Shared, http};
 
 /// Receipts that have already arrived are verified together, up to this many bundles.
 const MAX_POOLED_CERTIFICATES: usize = 8;
@@ -46,7 +46,7 @@ impl Route {
         Self::Direct(Relay::start(network, None))
     }
 
-    pub(super) async fn run(&self, line: &Line, mut queue: Queue) {
+    pub(crate) async fn run(&self, line: &Line, mut queue: Queue) {
         let given = match self {
             Self::Gateway(gateway) => gateway,
             Self::Direct(relay) => return Box::pin(through_relay(relay, line, queue)).await,
@@ -188,7 +188,7 @@ async fn through_relay(relay: &Relay, line: &Line, mut queue: Queue) {
 }
 
 /// Never ends. The relay may be all that a validator which has missed an amendment can hear from.
-pub(super) async fn pass_on_amendments(relay: &Relay, shared: &Shared) {
+pub(crate) async fn pass_on_amendments(relay: &Relay, shared: &Shared) {
     let mut amended = shared.amendments.wait().await.watch();
     loop {
         let known = amended.borrow_and_update().clone();
@@ -197,7 +197,7 @@ pub(super) async fn pass_on_amendments(relay: &Relay, shared: &Shared) {
     }
 }
 
-pub(super) async fn take_replies(mut replies: Replies, line: &Line) {
+pub(crate) async fn take_replies(mut replies: Replies, line: &Line) {
     while replies.next().await.is_some_and(|reply| take_reply(reply, line).is_ok()) {}
 }
 

@@ -4,8 +4,8 @@
 //! checking a receipt, so a submission reaches its link's queue on the caller's own thread, and each route
 //! verifies its receipts on a task of its own.
 //!
-//! It adds to the retry rule, though safety needs none of this. A wallet's courier [dials on demand](dialler). If a link is out of reach, it uses
-//! that gateway's HTTP API. From an age of 400 ms, each copy that does not rely on the gateways also goes to [the last resort](last_resort). It has 512
+//! It adds to the [retry rule](retry), though safety needs none of this. A wallet's courier dials on demand (`dialler`). If a link is out of reach, it uses
+//! that gateway's HTTP API. From an age of 400 ms, each copy that does not rely on the gateways also goes to the last resort (`last_resort`). It has 512
 //! backlog copies under way, the expired last, and more while their proofs come within 500 ms. They keep to one gateway for 4 s, so that they share
 //! votes. It sends no hedge to a gateway that has been slow or busy since the payment left.
 
@@ -16,6 +16,7 @@ mod dialler;
 mod dispatcher;
 mod http;
 mod last_resort;
+pub mod retry;
 mod route;
 mod routes;
 mod timers;
@@ -181,8 +182,8 @@ impl Courier {
         self.submit_identified(Vec::from_iter(submissions.into_iter().map(identify)).into_iter())
     }
 
-    /// The same for payments whose ids have been worked out already.
-    pub(crate) fn submit_identified(
+    /// The same for payments whose ids have been worked out already. Each id must be its payment's.
+    pub fn submit_identified(
         &self,
         submissions: impl ExactSizeIterator<Item = (PaymentId, Submission)>,
     ) -> Result<(), Full> {

@@ -6,11 +6,11 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tallyline_courier::{CourierOptions, Outcome, Submission, VerifiedDeaths};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{self, Answer, FromGateway, FromValidator, ToValidator};
 use tallyline_protocol::{Bundle, Offset, Stamp, Terms, Timestamp, ValidatorIndex, Vote};
 use tallyline_relay::{Client, Origin, Output};
-use tallyline_wallet::{CourierOptions, Outcome, Submission, VerifiedDeaths};
 
 const CAPACITY_PER_MS: u32 = 10;
 const NEW_PER_MS: u64 = 3;
@@ -63,7 +63,7 @@ fn the_expired_end_by_the_bundle_at_half_capacity_while_new_payments_keep_their_
     let sample = Sample::new(1, 6).with_gateways(1);
     let (network, terms, key) =
         (Arc::new(sample.network.clone()), sample.run_payment(1, 2, 0, 1).terms, sample.wallet(1));
-    let mut courier = tallyline_wallet::Dispatcher::new(network.clone(), 1, CourierOptions::default());
+    let mut courier = tallyline_courier::Dispatcher::new(network.clone(), 1, CourierOptions::default());
     let mut relay = tallyline_relay::Dispatcher::new(network.clone());
     let (mut validators, mut replies) = (Validators::default(), VecDeque::new());
     // When each payment was due, and when it had its proof.

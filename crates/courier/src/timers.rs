@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tallyline_protocol::{PaymentId, Timestamp};
 
 #[derive(Debug, Default)]
-pub(super) struct Timers(BTreeMap<Timestamp, Vec<PaymentId>>);
+pub(crate) struct Timers(BTreeMap<Timestamp, Vec<PaymentId>>);
 
 impl Timers {
     /// Returns the time at which it will really be due.
@@ -31,7 +31,7 @@ impl Timers {
 
 /// The timers of one part of the backlog.
 #[derive(Debug, Default)]
-pub(super) struct BacklogTimers {
+pub(crate) struct BacklogTimers {
     waiting: Timers,
     /// A rest may end early, while `wakes` is true.
     resting: Timers,

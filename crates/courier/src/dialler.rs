@@ -21,7 +21,7 @@ pub enum LinkOrder {
 }
 
 #[derive(Debug)]
-pub(super) struct Dialler {
+pub(crate) struct Dialler {
     /// The routes that have been dialled and not hung up on, each with the start of its attempt while that is under way.
     lines: BTreeMap<usize, Option<Timestamp>>,
     /// How many more routes may be dialled in place of those that fail, before a copy asks again.

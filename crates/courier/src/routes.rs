@@ -12,8 +12,8 @@ use tallyline_protocol::{LEAST_COST, Timestamp};
 
 use tallyline_relay::ROUND;
 
-use super::delivery::{CourierOptions, Dialling};
-use super::dialler::{Dialler, LinkOrder};
+use crate::delivery::{CourierOptions, Dialling};
+use crate::dialler::{Dialler, LinkOrder};
 use crate::retry;
 
 /// A route that brings a lone payment's proof within this time is as good as any.
@@ -33,7 +33,7 @@ struct Link {
 }
 
 #[derive(Debug)]
-pub(super) struct Routes {
+pub(crate) struct Routes {
     /// The last resort has none, and is never chosen here.
     links: Vec<Link>,
     prefer: Vec<usize>,
