@@ -1,14 +1,14 @@
 //! Writes honest requests, answers and files under `corpus/`, for the targets that run nodes to start from.
 
 use serde_json::json;
+use tallyline_api::archive::History;
+use tallyline_api::text::Base64;
 use tallyline_chain::Entry;
 use tallyline_devnet::Role;
 use tallyline_fuzz::nodes::{DEVNET, RUNTIME, get, node};
 use tallyline_fuzz::write;
 use tallyline_protocol::wire::*;
 use tallyline_protocol::*;
-use tallyline_service::api::archive::History;
-use tallyline_service::api::text::Base64;
 use tallyline_service::{Clock, SystemClock};
 use tokio::io::AsyncReadExt;
 

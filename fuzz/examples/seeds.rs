@@ -4,6 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde_json::json;
+use tallyline_api::archive::FeedPage;
+use tallyline_api::bank::AccountState;
+use tallyline_api::delivery::Page;
+use tallyline_api::text::Base64;
 use tallyline_audit::{Books, Cut, Progress, Statement};
 use tallyline_chain::{Entry, Extent, FromWitness, ToWitness, WitnessStatus};
 use tallyline_fuzz::{HISTORY, History, LIAR, chain, identity, network, pace, votes_on_ended, write};
@@ -11,10 +15,6 @@ use tallyline_payer as payer;
 use tallyline_protocol::wire::{self, *};
 use tallyline_protocol::*;
 use tallyline_service::Problem;
-use tallyline_service::api::archive::FeedPage;
-use tallyline_service::api::bank::AccountState;
-use tallyline_service::api::delivery::Page;
-use tallyline_service::api::text::Base64;
 use tallyline_validator::rules::{Client, Memory, Moment, Stamper};
 
 /// Every validator's vote on the bundle, signed and sealed by turns.
@@ -199,7 +199,7 @@ fn write_wallet() {
         })
     };
     let page = json!({ "payments": [status(1), status(2)], "next": "1", "caught_up_to": 1 });
-    serde_json::from_value::<tallyline_service::api::archive::History>(page.clone()).unwrap();
+    serde_json::from_value::<tallyline_api::archive::History>(page.clone()).unwrap();
     let problem = json!(Problem::unavailable("busy", "later").with("holes", [1]));
     write("answers", [json!(state), status(0), page, problem].map(|answer| answer.to_string()));
 

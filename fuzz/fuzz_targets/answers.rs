@@ -2,12 +2,12 @@
 #![no_main]
 
 use serde_json::from_slice;
+use tallyline_api::archive::{History, PaymentStatus, Status};
+use tallyline_api::bank::AccountState;
+use tallyline_api::gateway::{Confirmed, NetworkDescription};
 use tallyline_fuzz::{HISTORY, assert_confirmed, network};
 use tallyline_protocol::{Payment, ProofFile, sample::Sample, wire};
 use tallyline_service::Problem;
-use tallyline_service::api::archive::{History, PaymentStatus, Status};
-use tallyline_service::api::bank::AccountState;
-use tallyline_service::api::gateway::{Confirmed, NetworkDescription};
 use tallyline_wallet::Fate;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {

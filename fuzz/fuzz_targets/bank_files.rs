@@ -3,10 +3,10 @@
 
 use std::sync::LazyLock;
 
+use tallyline_api::bank::AccountState;
 use tallyline_bank::Config;
 use tallyline_devnet::{Devnet, OPENING_DEPOSIT, Role};
 use tallyline_fuzz::nodes::{RUNTIME, get, lay_out, start};
-use tallyline_service::api::bank::AccountState;
 use tallyline_service::{NodeConfig, Shutdown};
 use tallyline_store::drill::{Damage, Snapshot};
 

@@ -1,8 +1,8 @@
 //! A page of an archive's feed gives a bank only confirmed payments.
 #![no_main]
 
+use tallyline_api::archive::FeedPage;
 use tallyline_fuzz::{assert_confirmed, network};
-use tallyline_service::api::archive::FeedPage;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let Ok(page) = serde_json::from_slice::<FeedPage>(bytes) else { return };

@@ -3,9 +3,9 @@
 
 use std::sync::LazyLock;
 
+use tallyline_api::bank::AccountState;
 use tallyline_devnet::Role;
 use tallyline_fuzz::nodes::{DEVNET, call};
-use tallyline_service::api::bank::AccountState;
 
 static TOKEN: LazyLock<String> = LazyLock::new(|| DEVNET.operator_token(0).unwrap());
 

@@ -1,10 +1,10 @@
 //! Any request to a gateway gets a problem document or an answer, and any receipt in an answer holds.
 #![no_main]
 
+use tallyline_api::gateway::Confirmed;
 use tallyline_devnet::Role;
 use tallyline_fuzz::nodes::{DEVNET, call};
 use tallyline_protocol::ProofFile;
-use tallyline_service::api::gateway::Confirmed;
 
 libfuzzer_sys::fuzz_target!(|request: &[u8]| {
     let Some(answer) = call(Role::Gateway, request) else { return };

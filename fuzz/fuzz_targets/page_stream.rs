@@ -1,8 +1,8 @@
 //! A stream of pages proves only confirmed payments, and the same ones however its bytes are cut up.
 #![no_main]
 
+use tallyline_api::delivery::{Page, PageDecoder};
 use tallyline_fuzz::{assert_confirmed, network};
-use tallyline_service::api::delivery::{Page, PageDecoder};
 
 fn read(bytes: &[u8], step: usize) -> Vec<Page> {
     let (mut decoder, mut pages) = (PageDecoder::default(), Vec::new());

@@ -24,12 +24,12 @@ use std::time::{Duration, Instant};
 
 use committee::Committee;
 use rayon::prelude::*;
+use tallyline_api::archive::{Proof, Status};
 use tallyline_archive::DEFAULT_PERIOD_KIB;
 use tallyline_protocol::{
     Amount, BundleRoot, HEARTBEAT, Payment, PaymentId, ProofFile, PublicKey, Record, SealHeader, Signature,
     Stamp, Terms, Timestamp, Verdict, random,
 };
-use tallyline_service::api::archive::{Proof, Status};
 use tallyline_service::{Clock, SystemClock};
 
 const GATEWAYS: usize = 32;

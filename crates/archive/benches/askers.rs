@@ -26,6 +26,8 @@ use futures_util::future::OptionFuture;
 use load::{BANKS, Load, VALIDATORS};
 use process::Process;
 use reqwest::{Method, RequestBuilder};
+use tallyline_api::archive::{FeedPage, FeedQuery, Survey, SurveyedLine};
+use tallyline_api::delivery::{MAX_PAGE_BYTES, PageDecoder};
 use tallyline_archive::{Config, DEFAULT_CHECKPOINT_KIB};
 use tallyline_link::{Receiver, Sender, connect};
 use tallyline_protocol::wire::{FromArchive, ToArchive};
@@ -33,8 +35,6 @@ use tallyline_protocol::{
     Account, Amount, BankIndex, DeliveryInfo, Generation, Holder, Network, NetworkFile, Pass, PaymentRequest,
     SecretKey, random,
 };
-use tallyline_service::api::archive::{FeedPage, FeedQuery, Survey, SurveyedLine};
-use tallyline_service::api::delivery::{MAX_PAGE_BYTES, PageDecoder};
 use tallyline_service::http::TlsFiles;
 use tallyline_service::{Clock, SystemClock, config};
 use tokio::task::JoinSet;

@@ -8,8 +8,8 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::Histogram;
+use tallyline_api::archive::{Gap, Status, ValidatorStatus};
 use tallyline_protocol::{Network, Timestamp, ValidatorSet};
-use tallyline_service::api::archive::{Gap, Status, ValidatorStatus};
 use tallyline_service::{Clock, Monitor, SystemClock};
 
 use crate::completeness::Completeness;

@@ -6,11 +6,12 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use tallyline_api::archive::Feed;
+use tallyline_api::bank::{AccountState, Unsettled};
+use tallyline_passes::Passes;
 use tallyline_protocol::{Account, BankIndex, Grant, Network, PublicKey, SecretKey, Term};
+use tallyline_service::Monitor;
 use tallyline_service::amendments::Amendments;
-use tallyline_service::api::archive::Feed;
-use tallyline_service::api::bank::{AccountState, Unsettled};
-use tallyline_service::{Monitor, Passes};
 use tokio::sync::{oneshot, watch};
 
 use crate::books::{Books, Entry, Fact, Key, LostBefore, Rows, Sides, Standing};

@@ -1,7 +1,7 @@
 //! Why a bank stops.
 
 use tallyline_service::ConfigError;
-use tallyline_service::api::client::CallError;
+use tallyline_service::client::CallError;
 use tallyline_store::{MirrorError, TablesError};
 
 /// An error stops the bank, unless another type is named.

@@ -44,10 +44,9 @@ pub use config::{Config, OpeningDeposit};
 pub use disk::Journal;
 pub use error::{Error, Result};
 pub use floor_schedule::{Floors, Raise};
-use tallyline_service::api::bank::Release;
-use tallyline_service::api::client;
+use tallyline_api::bank::Release;
 use tallyline_service::http::Server;
-use tallyline_service::{ConfigError, Monitor, Shutdown};
+use tallyline_service::{ConfigError, Monitor, Shutdown, client};
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::{JoinSet, spawn_blocking};
 

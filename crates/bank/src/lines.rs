@@ -1,8 +1,8 @@
 //! Reading orders as the operator writes them.
 
+use tallyline_api::bank::{OrderLine, State, THIS_IS_BANK};
 use tallyline_protocol::{Account, Amount, BankIndex, Generation, PaymentId, PublicKey};
 use tallyline_service::Problem;
-use tallyline_service::api::bank::{OrderLine, State, THIS_IS_BANK};
 
 use crate::books::{Fact, LostBefore, Movement};
 use crate::teller::{Change, Request};

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
+use tallyline_api::archive::PaymentStatus;
 use tallyline_protocol::{Amount, Payment, PaymentId, PublicKey, Reference, wire};
-use tallyline_service::api::archive::PaymentStatus;
-use tallyline_service::api::client::CallError;
+use tallyline_service::client::CallError;
 use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::Result;

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use tallyline_passes::Passes;
 use tallyline_protocol::{Account, Applicant, Network, PROMISED};
-use tallyline_service::Passes;
 use tallyline_service::amendments::Amendments;
 use tallyline_wallet::{
     Error, Identity, Mark, PASS_FILE, POLL, Requests, Terminal, Till, Wallet, WalletOptions,

@@ -4,13 +4,13 @@ use std::convert::Infallible;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use reqwest::header::{ACCEPT, CONTENT_TYPE};
+use tallyline_api::BINARY;
+use tallyline_api::gateway::{HoldQuery, SubmitQuery, failure, proof_of_death};
 use tallyline_link::Backoff;
 use tallyline_protocol::wire::{self, Attempt, FromGateway, MAX_FRAME_BYTES};
 use tallyline_protocol::{Payment, ProofFile, ReceiptBatch, ServiceInfo};
 use tallyline_relay::TIMEOUT;
-use tallyline_service::api::BINARY;
-use tallyline_service::api::client::{self, CallError};
-use tallyline_service::api::gateway::{HoldQuery, SubmitQuery, failure, proof_of_death};
+use tallyline_service::client::{self, CallError};
 
 use crate::connection::{Line, Queue, take_reply};
 

@@ -7,11 +7,11 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
+use tallyline_api::archive::MAX_CURSOR_BYTES;
+use tallyline_api::delivery::{MAX_WANTED, PATIENCE};
 use tallyline_link::{Error, Receiver, Sender};
 use tallyline_protocol::wire::{FromArchive, ToArchive};
 use tallyline_protocol::{PaymentId, ServiceInfo, Timestamp};
-use tallyline_service::api::archive::MAX_CURSOR_BYTES;
-use tallyline_service::api::delivery::{MAX_WANTED, PATIENCE};
 use tallyline_service::{Clock, SystemClock};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -143,10 +143,10 @@ fn wrong_answer() -> Error {
 mod tests {
     use std::sync::Arc;
 
+    use tallyline_api::delivery::{Audience, Threads};
+    use tallyline_passes::Passes;
     use tallyline_protocol::sample::Sample;
-    use tallyline_service::Passes;
-    use tallyline_service::api::client;
-    use tallyline_service::api::delivery::{Audience, Threads};
+    use tallyline_service::client;
 
     use super::*;
     use crate::metrics::Metrics;

@@ -9,13 +9,13 @@ use axum::extract::{Path, Query, State};
 use axum::routing::get;
 use axum::{Json, Router};
 use futures_util::stream::{FuturesUnordered, StreamExt};
+use tallyline_api::archive::{MAX_EXPIRIES, Unpaid};
+use tallyline_api::delivery::{Expiries, ExpiriesQuery};
+use tallyline_api::text::Base64;
+use tallyline_passes::Passes;
 use tallyline_protocol::{Account, Network, PROMISED, PaymentRequest, majority};
 use tallyline_service::amendments::Amendments;
-use tallyline_service::api::archive::{MAX_EXPIRIES, Unpaid};
-use tallyline_service::api::client;
-use tallyline_service::api::delivery::{Expiries, ExpiriesQuery};
-use tallyline_service::api::text::Base64;
-use tallyline_service::{Clock, Passes, Problem, SystemClock};
+use tallyline_service::{Clock, Problem, SystemClock, client};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 

@@ -3,9 +3,9 @@
 use std::convert::Infallible;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
+use tallyline_api::delivery::PATIENCE;
 use tallyline_link::{Error, Receiver, Sender};
 use tallyline_protocol::ServiceInfo;
-use tallyline_service::api::delivery::PATIENCE;
 
 use crate::intake::{Conversation, Intake};
 use crate::metrics::Counted;

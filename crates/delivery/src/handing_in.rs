@@ -8,10 +8,10 @@ use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use reqwest::header::CONTENT_TYPE;
+use tallyline_api::BINARY;
+use tallyline_api::delivery::PATIENCE;
 use tallyline_protocol::{PROMISED, ServiceInfo, wire};
-use tallyline_service::api::BINARY;
-use tallyline_service::api::client::CallError;
-use tallyline_service::api::delivery::PATIENCE;
+use tallyline_service::client::CallError;
 use tokio::sync::watch;
 use tokio::time::sleep;
 

@@ -1,4 +1,4 @@
-//! The public API. Its types are in `tallyline_service::api::delivery`.
+//! The public API. Its types are in `tallyline_api::delivery`.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -11,10 +11,10 @@ use axum::response::Response;
 use axum::routing::get;
 use futures_util::stream;
 use parking_lot::Mutex;
+use tallyline_api::archive::KEEP_ALIVE;
+use tallyline_api::delivery::{Audience, Binary, Page, StreamQuery, wanted};
 use tallyline_protocol::{Account, BankIndex, Network, PublicKey};
 use tallyline_service::Problem;
-use tallyline_service::api::archive::KEEP_ALIVE;
-use tallyline_service::api::delivery::{Audience, Binary, Page, StreamQuery, wanted};
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
 use utoipa::OpenApi;
 

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
+use tallyline_api::delivery::{BATCHED_AT_ONCE, Batches, MAX_PAGE_BYTES, Threads};
 use tallyline_link::{Backoff, Error, Receiver, Sender, connect};
+use tallyline_passes::Passes;
 use tallyline_protocol::{KnownCertificates, Network, Parcel, ParcelError, SecretKey, ServiceInfo};
-use tallyline_service::api::delivery::{BATCHED_AT_ONCE, Batches, MAX_PAGE_BYTES, Threads};
-use tallyline_service::{Clock, Passes, SystemClock};
+use tallyline_service::{Clock, SystemClock};
 
 use crate::metrics::Metrics;
 use crate::shelf::Shelf;

@@ -8,13 +8,13 @@
 use std::sync::Arc;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
+use tallyline_api::archive::{MAX_PASSES, PassStanding};
+use tallyline_passes::Passes;
 use tallyline_poll::{Answer, Coverage, Need, Poll};
 use tallyline_protocol::{Network, PROMISED, Pass, PassError, Viewer};
 use tallyline_service::amendments::Amendments;
-use tallyline_service::api::archive::{MAX_PASSES, PassStanding};
-use tallyline_service::api::client;
 use tallyline_service::doors::Keeper;
-use tallyline_service::{Passes, Problem};
+use tallyline_service::{Problem, client};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::batching;

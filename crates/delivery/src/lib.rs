@@ -27,11 +27,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 pub use config::Config;
+use tallyline_api::delivery::Threads;
+use tallyline_passes::Passes;
 use tallyline_service::amendments::{Amendments, latest};
-use tallyline_service::api::client::{self, CallError};
-use tallyline_service::api::delivery::Threads;
+use tallyline_service::client::{self, CallError};
 use tallyline_service::http::Server;
-use tallyline_service::{ConfigError, NodeKeys, OwnThread, Passes, Shutdown, doors, load_network};
+use tallyline_service::{ConfigError, NodeKeys, OwnThread, Shutdown, doors, load_network};
 use tokio::runtime::{Builder, Handle};
 
 use crate::intake::Intake;

@@ -4,7 +4,7 @@ use std::error::Error;
 use std::time::Duration;
 
 use tallyline_service::VERSION_HEADER;
-use tallyline_service::api::client::{self, CallError};
+use tallyline_service::client::{self, CallError};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -25,7 +25,7 @@ impl Probe {
 
     fn with(builder: fn() -> reqwest::ClientBuilder) -> Self {
         let builder = || builder().no_proxy().timeout(TIMEOUT);
-        Self(tallyline_service::api::client::build(builder).expect("the TLS backend starts"))
+        Self(tallyline_service::client::build(builder).expect("the TLS backend starts"))
     }
 
     /// Whether the node at the base URL `http` is ready, or else why not.

@@ -3,11 +3,11 @@
 use axum::extract::{Path, State};
 use axum::routing::get;
 use axum::{Json, Router};
+use tallyline_api::archive::Amended;
+use tallyline_api::gateway::NetworkDescription;
 use tallyline_protocol::SignedAmendment;
 use tallyline_service::Problem;
 use tallyline_service::amendments::Amendments;
-use tallyline_service::api::archive::Amended;
-use tallyline_service::api::gateway::NetworkDescription;
 
 pub(crate) fn routes(amendments: Amendments) -> Router {
     Router::new()

@@ -7,13 +7,13 @@ use std::net::IpAddr;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use tallyline_api::archive::{Lookup, PaymentStatus};
+use tallyline_api::text::Base64;
 use tallyline_link::Slots;
 use tallyline_protocol::wire::{self, MAX_FRAME_BYTES};
 use tallyline_protocol::{PROMISED, Payment, ProofFile, Verdict};
 use tallyline_service::amendments::Amendments;
-use tallyline_service::api::archive::{Lookup, PaymentStatus};
-use tallyline_service::api::client::{self, CallError};
-use tallyline_service::api::text::Base64;
+use tallyline_service::client::{self, CallError};
 
 /// Anyone can replay old payments, and each costs the archives a lookup and us a quorum of signatures.
 pub(crate) const MAX_INQUIRIES: usize = 32;

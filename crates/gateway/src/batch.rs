@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use axum::body::Bytes;
 use axum::extract::{ConnectInfo, Query, State};
+use tallyline_api::gateway::{SubmitQuery, problem};
 use tallyline_protocol::Payment;
 use tallyline_protocol::wire::{self, Attempt, Failure, FromGateway};
 use tallyline_service::Problem;
-use tallyline_service::api::gateway::{SubmitQuery, problem};
 use tokio::time::{Instant, timeout_at};
 
 use crate::api::Api;

@@ -1,4 +1,4 @@
-//! The public API, as [`tallyline_service::api::gateway`] describes it.
+//! The public API, as [`tallyline_api::gateway`] describes it.
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -12,14 +12,14 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Json, Router};
 use futures_util::future::OptionFuture;
+use tallyline_api::BINARY;
+use tallyline_api::gateway::{
+    Confirmed, HoldQuery, Hole, Submission, SubmitQuery, problem, problem_of_outage,
+};
+use tallyline_api::text::Base64;
 use tallyline_protocol::wire::{self, Attempt, Failure};
 use tallyline_protocol::{DeathProof, Network, PROMISED, Payment, ProofFile, Retry};
 use tallyline_relay::{Ending, Relay};
-use tallyline_service::api::BINARY;
-use tallyline_service::api::gateway::{
-    Confirmed, HoldQuery, Hole, Submission, SubmitQuery, problem, problem_of_outage,
-};
-use tallyline_service::api::text::Base64;
 use tallyline_service::{Clock, Problem, SystemClock};
 use utoipa::OpenApi;
 

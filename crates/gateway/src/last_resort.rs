@@ -20,7 +20,7 @@ const CONNECTIONS_PER_OWN: usize = 8;
 #[derive(OpenApi)]
 #[openapi(
     paths(crate::http::submit, crate::batch::submit_batch),
-    components(schemas(tallyline_service::api::gateway::Hole))
+    components(schemas(tallyline_api::gateway::Hole))
 )]
 pub struct LastResort {
     /// `POST /v1/payments` and `POST /v1/payments/batch`.

@@ -30,7 +30,7 @@ use parking_lot::Mutex;
 use tallyline_link::Listener;
 use tallyline_relay::{BUNDLERS, INTERVAL, Listed, Relay};
 use tallyline_service::amendments::{Amendments, latest};
-use tallyline_service::api::client::{self, CallError};
+use tallyline_service::client::{self, CallError};
 use tallyline_service::http::Server;
 use tallyline_service::{ConfigError, Monitor, NodeKeys, OwnThread, Shutdown, doors, load_network};
 use tokio::runtime::{Builder, Handle};

@@ -10,13 +10,13 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::{select_all, unfold};
+use tallyline_api::archive::OutageWord;
 use tallyline_protocol::{
     HEARTBEAT, Network, OutageNotice, PROMISED, QUORUM_SILENCE, ServiceInfo, SignedOutage, Timestamp, wire,
 };
 use tallyline_relay::{PROBE, ROUND, Relay};
 use tallyline_service::amendments::Amendments;
-use tallyline_service::api::archive::OutageWord;
-use tallyline_service::api::client;
+use tallyline_service::client;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, interval, sleep};
 

@@ -6,12 +6,12 @@ use std::sync::Arc;
 
 use axum::extract::{ConnectInfo, Query, State};
 use futures_util::FutureExt;
+use tallyline_api::gateway::SubmitQuery;
 use tallyline_protocol::Network;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::wire::{self, Attempt, Failure};
 use tallyline_relay::Relay;
 use tallyline_service::amendments::Amendments;
-use tallyline_service::api::gateway::SubmitQuery;
 use tokio::runtime::Builder;
 use tokio::sync::watch;
 use tokio::task::unconstrained;

@@ -5,7 +5,7 @@
 //! archives, each of which says that its answer covers the whole question. A [`Poll`] applies this rule, and only a poll can
 //! make an [`Absent`].
 //!
-//! This crate has no sockets or clocks. `tallyline_service::archives` drives a poll with real requests, and the simulator with
+//! This crate has no sockets or clocks. `tallyline_api::archives` drives a poll with real requests, and the simulator with
 //! simulated ones. The rule is in `docs/protocol.md`, under "Polling the archives", and its cases are in `vectors/polls.jsonl`.
 
 mod coverage;

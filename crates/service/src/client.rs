@@ -13,12 +13,14 @@ use rustls::NamedGroup;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use serde::de::DeserializeOwned;
+use tallyline_protocol::ParcelError;
 
 use crate::{ConfigError, Problem};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_PROBLEM_BYTES: usize = 1 << 20;
-pub(crate) const MAX_ANSWER_BYTES: usize = 64 << 20;
+/// The longest answer that [`call`] reads.
+pub const MAX_ANSWER_BYTES: usize = 64 << 20;
 
 /// Why a call brought no answer.
 #[derive(Debug, thiserror::Error)]
@@ -41,6 +43,12 @@ pub enum CallError {
     /// The node does not speak the API.
     #[error("the answer is malformed: {0}")]
     Malformed(String),
+}
+
+impl From<ParcelError> for CallError {
+    fn from(error: ParcelError) -> Self {
+        Self::Malformed(error.to_string())
+    }
 }
 
 impl CallError {

@@ -1,10 +1,8 @@
 //! What every Tallyline node shares: its config and key files, the clock, logs, metrics, a clean stop, and HTTP.
 //!
-//! Nothing here makes a decision of the protocol's.
+//! The [`amendments`] are here too, since every process that [loads a network file](load_network) must learn the keys that they add.
 
 pub mod amendments;
-pub mod api;
-pub mod archives;
 pub mod client;
 mod clock;
 pub mod config;
@@ -17,7 +15,6 @@ pub mod logging;
 mod monitor;
 mod network_file;
 mod own_thread;
-mod passes;
 mod pulse;
 mod shutdown;
 
@@ -30,6 +27,5 @@ pub use keys::{NodeKeys, read_private};
 pub use monitor::{Monitor, VERSION, VERSION_HEADER};
 pub use network_file::load_network;
 pub use own_thread::OwnThread;
-pub use passes::Passes;
 pub use pulse::Pulse;
 pub use shutdown::Shutdown;

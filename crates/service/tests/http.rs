@@ -12,9 +12,8 @@ use axum::response::Html;
 use axum::routing::{get, post};
 use futures_util::stream;
 use reqwest::{Client, Method, RequestBuilder};
-use tallyline_service::api::archive::MAX_CURSOR_BYTES;
-use tallyline_service::api::client::{CallError, open};
-use tallyline_service::http::{Json, Path, Proxies, Server, TlsFiles};
+use tallyline_service::client::{CallError, open};
+use tallyline_service::http::{Json, MAX_CURSOR_BYTES, Path, Proxies, Server, TlsFiles};
 use tallyline_service::{HttpConfig, Monitor, Problem, Shutdown, write_atomic, write_private};
 
 fn routes(monitor: &Monitor) -> Router {

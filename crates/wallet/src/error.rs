@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use tallyline_protocol::{Amount, DeathProof, PaymentId, RequestError, Retry};
 use tallyline_service::ConfigError;
-use tallyline_service::api::client::CallError;
+use tallyline_service::client::CallError;
 use tallyline_store::TablesError;
 
 use crate::{Declined, Mark, PaymentState};

@@ -10,16 +10,16 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use tallyline_api::archive::{Lookup, PaymentStatus, Settled, State, Status};
+use tallyline_api::archives;
+use tallyline_api::text::Base64;
 use tallyline_payer::{Inquiry, Listed, Settlement};
 use tallyline_poll::{Answer, Coverage, Need, Poll, Verdict, Why};
 use tallyline_protocol::{
     Account, Offset, PROMISED, PayBack, Payment, PaymentId, ProofFile, Terms, Timestamp, wire,
 };
 use tallyline_service::amendments::once_learned;
-use tallyline_service::api::archive::{Lookup, PaymentStatus, Settled, State, Status};
-use tallyline_service::api::client::{CallError, call};
-use tallyline_service::api::text::Base64;
-use tallyline_service::archives;
+use tallyline_service::client::{CallError, call};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use tallyline_api::archive::{History, State};
+use tallyline_api::archives;
 use tallyline_poll::{Answer, Coverage, Need, Verdict};
 use tallyline_protocol::{Account, MAX_ISSUED_AHEAD, PayBack, Payment, PaymentId, Terms, Timestamp};
-use tallyline_service::api::archive::{History, State};
-use tallyline_service::api::client::CallError;
-use tallyline_service::archives;
+use tallyline_service::client::CallError;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 

@@ -8,18 +8,20 @@ use futures_util::future::select_ok;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
+use tallyline_api::archive::{Filed, PaymentStatus, Proof, State, Status, VeiledStatus};
+use tallyline_api::archives;
+use tallyline_api::bank::{AccountState, Release};
+use tallyline_api::text::Base64;
+use tallyline_passes::Passes;
 use tallyline_payer::Inquiry;
 use tallyline_poll::{Answer, Coverage, Need, Unknown, Verdict, Why};
 use tallyline_protocol::{
     Account, Allowance, BankIndex, BankRefusal, Network, Payment, PaymentId, ProofFile, Receipt, ServiceInfo,
     Timestamp, VoidVotes, wire,
 };
+use tallyline_service::Problem;
 use tallyline_service::amendments::Amendments;
-use tallyline_service::api::archive::{Filed, PaymentStatus, Proof, State, Status, VeiledStatus};
-use tallyline_service::api::bank::{AccountState, Release};
-use tallyline_service::api::client::{CallError, call};
-use tallyline_service::api::text::Base64;
-use tallyline_service::{Passes, Problem, archives};
+use tallyline_service::client::{CallError, call};
 use tokio::time::Instant;
 
 use crate::archive::Archive;

@@ -1,6 +1,6 @@
 //! An HTTP client that is made at first use, and on another thread, since it reads all the system's certificates.
 
-use tallyline_service::api::client::{self, CallError};
+use tallyline_service::client::{self, CallError};
 use tokio::sync::OnceCell;
 use tokio::task::spawn_blocking;
 

@@ -2,12 +2,12 @@
 
 use std::future::pending;
 
+use tallyline_api::archive::{Endorsed, PaymentStatus, Settled, State};
+use tallyline_api::archives;
+use tallyline_api::text::Base64;
 use tallyline_poll::{Answer, Coverage, Need, Verdict};
 use tallyline_protocol::{Account, Endorsement, Offset, Payment, PaymentId, ProofFile, Receipt, wire};
-use tallyline_service::api::archive::{Endorsed, PaymentStatus, Settled, State};
-use tallyline_service::api::client::CallError;
-use tallyline_service::api::text::Base64;
-use tallyline_service::archives;
+use tallyline_service::client::CallError;
 use tokio::time::Instant;
 
 use crate::archive::{Archive, lie};

@@ -11,7 +11,7 @@ use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use tallyline_protocol::{Network, PROMISED, Payment, PaymentId, ProofFile, PublicKey, ServiceInfo};
-use tallyline_service::api::client::CallError;
+use tallyline_service::client::CallError;
 use tallyline_service::write_atomic;
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
+use tallyline_api::archive::{FeedPage, Incoming, PaymentStatus, Proof, State, Status};
 use tallyline_protocol::{Network, PaymentId, ProofFile, Timestamp, Verdict, wire};
-use tallyline_service::api::archive::{FeedPage, Incoming, PaymentStatus, Proof, State, Status};
 use tokio::time::{interval, sleep};
 
 use crate::load::{Load, Offer};

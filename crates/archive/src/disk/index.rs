@@ -10,13 +10,13 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
+use tallyline_api::delivery::Audience;
 use tallyline_cold::TieredDisk;
 use tallyline_protocol::{
     Account, Amount, BankIndex, BundleRoot, Claim, Domain, Format, Kind, Offset, Payment, PaymentId, Quorum,
     Record, Run, SealHeader, Sequence, Stamp, Tally, Terms, Timestamp, ValidatorIndex, ValidatorSet, Vote,
     wire,
 };
-use tallyline_service::api::delivery::Audience;
 use tallyline_store::File;
 
 use super::logs::Logs;

@@ -15,9 +15,9 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use tallyline_api::archive::State;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{BankIndex, Offset, PaymentId, ProofFile, Sequence};
-use tallyline_service::api::archive::State;
 use tallyline_store::FaultyDisk;
 
 pub use self::damage::Damage;

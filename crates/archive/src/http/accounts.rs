@@ -7,9 +7,9 @@ use axum::extract::{Path, Query, State};
 use axum::http::HeaderMap;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use futures_util::{Stream, StreamExt, stream};
+use tallyline_api::archive::{CursorQuery, Direction, History, HistoryQuery, Incoming, KEEP_ALIVE};
 use tallyline_protocol::Account;
 use tallyline_service::Problem;
-use tallyline_service::api::archive::{CursorQuery, Direction, History, HistoryQuery, Incoming, KEEP_ALIVE};
 
 use super::{Answer, check_cursor, page_size, parse, parse_cursor};
 use crate::cursor::Cursor;

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use axum::extract::{ConnectInfo, FromRequest, Path, Request, State};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
+use tallyline_api::archive::Amended;
 use tallyline_poll::is_majority;
 use tallyline_protocol::{Network, Retry, ServiceInfo, SignedAmendment};
 use tallyline_service::Problem;
 use tallyline_service::amendments::{Amendments, NotTaken};
-use tallyline_service::api::archive::Amended;
 
 use super::turns::{Kind, Turns};
 use super::{Answer, whole_or_held};

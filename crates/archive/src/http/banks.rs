@@ -6,12 +6,10 @@ use std::time::{Duration, Instant};
 use axum::extract::{ConnectInfo, Path, Query, State};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
+use tallyline_api::archive::{FeedPage, FeedQuery, MAX_SURVEYED, Position, Positions, Survey, Surveyed};
 use tallyline_protocol::BankIndex;
 use tallyline_service::Problem;
 use tallyline_service::amendments::Amendments;
-use tallyline_service::api::archive::{
-    FeedPage, FeedQuery, MAX_SURVEYED, Position, Positions, Survey, Surveyed,
-};
 
 use super::turns::{Kind, Turn, Turns};
 use super::{Answer, MAX_WAIT_MS, parse, parse_cursor};

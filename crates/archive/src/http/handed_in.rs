@@ -10,9 +10,9 @@ use axum::Extension;
 use axum::body::Bytes;
 use axum::extract::State;
 use axum::http::StatusCode;
+use tallyline_api::delivery::{Binary, MAX_HANDED_IN, PATIENCE};
 use tallyline_protocol::{Parcel, ParcelError, VerifiedCertificates, VerifiedParcel, wire};
 use tallyline_service::Problem;
-use tallyline_service::api::delivery::{Binary, MAX_HANDED_IN, PATIENCE};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until, timeout};
 

@@ -2,9 +2,9 @@
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
+use tallyline_api::archive::{Filed, OldReceiptsQuery, Proof, Settled, SettledQuery};
 use tallyline_protocol::ProofFile;
 use tallyline_service::Problem;
-use tallyline_service::api::archive::{Filed, OldReceiptsQuery, Proof, Settled, SettledQuery};
 
 use super::{Answer, parse, unprocessable};
 use crate::frontend::{Frontend, Pool};

@@ -6,10 +6,10 @@ use axum::extract::{ConnectInfo, Path, Query, State};
 use axum::http::StatusCode;
 use axum::response::Response;
 use axum::{Extension, Json};
+use tallyline_api::archive::{Accusation, BundleBody, LogPage, LogQuery};
+use tallyline_api::text::Base64;
 use tallyline_protocol::{Retry, Sequence, ValidatorIndex, Viewer, wire};
 use tallyline_service::Problem;
-use tallyline_service::api::archive::{Accusation, BundleBody, LogPage, LogQuery};
-use tallyline_service::api::text::Base64;
 use tallyline_service::doors::Visitor;
 
 use super::turns::{Kind, Turns};

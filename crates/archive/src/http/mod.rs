@@ -1,4 +1,4 @@
-//! The public API. Its JSON is in `tallyline_service::api::archive`.
+//! The public API. Its JSON is in `tallyline_api::archive`.
 //!
 //! An archive that is not ready may give what proves itself, but never says that something is missing or that a list has ended.
 //! Each read gives a [`Finding`], which a handler cannot use without choosing between those. The tests in `behind.rs` hold every
@@ -44,11 +44,11 @@ use axum::response::{Html, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use serde::Serialize;
+use tallyline_api::archive::Status;
+use tallyline_api::gateway::NetworkDescription;
 use tallyline_gateway::LastResort;
 use tallyline_protocol::{Retry, SecretKey};
 use tallyline_service::amendments::Amendments;
-use tallyline_service::api::archive::Status;
-use tallyline_service::api::gateway::NetworkDescription;
 use tallyline_service::{Clock, Problem, SystemClock, doors};
 use utoipa::OpenApi;
 

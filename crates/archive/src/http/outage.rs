@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use axum::{Extension, Json};
+use tallyline_api::archive::OutageWord;
+use tallyline_api::text::Base64;
 use tallyline_protocol::{QUORUM_SILENCE, SecretKey, SignedOutage, wire};
-use tallyline_service::api::archive::OutageWord;
-use tallyline_service::api::text::Base64;
 use tallyline_service::{Clock, Problem, SystemClock};
 
 use crate::frontend::Frontend;

@@ -8,14 +8,13 @@ use std::time::{Duration, Instant};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use parking_lot::Mutex;
+use tallyline_api::archive::{MAX_PASSES, PassStanding};
 use tallyline_protocol::{
     Account, Format, Generation, Holder, Network, Pass, PassError, Payment, REVOKING_FROM, Viewer,
 };
-use tallyline_service::Problem;
 use tallyline_service::amendments::Amendments;
-use tallyline_service::api::archive::{MAX_PASSES, PassStanding};
 use tallyline_service::doors::{Keeper, Visitor, WellSigned};
-use tallyline_service::{Clock, SystemClock};
+use tallyline_service::{Clock, Problem, SystemClock};
 
 use super::Answer;
 use crate::disk::line_tag;

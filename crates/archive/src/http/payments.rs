@@ -8,16 +8,15 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use serde::Serialize;
-use tallyline_protocol::{Fate, Payment, ProofFile, Reference, Retry, Viewer, wire};
-use tallyline_service::Problem;
-use tallyline_service::amendments::Amendments;
-use tallyline_service::api::archive::{
+use tallyline_api::archive::{
     Endorsed, GivenProof, History, Lookup, PaymentStatus, Proof, ReceiptQuery, SearchQuery, StatusQuery,
     VeiledStatus, VoteEntry, Votes, WaitQuery,
 };
-use tallyline_service::api::text::Base64;
+use tallyline_api::text::Base64;
+use tallyline_protocol::{Fate, Payment, ProofFile, Reference, Retry, Viewer, wire};
+use tallyline_service::amendments::Amendments;
 use tallyline_service::doors::Visitor;
-use tallyline_service::{Clock, SystemClock};
+use tallyline_service::{Clock, Problem, SystemClock};
 
 use super::held::Held;
 use super::{Answer, Wait, page_size, parse, parse_cursor, unprocessable};

@@ -6,10 +6,10 @@ use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
 use axum::response::Response;
 use futures_util::{StreamExt, stream};
+use tallyline_api::archive::KEEP_ALIVE;
+use tallyline_api::delivery::{Audience, Binary, Page, StreamQuery, wanted};
 use tallyline_protocol::{Account, BankIndex};
 use tallyline_service::Problem;
-use tallyline_service::api::archive::KEEP_ALIVE;
-use tallyline_service::api::delivery::{Audience, Binary, Page, StreamQuery, wanted};
 use tokio::time::{Instant, timeout_at};
 
 use super::{Answer, parse, parse_cursor};

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use axum::extract::{Query, State};
 use axum::{Extension, Json};
+use tallyline_api::archive::{Awaited, ExpiryQuery, MAX_EXPIRIES, RequestState, Unpaid};
+use tallyline_api::text::Base64;
 use tallyline_protocol::{PROMISED, PaymentRequest, SecretKey, Timestamp};
 use tallyline_service::Problem;
-use tallyline_service::api::archive::{Awaited, ExpiryQuery, MAX_EXPIRIES, RequestState, Unpaid};
-use tallyline_service::api::text::Base64;
 use tallyline_service::doors::Visitor;
 
 use super::{Answer, Wait};

@@ -5,8 +5,8 @@
 
 use std::sync::Arc;
 
+use tallyline_api::delivery::{MAX_WANTED, Page};
 use tallyline_protocol::{Account, BankIndex, Timestamp, wire};
-use tallyline_service::api::delivery::{MAX_WANTED, Page};
 
 use super::QueryContext;
 use crate::address::{Address, Location};

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use tallyline_api::archive::{PaymentStatus, State};
+use tallyline_api::text::Base64;
 use tallyline_protocol::{
     Bundle, Choice, Fate, Kind, Network, Payment, PaymentId, Quorum, Receipt, Record, Terms, Timestamp,
     ValidatorIndex, wire,
 };
-use tallyline_service::api::archive::{PaymentStatus, State};
-use tallyline_service::api::text::Base64;
 
 use super::payer_rows::Rows;
 use crate::address::{Address, Location};

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, btree_map};
 
+use tallyline_api::archive::FeedPage;
+use tallyline_api::text::Base64;
 use tallyline_protocol::{BankIndex, Extract, Payment, Place, Record, Round, VoidVotes, wire};
-use tallyline_service::api::archive::FeedPage;
-use tallyline_service::api::text::Base64;
 
 use super::{Contents, QueryContext};
 use crate::address::{Address, Location};

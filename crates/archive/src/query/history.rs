@@ -3,8 +3,8 @@
 use std::fmt;
 use std::str::FromStr;
 
+use tallyline_api::archive::{History, Incoming};
 use tallyline_protocol::{Account, Fate, Format, Offset, Payment, PaymentId, Terms};
-use tallyline_service::api::archive::{History, Incoming};
 
 use super::QueryContext;
 use crate::address::Location;

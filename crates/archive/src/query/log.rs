@@ -1,8 +1,8 @@
 //! Giving back what the validators signed: records, bodies and evidence.
 
+use tallyline_api::archive::Accusation;
+use tallyline_api::text::Base64;
 use tallyline_protocol::{Body, BundleRoot, LossNotice, ProofFile, Record, Sequence, ValidatorIndex, wire};
-use tallyline_service::api::archive::Accusation;
-use tallyline_service::api::text::Base64;
 
 use crate::address::Address;
 use crate::disk::Entry;

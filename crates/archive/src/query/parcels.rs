@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use tallyline_api::delivery::FULL_PAGE_BYTES;
 use tallyline_protocol::{
     BatchPlace, Certificate, Parcel, Payment, PaymentId, ReceiptBatch, Round, Terms, ValidatorSet, Vote, wire,
 };
-use tallyline_service::api::delivery::FULL_PAGE_BYTES;
 
 use super::{Contents, QueryContext};
 use crate::address::{Address, Location};

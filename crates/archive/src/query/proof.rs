@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use foldhash::HashSet;
+use tallyline_api::archive::VoteEntry;
+use tallyline_api::text::Base64;
 use tallyline_protocol::{
     Bundle, CastVote, Choice, DeathProof, Endorsement, Fate, Kind, PackedReceipt, Part, Payment, PaymentVote,
     Place, ProofFile, Receipt, Record, Round, ValidatorSet, VoidVotes, Vote, wire,
 };
-use tallyline_service::api::archive::VoteEntry;
-use tallyline_service::api::text::Base64;
 
 use super::{Contents, QueryContext};
 use crate::address::Address;

@@ -1,8 +1,8 @@
 //! Where a payment request stands: gathering what [`endings::expiry`] decides from.
 
+use tallyline_api::archive::{Awaited, RequestState};
+use tallyline_api::text::Base64;
 use tallyline_protocol::{Expiry, PaymentRequest, SecretKey, Timestamp, ValidatorIndex, wire};
-use tallyline_service::api::archive::{Awaited, RequestState};
-use tallyline_service::api::text::Base64;
 
 use super::QueryContext;
 use crate::disk::{Entry, Search, search_tag};

@@ -1,11 +1,11 @@
 //! Which points of an account's line are spent or released, with a proof for each.
 
+use tallyline_api::archive::Settled;
+use tallyline_api::text::Base64;
 use tallyline_protocol::{
     Account, Choice, Fate, Format, Kind, MAX_RELEASE_PAYMENTS, Offset, ProofFile, Release, ReleaseProof,
     Round, ValidatorSet, released,
 };
-use tallyline_service::api::archive::Settled;
-use tallyline_service::api::text::Base64;
 
 use super::QueryContext;
 use crate::address::Address;

@@ -3,8 +3,8 @@
 //! Banks between them ask this about every payment, so a payment costs only its row in its payer's list. Whether it is confirmed is
 //! read once for its whole bundle. Only a point that some unconfirmed payment claims is looked up in the journal.
 
+use tallyline_api::archive::{Reached, SurveyedLine};
 use tallyline_protocol::{Account, BankIndex, Offset, RangeSet};
-use tallyline_service::api::archive::{Reached, SurveyedLine};
 
 use super::QueryContext;
 use crate::address::Location;

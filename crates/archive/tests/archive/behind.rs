@@ -3,13 +3,13 @@
 use std::process::Command;
 
 use serde_json::{Value, json};
+use tallyline_api::archive::{Amended, PassStanding, Proof, Settled};
+use tallyline_api::delivery::Page;
+use tallyline_api::text::Base64;
 use tallyline_protocol::{
     Amendment, Amount, BankIndex, Generation, Grant, Holder, NodeRole, Offset, Pass, PaymentRequest,
     REVOKING_FROM, Subject, Term, Terms, Timestamp, wire,
 };
-use tallyline_service::api::archive::{Amended, PassStanding, Proof, Settled};
-use tallyline_service::api::delivery::Page;
-use tallyline_service::api::text::Base64;
 use tallyline_service::{Clock, SystemClock};
 
 use crate::faults::acknowledged_and_pruned;

@@ -7,9 +7,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use tallyline_api::archive::{PaymentStatus, Proof, State};
 use tallyline_cold::{ColdStore, PIECES};
 use tallyline_protocol::{Payment, wire};
-use tallyline_service::api::archive::{PaymentStatus, Proof, State};
 
 use crate::faults::{acknowledged_and_pruned, copy, pay};
 use crate::periods::{assert_whole, damage, files, packs_all};

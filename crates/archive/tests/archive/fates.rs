@@ -2,17 +2,16 @@
 
 use std::time::Duration;
 
+use tallyline_api::archive::{
+    Accusation, Endorsed, Filed, History, Lookup, PaymentStatus, Positions, Proof, Settled, State, Votes,
+};
+use tallyline_api::text::Base64;
 use tallyline_protocol::wire::{decode, encode};
 use tallyline_protocol::{
     Endorsement, Part, Payment, ProofFile, Receipt, ReleaseProof, Signature, Stamp, Timestamp, Verdict,
     VoidVotes,
 };
-use tallyline_service::Problem;
-use tallyline_service::api::archive::{
-    Accusation, Endorsed, Filed, History, Lookup, PaymentStatus, Positions, Proof, Settled, State, Votes,
-};
-use tallyline_service::api::text::Base64;
-use tallyline_service::{Clock, SystemClock};
+use tallyline_service::{Clock, Problem, SystemClock};
 
 use crate::rig::{Bank, Rig, eventually};
 

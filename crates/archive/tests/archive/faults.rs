@@ -8,9 +8,9 @@ use std::process::Command;
 use std::time::Duration;
 
 use serde_json::Value;
+use tallyline_api::archive::{History, LogPage, PaymentStatus, State};
 use tallyline_protocol::{Payment, PaymentId, Terms, Timestamp, ValidatorIndex};
 use tallyline_reader::{Event, Options, Reader};
-use tallyline_service::api::archive::{History, LogPage, PaymentStatus, State};
 use tallyline_service::{Clock, SystemClock};
 
 use crate::rig::{Bank, Rig, eventually};

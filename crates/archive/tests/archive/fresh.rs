@@ -1,8 +1,8 @@
 //! Answers that lack nothing from before their question, however briefly the archive has lagged.
 
+use tallyline_api::archive::{FeedPage, History, PaymentStatus, Proof};
+use tallyline_api::text::Base64;
 use tallyline_protocol::{ProofFile, Reference, Terms};
-use tallyline_service::api::archive::{FeedPage, History, PaymentStatus, Proof};
-use tallyline_service::api::text::Base64;
 
 use crate::rig::{Rig, eventually};
 

@@ -1,5 +1,7 @@
 //! A posted receipt may be at only one archive. The others copy it, and are not ready while they may lack it.
 
+use tallyline_api::archive::{Amended, PaymentStatus, Proof};
+use tallyline_api::text::Base64;
 use tallyline_archive::Config;
 use tallyline_link::Listener;
 use tallyline_protocol::wire::{self, FromArchive, MAX_FRAME_BYTES, ToArchive};
@@ -7,8 +9,6 @@ use tallyline_protocol::{
     Amendment, Endorsement, NodeRole, Parcel, Part, Payment, ProofFile, Receipt, ReceiptBatch, SecretKey,
     Stamp, Subject, Timestamp,
 };
-use tallyline_service::api::archive::{Amended, PaymentStatus, Proof};
-use tallyline_service::api::text::Base64;
 use tallyline_service::{Clock, NodeKeys, Problem, SystemClock};
 
 use crate::faults::pay;

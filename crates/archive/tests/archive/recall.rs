@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde_json::{Value, json};
+use tallyline_api::archive::{FeedPage, History, Lookup, PaymentStatus, Positions, Proof, State};
+use tallyline_api::text::Base64;
 use tallyline_protocol::{Ballot, Bundle, Payment, ProofFile, Receipt, Round, Stamp, Timestamp, wire};
-use tallyline_service::api::archive::{FeedPage, History, Lookup, PaymentStatus, Positions, Proof, State};
-use tallyline_service::api::text::Base64;
 use tallyline_service::{Clock, SystemClock};
 
 use crate::faults::copy;

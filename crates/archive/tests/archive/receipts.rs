@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use tallyline_api::archive::FeedPage;
+use tallyline_api::delivery::{Audience, Page, Source, StreamQuery};
 use tallyline_protocol::{BankIndex, Parcel, PaymentId};
-use tallyline_service::api::archive::FeedPage;
-use tallyline_service::api::delivery::{Audience, Page, Source, StreamQuery};
 
 use crate::rig::Rig;
 
@@ -12,7 +12,7 @@ impl Rig {
     fn source(&self, audience: Audience) -> Source<'_> {
         Source {
             http: &self.http,
-            passes: &tallyline_service::Passes::NONE,
+            passes: &tallyline_passes::Passes::NONE,
             url: self.committee.url(0),
             audience,
         }

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde_json::{Value, json};
+use tallyline_api::archive::{Accusation, History, PaymentStatus, Proof, State, Status};
+use tallyline_api::text::Base64;
 use tallyline_protocol::{ProofFile, Receipt, Timestamp};
 use tallyline_service::amendments::Amendments;
-use tallyline_service::api::archive::{Accusation, History, PaymentStatus, Proof, State, Status};
-use tallyline_service::api::text::Base64;
 use tallyline_service::{Clock, SystemClock};
 
 use crate::faults::{acknowledged_and_pruned, pay};

@@ -10,14 +10,13 @@ use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tallyline_api::archive::{FeedPage, Incoming, PaymentStatus, Proof, State, Status};
+use tallyline_api::text::Base64;
 use tallyline_protocol::{
     Account, Bundle, Endorsement, Network, NetworkFile, Part, Payment, PaymentId, ProofFile, Receipt, Stamp,
     Verdict,
 };
-use tallyline_service::Problem;
-use tallyline_service::api::archive::{FeedPage, Incoming, PaymentStatus, Proof, State, Status};
-use tallyline_service::api::text::Base64;
-use tallyline_service::{Clock, SystemClock};
+use tallyline_service::{Clock, Problem, SystemClock};
 use tallyline_store::{Disk, RealDisk, Watermark};
 use tempfile::TempDir;
 use tokio::task::AbortHandle;

@@ -4,8 +4,8 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
+use tallyline_api::archive::{PaymentStatus, State};
 use tallyline_protocol::{LostBody, Payment, SealHeader, wire};
-use tallyline_service::api::archive::{PaymentStatus, State};
 
 use crate::faults::{assert_has_all, pay};
 use crate::recall::has_copied;

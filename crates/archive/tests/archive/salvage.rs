@@ -5,9 +5,9 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use tallyline_api::archive::{LogPage, PaymentStatus, State, Status};
 use tallyline_protocol::wire::{FromArchive, MAX_FRAME_BYTES, ToArchive};
 use tallyline_protocol::{Bundle, Payment, ValidatorIndex, wire};
-use tallyline_service::api::archive::{LogPage, PaymentStatus, State, Status};
 use tallyline_service::{Clock, SystemClock};
 use tallyline_store::DataFolder;
 

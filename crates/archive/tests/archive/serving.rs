@@ -1,10 +1,10 @@
 //! Paging, streaming, links and bad input.
 
-use tallyline_protocol::wire::{self, FromArchive, MAX_FRAME_BYTES, ToArchive};
-use tallyline_protocol::{BundleRoot, Record, Reference, Sequence, Terms, ValidatorIndex};
-use tallyline_service::api::archive::{
+use tallyline_api::archive::{
     BundleBody, History, LogPage, MAX_SURVEYED, PaymentStatus, Reached, Survey, Surveyed, SurveyedLine,
 };
+use tallyline_protocol::wire::{self, FromArchive, MAX_FRAME_BYTES, ToArchive};
+use tallyline_protocol::{BundleRoot, Record, Reference, Sequence, Terms, ValidatorIndex};
 
 use crate::rig::{Bank, Rig, eventually};
 

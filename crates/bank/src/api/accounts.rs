@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use axum::extract::{ConnectInfo, Json, Path, Query, State};
 use axum::http::{HeaderMap, StatusCode};
-use tallyline_protocol::{Account, PaymentId, Retry, Timestamp, VoidVotes, wire};
-use tallyline_service::Problem;
-use tallyline_service::api::bank::{
+use tallyline_api::bank::{
     AccountQuery, AccountState, Accounts, CreditQuery, ListQuery, Release, THIS_IS_BANK,
 };
+use tallyline_protocol::{Account, PaymentId, Retry, Timestamp, VoidVotes, wire};
+use tallyline_service::Problem;
 use tokio::task::spawn_blocking;
 
 use super::{Address, Api};

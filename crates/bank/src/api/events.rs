@@ -7,11 +7,11 @@ use axum::extract::{Json, Query, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
+use tallyline_api::text;
 use tallyline_paperwork::Category;
 use tallyline_paperwork::statement::Particulars;
 use tallyline_protocol::{Account, PaymentId, Reference, Retry, Timestamp};
 use tallyline_service::Problem;
-use tallyline_service::api::text;
 use tokio::time::{Instant, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 

@@ -4,11 +4,11 @@
 //! would have the money too. An archive says where a payment stands only once no log that it lacks could confirm it.
 
 use futures_util::future::join_all;
+use tallyline_api::archive::{PaymentStatus, State};
 use tallyline_poll::{Answer, Coverage, Need, Poll, Verdict};
 use tallyline_protocol::{PaymentId, PublicKey, Retry};
 use tallyline_service::Problem;
-use tallyline_service::api::archive::{PaymentStatus, State};
-use tallyline_service::api::client::CallError;
+use tallyline_service::client::CallError;
 
 use super::{Api, StatusCode, catching_up};
 use crate::books::{Movement, named_in};

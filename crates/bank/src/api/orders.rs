@@ -9,11 +9,9 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use serde::Deserialize;
+use tallyline_api::bank::{AccountState, ChangeQuery, OrderLine, OrderResult, Signer, State, Sum, Transfer};
 use tallyline_protocol::{Retry, pasted};
 use tallyline_service::Problem;
-use tallyline_service::api::bank::{
-    AccountState, ChangeQuery, OrderLine, OrderResult, Signer, State, Sum, Transfer,
-};
 use tokio::task::spawn_blocking;
 use utoipa::openapi::{ContentBuilder, Ref, RefOr, Response, ResponseBuilder};
 use utoipa::{IntoParams, IntoResponses};

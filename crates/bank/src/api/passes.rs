@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use axum::extract::{Json, Path, State};
 use axum::http::{HeaderMap, StatusCode};
+use tallyline_api::bank::IssuedPass;
 use tallyline_protocol::{
     Account, Application, Generation, Holder, Network, Pass, PassError, PublicKey, Retry, Viewer,
 };
-use tallyline_service::api::bank::IssuedPass;
 use tallyline_service::doors::Keeper;
 use tallyline_service::{Clock, Problem, SystemClock};
 

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+use tallyline_api::bank::UPGRADE_DEPOSIT;
 use tallyline_protocol::{
     Account, Amount, Confirmation, Format, Generation, Network, Offset, PaymentId, PublicKey, Range,
     Reference, Terms, Timestamp, ValidatorSet, Void,
 };
-use tallyline_service::api::bank::UPGRADE_DEPOSIT;
 
 use super::{Rebooking, Standing};
 

@@ -1,8 +1,8 @@
 //! Orders: payments of one unit from the treasury to the bank's second account, whose references say what the bank has decided.
 
 use serde::{Deserialize, Serialize};
+use tallyline_api::bank::State;
 use tallyline_protocol::{Amount, Generation, PaymentId, PublicKey, Reference, Timestamp, wire};
-use tallyline_service::api::bank::State;
 
 use super::Checksum;
 

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use tallyline_api::bank::State;
 use tallyline_protocol::{Amount, Generation, Grant, Offset, PaymentId, REVOKING_FROM, RangeSet, Timestamp};
-use tallyline_service::api::bank::State;
 
 use super::{Control, decode};
 use crate::Result;

@@ -1,8 +1,8 @@
 //! Where the bank is in one archive's feed: what it asks for next, and what it makes of each answer.
 
+use tallyline_api::archive::{FeedPage, FeedQuery, MAX_CURSOR_BYTES};
 use tallyline_protocol::Timestamp;
-use tallyline_service::api::archive::{FeedPage, FeedQuery, MAX_CURSOR_BYTES};
-use tallyline_service::api::client::CallError;
+use tallyline_service::client::CallError;
 
 /// How long the archive may hold a request while it has nothing new.
 const WAIT_MS: u32 = 2000;

@@ -13,13 +13,11 @@ use foldhash::HashSet;
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
+use tallyline_api::archive::Feed;
+use tallyline_api::delivery::{Audience, Checker, GRACE, MAX_WANTED, RecentIds, Source, StreamQuery};
 use tallyline_link::Backoff;
 use tallyline_protocol::{OpenParcel, Parcel, PaymentId, VerifiedParcel};
-use tallyline_service::api::archive::Feed;
-use tallyline_service::api::client::CallError;
-use tallyline_service::api::delivery::{
-    Audience, Checker, GRACE, MAX_WANTED, RecentIds, Source, StreamQuery,
-};
+use tallyline_service::client::CallError;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use prometheus_client::metrics::gauge::Gauge;
+use tallyline_api::bank::KEY_REPLACED;
 use tallyline_protocol::{MAX_ISSUED_AHEAD, Network, PublicKey, ServiceInfo, Timestamp};
-use tallyline_service::api::bank::KEY_REPLACED;
 use tallyline_service::{Clock, Monitor, SystemClock};
 use tokio::sync::watch;
 

@@ -27,10 +27,10 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
+use tallyline_api::archive::FeedPage;
 use tallyline_link::Backoff;
 use tallyline_protocol::Timestamp;
-use tallyline_service::api::archive::FeedPage;
-use tallyline_service::api::client::CallError;
+use tallyline_service::client::CallError;
 use tallyline_service::{Clock, Monitor, SystemClock};
 use tokio::sync::watch;
 use tokio::task::{JoinHandle, JoinSet};

@@ -3,11 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tallyline_api::archive::{Feed, FeedError, FeedPage, FeedQuery, MAX_CURSOR_BYTES, MAX_FEED_PAGE_BYTES};
 use tallyline_protocol::ServiceInfo;
-use tallyline_service::api::archive::{
-    Feed, FeedError, FeedPage, FeedQuery, MAX_CURSOR_BYTES, MAX_FEED_PAGE_BYTES,
-};
-use tallyline_service::api::client::{self, CallError};
+use tallyline_service::client::{self, CallError};
 use tokio::sync::{Mutex, mpsc};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{Instant, sleep_until};

@@ -8,9 +8,9 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tallyline_api::archive::FeedQuery;
 use tallyline_poll::Coverage;
 use tallyline_protocol::{ServiceInfo, Timestamp};
-use tallyline_service::api::archive::FeedQuery;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Follower;

@@ -1,12 +1,12 @@
 use std::time::{Duration, Instant};
 
+use tallyline_api::archive::FeedPage;
+use tallyline_api::text::Base64;
 use tallyline_poll::Coverage;
 use tallyline_protocol::sample::key;
 use tallyline_protocol::{PaymentId, Timestamp};
 use tallyline_service::Problem;
-use tallyline_service::api::archive::FeedPage;
-use tallyline_service::api::client::CallError;
-use tallyline_service::api::text::Base64;
+use tallyline_service::client::CallError;
 
 use super::bookmark::{Bookmark, Progress, Reach};
 use super::catch_up::Kind;

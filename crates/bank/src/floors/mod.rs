@@ -8,10 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use reqwest::Client;
+use tallyline_api::archive::{MAX_SURVEYED, Survey, Surveyed, SurveyedLine};
+use tallyline_api::archives;
 use tallyline_poll::{Answer, Coverage, Need};
 use tallyline_protocol::{Offset, PublicKey, Range, ServiceInfo};
-use tallyline_service::api::archive::{MAX_SURVEYED, Survey, Surveyed, SurveyedLine};
-use tallyline_service::{Monitor, archives};
+use tallyline_service::Monitor;
 use tokio::time::sleep;
 
 use crate::bank::Bank;

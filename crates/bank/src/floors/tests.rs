@@ -6,11 +6,10 @@ use std::sync::mpsc::{self, Receiver};
 
 use axum::Json;
 use axum::routing::post;
+use tallyline_api::archive::{Feed, Reached};
 use tallyline_protocol::sample::{Sample, archive_at};
 use tallyline_protocol::{Bundle, FLOOR_AGE, Network, NetworkFile, Round, Terms};
-use tallyline_service::api::archive::{Feed, Reached};
-use tallyline_service::api::client;
-use tallyline_service::{HttpConfig, NodeKeys, Shutdown};
+use tallyline_service::{HttpConfig, NodeKeys, Shutdown, client};
 use tokio::net::TcpListener;
 
 use super::*;

@@ -4,10 +4,10 @@
 //! That deposit, less all that the account gained by its payments of format 1, is *carried in* before any period.
 //! A payment that the opening left out has no line, whenever it turns up. A deposit that is made for it has one.
 
+use tallyline_api::bank::UPGRADE_DEPOSIT;
 use tallyline_paperwork::Category;
 use tallyline_paperwork::statement::{Line, Particulars};
 use tallyline_protocol::{Account, BankIndex, PaymentId, PublicKey, Timestamp};
-use tallyline_service::api::bank::UPGRADE_DEPOSIT;
 
 use crate::books::{Checksum, Fact, Order};
 use crate::events::{Event, Uncounted};

@@ -26,12 +26,12 @@ use std::time::Duration;
 
 pub use calendar::Calendar;
 pub use request::{Change, MAX_DEPOSIT, Refused, Request, Ticket};
+pub use tallyline_api::bank::State;
 use tallyline_courier::{Delivery, Outcome};
 use tallyline_payer::Now;
 use tallyline_protocol::{
     Account, Amount, Death, Format, Network, PaymentId, PublicKey, SecretKey, Terms, Timestamp,
 };
-pub use tallyline_service::api::bank::State;
 
 use self::desk::{Desk, Errand};
 use self::outbox::Outbox;

@@ -1,7 +1,7 @@
 //! What the operator asks of the bank, and why it may be turned down.
 
+use tallyline_api::bank::State;
 use tallyline_protocol::{Amount, Generation, PaymentId, PublicKey, Timestamp};
-use tallyline_service::api::bank::State;
 
 use crate::books::{Checksum, Control, Movement};
 

@@ -3,8 +3,8 @@
 //! A return is the payment's next refund, signed by the bank. Like a withdrawal, it is confirmed only if the bank knew all that the
 //! account had paid. So on any disk, the bank knew every earlier refund and return of that payment.
 
+use tallyline_api::bank::State;
 use tallyline_protocol::{Amount, Format, PayBack, PaymentId, PublicKey};
-use tallyline_service::api::bank::State;
 
 use super::spender::Draft;
 use super::{Refused, Teller};

@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tallyline_api::bank::State;
 use tallyline_payer::Now;
 use tallyline_protocol::{
     Account, Amount, Format, Generation, MAX_ISSUED_AHEAD, MAX_RUN_BILLS, Offset, PaymentId, PublicKey,
     REVOKING_FROM, Reference, Timestamp,
 };
-use tallyline_service::api::bank::State;
 
 use super::desk::Errand;
 use super::spender::{Draft, Spender};

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::ops::RangeInclusive;
 
 use proptest::prelude::*;
+use tallyline_api::archive::Feed;
 use tallyline_bank::Result;
 use tallyline_bank::books::{Entry, Fact, Key, Memory, Rows};
 use tallyline_protocol::sample::Sample;
@@ -11,7 +12,6 @@ use tallyline_protocol::{
     BankIndex, Bundle, Endorsement, Offset, Payment, REVOKING_FROM, Range, Receipt, Round, Timestamp,
     ValidatorIndex, VoidVotes,
 };
-use tallyline_service::api::archive::Feed;
 
 use crate::world::entry;
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use proptest::prelude::*;
+use tallyline_api::bank::State;
 use tallyline_bank::books::{Control, Fact, Movement, OPENING, Order};
 use tallyline_bank::teller::{Change, MAX_DEPOSIT, Phase, Refused, Request};
 use tallyline_protocol::sample::Sample;
@@ -10,7 +11,6 @@ use tallyline_protocol::{
     Account, Amount, BankIndex, Generation, Offset, PublicKey, REVOKING_FROM, Range, RangeSet, Reference,
     Terms, ValidatorIndex,
 };
-use tallyline_service::api::bank::State;
 
 use crate::world::{CAROL, NOBODY, Process, World, deposit, entry};
 

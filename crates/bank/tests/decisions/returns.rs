@@ -1,9 +1,9 @@
 //! Returning a payment from a frozen account, across refunds, old disks and a second process.
 
+use tallyline_api::bank::State;
 use tallyline_bank::books::Movement;
 use tallyline_bank::teller::{Change, Refused, Request};
 use tallyline_protocol::{Amount, PayBack, PaymentId};
-use tallyline_service::api::bank::State;
 
 use crate::world::{CAROL, NOBODY, Process, World, deposit};
 

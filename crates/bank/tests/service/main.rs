@@ -17,6 +17,9 @@ use axum::extract::Query;
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use parking_lot::Mutex;
+use tallyline_api::archive::{FeedPage, FeedQuery};
+use tallyline_api::bank::{AccountState, CreditQuery, Release, Sum};
+use tallyline_api::text::Base64;
 use tallyline_bank::books::{Entry, Fact};
 use tallyline_bank::teller::MAX_DEPOSIT;
 use tallyline_bank::{Config, Error, OpeningDeposit};
@@ -25,10 +28,7 @@ use tallyline_protocol::{
     Account, Allowance, Amendment, Amount, BankIndex, Bundle, Extract, Network, Offset, Payment, ProofFile,
     REVOKING_FROM, Receipt, Retry, Round, ServiceInfo, Terms, Timestamp, VoidVotes, wire,
 };
-use tallyline_service::api::archive::{FeedPage, FeedQuery};
-use tallyline_service::api::bank::{AccountState, CreditQuery, Release, Sum};
-use tallyline_service::api::client::{self, CallError, call};
-use tallyline_service::api::text::Base64;
+use tallyline_service::client::{self, CallError, call};
 use tallyline_service::{HttpConfig, NodeConfig, NodeKeys, Problem, Shutdown, write_private};
 use tallyline_store::drill::Snapshot;
 use tallyline_store::{Log, Options, RealDisk};

@@ -2,7 +2,7 @@
 
 use reqwest::Method;
 use serde_json::{Value, json};
-use tallyline_service::api::bank::{Accounts, OrderResult, State, Transfer};
+use tallyline_api::bank::{Accounts, OrderResult, State, Transfer};
 
 use super::*;
 

@@ -4,6 +4,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use axum::body::Bytes;
+use tallyline_api::delivery::Audience;
 use tallyline_devnet::{Devnet, Role};
 use tallyline_link::{Link, Listener};
 use tallyline_protocol::{
@@ -11,7 +12,6 @@ use tallyline_protocol::{
     Offset, Parcel, Range, ReceiptBatch, Reference, Run, SecretKey, Sequence, Stamp, Terms, Timestamp, Vote,
     random, sample, wire,
 };
-use tallyline_service::api::delivery::Audience;
 use tallyline_service::{Clock, SystemClock};
 use tallyline_stand_in::{Bodies, Served, Signer};
 use tokio::sync::broadcast;

@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
+use tallyline_api::archive::{FeedPage, FeedQuery};
+use tallyline_api::delivery::{ARCHIVE_GRACE, Audience, Checker, GRACE, Page, Source, StreamQuery};
 use tallyline_protocol::{BankIndex, Network, Parcel, Payment, PaymentId, Timestamp, VerifiedParcel, wire};
-use tallyline_service::api::archive::{FeedPage, FeedQuery};
-use tallyline_service::api::client::{self, CallError};
-use tallyline_service::api::delivery::{ARCHIVE_GRACE, Audience, Checker, GRACE, Page, Source, StreamQuery};
+use tallyline_service::client::{self, CallError};
 use tallyline_service::{Clock, SystemClock, load_network};
 use tallyline_wallet::{Cursors, Watcher};
 use tokio::sync::Notify;
@@ -115,7 +115,7 @@ impl Bank {
     fn source<'a>(&'a self, url: &'a str) -> Source<'a> {
         Source {
             http: &self.http,
-            passes: &tallyline_service::Passes::NONE,
+            passes: &tallyline_passes::Passes::NONE,
             url,
             audience: Audience::Bank(self.index),
         }

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
+use tallyline_api::delivery::Audience;
 use tallyline_paperwork::dates;
 use tallyline_protocol::{Account, Currency, Network, Payment, SecretKey, Timestamp};
 use tallyline_reader::{Begin, Event, Line, Options, Reader, Seen, Timing};
 use tallyline_service::amendments::latest;
-use tallyline_service::api::delivery::Audience;
 use tallyline_service::{Clock, Shutdown, SystemClock, load_network};
 
 use crate::membership::{self, Membership};

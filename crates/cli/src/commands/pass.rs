@@ -2,8 +2,8 @@
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use tallyline_service::Passes;
-use tallyline_service::api::client;
+use tallyline_passes::Passes;
+use tallyline_service::client;
 
 use crate::exit::Usage;
 use crate::membership::Membership;

@@ -11,6 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use serde::Serialize;
 use serde_json::json;
+use tallyline_api::bank::{KEY_REPLACED, THIS_IS_BANK};
 use tallyline_devnet::Probe;
 use tallyline_link::connect;
 use tallyline_poll::is_majority;
@@ -19,8 +20,7 @@ use tallyline_protocol::{
     BankIndex, BankInfo, MAX_ISSUED_AHEAD, Network, Sequence, ServiceInfo, ValidatorIndex, ValidatorInfo,
 };
 use tallyline_service::amendments::Amendments;
-use tallyline_service::api::bank::{KEY_REPLACED, THIS_IS_BANK};
-use tallyline_service::api::client::{self, CallError};
+use tallyline_service::client::{self, CallError};
 use tallyline_service::{Clock, SystemClock, load_network};
 use tokio::time::timeout;
 
@@ -219,7 +219,7 @@ async fn service(probe: &Probe, role: &'static str, index: usize, info: &Service
 async fn archive(probe: &Probe, index: usize, info: &ServiceInfo) -> Row {
     let ask = async {
         let request = client::new()?.get(format!("{}/v1/status", info.http));
-        client::call::<tallyline_service::api::archive::Status>(request, PROBE_TIMEOUT).await
+        client::call::<tallyline_api::archive::Status>(request, PROBE_TIMEOUT).await
     };
     let (row, status) = tokio::join!(service(probe, "archive", index, info), ask);
     Row { serving: !row.ready && status.is_ok_and(|it| it.ready), ..row }

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use sha2::Sha256;
 use tallyline_protocol::random;
-use tallyline_service::api::client::{self, CallError};
+use tallyline_service::client::{self, CallError};
 use tallyline_service::{Clock, Shutdown, SystemClock, create_private, read_private, write_private};
 use tokio::time::sleep;
 

@@ -6,13 +6,14 @@ use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
 use serde::de::IgnoredAny;
+use tallyline_api::archive::{GivenProof, Proof, ReceiptQuery};
+use tallyline_api::archives;
+use tallyline_api::text::Base64;
 use tallyline_audit::{Error, LeftOver};
+use tallyline_passes::Passes;
 use tallyline_poll::{Coverage, Need, Verdict};
 use tallyline_protocol::{Death, Network, PaymentId, ProofFile, Receipt, SecretKey, ServiceInfo, Timestamp};
-use tallyline_service::api::archive::{GivenProof, Proof, ReceiptQuery};
-use tallyline_service::api::client::{self, CallError};
-use tallyline_service::api::text::Base64;
-use tallyline_service::{Passes, archives};
+use tallyline_service::client::{self, CallError};
 use tallyline_wallet::Fate;
 use tokio::time::timeout_at;
 

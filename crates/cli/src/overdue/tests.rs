@@ -8,11 +8,11 @@ use std::time::Duration;
 use axum::extract::Path;
 use axum::routing::get;
 use axum::{Json, Router};
+use tallyline_api::archive::{GivenProof, Proof};
+use tallyline_api::text::Base64;
 use tallyline_protocol::sample::{Sample, archive_at};
 use tallyline_protocol::{Bundle, Network, PaymentId, ProofFile, Receipt, ServiceInfo, Stamp};
 use tallyline_service::Problem;
-use tallyline_service::api::archive::{GivenProof, Proof};
-use tallyline_service::api::text::Base64;
 
 use super::ArchiveLookups;
 

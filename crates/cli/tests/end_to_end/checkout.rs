@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 use tallyline_devnet::{OPENING_DEPOSIT, Role};
+use tallyline_passes::Passes;
 use tallyline_protocol::{
     Account, Amount, Applicant, Bundle, Endorsement, Offset, Part, Payment, PaymentRequest, ProofFile,
     Receipt, Reference, Terms, Timestamp,
 };
-use tallyline_service::api::client;
-use tallyline_service::{Clock, Passes, SystemClock};
+use tallyline_service::{Clock, SystemClock, client};
 use tallyline_wallet::{Identity, Inquirer, Mark, Till};
 use tokio::runtime::Runtime;
 

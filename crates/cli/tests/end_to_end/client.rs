@@ -1,5 +1,6 @@
 //! A client with no wallet's caution: it signs whatever a test wants, and sends it wherever the test says.
 
+use tallyline_api::BINARY;
 use tallyline_devnet::Role;
 use tallyline_link::{Backoff, Receiver, Sender, connect};
 use tallyline_protocol::wire::{self, Answer, FromValidator, Greeting, ToValidator};
@@ -7,7 +8,6 @@ use tallyline_protocol::{
     Account, Allowance, Amount, BankIndex, Bundle, BundleError, Choice, Confirmation, Offset, Payment,
     ProofFile, PublicKey, Range, Run, SecretKey, Sequence, Terms, Verdict, sample,
 };
-use tallyline_service::api::BINARY;
 use tallyline_service::{Clock, Problem, SystemClock};
 use tokio::time::{Instant, timeout};
 

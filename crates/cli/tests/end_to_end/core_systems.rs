@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use tallyline_devnet::Role::{Archive, Bank};
 use tallyline_devnet::{Manifest, OPENING_DEPOSIT, Plan};
 use tallyline_service::Problem;
-use tallyline_service::api::client::{self, CallError, call};
+use tallyline_service::client::{self, CallError, call};
 
 use crate::program::{Background, PATIENCE, eventually};
 use crate::restoring_banks::while_stopped;

@@ -1,10 +1,10 @@
 //! One customer makes thousands of rival payments, and its bank goes on crediting the others.
 
 use serde_json::Value;
+use tallyline_api::archive::Proof;
 use tallyline_devnet::{OPENING_DEPOSIT, Role};
 use tallyline_protocol::{Allowance, Offset, Payment, ProofFile, Terms};
-use tallyline_service::api::archive::Proof;
-use tallyline_service::api::client::call;
+use tallyline_service::client::call;
 
 use crate::client::payer;
 use crate::program::{PATIENCE, eventually};

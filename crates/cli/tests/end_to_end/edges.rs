@@ -1,9 +1,10 @@
 //! A gateway that is listed after all the bundlers.
 
+use tallyline_api::BINARY;
 use tallyline_devnet::{Plan, Role};
 use tallyline_protocol::{ProofFile, Verdict, wire};
 use tallyline_relay::{BUNDLERS, bundlers_of};
-use tallyline_service::api::{BINARY, client};
+use tallyline_service::client;
 
 use crate::amending::enact;
 use crate::program::eventually;

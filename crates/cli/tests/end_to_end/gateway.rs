@@ -6,15 +6,15 @@ use std::path::Path;
 use std::time::Duration;
 
 use serde_json::{Value, json};
+use tallyline_api::archive::Proof;
+use tallyline_api::gateway::{Confirmed, NetworkDescription, Submission};
 use tallyline_devnet::Role;
 use tallyline_link::{Receiver, Sender};
 use tallyline_protocol::wire::{Attempt, Failure, FromGateway, ToGateway};
 use tallyline_protocol::{Invalid, Payment, ProofFile, Round, ServiceInfo, Terms, Timestamp, Verdict};
 use tallyline_relay::Relay;
 use tallyline_service::Problem;
-use tallyline_service::api::archive::Proof;
-use tallyline_service::api::client::call;
-use tallyline_service::api::gateway::{Confirmed, NetworkDescription, Submission};
+use tallyline_service::client::call;
 use tallyline_wallet::{Courier, Outcome, Route};
 use tokio::time::timeout;
 

@@ -1,9 +1,9 @@
 //! Payments that a gateway holds through an outage.
 
 use serde_json::Value;
+use tallyline_api::gateway::{Submission, outage_notice};
 use tallyline_devnet::Role;
 use tallyline_protocol::wire::{self, Attempt, FromGateway, ToGateway};
-use tallyline_service::api::gateway::{Submission, outage_notice};
 use tallyline_service::{Clock, SystemClock};
 
 use crate::program::{Background, eventually};

@@ -5,12 +5,13 @@ use std::time::Duration;
 use tallyline_devnet::Plan;
 use tallyline_devnet::Role::{Archive, Bank, Gateway, Validator, Witness};
 use tallyline_link::Listener;
+use tallyline_passes::Passes;
 use tallyline_protocol::{
     AmendmentError, Applicant, Grant, Offset, SecretKey, SignedAmendment, SignedDraft, Term, Terms,
 };
 use tallyline_reader::{Options, Reader};
 use tallyline_service::amendments::{Amendments, collect_signatures};
-use tallyline_service::{Clock, NodeKeys, Passes, SystemClock, client};
+use tallyline_service::{Clock, NodeKeys, SystemClock, client};
 
 use crate::amending::{enact, propose, publish, sign};
 use crate::client::payer;

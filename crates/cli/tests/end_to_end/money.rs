@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use serde_json::Value;
+use tallyline_api::archive::History;
+use tallyline_api::bank::{AccountState, Sum};
 use tallyline_devnet::{OPENING_DEPOSIT, Plan, Role};
 use tallyline_protocol::{
     Account, Amount, BankIndex, Grant, Offset, PayBack, Payment, PaymentId, Reference, Run, Terms, wire,
 };
-use tallyline_service::api::archive::History;
-use tallyline_service::api::bank::{AccountState, Sum};
-use tallyline_service::api::client::{self, call};
+use tallyline_service::client::{self, call};
 use tallyline_wallet::{Identity, Wallet, WalletOptions};
 
 use crate::program::{Background, PATIENCE, eventually};

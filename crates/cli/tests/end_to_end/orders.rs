@@ -4,14 +4,14 @@ use std::fs;
 
 use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
+use tallyline_api::bank::{AccountState, OrderResult};
 use tallyline_devnet::OPENING_DEPOSIT;
 use tallyline_devnet::Role::{Archive, Bank, Gateway, Validator};
 use tallyline_protocol::{
     Account, Allowance, BankIndex, Choice, Endorsement, Offset, Part, Payment, Range, Receipt, Run,
     SecretKey, Sequence, Stamp, Terms, Vote,
 };
-use tallyline_service::api::bank::{AccountState, OrderResult};
-use tallyline_service::api::client::{self, CallError, call};
+use tallyline_service::client::{self, CallError, call};
 use tallyline_service::{Clock, NodeConfig, Problem, SystemClock};
 
 use crate::liar::LIAR;

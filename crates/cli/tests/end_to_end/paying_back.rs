@@ -8,12 +8,12 @@ use std::time::Duration;
 use axum::body::Bytes;
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use serde_json::{Value, json};
+use tallyline_api::archive::{Accusation, History};
+use tallyline_api::bank::AccountState;
 use tallyline_devnet::Role::{Archive, Bank, Gateway, Validator};
 use tallyline_devnet::{OPENING_DEPOSIT, Plan};
 use tallyline_protocol::{Account, Allowance, Amount, Bundle, Offset, SecretKey, Terms};
-use tallyline_service::api::archive::{Accusation, History};
-use tallyline_service::api::bank::AccountState;
-use tallyline_service::api::client::{self, call};
+use tallyline_service::client::{self, call};
 use tokio::runtime::Runtime;
 
 use crate::amending::keep_paying;

@@ -5,10 +5,10 @@ use std::path::Path;
 use std::process::Stdio;
 use std::time::Duration;
 
+use tallyline_api::bank::{AccountState, Sum};
 use tallyline_devnet::{OPENING_DEPOSIT, Role};
 use tallyline_protocol::sample::Sample;
-use tallyline_service::api::bank::{AccountState, Sum};
-use tallyline_service::api::client::{self, call};
+use tallyline_service::client::{self, call};
 use tallyline_store::{Batch, Layout, Tables};
 
 use crate::power::Power;

@@ -4,10 +4,10 @@ use std::fs;
 use std::sync::mpsc;
 
 use serde_json::Value;
+use tallyline_api::archive::Proof;
+use tallyline_api::text::Base64;
 use tallyline_devnet::Role;
 use tallyline_protocol::{Amount, Bundle, Endorsement, Part, ProofFile, Receipt, Reference, Terms};
-use tallyline_service::api::archive::Proof;
-use tallyline_service::api::text::Base64;
 use tallyline_wallet::{Route, Wallet, WalletOptions};
 use tokio::runtime::Runtime;
 

@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use reqwest::Method;
 use serde_json::json;
+use tallyline_api::archive::History;
+use tallyline_api::bank::AccountState;
 use tallyline_devnet::Role::{Archive, Bank, Gateway};
 use tallyline_devnet::{OPENING_DEPOSIT, Plan};
 use tallyline_protocol::{Account, BankIndex, Grant, Offset, Payment, Range, Reference, Terms, wire};
-use tallyline_service::api::archive::History;
-use tallyline_service::api::bank::AccountState;
-use tallyline_service::api::client::call;
+use tallyline_service::client::call;
 use tallyline_service::{Clock, SystemClock};
 
 use crate::orders::refusal;

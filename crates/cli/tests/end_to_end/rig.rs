@@ -5,9 +5,10 @@ use std::ops::Range;
 
 use reqwest::header::AUTHORIZATION;
 use tallyline_devnet::{Devnet, Node, NodeId, Plan, Probe, Processes, Role};
+use tallyline_passes::Passes;
 use tallyline_protocol::{Account, Holder, Pass, REVOKING_FROM};
 use tallyline_service::amendments::Amendments;
-use tallyline_service::{Clock, NodeKeys, Passes, SystemClock};
+use tallyline_service::{Clock, NodeKeys, SystemClock};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 

@@ -31,7 +31,7 @@ impl Shop {
     pub fn ask(&self, rig: &Rig, method: Method, path: &str, body: Value) -> (u16, Value) {
         rig.runtime.block_on(async {
             let request =
-                tallyline_service::api::client::new().unwrap().request(method, format!("{}{path}", self.url));
+                tallyline_service::client::new().unwrap().request(method, format!("{}{path}", self.url));
             let answer = request.bearer_auth(&self.token).json(&body).send().await.unwrap();
             (answer.status().as_u16(), answer.json().await.unwrap())
         })
@@ -43,7 +43,7 @@ impl Shop {
 
     fn assert_ends_at(mut self, rig: &Rig, bill: &Value) {
         let answer = rig.runtime.block_on(async {
-            let request = tallyline_service::api::client::new().unwrap().post(self.url + "/v1/payments");
+            let request = tallyline_service::client::new().unwrap().post(self.url + "/v1/payments");
             request.bearer_auth(&self.token).json(bill).send().await
         });
         match answer {

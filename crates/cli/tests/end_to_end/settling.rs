@@ -4,14 +4,13 @@ use std::fs;
 use std::time::Instant;
 
 use serde_json::{Value, json};
+use tallyline_api::archive::Proof;
+use tallyline_api::text::Base64;
 use tallyline_devnet::Role;
 use tallyline_protocol::{
     Bundle, Endorsement, Part, Payment, ProofFile, Receipt, Sequence, Stamp, ValidatorIndex, Vote,
 };
-use tallyline_service::api::archive::Proof;
-use tallyline_service::api::client;
-use tallyline_service::api::text::Base64;
-use tallyline_service::{Clock, SystemClock};
+use tallyline_service::{Clock, SystemClock, client};
 
 use crate::amending::enact;
 use crate::liar::Liar;

@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
+use tallyline_api::archive::{
+    ExpiryQuery, Lookup, PaymentStatus, RequestState, Settled, Settlement, State, Status,
+};
+use tallyline_api::text::Base64;
 use tallyline_devnet::Role;
 use tallyline_protocol::{
     Amount, Expired, Payment, PaymentRequest, ProofFile, Round, SignedExpiry, Terms, Verdict, wire,
 };
-use tallyline_service::api::archive::{
-    ExpiryQuery, Lookup, PaymentStatus, RequestState, Settled, Settlement, State, Status,
-};
-use tallyline_service::api::client::call;
-use tallyline_service::api::text::Base64;
+use tallyline_service::client::call;
 use tallyline_service::{Clock, SystemClock};
 
 use crate::client::payer;

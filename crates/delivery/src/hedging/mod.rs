@@ -21,11 +21,11 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use parking_lot::Mutex;
+use tallyline_api::delivery::{Audience, Source, StreamQuery};
 use tallyline_link::Backoff;
+use tallyline_passes::Passes;
 use tallyline_protocol::{Network, SecretKey};
-use tallyline_service::Passes;
-use tallyline_service::api::client::CallError;
-use tallyline_service::api::delivery::{Audience, Source, StreamQuery};
+use tallyline_service::client::CallError;
 use tokio::time::sleep;
 
 pub(crate) use self::peers::Peers;

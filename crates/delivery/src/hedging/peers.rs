@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
+use tallyline_api::delivery::{GRACE, RecentIds};
 use tallyline_protocol::PaymentId;
-use tallyline_service::api::delivery::{GRACE, RecentIds};
 
 use crate::shelf::{Missed, Owed};
 

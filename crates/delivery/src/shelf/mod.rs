@@ -19,8 +19,8 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use foldhash::quality::RandomState;
 use parking_lot::{Mutex, MutexGuard};
+use tallyline_api::delivery::{Audience, FULL_PAGE_BYTES, MAX_HANDED_IN, MAX_WANTED, Page};
 use tallyline_protocol::{Parcel, PaymentId, VerifiedParcel};
-use tallyline_service::api::delivery::{Audience, FULL_PAGE_BYTES, MAX_HANDED_IN, MAX_WANTED, Page};
 use tokio::sync::Notify;
 
 /// A stream with no cursor starts this far back. That covers a client's move from one node to another.

@@ -15,8 +15,7 @@ use tallyline_devnet::{Devnet, NodeId, Plan, Processes, Role};
 use tallyline_protocol::{
     Account, BankIndex, Domain, Format, Generation, Offset, PaymentId, PublicKey, Range, Timestamp,
 };
-use tallyline_service::NodeConfig;
-use tallyline_service::api::client;
+use tallyline_service::{NodeConfig, client};
 use tokio::net::TcpListener;
 
 use crate::faults::proxy;

@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
-use tallyline_service::api::bank::{AccountState, Accounts};
-use tallyline_service::api::client::{self, call};
+use tallyline_api::bank::{AccountState, Accounts};
+use tallyline_service::client::{self, call};
 
 use super::{Bench, READY_WITHIN, account};
 

@@ -9,8 +9,9 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use clap::value_parser;
 use tallyline_devnet::{Devnet, Plan, Role};
+use tallyline_passes::Passes;
 use tallyline_protocol::{MAX_LIFETIME, Network, SecretKey, Times, Timestamp};
-use tallyline_service::{NodeKeys, Passes};
+use tallyline_service::NodeKeys;
 
 use crate::clients::Cast;
 use crate::clock::parse_seconds;

@@ -12,9 +12,9 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use parking_lot::Mutex;
+use tallyline_api::BINARY;
 use tallyline_protocol::wire::{self, Attempt, MAX_FRAME_BYTES};
 use tallyline_protocol::{Network, Payment, ServiceInfo};
-use tallyline_service::api::BINARY;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::lookup_host;
 use tokio::sync::OnceCell;

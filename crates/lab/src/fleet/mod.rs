@@ -27,8 +27,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use foldhash::HashSet;
+use tallyline_passes::Passes;
 use tallyline_protocol::{Network, PublicKey, Timestamp};
-use tallyline_service::Passes;
 use tallyline_wallet::{Courier, CourierOptions, Route, Submission};
 
 use crate::clock;

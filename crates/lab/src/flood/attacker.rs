@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
+use tallyline_api::gateway::Submission;
 use tallyline_devnet::{Devnet, Node, Role};
 use tallyline_link::{Receiver, Sender, connect};
 use tallyline_protocol::wire::{
@@ -15,7 +16,6 @@ use tallyline_protocol::wire::{
 use tallyline_protocol::{
     Body, Bundle, BundleRoot, Network, Payment, PublicKey, SecretKey, Sequence, ValidatorIndex,
 };
-use tallyline_service::api::gateway::Submission;
 
 use super::{Forgeries, Kind};
 

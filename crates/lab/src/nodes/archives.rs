@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::join_all;
+use tallyline_api::archive::Status;
 use tallyline_devnet::{Node, Role};
-use tallyline_service::api::archive::Status;
 
 use super::Site;
 use crate::clock;

@@ -10,7 +10,7 @@ use anyhow::Result;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use tallyline_devnet::{Devnet, Role};
 use tallyline_protocol::sample;
-use tallyline_service::api::client::{self, CallError};
+use tallyline_service::client::{self, CallError};
 use tallyline_service::{write_atomic, write_private};
 
 /// The roles that wallets and tills call over HTTP.

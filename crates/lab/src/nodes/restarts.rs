@@ -4,7 +4,7 @@ use std::sync::Weak;
 use std::time::{Duration, Instant};
 
 use tallyline_devnet::Node;
-use tallyline_service::api::client;
+use tallyline_service::client;
 
 use super::Site;
 use crate::report::Restart;

@@ -6,11 +6,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use reqwest::Client;
 use serde::Deserialize;
+use tallyline_api::bank::{AccountState, Accounts};
 use tallyline_devnet::Devnet;
+use tallyline_passes::Passes;
 use tallyline_protocol::{Account, Allowance, BankIndex, Network};
-use tallyline_service::Passes;
-use tallyline_service::api::bank::{AccountState, Accounts};
-use tallyline_service::api::client;
+use tallyline_service::client;
 
 use crate::books::Balances;
 use crate::nodes::certificates::own_client;

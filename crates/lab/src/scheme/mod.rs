@@ -19,10 +19,10 @@ use foldhash::HashSet;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rayon::prelude::*;
+use tallyline_api::delivery::Audience;
 use tallyline_devnet::Devnet;
+use tallyline_passes::Passes;
 use tallyline_protocol::{Applicant, PublicKey};
-use tallyline_service::Passes;
-use tallyline_service::api::delivery::Audience;
 use tallyline_wallet::{Cursors, Watcher};
 use tokio::runtime::Runtime;
 

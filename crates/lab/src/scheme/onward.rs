@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
+use tallyline_passes::Passes;
 use tallyline_protocol::{Account, Network, Offset, Payment, PaymentId, Range, SecretKey, Timestamp};
-use tallyline_service::Passes;
 use tallyline_wallet::{Courier, CourierOptions, Deliveries, Outcome, Route};
 use tokio::sync::OwnedMutexGuard;
 

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
+use tallyline_passes::Passes;
 use tallyline_protocol::{
     Account, Allowance, Amount, BankIndex, Generation, Grant, Network, Offset, Payment, PaymentId,
     PaymentRequest, Range, Reference, Run, Salt, SecretKey, Terms, Timestamp, sample,
 };
-use tallyline_service::Passes;
 
 use super::{Kind, Order, scatter};
 

@@ -2,10 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use tallyline_api::bank::UPGRADE_DEPOSIT;
+use tallyline_api::text;
 use tallyline_bank::books::LostBefore;
 use tallyline_protocol::{Account, Amount, PaymentId, Range};
-use tallyline_service::api::bank::UPGRADE_DEPOSIT;
-use tallyline_service::api::text;
 
 use super::accounts::{OldAccount, Why};
 

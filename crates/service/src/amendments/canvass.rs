@@ -43,7 +43,7 @@ impl Amendments {
     }
 
     /// Begins a canvass, unless one has begun `within` this time.
-    pub(crate) fn canvass(&self, within: Duration) {
+    pub fn canvass(&self, within: Duration) {
         let mut last = self.0.canvass.lock();
         if last.as_ref().is_some_and(|it| it.began.elapsed() < within) {
             return;

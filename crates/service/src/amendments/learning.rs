@@ -161,7 +161,7 @@ impl Amendments {
     }
 
     /// Asks every kind of node at once, until the network `is_known` and saved, or all have had their time. Returns which.
-    pub(crate) async fn learn_until(&self, is_known: impl Fn(&Network) -> bool) -> bool {
+    pub async fn learn_until(&self, is_known: impl Fn(&Network) -> bool) -> bool {
         let mut changes = self.watch();
         tokio::select! {
             _ = async { tokio::join!(self.catch_up(), self.ask_gateways(1)) } => {}

@@ -32,24 +32,25 @@ impl Amendments {
     }
 
     /// Remembers the archives and delivery nodes of a network, since a removal does not say where its node was.
-    pub(crate) fn note_nodes(&self, network: &Network) {
+    pub fn note_nodes(&self, network: &Network) {
         let mut ever_listed = self.0.ever_listed.lock();
         nodes(network).for_each(|base| _ = ever_listed.entry(base.clone()).or_default());
     }
 
     /// Whether the URL is that of an archive or a delivery node, listed or removed.
-    pub(crate) fn is_node(&self, url: &Url) -> bool {
+    pub fn is_node(&self, url: &Url) -> bool {
         self.0.ever_listed.lock().iter().any(|node| is_at(node, url))
     }
 
-    pub(crate) fn is_removed(&self, url: &Url) -> bool {
+    /// Whether the URL is that of an archive or a delivery node that was listed, and no longer is.
+    pub fn is_removed(&self, url: &Url) -> bool {
         let (network, ever_listed) = (self.network(), self.0.ever_listed.lock());
         let mut bases = ever_listed.iter().filter(|&node| is_at(node, url)).peekable();
         bases.peek().is_some() && bases.all(|(base, _)| nodes(&network).all(|listed| listed != base))
     }
 
-    /// A bank is never removed.
-    pub(crate) fn is_bank(&self, url: &Url) -> bool {
+    /// Whether the URL is that of a bank. A bank is never removed.
+    pub fn is_bank(&self, url: &Url) -> bool {
         let network = self.network();
         let mut roots = network.banks().filter_map(|(_, bank)| root(bank.http.as_ref()?));
         !self.is_node(url) && roots.any(|root| is_under(&root, url))

@@ -24,6 +24,9 @@ use super::{HttpConfig, Problem, Proxies};
 
 /// The content type of a stream of pages.
 pub const PAGES: &str = "application/vnd.tallyline.pages";
+/// Clients save cursors and send them back, so they take a longer one for a lie. However it is escaped, this fits the
+/// request line of any ordinary server or proxy.
+pub const MAX_CURSOR_BYTES: usize = 256;
 
 const EVENTS: &str = "text/event-stream";
 const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");

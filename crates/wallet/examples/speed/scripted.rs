@@ -10,6 +10,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use futures_util::{StreamExt, stream};
 use serde_json::{Value, json};
+use tallyline_api::delivery::Page;
 use tallyline_link::{Link, Listener};
 use tallyline_protocol::sample::{Sample, archive_at};
 use tallyline_protocol::wire::{self, FromGateway, MAX_FRAME_BYTES, ToGateway};
@@ -17,7 +18,6 @@ use tallyline_protocol::{
     Bundle, Network, Parcel, Payment, PaymentRequest, ProofFile, ReceiptBatch, SecretKey, ServiceInfo, Stamp,
     Terms,
 };
-use tallyline_service::api::delivery::Page;
 use tallyline_service::{Clock, SystemClock};
 use tokio::sync::{Mutex, mpsc};
 use tokio::task::spawn_blocking;

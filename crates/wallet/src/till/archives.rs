@@ -11,15 +11,15 @@ use std::time::Duration;
 
 use futures_util::future::{try_join_all, try_join3};
 use parking_lot::Mutex;
+use tallyline_api::archive::{Awaited, RequestState};
+use tallyline_api::archives;
 use tallyline_link::Backoff;
 use tallyline_poll::{Answer, Coverage, reached_by_majority};
 use tallyline_protocol::{
     Account, Expired, Fit, GiveUpStep, PROMISED, PayBack, PaymentId, PaymentRequest, Reference,
     RequestReference, SignedExpiry, Terms, Timestamp, wire,
 };
-use tallyline_service::api::archive::{Awaited, RequestState};
-use tallyline_service::api::client::CallError;
-use tallyline_service::archives;
+use tallyline_service::client::CallError;
 use tokio::time::sleep;
 
 use super::expiries::Errands;

@@ -1,12 +1,12 @@
 //! Learning that a till has taken all that the archives have for it. Only then is a sum of its takings whole.
 
+use tallyline_api::archive::Status;
+use tallyline_api::archives;
+use tallyline_api::delivery::{Audience, Source, StreamQuery};
 use tallyline_link::Backoff;
 use tallyline_poll::{Answer, Coverage, Need, Unknown, Verdict, Why};
 use tallyline_protocol::Timestamp;
-use tallyline_service::api::archive::Status;
-use tallyline_service::api::client::call;
-use tallyline_service::api::delivery::{Audience, Source, StreamQuery};
-use tallyline_service::archives;
+use tallyline_service::client::call;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use reqwest::header::CONNECTION;
+use tallyline_api::delivery::{Audience, Expiries, ExpiriesQuery};
 use tallyline_protocol::{PROMISED, PaymentRequest, SignedExpiry, majority, wire};
-use tallyline_service::api::delivery::{Audience, Expiries, ExpiriesQuery};
 use tokio::time::{Instant, timeout};
 
 use crate::Inquirer;

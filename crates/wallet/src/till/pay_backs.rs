@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use tallyline_protocol::{Amount, PROMISED, PayBack, PaymentId, Terms, Timestamp};
-use tallyline_service::api::client::CallError;
+use tallyline_service::client::CallError;
 
 use super::sale::{Debt, Ruling, Sight};
 use super::{Requests, VoteTimes};

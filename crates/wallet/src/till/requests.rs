@@ -8,12 +8,13 @@ use std::time::Duration;
 
 use futures_util::future::OptionFuture;
 use parking_lot::Mutex;
+use tallyline_passes::Passes;
 use tallyline_protocol::{
     Account, Amount, Network, PaymentRequest, Reference, RequestError, RequestReference, Timestamp, pasted,
     random,
 };
 use tallyline_service::amendments::Amendments;
-use tallyline_service::{Clock, Passes, SystemClock};
+use tallyline_service::{Clock, SystemClock};
 use tokio::task::spawn_blocking;
 
 use super::RequestState;

@@ -6,7 +6,7 @@ use sha2::{Digest, Sha256};
 use tallyline_protocol::{
     Account, Applicant, Fit, PaymentId, PaymentRequest, RequestReference, SecretKey, Terms, Timestamp,
 };
-use tallyline_service::api::client::CallError;
+use tallyline_service::client::CallError;
 use tokio::sync::OnceCell;
 
 use super::{Requests, Terminal, VoteTimes};

@@ -6,14 +6,15 @@
 use std::collections::BTreeSet;
 
 use parking_lot::Mutex;
+use tallyline_api::archive::State;
+use tallyline_api::archives;
 use tallyline_poll::{Coverage, Need};
 use tallyline_protocol::{
     Account, GiveUpStep, Kind, MAX_ISSUED_AHEAD, MAX_LIFETIME, PROMISED, PayBack, Payment, PaymentId,
     Reference, RequestReference, Terms, Timestamp,
 };
-use tallyline_service::api::archive::State;
-use tallyline_service::api::client::CallError;
-use tallyline_service::{Clock, SystemClock, archives};
+use tallyline_service::client::CallError;
+use tallyline_service::{Clock, SystemClock};
 use tokio::time::{Instant, sleep};
 
 use super::findings::{FRESH, Findings, Reach};

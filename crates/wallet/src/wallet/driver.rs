@@ -13,7 +13,7 @@ use tallyline_payer::{
     Action, BankAnswer, Checkpoint, Inquiry, ListQuestion, Listing, News, Opening, Payer, Record,
 };
 use tallyline_protocol::{Amount, MAX_BUNDLE_PAYMENTS, PaymentId, Retry, Terms, random};
-use tallyline_service::api::client::CallError;
+use tallyline_service::client::CallError;
 use tallyline_store::Log;
 use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};

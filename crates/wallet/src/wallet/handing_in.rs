@@ -15,9 +15,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tallyline_api::bank::AccountState;
 use tallyline_payer::Payer;
 use tallyline_protocol::{ProofFile, Timestamp};
-use tallyline_service::api::bank::AccountState;
 use tallyline_service::{Clock, SystemClock, write_atomic};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;

@@ -23,12 +23,12 @@ use parking_lot::Mutex;
 pub use pending::Pending;
 use shared::{Shared, State};
 use storage::{Storage, Wanted};
+use tallyline_passes::Passes;
 use tallyline_payer::{Dossier, Entry, Payer, Task};
 use tallyline_protocol::{
     Account, Amount, Applicant, BankIndex, BankRefusal, Network, PaymentId, PaymentRequest, SecretKey, Terms,
     Timestamp, random, wire,
 };
-use tallyline_service::Passes;
 use tallyline_service::amendments::Amendments;
 use tallyline_store::Log;
 use tokio::sync::{Notify, Semaphore, watch};

@@ -17,10 +17,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tallyline_api::delivery::{Audience, Checker};
+use tallyline_passes::Passes;
 use tallyline_protocol::{Account, Network, PaymentId, PublicKey, VerifiedParcel};
-use tallyline_service::Passes;
 use tallyline_service::amendments::Amendments;
-use tallyline_service::api::delivery::{Audience, Checker};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::Instant;

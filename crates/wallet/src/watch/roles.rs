@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use tallyline_api::delivery::{ARCHIVE_GRACE, GRACE};
 use tallyline_poll::is_majority;
-use tallyline_service::api::delivery::{ARCHIVE_GRACE, GRACE};
 use tokio::time::Instant;
 
 /// The least time between two changes of the lead. Changing places takes new connections. Overloaded nodes, which are each late

@@ -4,10 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tallyline_api::archive::MAX_CURSOR_BYTES;
 use tallyline_link::Backoff;
 use tallyline_protocol::{PROMISED, random};
-use tallyline_service::api::archive::MAX_CURSOR_BYTES;
-use tallyline_service::api::client::CallError;
+use tallyline_service::client::CallError;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Shared;

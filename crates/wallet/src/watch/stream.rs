@@ -5,9 +5,9 @@ use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
+use tallyline_api::delivery::{GRACE, MAX_WANTED, Page, Source, StreamQuery};
 use tallyline_protocol::{Parcel, PaymentId, random};
-use tallyline_service::api::client::CallError;
-use tallyline_service::api::delivery::{GRACE, MAX_WANTED, Page, Source, StreamQuery};
+use tallyline_service::client::CallError;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::roles::{Roles, Seat, State};

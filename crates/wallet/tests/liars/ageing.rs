@@ -178,8 +178,8 @@ async fn bills_of_format_1_are_not_paid_again_unless_they_died_and_the_line_star
 
 #[tokio::test]
 async fn a_till_that_is_far_behind_asks_about_few_takings_and_still_shows_what_has_gone_back() {
+    use tallyline_api::archive::{History, Proof, SearchQuery};
     use tallyline_protocol::{PayBack, Timestamp};
-    use tallyline_service::api::archive::{History, Proof, SearchQuery};
     use tallyline_service::{Clock, SystemClock};
 
     let (sample, folder) = (Sample::new(1, 6), tempfile::tempdir().unwrap());

@@ -2,8 +2,8 @@
 
 use axum::Json;
 use axum::routing::get;
+use tallyline_api::archive::Amended;
 use tallyline_protocol::{BankIndex, BankRefusal, SignedAmendment};
-use tallyline_service::api::archive::Amended;
 use tallyline_wallet::PaymentState;
 
 use super::*;

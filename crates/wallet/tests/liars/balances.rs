@@ -5,10 +5,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use axum::{Json, Router};
 use serde_json::json;
+use tallyline_api::bank::AccountState;
+use tallyline_api::text::Base64;
 use tallyline_protocol::sample::{Sample, archive_at};
 use tallyline_protocol::{Amount, Grant, Network, Offset, ProofFile};
-use tallyline_service::api::bank::AccountState;
-use tallyline_service::api::text::Base64;
 use tallyline_wallet::{Wallet, WalletOptions};
 
 use crate::{QUORUM, account_state, receipt, serve_routes};

@@ -3,10 +3,8 @@
 use std::process::Command;
 
 use parking_lot::Mutex;
+use tallyline_api::archive::{History, HistoryQuery, Lookup, PaymentStatus, Settled, SettledQuery, State};
 use tallyline_protocol::{DeathProof, Grant, Offset, PaymentId, Timestamp};
-use tallyline_service::api::archive::{
-    History, HistoryQuery, Lookup, PaymentStatus, Settled, SettledQuery, State,
-};
 use tallyline_store::drill::SmallDisk;
 use tallyline_wallet::{Bill, Declined, Wait};
 

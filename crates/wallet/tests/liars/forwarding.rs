@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use axum::Json;
 use axum::routing::get;
 use parking_lot::Mutex;
+use tallyline_api::archive::Proof;
 use tallyline_protocol::{DeliveryInfo, Grant, Offset};
-use tallyline_service::api::archive::Proof;
 use tallyline_wallet::Bill;
 
 use super::*;

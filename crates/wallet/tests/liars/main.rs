@@ -20,6 +20,10 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::extract::Query;
+use tallyline_api::archive::CursorQuery;
+use tallyline_api::bank::AccountState;
+use tallyline_api::delivery::Page;
+use tallyline_api::text::Base64;
 use tallyline_link::Listener;
 use tallyline_protocol::sample::{Sample, archive_at};
 use tallyline_protocol::wire::{self, Failure, FromGateway, MAX_FRAME_BYTES, ToGateway};
@@ -28,10 +32,6 @@ use tallyline_protocol::{
     Receipt, ReceiptBatch, Reference, SecretKey, ServiceInfo, Terms,
 };
 use tallyline_service::Problem;
-use tallyline_service::api::archive::CursorQuery;
-use tallyline_service::api::bank::AccountState;
-use tallyline_service::api::delivery::Page;
-use tallyline_service::api::text::Base64;
 use tallyline_store::{Log, RealDisk};
 use tallyline_wallet::{
     Courier, CourierOptions, Error, Full, Mark, Outcome, Route, Submission, Taking, Till, Wallet,

@@ -2,9 +2,9 @@
 
 use axum::Json;
 use parking_lot::Mutex;
+use tallyline_api::archive::Amended;
 use tallyline_payer::Entry;
 use tallyline_protocol::{Allowance, BankIndex, Offset, SignedAmendment};
-use tallyline_service::api::archive::Amended;
 use tallyline_wallet::{Declined, Paid, Refund};
 
 use super::*;

@@ -6,8 +6,8 @@ use axum::Json;
 use axum::http::StatusCode;
 use axum::routing::get;
 use serde_json::{Value, json};
+use tallyline_api::archive::Proof;
 use tallyline_protocol::{PayBack, PaymentId, Retry, Timestamp};
-use tallyline_service::api::archive::Proof;
 use tallyline_wallet::Inquirer;
 
 use super::*;

@@ -2,10 +2,10 @@
 
 use axum::Json;
 use parking_lot::Mutex;
+use tallyline_api::archive::Proof;
+use tallyline_api::bank::Release;
 use tallyline_payer::Entry;
 use tallyline_protocol::{ReleaseProof, Round, VoidVotes};
-use tallyline_service::api::archive::Proof;
-use tallyline_service::api::bank::Release;
 use tallyline_wallet::PaymentState;
 
 use super::*;

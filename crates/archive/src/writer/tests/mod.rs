@@ -22,12 +22,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use tallyline_api::archive::FeedPage;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{
     BankIndex, Bundle, Part, PaymentId, ProofFile, Record, Stamp, ValidatorIndex, ValidatorSet, Vote, wire,
 };
 use tallyline_reader::Followed;
-use tallyline_service::api::archive::FeedPage;
 use tallyline_store::drill::Snapshot;
 use tallyline_store::{Disk, FaultyDisk, File};
 

@@ -4,13 +4,11 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tallyline_api::archive::{Awaited, PaymentStatus, RequestState, Settlement, State, SurveyedLine};
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{
     Amount, Ballot, Bundle, Choice, Expired, Offset, PayBack, Payment, PaymentRequest, Reference,
     ReleaseProof, Round, Stamp, Terms, Timestamp, VoidVotes, wire,
-};
-use tallyline_service::api::archive::{
-    Awaited, PaymentStatus, RequestState, Settlement, State, SurveyedLine,
 };
 
 use super::Bank;

@@ -12,13 +12,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::join_all;
 use serde_json::json;
+use tallyline_api::archive::Amended;
 use tallyline_link::connect;
 use tallyline_protocol::wire::{MAX_FRAME_BYTES, ToValidator};
 use tallyline_protocol::{Network, NotAgreed, SignedAmendment, SignedDraft, ValidatorInfo, pasted};
 use tallyline_service::amendments::{Amendments, collect_signatures};
-use tallyline_service::api::archive::Amended;
-use tallyline_service::api::client;
-use tallyline_service::{Clock, NodeConfig, SystemClock, load_network, write_atomic};
+use tallyline_service::{Clock, NodeConfig, SystemClock, client, load_network, write_atomic};
 use tokio::time::timeout;
 
 use self::draft::{DraftArgs, describe};

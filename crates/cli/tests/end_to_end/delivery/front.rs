@@ -9,9 +9,9 @@ use axum::extract::State;
 use axum::http::{Method, StatusCode, Uri};
 use axum::response::Response;
 use futures_util::stream;
+use tallyline_api::delivery::{GRACE, Page, PageDecoder};
 use tallyline_protocol::{PaymentId, random};
-use tallyline_service::api::client;
-use tallyline_service::api::delivery::{GRACE, Page, PageDecoder};
+use tallyline_service::client;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Conduct {

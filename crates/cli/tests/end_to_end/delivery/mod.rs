@@ -10,14 +10,14 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
+use tallyline_api::bank::AccountState;
+use tallyline_api::delivery::{Audience, Source, StreamQuery};
 use tallyline_devnet::{OPENING_DEPOSIT, Plan, Role};
 use tallyline_protocol::{
     Account, Allowance, Amount, Network, NetworkFile, PROMISED, Payment, PaymentId, Reference, Round, Terms,
     sample,
 };
-use tallyline_service::api::bank::AccountState;
-use tallyline_service::api::client;
-use tallyline_service::api::delivery::{Audience, Source, StreamQuery};
+use tallyline_service::client;
 use tallyline_wallet::{Cursors, Mark, Till, Wallet, Watcher};
 use tokio::runtime::Runtime;
 

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 
 use reqwest::Method;
 use serde_json::json;
+use tallyline_api::text::Base64;
 use tallyline_devnet::Role;
 use tallyline_protocol::{Account, Allowance, BankIndex, Offset, SecretKey, Terms, wire};
 use tallyline_service::NodeKeys;
-use tallyline_service::api::text::Base64;
 use tallyline_service::doors::{self, Access};
 
 use super::{AMOUNT, ARCHIVE, REFERENCE, Scene};

@@ -8,9 +8,9 @@ use std::process::Stdio;
 
 use reqwest::Method;
 use serde_json::{Value, json};
+use tallyline_api::bank::AccountState;
 use tallyline_devnet::{NodeId, Plan, Role};
 use tallyline_protocol::{Account, BundleRoot, Payment, PaymentId, ProofFile, SecretKey};
-use tallyline_service::api::bank::AccountState;
 use tallyline_wallet::Wallet;
 
 use crate::program::{Background, PATIENCE, Ran, command, eventually, finish};
@@ -146,8 +146,7 @@ impl Scene {
         let has_amount =
             text.split(|it: char| !it.is_alphanumeric() && it != '.').any(|it| it == AMOUNT.to_string());
         let within = || {
-            let decode =
-                |word| serde_json::from_value::<tallyline_service::api::text::Base64>(json!(word)).ok();
+            let decode = |word| serde_json::from_value::<tallyline_api::text::Base64>(json!(word)).ok();
             text.split('"')
                 .filter(|word| word.len() >= 16)
                 .filter_map(decode)

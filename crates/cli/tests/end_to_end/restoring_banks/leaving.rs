@@ -4,11 +4,11 @@ use std::fs;
 
 use reqwest::Method;
 use serde_json::{Value, json};
+use tallyline_api::bank::{AccountState, State};
 use tallyline_devnet::Role::{Archive, Bank, Delivery, Validator};
 use tallyline_devnet::{Devnet, Plan};
 use tallyline_protocol::{Account, Generation, Grant, Offset, REVOKING_FROM, Range, SecretKey, Terms};
-use tallyline_service::api::bank::{AccountState, State};
-use tallyline_service::api::client::{self, call};
+use tallyline_service::client::{self, call};
 use tallyline_service::{Clock, SystemClock};
 
 use super::{START, open, while_stopped};

@@ -15,9 +15,9 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use futures_util::StreamExt;
 use parking_lot::Mutex;
+use tallyline_api::archive::{self, Awaited, History, Proof};
+use tallyline_api::delivery::Page;
 use tallyline_protocol::{Expiry, PayBack, PaymentRequest, RequestReference, Stamp, Timestamp};
-use tallyline_service::api::archive::{self, Awaited, History, Proof};
-use tallyline_service::api::delivery::Page;
 use tallyline_service::{Clock, SystemClock};
 use tallyline_wallet::{Disposition, Holdup, Paid, RequestState, Requests};
 

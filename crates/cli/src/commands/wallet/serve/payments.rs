@@ -6,11 +6,11 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
+use tallyline_api::text::Base64;
 use tallyline_protocol::{
     Account, BankRefusal, MAX_LIFETIME, PayBack, PaymentId, PaymentRequest, Terms, Timestamp,
 };
 use tallyline_service::Problem;
-use tallyline_service::api::text::Base64;
 use tallyline_service::http::{Json, Path, Query};
 use tallyline_wallet::{Bill, Error, LEAST_LIFETIME, PaymentState, Pending, Refund};
 use utoipa::ToSchema;

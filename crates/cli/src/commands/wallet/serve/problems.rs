@@ -5,7 +5,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::Value;
 use tallyline_protocol::{Amount, Retry};
 use tallyline_service::Problem;
-use tallyline_service::api::client::CallError;
+use tallyline_service::client::CallError;
 use tallyline_wallet::{Declined, Error};
 use utoipa::ToSchema;
 

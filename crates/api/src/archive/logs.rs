@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tallyline_protocol::{Sequence, Timestamp, ValidatorIndex};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::api::text::Base64;
+use crate::text::Base64;
 
 /// A bundle.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -40,7 +40,7 @@ pub struct Status {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct OutageWord {
     /// Null if it does, or has yet to catch up since its start. Otherwise a `SignedOutage`, in its wire encoding.
-    pub signed: Option<crate::api::text::Base64>,
+    pub signed: Option<crate::text::Base64>,
 }
 
 /// What an archive knows of one validator.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tallyline_protocol::{Account, Amount, Reference};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::api::text::Base64;
+use crate::text::Base64;
 
 /// Names a payment request.
 #[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]

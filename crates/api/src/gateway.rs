@@ -23,10 +23,10 @@ use tallyline_protocol::wire::{Attempt, Failure};
 use tallyline_protocol::{
     Network, NetworkFile, NetworkId, Offset, OutageNotice, Payment, PaymentId, Range, wire,
 };
+use tallyline_service::Problem;
 use utoipa::{IntoParams, ToSchema};
 
 use super::text::{self, Base64};
-use crate::Problem;
 
 /// A payment to confirm. Submitting it again is harmless.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

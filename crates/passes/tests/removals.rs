@@ -6,10 +6,11 @@ use std::sync::mpsc::{Receiver, channel};
 use axum::http::HeaderMap;
 use axum::routing::get;
 use axum::{Json, Router};
+use tallyline_passes::Passes;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{Applicant, Generation, Holder, Network, Pass, SignedAmendment};
 use tallyline_service::amendments::{Amended, Amendments};
-use tallyline_service::{Clock, Passes, SystemClock, client};
+use tallyline_service::{Clock, SystemClock, client};
 
 struct Server {
     url: String,

@@ -14,7 +14,7 @@ use tallyline_protocol::{
 };
 use utoipa::{IntoParams, ToSchema};
 
-use crate::api::text::Base64;
+use crate::text::Base64;
 
 /// No honest page comes near this length, in JSON.
 pub const MAX_FEED_PAGE_BYTES: usize = 24 << 20;

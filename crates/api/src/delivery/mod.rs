@@ -32,11 +32,11 @@ pub use source::{PageDecoder, Pages, Source};
 use tallyline_protocol::{
     Account, Amount, BankIndex, DeliveryInfo, Network, Parcel, PaymentId, Reference, Terms, wire,
 };
+use tallyline_service::Problem;
+pub use tallyline_service::http::PAGES;
 use utoipa::{IntoParams, ToSchema};
 
-use crate::Problem;
-use crate::api::text::Base64;
-pub use crate::http::PAGES;
+use crate::text::Base64;
 
 /// The most ids on one page, and in one request for receipts.
 pub const MAX_WANTED: usize = wire::MAX_RECEIPT_REQUESTS;

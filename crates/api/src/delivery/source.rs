@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use axum::body::Bytes;
 use reqwest::header::{CONNECTION, CONTENT_TYPE};
-use tallyline_protocol::{Parcel, ParcelError, PaymentId, wire};
+use tallyline_passes::Passes;
+use tallyline_protocol::{Parcel, PaymentId, wire};
+use tallyline_service::client::CallError;
 use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use super::{Audience, MAX_PAGE_BYTES, MAX_WANTED, PATIENCE, Page, StreamQuery};
-use crate::Passes;
-use crate::api::BINARY;
-use crate::api::archive::{KEEP_ALIVE, MAX_CURSOR_BYTES};
-use crate::api::client::CallError;
+use crate::BINARY;
+use crate::archive::{KEEP_ALIVE, MAX_CURSOR_BYTES};
 
 /// No more is read ahead once so many ids or bytes wait.
 const MAX_IDS_AHEAD: usize = 4 * MAX_WANTED;
@@ -51,12 +51,6 @@ pub struct Pages {
     /// The pages that were read ahead, as one, and the error that followed them.
     ahead: Option<Page>,
     failure: Option<CallError>,
-}
-
-impl From<ParcelError> for CallError {
-    fn from(error: ParcelError) -> Self {
-        Self::Malformed(error.to_string())
-    }
 }
 
 impl Source<'_> {

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tallyline_protocol::{Account, BundleRoot, PaymentId, Timestamp, ValidatorIndex, Viewer};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::api::text::{self, Base64};
+use crate::text::{self, Base64};
 
 /// Where a payment stands. Only `confirmed` and `dead` are final, and both come with a proof.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -9,10 +9,10 @@ use parking_lot::Mutex;
 use tallyline_protocol::{
     KnownCertificates, Network, OpenParcel, ParcelError, VerifiedCertificates, VerifiedParcel,
 };
+use tallyline_service::amendments::while_learning;
 use tokio::sync::OnceCell;
 
 use super::{BATCHED_AT_ONCE, Batches, Threads};
-use crate::amendments::while_learning;
 
 /// Three seconds of bundles at the peak. Decoded votes take about four times as much again. Watches that drift further apart than
 /// this each decode their own votes, which adds to each payment's cost just when the process is behind.

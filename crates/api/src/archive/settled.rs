@@ -6,7 +6,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::FeedError;
 use super::feed::bounded;
-use crate::api::text::{self, Base64};
+use crate::text::{self, Base64};
 
 /// Asks for the proofs of an account's points from one on.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]

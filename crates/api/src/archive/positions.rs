@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tallyline_protocol::{BankIndex, Timestamp};
 use utoipa::ToSchema;
 
-use crate::api::text;
+use crate::text;
 
 /// Each bank's running totals over every confirmed payment. They are for display; a statement is the proof.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

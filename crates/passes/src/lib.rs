@@ -15,13 +15,12 @@ use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
     Account, Applicant, BankIndex, Holder, Network, Pass, PassError, SecretKey, Timestamp,
 };
+use tallyline_service::amendments::{Amendments, latest};
+use tallyline_service::client::{self, CallError};
+use tallyline_service::doors::PASS_NEEDED;
+use tallyline_service::{Clock, SystemClock, read_private, write_private};
 use tokio::time::{Instant, timeout};
 use utoipa::ToSchema;
-
-use crate::amendments::{Amendments, latest};
-use crate::client::{self, CallError};
-use crate::doors::PASS_NEEDED;
-use crate::{Clock, SystemClock, read_private, write_private};
 
 /// How long a bank gets to give a pass.
 const PATIENCE: Duration = Duration::from_secs(3);

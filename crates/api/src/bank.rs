@@ -19,6 +19,7 @@
 //! it is safe to repeat it. One that gets 503 may still take effect. An unfreeze, a new key and a daily limit need a [`ChangeQuery`].
 
 use serde::{Deserialize, Serialize};
+pub use tallyline_passes::IssuedPass;
 use tallyline_protocol::{
     Account, Allowance, Generation, Invalid, MAX_PROOF_BYTES_PER_VOTE, Network, Offset, PaymentId, PublicKey,
     Signature, Term, Timestamp,
@@ -26,7 +27,6 @@ use tallyline_protocol::{
 use utoipa::{IntoParams, ToSchema};
 
 use super::text;
-pub use crate::passes::IssuedPass;
 
 /// The `detail` of the `/ready` of a bank whose allowances are no longer valid.
 pub const KEY_REPLACED: &str =

@@ -42,7 +42,6 @@ mod settled;
 mod status;
 mod survey;
 
-pub use crate::amendments::Amended;
 pub use accounts::{CursorQuery, Direction, History, HistoryQuery, Incoming, SearchQuery};
 pub use expiry::{Awaited, ExpiryQuery, MAX_EXPIRIES, RequestState, Unpaid};
 pub use feed::{Feed, FeedError, FeedPage, FeedQuery, MAX_FEED_PAGE_BYTES};
@@ -56,10 +55,8 @@ pub use positions::{Position, Positions};
 pub use settled::{Filed, OldReceiptsQuery, Settled, SettledQuery, Settlement};
 pub use status::{Gap, OutageWord, Status, ValidatorStatus};
 pub use survey::{MAX_SURVEYED, Reached, Survey, Surveyed, SurveyedLine};
+pub use tallyline_service::amendments::Amended;
+pub use tallyline_service::http::MAX_CURSOR_BYTES;
 
 /// A stream of incoming payments is never silent for longer than this, so that a client can tell a dead connection.
 pub const KEEP_ALIVE: std::time::Duration = std::time::Duration::from_secs(15);
-
-/// Clients save cursors and send them back, so they take a longer one for a lie. However it is escaped, this fits the
-/// request line of any ordinary server or proxy.
-pub const MAX_CURSOR_BYTES: usize = 256;

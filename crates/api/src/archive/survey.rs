@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tallyline_protocol::PublicKey;
 use utoipa::ToSchema;
 
-use crate::api::text;
+use crate::text;
 
 /// The most lines in one [`Survey`].
 pub const MAX_SURVEYED: usize = 1024;

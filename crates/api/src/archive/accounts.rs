@@ -6,7 +6,7 @@ use tallyline_protocol::{Account, Amount, Offset, PaymentId, Reference, Timestam
 use utoipa::{IntoParams, ToSchema};
 
 use super::PaymentStatus;
-use crate::api::text::Base64;
+use crate::text::Base64;
 
 /// Which of an account's payments to list.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
