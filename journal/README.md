@@ -248,6 +248,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [The record with handovers, limits on outflow, returns and cold storage](testing/record-with-handovers-limits-and-cold-storage.md)
 - [Expiries by way of a delivery node](wallets/expiries-by-way-of-a-node.md): why tills no longer ask the archives themselves.
 - [The promises while requests were cut](testing/record-after-the-requests-were-cut.md): three finds, the reworded promises, and the tests that became weaker.
+- [Smaller crates, and modules with no circles](testing/rooms.md): the courier, passes and API types, and why the till and the amendments stayed.
 - [The quick test](testing/quick-test.md): what a newcomer runs, and what it leaves to the full one.
 - [The simulator](testing/simulator.md): what it found, the seeds run, and the planted bugs.
 - [Fuzzing](testing/fuzzing.md): the targets, their runs and their findings.
