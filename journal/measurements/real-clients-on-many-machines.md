@@ -63,3 +63,45 @@ Since the last run, expiries go through delivery nodes, the clients take less CP
 By the two runs above, the smallest layout is 150 machines of five cores for validators, 96 of eight for clients, 52 for gateways and 37 for the rest. That is 2,048 cores, which is also the most that can be had.
 
 The floor goes first. If the peak fails, the faults run at half of it and are reported as that, since a fault on top of an overload shows nothing.
+
+### The answer: no, and real clients never reached the peak
+
+The programs were those of `ce2bb189`, and every machine had IFMA. The floor's p99 was 104 ms at the median of 32 senders, 86 at the best and 524 at the worst. It kept few machines busy, and said little about the hosts:
+under the real runs they withheld 10 to 20% of the median machine's time, and 30 to 55% of the time of one machine in ten. Every run is here, in order.
+
+| Clients | Offered; tills | Result |
+|---|---|---|
+| Real | 120,000; 60,000, opened within 20 s | **It never began.** After 110 s no client machine was ready. |
+| Real | 120,000; 12,000, opened within 13 s | **It never began.** After 80 s, 7 of 96 were ready, and 26 had ended because a till could not reach its bank. |
+| [Real](runs/real-clients/full-40000.json), for 20 s | 40,000; 6,000 | Every payment was confirmed, and the books balanced. The payer's p50 was 200 ms and its p99 **897**; on an open connection 173 and **705**. The tills' p50 was 222, but **3% of the payments had not reached their tills** when the run ended, and **only 7,284 of 37,532 unpaid requests had expired**. |
+| [The lab's](runs/real-clients/full-120000-lab-clients.json), for 10 s | 120,000; 60,000 | The payer's p50 was 291 and its p99 **457**. The till's were 373 and **2,310**. |
+| The same run's next 9 s, with the nearest 29 paused | | About 70,000 a second were confirmed. The payer's p50 was 1,303 and its p99 **11,272**. All were confirmed in the end, and the tills agreed. **The books were not judged,** since the banks answered `catching_up`. |
+
+No run had a violation or a wrong answer. The real clients' runs with faults were not made, and neither was a run at half the peak: the two that never began had used the time.
+
+**The archives gave out again, and once they do, the clients keep them down.** On a closed network a delivery node opens no stream and fetches no expiry until a majority of the archives has vouched for the till's pass, and it waits a second for that.
+A till that a node has turned away goes to the archives, with a new connection to each. So a moment's lateness at the archives becomes their permanent overload.
+
+| At one node | First run | Second run |
+|---|---|---|
+| Streams that tills asked of a delivery node; that it opened, banks' included | 406,684; 33 | 69,795; 262 |
+| An archive's new connections | 95,322 | 241,160 |
+
+At 40,000 a second, tills asked the nodes three times for each unpaid request, and an archive got 0.067 new connections a payment. Its tunnel was over 90% busy from the load's first seconds until ten seconds after its end, and its own queries' p99 was 3.9 s.
+So [fetching expiries through the nodes](../wallets/expiries-by-way-of-a-node.md) did not cure this: its way out, straight to the archives, is the old overload. We did not find what made the archives late to begin with. Their hosts withheld 17% of their time.
+
+The lab's set-up is part of the first two failures. It had just been made quicker: all phones make their first payments at the load's own pace, from a cold start, while the tills open. With tills opening over 60 s and fewer phones at once, the second question's run had begun without trouble.
+
+**With the lab's clients the payer's wait is shorter than [at `71bb985d`](where-the-time-goes.md),** where p99 was 1,548 and 48,000 a second were confirmed with 29 paused. Those were other machines, with a far worse floor, so the code's share is not known.
+A validator took 19.6 µs a payment and its machine was a third idle, but one in ten lost 29% or more to its host, and with 29 paused the slowest sets the pace.
+
+The 335 machines were held for seventeen minutes, which is 596 core-hours. A quarter of that was their start.
+
+### What to do next
+
+1. **Keep tills from the archives while a node answers.** A till should go on asking its nodes, with growing pauses, and turn to the archives only at a bounded pace, such as its one visit a minute. A node that lies then costs an expiry time, so try the second node first.
+2. **A node's own questions must come first at an archive,** and wait longer than a second. They are few, and every till depends on them.
+3. **Let a stream open on a pass that is well signed** while its revocation is being asked about, and send nothing until that is answered. The till would then wait on its connection.
+4. Show all three on one machine first, with an archive whose packets or cores are capped. The collapse needs only that the archives are the bottleneck.
+5. Give the lab's set-up a ramp, open tills over a minute again, and have it print how far it has come, so that a set-up which has collapsed is ended in seconds.
+6. Leave out the machines whose hosts withhold the most, by a test that keeps all of them busy at once. Over 256 machines, a first packet to a peer can be delayed by seconds, so touch every pair first.
