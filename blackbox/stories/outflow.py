@@ -9,7 +9,7 @@ import tomllib
 from ..protocol.payment import Payment
 from ..protocol.signatures import SecretKey
 from ..record.customer import Customer, change, insist
-from ..record.http import gauge
+from ..record.http import gauge, text
 from ..record.purse import Purse
 from ..rig import Node, amending
 from .registry import story
@@ -17,6 +17,8 @@ from .stage import FUNDS, Stage, expect, verdict
 
 LIMIT = 10_000
 LIMITED = "--outflow-an-hour", str(LIMIT)
+# The alert fires when this is above 0.
+HIGH_BANKS = "tallyline_validator_banks_with_high_outflow"
 
 
 async def amend(stage: Stage, *options: object) -> None:
@@ -85,7 +87,7 @@ async def a_bad_banks_debt_has_a_bound(stage: Stage) -> str:
     verdict(await is_confirmed(stage, within), "its customers cannot pay each other")
 
     async def would_alert() -> bool:
-        return max([await used_percent(it, bank) for it in validators]) >= 50
+        return any([await used_percent(it, bank) >= 50 and await gauge(it.http, HIGH_BANKS) == 1 for it in validators])
 
     await expect(would_alert, "a validator's metric would raise the alert")
     for validator in validators:
@@ -135,6 +137,35 @@ async def one_customer_cannot_stop_its_bank(stage: Stage) -> str:
     rest = neighbour.sign(abroad.account, 0, LIMIT // 2)
     verdict(await is_confirmed(stage, rest), "their neighbour cannot pay")
     return f"splits got {splitter.offset} points and round trips {tripper.offset}, of {LIMIT}"
+
+
+@story("E5", options=(*LIMITED, "--private"))
+async def a_stranger_sees_no_banks_outflow(stage: Stage) -> str:
+    """On a closed network the alert fires all the same, and a validator's own log names the bank."""
+    validators = stage.named("validator")
+    payer, shop = await Customer(stage.session, bank=1).open(FUNDS), await Customer(stage.session, bank=0).open()
+
+    async def showing(high_banks: int) -> list[Node]:
+        found = []
+        for validator in validators:
+            lines = (await text(f"{validator.http}/metrics")).splitlines()
+            shown = [it for it in lines if it.startswith("tallyline_") and ("outflow" in it or "bank=" in it)]
+            verdict(all(it.startswith(f"{HIGH_BANKS} ") for it in shown), f"{validator} shows a stranger {shown}")
+            found += [validator] * (shown == [f"{HIGH_BANKS} {high_banks}"])
+        return found
+
+    async def is_quiet() -> bool:
+        return await showing(0) == validators
+
+    async def would_alert() -> bool:
+        logs = [(stage.rig.folder / "logs" / f"{it}.log").read_text() for it in await showing(1)]
+        return any(re.search(r"limit on outflow.*bank\W+1\b", log) for log in logs)
+
+    await stage.pay(payer, shop, 4 * LIMIT // 10)
+    await expect(is_quiet, "no validator would raise the alert below half of the limit")
+    await stage.pay(payer, shop, 4 * LIMIT // 10)
+    await expect(would_alert, "a validator would raise the alert, and its log names the bank")
+    return "a stranger saw only that one bank was past half of its limit"
 
 
 async def is_told_why(stage: Stage, sdk: bool) -> str:

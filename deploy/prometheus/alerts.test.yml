@@ -30,15 +30,15 @@ tests:
 
   - interval: 1m
     input_series:
-      - { series: 'tallyline_validator_outflow_used_percent{instance="v",bank="0"}', values: "0 49 49" }
-      - { series: 'tallyline_validator_outflow_used_percent{instance="v",bank="1"}', values: "0 49 50" }
+      - { series: 'tallyline_validator_banks_with_high_outflow{instance="u"}', values: "0 0 0" }
+      - { series: 'tallyline_validator_banks_with_high_outflow{instance="v"}', values: "0 0 1" }
     alert_rule_test:
       - { eval_time: 1m, alertname: BankOutflowHigh, exp_alerts: [] }
       - eval_time: 2m
         alertname: BankOutflowHigh
         exp_alerts:
-          - exp_labels: { bank: "1", severity: page }
-            exp_annotations: { summary: "Bank 1 has used 50% of what its customers may pay to other banks" }
+          - exp_labels: { instance: v, severity: page }
+            exp_annotations: { summary: "A bank has used half of what its customers may pay to other banks; the log of v names it" }
 
   # Bank 0 has a limit of its own, bank 1 has the default, and bank 2 is owed more than either.
   - interval: 1m

@@ -54,9 +54,9 @@ groups:
         annotations: { summary: "A bank will soon have as many accounts as {{ $labels.instance }} keeps for one" }
       - alert: BankOutflowHigh
         # It does not wait, since a thief empties a bucket in seconds. A lying bank can show its payments to few validators, so any one counts.
-        expr: max by (bank) (tallyline_validator_outflow_used_percent) >= 50
+        expr: tallyline_validator_banks_with_high_outflow > 0
         labels: { severity: page }
-        annotations: { summary: "Bank {{ $labels.bank }} has used {{ $value }}% of what its customers may pay to other banks" }
+        annotations: { summary: "A bank has used half of what its customers may pay to other banks; the log of {{ $labels.instance }} names it" }
       - alert: ProposalsNearQuota
         expr: tallyline_validator_later_quota_used_percent > 50
         for: 5m

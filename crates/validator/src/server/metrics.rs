@@ -1,11 +1,14 @@
 //! What an operator can see of a validator.
 
 use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge, histogram::Histogram};
-use tallyline_protocol::{Network, Sequence};
+use tallyline_protocol::{BankIndex, Network, Sequence};
 use tallyline_service::Monitor;
 
 use super::pruning::Pruned;
 use crate::rules::Stamper;
+
+/// From this share of its limit on, a bank's outflow raises the alert.
+const HIGH_OUTFLOW_PERCENT: u64 = 50;
 
 pub(super) struct Metrics {
     pub(super) monitor: Monitor,
@@ -28,6 +31,9 @@ pub(super) struct Metrics {
     pub(super) busy_holes: Gauge,
     pub(super) quota_used_percent: Gauge,
     outflow_used_percent: Family<[(&'static str, u16); 1], Gauge>,
+    banks_with_high_outflow: Gauge,
+    /// The banks that it counts.
+    high_outflows: Vec<BankIndex>,
     pub(super) clients: Gauge,
     pub(super) verify_threads: Gauge,
     pub(super) free_bytes: Gauge,
@@ -84,9 +90,14 @@ impl Metrics {
                 .gauge("validator_quota_used_percent", "How much of `ranges_a_bank` the fullest bank has"),
             outflow_used_percent: monitor.register(
                 "validator_outflow_used_percent",
-                "How much a bank has used of its limit on payments to other banks; on a closed network, to the nearest ten",
+                "How much a bank has used of its limit on payments to other banks; not shown on a closed network",
                 Family::default(),
             ),
+            banks_with_high_outflow: monitor.gauge(
+                "validator_banks_with_high_outflow",
+                "Banks that have used half of their limit on payments to other banks; the log names them",
+            ),
+            high_outflows: Vec::new(),
             clients: monitor.gauge("validator_clients", "Connected clients"),
             verify_threads: monitor
                 .gauge("validator_verify_threads", "The most threads that may check signatures at once"),
@@ -108,21 +119,31 @@ impl Metrics {
         }
     }
 
-    /// Anyone may read a validator's metrics, so a closed network's do not show what single payments add.
-    pub(super) fn show_outflows(&self, stamper: &Stamper, network: &Network) {
+    /// Anyone may read a validator's metrics, so a closed network's name no bank and no amount. Its log does.
+    pub(super) fn show_outflows(&mut self, stamper: &Stamper, network: &Network) {
+        let were_high = std::mem::take(&mut self.high_outflows);
         for (bank, _) in network.banks() {
             let label = [("bank", bank.0)];
             let Some(limit) = network.outflow_limit(bank) else {
                 self.outflow_used_percent.remove(&label);
                 continue;
             };
-            let used = stamper.memory().outflow_used_percent(bank, limit) as i64;
-            self.outflow_used_percent.get_or_create(&label).set(if network.is_closed() {
-                (used + 5) / 10 * 10
-            } else {
-                used
-            });
+            let used_percent = stamper.memory().outflow_used_percent(bank, limit);
+            if !network.is_closed() {
+                self.outflow_used_percent.get_or_create(&label).set(used_percent as i64);
+            }
+            if used_percent >= HIGH_OUTFLOW_PERCENT {
+                self.high_outflows.push(bank);
+                if !were_high.contains(&bank) {
+                    tracing::warn!(
+                        bank = bank.0,
+                        used_percent,
+                        "a bank has used half of its limit on outflow"
+                    );
+                }
+            }
         }
+        self.banks_with_high_outflow.set(self.high_outflows.len() as i64);
     }
 
     pub(super) fn show(&self, stamper: &Stamper) {

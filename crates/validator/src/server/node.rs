@@ -443,9 +443,9 @@ impl Node {
         self.parts.metrics.waiting_payments.set(self.parts.intake.waiting() as i64);
         self.note_receiving();
         self.report_readiness();
+        self.parts.metrics.show_outflows(&self.parts.stamper, &self.parts.amendments.to_vote_by());
         let Parts { metrics, stamper, served_log, pruning, .. } = &self.parts;
         metrics.show(stamper);
-        metrics.show_outflows(stamper, &self.parts.amendments.to_vote_by());
         let payments_before = std::mem::replace(&mut self.payments_before, metrics.payments.get());
         let lately = self.payments_before - payments_before
             + ARCHIVES_WEIGHT * std::mem::take(&mut self.from_archives);
