@@ -29,6 +29,9 @@ So the bound is met exactly. On a devnet, through honest gateways, a bank that s
 Once, by hand, the lab sent 1,000 payments a second for 12 s to a devnet with a limit of 3,000,000, while three of the six validators were killed and restarted in turn. Every validator ended at 99% for both banks,
 and an audit had 2,901,890 and 2,517,264 going to the other bank. So an honest bank can get less than its limit: near the end, buckets differ, and a payment that gets too few yeses keeps what it took.
 
+It can also get more. The manual first said that (1 + t) L holds whenever every payment is shown to all validators. [With 16 wallets at an empty bucket](../testing/limits-returns-and-notices.md) it did not, since a validator that refuses a payment which the others confirm keeps that room for the next.
+With no liar a confirmed payment has s yeses, so the bound is n / s × (1 + t) L.
+
 ## One customer
 
 A customer can use up the bucket without changing its bank's debt: by sending money out and back, or by payments that get some yeses and die. My first guess was that a daily limit stops both. It stops only the first, since released points do not count against it.
