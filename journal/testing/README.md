@@ -80,3 +80,4 @@ These entries record what was tried against the system, and what that found. [Th
 - [A review of the changes that cut clients' requests](review-of-fewer-requests.md): a paid label that opened as unpaid, what one lying gateway costs, and four suspicions.
 - [Backups, tokens and periods, tried from the manual](backups-tokens-and-periods.md): exact books and no missed payment, comments that were tokens, and restores that one bit stopped.
 - [A review of cold storage, handovers, limits and faster tills](review-of-cold-storage-and-faster-tills.md): a replayed expiry, a promise about memory, and which changed tests are weaker.
+- [Limits, returns and notices, tried together](limits-returns-and-notices.md): exact books, a bound that was too low, and a sale that dies behind hung gateways.
