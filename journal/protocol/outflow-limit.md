@@ -48,6 +48,17 @@ With L = 10,000 and D = 1,000, twelve rounds of release got 2,000 points, where 
 
 A *stranger* could do the same to any bank, which I had not foreseen: it pays an address that was never opened, and the bank pays back, out of its own bucket. Those pay-backs now have a quarter of L.
 
+## Who sees a bucket
+
+At first a closed network's validators showed each bank's use in `/metrics`, rounded to a tenth of its limit. That hid single small payments, but the limits are public, so anyone could read each bank's hourly outflow. A review found it.
+
+| Option | Why not, or why |
+|---|---|
+| Show it only to a member's pass, as archives show positions | A validator has no doors, and serves HTTP before it has read its amendments. Each validator's Prometheus would need a new pass every two days, and the alert would fall silent when one lapsed. |
+| **Show only how many banks are past half, and name them in the log** | The alert needs no pass, and is the same on an open network. A stranger still learns that some bank is past half, and when. An operator of a closed network has no graph of a bank's use. |
+
+The story `a-stranger-sees-no-banks-outflow` checks the metrics and the log.
+
 ## Cost
 
 Two validators got the same 200,000 payments of three banks in turn, in bundles of 500, with disks in memory and no links (`cargo test --workspace --test rules with_and_without -- --ignored --nocapture`, in the tests' profile, on a busy machine).

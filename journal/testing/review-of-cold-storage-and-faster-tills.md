@@ -39,7 +39,7 @@ One archive then lost its disk, and the two oldest of its 17 objects, about 1 MB
 
 ## Left as they are
 
-- A closed network's validators show anyone each bank's outflow in the last hour, to a tenth of its limit. [The page on privacy](../../docs/privacy.md) says so.
+- A closed network's validators showed anyone each bank's outflow in the last hour, to a tenth of its limit. That was [fixed later](../protocol/outflow-limit.md#who-sees-a-bucket).
 - A return takes the payment's next refund number. A shop that later asks for that number, with the same amount, is given the bank's payment, and with another amount is refused.
 - Whoever can change a saved cut can also make its checksum, and so drop a payment from the next period. The manual says to start only from one's own.
 
