@@ -17,7 +17,7 @@ No answer about a payment was wrong, and no money was lost or doubled.
 
 | Trial | Result |
 |---|---|
-| 16 wallets pay bills and sales at an empty bucket. In two of three runs a validator restarts, the limit is halved and restored, a seat is handed over, the quorum pauses, and a gateway, four wallets and the bank are killed. | Each of 584 bills' last answers, each sale's state and each payer's balance agreed with the banks' books. Payments within the bank took under 1 s, except in the outage. |
+| 16 wallets pay bills and sales at an empty bucket. In two of three runs a validator restarts, the limit is halved and restored, a seat is handed over, the quorum pauses, and a gateway, four wallets and the bank are killed. | The last answer for each of 584 bills (47 of them refused for a deadline that was too short), each sale's state and each payer's balance agreed with the banks' books. Payments within the bank took under 1 s, except in the outage. |
 | A limit is set, and then lowered below what has been used, under load. | The shop had exactly what was called paid. A newcomer's bucket was as empty as the others'. |
 | A holder's refund and the bank's return both wait at an empty bucket. A seat is handed over, the bank loses both disks, a smaller return is ordered, and the limit is lifted. | No more went back than was paid, and each acknowledged return moved once. |
 | Returns after partial refunds, after the refund numbered 65,535, and a part followed by the rest. They are repeated after a restart, and after restores from three backups, one of them written by `82b76446`. | Books, both banks' events, statements and both tills' `returned` were exact. The rest after a part gets `return_conflict`, as the manual says. |
@@ -35,7 +35,7 @@ With [the patch](adapted-fault-scripts.patch), 23 of the 24 fault scripts passed
 | `one-accounts-split-votes-end-late` | It failed on both, with 10 s and 41 s where 5 are promised. It is a known issue, but the second figure is worse than the listed one. It shared its two cores with other networks. |
 | `daily-limit-locks-an-account` | It had no verdict on the first build, [as before](record-at-cbe6ef05.md), and passed on the second. |
 | `lone-payment-dies-seconds-after-an-outage` | It had no verdict three times, since the validators started too slowly. On a quieter machine it passed twice, with the same margins as `82b76446`. |
-| `live-payments-die-behind-expired-ones`, `restart-hides-a-silence` | They passed on the first build, and had no verdict on the second, on crowded cores. |
+| `live-payments-die-behind-expired-ones`, `restart-hides-a-silence` | They passed on the first build, and had no verdict on the second, on crowded cores. One more run of the former passed on the second build. |
 | `corrected-bill-is-refused-though-paid` | See the finds. |
 
 **A wrong guess.** The SDK's till seemed to leave returns out of `returned`. The rig had kept the till's first answer.
