@@ -80,8 +80,6 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [Leaving a node that hides](wallets/exodus.md): its tills move a few at a time. Also what fills one machine at the peak.
 - [Bills and receipts that outlive a backup](wallets/bills-and-receipts.md): no bill is forgotten, and every receipt reaches the archives. *Partly superseded.*
 - [A batch's repeated rows](wallets/repeated-rows.md): payee, amount and time in place of 900 lines about spelling.
-- [Bills that went back](wallets/bills-that-went-back.md): why a repeated bill asks the archives, and what that costs.
-- [A balance beside another device](wallets/balance-beside-another-device.md): the bank first, and no later limit.
 - [No skips](wallets/no-skips.md): a wallet whose history is lost says so, and its bank moves the money.
 - [Wallets and tills that do not age](wallets/quick-clients.md): an index that can be thrown away, shared votes, and files of payments.
 - [The payer, the till and the SDK near their limits](wallets/clients-near-their-limits.md): timing stages where profiles are flat.

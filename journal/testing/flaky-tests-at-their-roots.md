@@ -49,3 +49,16 @@ That was the product's fault, and [is fixed there](../banks/a-poll-for-each-read
 `d8c0e48e` changed the workload of `real-outage`, `real-outage-kill` and `real-outage-long` after they had failed. **It is milder, and it is right about the promise.** A wallet signs only once its earlier payments have ended, so a phone that pays every 5 s
 was measuring its own backlog, which the promises leave out (X29). In one way it is harsher, since each payment is its phone's first.
 What those cases no longer show is a customer's second payment after an outage. `real-outages` has such phones, but its outages last only 1.5 s, so nothing measures that after a long one.
+
+## The whole test, afterwards
+
+Its first run, at `f8fdbb97`, shared the machine with other work and met a load of 1,000. Its second, at `e07cb9ed`, had the machine nearly to itself, and passed in 22 minutes. These failed in the first:
+
+| Test | Cause |
+|---|---|
+| `every_metric_that_is_queried_is_served` | Real. The outflow alert queried a metric that only a network with limits served. Fixed. |
+| Eleven checks of the black box's own records | Probably the load, since its recorder was up to 55 s late. Not traced one by one. |
+| `with_no_quorum_a_request_says_so_and_then_ends_as_its_payment_does` | **Not found.** The till never blamed the validators. It passed three times alone. |
+| `a_payment_to_a_treasury_goes_back_though_its_bank_has_lost_both_disks` | A validator's port was taken as it started. **By whom was not found.** |
+
+The archive's `behind.rs` proves little for `POST /v1/expiries`, since its request has not expired and so gets no statement from any archive. It needs one that has.
