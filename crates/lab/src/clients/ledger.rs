@@ -21,6 +21,8 @@ const AGAIN_AFTER: Duration = Duration::from_secs(1);
 pub struct Ledger {
     pub paid: Paid,
     pub sold: Sold,
+    /// How many phones or tills are ready for the load.
+    pub prepared: usize,
     /// The number of the account of the process's first phone.
     first_phone: u64,
     sampler: Sampler,
@@ -29,7 +31,7 @@ pub struct Ledger {
 
 impl Ledger {
     pub fn new(sold: Sold, first_phone: u64, sampler: Sampler, history: Writer) -> Self {
-        Self { paid: Paid::default(), sold, first_phone, sampler, history: Some(history) }
+        Self { paid: Paid::default(), sold, prepared: 0, first_phone, sampler, history: Some(history) }
     }
 
     pub fn clients(&mut self) -> &mut Played {

@@ -24,8 +24,9 @@ use crate::workload::scatter;
 
 /// How long before it pays a phone is launched, if it is launched ahead.
 pub const AHEAD: Duration = Duration::from_millis(500);
-/// As many phones make their first payments at a time as pay in this much of the load, so that preparing is no overload of its own.
-const AT_ONCE_US: u64 = 500_000;
+/// As many phones make their first payments at a time as pay in this much of the load. A first payment costs the bank and the archives
+/// far more than a later one, so preparing at the load's own pace would be an overload.
+const AT_ONCE_US: u64 = 50_000;
 const LEAST_AT_ONCE: usize = 32;
 const FIRST_PAYMENT: Amount = Amount(1);
 const FIRST_PAYMENT_PATIENCE: Duration = Duration::from_secs(120);
@@ -156,6 +157,7 @@ impl Customers {
                     terms.with_context(|| format!("a phone cannot pay: {:?}", ledger.clients().errors))?;
                 ledger.sold.deposits.deposit(&account, known + unknown + FIRST_PAYMENT.0);
                 ledger.sold.deposits.transfer(&terms);
+                ledger.prepared += 1;
                 anyhow::Ok(())
             }
         };

@@ -28,10 +28,10 @@ const SHORT_LIFETIME: Duration = Duration::from_secs(2);
 const WAIT: Duration = Duration::from_secs(60);
 /// A shop spends its takings after one payment in so many.
 const SPEND_ONE_IN: u64 = 100;
-/// Delivery nodes judge each till's pass three times a minute, and in life not all at once. So a process spends this long on opening each
-/// of its tills, but no more than a third of a minute on all.
+/// Tills have timers of up to a minute, which in life do not all run out together. So a process spends this long on opening each of its
+/// tills, but no more than a minute on all.
 const BETWEEN_TILLS: Duration = Duration::from_millis(100);
-const TILLS_WITHIN: Duration = Duration::from_secs(20);
+const TILLS_WITHIN: Duration = Duration::from_secs(60);
 
 /// All that a process's sales share.
 pub struct Street {

@@ -11,7 +11,7 @@ use tallyline_protocol::{Account, Amount, Applicant, Network, Reference, SecretK
 use tallyline_wallet::{Error, Mark, Requests, Taking, Till, Wallet, WalletOptions};
 use tokio::sync::oneshot;
 
-use super::ledger::Ledger;
+use super::ledger::{Ledger, persist};
 use crate::clock;
 
 /// A shop whose till is running.
@@ -50,9 +50,10 @@ impl Shop {
         let own = shop.clone();
         till.pay_back_with(move || own.clone().wallet());
         // A till's first sale fetches its pass and makes its database, which a running shop did long ago.
-        shop.requests.open_sale(Amount(1), "first", Duration::from_secs(1)).await?;
-        tokio::spawn(shop.clone().read_takings(till, ledger));
+        persist(&ledger, || shop.requests.open_sale(Amount(1), "first", Duration::from_secs(1))).await;
+        tokio::spawn(shop.clone().read_takings(till, ledger.clone()));
         shop.requests.abreast().await;
+        ledger.lock().prepared += 1;
         Ok(shop)
     }
 

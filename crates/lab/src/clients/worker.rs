@@ -32,6 +32,8 @@ use crate::report::{Paid, Samples, Sold};
 use crate::scheme::probe;
 use crate::workload::Shard;
 
+const BETWEEN_REPORTS: Duration = Duration::from_secs(10);
+
 /// Which side of the counter a process is on.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Side {
@@ -106,8 +108,8 @@ async fn work(role: &Role, folder: &Path, cue: oneshot::Receiver<Cue>) -> Result
     };
     match side {
         Side::Phones => {
-            let customers =
-                Customers::prepare(&script, folder, accounts, ledger.clone(), cast.ahead_share).await?;
+            let preparing = Customers::prepare(&script, folder, accounts, ledger.clone(), cast.ahead_share);
+            let customers = with_progress(preparing, &ledger, script.phones.len(), "phones").await?;
             let cue = be_ready(script.phones.len()).await?;
             ledger.lock().count_due(&script, cue.start);
             let counter = Arc::new(Counter::over(UnixStream::connect(counter).await?));
@@ -119,7 +121,8 @@ async fn work(role: &Role, folder: &Path, cue: oneshot::Receiver<Cue>) -> Result
         }
         Side::Tills => {
             let door = UnixListener::bind(counter)?;
-            let street = Street::prepare(&script, folder, accounts, ledger.clone()).await?;
+            let preparing = Street::prepare(&script, folder, accounts, ledger.clone());
+            let street = with_progress(preparing, &ledger, script.shops.len(), "tills").await?;
             let cue = be_ready(script.shops.len() + 1).await?;
             let (counter, probed) = (Arc::new(Counter::over(door.accept().await?.0)), ledger.clone());
             tokio::spawn(probe(move |late| probed.lock().sold.heard.lateness.record(late)));
@@ -132,6 +135,24 @@ async fn work(role: &Role, folder: &Path, cue: oneshot::Receiver<Cue>) -> Result
         }
     }
     ledger.lock().finish()
+}
+
+/// Says now and then how far `preparing` has come, so that an operator can end a run that will never begin.
+async fn with_progress<T>(
+    preparing: impl Future<Output = T>,
+    ledger: &Mutex<Ledger>,
+    all: usize,
+    what: &str,
+) -> T {
+    let mut preparing = Box::pin(preparing);
+    loop {
+        if let Ok(prepared) = timeout(BETWEEN_REPORTS, &mut preparing).await {
+            return prepared;
+        }
+        let mut ledger = ledger.lock();
+        let errors = ledger.clients().errors.count;
+        eprintln!("{} of {all} {what} are ready, after {errors} errors", ledger.prepared);
+    }
 }
 
 /// Begins each sale `lead` before it is due, and returns what the process used meanwhile. It runs on a worker, since the main thread
