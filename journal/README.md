@@ -30,6 +30,8 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [Money as ranges](protocol/spending-ranges.md): how validators that never talk refuse a double spend, and why not balances. *Partly superseded.*
 - [What is signed](protocol/what-is-signed.md): the encoding, the hashes, and what the network id covers.
 - [Amendments](protocol/amendments.md): adding and suspending banks, without any verifier having to know.
+- [Drafts lapse](protocol/consents.md): why a liar cannot complete an abandoned amendment a year later.
+- [One live view of the network](protocol/live-view.md): how running programs follow changes of nodes and keys.
 - [Nodes and keys](protocol/keys.md): what a retired key can still do. [A cap on a bank's net debit](protocol/net-debit-cap.md) is a design only.
 - [A seat passes to a new operator](protocol/handover.md): why with its data folder, whom evidence then accuses, and the [three](protocol/seats.md) [designs](protocol/seats/checkpoints/design.md) [that lost](protocol/seats/own-table/design.md).
 - [A limit on each bank's outflow](protocol/outflow-limit.md): its true bound, and what one customer can do to it.
@@ -59,6 +61,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [Delivery nodes hand in](wallets/delivery-hands-in.md)
 - [A wallet asks no archive for an ordinary payment](wallets/checkups.md)
 - [An expiry takes one short question](wallets/cheap-expiries.md)
+- [Expiries by way of a delivery node](wallets/expiries-by-way-of-a-node.md): why tills no longer ask the archives themselves.
 - [An ordinary sale asks the archives nothing](wallets/a-sale-asks-nothing.md)
 - [What one launch of a wallet costs](wallets/a-phones-cpu.md), and [where phones' and tills' time goes](wallets/clients-cpu.md)
 - [A new till catches up](wallets/a-new-till-catches-up.md)
@@ -79,8 +82,6 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [Taking turns](wallets/taking-turns.md): how a slow device gets a quicker one with the same key to pause.
 - [Leaving a node that hides](wallets/exodus.md): its tills move a few at a time. Also what fills one machine at the peak.
 - [Bills and receipts that outlive a backup](wallets/bills-and-receipts.md): no bill is forgotten, and every receipt reaches the archives. *Partly superseded.*
-- [A batch's repeated rows](wallets/repeated-rows.md): payee, amount and time in place of 900 lines about spelling.
-- [No skips](wallets/no-skips.md): a wallet whose history is lost says so, and its bank moves the money.
 - [Wallets and tills that do not age](wallets/quick-clients.md): an index that can be thrown away, shared votes, and files of payments.
 - [The payer, the till and the SDK near their limits](wallets/clients-near-their-limits.md): timing stages where profiles are flat.
 - [A checkout that ends definitely](wallets/checkout.md): why the till decides, and how it pays back once across backups. *Partly superseded.*
@@ -177,6 +178,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [A reader misses nothing](readers/reader-misses-nothing.md): why readers passed late payments and lost confirmed ones, and what they get from archives.
 - [Resuming](readers/resuming.md): why a past-perfect time may wait for an archive.
 - [A cut-off while one log is missing](readers/cut-off-with-a-log-missing.md): why `settle --until` may refuse.
+- [False dates](readers/false-dates-and-cut-offs.md): when a cut-off is refused, and what a liar can still do.
 - [Far behind, and among liars](readers/reader-catches-up.md): why a paused reader never turned to the archive with 150 validators, and where its CPU goes.
 - [The work that can wait](readers/work-that-can-wait.md): why payees fell a second behind when hidden logs came back, and limits by the turn in place of limits by the second.
 - [One rule for re-sending](readers/one-resend-rule.md): the six mechanisms by which an archive sent payments again, and the one that replaced them. *Partly superseded.*
@@ -195,6 +197,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [Packing the journal into periods](archives/periods.md)
 - [Old periods in cold storage, and a start from there](archives/cold-storage.md)
 - [Cursors that outlive a disk](archives/dated-cursors.md)
+- [Fresh lists](archives/fresh-lists.md): how a client knows that an absence is not old.
 - [One poll](archives/one-poll.md): twenty copies of "a majority says so", how they differed, and what replaced them.
 - [Storage](archives/archive-storage.md): one journal, and an index that is a function of it. *Partly superseded.*
 - [Completeness](archives/completeness.md): when an archive may say that something is missing.
@@ -220,7 +223,6 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [Returning a fraud victim's money](banks/returns.md): why it is a refund that the bank signs.
 - [The backup](banks/backup.md): cold storage by hash, and starting from it before it has been copied.
 - [A line that is listed twice](banks/a-line-that-is-listed-twice.md): why given statements are left as they are.
-- [False dates](readers/false-dates-and-cut-offs.md): when a cut-off is refused, and what a liar can still do.
 - [The bank's ledger](banks/bank-ledger.md): crediting exactly once from archives that may lie. *Partly superseded.*
 - [A bounded ledger](banks/bounded-ledger.md): void points beyond a limit, payments that would fill a line, and stuck payments in a settlement. *Partly superseded.*
 - [Paying back](banks/paying-back.md): returning what is sent to an account that is not open, once, with nothing to remember. *Partly superseded.*
@@ -229,6 +231,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [Surveys without receipts](banks/surveys.md): raising 14 million floors an hour.
 - [A bank's mirror](banks/bank-mirror.md): why it holds credits too, and how each copy mends the other. *Partly superseded.*
 - [A bank's core system](banks/core-systems.md): the journal as a stream, and statements that never change.
+- [Statements' boundaries](banks/statement-boundaries.md): how a bank that has lost both disks gives the same statements again.
 - [Auditing one period](banks/auditing-one-period.md): counting each payment once, by its first yeses.
 - [The audit](banks/audit.md): copy first, then compute, so that every source gives one digest.
 - [Statements](banks/statements.md): they keep their own copy of the log, and an index of what is settled.
@@ -237,22 +240,15 @@ The rest of this page lists the entries by subject, with the superseded ones las
 
 ## Testing
 
-- [Tests that changed when clients' requests were cut](testing/tests-changed-with-fewer-requests.md)
-- [A review of the changes that cut clients' requests](testing/review-of-fewer-requests.md)
-- [Backups, tokens and periods, tried from the manual](testing/backups-tokens-and-periods.md)
 - [Real clients](testing/real-clients.md): a benchmark that runs the product's own wallets and tills, [their first ceiling](measurements/real-clients-ceiling.md), and [the second](measurements/real-clients-second.md), with faults, and [on many machines](measurements/real-clients-on-many-machines.md).
 - [One rig](testing/one-rig.md): the tests of open bugs as stories of the black box.
 - [Three tests that failed now and then](testing/flaky-tests-at-their-roots.md), and their causes.
-- [The record with handovers, limits on outflow, returns and cold storage](testing/record-with-handovers-limits-and-cold-storage.md)
-- [Expiries by way of a delivery node](wallets/expiries-by-way-of-a-node.md): why tills no longer ask the archives themselves.
-- [The promises while requests were cut](testing/record-after-the-requests-were-cut.md): three finds, the reworded promises, and the tests that became weaker.
 - [Smaller crates, and modules with no circles](testing/rooms.md): the courier, passes and API types, and why the till and the amendments stayed.
 - [The quick test](testing/quick-test.md): what a newcomer runs, and what it leaves to the full one.
 - [The simulator](testing/simulator.md): what it found, the seeds run, and the planted bugs.
 - [Fuzzing](testing/fuzzing.md): the targets, their runs and their findings.
 - [Three ways to test the whole](testing/ways-of-testing.md): one scripted validator, one liar and one model of a power cut, and what stays beside them.
 - [One rig and one judge](testing/one-rig-one-judge.md) for the black box.
-- [The check before the release](testing/release-check.md): which promises held on one machine, and each finding.
 - [Retiring the reproductions](testing/reproductions-retired.md): where the story of each of 258 scripts is now.
 - [A closed network, delivery nodes and bad lines, from outside](testing/closed-networks-from-outside.md): two leaks, and a link that was never dialled again.
 - [A bank's core system, the new feed and edges, from outside](testing/core-systems-from-outside.md): deposits booked twice after a skip, and a cut-off that took a later payment.
@@ -275,6 +271,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 ## Measurements of earlier versions
 
 - [The whole scheme at full size](measurements/whole-scheme-at-full-size.md): six questions, and what gave out each time.
+- [Where the time goes](measurements/where-the-time-goes.md): each phase of a payment at full size.
 - [What format 2 costs an honest payment](measurements/honest-payments.md), in each role.
 - [Each interface](measurements/each-interface.md), on inputs that nobody had tuned for, and the worst gap.
 - [The highest rate](measurements/highest-rate.md): 400,000 a second, and what stops 500,000.

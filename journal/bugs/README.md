@@ -667,6 +667,7 @@ These were found at `5de9e3f4` or since. Each entry says what was fixed, what th
 | N10 | [With a full disk, a validator exited at every start](N10-full-disk-keeps-a-validator-from-starting.md) |
 | N11 | [No validator signed until one archive had built its index](N11-lost-index-holds-up-validators.md) |
 | N12 | [An archive that restarted beside a dead one stayed unready](N12-archive-restarts-beside-a-dead-one.md) |
+| | [A validator did not mend its record of drafts behind a symbolic link](drafts-mended-through-a-link.md) |
 | AJ1 | [A request ends late just after a skip](R2-AJ1-request-is-late-after-a-skip.md) |
 
 [Leads, and plans for open bugs](R2-leads-and-plans.md) are kept apart, and so is [the table of verdicts](verdicts.md) for the faults that were first only read.
