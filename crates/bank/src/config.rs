@@ -43,16 +43,16 @@ pub struct Config {
     /// The seconds between two backups: 600 unless told. Each writes only what is new.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub backup_every_s: Option<NonZeroU32>,
-    /// A file, private to its owner, with the bearer tokens that may do everything, one on each line. Like the next three, it is read
-    /// again when it changes. It may be empty if one of those has a token.
+    /// A file, private to its owner, with the bearer tokens that may do everything, one on each line. It is read again when it
+    /// changes. It may be empty if `read_token`, `money_token` or `control_token` has a token.
     pub operator_token: PathBuf,
-    /// The same for tokens that may read events, statements and accounts, and give no order.
+    /// A file like `operator_token`, for tokens that may read events, statements and accounts, and give no order.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub read_token: Option<PathBuf>,
-    /// The same for tokens that may deposit and withdraw.
+    /// A file like `operator_token`, for tokens that may deposit, withdraw, and return a payment from a frozen account.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub money_token: Option<PathBuf>,
-    /// The same for tokens that may open, freeze and close accounts, and change their keys and limits.
+    /// A file like `operator_token`, for tokens that may open, freeze and close accounts, and change their keys and limits.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub control_token: Option<PathBuf>,
     /// Where the API is served.

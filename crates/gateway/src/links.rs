@@ -55,15 +55,15 @@ struct Wallet {
     parking: Arc<Parking>,
 }
 
-/// What the two halves of a link share of the payments that came alone, and were no hedges.
+/// What a link's reading and writing halves both know of its *lone* payments: those that came one at a time, and were no hedges.
 #[derive(Default)]
 struct Lone {
     newest: Option<Payment>,
-    /// Its date, until the wallet has had any answer.
+    /// The newest lone payment's date, until the wallet has had any answer.
     issued_at: Option<Timestamp>,
-    /// Whether the link has one held, or is about to.
+    /// Whether the link has a payment held, or is about to.
     is_holding: bool,
-    /// The one that it is about to hold.
+    /// The payment that the link is about to have held.
     to_hold: Option<Payment>,
 }
 
@@ -156,7 +156,7 @@ impl Wallet {
         }
     }
 
-    /// Notes whether these payments are one that came alone, and says whether that is held at once.
+    /// Notes whether `payments` is a single payment, and says whether that payment is held without being offered to the relay.
     fn note_lone(&self, payments: &[Payment], relay: &Relay) -> bool {
         let (mut lone, alone) = (self.lone.lock(), payments.first().copied().filter(|_| payments.len() == 1));
         (lone.newest, lone.issued_at) = (alone, alone.map(|it| it.terms.issued_at));
@@ -266,7 +266,7 @@ impl Wallet {
         }
     }
 
-    /// The next notice for the payment that came alone, if one has waited `since` then.
+    /// Waits for the next notice of an outage for the lone payment, and returns it with `since`. With no such payment it never returns.
     async fn notice(&self, since: Instant, at_least: Duration) -> (OutageNotice, Instant) {
         let Some(issued_at) = ({ self.lone.lock().issued_at }) else { return std::future::pending().await };
         (self.parking.notices.next(issued_at, at_least).await, since)

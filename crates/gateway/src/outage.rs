@@ -20,19 +20,19 @@ use tallyline_service::client;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, interval, sleep};
 
-/// How a gateway stands with the validators.
+/// Whether this gateway reaches a quorum of the validators, and if not, whose trouble that is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Standing {
     HasQuorum,
-    /// It has none, and is asking the archives.
+    /// The gateway has no quorum, and is asking the archives whether they have.
     Unsure,
-    /// The archives have none either.
+    /// The archives hear no quorum either.
     Outage,
-    /// It has none, and others may.
+    /// The gateway has no quorum, but other gateways may have one.
     CutOff,
 }
 
-/// The newest notice. The archives are asked for as long as any payment waits for one.
+/// The newest notice of an outage. The archives are asked for as long as any payment waits for one.
 #[derive(Default)]
 pub(crate) struct Notices {
     newest: watch::Sender<OutageNotice>,
@@ -49,8 +49,8 @@ enum Word {
 }
 
 impl Notices {
-    /// Waits so long `at_least`, and then for a notice that the outage has lasted until a payment was `issued_at`. Unless
-    /// that wait is zero, the notice is newer than this call.
+    /// Waits for `at_least`, and then for a notice that is dated `issued_at` or later, so that it covers a payment of that date.
+    /// Unless `at_least` is zero, the notice is also newer than any that the gateway had when this was called.
     pub async fn next(&self, issued_at: Timestamp, at_least: Duration) -> OutageNotice {
         let began = Instant::now();
         let shown = if at_least.is_zero() { Timestamp::ZERO } else { self.newest.borrow().at() };
@@ -134,8 +134,9 @@ impl Word {
     }
 }
 
-/// It takes most of the archives that answer to make an outage. They notice one a moment after this gateway does, and may see its end a moment
-/// before, so until `doubted_at` their word counts for nothing. Nor does their silence end an outage, since they may only be busy.
+/// The gateway's next standing. It is an outage only if most of the archives that answer say so. They notice an outage a moment after
+/// this gateway does, and may see its end a moment before, so until `doubted_at` their denial does not make the gateway cut off.
+/// Nor does their silence end an outage, since they may only be busy.
 fn next(
     before: Standing,
     has_quorum: bool,

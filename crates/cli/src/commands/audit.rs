@@ -82,7 +82,7 @@ struct Audit<'a> {
     fetched: &'a Fetched,
 }
 
-/// What only whole bodies show.
+/// The figures that need the payments' terms, and so are missing from a stranger's audit of a closed network.
 #[derive(Serialize)]
 struct Whole {
     digest: Digest,
@@ -185,7 +185,7 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-/// If the file has only a cut, as those of earlier releases have, all that lies under it is audited again.
+/// Reads the file of `--since`. If it has only a cut, as those of earlier releases have, all that lies under it is audited again.
 fn start_of_period(
     network: &Network,
     path: &Path,
@@ -227,7 +227,8 @@ fn start_of_period(
     })
 }
 
-/// Has the archives confirm these payments, whose receipts may have a vote that a liar keeps out of its log. Returns how many they do.
+/// Asks the archives for these payments' receipts, which may have a vote that a liar keeps out of its log. Returns how many payments
+/// the receipts confirm.
 fn add_archives_receipts(
     network: &Network,
     sources: &LogSources,
@@ -368,7 +369,8 @@ impl Audit<'_> {
         Ok(Report { unconfirmed: Some(log.unconfirmed()), order, ..report })
     }
 
-    /// It comes last, since the file may be that of `--since`, and an audit that fails must leave the same period to the next.
+    /// Writes the file of `--save-cut`. Call this last, since that file may also be the one of `--since`, and an audit that fails must
+    /// leave the same period to the next.
     fn save_cut(&self, audited: impl FnOnce() -> Result<AuditedCut, Error>) -> Result<(), Error> {
         let Some(path) = &self.args.save_cut else { return Ok(()) };
         // A statement may carry the receipt of a payment whose votes lie beyond its cut, which the next period would count again.

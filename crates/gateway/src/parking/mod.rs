@@ -1,8 +1,8 @@
 //! Where single payments wait, before they reach the relay's door or after it has turned them away.
 //!
 //! A wallet that is refused comes back, with a new handshake that no queue can put behind new payments. So a wallet may ask for its payment
-//! to be *held*. The payment then keeps its request and costs nothing, through an outage of any length. When the seats are full, the rest are given
-//! times to come back at.
+//! to be *held*. The payment then keeps its request and costs nothing, through an outage of any length. When every place for a held payment is taken,
+//! further wallets are each told when to come back.
 //!
 //! The backlog goes on to the relay through a window, which widens only while its payments take no longer than the quickest did. So it drains in spare
 //! capacity, and what is held also keeps to a [pace](pace). These threads, which know no priorities, are timed with the rest.
@@ -32,7 +32,7 @@ use crate::outage::{Notices, Standing};
 
 /// Retries may hold one connection in so many, and so may expired payments. The rest of the backlog may hold half of them.
 const CONNECTIONS_PER_PLACE: usize = 8;
-/// How often wallets that found no seat come back. Their handshakes then take an eighth of a core.
+/// How many wallets that found no place may come back in a second. Their handshakes then take an eighth of a core.
 const RETURNS_PER_S: u32 = 500;
 
 /// Which places a request competes for.
@@ -51,9 +51,9 @@ pub(crate) struct Parking {
     expired: Slots,
     lane_of: RandomState,
     window: Window,
-    /// Expired payments have their own, since they may get no answer for long.
+    /// Expired payments have a window of their own, since they may get no answer for long.
     expired_window: Window,
-    /// When all that have been sent away will have come back.
+    /// When the last wallet that has been sent away is due to come back.
     booked_until: Mutex<Instant>,
     standing: watch::Receiver<Standing>,
     pub notices: Arc<Notices>,
@@ -135,8 +135,8 @@ impl Parking {
         *self.standing.borrow() == Standing::Outage
     }
 
-    /// Whether a payment that may be held stays away from the relay. What that passes on without a quorum is confirmed all at once
-    /// when the quorum returns, in front of the new payments.
+    /// Whether a payment that may be held is held without being offered to the relay. Whatever the relay passes on while there is no
+    /// quorum is confirmed all at once when the quorum returns, and would delay the new payments.
     pub fn holds_at_once(&self, has_quorum: bool) -> bool {
         !has_quorum && !self.is_cut_off()
     }
@@ -145,7 +145,8 @@ impl Parking {
         *self.standing.borrow() == Standing::CutOff
     }
 
-    /// What to say in place of such a refusal, of a payment that is not held here. In an outage it lets the wallet leave its payment where it is.
+    /// Turns a [shortage](Self::is_shortage) into the `busy` answer for a payment that is not held here. In an outage that answer has the
+    /// longest wait, so that the wallet does not try elsewhere.
     pub fn excuse(&self, shortage: Failure) -> Failure {
         match (*self.standing.borrow(), shortage) {
             (Standing::Outage, _) => busy_for(LONGEST_RETRY_AFTER),
@@ -154,7 +155,7 @@ impl Parking {
         }
     }
 
-    /// Holds a payment of the backlog until `ask` gives an answer that is no shortage, for as long as it has a seat.
+    /// Holds a payment of the backlog until `ask` gives an answer that is no shortage, for as long as the payment has a place.
     pub async fn hold<T, F: Future<Output = Result<T, Failure>>>(
         &self,
         client: IpAddr,
@@ -166,7 +167,7 @@ impl Parking {
         let served = async {
             loop {
                 let turn = self.window(kind()).turn(self.lane_of(client)).await;
-                // Those that have a turn keep it through an outage, so the rest stay in their order.
+                // A payment that has its turn keeps it through an outage, so that the payments behind it stay in their order.
                 _ = self.standing.clone().wait_for(|&it| it == Standing::HasQuorum).await;
                 match turn.take(!self.pace.wait().await, ask()).await {
                     Err(failure) if self.is_shortage(&failure, has_quorum()) => sleep(PROMISED).await,
@@ -189,7 +190,7 @@ impl Parking {
         }
     }
 
-    /// Books a time for a wallet to come back, after so long `at_least`.
+    /// Books a time for a wallet to come back, no sooner than `at_least` from now, and returns the `busy` answer that says when.
     fn send_away(&self, at_least: Duration) -> Failure {
         let (until, now) = (&mut *self.booked_until.lock(), Instant::now());
         let wait =
@@ -206,7 +207,7 @@ impl Parking {
         self.lane_of.hash_one(source(client)) as Lane
     }
 
-    /// Holds a place for a request, and returns only once it has none. A first attempt needs one once its second is over.
+    /// Holds a place for a request, and returns only once the request has none. A first attempt needs no place for its first second.
     async fn full(&self, client: IpAddr, kind: Kind) {
         if kind == Kind::First {
             sleep(PROMISED).await;

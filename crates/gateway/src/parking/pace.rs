@@ -28,7 +28,7 @@ struct State {
 }
 
 impl Pace {
-    /// For one of so many `gateways`.
+    /// The pace of one gateway, in a network that has this many `gateways`.
     pub fn among(gateways: usize) -> Self {
         Self::at_least(LEAST_PER_S.div_ceil(gateways.max(1)))
     }
@@ -52,7 +52,7 @@ impl Pace {
             state.pass(now);
             let spare = (state.busiest * 5 / 4 - state.last).max(self.least_per_s);
             state.booked_until = state.booked_until.max(now) + SECOND.div_f64(spare as f64);
-            // Those of one interval go together, and so share a bundle.
+            // The payments of one interval go together, and so share a bundle.
             state.booked_until - INTERVAL
         };
         if at > now {

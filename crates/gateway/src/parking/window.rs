@@ -12,7 +12,7 @@ use tallyline_relay::INTERVAL;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-/// So many may always be there.
+/// This many payments of a backlog may always be at the relay.
 pub(super) const NARROWEST: usize = 8;
 
 /// Addresses are spread over lanes, which take turns, so that one address cannot put thousands in front of another's.
@@ -23,14 +23,14 @@ pub(super) struct Window(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    /// By lane, and in the order of their coming.
+    /// The waiting payments, by lane and in the order in which they came.
     waiting: BTreeMap<(Lane, u64), oneshot::Sender<()>>,
     arrivals: u64,
     next_lane: Lane,
     at_relay: usize,
     /// By how much the window exceeds [`NARROWEST`].
     widened: usize,
-    /// The least that a payment of this backlog has taken.
+    /// The shortest time in which a payment of this backlog has been answered.
     quickest: Option<Duration>,
 }
 

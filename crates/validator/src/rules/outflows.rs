@@ -9,7 +9,7 @@
 use foldhash::HashMap;
 use tallyline_protocol::{Amount, BankIndex, Bucket, Timestamp};
 
-/// A restart costs a bank up to one of so many parts of its limit, which comes back in 3.5 s.
+/// A restart costs a bank at most its limit divided by this, which its bucket regains in 3.5 s.
 const STEPS: u32 = 1024;
 
 #[derive(Default)]
@@ -38,7 +38,7 @@ impl Outflows {
         is_taken
     }
 
-    /// What the next entry logs. One that begins a checkpoint's cycle has them all, since every replay reads such an entry.
+    /// The buckets that the next entry logs. An entry that begins a checkpoint's cycle has them all, since every replay reads such an entry.
     pub fn poll_logged(&mut self, begins_cycle: bool, now: Timestamp) -> Vec<(BankIndex, Bucket)> {
         let mut banks = std::mem::take(&mut self.unlogged);
         if begins_cycle {

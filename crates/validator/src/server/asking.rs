@@ -29,7 +29,7 @@ const PATIENCE: Duration = Duration::from_millis(1200);
 pub(super) struct Asking {
     asker: Arc<Asker>,
     changes: watch::Receiver<Poll>,
-    /// It ends only if the validator must stop.
+    /// The task that asks. It ends only if the validator must stop.
     task: JoinSet<Error>,
 }
 
@@ -136,7 +136,7 @@ impl Asking {
 }
 
 impl Asker {
-    /// It begins again whenever an amendment changes the list of archives.
+    /// Asks every listed archive, and begins again whenever an amendment changes the list of archives.
     async fn run(self: Arc<Self>) -> Error {
         let mut networks = self.amendments.watch();
         loop {
@@ -228,7 +228,7 @@ impl Asker {
 }
 
 impl Poll {
-    /// `None` once no archive is awaited.
+    /// Says for which archives the validator waits, or gives `None` once it waits for none.
     fn why_it_waits(&self, excused: &[PublicKey]) -> Option<String> {
         let awaited = self.attendance.awaited(excused).map(|(number, heard)| match heard {
             Heard::RetiredSeal => format!(

@@ -39,7 +39,7 @@ const FILE: &str = "handover";
 /// What a seat's holder leaves to the next, beside the log.
 #[derive(Serialize, Deserialize)]
 struct Bequest {
-    /// The first term of the holder that it is for.
+    /// The first term of the holder that inherits it.
     heir: Term,
     salt: Salt,
     seals: Inherited,
@@ -49,7 +49,7 @@ struct Bequest {
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Inherited {
     first: Sequence,
-    /// There is none for an entry that was damaged on both of their disks.
+    /// An entry has no signature if it was damaged on both of its holder's disks.
     signatures: Vec<Option<(Term, Signature)>>,
 }
 
@@ -64,7 +64,7 @@ pub async fn propose_handover(
     sign_as_holder(config, &network, Amendment::of_next_keys(&network, seat, keys, Some(newcomer))).await
 }
 
-/// Writes the bequest. The caller answers for the log's having all that was ever signed, and for adding nothing to it.
+/// Writes the bequest. The caller must have made sure that the log has every entry that was ever signed, and must add none.
 pub(super) async fn leave(
     data: &Path,
     log: Arc<ServedLog>,
@@ -137,7 +137,7 @@ impl Bequest {
         Ok(write_private(data.join(FILE), [&checksum(&bytes).0[..], &bytes].concat())?)
     }
 
-    /// `None` if it is missing or damaged.
+    /// Reads the bequest, or gives `None` if its file is missing or damaged.
     fn load(data: &Path) -> Result<Option<Self>, ConfigError> {
         let file = match std::fs::read(data.join(FILE)) {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(None),
@@ -153,7 +153,8 @@ fn checksum(bytes: &[u8]) -> Digest {
 }
 
 impl Inherited {
-    /// The witness has no copy of the bequest. If that is lost, the inherited entries are left to the archives, as if they were pruned.
+    /// Reads the inherited signatures. The witness has no copy of the bequest, so if that file is lost,
+    /// the inherited entries are left to the archives, as if they were pruned.
     pub(super) fn load(data: &Path, identity: &Identity, history: &History) -> Result<Self, Error> {
         let heir = identity.seated_in();
         if heir.is_first() {
@@ -182,7 +183,7 @@ impl Inherited {
         self.first
     }
 
-    /// An entry with the signature of the holder that made it. The caller answers for both copies holding it.
+    /// An entry with the signature of the holder that made it. The caller must know that both disks hold the entry.
     pub(super) fn record(&self, identity: &Identity, head: Head) -> Result<Record, LogError> {
         if !identity.has_inherited(&head.header) {
             return Ok(head.sign(&identity.network, &identity.key));
