@@ -3,6 +3,7 @@
 There is one entry for each design decision, with the problem, the options and their numbers, the choice, and the wrong guesses. An entry
 is history: its figures, names and paths are those of its day. [docs/](../docs) describes the system as it is now, and
 [docs/performance.md](../docs/performance.md) has the current figures. A superseded entry says at its top what replaced it.
+The authors of these entries, and the testers, reviewers, checkers and newcomers that they mention, were all language models.
 
 ## Start here
 
@@ -256,6 +257,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [What could be deleted](testing/size-and-settings.md): dead code, settings, timers and words, and why the code did not shrink.
 - [A shorter manual, and reading the code again](testing/manual-and-code-read-again.md): what was cut, and the circles, words and riddles that are left.
 - [The manual, read by a newcomer](testing/manual-read-by-a-newcomer.md): 377 sentences that could not be understood, and why.
+- [The manual against the programs](testing/manual-against-the-programs.md): what typing its procedures showed, and the product's size.
 - [The whole scheme](testing/whole-scheme.md): a benchmark with real banks, tills and settlement.
 - [Load](testing/lab-load.md): a generator that cannot flatter.
 - [Faults](testing/lab-faults.md): liars, cuts and power loss, with no hooks in the product.

@@ -1,6 +1,6 @@
 # Backups, tokens and periods, tried from the manual
 
-A tester who wrote none of it tried [a bank's backup](../banks/backup.md), [its tokens](../banks/token-scopes.md), and the archive's [dated cursors](../archives/dated-cursors.md) and [periods](../archives/periods.md).
+A tester (a model) that wrote none of it tried [a bank's backup](../banks/backup.md), [its tokens](../banks/token-scopes.md), and the archive's [dated cursors](../archives/dated-cursors.md) and [periods](../archives/periods.md).
 The programs were real debug builds: a closed network of six validators, three archives and two banks, on three crowded cores, with 15 to 30 payments a second. So nothing here judges time or scale.
 No deposit or order was repeated, no freeze was undone, and no reader missed a payment.
 

@@ -1,6 +1,6 @@
 # Limits, returns and notices, tried together
 
-A tester that wrote none of this code ran release builds of `7e3661f7` and then `1a0a5cf3` on four cores, at load averages of 30 to 800. The networks were closed, with six validators, and Rust and SDK wallets and tills.
+A tester (a model) that wrote none of this code ran release builds of `7e3661f7` and then `1a0a5cf3` on four cores, at load averages of 30 to 800. The networks were closed, with six validators, and Rust and SDK wallets and tills.
 No answer about a payment was wrong, and no money was lost or doubled.
 
 ## Finds

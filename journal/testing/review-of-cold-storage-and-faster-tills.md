@@ -1,6 +1,6 @@
 # A review of cold storage, handovers, limits and faster tills
 
-A reviewer who wrote none of it read the changes after `82b76446`, looking for a wrong answer, lost or doubled money, a lost receipt, a leak, or older data that no longer opens.
+A reviewer (a model) that wrote none of it read the changes after `82b76446`, looking for a wrong answer, lost or doubled money, a lost receipt, a leak, or older data that no longer opens.
 This was mostly reading, with three small experiments in the SDK and one on an archive. Nothing ran under load, and no Rust test was run for it.
 
 ## Finds
