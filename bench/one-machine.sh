@@ -100,6 +100,10 @@ options() {
         real '({validators: [0]} | during("withhold"; 1; 14)),
             ({entry_points: [0], deliveries: [0], archives: [0]} | during("pause"; 5; 6))' "$bursting"
         ;;
+    # Every archive is frozen for 1.5 s of every 2, for longer than a stream's pass is good, and 10 s of calm follow.
+    real-late-archives)
+        real '{archives: [0, 1, 2]} | each("pause"; 2; 34; 2; 1.5)' --seconds 44 --tills "${TILLS:-2000}"
+        ;;
     real-wide-*) echo "--real-clients --validators 150 --rate ${1#real-wide-} --seconds $seconds" ;;
     real-*) echo "--real-clients --validators 6 --rate ${1#real-} --seconds $seconds" ;;
     no-fault) echo "--validators 11 --rate $fault_rate --seconds 12" ;;

@@ -11,6 +11,8 @@ from typing import Any
 from urllib.parse import urlsplit
 
 STEPS = 20
+# Its length, no parcels, no ids, no cursor, `more`, and no gap.
+WAITING_PAGE = bytes([0, 0, 0, 5, 0, 0, 0, 1, 0])
 # By server, the pass that a request carries unless it is given a token.
 _PASSES: dict[str, str] = {}
 
@@ -103,11 +105,13 @@ async def fetch(method: str, url: str, body: bytes, token: str, listen_s: float)
 
 
 async def stream(method: str, url: str, token: str) -> AsyncIterator[bytes]:
-    """The content as it comes, if the status is 200."""
+    """The content as it comes, if the status is 200. After a 202, it is all but the empty page that comes first."""
     with contextlib.suppress(OSError, EOFError):
         async with _answer_to(method, url, None, token) as reader:
-            is_open = await _status(reader) == 200
-            while is_open and (piece := await reader.read(2**16)):
+            status = await _status(reader)
+            if status == 202 and (first := await reader.readexactly(len(WAITING_PAGE))) != WAITING_PAGE:
+                yield first
+            while status in (200, 202) and (piece := await reader.read(2**16)):
                 yield piece
 
 

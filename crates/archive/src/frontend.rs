@@ -56,6 +56,8 @@ pub(crate) enum Pool {
     Delivery,
     /// The passes of their streams.
     Passes,
+    /// The expiries of their tills' requests.
+    Expiries,
     /// The proofs of accounts' lines.
     Lines,
     /// Banks' surveys of their accounts' lines.
@@ -88,7 +90,7 @@ pub(crate) struct Frontend {
     pub roll_call: Arc<RollCall>,
     /// Whether enough validators have given their amendments, since the start, for the archive to know whether it has been removed.
     pub knows_listing: watch::Sender<bool>,
-    pools: Arc<[Arc<Semaphore>; 13]>,
+    pools: Arc<[Arc<Semaphore>; 14]>,
     /// A read that must wait for cold storage trades its place in a pool for one of these.
     cold_pool: Arc<Semaphore>,
     places: Shares<(IpAddr, Pool)>,

@@ -8,76 +8,86 @@ use std::sync::Arc;
 use axum::extract::{Path, Query, State};
 use axum::routing::get;
 use axum::{Json, Router};
-use futures_util::stream::{FuturesUnordered, StreamExt};
 use tallyline_api::archive::{MAX_EXPIRIES, Unpaid};
 use tallyline_api::delivery::{Expiries, ExpiriesQuery};
 use tallyline_api::text::Base64;
-use tallyline_passes::Passes;
-use tallyline_protocol::{Account, Network, PROMISED, PaymentRequest, majority};
-use tallyline_service::amendments::Amendments;
-use tallyline_service::{Clock, Problem, SystemClock, client};
-use tokio::sync::{mpsc, oneshot};
+use tallyline_protocol::{Account, PROMISED, PaymentRequest, majority};
+use tallyline_service::{Clock, Problem, SystemClock};
 use tokio::time::sleep;
 
-use crate::batching;
+use crate::batching::{Batches, Caller, Topic};
+use crate::metrics::Metrics;
 
-/// Far more than a brief statement takes as JSON.
-const MAX_STATEMENT_BYTES: usize = 512;
+struct Statements;
 
-/// A request, and who waits for the statements about it.
-type Question = (Unpaid, oneshot::Sender<Vec<Base64>>);
+impl Topic for Statements {
+    const PATH: &str = "/v1/expiries";
+    const MOST: usize = MAX_EXPIRIES;
+    /// Far more than a brief statement takes as JSON.
+    const WORD_BYTES: usize = 512;
+    const NO_WORD: Option<Base64> = None;
 
-/// `own` are the node's own passes.
-pub(crate) fn routes(amendments: Amendments, http: reqwest::Client, own: Passes) -> Router {
-    let questions = batching::start(MAX_EXPIRIES, move |batch| {
-        ask(amendments.network(), http.clone(), own.clone(), batch)
-    });
-    Router::new().route("/v1/accounts/{account}/expiry", get(expiries)).with_state(questions)
+    type Question = Unpaid;
+    type Word = Option<Base64>;
+    type Answer = Vec<Base64>;
+
+    fn decide(words: &[Option<Option<Base64>>]) -> Option<Vec<Base64>> {
+        let (signed, needed) = (words.iter().flatten().flatten(), majority(words.len()));
+        if signed.clone().count() >= needed {
+            return Some(signed.cloned().collect());
+        }
+        (words.iter().filter(|word| !matches!(word, Some(None))).count() < needed).then(Vec::new)
+    }
+
+    /// They are kept for a till that has stopped waiting, and will ask again.
+    fn keeps(statements: &Vec<Base64>, is_awaited: bool) -> bool {
+        !statements.is_empty() && !is_awaited
+    }
 }
 
-/// Brief statements from a majority of the archives that one of the account's requests has expired. There are none if the
-/// request's time is not up, a payment names it, or the archives are slow. A till then asks the archives itself.
+pub(crate) fn routes(caller: Caller) -> Router {
+    let state = (caller.metrics.clone(), Batches::start(caller));
+    Router::new().route("/v1/accounts/{account}/expiry", get(expiries)).with_state(state)
+}
+
+/// Brief statements from a majority of the archives that one of the account's requests has expired. The node waits up to 10 s for
+/// them. There are none if the request's time is not up, a payment names it, or too few archives have signed by then.
 #[utoipa::path(get, path = "/v1/accounts/{account}/expiry",
     params(("account" = String, Path, pattern = "^tl1[02-9ac-hj-np-z]{61}$"), ExpiriesQuery),
     responses((status = 200, body = Expiries), (status = "default", body = Problem, content_type = "application/problem+json")))]
 async fn expiries(
-    State(questions): State<mpsc::UnboundedSender<Question>>,
+    State((metrics, batches)): State<(Arc<Metrics>, Arc<Batches<Statements>>)>,
     Path(payee): Path<Account>,
     Query(ExpiriesQuery { amount, reference }): Query<ExpiriesQuery>,
 ) -> Result<Json<Expiries>, Problem> {
     let request = PaymentRequest::named(payee, amount, reference)
         .ok_or_else(|| Problem::bad_request("malformed", "the reference is not that of a payment request"))?;
     // An archive waits for the latest request of a batch, so a till whose clock is fast must wait here, and alone.
-    let (early_by, (reply, statements)) = (request.expires_at.since(SystemClock.now()), oneshot::channel());
+    let early_by = request.expires_at.since(SystemClock.now());
     if early_by > PROMISED {
         return Ok(Json(Expiries::default()));
     }
     sleep(early_by).await;
-    let _or_it_gets_none = questions.send((Unpaid { payee, amount, reference }, reply));
-    Ok(Json(Expiries { statements: statements.await.unwrap_or_default() }))
+    let unpaid = Unpaid { payee, amount, reference };
+    let statements = match batches.kept(&unpaid) {
+        Some(statements) => statements,
+        None => batches.ask(unpaid).await,
+    };
+    if statements.is_empty() { &metrics.expiries_unsigned } else { &metrics.expiries_sent }.inc();
+    Ok(Json(Expiries { statements }))
 }
 
-/// Each question is answered as soon as a majority have signed. The slowest archive's answer is read too, to keep its connection.
-async fn ask(network: Arc<Network>, http: reqwest::Client, own: Passes, batch: Vec<Question>) {
-    let (requests, replies): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
-    let mut waiting = Vec::from_iter(replies.into_iter().map(|reply| Some((reply, Vec::new()))));
-    let (archives, mut answers) = (&network.file().archives, FuturesUnordered::new());
-    for archive in archives {
-        let request = http.post(format!("{}/v1/expiries", archive.http)).json(&requests).timeout(PROMISED);
-        answers.push(async {
-            client::read::<Vec<Option<Base64>>>(own.open(request).await?, MAX_STATEMENT_BYTES * MAX_EXPIRIES)
-                .await
-        });
-    }
-    while let Some(answer) = answers.next().await {
-        for (question, statement) in waiting.iter_mut().zip(answer.unwrap_or_default()) {
-            let is_enough = |(_, statements): &mut (_, Vec<_>)| {
-                statements.extend(statement);
-                statements.len() >= majority(archives.len())
-            };
-            if let Some((reply, statements)) = question.take_if(is_enough) {
-                let _or_the_till_has_left = reply.send(statements);
-            }
-        }
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_till_waits_only_while_a_majority_may_still_sign() {
+        let (signed, null) = (Some(Some(Base64(vec![1].into()))), Some(None));
+        let count = |words: [&Option<_>; 3]| Statements::decide(&words.map(Clone::clone)).map(|it| it.len());
+        assert_eq!(count([&signed, &None, &signed]), Some(2));
+        assert_eq!(count([&signed, &None, &null]), None);
+        assert_eq!(count([&null, &None, &null]), Some(0));
+        assert_eq!(count([&null, &signed, &null]), Some(0));
     }
 }

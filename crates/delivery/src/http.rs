@@ -109,6 +109,8 @@ pub(crate) fn routes(
 #[utoipa::path(get, path = "/v1/accounts/{account}/receipts",
     params(("account" = String, Path, pattern = "^tl1[02-9ac-hj-np-z]{61}$"), StreamQuery),
     responses((status = 200, body = Binary, content_type = "application/vnd.tallyline.pages"),
+        (status = 202, body = Binary, content_type = "application/vnd.tallyline.pages",
+            description = "The archives are late in judging the pass. One empty page comes, and the rest only once the pass holds."),
         (status = "default", body = Problem, content_type = "application/problem+json")))]
 async fn follow_account(
     State(node): State<Node>,

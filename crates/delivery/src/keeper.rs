@@ -2,55 +2,73 @@
 //!
 //! It never asks the account's bank, whose process may have been superseded without knowing it.
 //!
-//! Every open stream's pass is judged three times a minute, so passes are asked about in batches. Each batch goes to every archive at
-//! once, and a dead one costs no time.
+//! A pass is accepted only on an answer to a question that was sent after it was shown, so one that has just been voided opens
+//! nothing. Only refusals are kept, for the holder who did not wait for them.
 
 use std::sync::Arc;
 
-use futures_util::stream::{FuturesUnordered, StreamExt};
+use axum::body::Bytes;
+use axum::extract::Query;
+use axum::http::Method;
+use axum::http::request::Parts;
 use tallyline_api::archive::{MAX_PASSES, PassStanding};
-use tallyline_passes::Passes;
+use tallyline_api::delivery::{Page, StreamQuery};
 use tallyline_poll::{Answer, Coverage, Need, Poll};
-use tallyline_protocol::{Network, PROMISED, Pass, PassError, Viewer};
+use tallyline_protocol::{Network, Pass, PassError, Viewer};
+use tallyline_service::Problem;
 use tallyline_service::amendments::Amendments;
-use tallyline_service::doors::Keeper;
-use tallyline_service::{Problem, client};
-use tokio::sync::{mpsc, oneshot};
+use tallyline_service::doors::{Keeper, Visitor};
 
-use crate::batching;
-
-/// A pass, and who waits for the archives' word on it.
-type Question = (Pass, oneshot::Sender<PassStanding>);
+use crate::batching::{Batches, Caller, Topic};
+use crate::metrics::Metrics;
 
 pub(crate) struct AskingArchives {
     amendments: Amendments,
-    questions: mpsc::UnboundedSender<Question>,
+    metrics: Arc<Metrics>,
+    standings: Arc<Batches<Standings>>,
 }
 
-/// What the archives have said so far about one pass.
-struct Hearing {
-    poll: Poll,
-    /// What to answer unless a majority say that it holds.
-    otherwise: PassStanding,
-    reply: oneshot::Sender<PassStanding>,
+struct Standings;
+
+impl Topic for Standings {
+    const PATH: &str = "/v1/passes";
+    const MOST: usize = MAX_PASSES;
+    const WORD_BYTES: usize = 16;
+    const NO_WORD: PassStanding = PassStanding::Unknown;
+
+    type Question = String;
+    type Word = PassStanding;
+    type Answer = PassStanding;
+
+    /// A pass holds if a majority of the archives know of nothing that voids it. Otherwise one archive's word is enough to call it
+    /// revoked, which only sends its holder for another.
+    fn decide(words: &[Option<PassStanding>]) -> Option<PassStanding> {
+        let mut poll: Poll = Poll::of_word(words.len(), Need::ANY);
+        for (rank, word) in words.iter().enumerate().filter(|(_, word)| word.is_some()) {
+            let holds = *word == Some(PassStanding::Holds);
+            poll.handle_answer(rank, holds.then_some(Answer::Nothing(Coverage::ALL)).ok_or(()));
+        }
+        poll.is_decided().then(|| match poll.end().absent() {
+            Some(_) => PassStanding::Holds,
+            None if words.contains(&Some(PassStanding::Revoked)) => PassStanding::Revoked,
+            None => PassStanding::Unknown,
+        })
+    }
+
+    fn keeps(standing: &PassStanding, _: bool) -> bool {
+        *standing != PassStanding::Holds
+    }
 }
 
 impl AskingArchives {
-    /// `own` are the node's own passes.
-    pub fn start(amendments: Amendments, http: reqwest::Client, own: Passes) -> Self {
-        let listing = amendments.clone();
-        let questions = batching::start(MAX_PASSES, move |batch| {
-            ask(listing.network(), http.clone(), own.clone(), batch)
-        });
-        Self { amendments, questions }
+    pub fn start(caller: Caller) -> Self {
+        let Caller { amendments, metrics, .. } = caller.clone();
+        Self { amendments, metrics, standings: Batches::start(caller) }
     }
 
-    async fn standing(&self, pass: &Pass) -> Option<PassStanding> {
-        // The pass must not be shown to an archive that its signer knew to be removed.
-        self.amendments.learn_removals(pass).await.then_some(())?;
-        let (reply, standing) = oneshot::channel();
-        self.questions.send((*pass, reply)).ok()?;
-        standing.await.ok()
+    fn unjudged(&self) -> Problem {
+        self.metrics.passes_unjudged.inc();
+        Problem::unavailable("not_ready", "too few archives say that this pass still holds")
     }
 }
 
@@ -61,59 +79,31 @@ impl Keeper for AskingArchives {
 
     async fn judge(&self, pass: &Pass, viewer: Viewer) -> Result<Viewer, Problem> {
         let Viewer::Account(_) = viewer else { return Ok(viewer) };
-        match self.standing(pass).await.unwrap_or(PassStanding::Unknown) {
+        // The pass must not be shown to an archive that its signer knew to be removed.
+        if !self.amendments.learn_removals(pass).await {
+            return Err(self.unjudged());
+        }
+        match self.standings.ask(pass.to_text()).await {
             PassStanding::Holds => Ok(viewer),
             PassStanding::Revoked => Ok(Viewer::Stranger(PassError::Revoked)),
-            PassStanding::Unknown => {
-                Err(Problem::unavailable("not_ready", "too few archives say that this pass still holds"))
+            PassStanding::Unknown => Err(self.unjudged()),
+        }
+    }
+
+    /// A till that has waited on its stream in vain is told why the next time. It then gets another pass, or reads the archives
+    /// that are left.
+    fn meanwhile(&self, pass: &Pass, request: &Parts) -> Result<Option<Bytes>, Problem> {
+        let is_for_a_stream = request.method == Method::GET && request.uri.path().ends_with("/receipts");
+        let query = Query::<StreamQuery>::try_from_uri(&request.uri).ok().filter(|_| is_for_a_stream);
+        match (self.standings.kept(&pass.to_text()), query) {
+            (Some(PassStanding::Revoked), _) => Err(Visitor(Viewer::Stranger(PassError::Revoked)).refusal()),
+            (_, None) => Ok(None),
+            (Some(_), Some(_)) => Err(self.unjudged()),
+            (None, Some(Query(StreamQuery { cursor, .. }))) => {
+                self.metrics.streams_held.inc();
+                Ok(Some(Page { cursor: cursor.unwrap_or_default(), more: true, ..Page::default() }.encode()))
             }
         }
-    }
-}
-
-/// A pass holds if a majority of the archives know of nothing that voids it. Otherwise one archive's word is enough to call it
-/// revoked, which only sends its holder for another.
-///
-/// The slowest archive's answer is read too, since a request that is dropped loses its connection.
-async fn ask(network: Arc<Network>, http: reqwest::Client, own: Passes, batch: Vec<Question>) {
-    let (archives, texts) = (&network.file().archives, Vec::from_iter(batch.iter().map(|it| it.0.to_text())));
-    let hearing = |(_, reply)| {
-        Some(Hearing {
-            poll: Poll::of_word(archives.len(), Need::ANY),
-            otherwise: PassStanding::Unknown,
-            reply,
-        })
-    };
-    let mut hearings = Vec::from_iter(batch.into_iter().map(hearing));
-    let mut answers = FuturesUnordered::new();
-    for (rank, archive) in archives.iter().enumerate() {
-        let request = http.post(format!("{}/v1/passes", archive.http)).json(&texts);
-        let answer = async {
-            client::read::<Vec<PassStanding>>(own.open(request.timeout(PROMISED)).await?, 16 * MAX_PASSES)
-                .await
-        };
-        answers.push(async move { (rank, answer.await.unwrap_or_default()) });
-    }
-    while let Some((rank, standings)) = answers.next().await {
-        for (index, hearing) in hearings.iter_mut().enumerate() {
-            let standing = standings.get(index).copied().unwrap_or(PassStanding::Unknown);
-            if let Some(decided) = hearing.take_if(|it| it.handle_word(rank, standing)) {
-                let holds = decided.poll.end().absent().is_some();
-                _ = decided.reply.send(if holds { PassStanding::Holds } else { decided.otherwise });
-            }
-        }
-    }
-}
-
-impl Hearing {
-    /// Returns whether that decides it.
-    fn handle_word(&mut self, rank: usize, standing: PassStanding) -> bool {
-        if standing == PassStanding::Revoked {
-            self.otherwise = standing;
-        }
-        let word = (standing == PassStanding::Holds).then_some(Answer::Nothing(Coverage::ALL));
-        self.poll.handle_answer(rank, word.ok_or(()));
-        self.poll.is_decided()
     }
 }
 
@@ -122,8 +112,10 @@ mod tests {
     use axum::Json;
     use futures_util::future::join_all;
     use parking_lot::Mutex;
+    use tallyline_passes::Passes;
     use tallyline_protocol::sample::Sample;
     use tallyline_protocol::{Generation, Holder};
+    use tallyline_service::client;
 
     use super::PassStanding::{Holds, Revoked, Unknown};
     use super::*;
@@ -158,16 +150,25 @@ mod tests {
             let amendments = Amendments::new(Arc::new(Network::new(file).unwrap()));
             Self {
                 sample,
-                keeper: AskingArchives::start(amendments, client::new().unwrap(), Passes::NONE),
+                keeper: AskingArchives::start(Caller {
+                    amendments,
+                    http: client::new().unwrap(),
+                    passes: Passes::NONE,
+                    metrics: Metrics::new().into(),
+                }),
                 requests,
             }
         }
 
-        /// Whether a pass that was signed under this network is accepted. `None` is no verdict.
-        async fn accepts(&self, network: &Network, generation: u64) -> Option<bool> {
+        fn pass(&self, network: &Network, generation: u64) -> Pass {
             let account = self.sample.account(0);
             let holder = Holder::Account(account, Generation(generation));
-            let pass = Pass::issue(network, &self.sample.bank_key(account.bank), holder, Sample::EPOCH);
+            Pass::issue(network, &self.sample.bank_key(account.bank), holder, Sample::EPOCH)
+        }
+
+        /// Whether a pass that was signed under this network is accepted. `None` is no verdict.
+        async fn accepts(&self, network: &Network, generation: u64) -> Option<bool> {
+            let (account, pass) = (self.sample.account(0), self.pass(network, generation));
             Some(self.keeper.judge(&pass, Viewer::Account(account)).await.ok()? == Viewer::Account(account))
         }
     }
@@ -201,6 +202,29 @@ mod tests {
             join_all((0..30).map(|generation| scene.accepts(&scene.sample.network, generation))).await;
         assert_eq!(verdicts, Vec::from_iter((0..30).map(|generation| Some(generation % 3 != 0))));
         assert!(scene.requests.lock().iter().all(|&passes| passes == 30));
+    }
+
+    #[tokio::test]
+    async fn a_till_waits_on_its_stream_unless_its_pass_was_last_refused() {
+        let standing = Arc::new(Mutex::new(Holds));
+        let says = standing.clone();
+        let scene = Scene::new(&[Some(Arc::new(move |_| *says.lock()))]).await;
+        let network = &scene.sample.network;
+        let meanwhile = |path| {
+            let request = axum::http::Request::get(path).body(()).unwrap().into_parts().0;
+            scene.keeper.meanwhile(&scene.pass(network, 0), &request).map_err(|it| it.status)
+        };
+        let waiting = Ok(Some(Page { cursor: "1-2".into(), more: true, ..Page::default() }.encode()));
+        for (said, verdict, stream, other) in [
+            (Holds, Some(true), waiting.clone(), Ok(None)),
+            (Revoked, Some(false), Err(401), Err(401)),
+            (Unknown, None, Err(503), Ok(None)),
+            (Holds, Some(true), waiting.clone(), Ok(None)),
+        ] {
+            *standing.lock() = said;
+            assert_eq!(scene.accepts(network, 0).await, verdict);
+            assert_eq!((meanwhile("/receipts?cursor=1-2"), meanwhile("/expiry")), (stream, other));
+        }
     }
 
     #[tokio::test]

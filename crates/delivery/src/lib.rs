@@ -35,6 +35,7 @@ use tallyline_service::http::Server;
 use tallyline_service::{ConfigError, NodeKeys, OwnThread, Shutdown, doors, load_network};
 use tokio::runtime::{Builder, Handle};
 
+use crate::batching::Caller;
 use crate::intake::Intake;
 use crate::keeper::AskingArchives;
 use crate::metrics::Metrics;
@@ -100,13 +101,14 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
     upkeep.spawn(hedging::run(
         network.clone(),
         peers.clone(),
-        http.clone(),
+        http,
         passes.clone(),
         shelf.clone(),
         metrics.clone(),
     ));
-    let expiries = expiries::routes(amendments.clone(), http.clone(), passes.clone());
-    let keeper = AskingArchives::start(amendments.clone(), http, passes);
+    let caller =
+        Caller { amendments: amendments.clone(), http: client::patient()?, passes, metrics: metrics.clone() };
+    let (expiries, keeper) = (expiries::routes(caller.clone()), AskingArchives::start(caller));
     upkeep.spawn(async move { amendments.follow().await });
     let routes = http::routes(network, shelf, peers, metrics).merge(expiries);
     Ok(server.serve(doors::guard(routes, doors::DELIVERY, keeper), shutdown).await?)

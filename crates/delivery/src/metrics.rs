@@ -28,6 +28,14 @@ pub(crate) struct Metrics {
     pub ids_sent: Counter,
     pub gaps: Counter,
     pub streams_opened: Counter,
+    pub streams_held: Counter,
+    pub passes_unjudged: Counter,
+    pub expiries_sent: Counter,
+    pub expiries_unsigned: Counter,
+    pub archive_requests: Counter,
+    pub archive_questions: Counter,
+    pub archive_silences: Counter,
+    pub ask: Histogram,
     pub fetches: Counter,
     pub exoduses: Counter,
     pub sent_on: Counter,
@@ -71,6 +79,26 @@ impl Metrics {
                 "Times that a client was too far behind, and was sent to the archives",
             ),
             streams_opened: monitor.counter("delivery_streams_opened", "Streams that clients have opened"),
+            streams_held: monitor.counter(
+                "delivery_streams_held",
+                "Streams that waited over a second for their passes to be judged",
+            ),
+            passes_unjudged: monitor
+                .counter("delivery_passes_unjudged", "Times that too few archives could judge a pass"),
+            expiries_sent: monitor
+                .counter("delivery_expiries_sent", "Expiries whose statements a till was sent"),
+            expiries_unsigned: monitor
+                .counter("delivery_expiries_unsigned", "Expiries that too few archives signed"),
+            archive_requests: monitor
+                .counter("delivery_archive_requests", "Requests to an archive about passes or expiries"),
+            archive_questions: monitor
+                .counter("delivery_archive_questions", "The passes and expiries in those requests"),
+            archive_silences: monitor.counter(
+                "delivery_archive_silences",
+                "Such requests that failed while their answers were still needed",
+            ),
+            ask: monitor
+                .histogram("delivery_ask_seconds", "From asking the archives until enough have answered"),
             fetches: monitor.counter("delivery_fetches", "Requests for receipts that no stream had brought"),
             exoduses: monitor.counter(
                 "delivery_exoduses",

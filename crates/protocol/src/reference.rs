@@ -3,7 +3,7 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// A few bytes for the payee, such as an invoice number.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Reference {
     pub(crate) length: u8,
     pub(crate) bytes: [u8; Self::MAX_BYTES],

@@ -69,7 +69,16 @@ impl CallError {
 /// A client that connects only where it is told to: past any proxy that the environment names, and never on to
 /// where a lying node redirects it.
 pub fn new() -> Result<Client, CallError> {
-    build(|| Client::builder().no_proxy().redirect(Policy::none()).connect_timeout(CONNECT_TIMEOUT))
+    build(|| direct().connect_timeout(CONNECT_TIMEOUT))
+}
+
+/// The same, but a handshake may take as long as its caller waits. It is for a caller that has nowhere else to go.
+pub fn patient() -> Result<Client, CallError> {
+    build(direct)
+}
+
+fn direct() -> ClientBuilder {
+    Client::builder().no_proxy().redirect(Policy::none())
 }
 
 /// Builds a client. On a machine with no trusted certificates it trusts none, so that plain HTTP still works.

@@ -31,7 +31,7 @@ pub struct ExpiryQuery {
 pub const MAX_EXPIRIES: usize = 512;
 
 /// One of many requests whose time is up, about which a delivery node asks for its tills.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 pub struct Unpaid {
     /// Who is to be paid.
     #[schema(value_type = String, pattern = "^tl1[02-9ac-hj-np-z]{61}$")]

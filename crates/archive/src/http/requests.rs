@@ -1,6 +1,7 @@
 //! Whether a payment request has expired.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use axum::extract::{Query, State};
 use axum::{Extension, Json};
@@ -11,7 +12,7 @@ use tallyline_service::Problem;
 use tallyline_service::doors::Visitor;
 
 use super::{Answer, Wait};
-use crate::frontend::{Frontend, Pool};
+use crate::frontend::{Frontend, Pool, QUEUE_TIMEOUT};
 
 /// This archive's signed statement that nothing can pay a request any more, or its receipt, or why there is neither yet.
 #[utoipa::path(get, path = "/v1/expiry", params(ExpiryQuery),
@@ -45,7 +46,7 @@ pub(super) async fn expiry(
 }
 
 /// A brief statement for each of up to 512 requests whose time is up, in order. It is null for one that a payment names, or that the
-/// logs do not pass within half a second. A delivery node asks this for its tills.
+/// logs do not pass within 5 s. A delivery node asks this for its tills.
 #[utoipa::path(post, path = "/v1/expiries", request_body = Vec<Unpaid>,
     responses((status = 200, body = Vec<Option<Base64>>), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn expiries(
@@ -59,8 +60,10 @@ pub(super) async fn expiries(
     let requests =
         Vec::from_iter(unpaid.iter().map(|it| PaymentRequest::named(it.payee, it.amount, it.reference)));
     let latest = requests.iter().flatten().map(|it| it.expires_at).max().unwrap_or_default();
-    await_logs(&frontend, latest, &Wait::up_to(PROMISED / 2)).await;
-    let statements = frontend.query(Pool::Proofs, |context| {
+    // A null sends a till to the archives itself, so one that is merely late waits for its logs.
+    let is_ready = frontend.metrics.completeness.check(Instant::now()).is_ok();
+    await_logs(&frontend, latest, &Wait::up_to(if is_ready { QUEUE_TIMEOUT } else { PROMISED })).await;
+    let statements = frontend.query(Pool::Expiries, |context| {
         let sign = |it: &Option<_>| it.as_ref().map_or(Ok(None), |it| context.brief_expiry(it, &identity));
         requests.iter().map(sign).collect()
     });

@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use serde_json::{Value, json};
-use tallyline_api::archive::{Amended, PassStanding, Proof, Settled};
+use tallyline_api::archive::{Amended, PassStanding, Proof, Settled, Unpaid};
 use tallyline_api::delivery::Page;
 use tallyline_api::text::Base64;
 use tallyline_protocol::{
@@ -178,6 +178,31 @@ async fn an_archive_that_is_cut_off_while_it_runs_says_so_on_every_route_and_sti
     })
     .await;
     rig.verify(&receipt(&payer).await.unwrap().proof);
+}
+
+/// The check of every route asks about a request that is far from its end, for which no archive would sign.
+#[tokio::test]
+async fn an_archive_whose_logs_are_late_signs_an_expiry_only_once_a_quorum_of_them_has_passed_it() {
+    let rig = closed_rig().await;
+    let (_first, second) = (rig.start_heartbeats(0..4), rig.start_heartbeats(4..6));
+    let (_archive, payee) = (rig.start(0).await, rig.account(4));
+    let path = format!("/v1/expiries?pass={}", pass(&rig, Holder::Bank(BankIndex(0))));
+    let ending_now = |label| {
+        let request = PaymentRequest::new(&[0; 32], payee, Amount(1), label, SystemClock.now(), 1).unwrap();
+        Unpaid { payee, amount: request.amount, reference: request.reference }
+    };
+    let are_signed = async |unpaid: &[Unpaid]| {
+        let statements: Vec<Option<Base64>> = rig.post(&path, &unpaid).await.unwrap();
+        Vec::from_iter(statements.iter().map(Option::is_some))
+    };
+    let earlier = [ending_now("earlier")];
+    eventually("it is signed", async || are_signed(&earlier).await[0].then_some(())).await;
+
+    second.abort();
+    let both = [earlier[0].clone(), ending_now("later")];
+    assert_eq!(are_signed(&both).await, [true, false]);
+    rig.start_heartbeats(4..5);
+    eventually("both are signed", async || (are_signed(&both).await == [true, true]).then_some(())).await;
 }
 
 #[tokio::test]

@@ -1,6 +1,6 @@
 //! The doors of a closed network's HTTP servers: each request's pass is checked against a [table](Table) of routes.
 //!
-//! A refusal comes before the handler runs, so it cannot tell whether an account exists. An open network has no doors, and pays
+//! A refusal depends only on the pass, so it cannot tell whether an account exists. An open network has no doors, and pays
 //! nothing for them.
 
 mod table;
@@ -13,19 +13,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::body::Body;
+use axum::body::{Body, Bytes};
 use axum::extract::{FromRequestParts, MatchedPath, Query, RawPathParams, Request, State};
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method, StatusCode};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
-use futures_util::StreamExt;
+use futures_util::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use serde::Deserialize;
 pub use table::{ARCHIVE, Access, BANK, COMMON, DELIVERY, GATEWAY, Table};
-use tallyline_protocol::{Account, BankIndex, Network, Pass, PassError, PublicKey, Retry, Viewer};
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tallyline_protocol::{Account, BankIndex, Network, PROMISED, Pass, PassError, PublicKey, Retry, Viewer};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::http::{is_stream, traffic};
@@ -55,6 +56,12 @@ pub trait Keeper: Send + Sync + 'static {
 
     /// What a pass opens here, given that it is well signed and shows `viewer`. This is where a revoked one is found out.
     fn judge(&self, pass: &Pass, viewer: Viewer) -> impl Future<Output = Result<Viewer, Problem>> + Send;
+
+    /// What to do with a request whose pass is well signed, and has not been judged within a second. By default it waits. If this
+    /// gives bytes and the answer is a stream, that has the status 202 and those bytes, and nothing more until the pass is known to hold.
+    fn meanwhile(&self, _: &Pass, _: &Parts) -> Result<Option<Bytes>, Problem> {
+        Ok(None)
+    }
 
     /// What the doors are to remember passes in. A keeper that verifies some itself shares its own.
     fn well_signed(&self) -> WellSigned {
@@ -112,23 +119,49 @@ async fn enter<K: Keeper>(
     let (mut parts, body) = request.into_parts();
     let access = doors.access(&parts)?;
     let pass = if access == Access::Anyone { Err(PassError::Missing) } else { shown_pass(&parts) };
-    let asked_at = Instant::now();
-    let visitor = Visitor(doors.viewer(pass).await?);
+    let (asked_at, judge) = (Instant::now(), doors.clone());
+    let mut verdict = Box::pin(async move { judge.viewer(pass).await });
+    let (viewer, opening) = match (timeout(PROMISED, &mut verdict).await, pass) {
+        (Ok(viewer), _) => (viewer?, None),
+        (Err(_), Ok(pass)) if let Some(opening) = doors.keeper.meanwhile(&pass, &parts)? => {
+            (doors.verify(pass).unwrap_or_else(Viewer::Stranger), Some(opening))
+        }
+        (Err(_), _) => ((&mut verdict).await?, None),
+    };
+    let visitor = Visitor(viewer);
     visitor.require(match access {
         Access::Anyone | Access::ByPayment => true,
-        Access::Account => visitor.0.sees_account(&named::<Account>(&mut parts, "account").await?),
-        Access::Bank => visitor.0.sees_bank(BankIndex(named(&mut parts, "bank").await?)),
-        Access::Members => visitor.0 == Viewer::Member,
+        Access::Account => viewer.sees_account(&named::<Account>(&mut parts, "account").await?),
+        Access::Bank => viewer.sees_bank(BankIndex(named(&mut parts, "bank").await?)),
+        Access::Members => viewer == Viewer::Member,
     })?;
     parts.extensions.insert(visitor);
-    let response = next.run(Request::from_parts(parts, body)).await;
+    // A stream starts from the time of its request, so that its client misses nothing by waiting.
+    let mut response = next.run(Request::from_parts(parts, body)).await;
+    let is_judged = opening.is_none();
+    let confirmed = async move {
+        let judged = if is_judged { viewer } else { verdict.await? };
+        Visitor(judged).require(judged == viewer)
+    };
     if !is_stream(response.headers()) {
-        return Ok(response);
+        return confirmed.await.map(|()| response);
+    }
+    if !is_judged {
+        *response.status_mut() = StatusCode::ACCEPTED;
     }
     // The watch has a task of its own, since nothing polls a body that its client does not read.
-    let watch =
-        AbortOnDropHandle::new(tokio::spawn(async move { doors.lapse(pass, visitor.0, asked_at).await }));
-    Ok(response.map(|body| Body::from_stream(body.into_data_stream().take_until(watch))))
+    let (admit, admitted) = oneshot::channel();
+    let watch = AbortOnDropHandle::new(tokio::spawn(async move {
+        if let Ok(Ok(())) = timeout_at(asked_at + GOOD_FOR, confirmed).await {
+            _ = admit.send(());
+            doors.lapse(pass, viewer, asked_at).await;
+        }
+    }));
+    Ok(response.map(|body| {
+        let rest =
+            async move { stream::iter(admitted.await.ok().map(|()| body.into_data_stream())).flatten() };
+        Body::from_stream(stream::iter(opening.map(Ok)).chain(rest.flatten_stream().take_until(watch)))
+    }))
 }
 
 impl<K: Keeper> Doors<K> {

@@ -82,3 +82,53 @@ async fn a_removed_members_stream_ends_within_seconds() {
     };
     assert!(!goes_on(remove, 3).await);
 }
+
+/// It takes so long to give this verdict, and lets a stream open meanwhile.
+struct Late(Arc<Network>, Duration, Result<Option<PassError>, ()>);
+
+impl Keeper for Late {
+    fn network(&self) -> Arc<Network> {
+        self.0.clone()
+    }
+
+    async fn judge(&self, _: &Pass, viewer: Viewer) -> Result<Viewer, Problem> {
+        sleep(self.1).await;
+        let flaw = self.2.map_err(|()| Problem::unavailable("not_ready", "nobody answers"))?;
+        Ok(flaw.map_or(viewer, Viewer::Stranger))
+    }
+
+    fn meanwhile(&self, _: &Pass, _: &Parts) -> Result<Option<Bytes>, Problem> {
+        Ok(Some("wait ".into()))
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn whatever_waits_for_a_late_verdict_gets_nothing_unless_the_pass_holds() {
+    let (sample, revoked) = (Sample::new(1, 6).with_archives(2).closed(), Ok(Some(PassError::Revoked)));
+    let key = sample.archive_key(0);
+    let pass = Pass::issue(&sample.network, &key, Holder::Member(key.public()), SystemClock.now()).to_text();
+    let ask = async |content_type: &'static str, late_s, verdict| {
+        let keeper = Late(sample.network.clone().into(), Duration::from_secs(late_s), verdict);
+        let routes =
+            Router::new().route("/", get(async move || ([("content-type", content_type)], "secret")));
+        let request = Request::get(format!("/?pass={pass}")).body(Body::empty()).unwrap();
+        let response =
+            guard(routes, &[("GET", "/", Access::Members)], keeper).oneshot(request).await.unwrap();
+        let status = response.status().as_u16();
+        let body = axum::body::to_bytes(response.into_body(), usize::MAX).await.unwrap();
+        (status, String::from_utf8(body.into()).unwrap())
+    };
+    for (late_s, verdict, status, body) in [
+        (0, Ok(None), 200, "secret"),
+        (9, Ok(None), 202, "wait secret"),
+        (9, revoked, 202, "wait "),
+        (9, Err(()), 202, "wait "),
+        (29, Ok(None), 202, "wait "),
+    ] {
+        assert_eq!(ask("text/event-stream", late_s, verdict).await, (status, body.to_owned()));
+    }
+    for (verdict, wanted) in [(Ok(None), 200), (revoked, 401), (Err(()), 503)] {
+        let (status, body) = ask("application/json", 9, verdict).await;
+        assert_eq!((status, body == "secret"), (wanted, wanted == 200));
+    }
+}
