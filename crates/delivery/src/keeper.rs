@@ -69,6 +69,7 @@ impl AskingArchives {
     fn unjudged(&self) -> Problem {
         self.metrics.passes_unjudged.inc();
         Problem::unavailable("not_ready", "too few archives say that this pass still holds")
+            .with("waits_for", "archives")
     }
 }
 

@@ -37,6 +37,11 @@ struct Answer {
     body: Vec<u8>,
 }
 
+/// All that a delivery node sends while the archives are late with a pass.
+fn waiting_page() -> Vec<u8> {
+    tallyline_api::delivery::Page { more: true, ..Default::default() }.encode().into()
+}
+
 impl Answer {
     fn json(&self) -> Value {
         serde_json::from_slice(&self.body).unwrap_or_default()
@@ -87,7 +92,7 @@ impl Scene {
         self.ask(node, Method::GET, path, pass, None)
     }
 
-    /// It asks again while the server is catching up.
+    /// It asks again while the server is catching up, or has yet to judge the pass.
     fn ask(
         &self,
         node: NodeId,
@@ -111,7 +116,8 @@ impl Scene {
             Answer { status, body: body.into() }
         };
         eventually("the server answers", || {
-            Some(self.rig.runtime.block_on(ask())).filter(|it| it.status != 503)
+            Some(self.rig.runtime.block_on(ask()))
+                .filter(|it| it.status != 503 && (it.status, &it.body) != (202, &waiting_page()))
         })
     }
 
@@ -341,7 +347,9 @@ fn a_banks_word_alone_opens_no_stream() {
     scene.rig.kill(Role::Archive, 0..3);
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
     let request = http.get(format!("{}{path}", scene.rig.node(node).http)).bearer_auth(pass);
-    assert_eq!(scene.rig.runtime.block_on(async { request.send().await }).unwrap().status(), 503);
+    let answer = scene.rig.runtime.block_on(async { request.send().await }).unwrap();
+    let (status, body) = (answer.status(), scene.rig.runtime.block_on(answer.bytes()).unwrap());
+    assert!(status == 503 || (status == 202 && body == waiting_page()), "{status}: {body:?}");
 }
 
 #[test]
