@@ -21,13 +21,14 @@ Each gave the result that the manual promises. Not typed: systemd, S3, the upgra
 | Each change begins a new `generation`, which starts at 1. | After three changes it was 1,005,005. It cannot be guessed. |
 | `network show` prints the limits, and a member's nodes. | It prints its file's, so it showed the old limit after an amendment. |
 | `--since` reads the history again for a statement's cut. | It takes no statement. Only the `cut` that is copied out of one works. |
+| A pain.001 can name a payee by `Prxy/Id`. | Only beside an `Id`. |
 | A `cancel` in an audit is a customer's. | Banks sign them too. One payment, a freeze and a return made a period of 11 confirmed payments. |
 
 Scripts compared every link, anchor, option, route, metric, alert, run and test that the documents name with the programs, and found none missing.
 
 ## Files as people save them
 
-Each of these was saved again in up to 71 ways, with other encodings, line ends, separators and spellings: two batches, a directory of IBANs, a saved cut, a file of tokens, lines of orders, a signed draft, a member's public part and a network file.
+Each of these was saved again in up to 71 ways, with other encodings, line ends, separators and spellings: two batches, a pain.001, a directory of IBANs, a saved cut, a file of tokens, lines of orders, a signed draft, a member's public part and a network file.
 No amount, payee or token was misread. Each refusal named its row or line. Two things stay:
 
 - `network assemble` takes any text as an archive's `address`, even an empty one.
