@@ -28,15 +28,15 @@ const QUICK: &[Step] = &[
     ("payment", quick::payment),
 ];
 
-/// Every check.
+/// Every check. The steps of a lane run in this order.
 const ALL: &[Step] = &[
     ("format", rust::format),
     ("lint", rust::lint),
     ("python", python::lint),
     ("fuzz", rust::fuzz_targets),
     ("build", rust::build),
+    ("simulator", rust::simulator),
     ("rust", rust::test),
-    ("closed", rust::closed),
     ("s3", s3::test),
     ("sdk", node::sdk),
     ("python-wallet", python::example),
@@ -47,6 +47,8 @@ const ALL: &[Step] = &[
     ("bench", python::bench),
     ("blackbox", python::blackbox),
     ("stories", python::stories),
+    ("end-to-end", rust::end_to_end),
+    ("closed", rust::closed),
 ];
 
 fn main() -> ExitCode {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::process::Command;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 
 use crate::shell::{command, run, target};
 
@@ -34,19 +34,7 @@ pub fn payment() -> Result<()> {
     run(Command::new(target().join("debug/tallyline")).arg("demo"))
 }
 
-/// Cargo's options for the tests of [`RULES`]. Cargo selects by name, so a namesake in another crate runs too, such as the bank's `decisions`.
+/// The bank's `decisions` is among them, as the namesake of the payer's.
 fn tests_of_rules() -> Result<BTreeSet<String>> {
-    let metadata = command("cargo metadata --no-deps --format-version 1").output()?;
-    ensure!(metadata.status.success(), "{}", String::from_utf8_lossy(&metadata.stderr));
-    let metadata: serde_json::Value = serde_json::from_slice(&metadata.stdout)?;
-    let list = |value: &serde_json::Value| value.as_array().cloned().unwrap_or_default();
-    let has_rules =
-        |package: &serde_json::Value| RULES.iter().any(|name| package["name"] == format!("tallyline-{name}"));
-    Ok(list(&metadata["packages"])
-        .iter()
-        .filter(|package| has_rules(package))
-        .flat_map(|package| list(&package["targets"]))
-        .filter(|target| target["kind"][0] == "test")
-        .filter_map(|target| Some(format!("--test={}", target["name"].as_str()?)))
-        .collect())
+    crate::rust::tests_of(|package| RULES.iter().any(|name| package == format!("tallyline-{name}")))
 }

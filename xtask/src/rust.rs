@@ -1,8 +1,16 @@
 //! The checks of the Rust code.
 
-use anyhow::Result;
+use std::collections::BTreeSet;
+
+use anyhow::{Result, ensure};
+use serde_json::Value;
 
 use crate::shell::{command, require, run, target};
+
+const SIMULATOR: &str = "tallyline-sim";
+const END_TO_END: &str = "--test=end_to_end";
+/// With `--workspace`, Cargo selects the features that [`build`] did, and so compiles nothing again.
+const TEST: &str = "cargo test --workspace --no-fail-fast";
 
 pub fn format() -> Result<()> {
     require("cargo fmt --version", "rustup component add rustfmt")?;
@@ -26,10 +34,24 @@ pub fn build() -> Result<()> {
     run(&mut command("cargo build --workspace --all-targets"))
 }
 
-/// The programs and examples are built first, because tests in other crates start them.
+/// All that [`simulator`] and [`end_to_end`] leave. The programs and examples are built first, because tests in other crates start them.
 pub fn test() -> Result<()> {
     build()?;
-    run(&mut command("cargo test --workspace --no-fail-fast"))
+    let mut tests = &tests_of(|_| true)? - &tests_of(|package| package == SIMULATOR)?;
+    tests.remove(END_TO_END);
+    let programs = run(command(TEST).args(["--lib", "--bins"]).args(tests));
+    programs.and(run(command(TEST).arg("--doc")))
+}
+
+/// These tests run in virtual time, so they can give way to those that run in real time.
+pub fn simulator() -> Result<()> {
+    build()?;
+    run(command(&format!("nice -n 19 {TEST}")).args(tests_of(|package| package == SIMULATOR)?))
+}
+
+pub fn end_to_end() -> Result<()> {
+    build()?;
+    run(command(TEST).arg(END_TO_END))
 }
 
 /// Those end-to-end tests whose stories involve passes, once more on a closed network.
@@ -39,6 +61,20 @@ pub fn closed() -> Result<()> {
     // It asks a gateway for a proof that shows a rival, which a closed network withholds.
     const SKIP: &str = "--skip an_evenly_split_vote_ends_both_rivals";
     build()?;
-    run(command(&format!("cargo test --workspace --test end_to_end -- {TESTS} {SKIP}"))
-        .env("TALLYLINE_TEST_CLOSED", "1"))
+    run(command(&format!("{TEST} {END_TO_END} -- {TESTS} {SKIP}")).env("TALLYLINE_TEST_CLOSED", "1"))
+}
+
+/// Cargo's options for the test programs of some packages. Cargo selects by name, so a namesake in another package runs too.
+pub fn tests_of(is_chosen: impl Fn(&str) -> bool) -> Result<BTreeSet<String>> {
+    let metadata = command("cargo metadata --no-deps --format-version 1").output()?;
+    ensure!(metadata.status.success(), "{}", String::from_utf8_lossy(&metadata.stderr));
+    let metadata: Value = serde_json::from_slice(&metadata.stdout)?;
+    let list = |value: &Value| value.as_array().cloned().unwrap_or_default();
+    Ok(list(&metadata["packages"])
+        .iter()
+        .filter(|package| package["name"].as_str().is_some_and(&is_chosen))
+        .flat_map(|package| list(&package["targets"]))
+        .filter(|target| target["kind"][0] == "test")
+        .filter_map(|target| Some(format!("--test={}", target["name"].as_str()?)))
+        .collect())
 }

@@ -13,7 +13,14 @@ use crate::{Step, failures};
 /// These take every core, and Cargo lets only one run at a time.
 const COMPILING: [&str; 5] = ["compile", "format", "lint", "fuzz", "build"];
 /// The steps of a lane take turns. The other tests make one more lane, since they share `node_modules`.
-const LANES: [&[&str]; 3] = [&["rust"], &["blackbox", "stories"], &["upgrade"]];
+///
+/// Every step that runs many networks at once is in the first. The second begins with the simulator, which needs no disk,
+/// so that the black box records its networks while little else is written.
+const LANES: [&[&str]; 3] =
+    [&["blackbox", "stories", "end-to-end", "closed"], &["simulator", "rust"], &["upgrade"]];
+/// How many of a step's Rust tests run at once, however many cores there are. Each may have a network, whose nodes sync their logs even
+/// when idle, and all share one disk. With 70 networks a sync took a quarter of a second. See journal/testing/one-disk-for-all-tests.md.
+const TESTS_AT_ONCE: usize = 10;
 /// Each lane runs real networks, whose tests time out if they have too few cores. A smaller machine runs fewer lanes.
 const CORES_A_LANE: usize = 6;
 
@@ -35,9 +42,12 @@ pub fn run(steps: &[Step]) -> ExitCode {
         let lane = LANES.iter().position(|lane| lane.contains(&step.0)).unwrap_or(LANES.len()) % lanes.len();
         lanes[lane].push(step);
     }
+    // At most two lanes run Rust's tests.
+    let threads = (cores / lanes.len().min(2)).min(TESTS_AT_ONCE);
     std::thread::scope(|scope| {
-        let in_turn =
-            |lane: &[Step]| lane.iter().map(|(name, _)| timed(name, || apart(name))).collect::<Vec<_>>();
+        let in_turn = |lane: &[Step]| {
+            lane.iter().map(|(name, _)| timed(name, || apart(name, threads))).collect::<Vec<_>>()
+        };
         let lanes: Vec<_> = lanes.iter().map(|lane| scope.spawn(move || in_turn(lane))).collect();
         outcomes.extend(
             lanes.into_iter().flat_map(|lane| lane.join().expect("running a command does not panic")),
@@ -67,12 +77,13 @@ fn timed(name: &'static str, step: impl FnOnce() -> Result<()>) -> Outcome {
 }
 
 /// Runs one step in a process of its own, and prints its output in one piece when it ends.
-fn apart(name: &str) -> Result<()> {
+fn apart(name: &str, threads: usize) -> Result<()> {
     let path = log_of(name);
     let mut log = File::options().read(true).write(true).create(true).truncate(true).open(&path)?;
     eprintln!("{name} has begun, and writes to {}", path.display());
     let mut step = Command::new(std::env::args_os().next().expect("a program has a name"));
-    let status = step.args(["test", name]).stdout(log.try_clone()?).stderr(log.try_clone()?).status()?;
+    step.args(["test", name]).env("RUST_TEST_THREADS", threads.to_string());
+    let status = step.stdout(log.try_clone()?).stderr(log.try_clone()?).status()?;
     log.rewind()?;
     std::io::copy(&mut log, &mut std::io::stderr().lock())?;
     ensure!(status.success(), "see its output above, or {}", path.display());
