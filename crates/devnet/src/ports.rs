@@ -4,8 +4,10 @@
 //! claim ports among themselves, a block at a time, by holding the UDP port at the block's start. A claim ends
 //! with its process, however that ends.
 
-use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::net::{Ipv4Addr, UdpSocket};
 use std::ops::Range;
+
+use tokio::net::TcpSocket;
 
 use crate::{Error, Result};
 
@@ -27,10 +29,17 @@ pub(crate) fn find(count: usize) -> Result<(u16, Reservation)> {
         let base =
             (!starts.is_empty()).then(|| tallyline_protocol::random::within(starts.clone()) * BLOCK)? as u16;
         let reservation = reserve(base, count)?;
-        let free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
-        (base..).take(count).all(free).then_some((base, reservation))
+        (base..).take(count).all(is_free).then_some((base, reservation))
     };
     (0..ATTEMPTS).find_map(attempt).ok_or(Error::NoPorts(count))
+}
+
+/// It does not listen. A child that another thread is starting holds a copy of each socket until it has loaded its program,
+/// and a listening one would keep the node off the port.
+fn is_free(port: u16) -> bool {
+    let bind =
+        |it: TcpSocket| it.set_reuseaddr(true).and_then(|()| it.bind((Ipv4Addr::LOCALHOST, port).into()));
+    TcpSocket::new_v4().and_then(bind).is_ok()
 }
 
 /// Claims `count` ports from `base`, unless another devnet has some of them.

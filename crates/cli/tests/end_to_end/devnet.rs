@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::Command;
 
 use rustix::process::Signal;
-use tallyline_devnet::{Manifest, Role, RunningNode};
+use tallyline_devnet::{Devnet, Manifest, Role, RunningNode};
 
 use crate::program::{Background, eventually, run, signal};
 
@@ -40,6 +40,8 @@ fn a_devnet_leaves_a_dead_node_to_its_argv_and_resumes_after_a_stop() {
     run(dir, "pay --dir net --from alice --to bob --amount 1000000").expect(0);
     eventually("the gateway is back", || listens(gateway).then_some(()));
     assert_eq!((by_hand.terminate(), devnet.terminate()), (Some(0), Some(0)));
+    // This keeps other tests' networks off its ports while it is stopped.
+    let _claim = Devnet::open(dir.join("net")).unwrap();
     assert!(!nodes.iter().any(listens));
 
     assert!(run(dir, "devnet --dir net --validators 7").expect(2).stderr.contains("--validators 6"));
