@@ -3,7 +3,9 @@
 import asyncio
 from typing import Any
 
+from ..journal import now
 from ..record.customer import change, insist
+from ..record.http import Answer
 from ..rig import Node, mirrors
 from .offices import START, Server
 from .registry import story
@@ -21,11 +23,20 @@ async def linked_to(stage: Stage, bank: Node, account: str, original: str) -> li
         events += page["events"]
         page = (await order(bank, token, "GET", f"events?after={page['next']}")).body
     events += page.get("events", [])
-    lines = (await order(bank, token, "GET", f"accounts/{account}/statement?wait_s=5")).body.get("lines", [])
-    return [
+    # A period takes some four seconds to be complete, so each repeat asks for the same one.
+    path, answers = f"accounts/{account}/statement?to={now()}&wait_s=5", list[Answer]()
+
+    async def is_complete() -> bool:
+        answers.append(await order(bank, token, "GET", path))
+        return bool(answers[-1].body.get("code") != "incomplete")
+
+    await expect(is_complete, f"{bank} has a period complete")
+    linked = [
         sorted((it["kind"], int(it["amount"])) for it in rows if it.get("pays_back") == original)
-        for rows in (events, lines)
+        for rows in (events, answers[-1].body.get("lines", []))
     ]
+    stage.session.journal.write("linked", bank=bank.index, linked=linked, statuses=[it.status for it in answers])
+    return linked
 
 
 @story("D68 D28 D34")
