@@ -142,6 +142,15 @@ async def a_shops_server_is_safe_to_ask_again(stage: Stage) -> str:
             await asyncio.sleep(stage.chance.uniform(0, 0.2))
             is_kept = (await server.ask("DELETE", path)).status != 200
         id, sale = (await paying)["id"], await server.get("GET", f"{path}?wait_s=60")
+
+        async def names_its_payment() -> bool:
+            """A server that has restarted since the payment names it only while most archives answer."""
+            sale.update(await server.get("GET", path))
+            verdict(sale["state"] == "paid", f"a sale that was paid is {sale}")
+            return bool(sale["payment"])
+
+        if (sale["state"], sale["payment"], sale["returned"]) == ("paid", None, None):
+            await expect(names_its_payment, "a paid sale names its payment")
         expected = ("given_up", None) if number % 2 and not is_kept else ("paid", id)
         verdict((sale["state"], sale["payment"]) == expected, f"a sale that was {expected} is {sale}")
         owed[id] = 30 if sale["payment"] else 100
