@@ -28,7 +28,7 @@ async function request(till) {
   const order = { amount: BigInt(values.amount), reference: values.reference, expiresAt, expiresInMs };
   const uri = new URL((await till.request(order)).uri);
   const { state, id = null } = values.wait ? await till.outcome(values.reference) : { state: "open" };
-  print({ payee: uri.pathname, reference: uri.searchParams.get("reference"), expires_at: expiresAt, state, id });
+  print({ uri: uri.href, payee: uri.pathname, reference: uri.searchParams.get("reference"), expires_at: expiresAt, state, id });
   await till.close();
   process.exit(state === "expired" ? 1 : 0);
 }

@@ -11,6 +11,7 @@ from . import (  # noqa: F401 (their stories)
     archives,
     banks,
     clocks,
+    combined,
     commands,
     cores,
     costs,
