@@ -57,6 +57,7 @@ class Periods(unittest.TestCase):
         net = self.copy("2b")
         old = list(net.folder.glob("data/archive-*/journal/0*.journal"))
         (net.folder / "cold").mkdir()
+        (net.folder / "cold" / "mounted").touch()
         for config in net.folder.glob("config/archive-*.toml"):
             config.write_text('period_kib = 8\ncold = "../cold"\nlocal_periods_mib = 0\n' + config.read_text())
         with net.running():

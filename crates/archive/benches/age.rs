@@ -9,7 +9,7 @@
 //! | `VALIDATORS`, `SECONDS_TO_RUN` | 150, 30 | The size of the history. |
 //! | `RATE`, `BUNDLES`, `SEALS` | 1157, 700, 66 | Payments and bundles a second, and each validator's seals. That is an ordinary day. The peak is 120000, 2400, 100. |
 //! | `LIVE` | 0 | So many seconds at the end of the history reach the first archive at the pace at which they were sealed, once it has the rest. |
-//! | `COLD` | | Cold storage for the first archive, which then keeps no period on its own disk. It is a folder or a bucket, and is not emptied afterwards. |
+//! | `COLD` | | Cold storage for the first archive, which then keeps no period on its own disk. It is a folder with a file in it, or a bucket, and is not emptied afterwards. |
 //! | `LOGS` | 0 | 1 shows what the archives log. |
 //! | `AUDIT` | 1 | 0 leaves it out, and leaves most payments unsigned, for which an archive may convict the validators. |
 //! | `PERIOD_KIB` | | The archives' setting, which older releases lack. A short history needs a small one to be packed. Checkpoints come four times as often, as by default. The journal's bytes are those of its periods, scaled up to all of it. |

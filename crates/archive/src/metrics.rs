@@ -85,7 +85,7 @@ impl Metrics {
             stuck_logs: gauge("stuck_logs", "Logs that stand still at a record that nobody gives, though later ones exist"),
             scrubs: counter("scrubs", "Times that all of the journal that is on the local disk has been reread and found sound"),
             damaged: gauge("damaged", "Whether damage to the journal has been found and not yet mended"),
-            cold_failing: gauge("cold_failing", "Whether the last attempt to move history to cold storage failed"),
+            cold_failing: gauge("cold_failing", "Whether the last attempt to move history to cold storage, or to list it, failed"),
             cold_bytes: gauge("cold_bytes", "How much of the journal a new disk would get back from cold storage"),
             cold_index_bytes: gauge("cold_index_bytes", "How much of the journal the index in cold storage covers"),
             query_seconds: monitor.histogram("archive_query_seconds", "Time to answer about one payment"),

@@ -40,21 +40,20 @@ impl Peer {
     }
 
     pub async fn ask(&mut self, question: &ToArchive) -> Result<FromArchive> {
-        self.ask_until(question, |_| true).await
+        self.ask_until(question, Some).await
     }
 
-    /// The first frame of the answer that is wanted. Any after it are left on the link.
-    pub async fn ask_until(
+    /// Gives each frame of the answer to `take`, until that returns something. Any after it are left on the link.
+    pub async fn ask_until<T>(
         &mut self,
         question: &ToArchive,
-        is_wanted: impl Fn(&FromArchive) -> bool,
-    ) -> Result<FromArchive> {
+        mut take: impl FnMut(FromArchive) -> Option<T>,
+    ) -> Result<T> {
         let exchange = async {
             self.1.send(question).await?;
             loop {
-                let frame = self.0.next().await?;
-                if is_wanted(&frame) {
-                    return Ok(frame);
+                if let Some(taken) = take(self.0.next().await?) {
+                    return Ok(taken);
                 }
             }
         };

@@ -127,7 +127,7 @@ impl Store {
         Ok(salvaged.newest.get(&validator).copied().into_iter().chain(head).max_by_key(recency))
     }
 
-    /// Why it may lack a receipt that it once had, and so must not be taken for a whole copy.
+    /// Why it may lack a receipt or some history that it once had, and so must not be taken for a whole copy.
     pub fn why_not_whole(&self) -> Option<String> {
         const ADVICE: &str = "replace no other disk (if that archive is gone for good, take it out of the network file, or \
                               remove it by amendment)";
@@ -145,7 +145,8 @@ impl Store {
                 awaited.join(", ")
             ))
         } else {
-            None
+            self.why_cold_is_not_whole()
+                .map(|why| format!("it answers questions, but {why}; replace no other disk"))
         }
     }
 

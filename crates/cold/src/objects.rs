@@ -40,6 +40,8 @@ pub struct ColdStore {
 pub struct Object {
     /// Its name within the folder that was listed.
     pub name: String,
+    /// Its length.
+    pub bytes: u64,
     /// When it was written, by the storage's own clock.
     pub written_at: SystemTime,
 }
@@ -100,6 +102,17 @@ impl ColdStore {
         Ok(objects)
     }
 
+    /// Fails if the place is an empty folder. Nothing but a file in it tells new storage from a mount point whose volume is away.
+    pub fn check_mounted(&self) -> io::Result<()> {
+        const EMPTY: &str = "the folder is empty, like one whose volume is not mounted; if it is the right place, put any file in it";
+        if is_a_bucket(&self.place) {
+            return Ok(());
+        }
+        let place = self.place.clone();
+        let look = move || place.read_dir()?.next().ok_or_else(|| io::Error::other(EMPTY))?.map(drop);
+        self.call("", |_, _| async { tokio::task::spawn_blocking(look).await? })
+    }
+
     /// Fails if there is no object at all. That is how a folder looks while its volume is not mounted.
     pub fn check_in_place(&self) -> io::Result<()> {
         let why =
@@ -123,7 +136,11 @@ impl ColdStore {
                 && let Some(object) = in_time(0, listing.try_next()).await?
             {
                 let (name, written_at) = (object.location.filename(), object.last_modified.into());
-                objects.extend(name.map(|name| Object { name: name.to_owned(), written_at }));
+                objects.extend(name.map(|name| Object {
+                    name: name.to_owned(),
+                    bytes: object.size,
+                    written_at,
+                }));
             }
             Ok(objects)
         })

@@ -3,7 +3,7 @@
 //! An object holds its piece's blocks, and then the hash of each block. Its name is the hash of that list. So one block can be read
 //! and checked without the others.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tallyline_store::File;
 
-use crate::ColdStore;
+use crate::{ColdStore, Files};
 
 /// The folder of the pieces.
 pub const PIECES: &str = "pieces";
@@ -148,6 +148,22 @@ impl ColdStore {
     /// The pieces that the store says that it has.
     pub fn pieces(&self) -> io::Result<BTreeSet<Hash>> {
         Ok(self.list(PIECES)?.iter().filter_map(|it| Hash::parse(&it.name)).collect())
+    }
+
+    /// The names of the files of which a piece is missing or too short, as far as one listing shows.
+    pub(crate) fn incomplete(&self, mut files: Files) -> io::Result<Vec<String>> {
+        if !files.is_empty() {
+            let objects = self.list(PIECES)?.into_iter();
+            let lengths =
+                BTreeMap::from_iter(objects.filter_map(|it| Some((Hash::parse(&it.name)?, it.bytes))));
+            let is_there = |piece: Piece| lengths.get(&piece.hash).is_some_and(|&it| it >= piece.list().end);
+            files.retain(|_, file| !(0..file.hashes.len()).all(|index| is_there(file.piece(index))));
+        }
+        // An empty listing may only mean that a volume is not mounted.
+        if !files.is_empty() {
+            self.check_in_place()?;
+        }
+        Ok(files.into_keys().collect())
     }
 
     /// One piece of a file. It fails with [`ErrorKind::InvalidData`] if that is damaged or missing.

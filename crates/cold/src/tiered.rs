@@ -106,6 +106,16 @@ impl TieredDisk {
         self.0.state().map(|state| Vec::from_iter(state.cold.iter().cloned())).unwrap_or_default()
     }
 
+    /// Whether there are any of those.
+    pub fn has_cold(&self) -> bool {
+        self.0.state().is_ok_and(|state| !state.cold.is_empty())
+    }
+
+    /// The names of the stored files of which cold storage lacks a piece, or has one that is too short.
+    pub fn incomplete(&self) -> io::Result<Vec<String>> {
+        self.store().incomplete(self.stored())
+    }
+
     /// Whether a file is in cold storage.
     pub fn is_stored(&self, name: &str) -> bool {
         self.0.state().is_ok_and(|state| state.stored.contains_key(name))
@@ -127,14 +137,20 @@ impl TieredDisk {
         }
     }
 
-    /// Removes the local copy of a listed file, once all that was stored of it has been read back. What does not is stored again first.
-    pub fn let_go(&self, name: &str) -> io::Result<()> {
-        let Some(stored) = self.0.state()?.stored.get(name).cloned() else { return Ok(()) };
+    /// Reads back all that was stored of a listed file, and stores again what does not. It returns `None` if there is no local copy.
+    pub fn check_stored(&self, name: &str) -> io::Result<Option<ColdFile>> {
+        let Some(stored) = self.0.state()?.stored.get(name).cloned() else { return Ok(None) };
         let original = self.open(name)?;
         if self.is_cold(name) {
-            return Ok(());
+            return Ok(None);
         }
         (0..stored.hashes().len()).try_for_each(|at| self.store().check(&stored, at, &*original))?;
+        Ok(Some(stored))
+    }
+
+    /// Removes the local copy of a listed file, once that has been [checked](Self::check_stored).
+    pub fn let_go(&self, name: &str) -> io::Result<()> {
+        let Some(stored) = self.check_stored(name)? else { return Ok(()) };
         let _turn = self.0.turn.lock();
         if self.0.state()?.stored.get(name) == Some(&stored) {
             self.1.remove(name)?;

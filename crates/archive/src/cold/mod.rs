@@ -15,6 +15,7 @@
 
 mod moving;
 mod restoring;
+mod stock;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -23,6 +24,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyline_cold::{Catalogues, ColdFile, ColdStore, Files, GIVEN_UP, Hash, Stop, TieredDisk};
 use tallyline_protocol::{Network, NetworkId, SecretKey};
@@ -30,6 +32,7 @@ use tallyline_service::Shutdown;
 use tallyline_store::{Disk, RealDisk};
 
 pub(crate) use self::moving::{Mover, keep_moving};
+use self::stock::Stock;
 use crate::Config;
 use crate::address::Address;
 use crate::disk::{Journal, PeriodFile};
@@ -42,6 +45,7 @@ pub(crate) struct Cold {
     stop: Shutdown,
     /// How many indexes this process has found damaged.
     bad_indexes: Arc<AtomicU32>,
+    stock: Mutex<Stock>,
 }
 
 #[derive(Clone)]
@@ -95,7 +99,12 @@ impl Cold {
 
     /// The same, for one opening of the data folder. Nobody waits for cold storage after `stop`.
     pub fn until(&self, stop: Shutdown) -> Self {
-        Self { place: self.place.clone(), stop, bad_indexes: self.bad_indexes.clone() }
+        Self {
+            place: self.place.clone(),
+            stop,
+            bad_indexes: self.bad_indexes.clone(),
+            stock: Mutex::default(),
+        }
     }
 
     pub fn is_stopping(&self) -> bool {

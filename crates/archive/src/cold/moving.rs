@@ -6,13 +6,13 @@
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tallyline_cold::{Catalogues, ColdFile, Files, Hash, TieredDisk};
 use tallyline_store::{Disk, File};
 
 use super::restoring::newest_first;
-use super::{Catalogue, SavedIndex, pieces_of};
+use super::{Catalogue, SavedIndex, pieces_of, stock};
 use crate::background;
 use crate::disk::Checkpoint;
 use crate::error::Result;
@@ -46,10 +46,13 @@ struct Saving {
 /// It never returns. It waits for cold storage, so it needs a thread of its own.
 pub(crate) async fn keep_moving(store: &Store, metrics: &Metrics) -> Result<()> {
     background::lower_priority();
-    let mut mover = Mover::default();
+    let (mut mover, mut stock_due) = (Mover::default(), Ok(Instant::now()));
     loop {
+        if !stock_due.as_ref().is_ok_and(|&due| Instant::now() < due) {
+            stock_due = stock::take(store);
+        }
         let turn = mover.take_turn(store);
-        metrics.cold_failing.set(turn.is_err().into());
+        metrics.cold_failing.set((turn.is_err() || stock_due.is_err()).into());
         if let Some(catalogue) = mover.published.as_ref().filter(|_| !matches!(turn, Ok(false))) {
             metrics.cold_bytes.set(catalogue.end().0 as i64);
             metrics.cold_index_bytes.set(catalogue.index.as_ref().map_or(0, |it| it.checkpoint.end.0 as i64));
@@ -85,6 +88,7 @@ impl Mover {
         catalogues: &Catalogues,
         (journal, index): (&TieredDisk, &TieredDisk),
     ) -> Result<bool> {
+        journal.store().check_mounted()?;
         if !journal.stored().is_empty() {
             journal.store().check_in_place()?;
         }

@@ -5,6 +5,7 @@
 //! Other entries have no exact copy anywhere, and need a salvage: `salvaging` decides when.
 
 mod cold;
+mod fetching;
 mod needed;
 mod recent;
 mod salvaging;
@@ -20,8 +21,8 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use parking_lot::MutexGuard;
-use tallyline_protocol::wire::{FromArchive, ToArchive};
-use tallyline_protocol::{Bundle, LossNotice, Record, SealHeader, SecretKey, ServiceInfo};
+use tallyline_protocol::wire::FromArchive;
+use tallyline_protocol::{Bundle, LossNotice, Record, SealHeader, SecretKey};
 use tokio::time::sleep;
 
 pub(crate) use self::cold::run_on_cold;
@@ -31,7 +32,7 @@ use crate::background;
 use crate::disk::{Damage, Entry, Name};
 use crate::error::{Error, Result};
 use crate::metrics::Metrics;
-use crate::peer::{self, Peer};
+use crate::peer;
 use crate::store::Store;
 
 /// It reads for this long at a time, and then rests four times as long.
@@ -273,40 +274,12 @@ impl Scrubber<'_> {
         let stretches = self.damage().stretches();
         for (from, to) in stretches {
             if self.is_whole(from..to) {
+                self.store.journal.sync_mended(from..to)?;
                 tracing::warn!(from = from.0, to = to.0, "mended the journal; its disk wants replacing");
                 self.change_damage(|damage| damage.remove(from));
             }
         }
         Ok(())
-    }
-
-    async fn mend_from(&self, info: &ServiceInfo, wanted: &[Wanted]) {
-        for &Wanted { name, address, limit } in wanted {
-            if self.after(address).is_some() {
-                continue;
-            }
-            // An archive hangs up when it is asked for a record that is damaged there too, so each question has a link of its own.
-            let Ok(mut peer) = Peer::connect(info, self.identity).await else { break };
-            let question = match name {
-                Name::Bundle(root) | Name::Lost(.., root) => ToArchive::Bodies(vec![root]),
-                Name::Record(validator, sequence) => ToArchive::Records(validator, sequence),
-            };
-            let is_it =
-                |frame: &FromArchive| !matches!(frame, FromArchive::Lost(notice) if name_of(notice) != name);
-            match peer.ask_until(&question, is_it).await {
-                // One entry that the disk does not take back must not keep the others from being mended.
-                Ok(answer) if let Err(error) = self.write_back(name, address..limit, &answer) => {
-                    tracing::error!(%error, at = address.0, "cannot mend the journal");
-                }
-                Err(tallyline_link::Error::TimedOut) => break,
-                _ => {}
-            }
-        }
-    }
-
-    fn write_back(&self, name: Name, damaged: Range<Address>, answer: &FromArchive) -> Result<()> {
-        let entry = self.store.lost_entry(name, answer)?;
-        entry.map_or(Ok(()), |entry| self.store.journal.write_back(damaged, &entry))
     }
 
     fn is_whole(&self, Range { mut start, end }: Range<Address>) -> bool {

@@ -37,6 +37,7 @@ impl Moved {
         let rig = Rig::new().await;
         let folder = rig.data(0).with_file_name("cold");
         fs::create_dir(&folder).unwrap();
+        fs::write(folder.join("mounted"), "").unwrap();
         let own = folder.parent().and_then(Path::file_name).unwrap();
         let place = bucket.map_or(folder.clone(), |it| it.join(format!("test{}", own.display())));
         rig.configure(0, "period_kib", "8");
@@ -107,6 +108,14 @@ impl Moved {
         let status = self.rig.get::<PaymentStatus>(&path).await.unwrap_err();
         let receipt = self.rig.get::<Proof>(&format!("{path}/receipt")).await.unwrap_err();
         assert_eq!([(status.status, status.retry), (receipt.status, receipt.retry)], [(503, true); 2]);
+    }
+
+    async fn is_ready(&self) -> bool {
+        self.rig.request("/ready").send().await.is_ok_and(|it| it.status().is_success())
+    }
+
+    async fn becomes_ready(&self) {
+        eventually("it is ready", async || self.is_ready().await.then_some(())).await;
     }
 
     fn assert_not_salvaged(&self) {
@@ -183,8 +192,7 @@ async fn a_new_disk_denies_nothing_that_came_after_its_catalogue() {
     }
     assert!(!rig.request("/ready").send().await.unwrap().status().is_success());
     let _other = rig.spawn(1);
-    eventually("it is ready", async || rig.request("/ready").send().await.ok()?.error_for_status().ok())
-        .await;
+    moved.becomes_ready().await;
     assert_eq!(rig.catch_up(0).await.confirmed, 121);
     assert_eq!([rig.state(&late[0]).await, rig.state(&hidden).await], [State::Confirmed; 2]);
 }
@@ -206,6 +214,82 @@ async fn what_a_damaged_object_had_is_unavailable_until_another_archive_gives_it
     eventually("it is mended", async || rig.get::<Proof>(&receipt).await.ok()).await;
     assert_eq!(rig.state(payment).await, State::Confirmed);
     moved.assert_not_salvaged();
+}
+
+/// Nobody asks about the lost period, and no other archive can mend it.
+#[tokio::test]
+async fn an_archive_is_not_ready_while_an_object_is_lost_or_known_to_be_rotten() {
+    const LOST: &str = "has lost history in cold storage";
+    let (moved, archives) = Moved::new(0).await;
+    let (rig, store, objects) = (&moved.rig, moved.periods(), moved.objects_with(&moved.payments[0]));
+    let put_back = async || {
+        objects.iter().for_each(|(name, bytes)| store.put(name, bytes.clone()).unwrap());
+        moved.becomes_ready().await;
+    };
+    moved.lets_go_of_all().await;
+    drop(archives);
+    rig.write_off(1);
+    objects.keys().for_each(|name| store.delete(name).unwrap());
+    let archive = rig.spawn(0);
+    eventually("it says why it waits", async || {
+        let reason = rig.request("/ready").send().await.ok()?;
+        assert!(!reason.status().is_success(), "it is ready without its history");
+        reason.text().await.ok()?.contains(LOST).then_some(())
+    })
+    .await;
+    alarm_becomes(rig, 0, 1).await;
+    put_back().await;
+
+    objects.keys().for_each(|name| store.delete(name).unwrap());
+    rig.waits_because(LOST).await;
+    put_back().await;
+
+    drop(archive);
+    objects.iter().for_each(|(name, bytes)| store.put(name, vec![0; bytes.len()]).unwrap());
+    let _archive = rig.start(0).await;
+    moved.assert_unavailable(&moved.payments[0]).await;
+    rig.waits_because(LOST).await;
+    put_back().await;
+}
+
+#[tokio::test]
+async fn a_lost_object_is_stored_again_while_its_period_is_on_the_local_disk() {
+    let (moved, _archives) = Moved::new(100).await;
+    let (store, objects) = (moved.periods(), moved.objects_with(&moved.payments[0]));
+    let (name, bytes) = objects.first_key_value().unwrap();
+    for length in [None, Some(bytes.len() - 1)] {
+        length.map_or_else(|| store.delete(name), |it| store.put(name, bytes[..it].to_vec())).unwrap();
+        eventually("it is back", async || store.get(name).ok().filter(|it| it == bytes)).await;
+    }
+    moved.becomes_ready().await;
+}
+
+/// An empty folder is all that a mount point shows while its volume is away.
+#[tokio::test]
+async fn nothing_is_stored_in_an_empty_folder() {
+    let rig = Rig::new().await;
+    let place = rig.data(0).with_file_name("cold");
+    let (moved, mark) = (Moved { rig, payments: Vec::new(), place: place.clone() }, place.join("mounted"));
+    let rig = &moved.rig;
+    fs::create_dir(&place).unwrap();
+    rig.write_off(1);
+    rig.configure(0, "period_kib", "8");
+    rig.configure(0, "cold", &format!("{place:?}"));
+    let mut archive = rig.spawn(0);
+    assert!(!eventually("a new archive refuses it", async || archive.0.try_wait().unwrap()).await.success());
+
+    fs::write(&mark, "").unwrap();
+    rig.configure(0, "period_kib", "1000000");
+    drop(rig.start(0).await);
+    fs::remove_dir_all(&place).and_then(|()| fs::create_dir(&place)).unwrap();
+    rig.configure(0, "period_kib", "8");
+    let _archive = rig.start(0).await;
+    pay(rig, 0);
+    packs_all(rig, 0).await;
+    eventually("it says so", async || (moved.metric("cold_failing").await == 1).then_some(())).await;
+    assert_eq!(fs::read_dir(&place).unwrap().count(), 0);
+    fs::write(&mark, "").unwrap();
+    moved.saves_all().await;
 }
 
 #[tokio::test]
@@ -307,6 +391,7 @@ async fn storage_that_hangs_or_is_away_holds_up_only_the_past() {
     assert_eq!(rig.state(&payments[120]).await, State::Confirmed);
     eventually("it says so", async || (moved.metric("cold_failing").await == 1).then_some(())).await;
     assert_eq!(moved.metric("damaged").await, 0);
+    rig.waits_because("cannot reach its history in cold storage").await;
     drop(archive);
 
     fs::remove_dir_all(&moved.place).unwrap();

@@ -60,15 +60,23 @@ impl Journal {
 
     /// The damaged periods on the local disk that have a copy in cold storage.
     pub fn damaged_but_stored(&self) -> Vec<PeriodFile> {
+        self.damaged_periods(|tier, name| tier.is_stored(name) && !tier.is_cold(name), usize::MAX)
+    }
+
+    /// Whether a period that is only in cold storage is known to be damaged.
+    pub fn has_cold_damage(&self) -> bool {
+        !self.damaged_periods(TieredDisk::is_cold, 1).is_empty()
+    }
+
+    fn damaged_periods(&self, is_wanted: fn(&TieredDisk, &str) -> bool, most: usize) -> Vec<PeriodFile> {
         let Some(tier) = &self.tier else { return Vec::new() };
-        let (damaged, mut periods) = (self.damage.lock().stretches(), Vec::new());
+        let damaged = self.damage.lock().stretches();
         let files = self.files.lock();
-        for (from, to) in damaged {
+        let hit = |(from, to): (Address, Address)| {
             let before = files.packed.range(..to.0).rev().map(|(_, packed)| PeriodFile::of(packed.shape));
-            periods.extend(before.take_while(|period| period.overlaps((from, to))));
-        }
-        periods.retain(|period| tier.is_stored(&period.name) && !tier.is_cold(&period.name));
-        periods
+            before.take_while(move |period| period.overlaps((from, to)))
+        };
+        damaged.into_iter().flat_map(hit).filter(|period| is_wanted(tier, &period.name)).take(most).collect()
     }
 
     /// Removes a stored period from the local disk, if it reads back from cold storage.

@@ -229,7 +229,7 @@ impl Journal {
         Address(starts.iter().nth(tallyline_protocol::random::within(0..starts.len())).copied().unwrap_or(0))
     }
 
-    /// Puts an entry back, durably, at the start of some damaged bytes. One that would reach beyond them is not written.
+    /// Puts an entry back at the start of some damaged bytes. One that would reach beyond them is not written.
     pub fn write_back(&self, damaged: Range<Address>, entry: &Entry) -> Result<()> {
         let (address, bytes) = (damaged.start, entry.encode());
         if address.0 + (HEADER_BYTES + bytes.len()) as u64 > damaged.end.0 {
@@ -238,7 +238,7 @@ impl Journal {
         if let Stretch { start, plain: None, .. } = self.stretch_of(address.0)? {
             self.begin_file(start)?;
         }
-        let (start, file) = self.file_of(address.0)?;
+        let (start, _) = self.file_of(address.0)?;
         let whole = [&header_of(address, &bytes)[..], &bytes].concat();
         let (mut at, mut rest) = (address.0, &whole[..]);
         while !rest.is_empty() {
@@ -247,10 +247,21 @@ impl Journal {
             self.write_within_page(at, piece)?;
             (at, rest) = (at + room, after);
         }
-        // Remember a failed sync for the writer. The kernel reports it only once, and it may concern what the writer has
-        // appended.
-        let mut synced = self.synced.lock();
-        Ok(file.sync().inspect_err(|_| synced.failed = true)?)
+        Ok(())
+    }
+
+    /// Makes durable whatever has been written back to these addresses. Until then they must count as damaged.
+    pub fn sync_mended(&self, Range { start: mut at, end }: Range<Address>) -> Result<()> {
+        while at < end {
+            let Stretch { start, plain, .. } = self.stretch_of(at.0)?;
+            // Remember a failed sync for the writer. The kernel reports it only once, and it may concern what the writer has
+            // appended.
+            let mut synced = self.synced.lock();
+            plain.map_or(Ok(()), |file| file.sync()).inspect_err(|_| synced.failed = true)?;
+            drop(synced);
+            at = self.files.lock().starts.range(start + 1..).next().copied().map_or(end, Address);
+        }
+        Ok(())
     }
 
     /// A page with an unreadable sector takes only a write of all of it. But the error may pass, and the sector may have the only
@@ -282,7 +293,8 @@ impl Journal {
         Ok(file.write_at(address - start, piece)?)
     }
 
-    fn note_unread(&self, address: Address) {
+    /// Has the scrubber of cold storage read the period that has this address.
+    pub fn note_unread(&self, address: Address) {
         self.unread.lock().entry(address.0 / SECTOR_BYTES).or_insert(address);
     }
 

@@ -149,9 +149,15 @@ impl FileCheck<'_> {
         let config = tallyline_archive::Config::load(&self.path)?;
         let key = self.keys(&config.network, &config.keys, &config.http)?.link.public();
         config.check_gone(self.network)?;
-        if let Some(cold) = config.cold_folder().filter(|it| !it.is_dir()) {
-            self.warnings
-                .push(format!("its `cold`, {}, is neither a folder nor an s3:// bucket", cold.display()));
+        if let Some(cold) = config.cold_folder() {
+            let flaw = match cold.read_dir().map(|mut files| files.next()) {
+                Err(_) => Some("is neither a folder nor an s3:// bucket"),
+                Ok(None) => Some(
+                    "is empty, like a volume that is not mounted; if it is the right place, put any file in it",
+                ),
+                Ok(Some(_)) => None,
+            };
+            self.warnings.extend(flaw.map(|flaw| format!("its `cold`, {}, {flaw}", cold.display())));
         }
         self.service(
             "archive",
