@@ -262,6 +262,7 @@ fn main() {
     let page = |(index, proof): (usize, &ProofFile)| FeedPage {
         named: None,
         fresh: false,
+        undecided: Vec::new(),
         cursor: String::new(),
         more: false,
         caught_up_to: Timestamp::ZERO,

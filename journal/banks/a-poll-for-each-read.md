@@ -76,7 +76,7 @@ I had counted that under "a last vote on its way", but the vote was not on its w
 | **A feed is fresh only with a quorum of the logs** | Chosen. An archive with fewer stops ending its feeds after 10 s anyway, so this only makes it say so at once. A poll now waits for the 120th of 150 logs and not the 61st, which no payment waits for. |
 | Wait for the end of each of the bank's undecided payments, as a search does | Exact, and not built. A search has an index of its few payments, but nothing lists a bank's undecided ones. And anyone could leave a payment a vote short to deny a whole bank its balances, so the horizon would have to be one account's. |
 
-What stays is a receipt with one vote in a log that is out of reach, while a validator that is in reach has yet to vote. `no_feed_is_fresh_while_a_log_that_is_out_of_reach…` pins it.
+What stays is a receipt with one vote in a log that is out of reach, while a validator that is in reach has yet to vote. That was [fixed later](undecided-payments.md).
 
 ## A longer wait for the operator
 

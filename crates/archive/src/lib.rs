@@ -49,6 +49,7 @@ mod splits;
 mod store;
 mod tally;
 mod turns;
+mod undecided;
 mod unheard;
 mod writer;
 

@@ -12,7 +12,7 @@ use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tallyline_link::connect;
 use tallyline_protocol::wire::{FromValidator, Greeting, ToValidator};
-use tallyline_protocol::{Network, Quorum, SecretKey, Sequence, ValidatorIndex};
+use tallyline_protocol::{Network, Quorum, SecretKey, Sequence, ValidatorIndex, ValidatorSet};
 use tallyline_service::amendments::Amendments;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -50,34 +50,42 @@ impl RollCall {
 
     /// Whether a read that begins after this returns sees every payment that was confirmed before it was called.
     pub async fn catch_up(&self, store: &Store, patience: Duration) -> bool {
-        self.hold_logs(logs_that_see_all(self.quorum), store, patience).await
+        let held = || store.summary.read().validators.iter().map(|log| log.next()).collect();
+        self.hold_logs(logs_that_see_all(self.quorum), held, patience).await.is_some()
     }
 
-    /// Whether the archive is level with a whole quorum of the logs. With fewer it may see a payment and never confirm it.
-    pub async fn catch_up_with_a_quorum(&self, store: &Store, patience: Duration) -> bool {
-        self.hold_logs(self.quorum.size(), store, patience).await
+    /// Waits until the archive's [open payments](crate::undecided) are level with a whole quorum of the logs, and returns the other logs.
+    pub async fn catch_up_with_a_quorum(&self, store: &Store, patience: Duration) -> Option<ValidatorSet> {
+        self.hold_logs(self.quorum.size(), || store.open_payments.lock().next.clone(), patience).await
     }
 
-    async fn hold_logs(&self, needed: usize, store: &Store, patience: Duration) -> bool {
+    /// `held` says how far each log is held. Returns the logs that are not level.
+    async fn hold_logs(
+        &self,
+        needed: usize,
+        held: impl Fn() -> Vec<Sequence>,
+        patience: Duration,
+    ) -> Option<ValidatorSet> {
         self.questions.send_modify(|count| *count += 1);
         let (question, began) = (*self.questions.borrow(), Instant::now());
         let mut ends = vec![None; self.quorum.validators()];
         while began.elapsed() < patience {
             sleep(POLL).await;
-            let (calls, summary) = (self.calls.lock().clone(), store.summary.read());
-            let (mut held, mut away) = (0, 0);
-            for ((call, end), log) in calls.iter().zip(&mut ends).zip(&summary.validators) {
+            let (calls, mut level, mut away) = (self.calls.lock().clone(), ValidatorSet::default(), 0);
+            for (((call, end), next), index) in calls.iter().zip(&mut ends).zip(held()).zip(0..) {
                 if call.questions >= question {
                     *end = end.or(call.end);
-                    held += usize::from(end.is_some_and(|end| end <= log.next()));
                     away += usize::from(end.is_none());
+                    if end.is_some_and(|end| end <= next) {
+                        level.insert(ValidatorIndex(index));
+                    }
                 }
             }
-            if held >= needed || ends.len() - away < needed {
-                return held >= needed;
+            if level.len() >= needed || ends.len() - away < needed {
+                return (level.len() >= needed).then(|| ValidatorSet::all(self.quorum) - level);
             }
         }
-        false
+        None
     }
 
     /// Calls the validators whenever a question has come.

@@ -117,6 +117,12 @@ impl Splits {
         self.splits.get(&self.copies.get(&location)?.split).filter(|split| !split.is_irregular)
     }
 
+    /// Whether some payment of a bundle has, over all its copies, more yeses than liars can give.
+    pub fn has_honest_yes(&self, bundle: Address, quorum: Quorum) -> bool {
+        let shares = self.copies.range(bundle.location(0)..).take_while(|(it, _)| it.address() == bundle);
+        shares.filter_map(|(_, share)| self.splits.get(&share.split)).any(|it| it.votes > quorum.byzantine())
+    }
+
     fn join(&mut self, earlier: Location, location: Location) {
         let known = self.copies.get(&earlier).map(|share| share.split);
         let split = known.filter(|split| self.splits.contains_key(split)).unwrap_or_else(|| {

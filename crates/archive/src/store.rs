@@ -14,6 +14,7 @@ use crate::dates::Vouched;
 use crate::disk::summary::Summary;
 use crate::disk::{Index, Journal, account_tag};
 use crate::recent::Recent;
+use crate::undecided::OpenPayments;
 use crate::unheard::Recall;
 
 /// The writer changes the journal, then the index, then the summary. A reader that looks at the summary first
@@ -31,6 +32,7 @@ pub(crate) struct Store {
     pub summary: RwLock<Summary>,
     /// How far it had caught up when it last announced the quorums in its logs. The summary's heads move a moment before that.
     pub announced_up_to: Mutex<Timestamp>,
+    pub open_payments: Mutex<OpenPayments>,
     pub vouched: RwLock<Vouched>,
     pub recent: RwLock<Recent>,
     pub recall: RwLock<Recall>,
@@ -101,6 +103,7 @@ impl Store {
             index,
             cold,
             summary: RwLock::new(summary),
+            open_payments: Mutex::default(),
             vouched: RwLock::default(),
             recent: RwLock::default(),
             recall: RwLock::default(),

@@ -9,8 +9,8 @@ use serde::{Deserialize, Deserializer, Serialize};
 use tallyline_poll::Coverage;
 use tallyline_protocol::wire::DecodeError;
 use tallyline_protocol::{
-    Confirmation, Extract, FileError, Network, Payment, PaymentId, ProofError, ProofFile, Timestamp, Void,
-    VoidVotes, wire,
+    Account, Confirmation, Extract, FileError, Network, Payment, PaymentId, ProofError, ProofFile, Timestamp,
+    Void, VoidVotes, wire,
 };
 use utoipa::{IntoParams, ToSchema};
 
@@ -20,6 +20,8 @@ use crate::text::Base64;
 pub const MAX_FEED_PAGE_BYTES: usize = 24 << 20;
 /// Nor does any have this many proofs or void votes, each of which takes hundreds of bytes.
 const MAX_PROOFS: usize = 1 << 16;
+/// An archive that would have to name more [`Undecided`] payments does not call its page fresh.
+pub const MAX_UNDECIDED: usize = 1 << 14;
 
 /// Asks for the next page of a bank's feed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
@@ -57,9 +59,12 @@ pub struct FeedPage {
     #[schema(value_type = Option<u64>)]
     pub horizon: Option<Timestamp>,
     /// Whether the validators have shown, since the question came, that the archive is level with a quorum of their logs.
-    /// It is false unless that was asked for. A payment is listed once all its votes are here, which may be a moment later.
+    /// It is false unless that was asked for.
     #[serde(default)]
     pub fresh: bool,
+    /// If it is `fresh`: the payments that the feeds do not list yet, and that may have been final when the question came.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub undecided: Vec<Undecided>,
     /// Most of the confirmed payments, as an extract in its wire encoding.
     pub extract: Base64,
     /// The receipts of the others, as proof files.
@@ -71,6 +76,20 @@ pub struct FeedPage {
     /// If only ids were asked for: the list of them, in its wire encoding.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub named: Option<Base64>,
+}
+
+/// A payment that has a quorum, or that votes in the logs which the archive is not level with could give one.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Undecided {
+    /// The payment's id.
+    #[schema(value_type = String)]
+    pub id: PaymentId,
+    /// Its payer or its payee. It is named once for each of those that is at this bank.
+    #[schema(value_type = String)]
+    pub account: Account,
+    /// The date that its payer gave it.
+    #[schema(value_type = u64)]
+    pub issued_at: Timestamp,
 }
 
 /// What a [`FeedPage`] proves. A lying archive may still repeat or omit payments, or give another bank's.

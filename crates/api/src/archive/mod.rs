@@ -44,7 +44,7 @@ mod survey;
 
 pub use accounts::{CursorQuery, Direction, History, HistoryQuery, Incoming, SearchQuery};
 pub use expiry::{Awaited, ExpiryQuery, MAX_EXPIRIES, RequestState, Unpaid};
-pub use feed::{Feed, FeedError, FeedPage, FeedQuery, MAX_FEED_PAGE_BYTES};
+pub use feed::{Feed, FeedError, FeedPage, FeedQuery, MAX_FEED_PAGE_BYTES, MAX_UNDECIDED, Undecided};
 pub use logs::{Accusation, BundleBody, LogPage, LogQuery};
 pub use passes::{MAX_PASSES, PassStanding};
 pub use payments::{

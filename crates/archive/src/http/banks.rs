@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 use axum::extract::{ConnectInfo, Path, Query, State};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use tallyline_api::archive::{FeedPage, FeedQuery, MAX_SURVEYED, Position, Positions, Survey, Surveyed};
+use tallyline_api::archive::{
+    FeedPage, FeedQuery, MAX_SURVEYED, Position, Positions, Survey, Surveyed, Undecided,
+};
 use tallyline_protocol::BankIndex;
 use tallyline_service::Problem;
 use tallyline_service::amendments::Amendments;
@@ -44,7 +46,7 @@ pub(super) async fn feed(
             context.feed(bank, cursor, exceptions)
         }
     };
-    long_poll(&frontend, Pool::Feeds, turn, query, read).await
+    long_poll(&frontend, (bank, Pool::Feeds), turn, query, read).await
 }
 
 /// Votes for dead payments and unconfirmed cancels from a bank's accounts, and confirmed payments to them whose votes
@@ -61,8 +63,10 @@ pub(super) async fn exceptions(
 ) -> Answer<Response> {
     let bank = known_bank(&frontend, &amendments, bank)?;
     let turn = || turns.take(client, Kind::Exceptions(bank));
-    long_poll(&frontend, Pool::Exceptions, turn, query, |context, cursor| context.exceptions(bank, cursor))
-        .await
+    long_poll(&frontend, (bank, Pool::Exceptions), turn, query, |context, cursor| {
+        context.exceptions(bank, cursor)
+    })
+    .await
 }
 
 /// How far the archive holds a receipt or a release for every point, for some of a bank's accounts.
@@ -90,9 +94,15 @@ fn known_bank(frontend: &Frontend, amendments: &Amendments, bank: u16) -> Answer
     found.whole_unless(|&is_known| is_known)?.then_some(BankIndex(bank)).ok_or_else(unknown)
 }
 
+/// The bank's payments that may have been final when this was called, and that a later read of its feeds may lack.
+async fn undecided_once_level(frontend: &Frontend, bank: BankIndex) -> Option<Vec<Undecided>> {
+    let unheld = frontend.roll_call.catch_up_with_a_quorum(&frontend.store, FRESH_WAIT).await?;
+    frontend.read(Pool::Surveys, |store| QueryContext::new(store).undecided(bank, unheld)).await.ok()?.held()
+}
+
 async fn long_poll<F: Future<Output = Answer<Turn>>>(
     frontend: &Frontend,
-    pool: Pool,
+    (bank, pool): (BankIndex, Pool),
     turn: impl Fn() -> F,
     query: FeedQuery,
     read: impl Fn(&mut QueryContext, Cursor) -> Result<(FeedPage, bool)>,
@@ -100,13 +110,13 @@ async fn long_poll<F: Future<Output = Answer<Turn>>>(
     let mut cursor = parse_cursor(query.cursor.as_deref())?;
     let wait = Duration::from_millis(query.wait_ms.unwrap_or(DEFAULT_WAIT_MS).min(MAX_WAIT_MS).into());
     let began = Instant::now();
-    // A feed lists only confirmed payments, so it is not enough to have seen them all.
-    let fresh = query.fresh && frontend.roll_call.catch_up_with_a_quorum(&frontend.store, FRESH_WAIT).await;
+    let undecided = if query.fresh { undecided_once_level(frontend, bank).await } else { None };
     loop {
         let turn = turn().await?;
         let ((page, has_news), readiness) =
             frontend.read_votes(pool, |context| read(context, cursor)).await?.partial();
-        let page = FeedPage { fresh, ..page };
+        let page =
+            FeedPage { fresh: undecided.is_some(), undecided: undecided.clone().unwrap_or_default(), ..page };
         // A bank takes the feed's end to mean that it is up to date, so an archive that is not never shows one.
         if has_news || page.more {
             let page = FeedPage { more: page.more || readiness.is_err(), ..page };

@@ -111,6 +111,7 @@ impl<'a> QueryContext<'a> {
             caught_up_to: self.announced_up_to,
             horizon: self.horizon,
             fresh: false,
+            undecided: Vec::new(),
             extract: Base64(wire::encode(&Extract { records, payments: page.payments })),
             proofs: page.proofs,
             void: page.void,

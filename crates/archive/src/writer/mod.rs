@@ -481,7 +481,22 @@ impl Indexer {
                     self.doubts.clear(bundle);
                 }
             })?;
+            self.note_open_payments(bundle)?;
         }
+        let next = self.store.summary.read().validators.iter().map(|log| log.next()).collect();
+        self.store.open_payments.lock().next = next;
+        Ok(())
+    }
+
+    /// See [`crate::undecided`]. A bundle that has been noted stays so, though its splits may be forgotten.
+    fn note_open_payments(&self, bundle: Address) -> Result<()> {
+        let (quorum, is_noted) = (self.store.network.quorum(), self.store.open_payments.lock().holds(bundle));
+        let open = self.store.index.tally(bundle, |tally| {
+            let counts =
+                is_noted || tally.is_vouched_for(quorum) || self.splits.has_honest_yes(bundle, quorum);
+            if counts { tally.open().collect() } else { Bitmap::default() }
+        })?;
+        self.store.open_payments.lock().set(bundle, open);
         Ok(())
     }
 

@@ -197,6 +197,7 @@ impl Writer {
                 self.indexer.review_queue.close(bundle);
                 self.indexer.doubts.clear(bundle);
             }
+            self.indexer.note_open_payments(bundle)?;
         }
         Ok(())
     }

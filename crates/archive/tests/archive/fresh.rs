@@ -1,8 +1,10 @@
 //! Answers that lack nothing from before their question, however briefly the archive has lagged.
 
+use std::collections::BTreeSet;
+
 use tallyline_api::archive::{FeedPage, History, PaymentStatus, Proof};
 use tallyline_api::text::Base64;
-use tallyline_protocol::{ProofFile, Reference, Terms};
+use tallyline_protocol::{BankIndex, ProofFile, Reference, Terms};
 
 use crate::rig::{Rig, eventually};
 
@@ -39,33 +41,49 @@ async fn no_fresh_list_lacks_a_payment_that_had_a_receipt() {
     assert_eq!(fresh(&outgoing).await, None);
 }
 
-/// Whether the payee's bank is given a fresh feed that lacks a payment with a receipt. The archive has four of its five votes, and
-/// cannot reach the first `away` validators.
-async fn a_fresh_feed_lacks_a_payment(away: usize) -> bool {
-    let rig = Rig::new().await;
-    let _archive = rig.start(0).await;
-    let path = format!("/v1/banks/{}/feed?fresh=true&wait_ms=0", rig.account(1).bank);
-    let is_fresh = async || rig.get::<FeedPage>(&path).await.is_ok_and(|page| page.fresh);
-    eventually("the feed is fresh", async || is_fresh().await.then_some(())).await;
-    rig.committee.logs[..away].iter().for_each(|log| log.go_away());
-    rig.stamp(&[rig.payment(0, 1, 0, 1)], 2..6, &[]);
-    let mut was_fresh = false;
-    for _ in 0..5 {
-        was_fresh |= is_fresh().await;
-    }
-    was_fresh
+async fn fresh_feed(rig: &Rig, bank: BankIndex) -> Option<FeedPage> {
+    rig.get::<FeedPage>(&format!("/v1/banks/{bank}/feed?fresh=true&wait_ms=0"))
+        .await
+        .ok()
+        .filter(|page| page.fresh)
 }
 
 #[tokio::test]
 async fn no_feed_is_fresh_while_too_few_logs_are_in_reach_to_confirm_a_payment() {
-    assert!(!a_fresh_feed_lacks_a_payment(2).await);
+    let rig = Rig::new().await;
+    let (_archive, bank) = (rig.start(0).await, rig.account(1).bank);
+    eventually("the feed is fresh", async || fresh_feed(&rig, bank).await).await;
+    rig.committee.logs[..2].iter().for_each(|log| log.go_away());
+    rig.stamp(&[rig.payment(0, 1, 0, 1)], 2..6, &[]);
+    for _ in 0..5 {
+        assert_eq!(fresh_feed(&rig, bank).await, None);
+    }
 }
 
-/// An open bug. It lasts until the sixth validator, to which the archive sends the payment, has voted.
+/// Validator 0 is out of reach, and may have cast the fifth vote. Validator 1 has yet to vote.
 #[tokio::test]
-#[should_panic(expected = "a fresh feed lacks the payment")]
-async fn no_feed_is_fresh_while_a_log_that_is_out_of_reach_may_complete_a_receipt() {
-    assert!(!a_fresh_feed_lacks_a_payment(1).await, "a fresh feed lacks the payment");
+async fn a_fresh_feed_names_each_payment_that_a_log_out_of_reach_may_have_confirmed() {
+    let rig = Rig::new().await;
+    let _archive = rig.start(0).await;
+    let named = async |wallet| {
+        let account = rig.account(wallet);
+        let page = eventually("the feed is fresh", async || fresh_feed(&rig, account.bank).await).await;
+        let ids = page.undecided.iter().filter(|it| it.account == account).map(|it| it.id);
+        (BTreeSet::from_iter(ids), page.verify(rig.network()).unwrap().confirmed.len())
+    };
+    assert_eq!(named(1).await, (BTreeSet::new(), 0));
+    rig.committee.logs[0].go_away();
+    let [whole, scattered, short] = [0, 1, 2].map(|offset| rig.payment(0, 1, offset, 1));
+    rig.stamp(&[whole], 2..6, &[]);
+    rig.stamp(&[short], 2..5, &[]);
+    for voter in 2..6 {
+        rig.stamp(&[scattered, rig.payment(10, 12, voter.into(), 1)], [voter], &[]);
+    }
+    let expected = BTreeSet::from([rig.id(&whole), rig.id(&scattered)]);
+    assert_eq!([named(0).await, named(1).await], [(expected.clone(), 0), (expected, 0)]);
+
+    rig.stamp(&[whole], [1], &[]);
+    assert_eq!(named(1).await, (BTreeSet::from([rig.id(&scattered)]), 1));
 }
 
 #[tokio::test]

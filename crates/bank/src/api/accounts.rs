@@ -15,6 +15,7 @@ use tokio::task::spawn_blocking;
 use super::{Address, Api};
 use crate::Error;
 use crate::books::{Fact, OPENING};
+use crate::feed::About;
 use crate::teller::Request;
 
 const USUAL_PAGE: u32 = 100;
@@ -54,8 +55,10 @@ pub async fn list(
     State(api): State<Arc<Api>>,
     Query(query): Query<ListQuery>,
 ) -> Result<Json<Accounts>, Problem> {
-    let (most, knowledge) =
-        (query.limit.unwrap_or(USUAL_PAGE).clamp(1, LONGEST_PAGE) as usize, api.current_knowledge().await?);
+    let (most, knowledge) = (
+        query.limit.unwrap_or(USUAL_PAGE).clamp(1, LONGEST_PAGE) as usize,
+        api.current_knowledge(About::AllAccounts).await?,
+    );
     let found = api.bank.directory.list(query.after.map(|account| account.key), most + 1);
     let accounts: Vec<_> =
         found.iter().take(most).map(|(key, it)| api.bank.describe(*key, it, knowledge, false)).collect();
@@ -85,7 +88,7 @@ pub async fn state(
     let key = api.key_of(&account)?;
     let is_operator = api.tokens.is_in(&headers);
     let knowledge = match fresh {
-        None | Some(true) if is_operator => api.current_knowledge().await?,
+        None | Some(true) if is_operator => api.current_knowledge(About::Account(key)).await?,
         // A holder needs its allowance even while every archive is down.
         _ => api.knowledge_to_show(key, fresh, is_operator).await?,
     };

@@ -33,7 +33,7 @@ pub use self::tokens::{Tokens, token_lines};
 use self::turns::Turns;
 use crate::bank::Bank;
 use crate::books::Standing;
-use crate::feed::Follower;
+use crate::feed::{About, Follower};
 use crate::knowledge::Knowledge;
 use crate::statements::Shelf;
 use crate::teller::{Refused, Request};
@@ -186,13 +186,13 @@ impl Api {
     }
 
     /// Polls the archives. Books that have not caught up would be safe to sign, but would tell a customer that money is missing.
-    async fn knowledge(&self) -> Result<Knowledge, Problem> {
-        self.follower.knowledge().await.map_err(catching_up)
+    async fn knowledge(&self, about: About) -> Result<Knowledge, Problem> {
+        self.follower.knowledge(about).await.map_err(catching_up)
     }
 
     /// The same for an operator who reads figures, and is refused sooner than given old ones.
-    async fn current_knowledge(&self) -> Result<Knowledge, Problem> {
-        let knowledge = self.follower.patient_knowledge().await.map_err(catching_up)?;
+    async fn current_knowledge(&self, about: About) -> Result<Knowledge, Problem> {
+        let knowledge = self.follower.patient_knowledge(about).await.map_err(catching_up)?;
         knowledge.check_current().map(|()| knowledge)
     }
 
@@ -206,7 +206,11 @@ impl Api {
         let knowledge = self.knowledge_without_a_poll()?;
         let state = self.bank.directory.standing(&key).map(|it| it.control.state);
         let would_refuse = state.is_none_or(|it| it == State::Frozen && !to_operator);
-        if fresh == Some(false) && !would_refuse { Ok(knowledge) } else { self.knowledge().await }
+        if fresh == Some(false) && !would_refuse {
+            Ok(knowledge)
+        } else {
+            self.knowledge(About::Account(key)).await
+        }
     }
 
     /// For an answer that claims nothing about what the books lack.
@@ -229,11 +233,11 @@ impl Api {
         self.check_caught_up()?;
         let order = |request| self.bank.order(vec![(key, request)]);
         let (knowledge, answers) = if let Request::Move(..) | Request::Return(..) = request {
-            let knowledge = self.knowledge().await?;
+            let knowledge = self.knowledge(About::Account(key)).await?;
             self.check_old_money(knowledge, &key, &request).await?;
             (Ok(knowledge), order(request).await)
         } else {
-            tokio::join!(self.knowledge(), order(request))
+            tokio::join!(self.knowledge(About::Account(key)), order(request))
         };
         let knowledge = knowledge?;
         answers?.remove(0).map(|()| knowledge).map_err(|it| refusal(knowledge, it))

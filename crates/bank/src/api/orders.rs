@@ -19,6 +19,7 @@ use utoipa::{IntoParams, IntoResponses};
 use super::no_fields::NoFields;
 use super::{Address, Api, Scopes, refusal};
 use crate::books::Movement;
+use crate::feed::About;
 use crate::lines::{self, Line};
 use crate::teller::{Change, Refused, Request};
 use crate::{Error, bulk};
@@ -243,7 +244,7 @@ pub async fn many(
     _: Query<NoFields>,
     body: Bytes,
 ) -> Result<impl IntoResponse, Problem> {
-    let (bank, knowledge) = (api.bank.index, api.knowledge().await?);
+    let (bank, knowledge) = (api.bank.index, api.knowledge(About::AllAccounts).await?);
     let parse = move || {
         let text = pasted::file(&body);
         let lines = text.split(|&byte| byte == b'\n').filter_map(|it| lines::parse(bank, it));
@@ -310,7 +311,7 @@ async fn order(api: &Api, address: &str, request: Request) -> Answer<AccountStat
 
 async fn read_back(api: &Api, movement: Movement, at: Named) -> Answer<Transfer> {
     let (key, name) = (api.key_of(&at.account)?, lines::name(at.name)?);
-    let knowledge = api.knowledge().await?;
+    let knowledge = api.knowledge(About::Orders).await?;
     let Some(made) = api.bank.with(move |writer| writer.teller.books.made(&key, movement, &name)).await?
     else {
         let detail = format!(

@@ -13,6 +13,7 @@ use tallyline_service::{Clock, Problem, SystemClock};
 
 use super::{Address, Api};
 use crate::books::OPENING;
+use crate::feed::About;
 use crate::knowledge::Knowledge;
 
 /// A pass for the account's present signer, or for one of its terminals.
@@ -48,7 +49,7 @@ pub async fn issue(
     let generation = match accepted() {
         Some(generation) => generation,
         None => {
-            let knowledge = api.knowledge().await?;
+            let knowledge = api.knowledge(About::Orders).await?;
             accepted().ok_or_else(|| not_the_signer(knowledge))?
         }
     };

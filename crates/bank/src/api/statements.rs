@@ -24,6 +24,7 @@ use super::events::{Payment, due_in};
 use super::old_boundaries::without_orders;
 use super::{Address, Api};
 use crate::books::Fact;
+use crate::feed::About;
 use crate::statements::{Daybook, Extract, Shelf};
 use crate::teller::{Refused, Request};
 use crate::{Error, lines};
@@ -135,7 +136,7 @@ pub async fn of_account(
 ) -> Result<Response, Problem> {
     let key = api.key_of(&account)?;
     if api.bank.directory.standing(&key).is_none() {
-        api.standing(api.knowledge().await?, key)?;
+        api.standing(api.knowledge(About::Orders).await?, key)?;
     }
     answer(api, Some(key), which).await
 }

@@ -42,7 +42,8 @@ use self::delivered::Delivered;
 use self::health::Health;
 use self::pages::{Checked, Pages, ReadAhead};
 use self::poller::{LONG_PATIENCE, PATIENCE, Poller};
-use self::polls::{Awaited, Lack, Polls, Question};
+pub use self::polls::About;
+use self::polls::{Awaited, Lack, Polls, Question, Read};
 use self::provers::Prover;
 use self::stopwatch::Start;
 use crate::Error;
@@ -156,41 +157,58 @@ impl Follower {
     }
 
     /// Polls the archives, and says how far the books are then complete. It fails, with the reason, until the bank has first caught up.
-    pub async fn knowledge(&self) -> Result<Knowledge, &'static str> {
-        self.poll(Awaited::Quick, PATIENCE).await
+    pub async fn knowledge(&self, about: About) -> Result<Knowledge, &'static str> {
+        self.poll(about, Awaited::Quick, PATIENCE).await
     }
 
     /// The same for a read that is refused unless the poll succeeds. It waits for slow archives too.
-    pub async fn patient_knowledge(&self) -> Result<Knowledge, &'static str> {
-        self.poll(Awaited::SlowToo, LONG_PATIENCE).await
+    pub async fn patient_knowledge(&self, about: About) -> Result<Knowledge, &'static str> {
+        self.poll(about, Awaited::SlowToo, LONG_PATIENCE).await
     }
 
-    async fn poll(&self, awaited: Awaited, patience: Duration) -> Result<Knowledge, &'static str> {
+    async fn poll(
+        &self,
+        about: About,
+        awaited: Awaited,
+        patience: Duration,
+    ) -> Result<Knowledge, &'static str> {
         self.health.lock().check_caught_up()?;
         self.polled_reads.inc();
-        let (mut polls, mut question) = (self.polls.subscribe(), 0);
+        let (mut polls, read) = (self.polls.subscribe(), (self.ask(), about));
+        let is_over = |polls: &Polls| {
+            let is_over = polls.lack(read, awaited).is_some();
+            if !is_over && polls.wants_another(read) {
+                self.ask();
+            }
+            is_over
+        };
+        _ = timeout(patience, polls.wait_for(is_over)).await;
+        self.knowledge_for(read)
+    }
+
+    fn ask(&self) -> Question {
+        let mut question = 0;
         self.questions.send_modify(|latest| {
             *latest += 1;
             question = *latest;
         });
-        _ = timeout(patience, polls.wait_for(|it| it.lack(question, awaited).is_some())).await;
-        self.knowledge_for(question)
+        question
     }
 
     /// The same at once, with no poll. It always has a horizon, so it serves only an answer that rests on what the books do show.
     pub fn knowledge_without_a_poll(&self) -> Result<Knowledge, &'static str> {
-        self.knowledge_for(Question::MAX)
+        self.knowledge_for((Question::MAX, About::Orders))
     }
 
-    fn knowledge_for(&self, question: Question) -> Result<Knowledge, &'static str> {
-        let lack = self.polls.borrow().lack(question, Awaited::None).unwrap_or(Lack::Anything);
+    fn knowledge_for(&self, read: Read) -> Result<Knowledge, &'static str> {
+        let lack = self.polls.borrow().lack(read, Awaited::None).unwrap_or(Lack::Anything);
         let read_until = self.coverage.borrow().read_until();
         self.health.lock().knowledge(lack, read_until)
     }
 
     /// The horizon alone, after a poll. Before the bank has caught up, that is the present.
     pub async fn horizon(&self) -> Result<Option<Timestamp>, &'static str> {
-        let knowledge = self.knowledge().await;
+        let knowledge = self.knowledge(About::AllAccounts).await;
         knowledge.map(|it| it.horizon).or_else(|reason| self.health.lock().present().map(Some).ok_or(reason))
     }
 

@@ -8,7 +8,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tallyline_api::archive::FeedQuery;
+use tallyline_api::archive::{FeedQuery, MAX_UNDECIDED, Undecided};
 use tallyline_poll::Coverage;
 use tallyline_protocol::{ServiceInfo, Timestamp};
 use tokio::time::{Instant, sleep, timeout};
@@ -52,9 +52,10 @@ impl Poller {
             polls.send_modify(|it| it.handle_pace(archive, is_slow));
             let ended = if let Ok(ended) = in_time { ended } else { asking.await };
             let outcome = ended.unwrap_or(Ok(Outcome::Silent))?;
+            let rest =
+                if matches!(outcome, Outcome::Answered(..)) { AFTER_AN_ANSWER } else { AFTER_A_FAILURE };
             polls.send_modify(|it| it.handle_outcome(archive, question, outcome));
-            sleep(if matches!(outcome, Outcome::Answered(_)) { AFTER_AN_ANSWER } else { AFTER_A_FAILURE })
-                .await;
+            sleep(rest).await;
         }
     }
 
@@ -63,29 +64,30 @@ impl Poller {
         loop {
             let began = Instant::now();
             match self.read_both().await? {
-                Some(covered) => return Ok(Outcome::Answered(covered)),
+                Some(answer) => return Ok(answer),
                 None if began.elapsed() < PATIENCE => return Ok(Outcome::Failed),
                 None => {}
             }
         }
     }
 
-    async fn read_both(&self) -> Result<Option<Covered>> {
-        let Some(credits) = self.read(&self.credits, true).await?.filter(|it| it.is_fresh) else {
+    async fn read_both(&self) -> Result<Option<Outcome>> {
+        let is_of_use = |it: &(Coverage, Vec<_>)| it.0.is_fresh && it.1.len() <= MAX_UNDECIDED;
+        let Some((credits, undecided)) = self.read(&self.credits, true).await?.filter(is_of_use) else {
             return Ok(None);
         };
         // This request comes after the archive has shown itself level with the validators, so it need not show that again.
-        let Some(mut exceptions) = self.read(&self.exceptions, false).await? else { return Ok(None) };
+        let Some((mut exceptions, _)) = self.read(&self.exceptions, false).await? else { return Ok(None) };
         exceptions.is_fresh = true;
         if self.follower.health.lock().has_had_all_exceptions(&self.archive) {
             exceptions.whole_since = Timestamp::ZERO;
         }
-        Ok(Some(Covered { credits, exceptions }))
+        Ok(Some(Outcome::Answered(Covered { credits, exceptions }, undecided)))
     }
 
-    /// What a feed covers, once all that it lists is on the bank's disks.
-    async fn read(&self, pages: &Pages, fresh: bool) -> Result<Option<Coverage>> {
-        let (bank, mut is_fresh) = (&self.follower.bank, false);
+    /// What a feed covers, once all that it lists is on the bank's disks, and what its first page names as undecided.
+    async fn read(&self, pages: &Pages, fresh: bool) -> Result<Option<(Coverage, Vec<Undecided>)>> {
+        let (bank, mut first) = (&self.follower.bank, None);
         let cursor = bank.cursor(pages.name()).await?;
         let mut query = FeedQuery { cursor, wait_ms: Some(0), ids: true, fresh, exceptions: None };
         loop {
@@ -102,10 +104,11 @@ impl Poller {
                 bank.take_feed(&feed, None).await?;
             }
             self.delivered.until_saved(ids).await?;
-            is_fresh |= page.fresh;
+            let (is_fresh, undecided) = first.unwrap_or_else(|| (page.fresh, page.undecided.clone()));
             if !page.more {
-                return Ok(Some(Coverage { is_fresh, ..page.coverage() }));
+                return Ok(Some((Coverage { is_fresh, ..page.coverage() }, undecided)));
             }
+            first = Some((is_fresh, undecided));
             query = FeedQuery { cursor: Some(page.cursor), fresh: false, ..query };
         }
     }

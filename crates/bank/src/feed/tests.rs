@@ -1,9 +1,9 @@
 use std::time::{Duration, Instant};
 
-use tallyline_api::archive::FeedPage;
+use tallyline_api::archive::{FeedPage, Undecided};
 use tallyline_api::text::Base64;
 use tallyline_poll::Coverage;
-use tallyline_protocol::sample::key;
+use tallyline_protocol::sample::{Sample, key};
 use tallyline_protocol::{PaymentId, Timestamp};
 use tallyline_service::Problem;
 use tallyline_service::client::CallError;
@@ -11,7 +11,7 @@ use tallyline_service::client::CallError;
 use super::bookmark::{Bookmark, Progress, Reach};
 use super::catch_up::Kind;
 use super::catch_up::{CatchUp, FeedName};
-use super::polls::{Awaited, Covered, Lack, Outcome, Polls};
+use super::polls::{About, Awaited, Covered, Lack, Outcome, Polls};
 use super::provers::Provers;
 
 fn page(cursor: &str, more: bool) -> FeedPage {
@@ -19,6 +19,7 @@ fn page(cursor: &str, more: bool) -> FeedPage {
     FeedPage {
         named: None,
         fresh: false,
+        undecided: Vec::new(),
         cursor: cursor.to_owned(),
         more,
         caught_up_to: Timestamp::ZERO,
@@ -131,42 +132,77 @@ fn a_prover_is_spare_only_if_another_has_brought_its_payments_first() {
 /// An answer whose two feeds have these horizons.
 fn answered(credits: Option<u64>, exceptions: Option<u64>) -> Option<Outcome> {
     let feed = |horizon: Option<u64>| Coverage::new(horizon.map(Timestamp), Timestamp(100), true);
-    Some(Outcome::Answered(Covered { credits: feed(credits), exceptions: feed(exceptions) }))
+    Some(Outcome::Answered(Covered { credits: feed(credits), exceptions: feed(exceptions) }, Vec::new()))
 }
 
 /// Three archives, after each that has an outcome was asked question 1.
-fn polled(outcomes: [Option<Outcome>; 3]) -> Polls {
+fn polled(outcomes: [&Option<Outcome>; 3]) -> Polls {
     let (mut polls, archives) = (Polls::default(), [0, 1, 2].map(|index| key(1, "archive", index).public()));
     polls.handle_listing(&archives);
     for (archive, outcome) in archives.into_iter().zip(outcomes) {
-        outcome.inspect(|&outcome| polls.handle_outcome(archive, 1, outcome));
+        outcome.iter().for_each(|outcome| polls.handle_outcome(archive, 1, outcome.clone()));
     }
     polls
 }
 
 #[test]
 fn a_read_is_exact_once_a_majority_with_whole_feeds_have_answered_and_waits_while_they_may() {
-    let (whole, lost, failed) = (answered(None, None), answered(Some(7), Some(7)), Some(Outcome::Failed));
+    let (whole, lost, failed) = (&answered(None, None), &answered(Some(7), Some(7)), &Some(Outcome::Failed));
     for (outcomes, lack) in [
-        ([whole, whole, None], Some(Lack::Nothing)),
+        ([whole, whole, &None], Some(Lack::Nothing)),
         ([whole, whole, lost], Some(Lack::Nothing)),
-        ([whole, failed, None], None),
-        ([whole, lost, None], None),
+        ([whole, failed, &None], None),
+        ([whole, lost, &None], None),
         ([whole, lost, failed], Some(Lack::PaymentsUntil(Timestamp(7)))),
-        ([whole, answered(None, Some(9)), failed], Some(Lack::ReleasesUntil(Timestamp(9)))),
-        ([None, failed, failed], Some(Lack::Anything)),
+        ([whole, &answered(None, Some(9)), failed], Some(Lack::ReleasesUntil(Timestamp(9)))),
+        ([&None, failed, failed], Some(Lack::Anything)),
     ] {
-        assert_eq!(polled(outcomes).lack(1, Awaited::Quick), lack, "{outcomes:?}");
+        assert_eq!(polled(outcomes).lack((1, About::AllAccounts), Awaited::Quick), lack, "{outcomes:?}");
     }
-    assert_eq!(polled([whole, None, None]).lack(1, Awaited::None), Some(Lack::Anything));
+    assert_eq!(
+        polled([whole, &None, &None]).lack((1, About::AllAccounts), Awaited::None),
+        Some(Lack::Anything)
+    );
 }
 
 #[test]
 fn no_answer_counts_for_a_later_read_and_no_read_waits_for_silent_archives() {
-    let (polls, silent) = (polled([answered(None, None); 3]), Some(Outcome::Silent));
-    assert_eq!([Awaited::Quick, Awaited::None].map(|it| polls.lack(2, it)), [None, Some(Lack::Anything)]);
-    assert_eq!(polled([Some(Outcome::Failed); 3]).lack(2, Awaited::Quick), None);
+    let (polls, silent) = (polled([&answered(None, None); 3]), &Some(Outcome::Silent));
+    assert_eq!(
+        [Awaited::Quick, Awaited::None].map(|it| polls.lack((2, About::AllAccounts), it)),
+        [None, Some(Lack::Anything)]
+    );
+    assert_eq!(polled([&Some(Outcome::Failed); 3]).lack((2, About::AllAccounts), Awaited::Quick), None);
     for awaited in [Awaited::Quick, Awaited::SlowToo] {
-        assert_eq!(polled([None, silent, silent]).lack(2, awaited), Some(Lack::Anything));
+        assert_eq!(
+            polled([&None, silent, silent]).lack((2, About::AllAccounts), awaited),
+            Some(Lack::Anything)
+        );
     }
+}
+
+#[test]
+fn an_undecided_payment_holds_up_only_the_reads_of_its_account_that_came_before_it_was_decided() {
+    let (sample, archive) = (Sample::new(1, 6), key(1, "archive", 0).public());
+    let [payee, other] = [0, 2].map(|it| About::Account(sample.account(it).key));
+    let mut polls = Polls::default();
+    polls.handle_listing(&[archive]);
+    let mut answer = |question, named: &[u8]| {
+        let name = |&it| Undecided {
+            id: PaymentId([it; 32]),
+            account: sample.account(0),
+            issued_at: Timestamp(it.into()),
+        };
+        let covered = Covered { credits: Coverage::ALL, exceptions: Coverage::ALL };
+        polls.handle_outcome(archive, question, Outcome::Answered(covered, named.iter().map(name).collect()));
+        let lacks = |awaited| {
+            [(1, payee), (1, other), (1, About::AllAccounts), (2, payee)].map(|it| polls.lack(it, awaited))
+        };
+        (lacks(Awaited::Quick), lacks(Awaited::None)[0], polls.wants_another((1, payee)))
+    };
+    let (exact, until_7) = (Some(Lack::Nothing), Some(Lack::PaymentsUntil(Timestamp(7))));
+    assert_eq!(answer(1, &[7]), ([None, exact, None, None], until_7, true));
+    assert_eq!(answer(2, &[7, 8]), ([None, exact, None, None], until_7, true));
+    assert_eq!(answer(3, &[8]), ([exact, exact, exact, None], exact, false));
+    assert_eq!(answer(4, &[9]), ([exact; 4], exact, false));
 }

@@ -2,6 +2,7 @@
 
 use reqwest::Method;
 use serde_json::{Value, json};
+use tallyline_api::archive::Undecided;
 use tallyline_protocol::{Grant, Subject, Term};
 
 use super::*;
@@ -86,6 +87,22 @@ async fn a_read_without_a_horizon_has_every_payment_that_an_archive_had_when_it_
         exact += u32::from(state.horizon.is_none());
     }
     assert!(exact > 0);
+}
+
+#[tokio::test]
+async fn a_balance_has_a_horizon_while_a_payment_to_that_account_may_be_final() {
+    let rig = Rig::start().await;
+    rig.until(0, |state| state.horizon.is_none()).await;
+    let payment = rig.sample.payment(1, 0, 0, 7);
+    let (id, issued_at) = (payment.id(&rig.sample.network), payment.terms.issued_at);
+    let name = |wallet| {
+        let undecided = Undecided { id, account: rig.sample.account(wallet), issued_at };
+        rig.archives.iter().for_each(|archive| archive.lock().undecided = vec![undecided]);
+    };
+    name(0);
+    assert!(rig.state(0).await.unwrap().horizon >= Some(issued_at));
+    name(3);
+    rig.until(0, |state| state.horizon.is_none()).await;
 }
 
 #[tokio::test]

@@ -59,6 +59,8 @@ struct Holdings {
     stall: Option<(Duration, bool)>,
     /// How often it has been asked for a `fresh` page.
     polls: usize,
+    /// What it names on a `fresh` page.
+    undecided: Vec<tallyline_api::archive::Undecided>,
     /// What it has in its feed of exceptions, if that differs.
     exceptions: Option<Box<Holdings>>,
 }
@@ -100,9 +102,10 @@ async fn serve_archive(index: usize, archive: Archive) -> ServiceInfo {
             holdings =
                 holdings.exceptions.clone().map_or(Holdings { proofs: Vec::new(), ..holdings }, |it| *it);
         }
-        let Holdings { proofs, horizon, is_broken, is_behind, lag, .. } = holdings;
+        let Holdings { proofs, horizon, is_broken, is_behind, lag, undecided, .. } = holdings;
         Json((!is_broken).then(|| FeedPage {
             named: None,
+            undecided,
             fresh: query.fresh && is_level && !is_behind && lag.is_zero(),
             cursor: "end".to_owned(),
             more: false,
