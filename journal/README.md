@@ -197,6 +197,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [A network in its third year: the plan](archives/third-year.md)
 - [Packing the journal into periods](archives/periods.md)
 - [Old periods in cold storage, and a start from there](archives/cold-storage.md)
+- [Cold storage that is not whole, or not mounted](archives/cold-storage-that-is-not-whole.md): what `/ready` says, and mending in lots.
 - [Cursors that outlive a disk](archives/dated-cursors.md)
 - [Fresh lists](archives/fresh-lists.md): how a client knows that an absence is not old.
 - [One poll](archives/one-poll.md): twenty copies of "a majority says so", how they differed, and what replaced them.
@@ -218,6 +219,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 
 - [Orders name their generation](banks/orders-name-their-generation.md): why a delayed unfreeze cannot undo a freeze.
 - [A poll for each read](banks/a-poll-for-each-read.md): no timer says that the books are fresh.
+- [A fresh feed names what is undecided](banks/undecided-payments.md): a balance waits for its own account's payments, and for no others.
 - [Leaving a lost line](banks/leaving-a-lost-line.md): a bank that lacks lost history is added anew.
 - [Unproven tails](banks/unproven-tails.md): when one copy of a journal may mend the other.
 - [Tokens' scopes](banks/token-scopes.md): a file for each scope, read again when it changes.

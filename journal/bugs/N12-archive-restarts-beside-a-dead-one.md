@@ -28,3 +28,21 @@ The cost: an archive that was only down during an addition cannot be told from a
 The sign lasts for one start, since the amendment is then saved.
 
 **What it gives up.** An archive on an old disk, beside a dead one that alone had a side of some validator's fork, lists no evidence of that fork, and no unconfirmed payment that only that side had.
+
+## The sign of a missed addition is gone
+
+The cost above was a stoppage: with three archives, one dead, an archive that had only been down never became ready by itself. So the rule about missed additions was removed, with `was_known` and the copy of the network that it needed.
+An archive now counts itself unless it began on an empty folder.
+
+The rule was a guess, and guarded little. It lasted for one start, so a second restart lifted it on a backup too. And a backup from after the addition never met it, although it can lack the same receipt.
+What is true of any backup is now true of this one: it may be ready while a dead archive has a receipt that it has lost. The payments that such a receipt could confirm still get `catching_up`, and `peers_not_copied` still counts the dead archive.
+
+| Other option | Why not |
+|---|---|
+| Real evidence of an old disk: another archive asks with a cursor of a run that this journal lacks | It needs no new message, and would catch most backups. But one liar could show such a cursor and refuse to be copied, and so keep an archive of five unready beside one dead one. A restored backup beside a dead archive would never be ready either. |
+| Restart by itself once the amendment is saved | It gives the same answer as removing the rule, later. |
+
+**Two tests changed, and are less strict on purpose.** Neither had a snapshot: both stopped a sound archive, and so pinned the stoppage itself.
+
+- `an_archive_that_missed_an_addition_does_not_count_itself` is now `an_archive_that_missed_the_addition_of_a_dead_third_becomes_ready`.
+- `an_archive_on_a_snapshot_waits_for_one_that_it_hears_of_late` is now `a_restarted_archive_waits_for_a_majority_that_counts_one_that_it_hears_of_late`. It still requires that the added archive is awaited. It now also requires that the archive is not ready before it has copied the second, and that it is ready afterwards. Its twin on an empty disk keeps every assertion.

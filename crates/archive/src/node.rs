@@ -46,8 +46,7 @@ const LAST_READ_POLL: Duration = Duration::from_millis(2);
 
 /// Runs an archive until `shutdown`, after which the process must exit. The runtime must be of the multi-threaded kind.
 pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
-    let on_disk = Amendments::open(&load_network(&config.network)?, &config.data).network();
-    let network = latest(on_disk.clone()).await;
+    let network = latest(Amendments::open(&load_network(&config.network)?, &config.data).network()).await;
     config.check_gone(&network)?;
     let identity = NodeKeys::load(&config.keys)?.link;
     if !network.sight_of(Some(identity.public())).is_whole() {
@@ -75,7 +74,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
         found_whole,
         shutdown,
     };
-    let mut ended = node.run_once(server, on_disk).await;
+    let mut ended = node.run_once(server).await;
     while !node.shutdown.is_triggered() {
         match ended {
             Err(error) if error.is_damage_to_index() => {
@@ -86,7 +85,7 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<()> {
             // The archive stops unasked and without an error only in order to start again.
             Ok(()) => tracing::info!("starting again, to go on salvaging or on a mended journal"),
         }
-        ended = node.run_once(Server::bind(node.config.http.clone()).await?, node.amendments.network()).await;
+        ended = node.run_once(Server::bind(node.config.http.clone()).await?).await;
     }
     ended
 }
@@ -106,9 +105,8 @@ struct Node {
 }
 
 impl Node {
-    /// From opening the data folder to letting go of it. An index that proved damaged is not believed again. `on_disk` is the
-    /// network as this archive knew it before it asked any other node.
-    async fn run_once(&self, server: Server, on_disk: Arc<Network>) -> Result<()> {
+    /// From opening the data folder to letting go of it. An index that proved damaged is not believed again.
+    async fn run_once(&self, server: Server) -> Result<()> {
         let (config, network, plan) = (self.config.clone(), self.network.clone(), self.plan.clone());
         // This can take hours, and is safe against a kill at any moment. So a stop leaves it to end with the process.
         let seals = watch::Sender::default();
@@ -122,7 +120,7 @@ impl Node {
         };
         let Some((writer, stalls)) = self.shutdown.until(opening).await.transpose()? else { return Ok(()) };
         let store = writer.store.clone();
-        let ended = self.work(writer, stalls, server, on_disk, stop).await;
+        let ended = self.work(writer, stalls, server, stop).await;
         let has_bad_index = ended.as_ref().is_err_and(Error::is_damage_to_index);
         if has_bad_index || (ended.is_ok() && !self.shutdown.is_triggered()) {
             // A read outlives the task that began it, and keeps the old index open.
@@ -143,7 +141,6 @@ impl Node {
         mut writer: Writer,
         stalls: Vec<Stall>,
         server: Server,
-        on_disk: Arc<Network>,
         stop: Shutdown,
     ) -> Result<()> {
         writer.link_key = Some(self.identity.public());
@@ -167,7 +164,7 @@ impl Node {
         });
         let recalling = on_thread("recall", {
             let (frontend, identity, stop) = (frontend.clone(), self.identity.clone(), stop.clone());
-            move || block_on(recall::run(frontend, identity, on_disk), &stop)
+            move || block_on(recall::run(frontend, identity), &stop)
         });
         let scrubbing = on_thread("scrub", {
             let (store, metrics) = (writer.store.clone(), metrics.clone());

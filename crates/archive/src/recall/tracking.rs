@@ -1,13 +1,12 @@
 //! Finding the payments that may have been confirmed before the start, and watching them until they are settled.
 
 use std::cell::Cell;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use futures_util::future::{join, join_all};
 use tallyline_poll::is_majority;
-use tallyline_protocol::{MAX_ISSUED_AHEAD, Network, PaymentId, SecretKey, ServiceInfo, ValidatorSet};
+use tallyline_protocol::{MAX_ISSUED_AHEAD, PaymentId, SecretKey, ServiceInfo, ValidatorSet};
 use tokio::time::sleep;
 
 use super::POLL;
@@ -32,8 +31,6 @@ struct Source {
     info: ServiceInfo,
     /// Whether it may hold something that this archive has said, and forgotten.
     is_awaited: bool,
-    /// Whether this archive's disk knew of it at the start.
-    was_known: bool,
     /// Whether it has failed while a majority of the archives had been copied. It is still copied if it comes back.
     is_excused: Cell<bool>,
     report: Cell<Report>,
@@ -50,9 +47,8 @@ fn relist(sources: Vec<Source>, listed: Vec<ServiceInfo>, is_starting: bool) -> 
         let (was_awaited, is_excused, report, forks) = before
             .map(|it| (it.is_awaited, it.is_excused.clone(), it.report.clone(), it.forks.clone()))
             .unwrap_or_default();
-        let was_known = sources.iter().any(|it| it.was_known && it.info.link_key == info.link_key);
         let is_awaited = was_awaited || lacks_one || is_starting;
-        Source { info, is_awaited, was_known, is_excused, report, forks }
+        Source { info, is_awaited, is_excused, report, forks }
     };
     listed.into_iter().map(source).collect()
 }
@@ -65,7 +61,7 @@ pub(crate) async fn until_quorum(store: &Store) {
 }
 
 /// Runs until the writer stops. It reads the disk, so it needs a thread of its own.
-pub(crate) async fn run(frontend: Frontend, identity: SecretKey, on_disk: Arc<Network>) -> Result<()> {
+pub(crate) async fn run(frontend: Frontend, identity: SecretKey) -> Result<()> {
     let (store, began) = (&frontend.store, Instant::now());
     let others = peer::others(store, &identity);
     frontend.metrics.peers_not_copied.set(others.len() as i64);
@@ -84,9 +80,6 @@ pub(crate) async fn run(frontend: Frontend, identity: SecretKey, on_disk: Arc<Ne
         store.journal.end_refill()?;
     }
     let (frontend, identity, mut sources) = (&frontend, &identity, relist(Vec::new(), others, true));
-    for Source { info, was_known, .. } in &mut sources {
-        *was_known = on_disk.file().archives.iter().any(|it| it.link_key == info.link_key);
-    }
     let copy_listed = async {
         let (mut listing, mut removed) = (store.listing.subscribe(), Vec::new());
         loop {
@@ -206,17 +199,15 @@ fn excuse_a_failed_minority(store: &Store, sources: &[Source], report_of: impl F
     let listed = store.listing.borrow().file().archives.len();
     let copied = sources.iter().filter(|it| report_of(it).is_copied).count();
     let is_listed = sources.len() < listed;
-    let is_behind = store.journal.is_refilling() || sources.iter().any(|it| it.is_awaited && !it.was_known);
-    if has_copied_enough(copied, listed, is_listed, is_behind) {
+    if has_copied_enough(copied, listed, is_listed, store.journal.is_refilling()) {
         sources.iter().filter(|it| it.report.get().has_failed).for_each(|it| it.is_excused.set(true));
     }
 }
 
 /// A minority of the archives may be dead for good, and must keep no other from being ready or from answering in full. A listed archive
-/// counts itself towards the majority. It cannot if its disk is seen to be behind: empty, or from before an archive was added. It must then
-/// have copied one archive of every majority.
-fn has_copied_enough(copied: usize, listed: usize, is_listed: bool, is_behind: bool) -> bool {
-    if is_listed && is_behind {
+/// counts itself towards the majority. It cannot if it began on an empty disk, and must then have copied one archive of every majority.
+fn has_copied_enough(copied: usize, listed: usize, is_listed: bool, is_empty: bool) -> bool {
+    if is_listed && is_empty {
         !is_majority(listed - copied, listed)
     } else {
         is_majority(copied + usize::from(is_listed), listed)

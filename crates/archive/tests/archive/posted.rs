@@ -275,9 +275,9 @@ async fn start_from_before_an_addition(founders: usize) -> (Rig, Vec<impl Sized>
 }
 
 #[tokio::test]
-async fn an_archive_that_missed_an_addition_does_not_count_itself() {
+async fn an_archive_that_missed_the_addition_of_a_dead_third_becomes_ready() {
     let (rig, _archives) = start_from_before_an_addition(2).await;
-    assert!(!is_ready(&rig).await, "it is ready, though the added archive may have the only receipt");
+    becomes_ready(&rig).await;
 }
 
 #[tokio::test]
@@ -299,9 +299,14 @@ async fn waits_for_an_archive_that_it_hears_of_late(has_lost_its_disk: bool) {
     let _archive = rig.start(0).await;
     add_a_dead_archive(&rig, 0).await;
     lacks_archives(&rig, 2).await;
+    assert!(!is_ready(&rig).await, "it is ready, though it has copied no majority");
     let _other = rig.start(1).await;
     lacks_archives(&rig, 1).await;
-    assert!(!is_ready(&rig).await, "it is ready, though the added archive may have the only receipt");
+    if has_lost_its_disk {
+        assert!(!is_ready(&rig).await, "it is ready, though the added archive may have the only receipt");
+    } else {
+        becomes_ready(&rig).await;
+    }
 }
 
 async fn lacks_archives(rig: &Rig, count: usize) {
@@ -313,7 +318,7 @@ async fn lacks_archives(rig: &Rig, count: usize) {
 }
 
 #[tokio::test]
-async fn an_archive_on_a_snapshot_waits_for_one_that_it_hears_of_late() {
+async fn a_restarted_archive_waits_for_a_majority_that_counts_one_that_it_hears_of_late() {
     waits_for_an_archive_that_it_hears_of_late(false).await;
 }
 
