@@ -105,3 +105,11 @@ The 335 machines were held for seventeen minutes, which is 596 core-hours. A qua
 4. Show all three on one machine first, with an archive whose packets or cores are capped. The collapse needs only that the archives are the bottleneck.
 5. Give the lab's set-up a ramp, open tills over a minute again, and have it print how far it has come, so that a set-up which has collapsed is ended in seconds.
 6. Leave out the machines whose hosts withhold the most, by a test that keeps all of them busy at once. Over 256 machines, a first packet to a peer can be delayed by seconds, so touch every pair first.
+
+## The fourth question, written before the run
+
+Now that a delivery node waits for late archives and a till's visits to them are bounded, do three archives, twelve delivery nodes and 150 banks carry 60,000 real tills and 120,000 payments a second from real phones? If not, what gives out next?
+
+One machine shows that the stampede is gone with 1,000 tills. It cannot hold 60,000, and has no network whose packets run out.
+The fault did not depend on the number of validators, and what is left of the budget would pay for one short run with 150 and no second. So this has 11: 198 machines with 1,064 cores, of which the twelve slowest stay idle.
+It is one run of 45 s, with the two nearest validators paused for the last 15. The machines are then given back, so that a second run can be afforded after the fixes.
