@@ -49,10 +49,10 @@ impl Shop {
         let shop = Arc::new(Self { requests, spent, folder, network, expected });
         let own = shop.clone();
         till.pay_back_with(move || own.clone().wallet());
+        // A till's first sale fetches its pass and makes its database, which a running shop did long ago.
+        persist(&ledger, || shop.requests.open_sale(Amount(1), "first", Duration::from_secs(1))).await;
         tokio::spawn(shop.clone().read_takings(till, ledger.clone()));
         shop.requests.abreast().await;
-        // A till's first sale makes its database, which a running shop did long ago.
-        persist(&ledger, || shop.requests.open_sale(Amount(1), "first", Duration::from_secs(1))).await;
         ledger.lock().prepared += 1;
         Ok(shop)
     }
