@@ -182,9 +182,11 @@ impl Passes {
         self.0.as_ref().inspect(|shared| *shared.is_checked_up.lock() = true);
     }
 
-    /// Call it when a request with no pass has failed. If the node is gone, an account asks whether an amendment has replaced it.
+    /// Call it when a request has failed that [`Self::open`] did not see to its end. If the node is gone, an account asks whether an
+    /// amendment has replaced it.
     pub fn handle_failure(&self, node: &str, error: &CallError) {
-        if let (Some(shared), Ok(url), true) = (&self.0, Url::parse(&format!("{node}/")), is_gone(error)) {
+        let is_gone = is_gone(error) || matches!(error, CallError::Silent);
+        if let (Some(shared), Ok(url), true) = (&self.0, Url::parse(&format!("{node}/")), is_gone) {
             shared.canvass_unless_checked_up(&url, AFTER_A_FAILURE);
         }
     }

@@ -3,21 +3,17 @@
 
 use std::time::Duration;
 
-use futures_util::FutureExt;
-use futures_util::future::BoxFuture;
-use parking_lot::Mutex;
 use reqwest::{Client, RequestBuilder};
 use serde::de::DeserializeOwned;
-use tallyline_api::archive::{History, Lookup, PaymentStatus, Proof};
+use tallyline_api::archive::{History, Lookup, PaymentStatus, Proof, Status};
 use tallyline_api::text::Base64;
 use tallyline_link::Backoff;
+use tallyline_passes::Passes;
 use tallyline_payer::{Fate, Paid};
 use tallyline_poll::Coverage;
 use tallyline_protocol::{Payment, PaymentId, ProofFile, wire};
 use tallyline_service::amendments::once_learned;
-use tallyline_service::client::CallError;
-use tokio::runtime::Handle;
-use tokio::task::JoinSet;
+use tallyline_service::client::{self, CallError};
 use tokio::time::Instant;
 
 use crate::Inquirer;
@@ -25,9 +21,6 @@ use crate::inquiry::PATIENCE;
 
 /// The most payments that an archive puts on a page.
 pub(crate) const PAGE: usize = 500;
-
-/// An archive that hangs keeps no more of a client's connections than this.
-const MAX_ABANDONED: usize = 16;
 
 pub(crate) fn lie(how: &str) -> CallError {
     CallError::Malformed(how.to_owned())
@@ -46,6 +39,27 @@ impl Inquirer {
     pub(crate) fn each_archive(&self) -> Vec<Archive<'_>> {
         let archive = |url| Archive { inquirer: self, url, patience: PATIENCE };
         self.archives().into_iter().map(|it| archive(it.http)).collect()
+    }
+
+    /// Sends an archive one request, on its [line](crate::lines), and reads the answer.
+    pub(crate) async fn call_archive<T: DeserializeOwned + Send + 'static>(
+        &self,
+        url: &str,
+        passes: &Passes,
+        patience: Duration,
+        request: impl FnOnce(&Client) -> RequestBuilder,
+    ) -> Result<T, CallError> {
+        let call = |http: &Client| {
+            let (passes, request) = (passes.clone(), request(http));
+            async move { client::read(passes.open(request).await?, client::MAX_ANSWER_BYTES).await }
+        };
+        let answer = Box::pin(self.lines.call(url, patience, call)).await;
+        answer.inspect_err(|error| self.passes.handle_failure(url, error))
+    }
+
+    /// An archive's status, for which it needs no pass.
+    pub(crate) async fn status(&self, url: &str) -> Result<Status, CallError> {
+        self.call_archive(url, &Passes::NONE, PATIENCE, |http| http.get(format!("{url}/v1/status"))).await
     }
 }
 
@@ -82,12 +96,10 @@ impl Archive<'_> {
         &self,
         request: impl Fn(&Client) -> RequestBuilder,
     ) -> Result<T, CallError> {
-        let (http, deadline, mut backoff) =
-            (self.inquirer.http().await?, Instant::now() + self.patience, Backoff::new());
+        let (deadline, mut backoff) = (Instant::now() + self.patience, Backoff::new());
         loop {
-            let (passes, request, patience) = (self.inquirer.passes.clone(), request(http), self.patience);
-            let call = Box::pin(async move { passes.call(request, patience).await });
-            match Call(Some(call), &self.inquirer.abandoned).answer().await {
+            match self.inquirer.call_archive(&self.url, &self.inquirer.passes, self.patience, &request).await
+            {
                 Err(CallError::Refused(problem))
                     if matches!(&*problem.code, "busy" | "rate_limited") && Instant::now() < deadline =>
                 {
@@ -95,29 +107,6 @@ impl Archive<'_> {
                 }
                 answer => return answer,
             }
-        }
-    }
-}
-
-/// A request that goes on when its caller has left, as after a majority's answers. Hanging up would lose the connection, and a new one
-/// costs an archive more than the answer does.
-struct Call<'a, T: Send + 'static>(Option<BoxFuture<'static, T>>, &'a Mutex<JoinSet<()>>);
-
-impl<T: Send + 'static> Call<'_, T> {
-    async fn answer(mut self) -> T {
-        let answer = self.0.as_mut().expect("it has not ended").await;
-        self.0 = None;
-        answer
-    }
-}
-
-impl<T: Send + 'static> Drop for Call<'_, T> {
-    fn drop(&mut self) {
-        let (Some(call), Ok(runtime)) = (self.0.take(), Handle::try_current()) else { return };
-        let mut abandoned = self.1.lock();
-        while abandoned.try_join_next().is_some() {}
-        if abandoned.len() < MAX_ABANDONED {
-            abandoned.spawn_on(call.map(drop), &runtime);
         }
     }
 }

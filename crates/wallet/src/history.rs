@@ -10,7 +10,7 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tallyline_api::archive::{Lookup, PaymentStatus, Settled, State, Status};
+use tallyline_api::archive::{Lookup, PaymentStatus, Settled, State};
 use tallyline_api::archives;
 use tallyline_api::text::Base64;
 use tallyline_payer::{Inquiry, Listed, Settlement};
@@ -19,7 +19,7 @@ use tallyline_protocol::{
     Account, Offset, PROMISED, PayBack, Payment, PaymentId, ProofFile, Terms, Timestamp, wire,
 };
 use tallyline_service::amendments::once_learned;
-use tallyline_service::client::{CallError, call};
+use tallyline_service::client::CallError;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -53,20 +53,18 @@ pub(crate) struct Lists {
 impl Inquirer {
     /// Asks every archive at once, until a proof holds or each has answered once. While one hangs, the others are asked again.
     pub(crate) async fn inquire(&self, Inquiry { id, payment }: Inquiry) -> Option<Fate> {
-        let (http, network) = (self.http().await.ok()?, self.network());
+        let network = self.network();
         let ask = async |archive: &str| {
-            let request = match payment {
-                Some(payment) => http
-                    .post(format!("{archive}/v1/payments/lookup"))
-                    .json(&Lookup { payment: Base64(wire::encode(&payment)) }),
-                None => http.get(format!("{archive}/v1/payments/{id}?proof=true")),
+            let request = |http: &reqwest::Client| {
+                let request = match payment {
+                    Some(payment) => http
+                        .post(format!("{archive}/v1/payments/lookup"))
+                        .json(&Lookup { payment: Base64(wire::encode(&payment)) }),
+                    None => http.get(format!("{archive}/v1/payments/{id}?proof=true")),
+                };
+                request.query(&[("wait_ms", PROMISED.as_millis() as u64)])
             };
-            self.passes
-                .call::<PaymentStatus>(
-                    request.query(&[("wait_ms", PROMISED.as_millis() as u64)]),
-                    PROMISED + PATIENCE,
-                )
-                .await
+            self.call_archive::<PaymentStatus>(archive, &self.passes, PROMISED + PATIENCE, request).await
         };
         let archives = self.archives();
         let ask_after = async |pause: Duration, archive: usize| {
@@ -193,8 +191,7 @@ impl Inquirer {
 
     /// An archive's horizon, if it says that it has skipped lost history.
     async fn skipped_until(&self, archive: &Archive<'_>) -> Option<Timestamp> {
-        let request = self.http().await.ok()?.get(format!("{}/v1/status", archive.url));
-        let status: Status = call(request, PATIENCE).await.ok()?;
+        let status = self.status(&archive.url).await.ok()?;
         status.horizon.filter(|_| status.validators.iter().any(|log| log.whole_since.is_some()))
     }
 

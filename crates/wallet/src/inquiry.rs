@@ -8,7 +8,8 @@ use futures_util::future::select_ok;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tallyline_api::archive::{Filed, PaymentStatus, Proof, State, Status, VeiledStatus};
+use reqwest::Client;
+use tallyline_api::archive::{Filed, PaymentStatus, Proof, State, VeiledStatus};
 use tallyline_api::archives;
 use tallyline_api::bank::{AccountState, Release};
 use tallyline_api::text::Base64;
@@ -21,11 +22,12 @@ use tallyline_protocol::{
 };
 use tallyline_service::Problem;
 use tallyline_service::amendments::Amendments;
-use tallyline_service::client::{CallError, call};
+use tallyline_service::client::CallError;
 use tokio::time::Instant;
 
 use crate::archive::Archive;
 use crate::lazy_client::LazyClient;
+use crate::lines::Lines;
 use crate::{Error, Fate, POLL, Paid};
 
 /// A server that takes longer than this has not answered, and a bank that has not credited a payment by then is behind.
@@ -80,9 +82,9 @@ pub struct Inquirer {
     network: Arc<Network>,
     pub(crate) amendments: Amendments,
     pub(crate) passes: Passes,
-    http: LazyClient,
-    /// The requests to archives for which nobody waits any more.
-    pub(crate) abandoned: Mutex<tokio::task::JoinSet<()>>,
+    /// For banks and delivery nodes.
+    pub(crate) http: Arc<LazyClient>,
+    pub(crate) lines: Arc<Lines>,
 }
 
 impl Inquirer {
@@ -96,8 +98,8 @@ impl Inquirer {
         Self {
             network: amendments.network(),
             amendments,
-            http: LazyClient::default(),
-            abandoned: Mutex::default(),
+            http: Arc::default(),
+            lines: Arc::default(),
             passes: Passes::default(),
         }
     }
@@ -180,9 +182,9 @@ impl Inquirer {
 
     /// A time that a majority of the archives say their clocks have not passed. Nothing proves it.
     pub async fn time(&self) -> Option<Timestamp> {
-        let (http, listed, latest) = (self.http().await.ok()?, self.archives(), Mutex::new(Timestamp::ZERO));
+        let (listed, latest) = (self.archives(), Mutex::new(Timestamp::ZERO));
         let visit = async |archive: &str| {
-            let status: Status = call(http.get(format!("{archive}/v1/status")), PATIENCE).await?;
+            let status = self.status(archive).await?;
             let mut latest = latest.lock();
             *latest = status.now.max(*latest);
             Ok::<_, CallError>(Coverage::ALL)
@@ -194,27 +196,23 @@ impl Inquirer {
 
     /// Fails unless some archive has caught up, and so answers questions.
     pub async fn reach_an_archive(&self) -> Result<(), Error> {
-        let http = self.http().await.map_err(Error::Archive)?;
-        let ask = |archive: &ServiceInfo| {
-            let status = call::<Status>(http.get(format!("{}/v1/status", archive.http)), PATIENCE);
+        let ask = async |archive: &ServiceInfo| {
             let behind = || CallError::Refused(Problem::unavailable("catching_up", "it has not caught up"));
-            Box::pin(async move { status.await?.ready.then_some(()).ok_or_else(behind) })
+            self.status(&archive.http).await?.ready.then_some(()).ok_or_else(behind)
         };
         let archives = self.archives();
         if archives.is_empty() {
             return Err(Error::NoArchive);
         }
-        select_ok(archives.iter().map(ask)).await.map(drop).map_err(Error::Archive)
+        select_ok(archives.iter().map(|it| Box::pin(ask(it)))).await.map(drop).map_err(Error::Archive)
     }
 
     /// Whether an archive says that a payment is confirmed. That costs it far less than checking a receipt.
     pub(crate) async fn has_confirmed(&self, archive: &str, id: PaymentId) -> Result<bool, CallError> {
         self.passes.vet(archive)?;
-        match call::<VeiledStatus>(self.http().await?.get(format!("{archive}/v1/payments/{id}")), PATIENCE)
-            .await
-            .inspect_err(|error| self.passes.handle_failure(archive, error))
-        {
-            Err(error @ CallError::Unreachable(_)) => Err(error),
+        let request = |http: &Client| http.get(format!("{archive}/v1/payments/{id}"));
+        match self.call_archive::<VeiledStatus>(archive, &Passes::NONE, PATIENCE, request).await {
+            Err(error @ (CallError::Unreachable(_) | CallError::Silent)) => Err(error),
             answer => Ok(answer.is_ok_and(|status| status.state == State::Confirmed)),
         }
     }
@@ -232,11 +230,9 @@ impl Inquirer {
     /// Gives an archive a receipt.
     pub(crate) async fn hand_over(&self, archive: &str, receipt: &Receipt) -> Result<(), CallError> {
         self.passes.vet(archive)?;
-        let http = self.http().await?;
         let proof = Proof { proof: Base64(ProofFile::Receipt(receipt.clone()).encode(&self.network)) };
-        let status: PaymentStatus = call(http.post(format!("{archive}/v1/receipts")).json(&proof), PATIENCE)
-            .await
-            .inspect_err(|error| self.passes.handle_failure(archive, error))?;
+        let request = |http: &Client| http.post(format!("{archive}/v1/receipts")).json(&proof);
+        let status: PaymentStatus = self.call_archive(archive, &Passes::NONE, PATIENCE, request).await?;
         let unmoved = || CallError::Malformed("it takes a receipt, and confirms nothing".to_owned());
         (status.state == State::Confirmed).then_some(()).ok_or_else(unmoved)
     }
@@ -245,9 +241,8 @@ impl Inquirer {
     pub(crate) async fn hand_in_release(&self, archive: &str, release: &ProofFile) -> Result<(), CallError> {
         self.passes.vet(archive)?;
         let proof = Proof { proof: Base64(release.encode(&self.network)) };
-        call::<Filed>(self.http().await?.post(format!("{archive}/v1/releases")).json(&proof), PATIENCE)
-            .await
-            .map(drop)
+        let request = |http: &Client| http.post(format!("{archive}/v1/releases")).json(&proof);
+        self.call_archive::<Filed>(archive, &Passes::NONE, PATIENCE, request).await.map(drop)
     }
 
     /// The network, with the amendments that have been verified.
@@ -298,7 +293,7 @@ impl Inquirer {
         Ok(format!("{}/v1/accounts/{account}{path}", bank.ok_or(Error::NoBank)?))
     }
 
-    pub(crate) async fn http(&self) -> Result<&reqwest::Client, CallError> {
+    pub(crate) async fn http(&self) -> Result<&Client, CallError> {
         self.http.try_get().await
     }
 }

@@ -4,12 +4,22 @@ use tallyline_service::client::{self, CallError};
 use tokio::sync::OnceCell;
 use tokio::task::spawn_blocking;
 
-#[derive(Debug, Default)]
-pub(crate) struct LazyClient(OnceCell<reqwest::Client>);
+#[derive(Debug)]
+pub(crate) struct LazyClient(OnceCell<reqwest::Client>, fn() -> Result<reqwest::Client, CallError>);
+
+impl Default for LazyClient {
+    fn default() -> Self {
+        Self::of(client::new)
+    }
+}
 
 impl LazyClient {
+    pub fn of(make: fn() -> Result<reqwest::Client, CallError>) -> Self {
+        Self(OnceCell::new(), make)
+    }
+
     pub async fn try_get(&self) -> Result<&reqwest::Client, CallError> {
-        let make = async || match spawn_blocking(client::new).await {
+        let make = async || match spawn_blocking(self.1).await {
             // The runtime is shutting down.
             Err(error) if error.is_cancelled() => std::future::pending().await,
             made => made.expect("making a client does not panic"),

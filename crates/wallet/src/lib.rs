@@ -18,6 +18,7 @@ mod inquiry;
 mod lanes;
 mod lazy_client;
 mod leaving;
+mod lines;
 mod mark;
 mod old_line;
 mod queue;

@@ -319,7 +319,8 @@ impl<W: Fn(u64) -> F, F: Future<Output = Result<(), Error>>> Worker<W> {
                 self.failed.push((self.lane)(number), number);
                 is_over |= matches!(
                     error,
-                    Error::Archive(CallError::Unreachable(_)) | Error::Bank(CallError::Unreachable(_))
+                    Error::Archive(CallError::Unreachable(_) | CallError::Silent)
+                        | Error::Bank(CallError::Unreachable(_))
                 );
             }
             if is_over || is_last {

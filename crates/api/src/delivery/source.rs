@@ -4,6 +4,7 @@ use std::pin::Pin;
 use std::time::Duration;
 
 use axum::body::Bytes;
+use reqwest::RequestBuilder;
 use reqwest::header::{CONNECTION, CONTENT_TYPE};
 use tallyline_passes::Passes;
 use tallyline_protocol::{Parcel, PaymentId, wire};
@@ -56,17 +57,46 @@ pub struct Pages {
 impl Source<'_> {
     /// Opens the stream. Its first page comes at once.
     pub async fn open(self, query: &StreamQuery) -> Result<Pages, CallError> {
-        Pages::open(self.passes, self.http.get(format!("{}{}", self.url, self.audience.path())).query(query))
-            .await
+        Pages::open(self.passes, self.following(query)).await
     }
 
     /// Asks for the receipts of at most [`MAX_WANTED`] payments. An empty answer means that the server has none of them.
     pub async fn fetch(self, ids: &[PaymentId]) -> Result<Vec<Parcel>, CallError> {
-        let body = Vec::from_iter(ids.iter().take(MAX_WANTED).flat_map(|id| id.0));
-        let request = self.http.post(format!("{}{}", self.url, self.audience.path()));
         // Close the connection afterwards. Fetches are rare, and tens of thousands of idle connections would fill a server.
-        let request = request.header(CONNECTION, "close").header(CONTENT_TYPE, BINARY).body(body);
-        Ok(Pages::open(self.passes, request).await?.next().await?.parcels)
+        Ok(Pages::open(self.passes, self.fetching(ids).header(CONNECTION, "close"))
+            .await?
+            .next()
+            .await?
+            .parcels)
+    }
+
+    /// [`Self::open`], for a caller that decides by itself when to give up. It ends once the first page has come.
+    pub fn open_patiently(
+        self,
+        query: &StreamQuery,
+    ) -> impl Future<Output = Result<Pages, CallError>> + use<> {
+        Pages::open_patiently(self.passes.clone(), self.following(query))
+    }
+
+    /// [`Self::fetch`] for such a caller, which also keeps the connection.
+    pub fn fetch_patiently(
+        self,
+        ids: &[PaymentId],
+    ) -> impl Future<Output = Result<Vec<Parcel>, CallError>> + use<> {
+        let pages = Pages::open_patiently(self.passes.clone(), self.fetching(ids));
+        async { Ok(pages.await?.next().await?.parcels) }
+    }
+
+    fn following(self, query: &StreamQuery) -> RequestBuilder {
+        self.http.get(format!("{}{}", self.url, self.audience.path())).query(query)
+    }
+
+    fn fetching(self, ids: &[PaymentId]) -> RequestBuilder {
+        let body = Vec::from_iter(ids.iter().take(MAX_WANTED).flat_map(|id| id.0));
+        self.http
+            .post(format!("{}{}", self.url, self.audience.path()))
+            .header(CONTENT_TYPE, BINARY)
+            .body(body)
     }
 }
 
@@ -110,9 +140,15 @@ impl PageDecoder {
 }
 
 impl Pages {
-    async fn open(passes: &Passes, request: reqwest::RequestBuilder) -> Result<Self, CallError> {
+    async fn open(passes: &Passes, request: RequestBuilder) -> Result<Self, CallError> {
         let response = timeout(PATIENCE, passes.open(request)).await.map_err(|_| CallError::Silent)??;
         Ok(Self::new(response))
+    }
+
+    async fn open_patiently(passes: Passes, request: RequestBuilder) -> Result<Self, CallError> {
+        let mut pages = Self { patience: Duration::MAX, ..Self::new(passes.open(request).await?) };
+        pages.ahead = Some(pages.read().await?);
+        Ok(pages)
     }
 
     fn new(response: reqwest::Response) -> Self {
@@ -163,8 +199,13 @@ impl Pages {
                 self.patience = KEEP_ALIVE + PATIENCE;
                 return Ok(page);
             }
-            self.alarm.as_mut().reset(Instant::now() + self.patience);
-            let chunk = tokio::select! { biased; chunk = self.response.chunk() => chunk?, () = &mut self.alarm => None };
+            let deadline =
+                Instant::now().checked_add(self.patience).inspect(|&it| self.alarm.as_mut().reset(it));
+            let chunk = tokio::select! {
+                biased;
+                chunk = self.response.chunk() => chunk?,
+                () = &mut self.alarm, if deadline.is_some() => None,
+            };
             self.decoder.handle_bytes(chunk.ok_or(CallError::Silent)?);
         }
     }

@@ -47,13 +47,16 @@ impl Amendments {
         }
     }
 
-    /// Asks up to `count` gateways at once, from a random place in the list.
-    pub(super) async fn ask_gateways(&self, count: usize) {
+    /// Asks up to `count` gateways at once, from a random place in the list. Returns whether any gave all that it has.
+    pub async fn ask_gateways(&self, count: usize) -> bool {
         let network = self.network();
         let gateways = &network.file().gateways;
         let first = usize::from(random::value::<u16>()) % gateways.len().max(1);
         let chosen = gateways[first..].iter().chain(&gateways[..first]).take(count);
-        join_all(chosen.map(|gateway| self.ask(&gateway.http, INTERVAL))).await;
+        join_all(chosen.map(|gateway| self.ask(&gateway.http, INTERVAL)))
+            .await
+            .iter()
+            .any(|it| matches!(it, Ok((true, _))))
     }
 
     /// Asks only the archives, with this much `patience` for each answer, and is content with an archive that may lack some. One says that for

@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use tallyline_protocol::Topic;
-use tokio_util::sync::CancellationToken;
+use tokio::sync::mpsc;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::Amendments;
 use super::learning::{REFRESH, block_on};
@@ -49,6 +50,11 @@ impl Amendments {
             return;
         }
         let (this, ended) = (self.clone(), CancellationToken::new());
+        if let Some(canvasser) = self.0.canvasser.lock().as_ref().filter(|it| !it.is_closed()) {
+            let _or_it_has_just_left = canvasser.send(ended.clone().drop_guard());
+            *last = Some(Canvass { began: Instant::now(), ended });
+            return;
+        }
         let (ending, mut under_way) = (ended.clone().drop_guard(), UNDER_WAY.0.lock());
         let ask = move || {
             block_on(async { tokio::join!(this.catch_up(), this.ask_gateways(1)) });
@@ -60,6 +66,14 @@ impl Amendments {
             *under_way += 1;
             *last = Some(Canvass { began: Instant::now(), ended });
         }
+    }
+
+    /// For a client that keeps running, and has a way to learn of changes that spares the archives. While it keeps the receiver, it
+    /// gets a guard in place of each canvass, and drops that when it has asked.
+    pub fn take_over_canvasses(&self) -> mpsc::UnboundedReceiver<DropGuard> {
+        let (canvasser, canvasses) = mpsc::unbounded_channel();
+        *self.0.canvasser.lock() = Some(canvasser);
+        canvasses
     }
 
     /// Waits until the canvass that is under way, if any, has ended.

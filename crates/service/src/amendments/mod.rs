@@ -29,8 +29,9 @@ use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 use tallyline_link::{Listener, Receiver, Sender};
 use tallyline_protocol::{Amendment, AmendmentError, Network, PublicKey, SignedAmendment, Topic};
-use tokio::sync::{OnceCell, watch};
+use tokio::sync::{OnceCell, mpsc, watch};
 use tokio::task::spawn_blocking;
+use tokio_util::sync::DropGuard;
 
 pub use self::amended::Amended;
 use crate::Problem;
@@ -56,6 +57,8 @@ struct Shared {
     ever_listed: Mutex<BTreeMap<String, std::cell::OnceCell<Option<reqwest::Url>>>>,
     /// The latest one.
     canvass: Mutex<Option<canvass::Canvass>>,
+    /// See [`Amendments::take_over_canvasses`].
+    canvasser: Mutex<Option<mpsc::UnboundedSender<DropGuard>>>,
     http: OnceCell<reqwest::Client>,
 }
 
@@ -135,6 +138,7 @@ impl Amendments {
             kept_keys: Mutex::new(kept_keys),
             heard: Mutex::default(),
             canvass: Mutex::default(),
+            canvasser: Mutex::default(),
             ever_listed: Mutex::default(),
             http: OnceCell::new(),
         }));

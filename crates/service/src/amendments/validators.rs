@@ -20,7 +20,8 @@ impl Amendments {
         let mut all =
             Vec::from_iter(network.validators().map(|(_, it)| it).filter(|it| !it.address.is_empty()));
         if all.is_empty() {
-            return self.ask_gateways(count).await;
+            self.ask_gateways(count).await;
+            return;
         }
         let chosen =
             Vec::from_iter((0..count.min(all.len())).map(|_| all.swap_remove(random::within(0..all.len()))));

@@ -75,6 +75,8 @@ pub(super) struct Question<'a> {
     /// An archive's answer counts only once it has all of the order's payments to beyond this time.
     pub beyond: Timestamp,
     pub patience: Duration,
+    /// Whether its caller waits for the request's end, and so can leave it to the delivery nodes for longer.
+    pub can_wait: bool,
 }
 
 /// One archive's part in one question.
@@ -101,7 +103,11 @@ impl Archives {
         // No archive signs for a request of format 1. Its word will do, since whatever is confirmed after all is unrequested.
         let is_old = order.old_expiry().is_some();
         let is_ordinary = question.is_plain && !is_old;
-        let brought = if is_ordinary { self.errands.statements(&self.inquirer, request).await } else { None };
+        let brought = if is_ordinary {
+            self.errands.statements(&self.inquirer, request, question.can_wait).await
+        } else {
+            None
+        };
         let answer = async |visit: &Visit<'_>| {
             let blame = |reason| reasons.lock()[visit.place] = reason;
             let statement = match &brought {

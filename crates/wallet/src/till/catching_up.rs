@@ -1,12 +1,11 @@
 //! Learning that a till has taken all that the archives have for it. Only then is a sum of its takings whole.
 
-use tallyline_api::archive::Status;
+use reqwest::Client;
 use tallyline_api::archives;
 use tallyline_api::delivery::{Audience, Source, StreamQuery};
 use tallyline_link::Backoff;
 use tallyline_poll::{Answer, Coverage, Need, Unknown, Verdict, Why};
 use tallyline_protocol::Timestamp;
-use tallyline_service::client::call;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -44,11 +43,11 @@ impl Takings {
     /// Reads an archive's ids to their end, waits for the till to take each, and returns what the archive covers.
     async fn read_list(&self, url: &str, cursor: Option<String>) -> Result<Coverage, Error> {
         let (inquirer, mut count) = (&self.requests.inquirer, self.count.clone());
-        let (http, audience) =
-            (inquirer.http().await.map_err(Error::Archive)?, Audience::Account(self.requests.account));
-        let source = Source { http, passes: &inquirer.passes, url, audience };
-        let mut pages =
-            source.open(&StreamQuery { cursor, ids: true, lead: None }).await.map_err(Error::Archive)?;
+        let (audience, query) =
+            (Audience::Account(self.requests.account), StreamQuery { cursor, ids: true, lead: None });
+        let open =
+            |http: &Client| Source { http, passes: &inquirer.passes, url, audience }.open_patiently(&query);
+        let mut pages = inquirer.lines.call(url, PATIENCE, open).await.map_err(Error::Archive)?;
         loop {
             let page = pages.next().await.map_err(Error::Archive)?;
             let mut lacking = page.ids;
@@ -61,7 +60,7 @@ impl Takings {
                     .map_err(|_| Error::TillStopped)??;
             }
             if !page.more {
-                let status = call::<Status>(http.get(format!("{url}/v1/status")), PATIENCE).await;
+                let status = inquirer.status(url).await;
                 return status
                     .map(|it| Coverage::new(it.horizon, it.caught_up_to, false))
                     .map_err(Error::Archive);

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tallyline_protocol::Account;
 use tallyline_service::client::CallError;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::inquiry::PATIENCE;
@@ -23,7 +23,7 @@ pub(super) struct Checkup {
     inquirer: Arc<Inquirer>,
     account: Account,
     is_closed: watch::Sender<bool>,
-    question: Mutex<Option<(Instant, AbortOnDropHandle<()>)>>,
+    question: Mutex<Option<(Instant, Option<AbortOnDropHandle<()>>)>>,
 }
 
 impl Checkup {
@@ -36,34 +36,47 @@ impl Checkup {
         let mut answer = self.is_closed.subscribe();
         match &mut *self.question.lock() {
             Some((asked_at, _)) if asked_at.elapsed() < ASK_EVERY + PATIENCE => return *answer.borrow(),
-            question => *question = Some(self.ask(false)),
+            question => {
+                *question =
+                    Some((Instant::now(), Some(AbortOnDropHandle::new(tokio::spawn(self.ask(false))))))
+            }
         }
         let _or_the_bank_is_slow = timeout(WAIT, answer.changed()).await;
         *answer.borrow()
     }
 
-    /// Asks every minute, so that no sale has to.
-    pub async fn keep_asking(self: Arc<Self>) {
-        loop {
-            sleep(ASK_EVERY).await;
-            *self.question.lock() = Some(self.ask(true));
+    /// Asks every minute, so that no sale has to. It also asks in place of each canvass, which would be a new connection to every
+    /// archive from each till that starts, or whose node fails.
+    pub fn keep_asking(self: Arc<Self>) -> impl Future<Output = ()> {
+        let mut canvasses = self.inquirer.amendments.take_over_canvasses();
+        async move {
+            loop {
+                let canvass = timeout(ASK_EVERY, canvasses.recv()).await;
+                let began = Instant::now();
+                self.ask(true).await;
+                drop(canvass);
+                *self.question.lock() = Some((began, None));
+            }
         }
     }
 
-    /// If it `follows_nodes`, the archives are asked for amendments too, unless the bank knows of no change that the till lacks.
-    fn ask(&self, follows_nodes: bool) -> (Instant, AbortOnDropHandle<()>) {
+    /// If it `follows_nodes`, it also learns any amendments, unless the bank knows of no change that the till lacks.
+    fn ask(&self, follows_nodes: bool) -> impl Future<Output = ()> + use<> {
         let (inquirer, account, is_closed) = (self.inquirer.clone(), self.account, self.is_closed.clone());
-        let ask = async move {
+        async move {
             let answer = inquirer.ask_bank(&account, false).await;
             let says_so =
                 matches!(&answer, Err(Error::Bank(CallError::Refused(it))) if it.code == "account_closed");
             is_closed.send_modify(|it| *it |= says_so);
-            if follows_nodes
-                && !answer.is_ok_and(|(_, it)| it.node_changes <= inquirer.amendments.node_changes())
-            {
-                inquirer.learn_amendments().await;
+            let changes = answer.ok().map(|(_, it)| it.node_changes);
+            let has_all = || changes.is_some_and(|it| it <= inquirer.amendments.node_changes());
+            if follows_nodes && !has_all() {
+                // There are many gateways, and every till may be asking. With the bank away, one's word must do until the next time.
+                let is_told = inquirer.amendments.ask_gateways(1).await;
+                if !(has_all() || is_told && changes.is_none()) {
+                    inquirer.learn_amendments().await;
+                }
             }
-        };
-        (Instant::now(), AbortOnDropHandle::new(tokio::spawn(ask)))
+        }
     }
 }

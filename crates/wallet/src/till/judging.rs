@@ -15,6 +15,7 @@ use tokio::time::{Instant, timeout};
 use super::findings::{FRESH, is_news};
 use super::order::{Order, Returned};
 use super::sale::{Awaits, Debt, Disposition, Ruling, Sight};
+use super::standing::Ending;
 use super::{Requests, VoteTimes};
 use crate::{Error, Paid, PaymentState, Wallet};
 
@@ -186,7 +187,8 @@ impl Requests {
         if let Some(key) = case.key.as_ref().filter(|_| needs_all) {
             // The request's own state is not wanted, so its expiry plays no part.
             let request = PaymentRequest { payee, amount, reference, expires_at: Timestamp::ZERO };
-            let (order, learned, _) = self.consult(key, request, false, Timestamp::ZERO, patience).await?;
+            let (order, learned, _) =
+                self.consult(key, request, Ending::NotAsked, Timestamp::ZERO, patience).await?;
             case.order = order;
             return Ok(learned.sight);
         }

@@ -100,14 +100,15 @@ impl Till {
         let takings = Takings::new(Arc::downgrade(&store), requests.clone(), count.clone(), from)?;
         let (arrived, arrivals) = mpsc::channel(MAX_UNSAVED);
         let (mut tasks, cursors) = (JoinSet::new(), store.cursors()?);
-        let watch = watcher.showing(requests.inquirer.passes.clone()).watch(account, cursors.clone());
+        // This comes first, so that the watch's first requests begin no canvass.
+        tasks.spawn(requests.checkup.clone().keep_asking());
+        let watch = watcher.watch_beside(&requests.inquirer, account, cursors.clone());
         let (reachable, listed) = (watch.reachable(), watch.listed());
         tasks.spawn(async { _ = recorder::pass_on(watch, arrived).await });
         let inbox = Inbox::new(folder, network.clone(), account);
         let ((failed, failure), (look, looks)) = (oneshot::channel(), mpsc::channel(1));
         let recorder = Recorder::new(Arc::downgrade(&store), inbox.clone(), requests.clone(), counted);
         tasks.spawn(recorder.run(cursors, arrivals, looks, failed));
-        tasks.spawn(requests.checkup.clone().keep_asking());
         // Asked now, so that the first payment need not wait for the bank.
         let early = requests.clone();
         tasks.spawn(async move { _ = early.paid_back_until().await });

@@ -9,7 +9,7 @@ use tallyline_protocol::{
     Amount, Fit, MAX_LIFETIME, PROMISED, PaymentId, PaymentRequest, Reference, RequestReference, Timestamp,
 };
 use tallyline_service::{Clock, SystemClock};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::archives::{Holdup, Question};
 use super::hearing::Attention;
@@ -17,6 +17,7 @@ use super::requests::key;
 use super::sale::{Lifetime, Sight, Verdict};
 use super::{Findings, Learned, Order, RequestState, Requests, secrets};
 use crate::inquiry::PATIENCE;
+use crate::lines::{SELDOM, pause_after};
 use crate::{Error, POLL};
 
 /// How a request stands, by the archives' answers of this moment.
@@ -44,6 +45,16 @@ impl Standing {
     }
 }
 
+/// Whether the archives are asked to sign that a request has expired, if its time is up.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Ending {
+    NotAsked,
+    /// The caller wants to know how things stand now.
+    AtOnce,
+    /// The caller waits for the end.
+    Awaited,
+}
+
 impl Requests {
     /// The judgement of a request by what is saved.
     fn known(&self, order: &Order, request: &PaymentRequest) -> Verdict {
@@ -64,11 +75,11 @@ impl Requests {
     /// The same, with what has gone back, and whether the till may be behind.
     pub async fn standing(&self, reference: Reference) -> Result<Standing, Error> {
         let ((request, order), began) = (self.read(reference).await?, Instant::now());
-        let standing = self.ask(reference, PATIENCE).await?;
+        let standing = self.ask(reference, Ending::AtOnce, PATIENCE).await?;
         // A payment that the archives have only just shown may need longer to be named.
         let is_news = self.known(&order, &request).sale == RequestState::Open;
         if is_news && standing.sale == RequestState::Paid(None) && began.elapsed() < PATIENCE {
-            return self.ask(reference, PATIENCE).await;
+            return self.ask(reference, Ending::AtOnce, PATIENCE).await;
         }
         Ok(standing)
     }
@@ -119,10 +130,11 @@ impl Requests {
     }
 
     async fn ask_until_ended(&self, request: &PaymentRequest) -> Result<RequestState, Error> {
-        let (mut backoff, mut patience) = (Backoff::new(), PATIENCE);
+        let (mut backoff, mut patience, mut failing_since) = (Backoff::new(), PATIENCE, None);
         loop {
             let asked_at = Instant::now();
-            let Standing { state, holdup, .. } = self.ask(request.reference, patience).await?;
+            let Standing { state, holdup, .. } =
+                self.ask(request.reference, Ending::Awaited, patience).await?;
             if state != RequestState::Open {
                 return Ok(state);
             }
@@ -130,9 +142,12 @@ impl Requests {
             // keep the question for longer, and still answer as soon as it ends.
             let is_outage = holdup == Some(Holdup::Validators) && patience < LONGEST_RETRY_AFTER;
             if asked_at.elapsed() >= patience || is_outage {
-                patience *= 2;
+                patience = SELDOM.min(2 * patience);
             }
             backoff.wait().await;
+            failing_since =
+                (holdup == Some(Holdup::Archives)).then(|| failing_since.unwrap_or_else(Instant::now));
+            sleep(failing_since.map_or(Duration::ZERO, pause_after)).await;
             self.await_order(request, |order| is_due(order, request)).await?;
         }
     }
@@ -155,14 +170,14 @@ impl Requests {
         }
     }
 
-    async fn ask(&self, reference: Reference, patience: Duration) -> Result<Standing, Error> {
+    async fn ask(&self, reference: Reference, ending: Ending, patience: Duration) -> Result<Standing, Error> {
         let (request, order) = self.read(reference).await?;
         let known = self.known(&order, &request);
         let is_due = known.state == RequestState::Open && is_due(&order, &request);
         // Otherwise wait only briefly: there is nearly always no news, and a customer is waiting.
         let patience = if is_due || known.sale == RequestState::Paid(None) { patience } else { PROMISED };
         let (order, learned, holdup) =
-            self.consult(&key(&reference)?, request, true, Timestamp::ZERO, patience).await?;
+            self.consult(&key(&reference)?, request, ending, Timestamp::ZERO, patience).await?;
         let (Verdict { state, sale, .. }, is_whole) =
             (learned.verdict.clone(), learned.sight == Sight::Whole);
         let holdup = holdup
@@ -187,16 +202,17 @@ impl Requests {
         beyond: Timestamp,
         patience: Duration,
     ) -> Result<Learned, Error> {
-        Ok(self.consult(&key(&request.reference)?, request, may_end, beyond, patience).await?.1)
+        let ending = if may_end { Ending::AtOnce } else { Ending::NotAsked };
+        Ok(self.consult(&key(&request.reference)?, request, ending, beyond, patience).await?.1)
     }
 
-    /// Puts a [`Question`] to the archives, and saves what they show in the order with this key. If the request `may_end` and its
-    /// time is up, they are asked to sign that. It also returns why too few have answered, if so.
+    /// Puts a [`Question`] to the archives, and saves what they show in the order with this key. It also
+    /// returns why too few have answered, if so.
     pub(super) async fn consult(
         &self,
         key: &str,
         request: PaymentRequest,
-        may_end: bool,
+        ending: Ending,
         beyond: Timestamp,
         patience: Duration,
     ) -> Result<(Order, Learned, Option<Holdup>), Error> {
@@ -206,7 +222,7 @@ impl Requests {
             let (asked_at, before) =
                 (SystemClock.now(), order.verdict(&request, Lifetime::Unseen, Sight::Disk));
             let is_open = before.state == RequestState::Open && !before.is_claimed;
-            let is_over = may_end && is_open && asked_at >= request.expires_at;
+            let is_over = ending != Ending::NotAsked && is_open && asked_at >= request.expires_at;
             let in_doubt = &order.in_doubt(run);
             let is_plain = is_over
                 && self.hearing.is(Attention::Abreast)
@@ -221,6 +237,7 @@ impl Requests {
                 is_plain,
                 beyond,
                 patience,
+                can_wait: ending == Ending::Awaited,
             };
             let (mut findings, mut holdup) = Box::pin(self.archives.ask(&question)).await;
             if findings.has_expired && !Box::pin(self.mark_old_expiry(&order, &request, &findings)).await {

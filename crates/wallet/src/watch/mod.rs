@@ -4,8 +4,8 @@
 //! node that dies or stalls costs some milliseconds. If the second names a payment that has still not come 200 ms later, the watch
 //! fetches it there, and the two change places. So a node that hides a payment costs under a second.
 //!
-//! No node is believed about what is missing. At the start, and then every minute, the watch reads the ids that each archive has
-//! for the account, and fetches what it lacks. Only an archive's own word moves a saved cursor, so one honest archive is enough
+//! No node is believed about what is missing. At the start the watch reads the ids that each archive has for the account, and
+//! fetches what it lacks. It then reads one archive every minute, in turn. Only an archive's own word moves a saved cursor, so one honest archive is enough
 //! for every payment to arrive. While no delivery node answers, the archives take the nodes' place.
 
 mod heard;
@@ -19,7 +19,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tallyline_api::delivery::{Audience, Checker};
 use tallyline_passes::Passes;
-use tallyline_protocol::{Account, Network, PaymentId, PublicKey, VerifiedParcel};
+use tallyline_protocol::{Account, Network, PROMISED, PaymentId, PublicKey, VerifiedParcel, random};
 use tallyline_service::amendments::Amendments;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
@@ -27,8 +27,9 @@ use tokio::time::Instant;
 
 use self::heard::HeardIds;
 use self::roles::{Roles, Seat};
-use crate::Error;
 use crate::lazy_client::LazyClient;
+use crate::lines::Lines;
+use crate::{Error, Inquirer};
 
 /// How many parcels may wait for the caller. Beyond that the streams are not read.
 const MAX_UNTAKEN: usize = 256;
@@ -56,7 +57,10 @@ pub enum Heard {
 /// Starts watches. Those of one watcher share an HTTP client, and check the signatures of the same votes only once.
 #[derive(Clone)]
 pub struct Watcher {
+    /// For delivery nodes.
     http: Arc<LazyClient>,
+    /// Each watch has lines of its own beside these.
+    lines: Arc<Lines>,
     checker: Arc<Checker>,
     fetches: Arc<Semaphore>,
     passes: Passes,
@@ -117,6 +121,7 @@ impl Watcher {
         }
         Ok(Self {
             http: Arc::default(),
+            lines: Arc::default(),
             amendments: Amendments::new(network.clone()),
             checker: Arc::new(Checker::new(network)),
             fetches: Arc::new(Semaphore::new(MAX_FETCHES)),
@@ -148,6 +153,16 @@ impl Watcher {
 
     /// Follows `account` from `cursors`. With none it starts at the account's first payment. Needs a Tokio runtime.
     pub fn watch(&self, account: Account, cursors: Cursors) -> Watch {
+        Self { lines: Arc::new(self.lines.beside()), ..self.clone() }.watch_on_own_lines(account, cursors)
+    }
+
+    /// The same for a till, whose watch has the passes and the connections of its questions.
+    pub(crate) fn watch_beside(self, inquirer: &Inquirer, account: Account, cursors: Cursors) -> Watch {
+        let (http, lines, passes) = (inquirer.http.clone(), inquirer.lines.clone(), inquirer.passes.clone());
+        Self { http, lines, passes, ..self }.watch_on_own_lines(account, cursors)
+    }
+
+    fn watch_on_own_lines(&self, account: Account, cursors: Cursors) -> Watch {
         let (sender, heard) = mpsc::channel(MAX_UNTAKEN);
         let (shared, tasks) = self.start(account, &cursors, sender, Signals::default());
         Watch { account, heard, cursors, shared: watch::Sender::new(shared), tasks }
@@ -163,7 +178,10 @@ impl Watcher {
     ) -> (Arc<Shared>, JoinSet<()>) {
         let network = self.amendments.network();
         let file = network.file();
-        let roles = Roles::new(file.delivery.len(), file.archives.len(), account.key.0[0].into());
+        let mut roles = Roles::new(file.delivery.len(), file.archives.len(), account.key.0[0].into());
+        // Tills that start together must not come back together.
+        let phase = random::within(PROMISED..sources::VISIT_EVERY);
+        roles.patience = phase;
         let seats = Vec::from_iter(roles.seats());
         signals.show(&roles);
         let shared = Arc::new(Shared {
@@ -176,13 +194,13 @@ impl Watcher {
             fetching: tokio::sync::Mutex::default(),
             heard,
         });
-        let mut tasks = JoinSet::new();
+        let (mut tasks, first_visit) = (JoinSet::new(), Instant::now() + phase);
         for seat in seats {
             match seat {
                 Seat::Node(lane) => tasks.spawn(sources::follow_nodes(shared.clone(), lane)),
                 Seat::Archive(index) => {
                     let cursor = cursors.get(&file.archives[index].http).cloned();
-                    tasks.spawn(sources::follow_archive(shared.clone(), index, cursor))
+                    tasks.spawn(sources::follow_archive(shared.clone(), index, cursor, first_visit))
                 }
             };
         }

@@ -30,7 +30,13 @@ pub(super) struct Roles {
     ranks: [usize; 2],
     /// Counts the reasons to read the archives out of turn.
     pub summons: u64,
+    /// Counts the times that many payments have come. No node can make those up, so they have the archives read however often.
+    floods: u64,
+    /// Whether each lane's node has left something out since an archive was last read.
+    gaps: [bool; 2],
     hurried_at: Option<Instant>,
+    /// For how long a node may be [waiting](State::Waiting) before it counts as down. It differs between watches.
+    pub patience: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -52,6 +58,8 @@ struct Source {
     failures: usize,
     /// Whether it has been level, with no break in the watch's hearing since.
     is_read: bool,
+    /// When it was first found waiting, if it has not been level since.
+    waiting_since: Option<Instant>,
 }
 
 /// How a source's stream stands.
@@ -66,6 +74,14 @@ pub(super) enum State {
     Level,
     /// It has failed, and has not answered since.
     Down,
+    /// The same for a delivery node that says it waits for the archives. All tills hear that at once, so it sends none to them yet.
+    Waiting,
+}
+
+impl State {
+    fn has_failed(self) -> bool {
+        matches!(self, Self::Down | Self::Waiting)
+    }
 }
 
 impl Roles {
@@ -73,7 +89,17 @@ impl Roles {
     pub fn new(listed_nodes: usize, archives: usize, spread: usize) -> Self {
         let group = |count, lead| Group { sources: vec![Source::default(); count], lead, changed_at: None };
         let (nodes, archives) = (group(listed_nodes.min(2), 0), group(archives, spread % archives));
-        Self { nodes, archives, listed_nodes, ranks: [0, 1], summons: 0, hurried_at: None }
+        Self {
+            nodes,
+            archives,
+            listed_nodes,
+            ranks: [0, 1],
+            summons: 0,
+            floods: 0,
+            gaps: [false; 2],
+            hurried_at: None,
+            patience: Duration::MAX,
+        }
     }
 
     pub fn seats(&self) -> impl Iterator<Item = Seat> + use<> {
@@ -85,6 +111,11 @@ impl Roles {
     /// The source that is asked for proofs.
     pub fn lead(&self) -> Seat {
         if self.has_a_node() { Seat::Node(self.nodes.lead) } else { Seat::Archive(self.archives.lead) }
+    }
+
+    /// Whether this source's stream is to carry proofs. A mere visit to an archive is not opened again for that.
+    pub fn proves(&self, seat: Seat) -> bool {
+        self.lead() == seat && !matches!(seat, Seat::Archive(archive) if !self.holds(archive))
     }
 
     /// The rank of the node that this source is to hedge for.
@@ -116,9 +147,23 @@ impl Roles {
         let Group { sources, lead, .. } = &self.archives;
         let mut earlier = (*lead..sources.len()).chain(0..*lead).take_while(|&it| it != archive);
         let is_stranded = self.nodes.sources.iter().any(|lane| lane.failures >= self.listed_nodes);
+        let are_most_down =
+            is_majority(sources.iter().filter(|it| it.state == State::Down).count(), sources.len());
         self.listed_nodes < 2
-            || !self.has_a_node()
+            || self.nodes.sources.iter().all(|lane| lane.state == State::Down)
+            || (!self.has_a_node() && are_most_down && sources[archive].state != State::Down)
             || (is_stranded && earlier.all(|it| sources[it].state == State::Down))
+    }
+
+    /// This archive's place in the account's order of them.
+    pub fn turn_of(&self, archive: usize) -> u32 {
+        let Group { sources, lead, .. } = &self.archives;
+        ((archive + sources.len() - lead) % sources.len()) as u32
+    }
+
+    /// Changes when there is a new reason to read the archives out of turn. These are the summonses and the floods.
+    pub fn reasons(&self) -> (u64, u64) {
+        (self.summons, self.floods)
     }
 
     pub fn rank(&self, lane: usize) -> usize {
@@ -126,7 +171,7 @@ impl Roles {
     }
 
     pub fn reachable(&self) -> usize {
-        self.seats().filter(|&seat| self.source(seat).state != State::Down).count()
+        self.seats().filter(|&seat| !self.source(seat).state.has_failed()).count()
     }
 
     /// Whether the watch has yielded all that a majority of the archives had, and has gone on hearing since.
@@ -147,18 +192,31 @@ impl Roles {
 
     /// A stream that was opened at `opened_at` has come to `state`.
     pub fn handle_state(&mut self, seat: Seat, state: State, opened_at: Instant) {
-        let (listed_nodes, was_deaf) = (self.listed_nodes, self.is_deaf());
+        let (listed_nodes, patience, was_deaf) = (self.listed_nodes, self.patience, self.is_deaf());
         let (group, index) = self.group_of(seat);
         let source = &mut group.sources[index];
+        source.waiting_since = match state {
+            State::Level => None,
+            _ => source.waiting_since.or((state == State::Waiting).then_some(opened_at)),
+        };
+        // Most archives may be dead, and then only those that are left can deliver.
+        let state = if source.waiting_since.is_some_and(|it| opened_at - it >= patience) {
+            State::Down
+        } else {
+            state
+        };
         source.failures = match state {
-            State::Level => 0,
+            State::Level | State::Waiting => 0,
             State::Down => listed_nodes.min(source.failures + 1),
             State::Closed | State::Open => source.failures,
         };
         source.state = state;
-        source.was_tried |= matches!(state, State::Level | State::Down);
+        source.was_tried |= state == State::Level || state.has_failed();
         if state == State::Level {
             (source.read_at, source.is_read) = (Some(opened_at), true);
+            if matches!(seat, Seat::Archive(_)) {
+                self.gaps = [false; 2];
+            }
         }
         if self.is_deaf() {
             self.archives.sources.iter_mut().for_each(|it| it.is_read = false);
@@ -167,10 +225,14 @@ impl Roles {
         }
     }
 
-    /// This source has left something out. Unless the other lane has gone on, only the archives have it.
+    /// This source has left something out. Unless the other lane has gone on, only the archives have it. If it has, they are
+    /// left to their turns, since all the tills of a node that comes back get here at once.
     pub fn handle_gap(&mut self, seat: Seat) {
         let is_covered = matches!(seat, Seat::Node(lane) if self.can_spare(lane));
-        self.summons += 1;
+        if let Seat::Node(lane) = seat {
+            self.gaps[lane] = true;
+        }
+        self.summons += u64::from(!is_covered || self.gaps == [true; 2]);
         self.archives.sources.iter_mut().for_each(|it| it.is_read &= is_covered || it.state == State::Level);
     }
 
@@ -193,6 +255,10 @@ impl Roles {
         before % MAX_UNLISTED + more >= MAX_UNLISTED
     }
 
+    pub fn handle_flood(&mut self) {
+        self.floods += 1;
+    }
+
     pub fn handle_hurry(&mut self, now: Instant) {
         self.hurried_at = Some(now);
     }
@@ -202,7 +268,7 @@ impl Roles {
     }
 
     fn has_a_node(&self) -> bool {
-        self.nodes.sources.iter().any(|source| source.state != State::Down)
+        self.nodes.sources.iter().any(|source| !source.state.has_failed())
     }
 
     fn source(&self, seat: Seat) -> Source {
@@ -232,6 +298,20 @@ mod tests {
             roles.has_read_since(0, now)
         });
         assert_eq!(is_asked, [false, false, true]);
+    }
+
+    #[test]
+    fn a_node_that_waits_for_the_archives_sends_its_till_to_them_only_once_they_seem_dead() {
+        let (mut roles, now) = (Roles { patience: LEAST_TURN, ..Roles::new(2, 3, 0) }, Instant::now());
+        for lane in [0, 1, 0, 1] {
+            roles.handle_state(Seat::Node(lane), State::Waiting, now);
+        }
+        assert_eq!(([0, 1, 2].map(|it| roles.holds(it)), roles.reachable()), ([false; 3], 3));
+        let mut later = roles.clone();
+        (0..2).for_each(|lane| later.handle_state(Seat::Node(lane), State::Open, now + LEAST_TURN));
+        assert_eq!([0, 1, 2].map(|it| later.holds(it)), [true; 3]);
+        (0..2).for_each(|archive| roles.handle_state(Seat::Archive(archive), State::Down, now));
+        assert_eq!([0, 1, 2].map(|it| roles.holds(it)), [false, false, true]);
     }
 
     #[test]
@@ -274,7 +354,7 @@ mod tests {
         assert!(roles.is_abreast());
         roles.handle_state(Seat::Node(1), State::Down, now);
         roles.handle_state(Seat::Node(1), State::Level, now);
-        assert_eq!(roles.summons, 3);
+        assert_eq!(roles.summons, 2);
         read(&mut roles);
     }
 }

@@ -5,13 +5,15 @@ use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use tallyline_api::delivery::{GRACE, MAX_WANTED, Page, Source, StreamQuery};
+use reqwest::Client;
+use tallyline_api::delivery::{GRACE, MAX_WANTED, PATIENCE, Page, Pages, Source, StreamQuery};
 use tallyline_protocol::{Parcel, PaymentId, random};
 use tallyline_service::client::CallError;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::roles::{Roles, Seat, State};
 use super::{Heard, Shared};
+use crate::lines::waits_for_others;
 
 /// A stream is read no further while so many of its pages wait.
 const MAX_WAITING_PAGES: usize = 256;
@@ -96,7 +98,12 @@ impl<'a> Stream<'a> {
                     tracing::debug!(server = self.source.url, %error, "cannot follow a source of receipts");
                 }
                 self.cursor.take_if(|_| error.is_bad_request());
-                self.set_state(State::Down);
+                // A node that gives up waiting for the archives ends a stream that has had only an empty page.
+                let has_given_up =
+                    matches!(error, CallError::Silent) && self.state == State::Open && self.brought == 0;
+                let is_excused =
+                    matches!(self.seat, Seat::Node(_)) && (has_given_up || waits_for_others(error));
+                self.set_state(if is_excused { State::Waiting } else { State::Down });
             }
         }
         ending
@@ -104,12 +111,11 @@ impl<'a> Stream<'a> {
 
     async fn read(&mut self) -> Result<Ending, CallError> {
         let (seat, mut roles) = (self.seat, self.shared.roles.subscribe());
-        let proves = roles.borrow().lead() == seat;
+        let proves = roles.borrow().proves(seat);
         let hedged = roles.borrow().hedged_by(seat);
         let network = &self.shared.network;
         let lead = hedged.map(|rank| self.shared.audience.nodes(network)[rank].link_key.to_string());
-        let mut pages =
-            self.source.open(&StreamQuery { cursor: self.cursor.clone(), ids: !proves, lead }).await?;
+        let mut pages = self.open(&StreamQuery { cursor: self.cursor.clone(), ids: !proves, lead }).await?;
         let (mut waiting, mut end, mut renew_at) = (VecDeque::<Waiting>::new(), None, None);
         loop {
             // Pages go on being read while one waits. Otherwise a lead that is a little late with each could be ever later.
@@ -121,13 +127,13 @@ impl<'a> Stream<'a> {
                     return Ok(Ending::NewRole);
                 }
             }
-            let (lead, is_a_visit) = {
+            let (must_prove, is_a_visit) = {
                 let roles = roles.borrow_and_update();
                 renew_at = (roles.hedged_by(seat) != hedged)
                     .then(|| renew_at.unwrap_or_else(|| now + random::within(RENEWED_AFTER)));
-                (roles.lead(), matches!(seat, Seat::Archive(it) if !roles.holds(it)))
+                (roles.proves(seat), matches!(seat, Seat::Archive(it) if !roles.holds(it)))
             };
-            if (lead == seat) != proves || renew_at.is_some_and(|at| at <= now) {
+            if must_prove != proves || renew_at.is_some_and(|at| at <= now) {
                 return Ok(Ending::NewRole);
             }
             if let Some(end) = end.take_if(|_| is_a_visit) {
@@ -142,6 +148,21 @@ impl<'a> Stream<'a> {
                 _ = roles.changed() => {}
             }
         }
+    }
+
+    /// A node that is late is left for another. An archive counts as down meanwhile, but is waited for.
+    async fn open(&mut self, query: &StreamQuery) -> Result<Pages, CallError> {
+        let (source, shared) = (self.source, self.shared);
+        if let Seat::Node(_) = self.seat {
+            return source.open(query).await;
+        }
+        let open = |http: &Client| Source { http, ..source }.open_patiently(query);
+        let mut opening = Box::pin(shared.watcher.lines.call_to_the_end(source.url, PATIENCE, open));
+        if let Ok(opened) = timeout(PATIENCE, &mut opening).await {
+            return opened;
+        }
+        self.set_state(State::Down);
+        opening.await
     }
 
     async fn receive(
@@ -212,9 +233,11 @@ impl<'a> Stream<'a> {
                 return Ok(ControlFlow::Continue(()));
             }
             let (before, lead) = (self.brought, self.shared.roles.borrow().lead());
-            let parcels =
-                try_join_all(Vec::from_iter(lacking.chunks(MAX_WANTED).map(|ids| self.source.fetch(ids))))
-                    .await?;
+            let (source, seat, shared) = (self.source, self.seat, self.shared);
+            let parcels = try_join_all(Vec::from_iter(
+                lacking.chunks(MAX_WANTED).map(|ids| fetch(shared, seat, source, ids)),
+            ))
+            .await?;
             self.take(&Vec::from_iter(parcels.into_iter().flatten())).await?;
             asked = lacking;
             if self.brought > before && self.state == State::Level {
@@ -249,7 +272,7 @@ impl<'a> Stream<'a> {
             }
             drop(heard);
             if Roles::is_due_after(self.brought, news) {
-                self.shared.change(|roles| roles.summons += 1);
+                self.shared.change(Roles::handle_flood);
             }
             self.brought += news;
         }
@@ -265,4 +288,18 @@ impl<'a> Stream<'a> {
         self.state = state;
         self.shared.change(|roles| roles.handle_state(self.seat, state, self.opened_at));
     }
+}
+
+async fn fetch(
+    shared: &Shared,
+    seat: Seat,
+    source: Source<'_>,
+    ids: &[PaymentId],
+) -> Result<Vec<Parcel>, CallError> {
+    if let Seat::Node(_) = seat {
+        return source.fetch(ids).await;
+    }
+    let fetch = |http: &Client| Source { http, ..source }.fetch_patiently(ids);
+    // It has as long for its page as for its first byte.
+    shared.watcher.lines.call(source.url, 2 * PATIENCE, fetch).await
 }

@@ -300,18 +300,29 @@ fn a_busy_shop_that_changes_nodes_gets_its_backlog_by_the_stream() {
     assert!(scene.rig.metric(Role::Delivery, order[1], "delivery_fetches_total") <= 2);
 }
 
-#[test]
-fn a_payment_that_every_node_hides_comes_from_the_one_honest_archive() {
+/// Every node hides the shop's payments, and so does every archive but the one that has this turn.
+fn one_honest_archive(turn: u32) {
     let mut scene = Scene::new(2);
     let mut file = scene.file();
-    let liars = file
-        .delivery
-        .iter_mut()
-        .map(|it| &mut it.http)
-        .chain(file.archives[1..].iter_mut().map(|it| &mut it.http));
+    let honest = (usize::from(scene.shop.key.0[0]) + turn as usize) % file.archives.len();
+    let archives =
+        file.archives.iter_mut().enumerate().filter(|(at, _)| *at != honest).map(|(_, it)| &mut it.http);
+    let liars = file.delivery.iter_mut().map(|it| &mut it.http).chain(archives);
     scene.intercept(liars).iter().for_each(|it| it.behave(Conduct::Hides));
-    let record = scene.watch(&file);
-    record.has(&scene.pay(3));
+    let (record, paid) = (scene.watch(&file), scene.pay(3));
+    std::thread::sleep(turn * Duration::from_secs(60));
+    record.has(&paid);
+}
+
+#[test]
+fn a_payment_that_every_node_hides_comes_from_the_one_honest_archive() {
+    one_honest_archive(0);
+}
+
+#[test]
+#[ignore = "it takes three minutes"]
+fn a_payment_that_every_node_hides_comes_from_the_archive_whose_turn_is_last() {
+    one_honest_archive(2);
 }
 
 #[test]

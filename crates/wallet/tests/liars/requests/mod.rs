@@ -1,6 +1,7 @@
 //! Payment requests, against archives that are down, lag, hide or lie, and tills whose disks go back.
 
 mod asking;
+mod crowds;
 mod lost_secrets;
 mod naming;
 mod polls;
