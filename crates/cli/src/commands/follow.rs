@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use serde::Serialize;
 use tallyline_api::delivery::Audience;
 use tallyline_paperwork::dates;
-use tallyline_protocol::{Account, Currency, Network, Payment, SecretKey, Timestamp};
+use tallyline_protocol::{Account, Currency, Payment, Timestamp};
 use tallyline_reader::{Begin, Event, Line, Options, Reader, Seen, Timing};
 use tallyline_service::amendments::latest;
 use tallyline_service::{Clock, Shutdown, SystemClock, load_network};
@@ -94,14 +94,7 @@ fn parse_begin(text: &str) -> Result<Begin, &'static str> {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let network = args.membership.listing_in(Arc::new(load_network(&args.network)?)).await;
-    let (identity, network) = (args.membership.identity(&network)?, latest(network).await);
-    if let Some(folder) = &args.evidence {
-        // A folder that cannot be made is better found now than when there is evidence to lose.
-        crate::evidence::save(&network, folder, &[])?;
-    }
-    let shutdown = Shutdown::on_signals()?;
-    match shutdown.until(follow(&args, identity, network)).await {
+    match Shutdown::on_signals()?.until(follow(&args)).await {
         // A broken pipe is no error: whoever read the output has seen enough.
         Some(Err(error)) if error.downcast_ref().map(io::Error::kind) == Some(ErrorKind::BrokenPipe) => {
             Ok(())
@@ -110,7 +103,13 @@ pub async fn run(args: Args) -> Result<()> {
     }
 }
 
-async fn follow(args: &Args, identity: Option<SecretKey>, network: Arc<Network>) -> Result<()> {
+async fn follow(args: &Args) -> Result<()> {
+    let network = args.membership.listing_in(Arc::new(load_network(&args.network)?)).await;
+    let (identity, network) = (args.membership.identity(&network)?, latest(network).await);
+    if let Some(folder) = &args.evidence {
+        // A folder that cannot be made is better found now than when there is evidence to lose.
+        crate::evidence::save(&network, folder, &[])?;
+    }
     let options = Options {
         begin: args.from.clone(),
         memory_bytes: (args.memory_mib as usize) << 20,

@@ -1,8 +1,10 @@
 //! `tallyline follow` against real validators.
 
 use tallyline_devnet::{Plan, Role};
+use tallyline_protocol::Network;
+use tallyline_protocol::sample::Sample;
 
-use crate::program::{Background, command, finish};
+use crate::program::{Background, command, eventually, finish};
 use crate::rig::Rig;
 
 #[test]
@@ -58,4 +60,17 @@ fn with_a_file_from_before_the_network_was_closed_an_auditor_goes_on_and_a_stran
         let complaint = finish(stranger).expect(1).stderr;
         assert!(complaint.contains("get the present network file"), "{complaint}");
     }
+}
+
+#[test]
+fn it_ends_cleanly_on_sigterm_while_it_still_asks_for_amendments() {
+    let (folder, archive) =
+        (tempfile::tempdir().unwrap(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    archive.set_nonblocking(true).unwrap();
+    let mut file = Sample::new(1, 6).with_archives(1).network.file().clone();
+    file.archives[0].http = format!("http://{}", archive.local_addr().unwrap());
+    std::fs::write(folder.path().join("network.toml"), Network::new(file).unwrap().to_toml()).unwrap();
+    let mut follower = Background::start(folder.path(), "follow --network network.toml --json");
+    let _unanswered = eventually("it asks the archive", || archive.accept().ok());
+    assert_eq!(follower.terminate(), Some(0));
 }
