@@ -60,3 +60,15 @@ Over loopback the lab cannot show the gain, since a bank answers in 2 ms. Tests 
 
 `pay --batch` with 20,000 equal rows to one payee had been seen to take 8.5 s, against 3.5 for `5de9e3f4`. We could not repeat that as a difference between the programs. On three crowded cores, two batches took 3.9 and 8.3 s with that release, and 7.1 and 8.2 s with `1365d217`.
 On all cores they took 1.3 and 2.0 s, 1.4 and 1.8 s, and 1.4 and 1.8 s with today's. The command's own CPU was within a quarter for all three. Nothing was changed.
+
+## A debt to an archive that hangs
+
+A wallet owes a surprising payment's receipt to every archive. So while one hung, each later launch waited for it before it exited: [0.6 s in place of 0.06](../testing/record-after-the-requests-were-cut.md). The SDK's `close` did the same.
+
+| Option | Verdict |
+|---|---|
+| Forgive the debt once most archives have the receipt | It weakens the promise that each archive gets it. |
+| Offer an old debt only in the background | A phone's launch can be shorter than a handshake with a distant archive, so the debt might never be paid. |
+| **That, but the launch with the daily checkup waits as before** | Chosen. It needs no new timer, and nothing more is saved. |
+
+A launch also waits as before if it has added to the debt, or if no archive has the proofs yet. So an archive that is back may get a receipt up to a day later than it did, unless another archive gives it first. The tests count waits, and we did not time a launch again.

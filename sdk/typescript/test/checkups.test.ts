@@ -12,6 +12,7 @@ import {
   type Wallet,
   type WalletOptions,
 } from "@tallyline/sdk";
+import { until } from "../src/client/time.js";
 import { proofFile } from "../src/protocol/proof.js";
 import { aDayLater, Devnet, eventually, inMemory, PATIENCE_MS } from "./devnet.js";
 import { liar, says } from "./liar.js";
@@ -70,6 +71,40 @@ describe("a phone", { timeout: 5 * PATIENCE_MS }, () => {
         await eventually("the payee's bank has it all", async () => (await books()).received === `${spent}`);
       }),
     );
+  });
+
+  test("waits at its close for an archive that hangs if it has come to owe it a proof, and then once a day", async (t) => {
+    const [key, lines, { fetch }] = [await devnet.customer(), [] as string[], globalThis];
+    const hung = `${devnet.network.archives[0]?.http}/`;
+    let asked = 0;
+    t.mock.method(globalThis, "fetch", (url: string, init?: RequestInit) => {
+      if (!url.startsWith(hung) || !/\/v1\/(receipts|payments\/\w{64}$)/.test(url)) return fetch(url, init);
+      asked++;
+      return until(new Promise(() => {}), init?.signal ?? undefined);
+    });
+    /** Whether closing begins a request to that archive. */
+    const waits = async (work: (wallet: Wallet) => Promise<unknown>) => {
+      const wallet = await devnet.wallet(key, { journal: inMemory(lines) });
+      await work(wallet);
+      asked = 0;
+      await wallet.close();
+      return asked > 0;
+    };
+    const bill = { payee, amount: 1n, reference: "repeated" };
+    const repeat = async (wallet: Wallet) => {
+      await wallet.pay(bill);
+      await wallet.pay(bill);
+      await eventually("another archive has it", () => lines.some((it) => it.includes('"queue"')));
+    };
+    const offering = () => {
+      asked = 0;
+      return eventually("it is offered in the background", () => asked > 0);
+    };
+    await waits(repeat);
+    equal(await waits(offering), false);
+    // A busy machine can use up the time of a close before its request leaves.
+    await eventually("a launch that repeats the bill waits", () => waits(repeat));
+    await aDayLater(t, () => eventually("the next day's launch waits", () => waits(offering)));
   });
 
   /** A phone that has made five payments which no archive knows. `late` makes one more, whose gateway answers after so many look-ups. */

@@ -10,6 +10,8 @@
 //! The checkup asks the bank and not the archives. Most phones pay about once a day, so even a daily question comes with most payments.
 
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -56,8 +58,16 @@ pub(super) struct HandingIn {
     bypasses_gateways: bool,
     /// The archives are owed the proofs of so many entries.
     owed: watch::Sender<u64>,
+    /// Whether this launch has added to that debt, or began with its checkup due.
+    is_pressing: AtomicBool,
     /// Started when something is first owed.
     forwarding: OnceLock<Forwarding>,
+}
+
+impl Note {
+    fn is_checkup_due(&self) -> bool {
+        SystemClock.now().0.abs_diff(self.checked_at.0) >= BETWEEN_CHECKUPS.as_micros() as u64
+    }
 }
 
 impl Spending {
@@ -75,9 +85,11 @@ impl HandingIn {
         // A crash may have cost the log the entries that a debt was noted for.
         let note = note.map(|note| Note { owed: note.owed.min(payer.entries()), ..note });
         let owed = if payer.known().0 > 0 { payer.entries() } else { 0 };
+        let note = note.unwrap_or(Note { owed, ..Note::default() });
         Self {
             path,
-            note: Mutex::new(note.unwrap_or(Note { owed, ..Note::default() })),
+            is_pressing: note.is_checkup_due().into(),
+            note: Mutex::new(note),
             earlier: Mutex::new(Spending::of(payer)),
             bypasses_gateways,
             owed: watch::Sender::new(0),
@@ -87,7 +99,13 @@ impl HandingIn {
 
     /// Whether the bank should be asked, though the wallet needs nothing of it.
     pub fn is_checkup_due(&self) -> bool {
-        SystemClock.now().0.abs_diff(self.note.lock().checked_at.0) >= BETWEEN_CHECKUPS.as_micros() as u64
+        self.note.lock().is_checkup_due()
+    }
+
+    /// Whether an exit should wait for a second archive. A debt of an earlier launch is offered in the background, and waited for only
+    /// once a day, or one archive that hangs would slow every launch.
+    pub fn is_pressing(&self) -> bool {
+        self.is_pressing.load(Relaxed)
     }
 
     /// Notes that the archives are owed the proofs of so many entries. Call it before saving those, so that no crash comes between. It blocks.
@@ -123,20 +141,28 @@ impl Shared {
     pub(super) fn resume_handing_in(self: &Arc<Self>, saved: u64) {
         let owed = self.handing_in.note.lock().owed;
         self.handle_saved(saved, false);
-        self.handle_saved(owed, owed > 0);
+        if owed > 0 {
+            self.offer(owed);
+        }
     }
 
     /// So many entries are durable. Their proofs are offered if they include a surprise, or if nobody else hands receipts in.
     pub(super) fn handle_saved(self: &Arc<Self>, saved: u64, is_surprised: bool) {
         let this = &self.handing_in;
         if is_surprised || this.bypasses_gateways || self.inquirer.amended().file().delivery.is_empty() {
-            this.owed.send_if_modified(|owed| saved > std::mem::replace(owed, saved.max(*owed)));
-            this.forwarding.get_or_init(|| {
-                let (own, seal) = (Arc::downgrade(self), |done: u64| Some(done.to_string()));
-                let read = move |number| owed(&own, number);
-                WorkQueue::forwarding(&self.folder, &self.inquirer, None, &this.owed.subscribe(), seal, read)
-            });
+            this.is_pressing.store(true, Relaxed);
+            self.offer(saved);
         }
+    }
+
+    fn offer(self: &Arc<Self>, entries: u64) {
+        let this = &self.handing_in;
+        this.owed.send_if_modified(|owed| entries > std::mem::replace(owed, entries.max(*owed)));
+        this.forwarding.get_or_init(|| {
+            let (own, seal) = (Arc::downgrade(self), |done: u64| Some(done.to_string()));
+            let read = move |number| owed(&own, number);
+            WorkQueue::forwarding(&self.folder, &self.inquirer, None, &this.owed.subscribe(), seal, read)
+        });
     }
 
     /// Offers the archives the saved proofs, but for the receipts that the bank has counted.

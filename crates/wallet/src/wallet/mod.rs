@@ -309,13 +309,15 @@ impl Wallet {
     }
 
     /// Waits for the question to the bank, the proofs that are owed, and the canvass, if there are any. It leaves after `hurry` if the bank
-    /// has answered and some archive has the proofs, and else after `patience`. Says whether every archive has what it is owed.
+    /// has answered and some archive has the proofs, and else after `patience`. For proofs that only an earlier launch came to owe,
+    /// it waits for a second archive only once a day. Says whether every archive has what it is owed.
     pub async fn finish_errands(&self, patience: Duration, hurry: Duration) -> bool {
         let (shared, began) = (&self.shared, tokio::time::Instant::now());
         let [leave_at, give_up_at] =
             [hurry, patience].map(|it| began + it.min(Duration::from_secs(u32::MAX.into())));
         let hand_in = async || {
             let Some((entries, queues)) = shared.handing_in.queues() else { return true };
+            let leave_at = if shared.handing_in.is_pressing() { leave_at } else { began };
             let is_done = timeout_at(give_up_at, WorkQueue::try_each(&queues, leave_at)).await == Ok(true);
             if is_done {
                 shared.blocking(move |it| it.note_paid(entries)).await;

@@ -7,7 +7,7 @@ use axum::routing::get;
 use parking_lot::Mutex;
 use tallyline_api::archive::Proof;
 use tallyline_protocol::{DeliveryInfo, Grant, Offset};
-use tallyline_wallet::Bill;
+use tallyline_wallet::{Bill, HAND_OVER};
 
 use super::*;
 
@@ -337,4 +337,40 @@ async fn a_debt_that_an_archive_refuses_does_not_grow_with_later_payments() {
     phone.archive.lock().refused.clear();
     phone.pay(1).await;
     assert_eq!(phone.archive.lock().taken, [0].into());
+}
+
+#[tokio::test]
+async fn an_archive_that_hangs_holds_up_the_launch_that_comes_to_owe_it_a_receipt_and_then_one_a_day() {
+    let (mut phone, hung) = (Phone::new().await, std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    phone.pay(2).await;
+    let mut file = phone.network.file().clone();
+    file.archives.push(archive_at(format!("http://{}", hung.local_addr().unwrap())));
+    phone.network = Arc::new(Network::new(file).unwrap());
+    let wallet = phone.open().await;
+    assert!(!wallet.hand_over_receipts(Duration::ZERO).await);
+    // The sound archive is known to have the receipt once its queue has saved a note.
+    let note = format!("forwarded-{:.16}", phone.network.file().archives[0].link_key);
+    let noted = async {
+        while !phone.folder.path().join(&note).exists() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(PATIENCE, noted).await.unwrap();
+    wallet.close().await;
+    let waits = async |owes_anew| {
+        let wallet = phone.open().await;
+        tokio::time::pause();
+        let began = tokio::time::Instant::now();
+        match owes_anew {
+            true => assert!(!wallet.hand_over_receipts(HAND_OVER).await),
+            false => assert!(!wallet.finish_errands(HAND_OVER, HAND_OVER).await),
+        }
+        let took = began.elapsed();
+        tokio::time::resume();
+        wallet.close().await;
+        took >= HAND_OVER
+    };
+    assert_eq!([waits(true).await, waits(false).await], [true, false]);
+    phone.sleep_for_a_day();
+    assert!(waits(false).await);
 }

@@ -43,6 +43,10 @@ export class WorkQueue<Item> {
     if (queue === this.options.name) this.#done = done;
   }
 
+  get isDone(): boolean {
+    return this.#done >= this.options.items.length;
+  }
+
   /** Works until every item is done, or the queue is closed. It never rejects. */
   run(afterMs = PAUSE_MS): Promise<void> {
     if (!this.#running && this.#done < this.options.items.length && !this.#scope.signal.aborted) {

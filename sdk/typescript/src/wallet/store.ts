@@ -80,6 +80,9 @@ export class Store {
   /** The lines of proofs that were read last, by number. The bills of a run that is paid again all want the same. */
   readonly #lines = new Recent<Promise<Proofs>>(8);
   #checkup: Checkup = { atMs: 0, counted: 0, owed: 0 };
+  /** Whether this launch has added to what the archives are owed, or began with its checkup due. */
+  #isPressing = false;
+  readonly #leavesItToOthers: () => boolean;
   /** The spending at the opening, or at the bank's last answer. The bank may not have heard of later payments yet. */
   #earlier: Spending = { proofs: 0, spent: 0n };
   /** The latest entry of each kind that is not the ledger's. */
@@ -104,9 +107,9 @@ export class Store {
     });
     this.#amendments = new SavedAmendments(network);
     const isServed = (archive: string) => network.archives.some(({ http }) => http === archive);
-    const leavesItToOthers = () =>
+    this.#leavesItToOthers = () =>
       network.delivery.length > 0 && (nodes.followsNetwork || nodes.archives.every(isServed));
-    const offered = () => (leavesItToOthers() ? this.#checkup.owed : Infinity);
+    const offered = () => (this.#leavesItToOthers() ? this.#checkup.owed : Infinity);
     const all = this.#owed;
     const items = {
       get length() {
@@ -154,7 +157,7 @@ export class Store {
     }
     // An earlier release, which made no checkups, may have left any proof unoffered.
     if (!this.#notes.has("checkup")) this.#checkup.owed = this.#owed.length;
-    this.#earlier = this.spending;
+    [this.#earlier, this.#isPressing] = [this.spending, this.isCheckupDue];
     for (const queue of this.#forwarding.all) void queue.run(0);
   }
 
@@ -179,6 +182,7 @@ export class Store {
 
   /** Offers the archives the proofs so far, and so many `more` that are about to be saved, but for the receipts that the bank has counted. */
   handIn(more = 0): void {
+    this.#isPressing = true;
     if (this.#owed.length + more > this.#checkup.owed) this.#note({ owed: this.#owed.length + more });
     for (const queue of this.#forwarding.all) void queue.run();
   }
@@ -217,19 +221,24 @@ export class Store {
 
   /** Offers the archives every proof again, since they may have lost some. */
   offerAgain(): void {
+    this.#isPressing = true;
     this.#note({ counted: 0, owed: this.#owed.length });
     for (const queue of this.#forwarding.all) queue.startOver();
   }
 
-  /** Gives the `last` work a moment, and offers the archives what they are owed, which a payee's bank may need. */
+  /**
+   * Gives the `last` work a moment, and offers the archives what they are owed, which a payee's bank may need. A debt of an earlier
+   * launch that some archive has had is waited for only once a day, or one archive that hangs would slow every launch.
+   */
   async close(last: (signal: AbortSignal) => Promise<unknown>): Promise<void> {
     const scope = new Scope().endAfter(HAND_OVER_MS);
     await last(scope.signal).catch(() => {});
     await Promise.allSettled([this.saved(), ...this.#forwarding.all.map((queue) => queue.close())]);
     scope.endAfter(HAND_OVER_MS);
-    await Promise.all(this.#forwarding.all.map((queue) => queue.tryOnceMore(scope.signal))).finally(
-      scope.end,
-    );
+    const { all } = this.#forwarding;
+    const isPutOff = !this.#isPressing && this.#leavesItToOthers() && all.some((queue) => queue.isDone);
+    const awaited = isPutOff ? [] : all;
+    await Promise.all(awaited.map((queue) => queue.tryOnceMore(scope.signal))).finally(scope.end);
     await this.passes.close();
     await this.#writer.close();
   }
