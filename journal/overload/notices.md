@@ -91,4 +91,4 @@ The first build, at 3,600 and 7,900 for five seconds, had not recovered when its
   Try first a larger share of the files for links, and a lease that is renewed without a seat.
 - In a pause a gateway passes payments on until it finds the validators silent, and tills ask the archives about those.
 - A wallet that finds no seat now comes back when its lease ends, if that is before the time that it was given.
-- The windows and fair queues are as many as before. KT7, KT15 and Z3 are untouched. The SDK has no rule for late timers, and its till still asks about an expiry once a second.
+- The windows and fair queues are as many as before. KT7, KT15 and Z3 are untouched. The SDK has [since got the rule for late timers](gateways-that-hang-after-a-notice.md#late-timers), but its till still asks about an expiry once a second.

@@ -574,6 +574,15 @@ impl Dispatcher {
             .min()
     }
 
+    /// How much longer a wallet waits before it calls [`Self::handle_timeout`], if its timer has fired so [`late`](retry::grace).
+    pub fn grace(&self, now: Timestamp, late: Duration) -> Duration {
+        let wait = retry::grace(late);
+        if wait.is_zero() || !self.routes.is_on_demand() {
+            return Duration::ZERO;
+        }
+        self.flights.values().fold(wait, |wait, it| retry::before_deadline(wait, it.expires.since(now)))
+    }
+
     /// A link to make or to end, if it [dials on demand](crate::Dialling::OnDemand).
     pub fn poll_link_order(&mut self) -> Option<LinkOrder> {
         self.routes.poll_order()
@@ -724,6 +733,7 @@ impl Dispatcher {
         let is_alone = self.is_alone();
         let flight = self.flights.get_mut(&id).expect("only flights are sent");
         let (age, attempt) = (now.since(flight.submitted), flight.attempt(now));
+        let is_leased = is_alone && flight.lease.spares_archives(age, flight.expires.since(now));
         flight.lease.handle_copy(age);
         let is_hedge = attempt != Attempt::Backlog && flight.open_copy().is_some();
         let hedges_stranded = if is_hedge { flight.stranded } else { 0 };
@@ -737,9 +747,7 @@ impl Dispatcher {
             age.min(now.since(self.drained_at)),
             route.is_some_and(|it| self.routes.gives_reason_to_wait(it)),
         );
-        let is_spared =
-            relies_on_gateways || is_alone && flight.lease.is_excused() && age < flight.lease.check_by();
-        if let Some(last_resort) = self.last_resort.filter(|_| !is_spared) {
+        if let Some(last_resort) = self.last_resort.filter(|_| !relies_on_gateways && !is_leased) {
             // Use the last resort from an age of four round trips. Two gateways have had time to answer by then, and there is
             // still time to reach a quorum.
             match (4 * ROUND).saturating_sub(age) {

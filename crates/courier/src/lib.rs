@@ -35,7 +35,7 @@ pub use dispatcher::Dispatcher;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 pub use route::Route;
-use tallyline_protocol::wire::{Failure, LONGEST_BACKOFF};
+use tallyline_protocol::wire::Failure;
 use tallyline_protocol::{Network, PROMISED, Payment, PaymentId, Timestamp};
 use tallyline_relay::{INTERVAL, SLACK};
 use tallyline_service::amendments::Amendments;
@@ -44,9 +44,6 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, OnceCell, SetOnce, mpsc, watch};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
-
-/// About so many times a payment waits for its process to run, from dialling to the receipt.
-const TURNS_A_PAYMENT: u32 = 8;
 
 /// Delivers payments until each has a final outcome. It stops when its last clone is dropped.
 #[derive(Clone, Debug)]
@@ -284,14 +281,14 @@ impl Shared {
         }
     }
 
-    /// A timer that fires late shows that this process was suspended, or is short of time. The answer may then be here unread, and a
-    /// copy would cost a wallet far more than reading it does. So a wallet first gives its links the time that a payment takes at that pace.
+    /// Sleeps for longer if the timer fires [late](retry::grace).
     async fn sleep(&self, time: Duration) {
         let began = Instant::now();
         sleep(time).await;
         let late = began.elapsed().saturating_sub(time);
-        if self.is_on_demand && late > SLACK {
-            sleep((TURNS_A_PAYMENT * late).min(LONGEST_BACKOFF)).await;
+        let grace = self.state.lock().dispatcher.grace(self.now(), late);
+        if !grace.is_zero() {
+            sleep(grace).await;
         }
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 pub(crate) use tallyline_protocol::PROMISED;
 use tallyline_protocol::wire::{Attempt, Failure, LONGEST_BACKOFF, LONGEST_RETRY_AFTER};
-use tallyline_relay::{OUTAGE, ROUND};
+use tallyline_relay::{OUTAGE, ROUND, SLACK};
 
 /// The age at which a second copy leaves. It is longer than an overloaded gateway takes to answer.
 pub(crate) const FIRST_DEADLINE: Duration = Duration::from_millis(500);
@@ -24,6 +24,9 @@ pub const SILENCE: Duration = Duration::from_millis(200);
 /// However often the archives renew their word, the next gateway gets a copy at this age, and then at four times the age of the last.
 /// Otherwise archives that are cut off would let one liar keep a payment for good.
 const LONGEST_LEASE: Duration = LONGEST_RETRY_AFTER;
+
+/// About so many times a payment waits for its process to run, from dialling to the receipt.
+const TURNS_A_PAYMENT: u32 = 8;
 
 /// How long a wallet's only payment is left with the gateway that holds it, and when an archive gets a copy, which is called a *check*.
 ///
@@ -40,12 +43,15 @@ pub struct Lease {
     noticed: Option<Duration>,
     is_vouched_for: bool,
     is_doubted: bool,
+    /// Whether a gateway has renewed the excuse since the newest copy left.
+    is_renewed: bool,
 }
 
 impl Default for Lease {
     fn default() -> Self {
-        let (copied_at, noticed, is_vouched_for, is_doubted) = Default::default();
-        Self { copied_at, copy_by: LONGEST_BACKOFF, check_by: OUTAGE, noticed, is_vouched_for, is_doubted }
+        let (copied_at, noticed, is_vouched_for, is_doubted, is_renewed) = Default::default();
+        let (copy_by, check_by) = (LONGEST_BACKOFF, OUTAGE);
+        Self { copied_at, copy_by, check_by, noticed, is_vouched_for, is_doubted, is_renewed }
     }
 }
 
@@ -53,6 +59,7 @@ impl Lease {
     /// A copy leaves for a gateway.
     pub fn handle_copy(&mut self, age: Duration) {
         (self.copied_at, self.copy_by) = (age, self.copy_by.max(as_long_again(age)));
+        self.is_renewed = false;
     }
 
     /// A copy leaves for an archive.
@@ -63,6 +70,7 @@ impl Lease {
     /// A gateway other than the first copy's is busy, and has `asked` for this. Says whether that excuses the payment.
     pub fn handle_second_opinion(&mut self, asked: Duration) -> bool {
         self.is_vouched_for |= asked >= LONGEST_BACKOFF;
+        self.is_renewed |= asked >= LONGEST_BACKOFF;
         asked >= LONGEST_BACKOFF && self.is_excused()
     }
 
@@ -81,7 +89,7 @@ impl Lease {
         }
         // A gateway comes first, since the archives have room for few.
         self.check_by = self.check_by.max(2 * self.extend(lasted.min(age)));
-        (self.noticed, self.is_vouched_for) = (Some(lasted), true);
+        (self.noticed, self.is_vouched_for, self.is_renewed) = (Some(lasted), true, true);
         self.copy_by > age
     }
 
@@ -100,6 +108,13 @@ impl Lease {
     /// Hedges, and copies for archives beside the checks, would then only add to that.
     pub fn is_excused(&self) -> bool {
         self.is_vouched_for && !self.is_doubted
+    }
+
+    /// Whether the copy that is about to leave goes to no archive, with so much time `left` until the deadline. A check that the deadline
+    /// would hasten is waited for only while gateways renew the excuse, or gateways that hang would keep the payment until it dies.
+    pub fn spares_archives(&self, age: Duration, left: Duration) -> bool {
+        let wait = self.check_by.saturating_sub(age);
+        self.is_excused() && !wait.is_zero() && (self.is_renewed || before_deadline(wait, left) == wait)
     }
 
     /// The same as [`pause`], but an excused payment that has found no seat waits for as long as it was `asked` to.
@@ -187,6 +202,12 @@ pub fn patience_after_busy_hedge(age: Duration, asked: Duration) -> Option<Durat
 /// and die. In its last moments it is not hurried, since a copy could hardly be in time.
 pub fn before_deadline(wait: Duration, left: Duration) -> Duration {
     if left < FIRST_DEADLINE { wait } else { wait.min(left / 2) }
+}
+
+/// A timer that fires `late` shows that this process was suspended, or is short of time. The answer may then be here unread, and a copy
+/// would cost a wallet far more than reading it does. So a wallet first gives its links the time that a payment takes at that pace.
+pub fn grace(late: Duration) -> Duration {
+    if late > SLACK { (TURNS_A_PAYMENT * late).min(LONGEST_BACKOFF) } else { Duration::ZERO }
 }
 
 /// Whether a refusal suggests that another way to the validators would do no better. A gateway with no quorum may merely be cut off, and

@@ -35,6 +35,35 @@ test("a fourth gateway is asked within the second when three hang", async (t) =>
   deepEqual(copies, ["0 a first", "500 b retry", "600 c retry", "700 d retry", "4700 a backlog"]);
 });
 
+test("a wallet whose timer fires late gives the answer time, but does not sleep through its deadline", async (t) => {
+  const payment = decode(Payment, hex.decode(cases("payments.jsonl")[0].bytes));
+  const issuedMs = Number(payment.terms.issuedAt / 1000n);
+  let nowMs = 0;
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  t.mock.method(performance, "now", () => nowMs);
+  t.mock.method(Date, "now", () => issuedMs);
+  /** The process stands still from the first copy until the hedge is so late. */
+  const hedgedAt = async (lateMs: number, withinMs: number) => {
+    const [began, stop] = [nowMs, new AbortController()];
+    const { mock } = t.mock.method(globalThis, "fetch", () => new Promise(() => {}));
+    const terms = { ...payment.terms, deadline: BigInt(issuedMs + withinMs) * 1000n };
+    const courier = new Courier(network, { gateways: ["a", "b"], archives: [] });
+    const delivery = courier.deliver({ ...payment, terms }, { id: "", signal: stop.signal });
+    for (let stepMs = 500 + lateMs; mock.callCount() < 2; stepMs = 25) {
+      nowMs += stepMs;
+      t.mock.timers.tick(stepMs);
+    }
+    stop.abort();
+    await rejects(delivery);
+    return nowMs - began;
+  };
+  deepEqual(
+    [await hedgedAt(50, 60_000), await hedgedAt(100, 60_000), await hedgedAt(1000, 60_000)],
+    [550, 1400, 5500],
+  );
+  equal(await hedgedAt(1000, 3500), 2500);
+});
+
 test("a payment goes to the gateway that was found ready, with no header that needs a preflight", async (t) => {
   const requests: [string, unknown][] = [];
   const stop = new AbortController();
@@ -272,10 +301,11 @@ async function copiesOf(
   gateway: (copy: number) => Server,
   archive: (atMs: number) => Server,
   withheld?: (atMs: number) => boolean,
+  withinMs = 86_400_000,
 ) {
   const payment = decode(Payment, hex.decode(cases("payments.jsonl")[0].bytes));
   const issuedAt = BigInt(Date.now()) * 1000n;
-  const terms = { ...payment.terms, issuedAt, deadline: issuedAt + 86_400_000_000n };
+  const terms = { ...payment.terms, issuedAt, deadline: issuedAt + BigInt(withinMs) * 1000n };
   const [began, stop] = [performance.now(), new AbortController()];
   const seen = {
     atGateways: [] as number[],
@@ -376,6 +406,26 @@ test("a holder that keeps a payment after an outage costs it as long again, and 
     );
     ok(unproved.paidAt && proved.atGateways.some((at) => at >= end), `${end} ms`);
   }
+});
+
+test("a payment that every gateway keeps after a notice reaches an archive before its deadline", async (t) => {
+  const timed = virtualTime(t);
+  for (const others of ["hangs", { showsUntil: 0 }] as const)
+    for (const [showsUntil, back, withinMs] of [
+      [5000, 7500, 12_000],
+      [20_000, 25_000, 40_000],
+    ] as const) {
+      const gateway = (copy: number) => (copy === 0 ? { showsUntil } : others);
+      const archive = (at: number) => (at < back ? NO_QUORUM : "pays");
+      const seen = await copiesOf(timed, withinMs, gateway, archive, undefined, withinMs);
+      ok(seen.paidAt, JSON.stringify(seen));
+    }
+});
+
+test("an outage that outlasts a payment sends it to no archive", async (t) => {
+  const [timed, shows] = [virtualTime(t), () => ({ showsUntil: Infinity })];
+  for (const withinMs of [3000, 12_000, 60_000])
+    deepEqual((await copiesOf(timed, 90_000, shows, () => NO_QUORUM, undefined, withinMs)).atArchives, []);
 });
 
 test("a payment that is withheld while it waits is shown to no archive", async (t) => {

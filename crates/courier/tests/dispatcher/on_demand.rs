@@ -21,6 +21,8 @@ enum Gateway {
     Sound,
     Dead,
     Hung,
+    /// It takes a link, and then says nothing.
+    Mute,
     /// It gives signs of life, and no proof.
     Holds,
     /// The same, and it shows notices as an honest one does, of an outage that lasts until this time.
@@ -70,6 +72,18 @@ fn launch_beside(
     gateway: impl Fn(usize) -> Gateway,
     archives: impl Fn(u64) -> Gateway,
 ) -> Launch {
+    launch_within(86_400, round_trip_ms, known_ms, for_ms, gateway, archives)
+}
+
+/// The same, for a payment whose deadline is so many seconds away.
+fn launch_within(
+    within_s: u64,
+    round_trip_ms: u64,
+    known_ms: Option<u64>,
+    for_ms: u64,
+    gateway: impl Fn(usize) -> Gateway,
+    archives: impl Fn(u64) -> Gateway,
+) -> Launch {
     let sample = Sample::new(1, 6).with_gateways(GATEWAYS as u64).with_archives(1);
     let dialling = Dialling::OnDemand { handshake: known_ms.map(Duration::from_millis) };
     let options = CourierOptions {
@@ -84,7 +98,7 @@ fn launch_beside(
     let mut bench = Bench { sample, dispatcher, now: Sample::EPOCH, made: 0 };
     let mut payment = bench.sample.payment(0, 1, 0, 1);
     (payment.terms.issued_at, payment.terms.deadline) =
-        (bench.now + Duration::from_micros(1), bench.now + Duration::from_secs(86_400));
+        (bench.now + Duration::from_micros(1), bench.now + Duration::from_secs(within_s));
     bench.dispatcher.handle_connect_ahead(bench.now);
     bench.dispatcher.handle_submission(bench.now, payment.id(&bench.sample.network), payment.into());
     let (mut seen, mut lines, mut events) =
@@ -295,4 +309,38 @@ fn an_outage_that_no_archive_bears_out_keeps_a_payment_from_no_gateway() {
     let gateway = |number| if number < 3 { outage(number) } else { Gateway::Sound };
     let seen = launch(1, Some(2), 9200, gateway);
     assert_eq!((times(&seen, false), seen.paid_at.is_some()), (vec![0, 5, 45, 90], true));
+}
+
+#[test]
+fn a_payment_that_every_gateway_keeps_after_a_notice_reaches_an_archive_before_its_deadline() {
+    let in_time = [Gateway::Hung, Gateway::Mute, Gateway::Holds, Gateway::Shows(0)].map(|others| {
+        [(5000, 7500, 12), (20_000, 25_000, 40)].map(|(shown, back, within_s)| {
+            let gateway = |number| if number == 0 { Gateway::Shows(shown) } else { others };
+            let archives = |at| if at < back { NO_QUORUM } else { Gateway::Sound };
+            launch_within(within_s, 1, Some(2), 1000 * within_s, gateway, archives).paid_at.is_some()
+        })
+    });
+    assert_eq!(in_time, [[true; 2]; 4]);
+}
+
+#[test]
+fn an_outage_that_outlasts_a_payment_sends_it_to_no_archive() {
+    for within_s in [3, 12, 60] {
+        let seen = launch_within(within_s, 1, Some(2), 90_000, |_| Gateway::Shows(u64::MAX), |_| NO_QUORUM);
+        assert_eq!(times(&seen, true), [0; 0], "{seen:?}");
+    }
+}
+
+#[test]
+fn a_wallet_whose_timer_fires_late_gives_the_answer_time_but_does_not_sleep_through_its_deadline() {
+    let dialling = Dialling::OnDemand { handshake: None };
+    let mut bench = Bench::with(2, CourierOptions { dialling, ..Default::default() });
+    let mut payment = bench.sample.payment(0, 1, 0, 1);
+    (payment.terms.issued_at, payment.terms.deadline) = (bench.now, bench.now + Duration::from_secs(60));
+    bench.submit(payment, 0, 0);
+    let grace_ms = |(age_s, late_ms)| {
+        let now = bench.now + Duration::from_secs(age_s);
+        bench.dispatcher.grace(now, Duration::from_millis(late_ms)).as_millis()
+    };
+    assert_eq!([(1, 50), (1, 100), (2, 1000), (58, 1000)].map(grace_ms), [0, 800, 4000, 1000]);
 }

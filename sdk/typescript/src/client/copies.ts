@@ -10,6 +10,7 @@ import {
   COPIES_IN_TIME,
   EARLY_MS,
   FIRST_DEADLINE_MS,
+  graceMs,
   isReasonToWait,
   Lease,
   LONGEST_BACKOFF_MS,
@@ -121,9 +122,12 @@ export class Copies<T> {
     return this.options.lastResorts().length > 0 ? this.#lease.checkByMs : Infinity;
   }
 
+  #beforeDeadlines(waitMs: number): number {
+    return this.#deadlineAgesMs.reduce((least, at) => beforeDeadlineMs(least, at - this.#age), waitMs);
+  }
+
   #schedule(ms: number): void {
-    const waitMs = this.#deadlineAgesMs.reduce((least, at) => beforeDeadlineMs(least, at - this.#age), ms);
-    this.#plannedMs = this.#age + waitMs;
+    this.#plannedMs = this.#age + this.#beforeDeadlines(ms);
     this.#setTimer();
   }
 
@@ -134,7 +138,14 @@ export class Copies<T> {
     const isChecked = isHeld && this.#sent > 0 && !withheld?.();
     const checkMs = isChecked ? Math.min(this.#lease.copyByMs, this.#checkByMs) : Infinity;
     const act = checkMs < this.#plannedMs ? () => this.#check() : () => this.#send();
-    this.#timer = setTimeout(act, Math.max(Math.min(checkMs, this.#plannedMs) - this.#age, 0));
+    const setAtMs = this.#age;
+    const dueMs = Math.max(Math.min(checkMs, this.#plannedMs), setAtMs);
+    const wake = () => {
+      const waitMs = this.#awaited === undefined ? 0 : this.#beforeDeadlines(graceMs(this.#age - dueMs));
+      if (waitMs > 0) this.#timer = setTimeout(act, waitMs);
+      else act();
+    };
+    this.#timer = setTimeout(wake, dueMs - setAtMs);
   }
 
   /** A single payment has waited as long as its lease allows. */
@@ -161,6 +172,9 @@ export class Copies<T> {
     }
     this.#review();
     const copy = this.#sent++;
+    const isLeased = this.#deadlineAgesMs.every((at) =>
+      this.#lease.sparesArchives(this.#age, at - this.#age),
+    );
     this.#lease.handleCopy(this.#age);
     const attempt = copy === 0 && isOld ? "first" : attemptAt(this.#age, this.#isAsNew);
     if (this.#awaited === undefined || attempt === "backlog")
@@ -168,7 +182,7 @@ export class Copies<T> {
     this.#isAsNew = false;
     const gateway = this.#gateways[copy % this.#gateways.length] ?? "";
     this.#first ??= { gateway, ageMs: Math.max(this.#age, 0) };
-    this.#sendToArchives(copy);
+    if (!isLeased) this.#sendToArchives(copy);
     this.#schedule(isHeld ? this.#lease.patienceMs(this.#age) : patienceMs(this.#age));
     if (attempt === "backlog") this.#isHeard = false;
     if (attempt === "backlog" && isHeld) {
@@ -214,8 +228,7 @@ export class Copies<T> {
 
   #sendToArchives(copy: number): void {
     const [age, archives] = [this.#age, this.options.lastResorts()];
-    if (reliesOnGateways(age, this.#isHeard) || (this.#lease.isExcused && age + EARLY_MS < this.#checkByMs))
-      return;
+    if (reliesOnGateways(age, this.#isHeard)) return;
     const wanted = archivesToAsk(age, copy, this.#gateways.length, archives.length - this.#sentToArchives);
     for (let left = Math.min(wanted, archives.length); left > 0; left--) this.#sendToArchive(false);
   }

@@ -11,6 +11,10 @@ export const PROMISED_MS = 1000;
 const OUTAGE_MS = 2200;
 export const LONGEST_BACKOFF_MS = 4000;
 const LONGEST_RETRY_AFTER_MS = 30_000;
+/** A delay up to this is noise. */
+const SLACK_MS = 50;
+/** About so many times a payment waits for its process to run, from dialling to the receipt. */
+const TURNS_A_PAYMENT = 8;
 
 /** How many gateways a payment tries within its second. */
 export const COPIES_IN_TIME = 1 + HEDGES_MS.length;
@@ -61,6 +65,8 @@ export class Lease {
   #noticedMs = -1;
   #isVouchedFor = false;
   #isDoubted = false;
+  /** Whether a gateway has renewed the excuse since the newest copy left. */
+  #isRenewed = false;
 
   /**
    * Whether somebody other than its holder says that the whole network is short of room or of a quorum, and nobody has said anything else.
@@ -70,8 +76,17 @@ export class Lease {
     return this.#isVouchedFor && !this.#isDoubted;
   }
 
+  /**
+   * Whether the copy that is about to leave goes to no archive, with so much time left until the deadline. A check that the deadline
+   * would hasten is waited for only while gateways renew the excuse, or gateways that hang would keep the payment until it dies.
+   */
+  sparesArchives(ageMs: number, leftMs: number): boolean {
+    const waitMs = this.checkByMs - ageMs - EARLY_MS;
+    return this.isExcused && waitMs > 0 && (this.#isRenewed || beforeDeadlineMs(waitMs, leftMs) === waitMs);
+  }
+
   handleCopy(ageMs: number): void {
-    this.#copiedAtMs = ageMs;
+    [this.#copiedAtMs, this.#isRenewed] = [ageMs, false];
     this.copyByMs = Math.max(this.copyByMs, asLongAgainMs(ageMs));
   }
 
@@ -81,7 +96,7 @@ export class Lease {
 
   /** A gateway other than the first copy's is busy, and has asked for this. Says whether that excuses the payment. */
   handleSecondOpinion(askedMs: unknown): boolean {
-    this.#isVouchedFor ||= isLong(askedMs);
+    if (isLong(askedMs)) [this.#isVouchedFor, this.#isRenewed] = [true, true];
     return isLong(askedMs) && this.isExcused;
   }
 
@@ -96,7 +111,7 @@ export class Lease {
     if (lastedMs < 0 || lastedMs <= this.#noticedMs) return false;
     // A gateway comes first, since the archives have room for few.
     this.checkByMs = Math.max(this.checkByMs, 2 * this.#extend(Math.min(lastedMs, ageMs)));
-    [this.#noticedMs, this.#isVouchedFor] = [lastedMs, true];
+    [this.#noticedMs, this.#isVouchedFor, this.#isRenewed] = [lastedMs, true, true];
     return this.copyByMs > ageMs;
   }
 
@@ -136,6 +151,14 @@ export class Lease {
  */
 export function beforeDeadlineMs(waitMs: number, leftMs: number): number {
   return leftMs < FIRST_DEADLINE_MS ? waitMs : Math.min(waitMs, leftMs / 2);
+}
+
+/**
+ * A timer that fires late shows that this process was suspended, or is short of time. The answer may then be here unread, and a copy would
+ * cost far more than reading it does. So a wallet first waits for the time that a payment takes at that pace.
+ */
+export function graceMs(lateMs: number): number {
+  return lateMs > SLACK_MS ? Math.min(TURNS_A_PAYMENT * lateMs, LONGEST_BACKOFF_MS) : 0;
 }
 
 /**
