@@ -42,3 +42,6 @@ It now leaves the request open, and its holdup says to open the folder with the 
 
 A payment that comes after the mark is reported as `unrequested`, and stays. We considered paying it back. But a folder does not record whether its expiry was marked, and `5de9e3f4` marked none.
 A payment can also be confirmed just before the mark. In both cases another till has rightly called it the sale, and paying it back would lose the shop its money. The shop is told, and can refund it.
+
+We later considered paying back only a payment that was issued after the mark had its receipt, which the log shows to every till. That was worked through, and not built. A till looks for the mark without asking how far the archives have caught up,
+and one of `5de9e3f4` does not look at all. Either may have saved such a payment as the sale, and nothing in the log says so. The rule would be safe only if no such till were left, which no till can know.

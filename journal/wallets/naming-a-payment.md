@@ -38,3 +38,30 @@ and a program that delivers on each such event would give two for one. `two_till
 ## Cost
 
 `id` and `payment` can be null for a paid sale, and Rust's `RequestState::Paid` holds an option. A till that has restarted names an earlier payment only with most archives up, and never if most have lost that time. Its events still have the id.
+
+## Two more attempts, on the real programs
+
+Records under faults showed tills that reported as `paid` the payment which then went back. So [a patch](naming-a-payment.patch) for the SDK tried two rules. Two customers paid each of 30 sales at once, on a devnet.
+A lane ran throughout. The table counts the sales for which it, or a running till with the key, reported the returned payment as `paid`. Each figure is one run.
+
+| The till with the key | Today's rule | The event waits up to 10 s while a rival is known | Keep the payment that was issued first |
+|---|---|---|---|
+| Is the lane | 0 | 0 | 16 |
+| Runs throughout, on the same delivery node | 0 | 0 | 15 |
+| Starts after the payments, on the same node | 0 | 0 | 19 |
+| Runs throughout, and hears only from archives | 3 | 6 | Not run |
+| Starts after the payments, and hears only from archives | 2 | 2 | Not run |
+
+In the last two rows the customers used different gateways.
+
+- **Today's rule is right more often than we had thought.** An account's tills prefer the same delivery node, and so hear two payments in the same order. It takes a race, and a till with the key that hears from another source.
+- **Waiting for a known rival gained nothing that we could see.** The lane has reported the first payment before the second arrives. The rule could help only a reader that is behind. There it adds a way to lose a delivery: the second event can end as `doubtful` just before the first becomes `duplicate`.
+- **Any fixed order is far worse.** It disagrees with the order of arrival in half of all races, even at a shop with one till.
+
+We also worked through three ways to make the claim true, and built none.
+
+| Option | Why not |
+|---|---|
+| Say whether the named payment is certain to stay | It never is, until the merchant refunds a part. A new till with the key may hear a later payment first. The field would always be false. |
+| A till that has said `paid` calls no other payment of the sale so | A till cannot know whether its reader got that answer. One that reads again after a crash would see `duplicate` and then no `paid`, and deliver nothing. |
+| `paid` and `duplicate` speak of the sale, by each till's order of arrival | Each till would say `paid` once. But its `duplicate` could be the payment that stays, which was [this fault's first form](../bugs/R2-KW3-tills-name-different-payments.md). |

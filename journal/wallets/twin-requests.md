@@ -41,6 +41,12 @@ We judged those to be worse than a fault that needs one chance in a million, two
 
 Each server could claim a number of its own by a cancel, and put that in its dates. That is certain, but a server would need a quorum and an account that can sign before its first sale.
 
+We later looked for room that costs no compatibility. None of these makes the fault impossible, so none was built:
+
+- **A lifetime that is drawn from all of its 32 bits.** An expiry and a giving up both need the archives' history of the whole lifetime. So one hole, however old, would leave every unpaid sale `unknown`.
+- **A tag in the URI, which the payer repeats in its deadline's microseconds.** It adds 10 to 20 bits, but only for new payers, and a decision would have to name the tag. Each payment of an older wallet would cost its till a question.
+- **A number that the bank leases to each running server, at the till's checkup.** The bank would have to keep those leases through a restore. Otherwise it only makes the chance smaller.
+
 Deleting giving up, in favour of a short expiry or a refund, would remove the fault with about 550 lines. Programs use its route today.
 
 `a_sale_that_its_twin_has_given_up_is_not_paid` is expected to fail.
