@@ -146,6 +146,7 @@ async def go_cold(stage: Stage) -> list[Path]:
     folders = [stage.rig.folder / "data" / f"cold-{archive.index}" for archive in stage.named("archive")]
     for archive, folder in zip(stage.named("archive"), folders):
         folder.mkdir()
+        (folder / "mounted").touch()
         for key, value in {"cold": f'"{folder}"', "local_periods_mib": "0", "period_kib": "128"}.items():
             stage.configure(archive, key, value)
         await restart(stage, archive)
