@@ -24,3 +24,24 @@ That version also overlooked those noes, and would have refused most cut-offs of
 
 **What is left.** A liar can sign a backdated vote outside its log, after one bank has settled. The receipt is byte for byte one that the payer might have held all along, which the manual promises to settle. No rule that takes such receipts can be stable, so only the third, fourth and fifth options close this.
 `a_hidden_backdated_vote_between_two_runs_does_not_give_two_statements` is expected to fail. The payment is still in exactly one statement of each chain, and the hashes show the difference.
+
+## A trial of counting only the logs
+
+The fifth option was then tried, in [a rough patch](cut-off-by-the-logs-alone.patch) by which a cut-off takes a receipt only if the logs confirm its payment. With it the two runs agree, and three of the other eleven tests of cut-offs fail:
+
+| Test | What it requires, and the patch gives up |
+|---|---|
+| `a_payment_that_a_hidden_vote_made_final_in_the_last_second_is_asked_about` | A receipt with a hidden vote from before the cut-off is settled at that cut-off. |
+| `a_cut_off_is_refused_just_while_a_log_that_ends_before_it_could_change_the_statement` | A timely receipt lets a cut-off go on while one of its voters is away. |
+| `a_hidden_postdated_vote_keeps_its_payment_out_only_until_its_deadline` | A payment whose logs never gain a quorum is still settled. |
+
+The first of those and the open bug's test show `settle` the same thing: four logged yeses, a fifth log that has passed the cut-off without one, and a receipt with timely dates. One requires the payment, and the other forbids it.
+So no code can pass both, and the choice is between two promises. Three variants do no better:
+
+- *Refuse, where a receipt has a vote that its log lacks.* It fails the same first test. A liar can also show one bank its log and another only the receipt.
+- *Take a receipt only if most archives had it in time.* Settlement would then trust the archives, and an archive's new disk would change an old statement.
+- *Settle the receipt's payment after its deadline.* The liar then shows its vote between two runs of that later cut-off.
+
+**It did not land.** The manual has promised since `71bb985d` that a cut-off holds what had a quorum, by a receipt if need be. The patch also needs a rule for payments whose votes were lost, and for those of format 1, which no later round completes.
+I still think that counting only the logs is the better promise. Archives already have a payment with a hidden vote completed in the logs, so it would be settled one period late at worst, and a cut-off would no longer need every archive.
+It should come with a release that says so, and with those three tests replaced by someone else.
