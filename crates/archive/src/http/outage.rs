@@ -15,11 +15,15 @@ use crate::frontend::Frontend;
 #[utoipa::path(get, path = "/v1/outage",
     responses((status = 200, body = OutageWord), (status = "default", body = Problem, content_type = "application/problem+json")))]
 pub(super) async fn word(
-    State(Frontend { metrics, store, .. }): State<Frontend>,
+    State(frontend): State<Frontend>,
     Extension(identity): Extension<Arc<SecretKey>>,
 ) -> Json<OutageWord> {
-    let heard = Vec::from_iter(metrics.contacts.lock().iter().filter_map(|it| Some(it.last?.0.elapsed())));
-    let is_outage = heard.iter().filter(|&&ago| ago < QUORUM_SILENCE).count() < store.network.quorum().size();
+    let Frontend { metrics, store, .. } = &frontend;
     let sign = || Base64(wire::encode(&SignedOutage::new(&store.network, &identity, SystemClock.now())));
-    Json(OutageWord { signed: (is_outage && metrics.is_ready()).then(sign) })
+    Json(OutageWord { signed: (hears_no_quorum(&frontend) && metrics.is_ready()).then(sign) })
+}
+
+pub(super) fn hears_no_quorum(Frontend { metrics, store, .. }: &Frontend) -> bool {
+    let heard = Vec::from_iter(metrics.contacts.lock().iter().filter_map(|it| Some(it.last?.0.elapsed())));
+    heard.iter().filter(|&&ago| ago < QUORUM_SILENCE).count() < store.network.quorum().size()
 }

@@ -11,6 +11,7 @@ use tallyline_protocol::{PROMISED, PaymentRequest, SecretKey, Timestamp};
 use tallyline_service::Problem;
 use tallyline_service::doors::Visitor;
 
+use super::outage::hears_no_quorum;
 use super::{Answer, Wait};
 use crate::frontend::{Frontend, Pool, QUEUE_TIMEOUT};
 
@@ -38,9 +39,12 @@ pub(super) async fn expiry(
             .partial();
         let RequestState::Open { waits_for } = state else { return Ok(Json(state)) };
         if !wait.pause().await {
-            return Ok(Json(RequestState::Open {
-                waits_for: if completeness.is_ok() { waits_for } else { Awaited::CatchingUp },
-            }));
+            return match completeness {
+                Ok(()) => Ok(Json(RequestState::Open { waits_for })),
+                // An outage leaves every archive behind, and a till must not blame them for it.
+                Err(behind) if hears_no_quorum(&frontend) => Err(behind.with("waits_for", "validators")),
+                Err(_) => Ok(Json(RequestState::Open { waits_for: Awaited::CatchingUp })),
+            };
         }
     }
 }

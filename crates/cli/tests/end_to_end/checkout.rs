@@ -285,6 +285,21 @@ fn with_no_quorum_a_request_says_so_and_then_ends_as_its_payment_does() {
     }
 }
 
+/// After 10 s with no quorum, no archive is ready.
+#[test]
+fn in_a_long_outage_a_request_still_blames_the_validators() {
+    let mut rig = Rig::without_delivery();
+    rig.wallet("bob", "balance");
+    rig.kill(Role::Validator, 4..6);
+    for archive in (0..3).map(|index| rig.node(Role::Archive.node(index))) {
+        eventually("it is behind", || rig.readiness(archive).err().filter(|it| it.contains("only 4 logs")));
+    }
+    eventually("it blames the validators", || {
+        let answer = rig.request("--reference tea --expires-in-s 0").json();
+        answer["holdup"].as_str()?.contains("no quorum of validators").then_some(())
+    });
+}
+
 #[test]
 fn a_till_with_no_archive_says_so_and_is_paid_by_a_receipt() {
     let mut rig = Rig::without_delivery();
