@@ -246,6 +246,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [Real clients](testing/real-clients.md): a benchmark that runs the product's own wallets and tills, [their first ceiling](measurements/real-clients-ceiling.md), and [the second](measurements/real-clients-second.md), with faults, and [on many machines](measurements/real-clients-on-many-machines.md).
 - [One rig](testing/one-rig.md): the tests of open bugs as stories of the black box.
 - [Three tests that failed now and then](testing/flaky-tests-at-their-roots.md), and their causes.
+- [The tests' networks share one disk](testing/one-disk-for-all-tests.md): why the whole test failed, and how its steps now take turns.
 - [Smaller crates, and modules with no circles](testing/rooms.md): the courier, passes and API types, and why the till and the amendments stayed.
 - [The quick test](testing/quick-test.md): what a newcomer runs, and what it leaves to the full one.
 - [The simulator](testing/simulator.md): what it found, the seeds run, and the planted bugs.

@@ -23,7 +23,8 @@ from .spoiling import FORK, find_and_spoil
 RECORDED = {name: SCENARIOS[name] for name in ("amendments", "splits-and-liars", "checkouts", "orders", "new-keys")}
 RECORDED |= {"smallest": SMALLEST, "closed": replace(SMALLEST, extras=(), is_closed=True)}
 CHECKS = checks_of(History)
-AT_ONCE = max(1, len(os.sched_getaffinity(0)) // 6)
+# A network's load comes on a schedule and takes up to five cores. Twice that is left for a host that withholds time.
+AT_ONCE = max(1, len(os.sched_getaffinity(0)) // 10)
 
 
 def record_and_spoil(scenario: str) -> tuple[dict, list[str]]:

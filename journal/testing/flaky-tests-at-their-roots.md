@@ -52,7 +52,7 @@ What those cases no longer show is a customer's second payment after an outage. 
 
 ## The whole test, afterwards
 
-Its first run, at `f8fdbb97`, shared the machine with other work and met a load of 1,000. Its second, at `e07cb9ed`, had the machine nearly to itself, and passed in 22 minutes. These failed in the first:
+Its first run, at `f8fdbb97`, shared the machine with other work and met a load of 1,000. Its second, at `e07cb9ed`, had the machine nearly to itself, and passed in 22 minutes. These failed in the first, and [were traced later](one-disk-for-all-tests.md):
 
 | Test | Cause |
 |---|---|
