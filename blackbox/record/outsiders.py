@@ -22,7 +22,7 @@ from ..protocol.signatures import SecretKey
 from ..protocol.wire import integer, listed, sized
 from .auditor import DAY, key_in
 from .customer import Customer, change
-from .http import call, fetch, stream
+from .http import WAITING_PAGE, call, fetch, stream
 from .impostors.link import Link
 from .observers import Observers, archives_have_passed
 from .session import RETRY_AFTER_S, Session, encoded
@@ -205,6 +205,8 @@ class Outsiders:
             for method, url, body, token in question["requests"]:
                 target, header = (f"{url}&pass={token}", "") if token and in_query else (url, token)
                 status, content = await fetch(method, target, body, header, LISTEN_S)
+                if status == 202 and WAITING_PAGE.startswith(content):  # The pass has yet to be judged.
+                    status = 0
                 answers.append({"request": _text(url.encode() + body), "status": status, "content": _text(content)})
             self.session.journal.write("outsider", visitor=visitor, route=question["route"], answers=answers)
             self.asked.add((visitor, question["route"]))
