@@ -24,6 +24,7 @@ from . import (  # noqa: F401 (their stories)
     outflow,
     packets,
     returns,
+    sales,
     seats,
     tills,
     together,

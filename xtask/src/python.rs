@@ -66,6 +66,7 @@ const TYPED: &[&str] = &[
     "stories/open_bugs",
     "stories/outflow",
     "stories/returns",
+    "stories/sales",
     "stories/seats",
     "stories/tills",
     "stories/together",

@@ -72,8 +72,14 @@ class DeliveryNodes:
         serve: Callable[..., Awaitable[None]] = self._serve
         return [{"http": f"http://{await listen(partial(serve, url))}"} for url in urls]
 
+    def answers_itself(self, head: str, writer: asyncio.StreamWriter) -> bool:
+        """For a subclass that lies on other routes too."""
+        return False
+
     async def _serve(self, url: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         head, body = await raw_request(reader)
+        if self.answers_itself(head, writer):
+            return
         if head.startswith("GET /v1/accounts/") and ("ids=true" in head) == self.liar_gives_ids:
             self.liar = self.liar or url
         true, to_true = await asyncio.open_connection(urlsplit(url).hostname, urlsplit(url).port)
