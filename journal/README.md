@@ -194,6 +194,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 ## Archives and their storage
 
 - [Who asks an archive, and what that costs at the peak](archives/who-asks-an-archive.md)
+- [Late archives, and the delivery nodes that wait for them](archives/late-archives-and-their-nodes.md): what made archives late at full size, and why a node no longer makes that worse.
 - [A network in its third year: the plan](archives/third-year.md)
 - [Packing the journal into periods](archives/periods.md)
 - [Old periods in cold storage, and a start from there](archives/cold-storage.md)

@@ -26,7 +26,7 @@ use futures_util::future::OptionFuture;
 use load::{BANKS, Load, VALIDATORS};
 use process::Process;
 use reqwest::{Method, RequestBuilder};
-use tallyline_api::archive::{FeedPage, FeedQuery, Survey, SurveyedLine};
+use tallyline_api::archive::{FeedPage, FeedQuery, Survey, SurveyedLine, Unpaid};
 use tallyline_api::delivery::{MAX_PAGE_BYTES, PageDecoder};
 use tallyline_archive::{Config, DEFAULT_CHECKPOINT_KIB};
 use tallyline_link::{Receiver, Sender, connect};
@@ -48,7 +48,7 @@ const TURN: Duration = Duration::from_secs(3);
 const TILLS: u64 = 1000;
 
 /// Each kind, how many connections it has, and how many questions they ask together in a second.
-const ASKERS: [(&str, u64, u32); 10] = [
+const ASKERS: [(&str, u64, u32); 11] = [
     ("nobody", 0, 0),
     // Each bank reads its ids five times a second, and waits for its exceptions.
     ("feeds", 150, 750),
@@ -62,8 +62,9 @@ const ASKERS: [(&str, u64, u32); 10] = [
     ("passes", 12, 600),
     ("passes-singly", 96, 4400),
     ("visits", 100, 1000),
-    // One request in twenty is not paid, and its till asks two archives of three.
-    ("expiries", 200, 4000),
+    // One request in twenty is not paid. The nodes ask about 40 at once, and a till that asks for itself needs two archives of three.
+    ("expiries", 12, 150),
+    ("expiries-singly", 200, 4000),
 ];
 
 struct Scene {
@@ -256,18 +257,26 @@ impl Scene {
                         pages.handle_bytes(stream.chunk().await.unwrap().unwrap());
                     }
                 }
+                "expiries" => {
+                    let any = |_| unpaid(self.tills[random::within(0..self.tills.len())].0);
+                    let asked = answer(post("/v1/expiries").json(&Vec::from_iter((0..40).map(any)))).await;
+                    assert!(asked.json::<Vec<Option<String>>>().await.unwrap().iter().all(Option::is_some));
+                }
                 _ => {
-                    let expires_at = SystemClock.now() - Duration::from_secs(2);
-                    let unpaid =
-                        PaymentRequest::new(&random::value(), *account, Amount(1), "unpaid", expires_at, 1)
-                            .unwrap();
-                    let query = serde_json::json!({"payee": account, "amount": "1", "reference": unpaid.reference, "brief": true});
+                    let query = serde_json::json!({"payee": account, "amount": "1", "reference": unpaid(*account).reference, "brief": true});
                     answer(get("/v1/expiry").query(&query).bearer_auth(pass)).await.bytes().await.unwrap();
                 }
             }
             self.answers.fetch_add(1, Relaxed);
         }
     }
+}
+
+fn unpaid(payee: Account) -> Unpaid {
+    let (label, expires_at) =
+        (random::value::<u64>().to_string(), SystemClock.now() - Duration::from_secs(2));
+    let request = PaymentRequest::new(&random::value(), payee, Amount(1), &label, expires_at, 1).unwrap();
+    Unpaid { payee, amount: request.amount, reference: request.reference }
 }
 
 /// Each thread's CPU seconds, and whether it works for askers.

@@ -117,6 +117,11 @@ impl Slots {
         Self::within_descriptors(capacity, 90, IDLE)
     }
 
+    /// The same in a twentieth of them, which is left beside either.
+    pub fn in_few_descriptors(capacity: usize) -> Self {
+        Self::within_descriptors(capacity, 5, IDLE)
+    }
+
     /// Room in which a connection that has been quiet for `idle` gives way to any newcomer.
     pub fn idle_after(capacity: usize, idle: Duration) -> Self {
         Self::within_descriptors(capacity, 100, idle)

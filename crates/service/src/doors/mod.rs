@@ -29,7 +29,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::http::{is_stream, traffic};
+use crate::http::{ToAMember, is_stream, traffic};
 use crate::{Clock, Problem, SystemClock};
 
 /// The code of a 401. Its `reason` says what was wrong with the pass.
@@ -138,6 +138,9 @@ async fn enter<K: Keeper>(
     parts.extensions.insert(visitor);
     // A stream starts from the time of its request, so that its client misses nothing by waiting.
     let mut response = next.run(Request::from_parts(parts, body)).await;
+    if viewer == Viewer::Member {
+        response.extensions_mut().insert(ToAMember);
+    }
     let is_judged = opening.is_none();
     let confirmed = async move {
         let judged = if is_judged { viewer } else { verdict.await? };

@@ -1,5 +1,6 @@
-//! Open streams, in virtual time.
+//! Open streams, in virtual time, and the room that members have.
 
+use std::net::IpAddr;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use axum::routing::get;
@@ -8,6 +9,8 @@ use tallyline_protocol::{Amendment, Holder, NodeRole, Subject};
 use tower::ServiceExt;
 
 use super::*;
+use crate::http::Server;
+use crate::{HttpConfig, Shutdown};
 
 struct Fickle {
     network: Mutex<Arc<Network>>,
@@ -131,4 +134,35 @@ async fn whatever_waits_for_a_late_verdict_gets_nothing_unless_the_pass_holds() 
         let (status, body) = ask("application/json", 9, verdict).await;
         assert_eq!((status, body == "secret"), (wanted, wanted == 200));
     }
+}
+
+/// Only Linux has more than one loopback address unasked.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_member_gets_a_connection_while_strangers_hold_all_the_others() {
+    let sample = Sample::new(1, 6).with_archives(2).closed();
+    let endless = async || Body::from_stream(stream::pending::<Result<String, Infallible>>());
+    let routes = Router::new().route("/endless", get(endless)).route("/", get(async || ()));
+    let table = &[("GET", "/endless", Access::Anyone), ("GET", "/", Access::Members)];
+    let routes = guard(routes, table, Late(sample.network.clone().into(), Duration::ZERO, Ok(None)));
+    let config = HttpConfig { max_connections: 1, ..HttpConfig::new(([127, 0, 0, 1], 0).into()) };
+    let server = Server::bind(config).await.unwrap();
+    let url = format!("http://{}", server.local_addr());
+    tokio::spawn(server.serve(routes, Shutdown::new()));
+    let get = |host, path| {
+        let client = reqwest::Client::builder().no_proxy().tls_certs_only([]);
+        client.local_address(IpAddr::from([127, 0, 0, host])).build().unwrap().get(format!("{url}{path}"))
+    };
+    let key = sample.archive_key(0);
+    let pass = Pass::issue(&sample.network, &key, Holder::Member(key.public()), SystemClock.now()).to_text();
+    let member = async || get(2, "/").bearer_auth(&pass).send().await.unwrap().status();
+    assert_eq!(member().await, StatusCode::OK);
+    // The member's first connection has the only slot until the server sees it closed.
+    let _held = loop {
+        if let Ok(answer) = get(3, "/endless").send().await {
+            break answer;
+        }
+    };
+    assert!(get(4, "/endless").send().await.is_err());
+    assert_eq!(member().await, StatusCode::OK);
 }

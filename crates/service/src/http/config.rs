@@ -23,7 +23,7 @@ pub struct HttpConfig {
     /// The most requests a second from one address; 0 for no limit. `/ready` and `/metrics` are not counted.
     #[serde(default = "requests_per_second")]
     pub requests_per_second: u32,
-    /// The most open connections, of which one remote client gets a quarter, whether or not it comes by a proxy. It is at most half the limit on open files, or at a delivery node nine tenths.
+    /// The most open connections, of which one remote client gets a quarter, whether or not it comes by a proxy. It is at most half the limit on open files, or at a delivery node nine tenths. On a closed network, addresses that have shown a member's pass have up to a quarter as many again to themselves.
     #[serde(default = "max_connections")]
     pub max_connections: usize,
     /// The origins whose pages may call the API: `"*"` for any, or an empty list for none.

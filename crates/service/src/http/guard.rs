@@ -18,6 +18,7 @@ use tower::{Layer, ServiceExt, service_fn};
 use tower_http::cors::{AllowOrigin, CorsLayer};
 
 use super::certificate::Certificate;
+use super::members::{Members, ToAMember};
 use super::rate::RateLimit;
 use super::waiting::AwaitedBody;
 use super::{HttpConfig, Problem, Proxies};
@@ -44,6 +45,7 @@ pub(super) struct Guard {
     proxies: Proxies,
     /// A proxy's connections are shared, so its clients are held to their shares by the requests that they have open.
     proxied: Slots,
+    pub members: Members,
     certificate: Option<Arc<Certificate>>,
     max_body_bytes: BodyLimit,
 }
@@ -65,6 +67,7 @@ impl Guard {
             cors,
             proxies: config.proxies.clone(),
             proxied: Slots::idle_after(config.max_connections, Duration::MAX),
+            members: Members::new(config.max_connections),
             certificate,
             max_body_bytes,
         })
@@ -121,7 +124,11 @@ impl Guard {
             request.extensions_mut().insert(certificate.expiry());
         }
         let _waiting = slot.in_use();
-        self.routes.clone().oneshot(request).await.into_response()
+        let answer = self.routes.clone().oneshot(request).await.into_response();
+        if answer.extensions().get::<ToAMember>().is_some() {
+            self.members.note(client.ip());
+        }
+        answer
     }
 }
 

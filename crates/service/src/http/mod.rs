@@ -7,6 +7,7 @@
 mod certificate;
 mod config;
 mod guard;
+mod members;
 mod problem;
 mod proxies;
 mod rate;
@@ -23,6 +24,7 @@ pub(crate) use certificate::Expiry;
 pub use config::{HttpConfig, TlsFiles};
 pub(crate) use guard::is_stream;
 pub use guard::{MAX_CURSOR_BYTES, PAGES};
+pub(crate) use members::ToAMember;
 pub use problem::Problem;
 pub use proxies::Proxies;
 pub use server::Server;

@@ -120,7 +120,7 @@ impl Server {
             let (slot, idle) = if self.config.proxies.contains(client.ip()) {
                 (slots.take_for_proxy(client.ip()), PROXY_IDLE)
             } else {
-                (slots.take(client.ip()), IDLE)
+                (guard.members.take(client.ip()).or_else(|| slots.take(client.ip())), IDLE)
             };
             let Some(slot) = slot.map(Arc::new) else { continue };
             let connection =
