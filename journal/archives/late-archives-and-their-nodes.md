@@ -21,7 +21,7 @@ This is arithmetic, for 60,000 tills, 6,000 expiries a second, 150 banks, 150 va
 | 1,000 tills that open, each with a visit | 1,000 | 1,000 | 20,000 | 8 | 0.9 |
 | The same tills' question about amendments, on a connection of its own | 1,000 | 1,000 | 20,000 | 8 | about as much |
 | The nodes' passes: 120,000 streams every 18 s, and one for each expiry | 0 | 300 | 1,200 and their bodies | 2.5 | 0.4 |
-| The nodes' expiries | 0 | 150 | 600 and their bodies | 3 | EXPCORES |
+| The nodes' expiries | 0 | 150 | 600 and their bodies | 3 | 0.2 |
 | The nodes' lists of ids | 0 | 110 | 450 and their bodies | 38 | 0.2 |
 | Banks' feeds, polls and surveys | 0 | 1,400 | 5,600 and their bodies | 16 | 1.6, with the next row |
 | The roll call of the validators, which banks' polls keep going | 350, outgoing | | 7,000 | 3 | |
