@@ -14,7 +14,7 @@ We have one report with counters, that of 40,000 payments a second and 6,000 til
 
 ## What an archive is asked at the peak
 
-This is arithmetic, for 60,000 tills, 6,000 expiries a second, 150 banks, 150 validators and ten nodes at a round trip of 50 ms. It takes a TLS connection as 20 packets and 8 kB, and a request on an open one as four packets. The CPU is from [the archive's benchmark](who-asks-an-archive.md).
+This is arithmetic, for 60,000 tills, 6,000 expiries a second, 150 banks, 150 validators and ten nodes at a round trip of 50 ms. It takes a TLS connection as 20 packets and 8 kB, and a request on an open one as four packets. The CPU is from [the archive's benchmark](who-asks-an-archive.md). One new run of that, with a small index, gave 38 µs for an expiry in a batch of 40.
 
 | Each second, at one archive | New connections | Requests | Packets | MB | Cores |
 |---|---|---|---|---|---|
@@ -42,9 +42,18 @@ Those machines passed about 50,000 packets a second. So tills that open within a
 
 ## On one machine
 
-`REAL_RATE=200 TILLS=1000 bench/one-machine.sh real-late-archives` freezes all three archives for 1.5 s of every 2, for 32 s, and then leaves 10 s of calm. Each column is one run on four cores of a machine that others kept far overloaded, so only the counts mean anything.
+`REAL_RATE=200 TILLS=1000 bench/one-machine.sh real-late-archives` freezes all three archives for 1.5 s of every 2, for 32 s, and then leaves 10 s of calm. Each column has two runs, on four cores of a machine that others kept far overloaded, so only the counts mean anything.
 
-RESULTS
+| | `df7e9d70` | The node's change alone, with the old tills |
+|---|---|---|
+| An archive's new connections | 36,818; 33,221 | 1,098; 1,281 |
+| Its requests | 19,825; 20,131 | 4,886; 4,925 |
+| Its CPU seconds | 16.9; 17.0 | 5.2; 5.6 |
+| Streams asked of a node after the start | 3,413; 4,220 | 0; 0 |
+| Expiries delivered, of 413 | 165; 323 | 413; 413 |
+| The tills had every payment at the end | No; no | Yes; yes |
+
+The parts of the node's change were not measured apart. The members' connections play no part here, since no archive was full.
 
 ## Options that lost
 
