@@ -14,7 +14,7 @@ The till checks each statement as before. If it does not get a majority's in 2 s
 
 A batch waits for the logs to pass its latest request. So a node holds a request whose time is not up by its own clock, or one customer could delay everyone's. An archive reads at most one row for each request, and gives nothing for one that any payment names.
 
-**It was not enough.** [At full size](../measurements/real-clients-on-many-machines.md#the-answer-no-and-real-clients-never-reached-the-peak) the archives were late, the nodes gave up, and every till went to the archives after all.
+**It was not enough.** [At full size](../measurements/real-clients-on-many-machines.md#the-answer-no-and-real-clients-never-reached-the-peak) the archives were late, the nodes gave up, and every till went to the archives after all. Tills now [stay with their nodes](sparing-the-archives.md).
 
 ## Options that lost
 

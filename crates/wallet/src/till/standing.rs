@@ -240,6 +240,10 @@ impl Requests {
                 can_wait: ending == Ending::Awaited,
             };
             let (mut findings, mut holdup) = Box::pin(self.archives.ask(&question)).await;
+            // The wait for a node may have been long, and a till that has been cut off meanwhile may lack a payment for the label.
+            if is_plain && !self.hearing.is(Attention::Abreast) {
+                continue;
+            }
             if findings.has_expired && !Box::pin(self.mark_old_expiry(&order, &request, &findings)).await {
                 (findings.has_expired, holdup) = (false, Some(Holdup::Wallet));
             }

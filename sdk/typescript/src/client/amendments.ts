@@ -58,13 +58,14 @@ export const nodeChanges = (network: Network): number =>
     .filter(({ amendment }) => topicOf(amendment).startsWith("node-"))
     .reduce((sum, { amendment }) => sum + amendment.version, 0);
 
-/** Takes into `network` every amendment that any of these archives or gateways can prove. It never throws. */
+/** Takes into `network` every amendment that any of these archives or gateways can prove. Says whether any answered, and never throws. */
 export async function learnAmendments(
   network: Network,
   servers: readonly string[] = network.archives.map(({ http }) => http),
   signal?: AbortSignal,
-): Promise<void> {
-  await Promise.allSettled(servers.map((server) => takeAll(network, server, signal)));
+): Promise<boolean> {
+  const answers = await Promise.allSettled(servers.map((server) => takeAll(network, server, signal)));
+  return answers.some(({ status }) => status === "fulfilled");
 }
 
 /** Asks the archives and a few gateways at once, until one has given what `isKnown` waits for. So one that hangs costs nothing. */

@@ -6,11 +6,11 @@ import type { Network } from "../protocol/network.js";
 import { checkFate, type Paid } from "../protocol/proof.js";
 import { greatest } from "../protocol/range.js";
 import { call, fromBase64 } from "./http.js";
+import { PATIENCE_MS } from "./lines.js";
 import { ALL, type Answer, type Coverage, coverageOf, type Need, Poll, type Verdict } from "./poll.js";
 import { backoffMs, pause, Scope } from "./time.js";
 
-/** An archive that takes longer than this over a page has not answered. */
-export const PATIENCE_MS = 3000;
+export { PATIENCE_MS };
 /** What an archive gets when its answer is useful, but not needed. */
 export const GLANCE_MS = 1000;
 

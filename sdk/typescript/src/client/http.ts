@@ -3,6 +3,7 @@
 import { ensure, TallylineError } from "../error.js";
 import { trimUrl } from "../protocol/network.js";
 import { base64 } from "../protocol/platform.js";
+import { outcomeOf, type Place } from "./lines.js";
 import { credentials, Scope, until } from "./time.js";
 
 /** Longer than a gateway works on a payment. */
@@ -77,7 +78,9 @@ async function exchange<T>(
 ): Promise<T> {
   const scope = new Scope(signal).endAfter(withinMs);
   try {
-    return read(await whole(await reach(base, path, { ...init, signal: scope.signal })));
+    const ask = async (signal: AbortSignal) => whole(await reach(base, path, { ...init, signal }));
+    const line = isForAGateway(path, init) ? undefined : credentials.get(scope.signal)?.lineTo?.(base);
+    return read(await (line?.call(ask, withinMs, scope.signal) ?? ask(scope.signal)));
   } catch (error) {
     if (error instanceof TallylineError) throw error;
     throw new TallylineError("unreachable", `no answer from ${base || "the server"}: ${error}`, true, {
@@ -88,10 +91,12 @@ async function exchange<T>(
   }
 }
 
+/** An archive takes payments too, when no gateway does. The retry rule paces those. */
+const isForAGateway = (path: string, { method }: RequestInit): boolean =>
+  path === "/ready" || (method === "POST" && /^\/v1\/payments(\/batch)?(\?|$)/.test(path));
+
 /** As `answerTo`, with the signal's pass, and with another if the server wants one. A gateway is shown none. */
 async function reach(base: string, path: string, init: RequestInit): Promise<Response> {
-  const isToGateway =
-    path === "/ready" || (init.method === "POST" && /^\/v1\/payments(\/batch)?(\?|$)/.test(path));
   const passes = init.signal && credentials.get(init.signal);
   if (!passes) return answerTo(base, path, init);
   const send = (pass?: string) => {
@@ -105,7 +110,7 @@ async function reach(base: string, path: string, init: RequestInit): Promise<Res
       throw error;
     });
   };
-  if (isToGateway) return send();
+  if (isForAGateway(path, init)) return send();
   const held = passes.current();
   return send(held).catch(async (error) => {
     if (error?.code !== "pass_needed") throw error;
@@ -159,13 +164,28 @@ export function cursorFrom(cursor: unknown): string {
   return cursor;
 }
 
-/** Each frame of a stream, without the four bytes of length before it. It throws when the stream ends, breaks or falls silent. */
-export async function* frames(base: string, path: string, signal: AbortSignal): AsyncGenerator<Uint8Array> {
-  const scope = new Scope(signal).endAfter(STREAM_OPENS_WITHIN_MS);
+/**
+ * Each frame of a stream, without the four bytes of length before it. It throws when the stream ends, breaks or falls silent. An archive
+ * that is late in opening it is waited for, and `onLate` is told.
+ */
+export async function* frames(
+  base: string,
+  path: string,
+  signal: AbortSignal,
+  onLate = () => {},
+): AsyncGenerator<Uint8Array> {
+  const [scope, line] = [new Scope(signal), credentials.get(signal)?.lineTo?.(base)];
+  const late = setTimeout(line ? onLate : scope.end, STREAM_OPENS_WITHIN_MS);
+  let place: Place | undefined;
   try {
+    place = await line?.enter(STREAM_OPENS_WITHIN_MS, signal);
+    scope.endAfter(place?.withinMs ?? Infinity);
     // Pieces are joined only once there are enough, so that a large frame is copied once.
     let [unread, held, needed]: [Uint8Array[], number, number] = [[], 0, 4];
     for await (const piece of pieces(await reach(base, path, { signal: scope.signal }))) {
+      clearTimeout(late);
+      place?.leave("answered");
+      scope.endAfter(Infinity);
       unread.push(piece);
       for (held += piece.length; held >= needed; ) {
         const all = unread.length === 1 ? (unread[0] as Uint8Array) : join(unread, held);
@@ -179,9 +199,11 @@ export async function* frames(base: string, path: string, signal: AbortSignal): 
     }
     throw new Error("the stream has ended");
   } catch (error) {
+    place?.leave(outcomeOf(error));
     if (error instanceof TallylineError) throw error;
     throw new TallylineError("unreachable", `no answer from ${base || "the server"}: ${error}`, true);
   } finally {
+    clearTimeout(late);
     scope.end();
   }
 }

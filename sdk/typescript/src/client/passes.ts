@@ -6,6 +6,7 @@
 // A node that an amendment has removed is not called. To learn of one, the archives and a gateway are canvassed in the background when
 // a node refuses a pass or is out of reach, when the bank knows of more changes, and every minute while nodes are called, unless the
 // bank has answered within it. Without a current checkup, they are also canvassed when a node is first shown a pass or offered a receipt.
+// A till asks its bank in place of a canvass, since every till may be asking.
 
 import { ensure, TallylineError } from "../error.js";
 import { type Account, parseAccount } from "../protocol/account.js";
@@ -22,6 +23,7 @@ import { quickly } from "../protocol/signature.js";
 import { learnAmendments, learnUntil, nodeChanges } from "./amendments.js";
 import { PATIENCE_MS } from "./archives.js";
 import { call } from "./http.js";
+import { Line } from "./lines.js";
 import type { Nodes } from "./nodes.js";
 import { type Credentials, Scope } from "./time.js";
 
@@ -48,6 +50,8 @@ export interface PassOptions {
   saveAmendments: () => void;
   /** Whether the bank has lately known of no change of nodes that is unknown here. */
   isCheckedUp?: () => boolean;
+  /** A till's question to its bank, which gives the bank's `nodeChanges` unless it fails. */
+  askBank?: (signal: AbortSignal) => Promise<number | undefined>;
 }
 
 export class Passes implements Credentials {
@@ -59,6 +63,7 @@ export class Passes implements Credentials {
   #nextEarlyMs = 0;
   #canvass = { beganMs: 0, ended: Promise.resolve() };
   readonly #scope = new Scope();
+  readonly #lines = new Map<string, Line>();
   /** When this was opened, or the bank last knew of no change that is not known here. */
   #currentAtMs = performance.now();
 
@@ -109,6 +114,13 @@ export class Passes implements Credentials {
     if (isDue) this.#canvassFor(base, CANVASS_EVERY_MS);
   }
 
+  lineTo(base: string): Line | undefined {
+    const { signal } = this.#scope;
+    if (signal.aborted || !this.#options.nodes.archives.includes(base)) return undefined;
+    if (!this.#lines.has(base)) this.#lines.set(base, new Line(() => new Scope(signal).showing(this)));
+    return this.#lines.get(base);
+  }
+
   handleSilence(base: string): void {
     if (this.#options.nodes.followsNetwork) this.#canvassFor(base, AFTER_A_SILENCE_MS);
   }
@@ -146,10 +158,23 @@ export class Passes implements Credentials {
   async #askForAmendments(asksAGateway: boolean): Promise<void> {
     const [{ network, nodes, saveAmendments }, { signal }] = [this.#options, this.#scope];
     if (signal.aborted) return;
-    const listed = nodes.archives.filter((base) => !network.hasRemoved(base));
     const gateway = network.gateways[Math.floor(Math.random() * network.gateways.length)];
+    if (this.#options.askBank && (await this.#learnWithoutArchives(gateway ? [gateway.http] : [])))
+      return saveAmendments();
+    const listed = nodes.archives.filter((base) => !network.hasRemoved(base));
     await learnAmendments(network, gateway && asksAGateway ? [...listed, gateway.http] : listed, signal);
     saveAmendments();
+  }
+
+  /** With the bank away, one gateway's word must do until the next time. */
+  async #learnWithoutArchives(gateways: string[]): Promise<boolean> {
+    const [{ network, askBank }, { signal }] = [this.#options, this.#scope];
+    const scope = new Scope(signal).showing(this).endAfter(PATIENCE_MS);
+    const changes = await askBank?.(scope.signal).finally(scope.end);
+    const hasAll = () => changes !== undefined && changes <= nodeChanges(network);
+    if (hasAll()) return true;
+    const isTold = await learnAmendments(network, gateways, signal);
+    return hasAll() || (isTold && changes === undefined);
   }
 
   #isBank(base: string): boolean {

@@ -1,5 +1,7 @@
 // Waiting, in ways that a signal can cut short.
 
+import type { Line } from "./lines.js";
+
 /** A signal stops the waiting, not the work: a payment goes on until its wallet is closed. */
 export interface Waiting {
   signal?: AbortSignal;
@@ -51,6 +53,8 @@ export interface Credentials {
   vetted(base: string): Promise<void>;
   /** A pass in place of one that a server has refused, or of none. */
   replace(refused: string | undefined): Promise<string>;
+  /** The line that calls to this server must take, if it is an archive. */
+  lineTo?(base: string): Line | undefined;
 }
 
 /** They go with the signal, as a deadline does, so all that a wallet or a till asks is asked in its own name. */

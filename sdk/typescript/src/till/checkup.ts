@@ -27,7 +27,7 @@ export class Checkup {
   async isClosed(): Promise<boolean> {
     if (performance.now() - this.#askedAtMs < ASK_EVERY_MS + PATIENCE_MS) return this.#isClosed;
     const scope = new Scope(this.signal).endAfter(WAIT_MS);
-    await until(this.#ask(), scope.signal)
+    await until(this.ask(), scope.signal)
       .catch(() => {})
       .finally(scope.end);
     return this.#isClosed;
@@ -35,15 +35,20 @@ export class Checkup {
 
   /** Asks every minute, so that no sale has to. */
   async keepAsking(): Promise<void> {
-    while (await pause(ASK_EVERY_MS, this.signal).then(() => !this.signal.aborted)) void this.#ask();
+    while (await pause(ASK_EVERY_MS, this.signal).then(() => !this.signal.aborted)) void this.ask();
   }
 
-  async #ask(): Promise<void> {
+  /** Returns the bank's count of changes of nodes, unless it fails. */
+  ask(signal = this.signal): Promise<number | undefined> {
     this.#askedAtMs = performance.now();
-    await fetchTotals(this.network, this.account, { fresh: false, signal: this.signal }).then(
-      ({ nodeChanges }) => this.onNodeChanges(nodeChanges),
+    return fetchTotals(this.network, this.account, { fresh: false, signal }).then(
+      ({ nodeChanges }) => {
+        this.onNodeChanges(nodeChanges);
+        return nodeChanges;
+      },
       (error) => {
         this.#isClosed ||= error?.code === "account_closed";
+        return undefined;
       },
     );
   }

@@ -2,11 +2,12 @@
 
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
-import { call, fromBase64 } from "../client/http.js";
+import { ANSWER_WITHIN_MS, call, fromBase64 } from "../client/http.js";
+import { pauseAfterMs } from "../client/lines.js";
 import type { Nodes } from "../client/nodes.js";
 import { ALL, Poll, type Verdict } from "../client/poll.js";
 import { type Search, search } from "../client/search.js";
-import { backoffMs, pause, Scope, until } from "../client/time.js";
+import { backoffMs, pause, Scope } from "../client/time.js";
 import type { Account } from "../protocol/account.js";
 import { decode, type Hex } from "../protocol/codec.js";
 import { isBrief, SignedExpiry, verifyExpiry } from "../protocol/expiry.js";
@@ -17,10 +18,13 @@ import { least } from "../protocol/range.js";
 import { votesIn } from "../protocol/receipt.js";
 import { type PaymentRequest, parseReference } from "../protocol/request.js";
 import { quickly } from "../protocol/signature.js";
+import { runErrand } from "./errands.js";
 import { inOrder } from "./streams.js";
 
-/** How long an archive is asked to wait for a request to end. */
-const LONG_POLL_MS = 1000;
+/** How long an archive is asked to wait for a request to end. While it waits for the validators, that doubles up to the second time. */
+const [LONG_POLL_MS, LONGEST_POLL_MS] = [1000, 16_000];
+/** A delivery node keeps a question for less than this. */
+const KEPT_MS = 25_000;
 /** How many microseconds later than the others a vote may be, and still be believed. */
 const STRAGGLING = 2_000_000n;
 
@@ -95,6 +99,11 @@ export class Inquiry {
   readonly #signers = new Set<string>();
   /** For a request of format 1, which none signs for: the URLs of those that have listed all of its time. */
   readonly #listers = new Set<string>();
+  /** Somebody wants to know how things stand now, and only the archives can say. */
+  hurry = () => {};
+  readonly #hurried = new Promise<void>((resolve) => {
+    this.hurry = resolve;
+  });
 
   constructor(
     private readonly till: Inquirer,
@@ -133,45 +142,50 @@ export class Inquiry {
 
   /** Asks until the request is proved to have expired, or the signal aborts. Says which. */
   async proveExpiry(signal: AbortSignal, onHoldup: () => void): Promise<boolean> {
-    await this.#askNode(signal).catch(() => {
-      // Whatever else a node says or does counts for nothing.
-    });
-    return this.#verdict.is === "absent" || this.#askArchives(signal, onHoldup);
+    const isBrought = await runErrand((rank, signal) => this.#askNode(rank, signal), this.#hurried, signal);
+    return isBrought || this.#askArchives(signal, onHoldup);
   }
 
   /**
-   * The account's first delivery node asks the archives for all of its tills at once, and brings their brief statements. Those have no
+   * A delivery node asks the archives for all of its tills at once, and brings their brief statements. Those have no
    * date, so a liar could bring old ones after another request has paid the sale. Only a till that is abreast would know of that.
+   * Whatever else a node says or does counts for nothing.
    */
-  async #askNode(signal: AbortSignal): Promise<void> {
+  async #askNode(rank: number, signal: AbortSignal): Promise<boolean> {
     const [{ network, nodes }, { payee, amount }] = [this.till, this.request];
-    const [[node], reference] = [inOrder(nodes.delivery, payee), utf8ToBytes(this.request.reference)];
-    if (!node || !parseReference(reference) || !this.till.isAbreast()) return;
+    const [node, reference] = [inOrder(nodes.delivery, payee)[rank], utf8ToBytes(this.request.reference)];
+    if (!node || !parseReference(reference) || !this.till.isAbreast()) return false;
     const path = `/v1/accounts/${payee}/expiry?amount=${amount}&reference=${hex.encode(reference)}`;
     const { statements } = await call<{ statements: string[] }>(node, path, {
       signal,
-      withinMs: 2 * LONG_POLL_MS,
+      withinMs: KEPT_MS,
     });
     for (const text of statements.slice(0, network.archives.length)) {
       const statement = decode(SignedExpiry, fromBase64(text));
-      if (!isBrief(statement)) return;
+      if (!isBrief(statement) || !this.till.isAbreast()) return false;
       const signer = network.archives[await quickly(() => verifyExpiry(network, this.request, statement))];
       if (signer) this.#signers.add(signer.link_key);
     }
+    return this.#verdict.is === "absent";
   }
 
   async #askArchives(signal: AbortSignal, onHoldup: () => void): Promise<boolean> {
     const scope = new Scope(signal);
     const isProved = () => this.#verdict.is === "absent";
     const persist = async (archive: string) => {
-      for (let asked = 0; !scope.signal.aborted; await pause(backoffMs(asked++), scope.signal)) {
-        const awaited = await this.#ask(archive, scope.signal).catch((error) => {
+      let [waitMs, usefulAtMs] = [LONG_POLL_MS, performance.now()];
+      const restMs = (asked: number) => Math.max(backoffMs(asked), pauseAfterMs(usefulAtMs));
+      for (let asked = 0; !scope.signal.aborted; await pause(restMs(asked++), scope.signal)) {
+        const awaited = await this.#ask(archive, waitMs, scope.signal).catch((error) => {
           if (!scope.signal.aborted) this.till.onSetback?.(archive, error);
           // With very few validators, an archive of a closed network cannot even judge the pass.
           return error?.members?.waits_for === "validators" ? "validators" : "archives";
         });
         if (isProved()) scope.end();
         if (scope.signal.aborted) return;
+        // In an outage the archive keeps the question for longer, and still answers as soon as that ends.
+        waitMs = awaited === "validators" ? Math.min(2 * waitMs, LONGEST_POLL_MS) : LONG_POLL_MS;
+        if (awaited === "validators" || awaited === "payment") usefulAtMs = performance.now();
         // This archive has signed. If the other signatures do not follow soon, the other archives are the holdup.
         if (!awaited) await pause(LONG_POLL_MS, scope.signal);
         this.#awaited.set(archive, awaited ?? "archives");
@@ -188,7 +202,7 @@ export class Inquiry {
   }
 
   /** Returns what the archive waits for, unless it has signed. */
-  async #ask(archive: string, signal: AbortSignal): Promise<string | undefined> {
+  async #ask(archive: string, waitMs: number, signal: AbortSignal): Promise<string | undefined> {
     const [{ network }, { payee }, amount] = [this.till, this.request, String(this.request.amount)];
     const reference = utf8ToBytes(this.request.reference);
     if (!parseReference(reference)) return this.#askAboutOld(archive, signal);
@@ -196,12 +210,13 @@ export class Inquiry {
       payee,
       amount,
       reference: hex.encode(reference),
-      wait_ms: String(LONG_POLL_MS),
+      wait_ms: String(waitMs),
       brief: "true",
     });
-    // The call goes on when a majority has answered, since hanging up on the last archive would lose its connection.
-    const asked = call<Answer>(archive, `/v1/expiry?${query}`, { signal: this.till.signal ?? signal });
-    const answer = await until(asked, signal);
+    const answer = await call<Answer>(archive, `/v1/expiry?${query}`, {
+      signal,
+      withinMs: waitMs + ANSWER_WITHIN_MS,
+    });
     if (answer.state === "open" && answer.waits_for !== "history") return String(answer.waits_for);
     const statement =
       answer.state === "expired" ? decode(SignedExpiry, fromBase64(answer.statement)) : undefined;

@@ -337,6 +337,7 @@ export class Requests {
     const { state, isClaimed } = order.verdict(request);
     if (state !== "open") return undefined;
     const inquiry = this.#inquiries.get(request.reference)?.inquiry;
+    inquiry?.hurry();
     const isOver = BigInt(Date.now()) * 1000n >= request.expiresAt;
     if (isOver && order.old && !isClaimed && !this.till.putInLog) return NEEDS_WALLET;
     const isInDoubt = isOver && order.givingUpOf(request.reference) === "possible";

@@ -18,8 +18,15 @@ export interface Source {
   url: string;
   /** Every payment before it has been taken. */
   cursor: string;
-  /** A stream is `level` once it has been read to its end, and `down` from a failure until the next answer. */
-  state: "closed" | "open" | "level" | "down";
+  /**
+   * A stream is `level` once it has been read to its end, and `down` from a failure until the next answer. A delivery node
+   * is `waiting` instead if it says that it waits for the archives. All tills hear that at once, so it sends none to them yet.
+   */
+  state: "closed" | "open" | "level" | "down" | "waiting";
+  /** When it was first found waiting, if it has not been level since. */
+  waitingSinceMs?: number;
+  /** Whether it has left something out since an archive was last read. */
+  hasGap?: boolean;
   /** What its last page said. */
   hasMore?: boolean;
   /** Whether some stream of its has been level. */
@@ -39,10 +46,11 @@ export class Roles {
   #leadArchive: Source | undefined;
   #changedAt = -Infinity;
 
-  /** `nodes` are in the order in which this account tries them. */
+  /** `nodes` are in the order in which this account tries them. One that has been waiting for `patienceMs` counts as down. */
   constructor(
     private readonly nodes: readonly string[],
     archives: readonly string[],
+    private readonly patienceMs = Infinity,
   ) {
     const source =
       (isArchive: boolean) =>
@@ -64,11 +72,26 @@ export class Roles {
    * share of the tills.
    */
   holds(url: string): boolean {
-    const first = this.archives.indexOf(this.#leadArchive as Source);
-    const inTurn = [...this.archives.slice(first), ...this.archives.slice(0, first)];
-    const checks = inTurn.find((it) => it.url === url || it.state !== "down")?.url === url;
+    const checks = this.archivesInTurn.find((it) => it.url === url || it.state !== "down")?.url === url;
     const isStranded = this.lanes.some(({ failures = 0 }) => failures >= this.nodes.length);
-    return this.lanes.length < 2 || !this.#hasNode || (isStranded && checks);
+    const down = this.archives.filter(({ state }) => state === "down");
+    const isLeft = isMajority(down.length, this.archives.length) && down.every((it) => it.url !== url);
+    return (
+      this.lanes.length < 2 ||
+      this.lanes.every(({ state }) => state === "down") ||
+      (!this.#hasNode && isLeft) ||
+      (isStranded && checks)
+    );
+  }
+
+  get archivesInTurn(): Source[] {
+    const first = this.archives.indexOf(this.#leadArchive as Source);
+    return [...this.archives.slice(first), ...this.archives.slice(0, first)];
+  }
+
+  /** Whether this source's stream is to carry proofs. A mere visit to an archive is not opened again for that. */
+  proves(source: Source): boolean {
+    return this.lead === source && (!source.isArchive || this.holds(source.url));
   }
 
   get isCutOff(): boolean {
@@ -96,18 +119,28 @@ export class Roles {
     return source.isArchive && source.wasRead && !this.holds(source.url) ? ARCHIVE_GRACE_MS : GRACE_MS;
   }
 
-  handleState(source: Source, state: Source["state"]): void {
+  handleState(source: Source, found: Source["state"], nowMs = performance.now()): void {
     const wasDeaf = this.#isDeaf;
-    source.failures = state === "level" ? 0 : (source.failures ?? 0) + Number(state === "down");
+    if (found === "waiting") source.waitingSinceMs ??= nowMs;
+    if (found === "level") source.waitingSinceMs = undefined;
+    // Most archives may be dead, and then only those that are left can deliver.
+    const state = nowMs >= (source.waitingSinceMs ?? Infinity) + this.patienceMs ? "down" : found;
+    if (state === "level" && source.isArchive) for (const lane of this.lanes) lane.hasGap = false;
+    source.failures =
+      state === "level" || state === "waiting" ? 0 : (source.failures ?? 0) + Number(state === "down");
     source.state = state;
     if (state === "level") source.wasRead = source.isRead = true;
     if (this.#isDeaf) for (const archive of this.archives) archive.isRead = false;
     else if (wasDeaf && !source.isArchive) this.summons++;
   }
 
-  /** This source has left something out. Unless the other lane has gone on, only the archives have it. */
+  /**
+   * This source has left something out. Unless the other lane has gone on, only the archives have it. If it has, they are left to their
+   * turns, since all the tills of a node that comes back get here at once.
+   */
   handleGap(source: Source): void {
-    this.summons++;
+    source.hasGap = true;
+    if (source.isArchive || !this.canSpare(source) || this.lanes.every((it) => it.hasGap)) this.summons++;
     for (const archive of this.archives)
       archive.isRead &&= this.canSpare(source) || archive.state === "level";
   }
@@ -137,6 +170,6 @@ export class Roles {
   }
 
   get #hasNode(): boolean {
-    return this.lanes.some(({ state }) => state !== "down");
+    return this.lanes.some(({ state }) => state !== "down" && state !== "waiting");
   }
 }

@@ -47,6 +47,9 @@ export interface Watch {
 export type Ending = "newRole" | "read" | "behind";
 
 export class Stream {
+  hasAnswered = false;
+  /** Whether it has had only empty pages that promise more, as from a node that waits for the archives. */
+  isHeldUp = false;
   readonly #scope: Scope;
 
   constructor(
@@ -60,10 +63,12 @@ export class Stream {
   /** It throws if the source fails or lies. */
   async read(): Promise<Ending> {
     const { watch, source } = this;
-    const [proves, hedged] = [watch.roles.lead === source, watch.roles.hedgedBy(source)];
+    const [proves, hedged] = [watch.roles.proves(source), watch.roles.hedgedBy(source)];
     const ending = new Promise<Ending>((end, fail) => {
+      // An archive that has yet to answer is not hung up on.
+      const mayEnd = () => !source.isArchive || this.hasAnswered;
       void watch
-        .when(() => (watch.roles.lead === source) !== proves, this.#scope.signal)
+        .when(() => watch.roles.proves(source) !== proves && mayEnd(), this.#scope.signal)
         .then(() => end("newRole"));
       watch
         .when(() => watch.roles.hedgedBy(source) !== hedged, this.#scope.signal)
@@ -84,13 +89,21 @@ export class Stream {
     const query = new URLSearchParams({ ids: String(!proves), cursor: source.cursor });
     const lead = watch.listener.network.delivery.find(({ http }) => http === watch.roles.hedgedBy(source));
     if (lead) query.set("lead", lead.link_key);
+    const onLate = () => {
+      watch.roles.handleState(source, "down");
+      watch.handleChange();
+    };
     for await (const frame of frames(
       source.url,
       `${receiptsPath(watch.listener.account)}?${query}`,
       signal,
+      onLate,
     )) {
       const [page, dueAt] = [decode(Page, frame), performance.now() + watch.roles.graceMs(source)];
       source.hasMore = page.more;
+      this.isHeldUp =
+        (this.isHeldUp || !this.hasAnswered) && page.more && page.ids.length + page.parcels.length === 0;
+      this.hasAnswered = true;
       if (source.state !== "level") watch.roles.handleState(source, "open");
       if (page.gap) watch.roles.handleGap(source);
       watch.handleChange();

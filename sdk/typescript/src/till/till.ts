@@ -145,6 +145,7 @@ export class Till {
       account,
       nodes,
       saveAmendments: () => this.#saveAmendments(),
+      askBank: (signal) => this.#checkup.ask(signal),
       applicant: () => {
         const warrant = wallet?.warrant() ?? options.warrant?.trim();
         return this.#secret && warrant ? { requestSecret: this.#secret, warrant } : undefined;
@@ -295,7 +296,10 @@ export class Till {
     }
   }
 
-  /** Why a request that may have ended is still open. Once `outcome` has found its time to be up, `onSetback` is told too. */
+  /**
+   * Why a request that may have ended is still open. The till learns that from the archives, and asking here has it go to them
+   * soon, if its delivery nodes keep it waiting. Once `outcome` has found its time to be up, `onSetback` is told too.
+   */
   holdup(reference: string): Holdup | undefined {
     return this.#requests.holdup(this.#requests.get(reference), this.isCutOff);
   }
