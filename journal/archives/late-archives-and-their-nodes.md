@@ -42,18 +42,20 @@ Those machines passed about 50,000 packets a second. So tills that open within a
 
 ## On one machine
 
-`REAL_RATE=200 TILLS=1000 bench/one-machine.sh real-late-archives` freezes all three archives for 1.5 s of every 2, for 32 s, and then leaves 10 s of calm. Each column has two runs, on four cores of a machine that others kept far overloaded, so only the counts mean anything.
+`REAL_RATE=200 TILLS=1000 bench/one-machine.sh real-late-archives` freezes all three archives for 1.5 s of every 2, for 32 s, and then leaves 10 s of calm. The first two columns have two runs each, and the last has one. They ran on four cores of a machine that others kept far overloaded, so only the counts mean anything.
 
-| | `df7e9d70` | The node's change alone, with the old tills |
-|---|---|---|
-| An archive's new connections | 36,818; 33,221 | 1,098; 1,281 |
-| Its requests | 19,825; 20,131 | 4,886; 4,925 |
-| Its CPU seconds | 16.9; 17.0 | 5.2; 5.6 |
-| Streams asked of a node after the start | 3,413; 4,220 | 0; 0 |
-| Expiries delivered, of 413 | 165; 323 | 413; 413 |
-| The tills had every payment at the end | No; no | Yes; yes |
+| | `df7e9d70` | The node's change alone, with the old tills | With the tills' change too |
+|---|---|---|---|
+| An archive's new connections | 36,818; 33,221 | 1,098; 1,281 | 362 |
+| Its requests | 19,825; 20,131 | 4,886; 4,925 | 4,693 |
+| Its CPU seconds | 16.9; 17.0 | 5.2; 5.6 | 5.5 |
+| Streams asked of a node after the start | 3,413; 4,220 | 0; 0 | 0 |
+| Expiries delivered, of 413 | 165; 323 | 413; 413 | 413 |
+| The tills had every payment at the end | No; no | Yes; yes | Yes |
 
 The parts of the node's change were not measured apart. The members' connections play no part here, since no archive was full.
+
+On a devnet, two archives of three were paused for 7.6 s, and a shop was paid meanwhile. Its voided pass got the empty page and nothing more, and its good one got that payment as soon as the archives went on.
 
 ## Options that lost
 

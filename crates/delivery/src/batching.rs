@@ -275,7 +275,7 @@ mod tests {
         assert_eq!(questions, [1, 2]);
         leaver.abort();
         let later = ask(&batches, 1);
-        tokio::time::advance(PATIENCE - PROMISED).await;
+        tokio::time::advance(9 * PROMISED).await;
         let (questions, later_reply) = inbox.recv().await.unwrap();
         assert_eq!(questions, [1]);
         reply.send(vec![10, 20]).unwrap();
