@@ -72,5 +72,7 @@ On a devnet, two archives of three were paused for 7.6 s, and a shop was paid me
 ## What is left
 
 - Archives that are over 10 s late still end every stream, since a stream may rest on no answer that is over 28 s old.
+  One run with both changes paused all archives for 35 s, with 1,000 tills at 150 payments a second, and it **failed**: 2 of 448 expiries had not come at its end. No answer was wrong, and the tills had every payment.
+  But the slowest had caught up only some 55 s after the archives were back, and each archive got 8,041 connections and 9,616 searches. We did not find which of the tills' rules causes that.
 - After a cut that loses packets, a node's questions wait for TCP to send again, which can take some seconds longer than a new connection would.
 - On an open network, and behind a proxy, a node has no connections of its own. Nor has it any before its first request after the archive's start. The kernel's queue of handshakes is shared by all.
