@@ -147,12 +147,13 @@ mod tests {
     #[test]
     fn nodes_that_keep_summoning_get_ever_fewer_readings() {
         let (mut spacing, began) = (Spacing::default(), Instant::now());
-        let times = Vec::from_iter(
-            std::iter::successors(Some(began), |&now| Some(spacing.book(now))).skip(1).take(11),
-        );
-        let seconds = Vec::from_iter(times.iter().map(|&it| (it - began).as_secs()));
+        let mut now = began;
+        let seconds = [(); 11].map(|()| {
+            now = spacing.book(now);
+            (now - began).as_secs()
+        });
         assert_eq!(seconds, [0, 0, 1, 3, 7, 15, 31, 63, 127, 247, 367]);
-        let later = times[10] + SELDOM + PROMISED;
+        let later = now + SELDOM + PROMISED;
         assert_eq!([(); 2].map(|()| spacing.book(later)), [later, later + Backoff::LONGEST]);
     }
 }
