@@ -27,7 +27,7 @@ We read the Rust wallet and till for each call. The figures are new connections 
 | A phone's first payment | A new wallet asks its bank, and no archive | 0 | 0 |
 | A phone's payment is late | It hands in its receipt, and after some seconds pays through an archive | One for each such payment | The same |
 
-So a calm scheme costs an archive 333 connections a second, and one whose archives are late 833. **Opening 60,000 tills within a minute still costs 1,000 to 1,333,** which is within an archive's means but not under the aim of 1,000.
+So a calm scheme costs an archive 333 connections a second, and one whose archives are up to 10 s late 833. **Opening 60,000 tills within a minute still costs 1,000 to 1,333,** which is within an archive's means but not under the aim of 1,000.
 A till cannot know that it lacks nothing until a majority has told it, so the least would be 667.
 
 ## The rule
@@ -60,7 +60,20 @@ The case `real-late-archives` of `bench/one-machine.sh` freezes every archive fo
 | With delivery nodes that wait for late archives | 1,098 | 413 |
 | With this change too | 309 | 413 |
 
-So at that lateness the nodes' change does most of the work, and what this one saves is the visits. No run here had archives over 10 s late, or a crowd whose nodes failed.
+So at that lateness the nodes' change does most of the work, and what this one saves is the visits.
+
+**A long outage of every archive is not cured.** In one run with both changes, 1,000 tills and 150 payments a second, all archives were paused for 35 s. The nodes' streams lapse after 28 s with no word on their passes, so every till was cut off, and searched for its sales until it had read the archives again.
+No answer was wrong, and the tills agreed. But each archive got 8,041 connections and 9,616 searches, the slowest tills caught up about 55 s after the archives were back, and 2 of 448 expiries had not come when the run ended.
+Eight connections for a till is the line's bound, but for 60,000 tills it is three minutes of an archive's means. The next step is for a till that is behind to read the archives' ids first, and search for no sale meanwhile.
+
+No run had a crowd whose nodes failed. These are single runs of one till, on a closed devnet:
+
+| Fault | What the till did |
+|---|---|
+| Two of three archives are killed, or paused, for 130 s | It heard of all 17 payments in each run, at most 0.6 s after the payer's command had ended. |
+| Both nodes are killed | A request expired on time. |
+| Both nodes are paused | A request expired 60 s late. |
+| Both nodes and the first two archives in turn hide three payments | It had them when the test looked, within three minutes. |
 
 ## Options that lost
 
