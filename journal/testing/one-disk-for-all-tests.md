@@ -59,6 +59,8 @@ These were measured with `perf stat`, on eight cores of a machine with a load of
 | Recording `amendments` | 648 | 125,000 | 211 |
 | The simulator's `load` | 1,606 | 0 | 489 |
 | Its `seeds` | 623 | 0 | 690 |
+| Its `relay` and `shops` | 241 | 0 | 141 |
+| The step `rust`, ten tests at once | 1,004 | 225,000 | 683 |
 
 **Cost.** The first lane is now the longest, at an estimated 21 minutes, where the longest took 19 to 20. The whole test had not been run with this schedule when this was written.
 
@@ -86,3 +88,5 @@ In the run of 401 above, 399 passed. The two that failed, and the others here, a
 | `no_device_calls_a_bill_unpaid_that_is_live_or_may_be_paid`, which failed | By its nodes' logs and by reading, its commands within 10 s of the kill, after which no archive shows a wallet's payments. |
 | The SDK's "fetches the next allowance beside a payment that leaves less than it takes" | A request to the bank within 2 s. |
 | `reads_that_come_together_share_a_poll_and_one_that_wants_no_poll_causes_none` | The bank's earlier polls to arrive within 1 s. |
+| The SDK's "pays no bill twice from a copy of its journal from any moment of a run" | Exactly six lines in the journal. Someone else saw eight at a load of 180, probably since a payment was late. That was not traced. |
+| `the_next_allowance_is_fetched_beside_a_payment_that_leaves_less_than_it_takes` | Someone else saw it make one more request to the bank at a load of 500. That was not traced. |
