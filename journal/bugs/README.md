@@ -668,6 +668,7 @@ These were found at `5de9e3f4` or since. Each entry says what was fixed, what th
 | N11 | [No validator signed until one archive had built its index](N11-lost-index-holds-up-validators.md) |
 | N12 | [An archive that restarted beside a dead one stayed unready](N12-archive-restarts-beside-a-dead-one.md) |
 | | [A validator did not mend its record of drafts behind a symbolic link](drafts-mended-through-a-link.md) |
+| | [Pasted input, and four unsafe defaults](pasted-input-and-safe-defaults.md) |
 | | [A liar can use up the memory of `audit --save-cut` and `--since`](a-liar-fills-a-saved-cut.md) |
 | AJ1 | [A request ends late just after a skip](R2-AJ1-request-is-late-after-a-skip.md) |
 
