@@ -49,10 +49,11 @@ impl Shop {
         let shop = Arc::new(Self { requests, spent, folder, network, expected });
         let own = shop.clone();
         till.pay_back_with(move || own.clone().wallet());
-        // A till's first sale fetches its pass and makes its database, which a running shop did long ago.
-        persist(&ledger, || shop.requests.open_sale(Amount(1), "first", Duration::from_secs(1))).await;
+        // A running shop saved its secret, caught up and made its first sale long ago. A sale before the second would search the archives.
+        persist(&ledger, || shop.requests.terminal()).await;
         tokio::spawn(shop.clone().read_takings(till, ledger.clone()));
         shop.requests.abreast().await;
+        persist(&ledger, || shop.requests.open_sale(Amount(1), "first", Duration::from_secs(1))).await;
         ledger.lock().prepared += 1;
         Ok(shop)
     }
