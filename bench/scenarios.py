@@ -148,7 +148,8 @@ def catalogue(n, f, gateways):
         killing = fault("kill_entry_point", (), seconds // 2, None, entry_points=[min(3, gateways - 1)])
         return {"seconds": seconds, "host": skews(n, f), "faults": [fault("pause", nearest, at_s, for_s), killing]}
 
-    real = {"real": 1, "banks": n, "seconds": 60, "lead_s": 6}
+    # With fewer banks, the largest would have more customers than its machine has connections for.
+    real = {"real": 1, "banks": 150, "seconds": 60, "lead_s": 6}
     shapes = {
         "steady": {},
         "trickle": {"rate": 20},

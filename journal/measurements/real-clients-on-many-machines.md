@@ -113,3 +113,39 @@ Now that a delivery node waits for late archives and a till's visits to them are
 One machine shows that the stampede is gone with 1,000 tills. It cannot hold 60,000, and has no network whose packets run out.
 The fault did not depend on the number of validators, and what is left of the budget would pay for one short run with 150 and no second. So this has 11: 198 machines with 1,064 cores, of which the twelve slowest stay idle.
 It is one run of 45 s, with the two nearest validators paused for the last 15. The machines are then given back, so that a second run can be afforded after the fixes.
+
+### The answer: the stampede is gone, and the peak is still missed
+
+The programs were those of `eaa90337`, with the lab's gentler set-up. No machine had IFMA. Every try is here, in order.
+
+| Asked for | Phones | Result |
+|---|---|---|
+| 45 s | About 960,000 | **It never began.** After 110 s about three quarters of the phones had made their first payments. |
+| 22 s, with thirteen more machines for banks | About 560,000 | **It never began.** After 110 s, 40 of the 96 client machines were ready, and the others nearly. |
+| [10 s](runs/real-clients/eleven-120000-second.json), with no fault | 386,000 | It began after 94 s, and **collapsed.** 102,000 payments were confirmed in the best second and 44,000 in the tenth. **23% had no receipt** when the run ended. There was no violation and no wrong answer. The books were not judged, and the tills lacked 12% of what had been confirmed. |
+
+**All three had 11 banks, and not the 150 of the question. That was my mistake.** The scenario gave a network as many banks as validators, and the earlier run with 11 had overridden that. So the largest bank had 30% of the customers, on one machine.
+It took over 2,300 new connections a second throughout each set-up, which is all that a machine here can, and the load needed 3,600. I saw that the bank was the limit after the first try, but took it for one of 150, and so added machines that it could not use.
+I had also not counted that the lab makes a new phone for each new allowance. The scenario now always has 150 banks. The tries took 231 core-hours, and with them went the second run.
+
+**What the fix was for did not come back,** in three set-ups with 60,000 tills and under the overload:
+
+| | Before, at `ce2bb189` | Now |
+|---|---|---|
+| Streams that delivery nodes opened in a set-up, of the 120,000 wanted | 33 at one node | Over 121,000 in all |
+| Unpaid requests that expired | 7,284 of 37,532, at a third of the rate | 56,429 of 56,429, at a p99 of 3.8 s after their time |
+| The p99 of an archive's queries | 3.9 s | 245 ms |
+
+**What gives out next is that late phones make more work.** The gateways, whose limit here is new connections, took 3.4 of them for each payment. A late phone dials further gateways, asks for amendments and for the network's file, and then dials the validators.
+The payer's median was 309 ms in the first second and 856 in the fourth. The bank cannot explain that alone, since only 3% of the payments needed it, but its 62,000 errors added to the clients' work.
+
+| Role | Machines, cores | All busy cores, with the tunnel | Withheld by the host: half, 90% |
+|---|---|---|---|
+| Phones and tills, at 1,250 a second | 96, 6 | 4.8 | 7%, 14% |
+| Gateway, at 2,400 a second | 50, 4 | 2.9 | 10%, 15% |
+| A validator and a witness | 11, 6 | 4.1 | 2%, 6% |
+| Archive | 3, 8 | 5.7 | 2%, 13% |
+| Delivery node | 12, 5 | 3.4 | 1%, 10% |
+
+The layout had no slack: 2,400 a second is 96% of what a gateway's machine can take, so the first hedge overloads it. The next run needs 150 banks, 80 gateways, clients on eight cores, and [phones that stay cheap when late](../overload).
+Choosing the quickest machines by three seconds of hashing was cheap, but predicted little: the hosts withheld 1% then, and up to 49% under the load.
