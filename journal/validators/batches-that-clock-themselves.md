@@ -94,3 +94,15 @@ With 21 validators on four cores, sealing every 37 ms, the library is a third of
 
 - That a shorter wait for batches and seals would show at the rates that the aims name. A busy validator never takes it.
 - That a queue could be shared out by the present batch's size. The first thread then left 600 payments that were not due for the second, and the new test found it.
+
+## On a quiet host, at last
+
+`53a01c02` and `11c3da70` ran in turn, three times each, on 32 cores of an EPYC with no IFMA whose host withheld under 0.3%. [The manual](../../docs/performance.md#against-the-first-version) has the p99s: level in three cases, and worse at 90,000 a second in two pairs of three.
+The earlier figures, which were up to three times the first version's, were mostly their hosts'.
+
+| At 60,000 a second, µs a payment | Validator | Witness | Gateway | Reader | Archive | The payer's p50, ms |
+|---|---|---|---|---|---|---|
+| `53a01c02` | 40.6 to 41.5 | 1.0 | 15.0 to 15.4 | 7.0 to 7.3 | 5.8 to 6.0 | 50.9 to 51.5 |
+| `11c3da70` | 44.8 to 45.6 | 3.1 to 3.2 | 15.4 to 15.8 | 8.0 to 8.5 | 7.4 to 8.0 | 45.8 to 53.5 |
+
+So a validator still takes a tenth more than the first did, and its witness three times as much, as at the start of this work. The validators are most of the machine here, so it fills at a lower rate.
