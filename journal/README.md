@@ -102,6 +102,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [Checking a held payment](overload/checks.md)
 - [What a late payment asks](overload/late-payments.md)
 - [Notices of an outage](overload/notices.md), and [gateways that hang after one](overload/gateways-that-hang-after-a-notice.md)
+- [Why late wallets multiplied the work](overload/late-wallets-multiply.md): questions about amendments, and second calls over HTTP
 - [The standing queue](overload/the-standing-queue.md): why each gateway refilled a slow validator's queue, and what stopped that.
 - [A window for validators that stutter](overload/noisy-paths.md): why a backlog starved with 29 out, uneven gateways, and the count of timing constants.
 - [The rebound at full size](overload/rebound-at-full-size.md): full links, a queue that passed for the path, and 32 bundlers.
