@@ -354,8 +354,8 @@ describe("a wallet on a real network", { timeout: 5 * PATIENCE_MS }, () => {
       () => paid() === 2 && held.size === bills.length - 2,
     );
     await wallet.close();
-    // The owner, the allowance, the checkup, the run and two receipts.
-    equal(lines.filter((line) => !line.includes('"unheard"')).length, 6);
+    // The owner, the allowance, the checkup, the run and two receipts. A late receipt adds notes of its debt and its time.
+    equal(lines.filter((line) => !/"unheard"|"coldMs"|"owed":[1-9]/.test(line)).length, 6);
     return { held, lines };
   };
 
