@@ -81,6 +81,7 @@ These entries record what was tried against the system, and what that found. [Th
 - [Backups, tokens and periods, tried from the manual](backups-tokens-and-periods.md): exact books and no missed payment, comments that were tokens, and restores that one bit stopped.
 - [A review of cold storage, handovers, limits and faster tills](review-of-cold-storage-and-faster-tills.md): a replayed expiry, a promise about memory, and which changed tests are weaker.
 - [Limits, returns and notices, tried together](limits-returns-and-notices.md): exact books, a bound that was too low, and a sale that dies behind hung gateways.
+- [A review of the changes for late archives and undecided payments](review-of-late-archives-and-balances.md): one new stoppage, two changed tests, and two failures under load.
 - [Tests that changed when clients' requests were cut](tests-changed-with-fewer-requests.md)
 - [The record with handovers, limits on outflow, returns and cold storage](record-with-handovers-limits-and-cold-storage.md)
 - [The promises while requests were cut](record-after-the-requests-were-cut.md): three finds, the reworded promises, and the tests that became weaker.
