@@ -88,3 +88,4 @@ These entries record what was tried against the system, and what that found. [Th
 - [The checks at `229615d1`](checks-at-229615d1.md): the release check, and the failures that it left untraced.
 - [Two clocks ended a bill that kept dying](sdk-bill-that-is-always-beaten.md): why an SDK test failed now and then.
 - [The check among liars](check-among-liars.md): no wrong answer, two cases that have become late, a wallet that gives up early, and four faults of the check.
+- [The fault scripts, old folders, old manuals and installing](scripts-and-old-folders.md), at `3df8e2ff`: no wrong answer, two known delays, and four old commands that break.
