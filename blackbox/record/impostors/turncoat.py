@@ -19,7 +19,7 @@ from ...protocol.request import says_expired
 from ...protocol.signatures import SecretKey, digest
 from ...protocol.wire import integer, listed, sized
 from ..direct import Cast, Direct, bundle, place, root
-from ..http import call
+from ..http import WAITING_PAGE, call
 from ..session import Session
 from .server import BINARY, head, listen, raw_request, respond
 
@@ -98,6 +98,9 @@ class Turncoat:
         await asyncio.sleep(self.session.random.choice([0, 0.2, 1]))
         if stream := re.match(r"/v1/(?:accounts|banks)/\w+/(incoming|receipts)", path):
             writer.write(head(200, "text/event-stream" if stream[1] == "incoming" else BINARY))
+            # A till asks nothing more of an archive that has given no page, and would never hear the other lies.
+            if stream[1] == "receipts" and path.startswith("/v1/accounts"):
+                writer.write(WAITING_PAGE)
             await reader.read()
         elif path.startswith(("/v1/receipts", "/v1/releases")):
             respond(writer, 200, {})
