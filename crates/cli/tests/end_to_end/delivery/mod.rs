@@ -320,7 +320,6 @@ fn a_payment_that_every_node_hides_comes_from_the_one_honest_archive() {
 }
 
 #[test]
-#[ignore = "it takes three minutes"]
 fn a_payment_that_every_node_hides_comes_from_the_archive_whose_turn_is_last() {
     one_honest_archive(2);
 }
