@@ -264,6 +264,9 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [A shorter manual, and reading the code again](testing/manual-and-code-read-again.md): what was cut, and the circles, words and riddles that are left.
 - [The manual, read by a newcomer](testing/manual-read-by-a-newcomer.md): 377 sentences that could not be understood, and why.
 - [The manual against the programs](testing/manual-against-the-programs.md): what typing its procedures showed, and the product's size.
+- [The promises among liars](testing/check-among-liars.md): the independent check of handovers, returns and outages together, and the faults that it found.
+- [The fault scripts, old folders and installing](testing/scripts-and-old-folders.md): what passed, and the cause of each failure.
+- [A review of late archives and undecided payments](testing/review-of-late-archives-and-balances.md): one new stoppage, and the tests that were changed.
 - [The whole scheme](testing/whole-scheme.md): a benchmark with real banks, tills and settlement.
 - [Load](testing/lab-load.md): a generator that cannot flatter.
 - [Faults](testing/lab-faults.md): liars, cuts and power loss, with no hooks in the product.

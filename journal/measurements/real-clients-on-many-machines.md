@@ -137,7 +137,7 @@ I had also not counted that the lab makes a new phone for each new allowance. Th
 | The p99 of an archive's queries | 3.9 s | 245 ms |
 
 **What gives out next is that late phones make more work.** The gateways, whose limit here is new connections, took 3.4 of them for each payment. A late phone dials further gateways, asks for amendments and for the network's file, and then dials the validators.
-The payer's median was 309 ms in the first second and 856 in the fourth. The bank cannot explain that alone, since only 3% of the payments needed it, but its 62,000 errors added to the clients' work.
+The phones also ran out of open files towards the end. The payer's median was 309 ms in the first second and 856 in the fourth. The bank cannot explain that alone, since only 3% of the payments needed it, but its 62,000 errors added to the clients' work.
 
 | Role | Machines, cores | All busy cores, with the tunnel | Withheld by the host: half, 90% |
 |---|---|---|---|
@@ -147,5 +147,5 @@ The payer's median was 309 ms in the first second and 856 in the fourth. The ban
 | Archive | 3, 8 | 5.7 | 2%, 13% |
 | Delivery node | 12, 5 | 3.4 | 1%, 10% |
 
-The layout had no slack: 2,400 a second is 96% of what a gateway's machine can take, so the first hedge overloads it. The next run needs 150 banks, 80 gateways, clients on eight cores, and [phones that stay cheap when late](../overload).
+The layout had no slack: 2,400 a second is 96% of what a gateway's machine can take, so the first hedge overloads it. The next run needs 150 banks, 80 gateways, clients on eight cores, and [phones that stay cheap when late](../overload/late-wallets-multiply.md).
 Choosing the quickest machines by three seconds of hashing was cheap, but predicted little: the hosts withheld 1% then, and up to 49% under the load.

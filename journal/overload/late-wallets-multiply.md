@@ -56,3 +56,7 @@ Each column below is one run of debug builds on four cores, with six validators,
 - A slow handshake still makes a payment overdue, and so sends it to every archive. Going straight takes a link to every validator. A wallet whose connections to archives fail canvasses every 10 s.
 - The phones' processes ran out of open files late in that run, which makes every node look gone.
 - The SDK has no links, and asks no validator. After a failed request it asks the archives and one gateway, every 10 s at most. It is unchanged.
+
+## Why the patch stays a patch
+
+It removes at most three connections in ten, both of its trial runs still collapsed, and it weakens two promises of time. It was also ready only after the independent check had begun, so nobody else would have tried it under faults.

@@ -62,7 +62,7 @@ None of these was fixed, since they were told from the load only after the last 
 | `features-together-2` | Each repeat asked for a statement up to a new moment, and gave the bank 5 s for what takes four. The answers were not recorded, so this is inferred. | It repeats the same period, and records the answers. |
 | `features-together-1` | A restarted server said `paid` with no `payment` while two archives were cut off, as the shop's page allows. The story then hung as it ended, for a reason that we did not find. | It asks again, and the sale must stay paid. |
 | `heavy/ten-minutes`, twice: 47 and 1,263 payments that were sent again got `busy` | The recorder allows 10 s for all 3,009, and on two cores needed 46 s to send them. So those that failed had one attempt. Each had got its receipt again earlier. In the second run no new payment took over 459 ms. | Nothing. The time should count from each one's sending. |
-| `local/splits-and-liars` | It requires that the lying archive is asked for an expiry, and no till asked it. Tills now ask delivery nodes first, and the liar does not lie on their route. | Nothing. The liar should learn `POST /v1/expiries`. |
+| `local/splits-and-liars` | It requires that the lying archive is asked for an expiry, and no till asked it. We blamed the delivery nodes, but this network has none. The liar never gave a stream its first page, and a till now asks nothing more of such an archive. | The liar sends one empty page. Tills then heard 9 to 13 false expiries in 45 s of each of three records, and none before. The check is unchanged. |
 
 CI runs both mended stories. Another model read the two changes, and found them as strict. The new stories were corrected while they were written: an emptied archive is not ready beside a dead one, a validator that has forked halts when it restarts, and a till asks an archive once a minute. So a liar can hand its seat over only if it prepares the folder out of the archives' reach.
 

@@ -41,7 +41,7 @@ The peak has 2,400 bundles a second, so by arithmetic the same happens with no c
 ## Changed tests
 
 - **`a_payment_that_every_node_hides_comes_from_the_one_honest_archive` is less strict.** It used to pass only if the till read the honest archive within the test's patience, wherever that stood in the account's order. Now the honest one is first in turn, so a till that never read another archive after its start would pass.
-  That follows the weaker F14. The case of the last turn is a second test, which takes three minutes and is ignored by default.
+  That follows the weaker F14. The case of the last turn is a second test, which takes three minutes. It was ignored by default, and now always runs.
 - **The test of roles that expects two summonses for three is as exact as before, about a weaker rule.** The one that went is for a gap that the other node covers. Its checks of when a watch is abreast are unchanged. It does not try the new case of a gap at both nodes.
 
 ## Two failures under load

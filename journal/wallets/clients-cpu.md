@@ -88,3 +88,20 @@ That is either the kernel's balancing, or the time that a halted virtual core ta
 - It is not shown that a till catches up at 7,200 a second with 150 validators. `speed shop FOLDER 40000 2` gave 2,667 and 2,799 at a load average of 100, but that program also signs all the votes. By the table above, the checks alone would take 1.4 cores with IFMA and 3.9 without, and a till gives them at most four threads.
 - The survey still reads the shop's whole last hour, and gives up beyond 4,000 payments.
 - `pay` still seeds AWS-LC from CPU jitter, which the lab never sees.
+
+## The build profile was worth the last step
+
+At 8,000 a second the machine is so nearly full that a few percent of CPU decide the tail. `dist` differs from `release` only in link-time optimisation, saves the phones 3 to 7%, and takes 12 minutes to build against 3.
+Each cell is the payer's and the till's p99 in one run. The two builds ran in turn, on 32 cores with no IFMA.
+
+| Code, rate, fault | `release` | `dist` |
+|---|---|---|
+| `df7e9d70`, 6,500 | 104, 139; 129, 145; 93, 104 | 83, 98; 79, 89; 91, 108 |
+| `df7e9d70`, 8,000 | 226, **510**; 221, **360**; **no report** | 130, 160; 126, 157; 132, 160 |
+| `3df8e2ff`, 8,000 | **344, 942**; 143, 200; 158, 214 | 150, 195; 144, 173; 136, 164 |
+| The same, with a gateway killed | **449, 721**; 168, 217; 146, 215 | 135, **305**; **326, 553**; 175, 281 |
+| With a delivery node killed | **1,081, 2,146**; **399, 1,204**; **422, 971** | 177, **307**; **655, 2,425**; 177, **561** |
+| With an archive killed | **9,568, 9,372**; 153, 239; 293, **565** | 126, 151; 232, **313**; 101, 132 |
+
+In the run with no report a process of clients ended with an error, which we did not keep. The first two `dist` rows also had the lab's gentler set-up. The worst runs of each column were those whose host withheld most, which was up to 3%.
+A dead delivery node costs most. The archives' CPU then rises from 50 to 80 µs a payment, since with two nodes every till has lost one of its streams and makes up for it at an archive. That is our reading, and was not traced.
