@@ -136,11 +136,12 @@ async def a_shops_server_is_safe_to_ask_again(stage: Stage) -> str:
 
     async def sell(number: int) -> str:
         path = f"sales/order-{number}"
-        uri = (await server.get("PUT", path, {"amount": "100", "expires_in_s": 900}))["uri"]
+        code = await server.get("PUT", path, {"amount": "100", "expires_in_s": 900})
+        uri = code["uri"]
         paying = asyncio.create_task(stage.command("pay", *stage.wallet("alice"), "--request", uri, "--timeout-s", 100))
         if number % 2:  # The shop gives up at about the moment when the customer pays.
             await asyncio.sleep(stage.chance.uniform(0, 0.2))
-            is_kept = (await server.ask("DELETE", path)).status != 200
+            is_kept = (await server.ask("DELETE", f"sales/{code['reference']}")).status != 200
         id, sale = (await paying)["id"], await server.get("GET", f"{path}?wait_s=60")
 
         async def names_its_payment() -> bool:
@@ -237,15 +238,19 @@ async def several_tills_agree_with_the_money(stage: Stage) -> str:
     async def sell(number: int) -> tuple[list[str], bool]:
         """Its payments, and whether one of them must stay."""
         path, sellers = f"sales/order-{number}", tills[: 2 + number % 2] if number % 3 == 0 else [tills[number % 2]]
-        uris = [(await it.get("PUT", path, {"amount": "100", "expires_in_s": 900}))["uri"] for it in sellers]
+        kills = sellers[0].kills
+        codes = [await it.get("PUT", path, {"amount": "100", "expires_in_s": 900}) for it in sellers]
+        uris = [code["uri"] for code in codes]
         if len(uris) > 1:
             return [await pay(uri) for uri in uris], True
         # Paying is quicker than giving up, so the last customers dawdle.
         paying = asyncio.create_task(pay(uris[0], stage.chance.uniform(0, 5) if number >= 30 else 0))
         await asyncio.wait([paying], timeout=stage.chance.choice((0, 0.05, 0.2, 1, 3)))
-        answer, id = await sellers[0].ask("DELETE", path), await paying
-        verdict(answer.status == 200 or answer.body["code"] == "already_paid", f"giving up gets {answer}")
-        state = (await sellers[0].get("GET", path))["state"]
+        answer, id = await sellers[0].ask("DELETE", f"sales/{codes[0]['reference']}"), await paying
+        refusals = ["already_paid", *["cannot_give_up"] * (sellers[0].kills > kills)]
+        verdict(answer.status == 200 or answer.body["code"] in refusals, f"giving up gets {answer}")
+        wait_s = 60 * (answer.body.get("code") == "cannot_give_up")
+        state = (await sellers[0].get("GET", f"{path}?wait_s={wait_s}"))["state"]
         verdict(state == ("given_up" if answer.status == 200 else "paid"), f"it is {state} after {answer}")
         return [id], state == "paid"
 

@@ -116,7 +116,8 @@ async def a_lost_give_up_holds_a_terminals_events(stage: Stage, is_control: bool
 
     for number in range(40):
         raced = await sell(f"race-{number}")
-        giving_up = asyncio.create_task(shop.ask("GET" if is_control else "DELETE", f"sales/race-{number}"))
+        code = (await shop.get("GET", f"sales/race-{number}"))["reference"]
+        giving_up = asyncio.create_task(shop.ask("GET" if is_control else "DELETE", f"sales/{code}"))
         await asyncio.sleep(number * 0.005)
         await payer.get("POST", "payments", raced)
         await giving_up

@@ -77,9 +77,10 @@ async def a_victims_money_is_returned_once(stage: Stage) -> str:
 
     await expect(till_counts_it, "the till counts the return as a refund")
     left = PRICE - REFUND - RETURN
-    refusal = await server.ask("PUT", f"payments/{id}/refunds/3", {"amount": str(left + 1)})
+    # The bank's return has the number 2, which is still free for the shop.
+    refusal = await server.ask("PUT", f"payments/{id}/refunds/2", {"amount": str(left + 1)})
     verdict(refusal.status >= 400, f"the shop refunds more than was paid: {refusal}")
-    await server.get("PUT", f"payments/{id}/refunds/3", {"amount": str(left)})
+    await server.get("PUT", f"payments/{id}/refunds/2", {"amount": str(left)})
     serving.cancel()
     due = sorted([("payment", REFUND), ("pay_back", RETURN), ("payment", left)])
     for bank, account in zip(banks, (alice, bob)):

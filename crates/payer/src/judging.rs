@@ -105,6 +105,7 @@ impl Judge<'_> {
             (*refund, &while_kept[..])
         };
         let is_same = |(number, it): &&(u16, &OutgoingPayment)| match refund.number {
+            _ if self.is_a_banks_return(*number, it) => false,
             Some(wanted) => *number == wanted,
             None => {
                 let is_unfinished = it.state.is_open() && *number != PayBack::AUTOMATIC;
@@ -134,7 +135,8 @@ impl Judge<'_> {
         // Decline a refund with no number that has the amount of an earlier one. It may be the retry of a caller that timed out,
         // whose refund has been finished since.
         let is_repeat = |(number, it): &&(u16, &OutgoingPayment)| {
-            *number != PayBack::AUTOMATIC && refund.number.is_none() && refund.amount == Some(amount(it))
+            let is_a_refund = *number != PayBack::AUTOMATIC && !self.is_a_banks_return(*number, it);
+            is_a_refund && refund.number.is_none() && refund.amount == Some(amount(it))
         };
         if let Some(&(number, _)) = earlier.iter().rfind(is_repeat) {
             return Err(Declined::Repeated { number, next });
@@ -144,11 +146,18 @@ impl Judge<'_> {
             return Err(Declined::TooMuch { left });
         }
         // The number is taken only if the highest possible one has been used, so that `next` could not rise.
-        if let Some((_, last)) = earlier.iter().find(|(used, _)| *used == number) {
+        if let Some((_, last)) =
+            earlier.iter().find(|(used, it)| *used == number && !self.is_a_banks_return(*used, it))
+        {
             return Err(Declined::ReferenceTaken(last.id));
         }
         let sign = Verdict::Sign(amount, PayBack { original: id, number }.reference());
         if while_kept.is_empty() { Ok(sign) } else { self.while_one_is_kept(original, while_kept, sign) }
+    }
+
+    /// What the bank has returned counts against the payment, and is none of the merchant's refunds, whatever its number.
+    fn is_a_banks_return(&self, number: u16, pay_back: &OutgoingPayment) -> bool {
+        number != PayBack::AUTOMATIC && pay_back.payment.terms.is_signed_by_bank(self.network)
     }
 
     fn while_one_is_kept(

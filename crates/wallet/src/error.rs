@@ -47,6 +47,10 @@ pub enum Error {
     )]
     DoubtfulPayment(PaymentId),
     #[error(
+        "too few archives have shown whether this label was paid under an earlier key, whose secret this till may lack; retry later"
+    )]
+    LabelUnchecked,
+    #[error(
         "the bank has not opened this account, and would pay back whatever came; ask it to open it first"
     )]
     NotOpened,
@@ -61,7 +65,7 @@ pub enum Error {
     #[error("it is not known yet whether the sale is paid or given up; retry later")]
     MayBePaid,
     #[error(
-        "the sale is not given up, and can be paid until it expires: only a server that has the key gives one up, in the very folder in which it opened it"
+        "this till has not given the code up: only the server that made a code can, if it has the key and has not restarted since"
     )]
     NotRevocable,
     #[error("the bank gave no allowance: {0}")]
@@ -155,6 +159,7 @@ impl Error {
             Self::Bank(_) | Self::NotKnownOpen(_) | Self::Archive(_) | Self::InUse(_) => Retry::Later,
             Self::Unchecked
             | Self::TillBehind
+            | Self::LabelUnchecked
             | Self::BankUnchecked(_)
             | Self::DailyLimit { .. }
             | Self::MayBePaid => Retry::Later,

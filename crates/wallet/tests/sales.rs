@@ -85,7 +85,7 @@ fn a_request_that_its_opener_has_ended_gets_no_decision() {
         (Findings { has_expired: true, ..Findings::default() }, RequestState::Expired),
     ] {
         let mut order = Order::default();
-        order.open(&request, Some(Opener { folder: 1, run: 1 })).unwrap();
+        order.open(&request, Some(Opener(1))).unwrap();
         findings.teach(&mut order, &request, 1, |_| Fit::Right);
         assert_eq!(order.state(&request), state);
         assert_eq!(order.begin_deciding(&request.reference), state == RequestState::Open, "{state:?}");

@@ -367,6 +367,24 @@ test("a pay-back is declined for lack of money only once the bank has been asked
   throws(() => wallet.sign(payBack), { code: "insufficient" });
 });
 
+test("a bank's return is no refund of the shop's, and counts against the payment", () => {
+  for (const [amount, number] of [
+    [20n, 1],
+    [25n, 1],
+    [20n, undefined],
+  ] as const) {
+    const [bank, shop] = [new Subject(), new Subject()];
+    const signed = bank.payment(bank.sign(bank.refund(SALE, { amount: 20n })));
+    const allowance = { ...ALLOWANCE, signer: network.bankKey(0, 0) };
+    const returned = receipt(network, { ...signed, terms: { ...signed.terms, allowance } });
+    shop.payer.handleFate(at(0), returned);
+    const id = shop.sign(shop.refund(SALE, { amount, number }));
+    notEqual(id, returned.id);
+    shop.confirm(id);
+    throws(() => shop.sign(shop.refund(SALE, { amount: 11n, number: 3 })), { code: "too_much" });
+  }
+});
+
 test("a pay-back of all that is left waits for an unfinished refund", () => {
   const wallet = new Subject();
   const refund = wallet.sign(wallet.refund(SALE, { amount: 20n }));

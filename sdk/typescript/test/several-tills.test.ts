@@ -281,6 +281,12 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
     await rejects(till.request(TEA), { code: "doubtful_payment" });
   });
 
+  test("a till that may lack a secret, and reaches no archive, opens no label", async (t) => {
+    const { account, wallet } = await bereft(t);
+    const till = await open(t, { account, wallet, archives: [NOWHERE] });
+    await rejects(till.request(TEA), { code: "no_archive", retry: true });
+  });
+
   test("a made-up nonce blocks no label of an account that has had one key", async (t) => {
     const { terminal } = await shop();
     const till = await open(t, terminal);
@@ -559,7 +565,9 @@ describe("a shop's tills", { timeout: 10 * PATIENCE_MS }, () => {
     const [tea, cake] = [await sell("tea"), await sell("cake")];
     await eventually(
       "it is given up",
-      async () => (await ask("DELETE", "tea").catch(() => {}))?.state === "given_up",
+      async () =>
+        (await ask("DELETE", parseRequest(devnet.network, tea).reference).catch(() => {}))?.state ===
+        "given_up",
     );
 
     const lines: string[] = [];

@@ -54,7 +54,9 @@ impl Shop {
     }
 
     pub fn give_up(&self, rig: &Rig, label: &str) -> (u16, Value) {
-        self.ask(rig, Method::DELETE, &format!("/v1/sales/{label}"), Value::Null)
+        let sale = self.get(rig, &format!("/v1/sales/{label}"));
+        let name = sale["reference"].as_str().unwrap_or(label);
+        self.ask(rig, Method::DELETE, &format!("/v1/sales/{name}"), Value::Null)
     }
 
     pub fn sell(&self, rig: &Rig, label: &str) -> String {
@@ -130,6 +132,10 @@ fn a_sale_that_was_given_up_is_paid_back_and_events_go_on_after_a_kill() {
     let [kept, left] = ["kept", "left"].map(|label| shop.sell(&rig, label));
     let paid = rig.run(&kept).json();
     assert_eq!(shop.get(&rig, "/v1/sales/kept?wait_s=100")["payment"], paid["id"]);
+    // Another till may have a code for the label, which this one can neither know of nor stop.
+    let by_label =
+        |label| shop.ask(&rig, Method::DELETE, &format!("/v1/sales/{label}"), Value::Null).1["code"].take();
+    assert_eq!(["kept", "left"].map(by_label), ["already_paid", "cannot_give_up"]);
     let give_up = |label| shop.give_up(&rig, label).0;
     assert_eq!(["kept", "left", "other"].map(give_up), [409, 200, 404]);
     let has_the_sale =

@@ -34,9 +34,9 @@ fn a_shop_with_no_money_gives_a_sale_up_at_its_terminal_and_its_old_copy_too() {
     let rig = Rig::whole();
     rig.run(&format!("pay --dir . --from bob --to alice --amount {START}")).expect(0);
     rig.wallet("bob", "terminal --out wallets/warehouse");
-    let pay = Shop::start(&rig, "bob").sell(&rig, "tea");
-    copy_bob(&rig);
     let [shop, warehouse] = ["bob", "warehouse"].map(|name| Shop::start(&rig, name));
+    let pay = shop.sell(&rig, "tea");
+    copy_bob(&rig);
     assert_eq!(shop.give_up(&rig, "tea").1["state"], "given_up");
     let [left, kept] = [pay, shop.sell(&rig, "cake")].map(|pay| rig.run(&pay).json());
     assert_eq!([&left, &kept].map(|it| disposition(&rig, &warehouse, it)), ["given_up", "paid"]);

@@ -1,7 +1,7 @@
 //! Refunds, and a till's pay-backs.
 
 use tallyline_payer::*;
-use tallyline_protocol::{Amount, PayBack, Terms};
+use tallyline_protocol::{Amount, Grant, Offset, PayBack, Terms};
 
 use crate::world::{HOUR, World};
 
@@ -150,4 +150,26 @@ fn a_duplicate_that_has_begun_to_go_back_is_kept_by_no_till_and_any_finishes_it(
     let mut parts = Vec::from_iter(world.paid().iter().map(part));
     parts.sort_unstable();
     assert_eq!(parts, [(0, 20), (1, 20), (2, 10)]);
+}
+
+#[test]
+fn a_banks_return_is_no_refund_of_the_shops_and_counts_against_the_payment() {
+    for (amount, number) in [(20, Some(1)), (25, Some(1)), (20, None)] {
+        let mut world = World::new();
+        let (sample, original) = (world.sample.clone(), sale(&world, 0));
+        let (account, bank) = (sample.account(0), sample.bank_key(sample.account(0).bank));
+        let grant = Grant { signer: Some(bank.public()), ..Grant::up_to(Offset(20)) };
+        let terms = Terms {
+            reference: PayBack { original: original.id(&sample.network), number: 1 }.reference(),
+            allowance: grant.sign(&sample.network, &bank, &account),
+            ..sample.terms(0, 1, 0, 20)
+        };
+        world.stamp(terms.sign(&sample.network, &bank), 0..6);
+        let mut shop = world.device();
+        let made = world.perform(&mut shop, refund(&world, Some(amount), number)).unwrap();
+        assert_ne!(made, Some(terms.id(&sample.network)));
+        assert_eq!(world.perform(&mut shop, refund(&world, Some(amount), number.or(Some(2)))), Ok(made));
+        let more = world.perform(&mut shop, refund(&world, Some(11), Some(3)));
+        assert_eq!(more, Err(Declined::TooMuch { left: Amount(30 - amount) }));
+    }
 }

@@ -53,12 +53,12 @@ fn fit(terms: &Terms) -> Fit {
 
 impl Till {
     pub fn new(has_key: bool, dice: &mut Dice) -> Self {
-        let opener = Opener { folder: dice.seed().into(), run: dice.seed().into() };
+        let opener = Opener(dice.seed().into());
         let (disk, backup) = Default::default();
         Self { has_key, opener, memory: dice.seed(), disk, backup, answer: None, mark: None, awaited: None }
     }
 
-    /// Another till, on a copy of this one's folder.
+    /// Another till, on a snapshot of this one's disk.
     pub fn copy(&self, dice: &mut Dice) -> Self {
         Self { disk: self.disk.clone(), ..Self::new(self.has_key, dice) }
     }
@@ -83,10 +83,10 @@ impl Till {
 
     /// Perhaps on a disk that was rolled back in place, or with no orders.
     fn restart(&mut self, town: &mut Town) {
-        (self.opener.run, self.answer, self.mark, self.awaited) = (town.dice.seed().into(), None, None, None);
+        (self.opener.0, self.answer, self.mark, self.awaited) = (town.dice.seed().into(), None, None, None);
         match town.dice.roll(0..=5) {
             0 | 1 => self.disk = self.backup.clone(),
-            2 => (self.disk, self.opener.folder) = (Disk::default(), town.dice.seed().into()),
+            2 => self.disk = Disk::default(),
             _ => return,
         }
         self.memory = town.dice.seed();
@@ -109,7 +109,7 @@ impl Till {
         let Entry { id, terms, confirmed_at, .. } = entry;
         if self.disk.takings.iter().all(|it| it.id != id) {
             let votes = VoteTimes::at(confirmed_at);
-            self.disk.order.handle_payment(id, &terms, fit(&terms), votes, self.opener.run);
+            self.disk.order.handle_payment(id, &terms, fit(&terms), votes, self.opener.0);
             self.disk.takings.push(entry);
         }
     }
@@ -120,7 +120,7 @@ impl Till {
         let (Some((request, asked_at)), now) = (self.awaited, town.ledger.now) else { return };
         let news = is_news(confirmed_at, asked_at, now).then_some(id);
         if let Some(state @ RequestState::Paid(_)) =
-            self.disk.order.unasked(&request, self.opener.run, now, news)
+            self.disk.order.unasked(&request, self.opener.0, now, news)
         {
             town.judge.told_state(self.memory, &request, state, &town.ledger);
             town.judge.told_sale(state, asked_at, &town.ledger);
@@ -132,13 +132,13 @@ impl Till {
         let asked_at = town.ledger.now;
         self.awaited = Some((request, asked_at));
         let over = Some(&request).filter(|it| asked_at >= it.expires_at);
-        let findings = town.ledger.ask(over, self.disk.order.in_doubt(self.opener.run), &mut town.dice);
+        let findings = town.ledger.ask(over, self.disk.order.in_doubt(self.opener.0), &mut town.dice);
         self.answer = Some(Answer { request, asked_at, findings });
     }
 
     fn hear(&mut self, town: &mut Town, may_give_up: bool) {
         let Some(Answer { request, asked_at, findings }) = self.answer.take() else { return };
-        findings.teach(&mut self.disk.order, &request, self.opener.run, fit);
+        findings.teach(&mut self.disk.order, &request, self.opener.0, fit);
         let learned = findings.conclude(&self.disk.order, &request, asked_at);
         town.judge.told_state(self.memory, &request, learned.verdict.state, &town.ledger);
         town.judge.told_sale(learned.verdict.sale, asked_at, &town.ledger);
@@ -149,7 +149,7 @@ impl Till {
     }
 
     fn give_up(&mut self, request: PaymentRequest, learned: &Learned, town: &mut Town) {
-        let (now, folder) = (town.ledger.now, self.has_key.then_some(self.opener.folder));
+        let now = town.ledger.now;
         let (step, deadline) = match self.mark {
             Some(mark) if mark.request != request || mark.entry.confirmed_at > now => return,
             Some(Mark { step: GiveUpStep::Decision, .. }) => {
@@ -165,7 +165,7 @@ impl Till {
             Some(_) => return self.mark = self.mark.filter(|it| now < it.entry.terms.deadline),
             None if town.dice.percent(15)
                 && learned.allows_giving_up(Timestamp::ZERO)
-                && self.disk.order.is_revocable_in(&request.reference, folder) =>
+                && self.disk.order.is_revocable_by(&request.reference, self.opener.0) =>
             {
                 (GiveUpStep::Notice, now + Duration::from_secs(10))
             }

@@ -18,9 +18,9 @@ const NOTICE: Duration = Duration::from_secs(10);
 
 impl Requests {
     /// Gives up a request at every till of the account, and returns [`RequestState::GivenUp`]. If it has ended otherwise, it
-    /// returns how. If another request has paid its sale, it returns that as paid.
+    /// returns how. If another request has paid its sale, it returns that as paid. The label's other requests can still be paid.
     ///
-    /// It must have been [opened for that](Self::open_revocable) in this very folder, or this fails with [`Error::NotRevocable`].
+    /// It must have been [opened for that](Self::open_revocable) by this value or a clone of it, or this fails with [`Error::NotRevocable`].
     /// After [`Error::MayBePaid`] it may end either way, so ask again.
     pub async fn give_up(&self, reference: Reference) -> Result<RequestState, Error> {
         let (request, order) = self.read(reference).await?;
@@ -34,9 +34,9 @@ impl Requests {
         if before.verdict.sale != RequestState::Open {
             return Ok(before.verdict.sale);
         }
-        let folder = self.files.orders.identity().filter(|_| self.wallet.open.get().is_some());
-        if !before.verdict.is_claimed && !order.is_revocable_in(&reference, folder) {
-            return Err(Error::NotRevocable);
+        if !order.is_revocable_by(&reference, self.run) {
+            let may_end = before.verdict.is_claimed || order.was_being_decided(&reference);
+            return Err(if may_end { Error::MayBePaid } else { Error::NotRevocable });
         }
         if !before.allows_giving_up(Timestamp::ZERO) {
             return Err(Error::MayBePaid);

@@ -53,14 +53,11 @@ struct Opened {
     has_expired: bool,
 }
 
-/// Who opened a request that can be given up.
+/// Names the run of a process that opens a request. Only that run may give the request up, so it need not ask whether anyone has.
+///
+/// It is drawn at the start and never read from a disk, since nothing on a disk tells a folder from a snapshot of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Opener {
-    /// Tells a folder from any copy of it. No other may give the request up.
-    pub folder: u128,
-    /// Names one run of a process. That cannot have forgotten giving it up, so it need not ask.
-    pub run: u128,
-}
+pub struct Opener(pub u128);
 
 impl Opener {
     /// The expiry and lifetime of a new request that can be given up. Two tills that open one label at one moment must not make the
@@ -79,8 +76,9 @@ impl Opener {
 struct Revocable {
     reference: Reference,
     giving_up: GivingUp,
-    folder: Option<u128>,
-    /// The run that opened it, until anyone is about to sign the decision to give it up.
+    /// The run that opened it. Earlier rows name a folder here, which is no run.
+    opener: Option<u128>,
+    /// The same, until it is about to sign the decision to give it up.
     run: Option<u128>,
 }
 
@@ -266,8 +264,13 @@ impl Order {
         if RequestReference::parse(&reference).is_some_and(|it| it.is_revocable())
             && self.revocable(&reference).is_none()
         {
-            let (folder, run) = opener.map(|it| (it.folder, it.run)).unzip();
-            self.annex.revocables.push(Revocable { reference, giving_up: GivingUp::Possible, folder, run });
+            let run = opener.map(|it| it.0);
+            self.annex.revocables.push(Revocable {
+                reference,
+                giving_up: GivingUp::Possible,
+                opener: run,
+                run,
+            });
         }
     }
 
@@ -275,13 +278,18 @@ impl Order {
         self.annex.revocables.iter_mut().find(|it| it.reference == *reference)
     }
 
-    /// Whether the till in `folder` is the one that may give this request up.
-    pub fn is_revocable_in(&self, reference: &Reference, folder: Option<u128>) -> bool {
-        folder.is_some()
-            && self.annex.revocables.iter().any(|it| it.reference == *reference && it.folder == folder)
+    /// Whether this `run` is the one that may give the request up.
+    pub fn is_revocable_by(&self, reference: &Reference, run: u128) -> bool {
+        self.annex.revocables.iter().any(|it| it.reference == *reference && it.opener == Some(run))
     }
 
-    /// Says whether that till may still decide to. If so, save the order before signing the decision. Until then the run that opened
+    /// Whether that run has come as far as the decision, which may then still be confirmed.
+    pub(super) fn was_being_decided(&self, reference: &Reference) -> bool {
+        let is_it = |it: &Revocable| it.reference == *reference && it.opener.is_some() && it.run.is_none();
+        self.annex.revocables.iter().any(is_it)
+    }
+
+    /// Says whether that run may still decide to. If so, save the order before signing the decision. Until then the run that opened
     /// the request ends it without asking, so a notice that loses to a payment holds up none of its takings.
     pub fn begin_deciding(&mut self, reference: &Reference) -> bool {
         let has_expired = self.has_expired(reference);

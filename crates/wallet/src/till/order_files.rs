@@ -44,14 +44,12 @@ impl OrderFiles {
             if is_exact { order.twin_of(&request.reference) } else { order.latest() }
                 .unwrap_or(request.reference)
         };
-        let orders = Arc::downgrade(&self.orders);
         let open = move |order: &mut Order| {
             let reference = choose(order);
             if order.latest().is_none() {
                 order.former = Some(former);
             }
-            let opener = run.and_then(|run| Some(Opener { folder: orders.upgrade()?.identity()?, run }));
-            order.open(&PaymentRequest { reference, ..request }, opener).map_err(Error::RequestTaken)
+            order.open(&PaymentRequest { reference, ..request }, run.map(Opener)).map_err(Error::RequestTaken)
         };
         Ok(choose(&self.orders.update(stem, open).await?))
     }

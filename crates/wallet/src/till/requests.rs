@@ -40,7 +40,7 @@ pub struct Requests {
     pub(super) inquirer: Arc<Inquirer>,
     pub(super) surveyor: Arc<Surveyor>,
     pub(super) started_at: Timestamp,
-    /// See [`Opener::run`](super::Opener::run).
+    /// See [`Opener`].
     pub(super) run: u128,
     pub(super) secrets: Arc<Secrets>,
     /// See [`Self::paid_back_until`]. Each taking that names no request needs it, so it is read from the disk only once.

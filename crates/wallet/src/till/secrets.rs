@@ -126,6 +126,11 @@ impl Requests {
         Ok(())
     }
 
+    /// A till can lack one only if the account had had another key when the bank first answered it, or if the bank never has.
+    pub(super) async fn may_lack_a_secret(&self) -> Result<bool, Error> {
+        Ok(self.paid_back_until().await.is_err() || self.on_disk(|files| Ok(files.has_later_key())).await?)
+    }
+
     async fn saved_secrets(&self) -> Result<&[[u8; 32]], Error> {
         if self.secrets.saved.get().is_none() {
             let saved = self.on_disk(|files| Ok(files.secrets())).await?;

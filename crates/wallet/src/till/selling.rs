@@ -12,7 +12,7 @@ use tokio::time::timeout;
 use super::findings::is_news;
 use super::hearing::Attention;
 use super::requests::key;
-use super::{Order, RequestState, Requests, Standing};
+use super::{Holdup, Order, RequestState, Requests, Standing};
 use crate::Error;
 
 impl Requests {
@@ -28,8 +28,8 @@ impl Requests {
     }
 
     /// How a request stands that has just been opened. Another till, or this one before it lost its orders, may have been paid for
-    /// the same label. A new till may also learn only now that the label has a [doubtful payment](Error::DoubtfulPayment), and the
-    /// code must then not be shown.
+    /// the same label. A new till may also learn only now that the label has a [doubtful payment](Error::DoubtfulPayment), or be
+    /// [unable to tell](Error::LabelUnchecked). The code must then not be shown.
     pub async fn standing_once_opened(&self, reference: Reference) -> Result<Standing, Error> {
         if let Some((_, standing)) = self.unasked(reference, None).await? {
             return Ok(standing);
@@ -40,6 +40,10 @@ impl Requests {
             // A stranger must not be able to spoil an open sale for less than its price.
             strays.retain(|(_, terms)| terms.amount == request.amount);
             self.refuse_if_doubtful(&strays).await?;
+            // With every secret, a till pays a second payment back once it hears of the first. Without one, both would stay.
+            if standing.holdup == Some(Holdup::Archives) && self.may_lack_a_secret().await? {
+                return Err(Error::LabelUnchecked);
+            }
         }
         Ok(standing)
     }

@@ -255,15 +255,16 @@ export class Requests {
       .filter((it) => this.#fitOf(it) === "unrelated");
   }
 
-  /** Has the till take the archives' payments for a label and amount. It is for a till that has yet to read its streams. */
-  async seekStrays(label: string, amount: bigint, signal: AbortSignal): Promise<void> {
+  /** Has the till take the archives' payments for a label and amount. Says whether a majority have listed them. */
+  async seekStrays(label: string, amount: bigint, signal: AbortSignal): Promise<boolean> {
     const [{ network, account, nodes, onFound }, stem] = [this.till, stemOf(pastedLabel(label))];
     const query = { label: hex.encode(utf8ToBytes(stem)), payee: account, amount: String(amount) };
     const isWanted = (_: Hex, terms: Terms) =>
       terms.payee === account && parseReference(terms.reference)?.stem === stem;
-    await ask(nodes.archives, {}, signal, (archive, signal) =>
+    const verdict = await ask(nodes.archives, {}, signal, (archive, signal) =>
       search(network, archive, { query, isWanted, onFound }, signal),
     );
+    return verdict.is === "absent";
   }
 
   #placesOfStrays(stem: string): number[] {

@@ -494,13 +494,17 @@ export class Till {
    */
   async #refuseIfDoubtful({ amount, reference: label }: Order): Promise<void> {
     const { network, account, wallet } = this.#options;
+    const isBehind = !this.#streams.roles.isAbreast;
+    if (isBehind) await this.#askBank().catch(() => {});
     const isKeyLater = this.#bankSaid?.hasLaterKey || (wallet && laterKeys.has(wallet));
     const briefly = <T>(work: (signal: AbortSignal) => Promise<T>): Promise<T> => {
       const scope = new Scope(this.#scope.signal).endAfter(PATIENCE_MS);
       return work(scope.signal).finally(scope.end);
     };
-    if (isKeyLater && !this.#streams.roles.isAbreast)
-      await briefly((signal) => this.#requests.seekStrays(label, amount, signal));
+    const isUnchecked =
+      isBehind &&
+      (isKeyLater || !this.#bankSaid) &&
+      !(await briefly((signal) => this.#requests.seekStrays(label, amount, signal)));
     for (const stray of this.#requests.straysOf(label)) {
       const word = isKeyLater
         ? undefined
@@ -513,6 +517,9 @@ export class Till {
       const message = `payment ${stray.id} names ${label}, and may have paid it under an earlier key whose secret this till lacks; ${advice}`;
       throw new TallylineError("doubtful_payment", message, false, { id: stray.id });
     }
+    // With every secret, a till pays a second payment back once it hears of the first. Without one, both would stay.
+    const why = `too few archives have shown whether ${label} was paid under an earlier key, whose secret this till may lack`;
+    if (isUnchecked) throw new TallylineError("no_archive", why, true);
   }
 
   /** Resolves once nothing of the payment is owed to its payer. */

@@ -1,6 +1,7 @@
 // What a pay-back needs. Together, the pay-backs of one payment never exceed it. No I/O, and time is an argument.
 
 import { ensure, TallylineError } from "../error.js";
+import { parseAccount } from "../protocol/account.js";
 import type { Hex } from "../protocol/codec.js";
 import type { Network } from "../protocol/network.js";
 import { AUTOMATIC, canBePaidBack, payBackOf, payBackReference } from "../protocol/payback.js";
@@ -75,6 +76,13 @@ export class RefundTask implements Task {
     return this.ledger.about(id).filter(({ payment }) => payment.terms.payee === terms.payer);
   }
 
+  /** What the bank has returned counts against the payment, and is none of the merchant's refunds, whatever its number. */
+  readonly #isTheMerchants = (it: OutgoingPayment): boolean => {
+    const { payer, allowance } = it.payment.terms;
+    if (numberOf(it) === AUTOMATIC || allowance.signer === null) return true;
+    return allowance.signer !== this.network.bankKey(parseAccount(payer).bank, allowance.term);
+  };
+
   earlier(): ReturnType<Task["earlier"]> {
     const { amount, number } = this.#wanted;
     const hasAmount = ({ payment }: OutgoingPayment) =>
@@ -83,7 +91,7 @@ export class RefundTask implements Task {
       number === undefined
         ? it.state === "pending" || (hasAmount(it) && !this.#others.includes(it.id))
         : numberOf(it) === number;
-    const outgoing = this.ledger.about(this.original.id).find(mayBeMeant);
+    const outgoing = this.ledger.about(this.original.id).filter(this.#isTheMerchants).find(mayBeMeant);
     const isNamed = number !== undefined || (amount !== undefined && outgoing?.state === "pending");
     return outgoing && { outgoing, isSame: isNamed && hasAmount(outgoing) };
   }
@@ -99,7 +107,8 @@ export class RefundTask implements Task {
       amount === undefined || payment.terms.amount === amount;
     const isUnfinished = (it: OutgoingPayment) =>
       it.state === "pending" && numberOf(it) !== AUTOMATIC && (amount !== undefined || left <= 0n);
-    const same = earlier.find(
+    const own = earlier.filter(this.#isTheMerchants);
+    const same = own.find(
       (it) => hasAmount(it) && (number === undefined ? isUnfinished(it) : numberOf(it) === number),
     );
     if (same) return follow(ledger, same);
@@ -107,11 +116,11 @@ export class RefundTask implements Task {
     const open = earlier.find(({ state }) => state === "pending");
     if (open) return { wait: { for: "payment", id: open.id } };
 
-    const taken = earlier.find((it) => numberOf(it) === number);
+    const taken = own.find((it) => numberOf(it) === number);
     ensure(!taken, "reference_taken", `payment ${taken?.id} has that number, but another amount`);
     const next = nextNumber(earlier);
     // An equal refund may be this very one: the caller may have timed out, and a till or another bill have finished it since.
-    const equal = earlier.find((it) => numberOf(it) !== AUTOMATIC && it.payment.terms.amount === amount);
+    const equal = own.find((it) => numberOf(it) !== AUTOMATIC && it.payment.terms.amount === amount);
     if (equal && number === undefined) {
       const advice = `ask for number ${numberOf(equal)} to see it, or for number ${next} to make another`;
       throw new TallylineError("repeated", `refund ${equal.id} has that amount, and is final; ${advice}`);

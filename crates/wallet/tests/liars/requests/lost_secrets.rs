@@ -25,10 +25,16 @@ async fn stray(shop: &Shop, payer: u64, change: fn(&mut Terms)) -> Paid {
 
 /// The payment because of which "tea" cannot be sold.
 async fn obstacle(shop: &Shop) -> Option<tallyline_protocol::PaymentId> {
-    match shop.requests().open_sale(PRICE, "tea", LONG).await {
-        Err(Error::DoubtfulPayment(id)) => Some(id),
-        opened => opened.map(|_| None).unwrap(),
-    }
+    let ask = async {
+        loop {
+            match shop.requests().open_sale(PRICE, "tea", LONG).await {
+                Err(Error::LabelUnchecked) => {}
+                Err(Error::DoubtfulPayment(id)) => return Some(id),
+                opened => return opened.map(|_| None).unwrap(),
+            }
+        }
+    };
+    timeout(PATIENCE, ask).await.unwrap()
 }
 
 #[tokio::test]
@@ -41,7 +47,8 @@ async fn a_label_with_a_doubtful_payment_opens_only_once_the_merchant_has_refund
         assert_eq!(obstacle(&shop).await, Some(paid.confirmation.id()));
         assert_eq!(shop.disposition(&paid).await, Disposition::Doubtful);
         shop.assert_paid_back(&[]);
-        shop.requests().open_sale(PRICE, "cake", LONG).await.unwrap();
+        shop.show(0..3, &[&paid]);
+        until(async || shop.requests().open_sale(PRICE, "cake", LONG).await.is_ok()).await;
 
         shop.wallet.pay_back(&paid, Default::default(), Vec::new()).await.unwrap();
         shop.show(0..3, &[&paid]);
@@ -80,6 +87,7 @@ async fn a_made_up_nonce_does_not_displace_the_payment_of_a_sale() {
     let request = shop.open(LONG).await;
     let [cheap, strangers] = [stray(&shop, 3, short).await, stray(&shop, 2, right).await];
     shop.take(&[&cheap]).await;
+    shop.show(0..3, &[]);
     assert_eq!(obstacle(&shop).await, None);
     let sale = shop.just_confirmed(shop.pay(1, &request, right));
     shop.show(0..3, &[&strangers, &sale]);
@@ -87,4 +95,18 @@ async fn a_made_up_nonce_does_not_displace_the_payment_of_a_sale() {
     assert_eq!(shop.state(&request).await, paid_by(&sale));
     assert_eq!(shop.disposition(&strangers).await, Disposition::Doubtful);
     shop.assert_paid_back(&[]);
+}
+
+#[tokio::test]
+async fn with_no_archive_only_an_account_that_has_had_one_key_opens_a_label() {
+    for has_later_key in [false, true] {
+        let mut shop = Shop::new().await;
+        if has_later_key {
+            replace_the_key(&mut shop).await;
+        }
+        let opened = shop.requests().open_sale(PRICE, "tea", LONG).await;
+        assert_eq!(matches!(opened, Err(Error::LabelUnchecked)), has_later_key, "{opened:?}");
+        shop.show(0..3, &[]);
+        assert_eq!(obstacle(&shop).await, None);
+    }
 }

@@ -475,8 +475,7 @@ async fn a_sale_does_not_expire_when_a_snapshot_and_one_archive_hide_it() {
 #[tokio::test]
 async fn a_snapshot_gives_up_no_sale_that_was_paid() {
     let shop = Shop::new().await;
-    let open = async |label| shop.requests().open_revocable(PRICE, label, LONG).await.unwrap();
-    let (request, unpaid) = (open("tea").await, open("cake").await);
+    let request = shop.requests().open_revocable(PRICE, "tea", LONG).await.unwrap();
     let (put_back, sale) = (shop.snapshot_of_orders(), shop.just_confirmed(shop.pay(1, &request, right)));
     shop.show(0..3, &[&sale]);
     shop.take(&[&sale]).await;
@@ -486,15 +485,19 @@ async fn a_snapshot_gives_up_no_sale_that_was_paid() {
         tokio::time::sleep(tallyline_wallet::POLL).await;
     }
     put_back();
-    let give_up = async |it: &PaymentRequest| shop.requests().give_up(it.reference).await;
+    let requests = shop.requests();
+    let unpaid = requests.open_revocable(PRICE, "cake", LONG).await.unwrap();
+    let give_up = async |it: &PaymentRequest| requests.give_up(it.reference).await;
+    let both_fail = async || give_up(&request).await.is_err() && give_up(&unpaid).await.is_err();
     shop.show(0..1, &[]);
-    assert_eq!(give_up(&request).await.unwrap_err().retry(), tallyline_protocol::Retry::Later);
+    assert!(matches!(give_up(&request).await, Err(Error::NotRevocable)));
+    assert_eq!(give_up(&unpaid).await.unwrap_err().retry(), tallyline_protocol::Retry::Later);
     shop.show(1..2, &[]);
     shop.archives[1].lock().lags = true;
-    assert!(give_up(&request).await.is_err());
+    assert!(both_fail().await);
     shop.show(1..3, &[]);
     shop.archives[1..].iter().for_each(|it| it.lock().horizon = Some(request.expires_at));
-    assert!(give_up(&request).await.is_err());
+    assert!(both_fail().await);
     shop.show(1..2, &[&sale]);
     until(async || give_up(&request).await.ok() == Some(paid_by(&sale))).await;
     until(async || give_up(&unpaid).await.ok() == Some(RequestState::GivenUp)).await;
@@ -502,6 +505,17 @@ async fn a_snapshot_gives_up_no_sale_that_was_paid() {
     shop.assert_paid_back(&[]);
     shop.archives.iter().for_each(|it| it.lock().is_up = false);
     assert_eq!(give_up(&unpaid).await.unwrap(), RequestState::GivenUp);
+}
+
+/// The second run has the very files of the first, as on a snapshot of the whole disk.
+#[tokio::test]
+async fn no_other_run_gives_up_a_code_that_its_opener_would_call_paid() {
+    let shop = Shop::new().await;
+    let first = shop.requests();
+    let request = first.open_revocable(PRICE, "tea", LONG).await.unwrap();
+    shop.show(0..3, &[]);
+    assert!(matches!(shop.requests().give_up(request.reference).await, Err(Error::NotRevocable)));
+    assert!(shop.wallet.payments().unwrap().is_empty());
 }
 
 /// A till makes its searches side by side, so an archive may have come further when it answers one than another.

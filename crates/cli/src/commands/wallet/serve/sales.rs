@@ -9,7 +9,7 @@ use axum::response::IntoResponse;
 use qrcode::QrCode;
 use qrcode::render::svg;
 use serde::{Deserialize, Serialize};
-use tallyline_protocol::{PaymentId, PaymentRequest, Retry, Timestamp};
+use tallyline_protocol::{PaymentId, PaymentRequest, RequestReference, Retry, Timestamp};
 use tallyline_service::Problem;
 use tallyline_service::http::{Json, Path, Query};
 use tallyline_wallet::{Disposition, Mark, RequestState, Standing};
@@ -124,21 +124,32 @@ pub async fn show(
     Ok(shop.sale(&label, request, standing))
 }
 
-/// Gives a sale up, at every till. If the customer pays it all the same, the till pays that back.
-#[utoipa::path(delete, path = "/v1/sales/{label}", params(("label" = String, Path)), responses(
-    (status = 200, description = "The sale is given up, or had expired", body = Sale),
-    (status = "default", description = "`already_paid`, with the `payment` to refund, `cannot_give_up` unless this folder's server opened it and has the key, `unavailable` if it is not known yet how it ends, or `unknown_sale`", body = Problem, content_type = "application/problem+json"),
+/// Gives up one code, at every till. If the customer pays that code all the same, the till pays it back.
+///
+/// A label cannot be given up. Another till may have made a code for it, and says `paid` without asking anyone.
+#[utoipa::path(delete, path = "/v1/sales/{label}", params(("label" = String, Path, description = "The code's `reference`, and not the sale's label")), responses(
+    (status = 200, description = "The code is given up, or had expired", body = Sale),
+    (status = "default", description = "`already_paid`; `cannot_give_up` for a label, or unless this server made the code since it last started and has the key; `unavailable` if it is not known yet how the code ends; or `unknown_sale`", body = Problem, content_type = "application/problem+json"),
 ))]
-pub async fn give_up(State(shop): Shared, Path(label): Path<String>) -> Result<Json<Sale>, Problem> {
-    let give_up = async {
-        let request = shop.requests.find(&label).await?;
-        let state = shop.requests.give_up(request.reference).await?;
-        Ok((state, shop.sale(&label, request, shop.requests.standing_after(request.reference, state).await?)))
+pub async fn give_up(State(shop): Shared, Path(name): Path<String>) -> Result<Json<Sale>, Problem> {
+    let (requests, problem) = (&shop.requests, |error| shop.problem(error));
+    let request = requests.find(&name).await.map_err(problem)?;
+    let (reference, names_a_code) = (request.reference, request.reference.as_bytes() == name.as_bytes());
+    let state = match names_a_code {
+        true => requests.give_up(reference).await,
+        false => requests.standing(reference).await.map(|it| it.sale),
     };
-    let (state, sale) = give_up.await.map_err(|error| shop.problem(error))?;
-    let RequestState::Paid(_) = state else { return Ok(sale) };
-    Err(Problem::new(StatusCode::CONFLICT, "already_paid", Retry::No, "the sale is paid; refund it")
-        .with("payment", sale.payment))
+    let state = state.map_err(problem)?;
+    let refusal = |code, why| Problem::new(StatusCode::CONFLICT, code, Retry::No, why);
+    if let RequestState::Paid(payment) = state {
+        return Err(refusal("already_paid", "the sale is paid; refund it").with("payment", payment));
+    }
+    if !names_a_code {
+        let why = "a label cannot be given up, since another till may have a code for it; give up this till's code, by putting its `reference` in place of the label";
+        return Err(refusal("cannot_give_up", why).with("reference", reference.to_string()));
+    }
+    let label = RequestReference::parse(&reference).map_or(name.as_str(), |it| it.stem);
+    Ok(shop.sale(label, request, requests.standing_after(reference, state).await.map_err(problem)?))
 }
 
 /// A sale's QR code.
