@@ -377,7 +377,9 @@ test("a bank's return is no refund of the shop's, and counts against the payment
     const signed = bank.payment(bank.sign(bank.refund(SALE, { amount: 20n })));
     const allowance = { ...ALLOWANCE, signer: network.bankKey(0, 0) };
     const returned = receipt(network, { ...signed, terms: { ...signed.terms, allowance } });
+    shop.payer.handleListed(at(0), returned.id, returned.payment);
     shop.payer.handleFate(at(0), returned);
+    shop.list();
     const id = shop.sign(shop.refund(SALE, { amount, number }));
     notEqual(id, returned.id);
     shop.confirm(id);
