@@ -80,11 +80,33 @@ def copy_both(stage: Stage, handover: Handover) -> list[Path]:
     return [Path(f"{folder}.old") for folder in folders]
 
 
+def spoilt(halted: Path) -> dict[str, list[Path]]:
+    """Copies whose seals are all as they were handed over."""
+    undrafted, rotten = (Path(shutil.copytree(halted, f"{halted}.{it}")) for it in ("undrafted", "rotten"))
+    for name in ("signed-drafts", "amendments/signed"):
+        (undrafted / name).unlink()
+    damage_a_bundle(rotten, -1)
+    return {"without its drafts": [undrafted], "with a damaged bundle": [rotten]}
+
+
+def damage_a_bundle(folder: Path, which: int) -> bytes:
+    """Flips a byte in the last part of one of the log's entries that have a bundle. Returns the bytes that are thereby gone."""
+    file = min(folder.glob("*.log"))
+    data, at, ends = bytearray(file.read_bytes()), 0, list[int]()
+    while any(sizes := [int.from_bytes(data[at + 20 + 8 * it : at + 24 + 8 * it], "little") for it in range(3)]):
+        at += 48 + sum(sizes)
+        ends += [at] if sizes[2] > 100 and at <= len(data) else []
+    gone = bytes(data[ends[which] - 64 : ends[which]])
+    data[ends[which] - 10] ^= 255
+    file.write_bytes(data)
+    return gone
+
+
 async def refuses_stale_copies(handover: Handover, stale: Path) -> None:
     halted, spliced = Path(handover.leaver.data), Path(shutil.copytree(stale, f"{stale}.spliced"))
     shutil.copy(f"{halted}/handover", spliced)
     copies = {"from before the halt": [stale], "with an old log": [spliced], "half put back": [halted, stale]}
-    for what, layers in copies.items():
+    for what, layers in (copies | spoilt(halted)).items():
         taken = await asyncio.to_thread(handover.take_over, *layers)
         verdict(taken.returncode == 2 and "copy its whole data folder" in taken.stderr, f"a copy {what}: {taken}")
         started = amending.command(
@@ -151,8 +173,11 @@ async def a_seat_passes_from_a_holder_that_hears_nothing(stage: Stage) -> str:
         verdict(await is_admitted(founder.link) == {False}, "the old holder can still read the network")
         end = int(await gauge(validator.http, "tallyline_validator_next_sequence") or 0)
         rig.kill([validator])
+        rotten = damage_a_bundle(Path(validator.data), 0)
         rig.start([validator])
         await take_the_seat(stage, handover, stale, copies_for_witness=False)
+        left = (file.read_bytes() for file in Path(handover.leaver.data).glob("*.log*"))
+        verdict(any(rotten in it for it in left), "the holder hands over damage that its witness could have mended")
 
         heir = Keys(2, 1, *(key_in(handover.member / "validator.key", it) for it in ("signing", "link")))
         verdict(await is_admitted(heir.link) == {True}, "the newcomer cannot read the network")
@@ -161,6 +186,12 @@ async def a_seat_passes_from_a_holder_that_hears_nothing(stage: Stage) -> str:
         verdict(len(again) < 64, f"the newcomer signs a vote that it has inherited: {again.hex()}")
         verdict(await says_yes(stage, validator, payer.sign(shop.account, 5, 1)), "the newcomer does not vote")
         verdict(await terms_served(stage, validator, end) == {0}, "the newcomer signs the log that it has inherited")
+        for lost in (validator, handover.nodes[1], validator):
+            rig.kill([lost])
+            rig.wipe([lost])
+            rig.start([lost])
+            await stage.ready(*handover.nodes)
+        verdict(await terms_served(stage, validator, end) == {0}, "the inherited log is lost with one disk")
         now_at = int(await gauge(validator.http, "tallyline_validator_next_sequence") or 0)
         for archive in stage.named("archive"):
             await expect(lambda: has_new_holders_seal(stage, archive, 2, now_at), f"{archive} follows the newcomer")

@@ -138,6 +138,16 @@ impl History {
         Ok(start..end)
     }
 
+    /// The first damaged entry from `start` on. It reads all before that one.
+    pub fn first_damaged(&self, start: Sequence) -> Result<Option<Sequence>, Error> {
+        for sequence in (start.0..self.next().0).map(Sequence) {
+            if self.is_damaged(sequence)? {
+                return Ok(Some(sequence));
+            }
+        }
+        Ok(None)
+    }
+
     /// The last entry below `end` that was made before `time`, or the oldest retained if there is none. Damage
     /// can make the answer earlier, but never later.
     pub fn last_before(&self, time: Timestamp, end: Sequence) -> Result<Sequence, Error> {

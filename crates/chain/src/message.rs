@@ -56,6 +56,9 @@ pub enum ToWitness {
     AppendAbridged(Box<Abridged>),
     /// The same with its bodies in the link's [`Shorthand`], and the checksum of those that they stand for.
     AppendShortened(Box<Abridged>, u32),
+    /// Opens a link that is only about the file `handover`. Each end sends its copy's checksum, if it has a whole one. If they differ,
+    /// the validator gives its copy, and the witness answers with a `Result`. If the validator has none, the witness gives its own.
+    Handover,
 }
 
 impl ToWitness {

@@ -16,11 +16,12 @@ use tokio::sync::{Mutex, mpsc};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
 
+use crate::handover;
 use crate::readiness::Readiness;
 use crate::requests::Requests;
 
-/// A signer's next step needs a round trip and a few syncs. One that has hung must not keep the next waiting for ever.
-const SIGNER_PATIENCE: Duration = Duration::from_secs(10);
+/// The validator's next step needs a round trip and a few syncs. A signer that has hung must not keep the next waiting for ever.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
 
 pub(crate) struct Acceptor {
     sessions: mpsc::Receiver<(Requests, Sender)>,
@@ -43,10 +44,10 @@ impl Acceptor {
         sorting.spawn(async move { match known.keep_listing(&door, link_key).await {} });
         sorting.spawn(async move {
             let (copies, mut links) =
-                (Arc::new(Copies { amendments, data: Mutex::new(data) }), JoinSet::new());
+                (Arc::new(Copies { amendments, data: Mutex::new(data.clone()) }), JoinSet::new());
             loop {
                 let (link, found, copies) = (listener.accept().await, found.clone(), copies.clone());
-                let readiness = readiness.clone();
+                let (readiness, data) = (readiness.clone(), data.clone());
                 while links.try_join_next().is_some() {}
                 links.spawn(async move {
                     let (mut receiver, sender) = link.split();
@@ -55,6 +56,7 @@ impl Acceptor {
                             let readiness = matches!(first, ToWitness::Amendments).then_some(&readiness);
                             copies.serve(readiness, receiver, sender).await;
                         }
+                        Ok(ToWitness::Handover) => drop(handover::serve(data, receiver, sender).await),
                         Err(error) => tracing::debug!(%error, "a link ended before its first message"),
                         Ok(first) => {
                             let requests = Requests::after(first, receiver, copies.amendments.network());
@@ -92,8 +94,7 @@ impl Copies {
         let session = readiness.and_then(Readiness::session);
         let report = |are_equal| readiness.inspect(|it| it.handle_amendments(session, are_equal));
         // Exchange amendments before taking the signers' lock, since a validator's start waits for the exchange.
-        let exchanged =
-            timeout(SIGNER_PATIENCE, self.amendments.exchange(&mut receiver, &mut sender)).await.ok()?;
+        let exchanged = timeout(PATIENCE, self.amendments.exchange(&mut receiver, &mut sender)).await.ok()?;
         if let Err(ExchangeError::UnsavedThere | ExchangeError::NotTaken(NotTaken::Unsaved(_))) = exchanged {
             report(false);
         }
@@ -101,14 +102,14 @@ impl Copies {
 
         let data = self.data.lock().await;
         loop {
-            let (data, theirs) = (data.clone(), timeout(SIGNER_PATIENCE, receiver.next()).await.ok()?.ok()?);
+            let (data, theirs) = (data.clone(), timeout(PATIENCE, receiver.next()).await.ok()?.ok()?);
             let mut merging = pin!(async {
                 if readiness.is_some() {
                     self.amendments.scrub().await;
                 }
                 spawn_blocking(move || (drafts::merge(&data, &theirs), theirs)).await.ok()
             });
-            let (merged, theirs) = match timeout(SIGNER_PATIENCE, &mut merging).await {
+            let (merged, theirs) = match timeout(PATIENCE, &mut merging).await {
                 Ok(merged) => merged?,
                 // Go on waiting with the lock held, so that a disk that hangs ties up only one thread.
                 Err(_) => {
@@ -124,7 +125,7 @@ impl Copies {
                 readiness.drafts_lost.set((*merged == Drafts::lost()).into());
             }
             let answer = merged.map_err(|error| error.to_string());
-            timeout(SIGNER_PATIENCE, sender.send(&answer)).await.ok()?.ok()?;
+            timeout(PATIENCE, sender.send(&answer)).await.ok()?.ok()?;
         }
     }
 }

@@ -6,6 +6,7 @@
 
 mod acceptor;
 mod config;
+mod handover;
 mod readiness;
 mod requests;
 mod server;

@@ -99,7 +99,7 @@ impl Witness {
             ToWitness::Discard { from, term } => self.discard(from, term, now),
             // The validator then compares logs, and sends the entry whole.
             ToWitness::AppendAbridged(_) | ToWitness::AppendShortened(..) => Ok(FromWitness::OutOfStep),
-            ToWitness::Amendments | ToWitness::Signing => Ok(FromWitness::OutOfStep),
+            ToWitness::Amendments | ToWitness::Signing | ToWitness::Handover => Ok(FromWitness::OutOfStep),
         }
     }
 

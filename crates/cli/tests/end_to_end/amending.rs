@@ -13,6 +13,7 @@ use tallyline_protocol::{
     Allowance, BankIndex, BankRefusal, Network, Offset, SecretKey, SignedAmendment, SignedDraft, Terms,
     ValidatorIndex,
 };
+use tallyline_service::{Clock, SystemClock};
 use tallyline_wallet::{Courier, CourierOptions, Delivery, Outcome, Route};
 use tokio::time::timeout;
 
@@ -375,6 +376,40 @@ fn a_validator_starts_with_an_amendment_that_it_or_its_witness_cannot_save() {
     files.iter().for_each(|file| fs::remove_dir(file).unwrap());
     rig.wait_ready();
     eventually("both are saved", || files.iter().all(|file| file.is_file()).then_some(()));
+}
+
+#[test]
+fn a_validator_that_may_not_vote_declares_a_gap() {
+    let mut rig = Rig::bare();
+    let folder = rig.node(Witness.node(5)).data.join("amendments");
+    let _absent = fs::remove_dir_all(&folder);
+    std::os::unix::fs::symlink("not-mounted/amendments", folder).unwrap();
+    propose(&rig, "--bank-key 1 --new-keys new.key --overlap-s 604800", "draft");
+    (0..5).for_each(|validator| drop(sign(&rig, validator, "draft").expect(0)));
+    publish(&rig, "draft", 0..5);
+    let saved = rig.node(Validator.node(5)).data.join("amendments");
+    eventually("it has the bank's new key", || fs::read_dir(&saved).ok()?.next()?.ok());
+    rig.kill(Validator, 5..6);
+    rig.restart(Validator, 5..6);
+    let says_why = |reason: &String| reason.contains("not yet on both disks");
+    eventually("it says why it is out", || rig.readiness(rig.node(Validator.node(5))).err().filter(says_why));
+    eventually("both gateways are back", || {
+        (rig.metric(Validator, 5, "validator_clients") >= 2).then_some(())
+    });
+
+    let await_seals = || {
+        let next = || rig.metric(Validator, 5, "validator_next_sequence");
+        let end = next() + 5;
+        eventually("it seals on", || (next() >= end).then_some(()));
+    };
+    await_seals();
+    let out_at = Some(SystemClock.now().0);
+    await_seals();
+    let audit = rig.run("audit --network network.toml --json").json();
+    let covers = |gap: &serde_json::Value| {
+        gap["validator"] == 5 && (gap["from"].as_u64()..=gap["to"].as_u64()).contains(&out_at)
+    };
+    assert!(audit["gaps"].as_array().unwrap().iter().any(covers), "{out_at:?} is in no gap: {audit}");
 }
 
 #[test]

@@ -120,8 +120,8 @@ impl Stamper {
         self.waiting.push_back((client, checked));
     }
 
-    /// Says whether payments can reach the validator: some client that submits is connected, and there is room
-    /// on both disks. Any other time is declared as a gap.
+    /// Says whether payments can reach the validator: some client that submits is connected, and what it
+    /// sends is stamped. Any other time is declared as a gap.
     pub fn handle_receiving(&mut self, receiving: bool) {
         self.receiving = receiving;
         self.absence.handle_away(!receiving);

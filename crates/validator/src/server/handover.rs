@@ -3,12 +3,15 @@
 //! 1. The holder signs the amendment, and votes until that is in effect.
 //! 2. It then starts again, since a start proves that its disk has all that it ever signed. In place of voting, it [leaves](leave) a
 //!    [`Bequest`] in the folder, and halts.
-//! 3. The newcomer [takes over](take_over) a copy, but only if its log ends where the bequest says. So a copy from before the halt, or
-//!    one that is partly so, cannot make the seat forget a vote.
+//! 3. The newcomer [takes over](take_over) a copy, but only if it has all that the bequest lists. So a copy from before the halt, or
+//!    one that is partly so, cannot make the seat forget a vote or a draft.
 //!
 //! The log is stored unsigned, and the newcomer signs none of what it inherits, since a doctored entry would convict it. But a
 //! reader that lacks even one record cannot follow the log any further, and nobody dials the old holder again. So the bequest has the
 //! old holder's signature for every entry, and the newcomer serves those.
+
+mod inventory;
+mod second_copy;
 
 use std::convert::Infallible;
 use std::path::Path;
@@ -17,13 +20,15 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tallyline_chain::{Head, History, Salt};
 use tallyline_protocol::{
-    Amendment, Digest, Domain, Network, Record, Seal, SealHeader, Sequence, Signature, SignedAmendment, Term,
-    ValidatorInfo, wire,
+    Amendment, Network, Record, Seal, SealHeader, Sequence, Signature, SignedAmendment, Term, ValidatorInfo,
+    wire,
 };
 use tallyline_service::amendments::Amendments;
-use tallyline_service::{ConfigError, NodeKeys, write_private};
+use tallyline_service::{ConfigError, HandoverFile, NodeKeys};
 use tallyline_store::Error::{Corrupt, Pruned};
 
+use self::inventory::Inventory;
+pub(super) use self::second_copy::SecondCopy;
 use super::amendments::{SigningError, Witnessed};
 use super::keys::sign_as_holder;
 use super::served_log::ServedLog;
@@ -34,15 +39,14 @@ use crate::rules::Identity;
 
 type LogError = tallyline_chain::Error;
 
-const FILE: &str = "handover";
-
 /// What a seat's holder leaves to the next, beside the log.
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize)]
 struct Bequest {
     /// The first term of the holder that inherits it.
     heir: Term,
     salt: Salt,
     seals: Inherited,
+    inventory: Inventory,
 }
 
 /// The signatures of earlier holders on the entries from `first` to the last that they made.
@@ -72,6 +76,7 @@ pub(super) async fn leave(
 ) -> Result<Infallible, Error> {
     amendments.gather().await;
     let Identity { network, index, .. } = log.identity.clone();
+    let in_effect = amendments.in_effect.network();
     let (heir, data) = (Term(log.identity.term().0 + 1), data.to_owned());
     blocking(move || {
         let sign = |sequence| match log
@@ -85,7 +90,9 @@ pub(super) async fn leave(
         };
         let (first, end) = (log.first(), log.history.next());
         let signatures = (first.0..end.0).map(Sequence).map(sign).collect::<Result<_, _>>()?;
-        Bequest { heir, salt: log.identity.salt, seals: Inherited { first, signatures } }.save(&data)
+        let inventory = Inventory::of(&data, &in_effect, &log.history)?;
+        Bequest { heir, salt: log.identity.salt, seals: Inherited { first, signatures }, inventory }
+            .save(&data)
     })
     .await?;
     Err(Error::HasLeft(network.tenure(index, heir).expect("the seat has passed on").first.name.clone()))
@@ -103,8 +110,8 @@ pub fn take_over(config: &Config) -> Result<(), Error> {
         let cure = "Once the seat's last holder has halted, copy its whole data folder here again, in place of all that is here";
         Error::from(ConfigError::new(&config.data, format!("{why}. {cure}")))
     };
-    let Some(Bequest { salt, seals, .. }) =
-        Bequest::load(&config.data)?.filter(|it| it.heir == tenure.first_term)
+    let Some(Bequest { salt, seals, inventory, .. }) =
+        Bequest::load(&config.data).filter(|it| it.heir == tenure.first_term)
     else {
         return Err(refuse(
             "this copy has no whole `handover` file for these keys, so it is from before the handover, or incomplete",
@@ -124,6 +131,9 @@ pub fn take_over(config: &Config) -> Result<(), Error> {
             "at entry {sequence}, the log in this copy is not the one that was handed over"
         )));
     }
+    if let Some(lack) = Inventory::of(&config.data, &network, chain.history())?.lack(&inventory) {
+        return Err(refuse(&lack));
+    }
     NodeKeys::add_salt(&config.keys, salt.0)?;
     if disk.list()?.iter().any(|name| name == HALTED) {
         disk.remove(HALTED)?;
@@ -133,42 +143,43 @@ pub fn take_over(config: &Config) -> Result<(), Error> {
 
 impl Bequest {
     fn save(&self, data: &Path) -> Result<(), Error> {
-        let bytes = wire::encode(self);
-        Ok(write_private(data.join(FILE), [&checksum(&bytes).0[..], &bytes].concat())?)
+        Ok(HandoverFile::new(wire::encode(self).into()).save(data)?)
     }
 
-    /// Reads the bequest, or gives `None` if its file is missing or damaged.
-    fn load(data: &Path) -> Result<Option<Self>, ConfigError> {
-        let file = match std::fs::read(data.join(FILE)) {
-            Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(None),
-            read => read.map_err(|error| ConfigError::new(data.join(FILE), error))?,
-        };
-        let whole = file.split_first_chunk().filter(|(sum, bytes)| checksum(bytes).0 == **sum);
-        Ok(whole.and_then(|(_, bytes)| postcard::from_bytes(bytes).ok()))
+    fn load(data: &Path) -> Option<Self> {
+        Self::decode(&HandoverFile::load(data)?)
+    }
+
+    /// A file may end after its seals, and then lists nothing else.
+    fn decode(file: &HandoverFile) -> Option<Self> {
+        let ((heir, salt, seals), rest) = postcard::take_from_bytes(file.contents()).ok()?;
+        let inventory =
+            if rest.is_empty() { Inventory::default() } else { postcard::from_bytes(rest).ok()? };
+        Some(Self { heir, salt, seals, inventory })
     }
 }
 
-fn checksum(bytes: &[u8]) -> Digest {
-    Domain::Seal.hash_bytes(&[FILE.as_bytes(), bytes])
+/// Whether the log may still have entries of an earlier holder.
+fn needs_bequest(identity: &Identity, history: &History) -> Result<bool, LogError> {
+    if identity.seated_in().is_first() {
+        return Ok(false);
+    }
+    Ok(history.head_if_whole(history.first())?.is_none_or(|it| identity.has_inherited(&it.header)))
 }
 
 impl Inherited {
-    /// Reads the inherited signatures. The witness has no copy of the bequest, so if that file is lost,
-    /// the inherited entries are left to the archives, as if they were pruned.
+    /// Reads the inherited signatures. If both disks have lost the bequest, the inherited entries are left to the archives, as if
+    /// they were pruned.
     pub(super) fn load(data: &Path, identity: &Identity, history: &History) -> Result<Self, Error> {
-        let heir = identity.seated_in();
-        if heir.is_first() {
+        if !needs_bequest(identity, history)? {
             return Ok(Self::default());
         }
-        let mut first_own = history.first();
-        if history.head_if_whole(first_own)?.is_some_and(|it| !identity.has_inherited(&it.header)) {
-            return Ok(Self::default());
-        }
-        if let Some(bequest) = Bequest::load(data)?.filter(|it| it.heir == heir) {
+        if let Some(bequest) = Bequest::load(data).filter(|it| it.heir == identity.seated_in()) {
             return Ok(bequest.seals);
         }
+        let mut first_own = history.first();
         tracing::warn!(
-            "the `handover` file is missing or damaged, so only archives serve the last holder's entries"
+            "the `handover` file is missing or damaged on both disks, so only archives serve the last holder's entries"
         );
         while first_own < history.next()
             && history.head_if_whole(first_own)?.is_none_or(|it| identity.has_inherited(&it.header))

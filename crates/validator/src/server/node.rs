@@ -228,9 +228,13 @@ impl Node {
 
     fn can_check(&self) -> bool {
         self.checking < self.verify_threads
-            && self.has_room()
-            && self.may_vote
+            && self.takes_payments()
             && self.parts.intake.may_check(self.parts.stamper.waiting_payments())
+    }
+
+    /// Whether it stamps what comes. Any other time is declared as a gap.
+    fn takes_payments(&self) -> bool {
+        self.has_room() && self.may_vote
     }
 
     fn has_room(&self) -> bool {
@@ -432,7 +436,7 @@ impl Node {
     }
 
     fn note_receiving(&mut self) {
-        let receiving = self.has_room() && self.clients.values().any(|(_, submits)| *submits);
+        let receiving = self.takes_payments() && self.clients.values().any(|(_, submits)| *submits);
         self.parts.stamper.handle_receiving(receiving);
     }
 
@@ -467,8 +471,7 @@ impl Node {
         let unsaved_for = self.made_at.front().map_or(Duration::ZERO, |(_, made_at)| made_at.elapsed());
         let stalled = unsaved_for > 2 * HOUSEKEEPING;
         // Gateways stop counting on a validator that cannot sign, so one that is merely slow gets twice as long.
-        let can_sign =
-            self.witness.is_some() && self.has_room() && self.may_vote && unsaved_for <= 4 * HOUSEKEEPING;
+        let can_sign = self.witness.is_some() && self.takes_payments() && unsaved_for <= 4 * HOUSEKEEPING;
         self.parts.dialer.health.set_can_sign(can_sign);
         match &self.witness {
             None => {}

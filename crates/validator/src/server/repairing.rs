@@ -32,25 +32,49 @@ pub(super) async fn replay(
     loop {
         let (replayer, log) = (identity.clone(), history.clone());
         let outcome = blocking(move || Memory::replay(&replayer, &pace, &log)).await;
-        let Some(mut next) = outcome.as_ref().err().and_then(Error::damaged) else { return Ok(outcome?) };
+        let Some(start) = outcome.as_ref().err().and_then(Error::damaged) else { return Ok(outcome?) };
         // Damage comes in stretches, and a replay takes seconds, so the whole stretch is repaired first.
-        loop {
-            let log = history.clone();
-            let damaged = blocking(move || log.damaged_from(next)).await?;
-            if damaged.is_empty() {
-                break;
-            }
-            dialer
-                .health
-                .monitor
-                .set_not_ready("copying damaged entries from the witness; votes depend on them");
-            let (copies, scrubber) = (fetch(damaged.clone(), dialer, witness).await?, scrubber.clone());
-            let is_given = copies.first().is_some_and(|first| first.sequence() == next);
-            next = Sequence(next.0 + copies.len() as u64);
-            if !(blocking(move || repair(&scrubber, damaged, &copies)).await? && is_given) {
-                return Ok(outcome?);
-            }
+        if repair_stretch(start, history, scrubber, (dialer, witness)).await?.is_some() {
+            return Ok(outcome?);
         }
+    }
+}
+
+/// Reads the whole log, and repairs all that the witness can give.
+pub(super) async fn repair_all(
+    history: &History,
+    scrubber: &Arc<Scrubber>,
+    (dialer, witness): (&WitnessDialer, &mut WitnessLink),
+) -> Result<(), super::Error> {
+    let mut from = history.first();
+    loop {
+        let log = history.clone();
+        let Some(start) = blocking(move || log.first_damaged(from)).await? else { return Ok(()) };
+        from = repair_stretch(start, history, scrubber, (dialer, witness)).await?.unwrap_or(start).next();
+    }
+}
+
+/// Repairs the damaged entries from `next` up to the first whole one. It stops at an entry that the witness lacks too, and returns that.
+async fn repair_stretch(
+    mut next: Sequence,
+    history: &History,
+    scrubber: &Arc<Scrubber>,
+    (dialer, witness): (&WitnessDialer, &mut WitnessLink),
+) -> Result<Option<Sequence>, super::Error> {
+    loop {
+        let log = history.clone();
+        let damaged = blocking(move || log.damaged_from(next)).await?;
+        if damaged.is_empty() {
+            return Ok(None);
+        }
+        dialer.health.monitor.set_not_ready("copying damaged entries from the witness; votes depend on them");
+        let (copies, scrubber) = (fetch(damaged.clone(), dialer, witness).await?, scrubber.clone());
+        let is_given = copies.first().is_some_and(|first| first.sequence() == next);
+        let after = Sequence(next.0 + copies.len() as u64);
+        if !(blocking(move || repair(&scrubber, damaged, &copies)).await? && is_given) {
+            return Ok(Some(next));
+        }
+        next = after;
     }
 }
 

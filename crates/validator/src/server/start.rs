@@ -137,6 +137,11 @@ async fn validate_as(
         link_key: link_key.clone(),
         salt: identity.salt,
         amendments: witnessed.clone(),
+        bequest: handover::SecondCopy {
+            data: config.data.clone(),
+            identity: identity.clone(),
+            history: history.clone(),
+        },
         writer: writer.handle(),
         health: health.clone(),
         pruning: pruning.clone(),
@@ -226,6 +231,7 @@ async fn validate_as(
     vouching::use_up(&config.data)?;
     if identity.has_left() {
         monitor.set_not_ready("its seat has passed to a new operator, for whom it signs its log");
+        repairing::repair_all(&history, &scrubber, (&dialer, &mut witness)).await?;
         return handover::leave(&config.data, served_log, &witnessed).await;
     }
     let newest = history.newest()?.map(|head| head.header.timestamp).unwrap_or_default();

@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 use super::PEER_TIMEOUT;
 use super::amendments::Witnessed;
 use super::disk::WriterHandle;
+use super::handover::SecondCopy;
 use super::health::Health;
 use super::pruning::Pruning;
 use super::threads::run_on;
@@ -27,6 +28,7 @@ pub(super) struct WitnessDialer {
     pub(super) link_key: SecretKey,
     pub(super) salt: Salt,
     pub(super) amendments: Witnessed,
+    pub(super) bequest: SecondCopy,
     pub(super) writer: WriterHandle,
     pub(super) health: Health,
     pub(super) pruning: Arc<Pruning>,
@@ -123,6 +125,9 @@ impl WitnessDialer {
             match step? {
                 Step::Send(next) => request = next,
                 Step::Done(next, status) => {
+                    // The witness turns ready only after the amendments are compared, and so only once it has the bequest.
+                    let copied = self.bequest.make_equal(&self.witness, &self.link_key).await;
+                    copied.map_err(|error| Failure::Transient(error.to_string()))?;
                     let ((requests, queued), (replied, replies)) =
                         (mpsc::unbounded_channel(), mpsc::unbounded_channel());
                     let (mut serving, salt) = (JoinSet::new(), self.salt);

@@ -76,12 +76,11 @@ fn a_newcomer_signs_only_its_own_entries_whatever_becomes_of_the_bequest() {
     };
     let without = (3, [None, None, None, Some(1), Some(1)]);
     assert_eq!(served(), without);
-    Bequest { heir: Term(1), salt: founder.salt, seals: signed_by(&founder, &chain, 3) }
-        .save(folder.path())
-        .unwrap();
+    let with_no_inventory = (Term(1), founder.salt, signed_by(&founder, &chain, 3));
+    HandoverFile::new(wire::encode(&with_no_inventory).into()).save(folder.path()).unwrap();
     assert_eq!(served(), (0, [0, 0, 0, 1, 1].map(Some)));
-    let mut file = std::fs::read(folder.path().join(FILE)).unwrap();
+    let mut file = std::fs::read(folder.path().join("handover")).unwrap();
     *file.last_mut().unwrap() ^= 1;
-    std::fs::write(folder.path().join(FILE), file).unwrap();
+    std::fs::write(folder.path().join("handover"), file).unwrap();
     assert_eq!(served(), without);
 }
