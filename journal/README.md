@@ -183,6 +183,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 - [Resuming](readers/resuming.md): why a past-perfect time may wait for an archive.
 - [A cut-off while one log is missing](readers/cut-off-with-a-log-missing.md): why `settle --until` may refuse.
 - [False dates](readers/false-dates-and-cut-offs.md): when a cut-off is refused, and what a liar can still do.
+- [A cut-off goes by the logs alone](readers/cut-offs-by-the-logs.md): why its hash leaves out the cut, and why a timely receipt no longer counts.
 - [Far behind, and among liars](readers/reader-catches-up.md): why a paused reader never turned to the archive with 150 validators, and where its CPU goes.
 - [The work that can wait](readers/work-that-can-wait.md): why payees fell a second behind when hidden logs came back, and limits by the turn in place of limits by the second.
 - [One rule for re-sending](readers/one-resend-rule.md): the six mechanisms by which an archive sent payments again, and the one that replaced them. *Partly superseded.*

@@ -12,7 +12,7 @@ from subprocess import DEVNULL, Popen
 from typing import Any
 
 from ..check.ledger import Ledger
-from ..journal import OVERTIME_S, SECOND, now
+from ..journal import SECOND, now
 from ..protocol.log import Export
 from ..record.customer import Customer
 from ..record.http import Answer, call
@@ -307,10 +307,7 @@ async def a_cut_off_gives_one_statement(stage: Stage) -> str:
             if not await settle("prompt", until, stage.chance.uniform(0.02, 0.2)):
                 await expect(lambda: settle("prompt", until), "a cut-off is settled")
     for until in cut_offs:
-        deadline = now() + OVERTIME_S * SECOND
-        while not await settle("later", until):
-            is_excused = stage.is_always_upset and "has given no answer about payment" in errors[-1]
-            verdict(is_excused and now() < deadline, f"a past cut-off is not settled: {errors[-1]}")
+        verdict(await settle("later", until), f"a past cut-off is not settled: {errors[-1]}")
     await stage.command("settle", "--statements", "whole")
     stage.session.learn_keys()
     export, settled = Export.load(stage.session.network, folder / "whole" / "log"), set[str]()

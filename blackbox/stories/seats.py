@@ -90,7 +90,7 @@ def spoilt(halted: Path) -> dict[str, list[Path]]:
 
 
 def damage_a_bundle(folder: Path, which: int) -> bytes:
-    """Flips a byte in the last part of one of the log's entries that have a bundle. Returns the bytes that are thereby gone."""
+    """Flips a byte in one of the log's bundles, and returns the bytes that are thereby gone."""
     file = min(folder.glob("*.log"))
     data, at, ends = bytearray(file.read_bytes()), 0, list[int]()
     while any(sizes := [int.from_bytes(data[at + 20 + 8 * it : at + 24 + 8 * it], "little") for it in range(3)]):

@@ -15,4 +15,4 @@ No rule can give both an answer now and the same answer later. If the statement 
 The refusal writes the cut that it would have used. Banks that cannot wait agree on that file and give it with `--cut`, so no validator can stop settlement, and no option lets two banks differ unawares.
 A plain `settle` makes no promise about time, and never refuses for this.
 
-Two clerks' hashes can still differ where one has more heartbeats of a missing log. Their payments and positions do not.
+Two clerks' hashes can still differ where one has more heartbeats of a missing log. Their payments and positions do not. ([That has been fixed.](cut-offs-by-the-logs.md))

@@ -1,6 +1,6 @@
 # False dates and cut-offs
 
-This supersedes the rules for false dates in [M11](../bugs/R2-M11-payment-in-no-cut-off-statement.md), [O4](../bugs/R2-O4-long-outage-changes-a-cut-off.md) and [the late vote](../bugs/R2-late-vote-changes-a-cut-off.md).
+Its rule for receipts [has been superseded](cut-offs-by-the-logs.md). This supersedes the rules for false dates in [M11](../bugs/R2-M11-payment-in-no-cut-off-statement.md), [O4](../bugs/R2-O4-long-outage-changes-a-cut-off.md) and [the late vote](../bugs/R2-late-vote-changes-a-cut-off.md).
 
 **The problem.** `settle --until` ignored a vote's date if it was too late to be true. A payment with four votes of five was left out by one run. A validator whose clock had leapt then cast the fifth, and a second run took the payment. Both exited with 0.
 It was found by reading, and `a_postdated_vote_between_two_runs_does_not_give_two_statements` shows it in three forms.

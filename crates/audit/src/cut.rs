@@ -9,7 +9,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
-    BundleRoot, LossNotice, Network, NetworkId, Seal, SealHash, Sequence, Timestamp, ValidatorIndex,
+    BundleRoot, LossNotice, Network, NetworkId, Seal, SealHash, SealHeader, Sequence, Term, Timestamp,
+    ValidatorIndex,
 };
 
 use crate::error::{Error, Fault};
@@ -174,6 +175,12 @@ impl Cut {
         let mut heads = other.heads.iter().flatten();
         heads.all(|head| head.header.sequence < self.end(head.header.validator))
             && !self.losses.iter().any(|notice| other.counts(notice))
+    }
+
+    /// Whether both end each log at the same seal, however that is signed.
+    pub fn has_the_heads_of(&self, other: &Self) -> bool {
+        let unsigned = |head: &Option<Seal>| head.map(|it| SealHeader { term: Term::FIRST, ..it.header });
+        self.heads.iter().map(unsigned).eq(other.heads.iter().map(unsigned))
     }
 
     /// The same heads, and the notices and holes of `earlier` for all that lies under that cut. A liar can give one auditor a notice

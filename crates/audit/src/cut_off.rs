@@ -1,11 +1,12 @@
 //! A cut-off: what counts as final before a time, and how far the logs can show that.
 //!
-//! Two runs must give the same payments, or one of them must refuse. So nothing here reads a clock, and a log whose dates are
-//! false is not taken to have passed the cut-off while it can still get a vote that would count.
+//! Two runs must give the same payments, or one of them must refuse. So only votes in the logs count: a liar can sign one outside its
+//! log at any time, with any date. Nothing here reads a clock, and a log whose dates are false is not taken to have passed the cut-off
+//! while it can still get a vote that would count.
 
 use tallyline_protocol::{
-    Choice, Confirmation, MAX_ISSUED_AHEAD, MAX_LIFETIME, Network, Quorum, Receipt, Round, Tally, Timestamp,
-    ValidatorIndex, ValidatorSet,
+    Choice, MAX_ISSUED_AHEAD, MAX_LIFETIME, Network, Quorum, Round, Tally, Timestamp, ValidatorIndex,
+    ValidatorSet,
 };
 
 use crate::cut::Cut;
@@ -64,13 +65,10 @@ impl<'a> CutOff<'a> {
         })
     }
 
-    /// Whether a payment with these votes may have had its quorum in time, if liars have kept theirs out of the logs. Only a
-    /// receipt could show that. `lost_by` have lost its bundle.
-    pub(crate) fn hangs_on_a_receipt(&self, quorum: Quorum, tally: &Tally, lost_by: ValidatorSet) -> bool {
-        tally.counts().any(|count| {
-            let possible = tally.voters(count.round, Choice::Yes) | self.short | self.leapt | lost_by;
-            possible.len() + quorum.byzantine() >= quorum.size()
-        })
+    /// Whether the logs that have leapt could complete a quorum for a payment with these votes.
+    pub(crate) fn hangs_on_a_leap(&self, quorum: Quorum, tally: &Tally) -> bool {
+        let with_leapt = |round| tally.voters(round, Choice::Yes) | self.leapt;
+        tally.counts().any(|count| with_leapt(count.round).len() >= quorum.size())
     }
 
     /// No payment that was made in time can truly get a yes of the first round after this.
@@ -105,24 +103,11 @@ impl<'a> CutOff<'a> {
         (wider != *cut).then(|| wider.with_gaps_of(self.newest).following(cut))
     }
 
-    /// Whether a verified receipt's votes all count as cast before it.
+    /// Whether a payment that [`Self::past_leaps`] confirms in this round was final before it.
     ///
-    /// A yes of the first round cannot be cast after its payment's deadline, so a later date counts as that deadline. Otherwise a
-    /// liar could keep the payment out of every statement. A later round has no deadline, so a leap counts there only while it
-    /// cannot be downtime. After that, a payment that needs it stays open, since an earlier run may have taken it.
-    ///
-    /// `is_confirmed_past_leaps` is about [`Self::past_leaps`].
-    pub(crate) fn admits(
-        &self,
-        receipt: &Receipt,
-        confirmation: &Confirmation,
-        is_confirmed_past_leaps: bool,
-    ) -> bool {
-        let is_first = confirmation.round() == Round::FIRST;
-        let leaps_count = is_first || !self.may_be_downtime;
-        let is_in_time = |date, voter| date < self.time || leaps_count && self.leapt.contains(voter);
-        leaps_count && is_confirmed_past_leaps
-            || is_first && receipt.payment().terms.deadline < self.time
-            || receipt.0.votes().all(|vote| is_in_time(vote.timestamp, vote.validator))
+    /// A later round has no deadline, so a leap counts there only while it cannot be downtime. After that, a payment that needs it
+    /// stays open, since an earlier run may have taken it.
+    pub(crate) fn counts_leaps_in(&self, round: Round) -> bool {
+        round == Round::FIRST || !self.may_be_downtime
     }
 }

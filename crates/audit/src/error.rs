@@ -95,13 +95,9 @@ pub enum Error {
     )]
     UndatedAtCutOff { validator: ValidatorIndex, id: PaymentId },
     #[error(
-        "{archive} has given no answer about payment {id}, and may have the only receipt that makes it final before the cut-off"
+        "payment {0} is final by the vote of a validator whose dates have leapt over the cut-off, and no archive has given its receipt"
     )]
-    UnheardAtCutOff { archive: String, id: PaymentId },
-    #[error(
-        "{archive} has not saved the receipt that makes payment {id} final before the cut-off, and a majority of the archives must, so that every bank finds it"
-    )]
-    UnsavedAtCutOff { archive: String, id: PaymentId },
+    UnprovedAtCutOff(PaymentId),
     #[error("statement {number} is wrong: `{field}` is not what recomputing it gives")]
     WrongStatement { number: u64, field: &'static str },
     #[error("statement {number} is wrong: {reason}")]

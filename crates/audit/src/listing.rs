@@ -1,8 +1,8 @@
 //! The log as a table, for other programs.
 //!
 //! Confirmed payments come first, by timestamp, and then the rest. That is one of the total orders which the
-//! log allows; only `min` and `max` say what every reader agrees on. Last come the payments that are known only
-//! from loss notices, which have an id, the state `lost`, and nothing else.
+//! log allows; only `min` and `max` say what every reader agrees on. Last come the payments that have an id,
+//! a state and nothing else: `lost` if they are known only from loss notices, and `unplaced` if a period has too few of their votes.
 
 use std::io::{self, Write};
 
@@ -35,7 +35,7 @@ pub fn json_lines(log: &Log, out: &mut impl Write) -> io::Result<()> {
         });
         writeln!(out, "{row}")?;
     }
-    log.lost().iter().try_for_each(|id| writeln!(out, "{}", json!({"id": id, "state": "lost"})))?;
+    each_bare(log.without_entries(), |id, state| writeln!(out, "{}", json!({"id": id, "state": state})))?;
     out.flush()
 }
 
@@ -56,7 +56,7 @@ pub fn csv(log: &Log, out: &mut impl Write) -> io::Result<()> {
             sheet::field(&reference.to_string())
         )?;
     }
-    log.lost().iter().try_for_each(|id| writeln!(out, "{id},lost,,,,,,,,,,,"))?;
+    each_bare(log.without_entries(), |id, state| writeln!(out, "{id},{state},,,,,,,,,,,"))?;
     out.flush()
 }
 
@@ -69,7 +69,7 @@ pub fn public_json_lines(log: &PublicLog, out: &mut impl Write) -> io::Result<()
         });
         writeln!(out, "{row}")
     })?;
-    log.lost().iter().try_for_each(|id| writeln!(out, "{}", json!({"id": id, "state": "lost"})))?;
+    each_bare(log.without_entries(), |id, state| writeln!(out, "{}", json!({"id": id, "state": state})))?;
     out.flush()
 }
 
@@ -80,8 +80,15 @@ pub fn public_csv(log: &PublicLog, out: &mut impl Write) -> io::Result<()> {
         let [timestamp, max] = [timestamp, sway.max].map(cell);
         writeln!(out, "{id},{},{votes},{timestamp},{},{max},{}", state_name(state), sway.min, round.0)
     })?;
-    log.lost().iter().try_for_each(|id| writeln!(out, "{id},lost,,,,,"))?;
+    each_bare(log.without_entries(), |id, state| writeln!(out, "{id},{state},,,,,"))?;
     out.flush()
+}
+
+fn each_bare(
+    mut rows: impl Iterator<Item = Result<(PaymentId, &'static str), Error>>,
+    mut write: impl FnMut(PaymentId, &str) -> io::Result<()>,
+) -> io::Result<()> {
+    rows.try_for_each(|row| row.map_err(io::Error::other).and_then(|(id, state)| write(id, state)))
 }
 
 fn cell(time: Option<Timestamp>) -> String {

@@ -5,7 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 use tallyline_protocol::{
-    Amount, BankIndex, Confirmation, Digest, Domain, Network, PaymentId, Receipt, Signature, Term, wire,
+    Amount, BankIndex, Confirmation, Digest, Domain, Network, PaymentId, Receipt, Signature, Term, Timestamp,
+    wire,
 };
 
 use crate::cut::Cut;
@@ -17,7 +18,8 @@ use crate::error::Error;
 pub struct Statement {
     /// Its place in the chain, from zero.
     pub number: u64,
-    /// The hash of all the rest. Two banks that agree on it agree on every statement so far.
+    /// The hash of what the banks agreed on, which is the cut-off or else the cut, and of all that follows from it. Two banks that
+    /// have the same have settled the same payments in every statement so far.
     pub hash: Digest,
     /// The hash of the statement before it.
     pub previous: Option<Digest>,
@@ -27,6 +29,9 @@ pub struct Statement {
     pub payments_digest: Digest,
     /// By bank, up to the last that is a founder or has dealings in it. The net positions sum to zero.
     pub positions: Vec<Position>,
+    /// The cut-off that chose its cut, if one did.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub until: Option<Timestamp>,
     /// Its heads extend the predecessor's, or stay put. It has every hole so far, and only the loss notices that are new.
     pub cut: Cut,
     /// For the payments that it holds and its cut does not confirm, by id.
@@ -113,8 +118,16 @@ impl Statement {
         )
     }
 
-    /// What [`Self::hash`] should be. It leaves out who signed the cut and how, since a validator's new key signs the same seals again.
+    /// What [`Self::hash`] should be.
+    ///
+    /// With a cut-off, it leaves out the cut and the receipts: a bank that lacks the end of a log has another cut, and the same payments.
+    /// Otherwise it leaves out who signed the cut and how, since a validator's new key signs the same seals again.
     pub fn content_hash(&self) -> Digest {
+        if let Some(until) = self.until {
+            let Self { number, previous, payments, payments_digest, positions, cut, .. } = self;
+            let figures = (number, previous, payments, payments_digest, positions);
+            return Domain::Statement.hash(&("cut-off", figures, cut.network, until));
+        }
         let (mut cut, blank) = (self.cut.clone(), (Term::FIRST, Signature([0; 64])));
         let edges = cut.holes.iter_mut().flat_map(|hole| hole.before.iter_mut().chain([&mut hole.after]));
         cut.heads
@@ -128,7 +141,7 @@ impl Statement {
 
     /// Whether its hash is that of its contents. In format 1 that covered the cut's signatures too.
     pub fn is_intact(&self) -> bool {
-        self.hash == self.content_hash() || self.hash == self.hash_with(&self.cut)
+        self.hash == self.content_hash() || (self.until.is_none() && self.hash == self.hash_with(&self.cut))
     }
 
     fn hash_with(&self, cut: &Cut) -> Digest {

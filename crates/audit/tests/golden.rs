@@ -22,6 +22,7 @@ fn statements() {
         payments: 300,
         payments_digest: hash,
         positions,
+        until: None,
         cut,
         receipts,
     };
@@ -46,10 +47,12 @@ fn statements() {
     let (previous, gap, path) = (seal.header.previous, seal.header.gap, bundle.place(1).path);
     vote.proof = VoteProof::Sealed { previous, gap, path, signature: seal.signature };
 
+    let to_a_cut_off = Statement { until: Some(Sample::EPOCH), ..full.clone() };
+
     let line =
         |it: Statement| serde_json::to_string(&Statement { hash: it.content_hash(), ..it }).unwrap() + "\n";
     let (text, path) = (
-        [plain, full].map(line).concat(),
+        [plain, full, to_a_cut_off].map(line).concat(),
         concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/statements.jsonl"),
     );
     if std::env::var_os("UPDATE_VECTORS").is_some() {

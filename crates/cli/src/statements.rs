@@ -3,6 +3,7 @@
 //! ```text
 //! statement-000000.json   and so on, with none left out
 //! proposed-cut.json       the cut of the last cut-off that could not be settled, if there was one
+//! left-over/              receipts of final payments that two cut-offs have left out
 //! log/                    an export of all that they rest on
 //! index/books/            the books as of one of them. It can be deleted, and is never used to check
 //! ```
@@ -61,6 +62,10 @@ impl StatementFolder {
         self.path.join("proposed-cut.json")
     }
 
+    pub fn left_over(&self) -> PathBuf {
+        self.path.join("left-over")
+    }
+
     pub fn last(&self) -> Result<Option<Statement>, Error> {
         self.count.checked_sub(1).map(|number| json::read(&self.file(number))).transpose()
     }
@@ -85,7 +90,8 @@ impl StatementFolder {
     pub fn books<'a>(&self, network: &'a Network) -> Books<'a> {
         let mut books = Books::open(network, &self.path.join("index/books"));
         if let Some((number, hash)) = books.last() {
-            let is_entered = |it: Statement| it.hash == hash && it.is_intact();
+            let is_entered =
+                |it: Statement| it.hash == hash && it.is_intact() && it.cut.heads == books.cut().heads;
             if number >= self.count || !json::read(&self.file(number)).is_ok_and(is_entered) {
                 tracing::warn!("the index is not that of these statements, so they are all being rechecked");
                 books.clear();

@@ -63,8 +63,6 @@ pub(super) struct Undecided {
     pub open: Sorted<PaymentId>,
     /// The cancels among those.
     pub cancels: Vec<OpenCancel>,
-    /// Those that a receipt could show to have been final before the cut-off.
-    pub near: Sorted<PaymentId>,
 }
 
 /// The count of all shards.
@@ -77,7 +75,6 @@ struct Count<'a> {
     overdue: Sorter<Watch>,
     open: Sorter<PaymentId>,
     cancels: Mutex<Vec<OpenCancel>>,
-    near: Sorter<PaymentId>,
     changes: Sorter<Change>,
 }
 
@@ -123,9 +120,8 @@ impl Draft {
         claims: Sorted<Claim>,
     ) -> Result<(Self, Undecided), Error> {
         let (payments, overdue, open, changes) = (Sorter::new(), Sorter::new(), Sorter::new(), Sorter::new());
-        let (heads, cancels, near) = (cut.timestamps(), Mutex::default(), Sorter::new());
-        let count =
-            Count { network, register, heads, cut_off, payments, overdue, open, cancels, near, changes };
+        let (heads, cancels) = (cut.timestamps(), Mutex::default());
+        let count = Count { network, register, heads, cut_off, payments, overdue, open, cancels, changes };
         let mut positions = Positions::new(network);
         claims.map_shards(|shard| count.shard(shard))?.iter().for_each(|part| positions.absorb(part));
         Ok((
@@ -134,7 +130,6 @@ impl Draft {
                 overdue: count.overdue.finish()?,
                 open: count.open.finish()?,
                 cancels: count.cancels.into_inner(),
-                near: count.near.finish()?,
             },
         ))
     }
@@ -171,7 +166,7 @@ impl Count<'_> {
             let known = transfer.map(|transfer| self.register.votes(&transfer)).transpose()?.flatten();
             let was_unproven = matches!(known, None | Some(Votes::Unproven(_)));
             let kind = transfer.map_or(Kind::Transfer, |it| it.kind);
-            let has_news = !matches!(news.votes, Votes::Unproven(_)) || !news.lost_by.is_empty();
+            let has_news = !matches!(news.votes, Votes::Unproven(_));
             let votes = known.iter().fold(news.votes, |votes, known| merged(quorum, kind, votes, known));
             let was_lost_by = match &votes {
                 Votes::Quorum => None,
@@ -188,21 +183,20 @@ impl Count<'_> {
                 self.changes.push(Change::Deadline(id, deadline))?;
             }
             // A transfer ends. Anything else may stay undecided for ever, and must not hold up every later cut-off.
-            let is_near = self.cut_off.zip(was_lost_by).is_some_and(|(cut_off, before)| match &votes {
-                _ if is_lost => has_news,
-                Votes::Short(votes) if has_news || kind == Kind::Transfer => {
-                    cut_off.hangs_on_a_receipt(quorum, &votes.tally, before | news.lost_by)
+            let hangs_on_a_leap = match (&votes, self.cut_off) {
+                (Votes::Short(votes), Some(cut_off)) if has_news || kind == Kind::Transfer => {
+                    cut_off.hangs_on_a_leap(quorum, &votes.tally)
                 }
                 _ => false,
-            });
+            };
             match news.watch {
                 Some(watch) if was_lost_by.is_none() => self.changes.push(Change::Unwatched(watch))?,
-                Some(watch) => self.ask_if_overdue(watch, &votes, news.deadline, is_lost, is_near)?,
+                Some(watch) => self.ask_if_overdue(watch, &votes, news.deadline, is_lost, hangs_on_a_leap)?,
                 None if is_new && was_lost_by.is_some() => {
                     let now = self.register.next_number();
                     let watch = Watch { id, transfer, since: now, due: now };
                     self.changes.push(Change::Watched(watch))?;
-                    self.ask_if_overdue(watch, &votes, news.deadline, is_lost, is_near)?;
+                    self.ask_if_overdue(watch, &votes, news.deadline, is_lost, hangs_on_a_leap)?;
                 }
                 None => {}
             }
@@ -233,7 +227,7 @@ impl Count<'_> {
         votes: &Votes,
         deadline: Option<Timestamp>,
         is_lost: bool,
-        is_near: bool,
+        hangs_on_a_leap: bool,
     ) -> Result<(), Error> {
         let quorum = self.network.quorum();
         // Under a cut-off, a log whose time has leapt ends before the leap, and says nothing of how long anyone has waited.
@@ -246,10 +240,6 @@ impl Count<'_> {
         };
         let is_overdue =
             is_lost || !matches!(votes, Votes::Short(votes) if waited(&votes.first_yeses) < OVERDUE_AFTER);
-        // However briefly it has waited, it may have had a receipt by the cut-off.
-        if is_near {
-            self.near.push(watch.id)?;
-        }
         match votes {
             Votes::Short(votes)
                 if self.cut_off.is_some_and(|it| it.leaves_open(quorum, &votes.tally, last_vote)) =>
@@ -263,7 +253,7 @@ impl Count<'_> {
                 }
                 self.open.push(watch.id).and_then(|()| self.overdue.push(watch))
             }
-            _ if is_near || (is_overdue && watch.due <= self.register.next_number()) => {
+            _ if hangs_on_a_leap || (is_overdue && watch.due <= self.register.next_number()) => {
                 self.overdue.push(watch)
             }
             _ => Ok(()),

@@ -16,7 +16,7 @@ mod register;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use tallyline_protocol::{Confirmation, Digest, Network, PaymentId, ProofFile, Receipt};
+use tallyline_protocol::{Confirmation, Digest, Network, PaymentId, ProofFile, Receipt, Timestamp};
 
 use self::draft::{Claim, Draft, Undecided};
 use self::register::{Change, Head, Register, Watch};
@@ -57,13 +57,12 @@ pub struct Settlement {
 /// The payments that a statement leaves to a later one, though they are final or may be.
 #[derive(Clone, Debug, Default)]
 pub struct LeftOver {
-    /// Those whose receipts have a vote from after the cut-off.
+    /// Those that have a receipt, and no quorum in the logs before the cut-off.
     pub late: BTreeSet<PaymentId>,
+    /// The receipts of those among them that an earlier statement left over too. Their votes may be lost, so that no log will show them.
+    pub lingering: BTreeMap<PaymentId, Receipt>,
     /// How many overdue ones were not asked about, because the statement has enough receipts.
     pub unasked: u64,
-    /// Those that a receipt could still show to have been final before the cut-off. One archive may have the only copy, so the
-    /// statement holds only if every archive has answered about each of them.
-    pub near: BTreeSet<PaymentId>,
 }
 
 impl<'a> Books<'a> {
@@ -127,7 +126,7 @@ impl<'a> Books<'a> {
             let by = if cut_off.is_some() { u64::MAX } else { self.register.next_number() };
             self.register.each_due(by, |watch| claims.push(Claim::Due(Box::new(watch))))?;
         }
-        let (draft, Undecided { overdue, open, mut cancels, near }) =
+        let (draft, Undecided { overdue, open, mut cancels }) =
             Draft::count(network, &self.register, (cut, cut_off), claims.finish()?)?;
         let mut open = open.iter().collect::<Result<BTreeSet<_>, _>>()?;
         let wider = cut_off.and_then(|cut_off| cut_off.past_leaps(cut));
@@ -135,19 +134,12 @@ impl<'a> Books<'a> {
             Some(wider) => self.count_past_leaps((&wider, cut_off), &overdue, &mut open, source)?,
             None => BTreeSet::new(),
         };
-        let is_in_time = |receipt: &Receipt, confirmation: &Confirmation| {
-            cut_off.is_none_or(|cut_off| {
-                cut_off.admits(receipt, confirmation, by_leapt_logs.contains(&confirmation.id()))
-            })
-        };
-        let mut left_over = match inquiry {
+        let left_over = match inquiry {
             Some(inquiry) => {
-                self.inquire((&overdue, is_in_time), inquiry, (&mut offered, &mut open), &draft)?
+                self.inquire((&overdue, cut_off, &by_leapt_logs), inquiry, (&mut offered, &mut open), &draft)?
             }
             None => LeftOver::default(),
         };
-        left_over.near = near.iter().collect::<Result<_, _>>()?;
-        left_over.near.retain(|id| !offered.contains_key(id));
         open.retain(|id| !offered.contains_key(id));
         cancels.retain(|cancel| open.remove(&cancel.id));
         if let Some(cut_off) = cut_off.filter(|_| open.is_empty()) {
@@ -159,7 +151,7 @@ impl<'a> Books<'a> {
                 _ => Error::OpenAtCutOff { validator, id },
             });
         }
-        self.close(draft, cut.since(&from), offered, left_over)
+        Ok(self.close(draft, cut.since(&from), offered, left_over)?.until(cut_off.map(|it| it.time)))
     }
 
     /// Draws up `statement` again as the next, and refuses it if anything differs.
@@ -172,6 +164,7 @@ impl<'a> Books<'a> {
         let mut settlement = self.draw_up((&statement.cut, &statement.receipts), source, progress, None)?;
         statement.compare(&settlement.statement)?;
         settlement.statement.hash = statement.hash;
+        settlement.statement.until = statement.until;
         Ok(settlement)
     }
 
@@ -210,13 +203,18 @@ impl<'a> Books<'a> {
     /// Adds the receipts that it finds to `offered`, and takes the dead out of `open`.
     fn inquire(
         &self,
-        (overdue, is_in_time): (&Sorted<Watch>, impl Fn(&Receipt, &Confirmation) -> bool),
+        (overdue, cut_off, by_leapt_logs): (&Sorted<Watch>, Option<CutOff>, &BTreeSet<PaymentId>),
         inquiry: Inquiry,
         (offered, open): (&mut BTreeMap<PaymentId, Receipt>, &mut BTreeSet<PaymentId>),
         draft: &Draft,
     ) -> Result<LeftOver, Error> {
         let (now, mut left_over) =
             (self.register.next_number(), LeftOver { unasked: overdue.count(), ..LeftOver::default() });
+        // Under a cut-off an archive's receipt decides nothing. It only stands in for votes that the logs have beyond a leap.
+        let is_in_time = |it: &Confirmation| {
+            cut_off
+                .is_none_or(|cut_off| by_leapt_logs.contains(&it.id()) && cut_off.counts_leaps_in(it.round()))
+        };
         let (mut overdue, enough) = (overdue.iter().peekable(), offered.len() + ENOUGH_RECEIPTS);
         while overdue.peek().is_some() && offered.len() < enough {
             let watches = overdue.by_ref().take(ASKED_AT_ONCE).collect::<Result<Vec<_>, _>>()?;
@@ -224,14 +222,15 @@ impl<'a> Books<'a> {
             let ids = watches.iter().map(|watch| watch.id);
             let (ids, mut dead) =
                 (Vec::from_iter(ids.filter(|id| !offered.contains_key(id))), BTreeSet::new());
+            let mut late = BTreeMap::new();
             for proof in inquiry(&ids) {
                 match proof {
                     ProofFile::Receipt(receipt) => {
                         let Ok(confirmation) = receipt.verify(self.network) else { continue };
-                        if is_in_time(&receipt, &confirmation) {
+                        if is_in_time(&confirmation) {
                             offered.entry(confirmation.id()).or_insert(receipt);
                         } else {
-                            left_over.late.insert(confirmation.id());
+                            late.insert(confirmation.id(), receipt);
                         }
                     }
                     ProofFile::Death(proof) => {
@@ -245,13 +244,18 @@ impl<'a> Books<'a> {
                 if dead.contains(&watch.id) {
                     open.remove(&watch.id);
                 } else if !offered.contains_key(&watch.id) {
-                    let is_final = left_over.late.contains(&watch.id);
-                    let next = if is_final { Watch { due: now + 1, ..watch } } else { watch.postponed(now) };
+                    let mut next = watch.postponed(now);
+                    if let Some(receipt) = late.remove(&watch.id) {
+                        next = Watch { due: now + 1, ..watch };
+                        left_over.late.insert(watch.id);
+                        left_over.lingering.extend((watch.since < now).then_some((watch.id, receipt)));
+                    } else if by_leapt_logs.contains(&watch.id) {
+                        return Err(Error::UnprovedAtCutOff(watch.id));
+                    }
                     draft.changes.push(Change::Watched(next))?;
                 }
             }
         }
-        left_over.late.retain(|id| !offered.contains_key(id));
         Ok(left_over)
     }
 
@@ -271,6 +275,7 @@ impl<'a> Books<'a> {
             payments: payments.count(),
             payments_digest: payments_digest(payments.count(), payments.iter())?,
             positions: positions.0,
+            until: None,
             cut,
             receipts,
         };
@@ -285,6 +290,14 @@ impl<'a> Books<'a> {
 }
 
 impl Settlement {
+    /// The same, as a statement up to this cut-off.
+    #[must_use]
+    pub fn until(mut self, cut_off: Option<Timestamp>) -> Self {
+        self.statement.until = cut_off;
+        self.statement.hash = self.statement.content_hash();
+        self
+    }
+
     /// The statement.
     pub fn statement(&self) -> &Statement {
         &self.statement

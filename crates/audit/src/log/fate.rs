@@ -57,7 +57,7 @@ pub(super) fn sweep(
                 .rivals_of(&claim)
                 .for_each(|(validator, round, ())| tally.insert(round, Choice::No, validator));
             let Standing { fate, round } = tally.standing(quorum, claim.kind);
-            if (entry.votes > 0 || fate == Fate::Dead) && period.lists(fate, is_placed) {
+            if (entry.votes > 0 || fate == Fate::Dead) && period.lists(entry.id, fate, is_placed)? {
                 decided(Entry { state: fate, round, ..entry })?;
                 let could_kill =
                     |count: Count| count.no + quorum.byzantine() >= claim.kind.deadly_noes(quorum);

@@ -90,7 +90,7 @@ impl Sweep<'_> {
             }
             let unconfirmed = (entry.state != Fate::Confirmed).then_some(entry);
             match unconfirmed {
-                None if self.period.lists(entry.state, is_placed) => self.entries.push(entry)?,
+                None if self.period.lists(id, entry.state, is_placed)? => self.entries.push(entry)?,
                 None => {}
                 Some(_) => unconfirmed_to = unconfirmed_to.max(claim.range.end.0),
             }

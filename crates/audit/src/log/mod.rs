@@ -178,7 +178,11 @@ impl Log {
 
     /// How many payments have a yes in the period, and too few first yeses to show that they had not ended before it.
     pub fn unplaced(&self) -> u64 {
-        self.period.unplaced
+        self.period.unplaced.count()
+    }
+
+    pub(crate) fn without_entries(&self) -> impl Iterator<Item = Result<(PaymentId, &'static str), Error>> {
+        self.period.without_entries(&self.lost)
     }
 
     /// The payments that may have a receipt though the logs under `cut` do not show it: those that have long lacked no more votes

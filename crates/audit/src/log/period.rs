@@ -8,12 +8,11 @@
 //! - A payment that was counted earlier had α − β voters under that cut, or it would not have been asked about. Of those α − 2β are
 //!   honest. So at most n − α + 2β first yeses can follow, which is less than α − β, since n > 5β + 3γ.
 //!
-//! A payment is therefore *placed* in the period once α − β of its first yeses are known. One that has fewer is neither counted nor
-//! listed, unless it is dead, and is carried on like any other.
+//! A payment is therefore *placed* in the period once α − β of its first yeses are known. One that has fewer is not counted, and has no
+//! entry unless it is dead. It is carried on like any other. Its id is listed, since it may yet be confirmed below the past-perfect time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -47,7 +46,7 @@ pub(crate) struct Seen {
 pub(super) struct Counting {
     start: Start,
     undecided: Sorter<Undecided>,
-    unplaced: AtomicU64,
+    unplaced: Sorter<PaymentId>,
     in_doubt: Mutex<BTreeSet<PaymentId>>,
 }
 
@@ -55,7 +54,7 @@ pub(super) struct Counting {
 pub(super) struct Period {
     start: Start,
     undecided: Sorted<Undecided>,
-    pub unplaced: u64,
+    pub unplaced: Sorted<PaymentId>,
     /// The carried payments that are placed and have no entry, with the number and the range of their yeses.
     idle: BTreeMap<PaymentId, (u16, Sway)>,
 }
@@ -117,7 +116,7 @@ impl Counting {
             is_beginning: since.cut.heads.iter().all(Option::is_none),
             lost: HiddenVotes::under(network, &since.cut),
         };
-        Self { start, undecided: Sorter::new(), unplaced: AtomicU64::new(0), in_doubt: Mutex::default() }
+        Self { start, undecided: Sorter::new(), unplaced: Sorter::new(), in_doubt: Mutex::default() }
     }
 
     pub fn carries(&self, id: &PaymentId) -> bool {
@@ -161,12 +160,12 @@ impl Counting {
     }
 
     /// Whether a payment that has a yes or is dead gets an entry. Ask once for each.
-    pub fn lists(&self, state: Fate, is_placed: bool) -> bool {
+    pub fn lists(&self, id: PaymentId, state: Fate, is_placed: bool) -> Result<bool, Error> {
         let is_listed = is_placed || state == Fate::Dead;
         if !is_listed {
-            self.unplaced.fetch_add(1, Relaxed);
+            self.unplaced.push(id)?;
         }
-        is_listed
+        Ok(is_listed)
     }
 
     /// Also returns the payments that have no entry, and whose lost votes leave open whether the period has confirmed them.
@@ -188,12 +187,21 @@ impl Counting {
         if !lost.is_empty() || !idle.is_empty() {
             listed.try_for_each(|id| id.map(|id| _ = (lost.remove(&id), idle.remove(&id))))?;
         }
-        let (undecided, unplaced) = (self.undecided.finish()?, self.unplaced.into_inner());
+        let (undecided, unplaced) = (self.undecided.finish()?, self.unplaced.finish()?);
         Ok((Period { start, undecided, unplaced, idle }, lost))
     }
 }
 
 impl Period {
+    /// The payments that have no entry, each with the word for that: the `lost` ones, and then the other unplaced ones.
+    pub fn without_entries<'a>(
+        &'a self,
+        lost: &'a BTreeSet<PaymentId>,
+    ) -> impl Iterator<Item = Result<(PaymentId, &'static str), Error>> {
+        let unplaced = self.unplaced.iter().filter(|id| !id.as_ref().is_ok_and(|id| lost.contains(id)));
+        lost.iter().map(|&id| Ok((id, "lost"))).chain(unplaced.map(|id| Ok((id?, "unplaced"))))
+    }
+
     /// A period's digest says where it starts.
     pub fn digest(&self, network: &Network, of_the_log: Digest) -> Digest {
         match self.start.is_beginning {

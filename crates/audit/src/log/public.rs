@@ -103,7 +103,11 @@ impl PublicLog {
 
     /// See [`Log::unplaced`].
     pub fn unplaced(&self) -> u64 {
-        self.period.unplaced
+        self.period.unplaced.count()
+    }
+
+    pub(crate) fn without_entries(&self) -> impl Iterator<Item = Result<(PaymentId, &'static str), Error>> {
+        self.period.without_entries(&self.lost)
     }
 
     /// See [`Log::short_of_hidden_votes`].
@@ -329,7 +333,7 @@ fn count(
                     (standing, VoteSummary::of(quorum, first_yeses, deciding, &heads), is_placed)
                 }
             };
-        if votes > 0 && period.lists(state, is_placed) {
+        if votes > 0 && period.lists(id, state, is_placed)? {
             entries.push(PublicEntry { id, state, round, votes, timestamp, sway })?;
             confirmed += u64::from(state == Fate::Confirmed);
         }

@@ -70,20 +70,51 @@ fn postdated(leapt: u16, ahead: Duration) -> (Transcript, Bundle) {
 }
 
 #[test]
-fn a_payment_that_a_hidden_vote_made_final_in_the_last_second_is_asked_about() {
+fn a_payment_with_a_hidden_vote_is_settled_once_the_logs_confirm_it_whoever_has_its_receipt() {
     let mut transcript = Transcript::new(6);
-    // With no recent record in the logs that lack its vote, it would count as overdue anyway.
-    pass_time(&mut transcript, 0..6);
-    let bundle = transcript.submit(&[transcript.sample.payment(0, 1, 0, 777)], 0..5);
+    let payments = [transcript.sample.payment(0, 1, 0, 777)];
+    let bundle = transcript.submit(&payments, 0..5);
     let archived = [receipt(&transcript, &bundle)];
     transcript.logs[4].pop();
-    let time = transcript.clock + Duration::from_millis(100);
-    pass_time(&mut transcript, 0..6);
-    for (archived, expected) in [(&archived[..], (1, 0)), (&[], (0, 1))] {
+    let first = pass_time(&mut transcript, 0..6);
+    transcript.submit(&payments, [5]);
+    let second = pass_time(&mut transcript, 0..6);
+    for archived in [&archived[..], &[]] {
         let mut books = Books::temporary(transcript.network());
-        let (payments, left_over) = settle(&mut books, &transcript, time, archived).unwrap();
-        assert_eq!((payments, left_over.near.len()), expected);
+        let (payments, left_over) = settle(&mut books, &transcript, first, archived).unwrap();
+        assert_eq!((payments, left_over.late.len()), (0, archived.len()));
+        assert_eq!(settle(&mut books, &transcript, second, archived).unwrap().0, 1);
     }
+}
+
+#[test]
+fn a_bank_that_lacks_the_end_of_a_log_gets_the_same_hashes() {
+    let mut transcript = Transcript::new(6);
+    transcript.submit(&[transcript.sample.payment(0, 1, 0, 777)], 0..6);
+    let known = transcript.logs[5].len();
+    let [_, first] = [(); 2].map(|()| pass_time(&mut transcript, 0..6));
+    let mut partial = transcript.clone();
+    partial.logs[5].truncate(known);
+    transcript.submit(&[transcript.sample.payment(1, 0, 0, 40)], 0..6);
+    let second = pass_time(&mut transcript, 0..6);
+    let [early, late] = [&partial, &transcript].map(|at_first| {
+        let mut books = Books::temporary(transcript.network());
+        [(at_first, first), (&transcript, second)].map(|(source, time)| {
+            assert_eq!(settle(&mut books, source, time, &[]).unwrap().0, 1);
+            books.last()
+        })
+    });
+    assert_eq!(early, late);
+}
+
+#[test]
+fn a_payment_that_needs_a_leapt_vote_is_not_left_out_for_want_of_an_archive() {
+    let (mut transcript, bundle) = postdated(1, YEAR);
+    let time = pass_time(&mut transcript, 1..6);
+    transcript.clock = time + 61 * MINUTE;
+    pass_time(&mut transcript, 1..6);
+    let refused = settle(&mut Books::temporary(transcript.network()), &transcript, time, &[]);
+    assert!(matches!(refused, Err(Error::UnprovedAtCutOff(id)) if id == bundle.ids()[0]), "{refused:?}");
 }
 
 #[test]
@@ -154,24 +185,27 @@ fn a_postdated_vote_between_two_runs_does_not_give_two_statements() {
     assert_eq!(two_runs(false, Some(|time| time + YEAR)), [Some(0); 2]);
 }
 
-/// An open bug. Such a receipt is just like one that its payer has held since before the cut-off.
 #[test]
-#[should_panic = "the runs differ"]
 fn a_hidden_backdated_vote_between_two_runs_does_not_give_two_statements() {
     assert_eq!(two_runs(false, Some(|time| time - MINUTE / 2)), [Some(0); 2], "the runs differ");
 }
 
 #[test]
-fn a_hidden_postdated_vote_keeps_its_payment_out_only_until_its_deadline() {
+fn the_receipt_of_a_payment_that_the_logs_never_confirm_is_offered_until_the_banks_give_it() {
     let (mut transcript, bundle) = postdated(1, YEAR);
     let network = transcript.network().clone();
     let (mut books, archived) = (Books::temporary(&network), [receipt(&transcript, &bundle)]);
     transcript.logs[0].pop();
-    for expected in [0, 1] {
+    let mut offered = Vec::new();
+    for expected in [0, 1, 1] {
         let time = pass_time(&mut transcript, 0..6);
-        assert_eq!(settle(&mut books, &transcript, time, &archived).unwrap().0, expected);
-        transcript.clock = bundle.payments()[0].terms.deadline;
+        let (payments, left_over) = settle(&mut books, &transcript, time, &archived).unwrap();
+        assert_eq!((payments, left_over.late.len(), left_over.lingering.len()), (0, 1, expected));
+        offered = left_over.lingering.into_values().collect();
+        transcript.clock = transcript.clock.max(bundle.payments()[0].terms.deadline);
     }
+    let given = books.draw_up((&books.cut(), &offered), &transcript, &Progress::default(), None).unwrap();
+    assert_eq!(given.statement().payments, 1);
 }
 
 #[test]
@@ -247,12 +281,15 @@ fn a_cut_off_is_refused_just_while_a_log_that_ends_before_it_could_change_the_st
         let (time, mut partial) = (pass_time(&mut transcript, 0..6), transcript.clone());
         partial.logs[0].truncate(known);
 
-        let refused = settle(&mut books, &partial, time, &[]);
-        assert!(
-            matches!(refused, Err(Error::OpenAtCutOff { validator: ValidatorIndex(0), .. })),
-            "{refused:?}"
-        );
-        assert_eq!(settle(&mut books, &partial, time, &[receipt(&transcript, &bundle)]).unwrap().0, 1);
+        // A receipt does not show that its vote is in the log, where the other banks will look for it.
+        for archived in [&[receipt(&transcript, &bundle)][..], &[]] {
+            let refused = settle(&mut books, &partial, time, archived);
+            assert!(
+                matches!(refused, Err(Error::OpenAtCutOff { validator: ValidatorIndex(0), .. })),
+                "{refused:?}"
+            );
+        }
+        assert_eq!(settle(&mut books, &transcript, time, &[]).unwrap().0, 1);
     }
 }
 

@@ -7,7 +7,7 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use tallyline_audit::{
-    AuditedCut, Cut, Entry, Export, Fault, Goal, Log, Progress, PublicLog, SavedCut, json,
+    AuditedCut, Cut, Entry, Export, Fault, Goal, Log, Progress, PublicLog, SavedCut, json, listing,
 };
 use tallyline_protocol::{
     Ballot, Bundle, Choice, Fate, MAX_LIFETIME, Payment, PaymentId, Round, Sequence, Stamp, Timestamp,
@@ -137,6 +137,30 @@ fn a_payment_on_both_sides_of_a_cut_gets_the_entry_of_a_whole_audit() {
     transcript.submit(&[payment], 3..5);
     assert_eq!(confirmed(&transcript.next_period(&mut since)), confirmed(&transcript.audit()));
     assert_eq!((since.confirmed(), since.undecided()), (1, 0));
+}
+
+#[test]
+fn a_payment_that_may_yet_be_confirmed_below_the_past_perfect_time_is_listed() {
+    let mut transcript = Transcript::busy(1);
+    let network = transcript.network().clone();
+    let mut since = AuditedCut::beginning(&network);
+    transcript.next_period(&mut since);
+    let bundle = transcript.submit(&[transcript.sample.payment(3, 1, 0, 10)], 0..3);
+    transcript.wait(std::time::Duration::from_secs(1));
+    let public = PublicLog::since(&network, (&since, &transcript.cut()), &transcript, &Progress::default());
+    let (public, first) = (public.unwrap(), transcript.next_period(&mut since));
+    transcript.submit(bundle.payments(), 3..5);
+    let id = bundle.ids()[0];
+    assert!(confirmed(&transcript.next_period(&mut since))[&id].timestamp.unwrap() < first.past_perfect());
+
+    let mut listings = [(); 4].map(|()| Vec::new());
+    listing::json_lines(&first, &mut listings[0]).unwrap();
+    listing::csv(&first, &mut listings[1]).unwrap();
+    listing::public_json_lines(&public, &mut listings[2]).unwrap();
+    listing::public_csv(&public, &mut listings[3]).unwrap();
+    for text in listings.map(|it| String::from_utf8(it).unwrap()) {
+        assert!(text.lines().any(|row| row.contains(&id.to_string()) && row.contains("unplaced")), "{text}");
+    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 //! The folder keeps its own export, in `log/`. So each cut extends the last whichever validators are away,
 //! have pruned or have forked since, and anyone who is handed the folder can recheck it offline.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -11,7 +12,7 @@ use serde_json::json;
 use tallyline_audit::{Books, Cut, CutOff, Error, Export, Progress, SavedCut, Statement, json};
 use tallyline_paperwork::{amounts, dates};
 use tallyline_protocol::{Network, PROMISED, PaymentId, ProofFile, Receipt, Timestamp};
-use tallyline_service::{Clock, SystemClock};
+use tallyline_service::{Clock, SystemClock, write_atomic};
 
 use crate::exit::Usage;
 use crate::log_source::{LogSource, LogSources, with_progress};
@@ -134,7 +135,18 @@ pub enum Reach {
     CutOff(Timestamp),
 }
 
-/// Writes the next statement.
+impl Reach {
+    /// Whether this is what the banks had agreed on for `last`.
+    fn is_that_of(&self, last: &Statement) -> bool {
+        match self {
+            Self::Newest => false,
+            Self::Cut(cut) => cut.has_the_heads_of(&last.cut),
+            Self::CutOff(time) => last.until == Some(*time),
+        }
+    }
+}
+
+/// Writes the next statement. A run that repeats the last one's cut or cut-off, and brings no new receipt, returns that statement.
 pub fn add(
     network: &Network,
     folder: &StatementFolder,
@@ -149,7 +161,9 @@ pub fn add(
         // The statements came without their log, which must be fetched along the branches that they name.
         sources.fetch(network, Some(&last), Some(&log), progress)?;
     }
+    let repeated = folder.last()?.filter(|it| reach.is_that_of(it));
     let (given, cut_off) = match reach {
+        _ if repeated.is_some() => (Some(last.clone()), None),
         Reach::Newest => (None, None),
         Reach::Cut(given) => (Some(given.following(&last)), None),
         Reach::CutOff(time) => (None, Some(time)),
@@ -165,19 +179,22 @@ pub fn add(
 
     let shortened = cut_off.map(|time| export.cut_before(time, &last)).transpose()?;
     let cut = given.as_ref().or(shortened.as_ref()).unwrap_or(export.cut());
-    let until = cut_off;
-    let cut_off = until.map(|time| CutOff::new(network, time, export.cut()));
+    // A statement that does not name its cut-off may have been drawn up to this one.
+    if shortened.as_ref().is_some_and(|it| it.has_the_heads_of(&last))
+        && folder.last()?.is_some_and(|it| it.until.is_none())
+    {
+        bail!(Usage("the last statement reaches that cut-off already".into()));
+    }
+    let cut_off = cut_off.map(|time| CutOff::new(network, time, export.cut()));
     // Banks that agree on a cut expect the same statement, which an archive's choice of votes would change.
     let archives = if given.is_some() { Vec::new() } else { sources.archives(network) };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let identity = sources.membership.identity(network)?;
     let draw_up = |books: &mut Books| {
         folder.catch_up(books, &export, progress)?;
-        let mut overdue = ArchiveLookups::new(network, &archives).known_by(identity.clone()).until(until);
+        let mut overdue = ArchiveLookups::new(network, &archives).known_by(identity.clone());
         let inquiry = &mut |ids: &[PaymentId]| runtime.block_on(overdue.ask(ids));
         let settlement = books.draw_up_until(cut_off, (cut, receipts), &export, progress, Some(inquiry))?;
-        overdue.check_all_have_answered(&settlement.left_over().near)?;
-        runtime.block_on(overdue.spread_receipts())?;
         overdue.warn(settlement.left_over());
         Ok(settlement)
     };
@@ -191,15 +208,12 @@ pub fn add(
     };
     let settlement = match outcome {
         Err(
-            error @ (Error::OpenAtCutOff { .. }
-            | Error::UndatedAtCutOff { .. }
-            | Error::UnheardAtCutOff { .. }
-            | Error::UnsavedAtCutOff { .. }),
+            error @ (Error::OpenAtCutOff { .. } | Error::UndatedAtCutOff { .. } | Error::UnprovedAtCutOff(_)),
         ) => {
             let when = match error {
                 Error::OpenAtCutOff { .. } => "that validator is back",
                 Error::UndatedAtCutOff { .. } => "it has voted, if it has not",
-                _ => "that archive is ready and of this release, with no --from that leaves it out",
+                _ => "an archive is ready, with no --from that leaves it out",
             };
             let file = folder.proposed_cut();
             json::write(&file, cut)?;
@@ -212,6 +226,16 @@ pub fn add(
         outcome => outcome?,
     };
 
+    let settlement = match repeated {
+        Some(last) if settlement.statement().payments == 0 => {
+            eprintln!("That is already settled, by statement {}. Nothing has been added.", last.number);
+            return Ok(last);
+        }
+        Some(last) => settlement.until(last.until),
+        None => settlement,
+    };
+    offer_receipts(network, &folder.left_over(), &settlement.left_over().lingering)?;
+
     // A crash before this leaves nothing, and one after it leaves books that the next settlement catches up.
     let statement = settlement.statement().clone();
     json::write(&folder.file(statement.number), &statement)?;
@@ -219,6 +243,25 @@ pub fn add(
         tracing::warn!(%error, "the statement is written, and the next settlement will index it");
     }
     Ok(statement)
+}
+
+/// Saves the receipts of payments that the logs may never show to be final, for the banks to agree on.
+fn offer_receipts(network: &Network, folder: &Path, receipts: &BTreeMap<PaymentId, Receipt>) -> Result<()> {
+    if receipts.is_empty() {
+        return Ok(());
+    }
+    std::fs::create_dir_all(folder).context(folder.display().to_string())?;
+    for (id, receipt) in receipts {
+        let (file, proof) = (folder.join(format!("{id}.receipt")), ProofFile::Receipt(receipt.clone()));
+        write_atomic(&file, proof.encode(network)).context(file.display().to_string())?;
+    }
+    eprintln!(
+        "{} of those were left out of an earlier statement too, so their votes may be lost. Their receipts are in {}. \
+         To settle them, every bank gives the same ones to its next settlement, with --receipt.",
+        receipts.len(),
+        folder.display()
+    );
+    Ok(())
 }
 
 /// Fetches until a quorum of the logs has passed a cut-off, so that no payment is yet to become final before it. The others get

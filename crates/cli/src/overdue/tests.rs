@@ -8,10 +8,10 @@ use std::time::Duration;
 use axum::extract::Path;
 use axum::routing::get;
 use axum::{Json, Router};
-use tallyline_api::archive::{GivenProof, Proof};
+use tallyline_api::archive::Proof;
 use tallyline_api::text::Base64;
 use tallyline_protocol::sample::{Sample, archive_at};
-use tallyline_protocol::{Bundle, Network, PaymentId, ProofFile, Receipt, ServiceInfo, Stamp};
+use tallyline_protocol::{Bundle, PaymentId, ProofFile, Receipt, ServiceInfo};
 use tallyline_service::Problem;
 
 use super::ArchiveLookups;
@@ -75,39 +75,4 @@ async fn an_archive_that_dawdles_is_left_for_the_next() {
     let ids = Vec::from_iter((0..40).map(|at| PaymentId([at; 32])).chain([id]));
     assert_eq!(ArchiveLookups::new(&sample.network, &archives).ask(&ids).await, [ProofFile::Receipt(right)]);
     assert!(asked.load(Ordering::Relaxed) <= 32);
-}
-
-#[tokio::test]
-async fn a_receipt_from_after_the_cut_off_does_not_end_the_search() {
-    let sample = Sample::new(1, 6);
-    let bundle = Bundle::new(&sample.network, vec![sample.payment(1, 0, 0, 10)]);
-    let (id, stamp) = (bundle.ids()[0], Stamp { bundle: bundle.root(), ballot: Default::default() });
-    let at = |seconds| Sample::EPOCH + Duration::from_secs(seconds);
-    let [late, timely, unasked] = [3, 2, 1].map(|seconds| {
-        let mut votes = sample.endorsement(&bundle, 0, 0..5);
-        votes.parts[0].votes = (0..5).map(|voter| sample.vote(voter, 0, at(seconds), &stamp)).collect();
-        Receipt(votes)
-    });
-    let mut archives = Vec::new();
-    for answer in [&late, &timely, &unasked] {
-        archives.push(archive(&sample, &[(id, answer.clone())]).await);
-    }
-    let found = ArchiveLookups::new(&sample.network, &archives).until(Some(at(3))).ask(&[id]).await;
-    assert_eq!(found, [late, timely].map(ProofFile::Receipt));
-}
-
-#[tokio::test]
-async fn a_late_receipt_shows_that_there_is_no_timely_one_only_if_it_is_called_the_earliest() {
-    for earliest in [false, true] {
-        let sample = Sample::new(1, 6);
-        let (id, late) = receipt(&sample, 1, 5);
-        let cut_off = late.0.votes().map(|vote| vote.timestamp).max();
-        let given = GivenProof { proof: Base64(ProofFile::Receipt(late).encode(&sample.network)), earliest };
-        let mut file = sample.network.file().clone();
-        file.archives = vec![serve(Router::new().fallback(async move || Json(given))).await];
-        let network = Network::new(file).unwrap();
-        let mut lookups = ArchiveLookups::new(&network, &network.file().archives).until(cut_off);
-        assert_eq!(lookups.ask(&[id]).await.len(), 1);
-        assert_eq!(lookups.check_all_have_answered(&[id].into()).is_ok(), earliest);
-    }
 }

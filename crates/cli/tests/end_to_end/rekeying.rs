@@ -118,13 +118,7 @@ fn every_validator_changes_its_key_under_load() {
         let whole = settle("network").json();
         assert!(cut_off == busy || whole["payments"].as_u64() > Some(paid_first), "{whole}");
         for source in ["validators", "archive-0", "archive-1"] {
-            let ran = settle(source);
-            // These sources leave out an archive, whose word is needed about a payment that was nearly final at the cut-off.
-            if cut_off == busy && ran.stderr.contains("has given no answer about payment") {
-                ran.expect(1);
-            } else {
-                assert_eq!(ran.json()["hash"], whole["hash"], "{source} until {cut_off}");
-            }
+            assert_eq!(settle(source).json()["hash"], whole["hash"], "{source} until {cut_off}");
         }
     }
     rig.assert_audit(paid + 8);

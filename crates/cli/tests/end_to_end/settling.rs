@@ -12,7 +12,6 @@ use tallyline_protocol::{
 };
 use tallyline_service::{Clock, SystemClock, client};
 
-use crate::amending::enact;
 use crate::liar::Liar;
 use crate::program::{Background, Ran, eventually};
 use crate::rig::Rig;
@@ -75,7 +74,8 @@ fn a_cut_off_settles_just_what_had_its_quorum_before_it() {
     let third = moment();
     rig.stamp_at(0..6, late);
     let payments = |options: String| settle(&rig, &options).json()["payments"].as_u64().unwrap();
-    assert_eq!([second, second, third].map(|time| payments(format!("--until {time}"))), [1, 0, 1]);
+    assert_eq!([second, second, third].map(|time| payments(format!("--until {time}"))), [1, 1, 1]);
+    assert_eq!(statements(&rig).len(), 2, "a cut-off that is given again adds no statement");
     for (time, complaint) in [
         (&*first.to_string(), "the last statement reaches"),
         ("2999-01-01T16:00+01:00", "has not come yet"),
@@ -122,32 +122,25 @@ fn a_cut_off_that_hangs_on_an_absent_validator_waits_for_it_or_for_the_banks_to_
 }
 
 #[test]
-fn a_cut_off_waits_for_an_absent_archive_just_while_a_receipt_that_only_it_has_could_change_the_statement() {
-    let mut rig = Rig::without_banks();
-    rig.kill(Role::Archive, 0..3);
-    let [prompt, slow] = [0, 1].map(|offset| rig.payment(offset, 1));
-    rig.stamp_at(0..6, prompt);
-    std::thread::sleep(std::time::Duration::from_millis(300));
-    let first = format!("--until {}", SystemClock.now());
-    std::thread::sleep(std::time::Duration::from_millis(300));
-    rig.stamp_at(0..4, slow);
-    std::thread::sleep(std::time::Duration::from_secs(3));
-    let second = format!("--until {}", SystemClock.now());
-    std::thread::sleep(std::time::Duration::from_millis(300));
-    rig.stamp_at(4..6, slow);
-    rig.restart(Role::Archive, 0..2);
-    assert_eq!(settle(&rig, &first).json()["payments"], 1);
-    assert!(settle(&rig, &second).expect(1).stderr.contains("may have the only receipt"));
-    assert_eq!(statements(&rig).len(), 1);
-
-    rig.restart(Role::Archive, 2..3);
+fn a_cut_or_a_cut_off_that_is_given_again_adds_a_statement_only_for_a_new_receipt() {
+    let mut rig = Rig::bare();
+    let receipt = ProofFile::Receipt(with_a_hidden_vote(&mut rig));
+    fs::write(rig.devnet.dir().join("receipt"), receipt.encode(rig.devnet.network())).unwrap();
+    rig.restart(Role::Validator, 4..6);
     rig.wait_ready();
-    assert!(settle(&rig, &format!("{second} --from archive-0")).expect(1).stderr.contains("archive-1"));
-    assert_eq!(settle(&rig, &second).json()["payments"], 0);
+    rig.run("audit --network network.toml --save-cut cut").expect(0);
+    for reach in ["--cut cut".to_owned(), format!("--until {}", SystemClock.now())] {
+        let _absent = fs::remove_dir_all(rig.devnet.dir().join("books"));
+        let runs = ["", "", "--receipt receipt", "--receipt receipt", ""]
+            .map(|more| settle(&rig, &format!("{reach} {more}")).json());
+        assert_eq!([&runs[1], &runs[3], &runs[4]], [&runs[0], &runs[2], &runs[2]], "{reach}");
+        assert_eq!(Vec::from_iter(statements(&rig).iter().map(|it| it["payments"].clone())), [0, 1]);
+        settle(&rig, "--check").expect(0);
+    }
 }
 
 #[test]
-fn removing_the_archive_that_gave_a_timely_receipt_changes_no_cut_off() {
+fn a_cut_off_needs_no_archive_and_a_payment_with_a_hidden_vote_is_settled_once_the_logs_complete_it() {
     let mut rig = Rig::without_banks();
     rig.kill(Role::Archive, 1..3);
     let receipt = with_a_hidden_vote(&mut rig);
@@ -156,40 +149,16 @@ fn removing_the_archive_that_gave_a_timely_receipt_changes_no_cut_off() {
     let until = format!("--until {}", SystemClock.now());
     rig.restart(Role::Validator, 4..6);
     rig.wait_ready();
-    assert!(settle(&rig, &until).expect(1).stderr.contains("archive-1 has not saved the receipt"));
 
-    rig.restart(Role::Archive, 1..2);
-    let settled =
-        |rig: &Rig| eventually("it settles", || Some(settle(rig, &until)).filter(|it| it.code == Some(0)));
-    assert_eq!(settled(&rig).json()["payments"], 1);
-    rig.kill(Role::Archive, 0..1);
-    rig.restart(Role::Archive, 2..3);
-    enact(&rig, &format!("--remove {}", rig.devnet.network().file().archives[0].link_key)).expect(0);
-    std::fs::remove_dir_all(rig.devnet.dir().join("books")).unwrap();
-    assert_eq!(settled(&rig).json()["payments"], 1);
-}
+    let with_the_receipt = settle(&rig, &until).expect(0);
+    assert!(with_the_receipt.stderr.contains("1 payments are final"), "{with_the_receipt:?}");
+    let without = rig.run(&format!("{} {until} --from validators", SETTLE.replace("books", "other")));
+    let [ours, theirs] = [with_the_receipt, without].map(Ran::json);
+    assert_eq!((&ours["payments"], &ours["hash"]), (&json!(0), &theirs["hash"]));
 
-#[test]
-fn an_archive_that_acknowledges_a_timely_receipt_and_keeps_a_late_one_has_not_saved_it() {
-    let mut rig = Rig::without_banks();
-    rig.kill(Role::Archive, 1..3);
-    let mut receipt = with_a_hidden_vote(&mut rig);
-    post_to_the_first_archive(&rig, receipt.clone());
-    std::thread::sleep(std::time::Duration::from_secs(3));
-    let until = format!("--until {}", SystemClock.now());
-    rig.restart(Role::Validator, 4..6);
-    rig.wait_ready();
-
-    receipt.0.parts[0].votes[4] = hidden_vote(&rig, receipt.0.payment);
-    let late = serde_json::json!({"proof": Base64(ProofFile::Receipt(receipt).encode(rig.devnet.network()))});
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-    for archive in 1..3 {
-        let address = rig.node(Role::Archive.node(archive)).http.replace("http://", "");
-        let listener = runtime.block_on(tokio::net::TcpListener::bind(address)).unwrap();
-        let routes = axum::Router::new().fallback(axum::Json(late.clone()));
-        runtime.spawn(async { axum::serve(listener, routes).await });
-    }
-    assert!(settle(&rig, &until).expect(1).stderr.contains("archive-1 has not saved the receipt"));
+    let later = || settle(&rig, &format!("--until {}", SystemClock.now())).json();
+    eventually("a later cut-off holds it", || Some(later()).filter(|it| it["payments"] == 1));
+    assert!(statements(&rig).iter().all(|it| it["receipts"] == json!([])));
 }
 
 fn post_to_the_first_archive(rig: &Rig, receipt: Receipt) {

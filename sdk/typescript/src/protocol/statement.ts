@@ -34,19 +34,19 @@ const Cut = struct({
   losses: list(struct({ lost: LostBody, signature })),
   holes: list(struct({ before: optional(Seal), after: Seal })),
 });
-const Contents = struct({
+const figures = {
   number: u32,
   previous: optional(hash),
   payments: u64,
   paymentsDigest: hash,
   positions: list(struct({ bank: u16, paid: leb128, received: leb128, net: zigzag })),
-  cut: Cut,
-  receipts: list(Endorsement),
-});
+};
+const Contents = struct({ ...figures, cut: Cut, receipts: list(Endorsement) });
+const HashedToCutOff = struct({ kind: bytes, ...figures, network: hash, until: u64 });
 const Hashed = struct({ kind: bytes, contents: Contents });
 
 /** What each bank owes, over the payments that no earlier statement holds. */
-export type Statement = Decoded<typeof Contents> & { hash: string };
+export type Statement = Decoded<typeof Contents> & { hash: string; until?: bigint };
 
 /**
  * Reads a file of `tallyline settle`, and checks its hash and its sums. Nobody signs a statement, so whoever edits one can mend both:
@@ -61,11 +61,7 @@ export function readStatement(text: string): Statement {
       text.replace(/"[^"]*"|(-?\d+)/g, (all, digits) => (digits ? `"#${digits}"` : all)),
       revive,
     );
-    const kind = new TextEncoder().encode("statement");
-    // In format 1 the hash covered the cut's signatures too.
-    hashes = [unsigned(statement.cut), statement.cut].map((cut) =>
-      digest("tl/statement", Hashed, { kind, contents: { ...statement, cut } }),
-    );
+    hashes = hashesOf(statement);
   } catch {
     throw new TallylineError("malformed", "it is not a statement");
   }
@@ -74,6 +70,18 @@ export function readStatement(text: string): Statement {
   const sum = statement.positions.reduce((sum, { net }) => sum + net, 0n);
   ensure(isNet && sum === 0n, "changed_statement", "its positions do not add up");
   return statement;
+}
+
+/** The hashes that it may have. */
+function hashesOf(statement: Statement): string[] {
+  const { until, cut } = statement;
+  const kind = new TextEncoder().encode(until === undefined ? "statement" : "cut-off");
+  if (until !== undefined)
+    return [digest("tl/statement", HashedToCutOff, { ...statement, kind, network: cut.network, until })];
+  // In format 1 the hash covered the cut's signatures too.
+  return [unsigned(cut), cut].map((cut) =>
+    digest("tl/statement", Hashed, { kind, contents: { ...statement, cut } }),
+  );
 }
 
 function unsigned({ network, heads, losses, holes }: Decoded<typeof Cut>): Decoded<typeof Cut> {
