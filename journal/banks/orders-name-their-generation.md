@@ -19,6 +19,21 @@ because the bank cannot tell whether a limit is lower than the one that will be 
 I considered letting a line inherit the generation that the previous line had made. That fails on paper: in a late copy of the request, the key's line is answered with 200 as a repeat,
 and the unfreeze would then inherit the generation of a newer freeze.
 
-**What stays.** A freeze of a frozen account that names an older generation cannot be told from a copy of the first freeze, so it begins no generation. The guide therefore says to give a freeze no `replaces`.
-
 **Tests.** `no_order_that_could_let_someone_pay_is_taken_without…` and `a_late_copy_of_an_order_undoes_no_freeze_by_any_route…`.
+
+## An answer names the generation that its order began
+
+That left two holes, both from guessing that an order which changes nothing is a copy: [a second freeze](../bugs/R3-second-freeze-with-replaces-fences-nothing.md), and [a repeated new key](../bugs/R3-repeated-new-key-lets-an-unfreeze-undo-a-later-freeze.md).
+A generation's number is the right to undo the order that began it, so it must go only to that order's sender. The rule is now in `teller/changes.rs`.
+
+| A freeze of a frozen account, with an old `replaces` | Verdict |
+|---|---|
+| 409 | Safe, but a freeze whose answer was lost would be refused when it is repeated, in an emergency. |
+| **A new generation** | Chosen. Nothing can tell a copy from a second clerk's order, and only this answer is right for both. |
+
+Any other order is a copy only if the account's latest order replaced the generation that it names, and this change would have made the same control from that generation's.
+An order does not say which change it was, so a freeze of a frozen account looks just like a key that is set to what it was. A freeze therefore writes 0 as `replaces`, which no account has. The format is unchanged.
+
+A copy from before the latest order could be answered with the generation that it once began. It gets 409, as the manual already said, since a 200 would suggest that its key or limit still holds.
+
+The simulator's operator took any 409 for a fault. It now goes on from the new generation if the account is still frozen and its last change was a freeze, since a second process may carry out a copy of that freeze late.

@@ -95,7 +95,8 @@ pub struct AccountState {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub signer: Option<PublicKey>,
-    /// A higher generation revokes the allowances of lower ones.
+    /// A higher generation revokes the allowances of lower ones. In the answer to an order that begins a generation, this is the one
+    /// that it began. If a later order has begun another since, that answer has no `signature`.
     #[serde(with = "text")]
     #[schema(value_type = String)]
     pub generation: u64,
@@ -209,6 +210,7 @@ pub struct Signer {
 pub struct ChangeQuery {
     /// The order is carried out only while this is the account's `generation`. Otherwise it gets 409 `stale_generation`.
     /// An unfreeze, a new key and a daily limit get 400 `replaces_required` without it. A freeze or a closing may leave it out.
+    /// A freeze of a frozen account may name an older generation, and begins a new one all the same.
     #[param(value_type = Option<String>, pattern = "^[0-9]{1,19}$")]
     pub replaces: Option<Generation>,
 }

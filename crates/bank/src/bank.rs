@@ -20,7 +20,7 @@ use crate::disk::{Database, Journal, JournalReader};
 use crate::floor_schedule::Floors;
 use crate::knowledge::Knowledge;
 use crate::pace::Pace;
-use crate::teller::{Refused, Request, Teller};
+use crate::teller::{Answer, Request, Teller};
 use crate::writer::{self, Status, Work, Writer};
 use crate::{Config, Error, Result};
 
@@ -129,7 +129,7 @@ impl Bank {
     }
 
     /// Gives the teller these requests together, and returns their answers in the same order.
-    pub async fn order(&self, requests: Vec<(PublicKey, Request)>) -> Result<Vec<Result<(), Refused>>> {
+    pub async fn order(&self, requests: Vec<(PublicKey, Request)>) -> Result<Vec<Answer>> {
         let submit = |writer: &mut Writer| {
             let now = writer.now();
             let submit = |(account, request)| {

@@ -8,12 +8,12 @@ use tallyline_protocol::{MAX_RUN_BILLS, PublicKey};
 use crate::Result;
 use crate::bank::Bank;
 use crate::books::Movement;
-use crate::teller::{Change, Refused, Request};
+use crate::teller::{Answer, Change, Refused, Request};
 
 /// So many go to the teller at a time. That fills its runs, and each is answered well within its patience.
 pub const AT_ONCE: usize = 4 * (MAX_RUN_BILLS - 1);
 
-type Answers = Vec<Result<(), Refused>>;
+type Answers = Vec<Answer>;
 
 /// Returns an answer for each request. One that follows an undecided order for its account is not tried, and is undecided too.
 /// An unfreeze shares the refusal of the account's last new key, since it would let the old key pay again.
@@ -28,7 +28,7 @@ async fn carry_out_by<Given: Future<Output = Result<Answers>>>(
     // If validators confirm nothing, the caller is not kept waiting for each further part.
     let mut is_stalled = false;
     let (mut answers, mut held_up) = (vec![Err(Refused::Undecided); requests.len()], BTreeSet::new());
-    let mut new_keys = HashMap::<PublicKey, Result<(), Refused>>::default();
+    let mut new_keys = HashMap::<PublicKey, Answer>::default();
     for mut wave in waves(&requests) {
         wave.retain(|&place| {
             let (account, request) = &requests[place];

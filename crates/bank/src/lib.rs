@@ -23,7 +23,7 @@ mod floors;
 mod knowledge;
 mod last_run;
 pub mod lines;
-mod lost_names;
+mod lost_references;
 mod older_books;
 mod openings;
 pub mod owed;
@@ -160,7 +160,7 @@ async fn serve(config: Config, shutdown: Shutdown) -> Result<()> {
             match amendments.follow().await {}
         });
         tasks.spawn(disk::watch_room([config.data.clone(), config.mirror.clone()], monitor.clone()));
-        tasks.spawn(lost_names::spell_names(bank.clone(), http.clone(), config.opening_orders.clone()));
+        tasks.spawn(lost_references::seek(bank.clone(), http.clone(), config.opening_orders.clone()));
         tasks.spawn(backup::run(bank.clone(), config.clone(), shelf.clone(), monitor.clone()));
         tasks.spawn(openings::run(bank.clone(), config));
         tasks.spawn(floors::run(bank.clone(), http.clone(), monitor.clone()));

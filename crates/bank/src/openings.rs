@@ -123,7 +123,7 @@ async fn carry_out(bank: &Bank, mut requests: Vec<(PublicKey, Request)>) -> Resu
         let answers = bulk::carry_out(bank, requests.clone()).await?;
         for ((key, request), answer) in std::mem::take(&mut requests).into_iter().zip(answers) {
             match answer {
-                Ok(()) => {}
+                Ok(_) => {}
                 Err(Refused::Closed) if matches!(request, Request::Open { .. }) => {}
                 Err(Refused::Undecided) => requests.push((key, request)),
                 Err(refused) => {

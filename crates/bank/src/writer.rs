@@ -21,7 +21,7 @@ use crate::books::{Books, Fact};
 use crate::directory::Directory;
 use crate::disk::{Database, Journal};
 use crate::older_books::add_newer_rows;
-use crate::teller::{Action, Calendar, Phase, Refused, Teller, Ticket};
+use crate::teller::{Action, Answer, Calendar, Phase, Refused, Teller, Ticket};
 use crate::{Error, Result};
 
 /// It stops gathering work for one write after this long, so that a backlog of credits holds up no order.
@@ -34,7 +34,7 @@ pub struct Writer {
     pub teller: Teller<Database>,
     pub journal: Journal,
     /// Who waits for the answer to each request.
-    pub callers: HashMap<Ticket, oneshot::Sender<Result<(), Refused>>>,
+    pub callers: HashMap<Ticket, oneshot::Sender<Answer>>,
     pub status: watch::Sender<Status>,
     pub directory: Arc<Directory>,
     pub began: Instant,

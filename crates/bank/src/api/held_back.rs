@@ -1,4 +1,5 @@
-//! The deposit that gives back what the upgrade held back for a payment of format 1.
+//! Deposits that rest on what the archives know: one under a payment's id, and the one that gives back what the upgrade held back for
+//! a payment of format 1.
 //!
 //! A validator that upgrades late brings its log, which may confirm that payment. The bank would then settle it, and its payer
 //! would have the money too. An archive says where a payment stands only once no log that it lacks could confirm it.
@@ -20,8 +21,9 @@ const PATIENCE: std::time::Duration = std::time::Duration::from_secs(3);
 impl Api {
     /// Refuses such a deposit unless most archives answer for each payment, and none of them calls it confirmed.
     ///
-    /// One under a payment's id waits for most archives too, since the books may lack a payment that the opening has counted.
-    pub(super) async fn check_old_money(
+    /// One under a payment's id waits for most archives too. If the books lacked that payment, the deposit would get its credit, which
+    /// a restored bank might give to the payment instead.
+    pub(super) async fn check_deposit(
         &self,
         knowledge: Knowledge,
         key: &PublicKey,
@@ -29,7 +31,7 @@ impl Api {
     ) -> Result<(), Problem> {
         let Request::Move(Movement::Deposit, name, _) = request else { return Ok(()) };
         let standing = self.bank.directory.standing(key).unwrap_or_default();
-        if standing.paid_before.is_some() && named_in(name.as_bytes()).is_some() {
+        if named_in(name.as_bytes()).is_some() {
             knowledge.check_current()?;
         }
         for (id, awaited) in standing.unsettled {

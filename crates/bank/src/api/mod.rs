@@ -21,7 +21,7 @@ use axum::routing::{MethodRouter, get, post, put};
 pub use orders::MAX_BULK_BYTES;
 use serde::Deserialize;
 use tallyline_api::bank::{AccountState, State};
-use tallyline_protocol::{PublicKey, Retry};
+use tallyline_protocol::{Generation, PublicKey, Retry};
 use tallyline_service::{Problem, doors, http};
 use tokio::sync::Semaphore;
 use tokio::task::{JoinSet, spawn_blocking};
@@ -227,20 +227,24 @@ impl Api {
         self.bank.status.borrow().skipped_until.map_or(Ok(()), |_| Err(history_lost()))
     }
 
-    /// Returns what the bank knew for the order. Only an order that moves money may be refused for a payment that the books lack, so
-    /// no other order, and above all no freeze, waits for the archives before it takes effect.
-    async fn carry_out(&self, key: PublicKey, request: Request) -> Result<Knowledge, Problem> {
+    /// Returns what the bank knew for the order, and any generation that it began. Only an order that moves money may be refused for a
+    /// payment that the books lack, so no other order, and above all no freeze, waits for the archives before it takes effect.
+    async fn carry_out(
+        &self,
+        key: PublicKey,
+        request: Request,
+    ) -> Result<(Knowledge, Option<Generation>), Problem> {
         self.check_caught_up()?;
         let order = |request| self.bank.order(vec![(key, request)]);
         let (knowledge, answers) = if let Request::Move(..) | Request::Return(..) = request {
             let knowledge = self.knowledge(About::Account(key)).await?;
-            self.check_old_money(knowledge, &key, &request).await?;
+            self.check_deposit(knowledge, &key, &request).await?;
             (Ok(knowledge), order(request).await)
         } else {
             tokio::join!(self.knowledge(About::Account(key)), order(request))
         };
         let knowledge = knowledge?;
-        answers?.remove(0).map(|()| knowledge).map_err(|it| refusal(knowledge, it))
+        answers?.remove(0).map(|begun| (knowledge, begun)).map_err(|it| refusal(knowledge, it))
     }
 
     /// Reads the disks on a thread that is neither the writer's nor the server's. An error does not stop the bank.

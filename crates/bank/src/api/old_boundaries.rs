@@ -83,7 +83,7 @@ async fn order(api: &Api, ends: &mut Option<Ends>) -> Result<(), Problem> {
 /// Tells a restored bank that statements may have ended before `until` with no order.
 async fn give_notice(api: &Api, until: Timestamp) -> Result<(), Problem> {
     let notice = (Account::treasury(api.bank.index).key, Request::Unrecorded(until));
-    Ok(api.bank.order(vec![notice]).await?.into_iter().try_for_each(|answer| answer)?)
+    Ok(api.bank.order(vec![notice]).await?.into_iter().try_for_each(|answer| answer.map(drop))?)
 }
 
 /// Those of these times that have no order as a boundary.

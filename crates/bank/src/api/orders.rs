@@ -22,6 +22,7 @@ use crate::books::Movement;
 use crate::feed::About;
 use crate::lines::{self, Line};
 use crate::teller::{Change, Refused, Request};
+use crate::writer::Writer;
 use crate::{Error, bulk};
 
 /// A request may hold so many orders, and be so long.
@@ -75,7 +76,9 @@ impl From<Refused> for Problem {
     fn from(refused: Refused) -> Self {
         let conflict = |code, retry| Self::new(StatusCode::CONFLICT, code, retry, refused);
         match refused {
-            Refused::Undecided | Refused::Unspelled(_) => Self::unavailable("catching_up", refused),
+            Refused::Undecided | Refused::Unspelled(_) | Refused::RefundsUnknown => {
+                Self::unavailable("catching_up", refused)
+            }
             Refused::NotOpen => Self::not_found("unknown_account", refused),
             Refused::ReplacesRequired => Self::bad_request("replaces_required", refused),
             Refused::Closed => conflict("account_closed", Retry::No),
@@ -89,7 +92,7 @@ impl From<Refused> for Problem {
             }
             Refused::NotReceived => Self::not_found("unknown_payment", refused),
             Refused::NotReturnable => conflict("not_returnable", Retry::No),
-            Refused::Returned(_) => conflict("return_conflict", Retry::No),
+            Refused::Returned(_) | Refused::OnlyWhole(_) => conflict("return_conflict", Retry::No),
             Refused::LessIsLeft(_) => conflict("return_too_large", Retry::No),
             Refused::NotFrozen => conflict("not_frozen", Retry::No),
             Refused::TooLarge(_) => conflict("deposit_too_large", Retry::No),
@@ -179,7 +182,7 @@ pub async fn lift_daily_limit(
     change(&api, &at, &query, Change::DailyLimit(None)).await
 }
 
-/// Deposits up to 2⁴⁸, once for each name. If the name is the id of a payment to the account, the two count once between them.
+/// Deposits up to 2⁴⁸, once for each name. If the name is the id of a payment of that amount to the account, the two count once between them.
 #[utoipa::path(put, path = "/v1/accounts/{account}/deposits/{name}", params(Named), request_body = Sum, security(("operator" = [])),
     responses((status = 200, description = "The order is in effect", body = AccountState), Failure))]
 pub async fn deposit(
@@ -274,7 +277,7 @@ pub async fn many(
     let (mut requests, mut places) = (Vec::new(), Vec::new());
     for order in parsed.into_iter().map(sort) {
         let checked = match &order {
-            Ok((key, request)) => api.check_old_money(knowledge, key, request).await.and(order),
+            Ok((key, request)) => api.check_deposit(knowledge, key, request).await.and(order),
             Err(_) => order,
         };
         places.push(checked.map(|order| {
@@ -285,7 +288,7 @@ pub async fn many(
     let (answers, mut text) = (bulk::carry_out(&api.bank, requests).await?, Vec::new());
     for place in places {
         let result = match place.and_then(|place| answers[place].map_err(|it| refusal(knowledge, it))) {
-            Ok(()) => OrderResult { status: StatusCode::OK.as_u16(), code: None, detail: None },
+            Ok(_) => OrderResult { status: StatusCode::OK.as_u16(), code: None, detail: None },
             Err(Problem { status, code, detail, .. }) => {
                 OrderResult { status, code: Some(code), detail: Some(detail) }
             }
@@ -306,14 +309,24 @@ async fn transfer(api: &Api, movement: Movement, at: Named, sum: &Sum) -> Answer
 
 async fn order(api: &Api, address: &str, request: Request) -> Answer<AccountState> {
     let key = api.key_of(address)?;
-    api.show(api.carry_out(key, request).await?, key, true)
+    let (knowledge, begun) = api.carry_out(key, request).await?;
+    let mut state = api.show(knowledge, key, true)?;
+    // The number of a later generation would let the caller undo an order that it knows nothing of.
+    if let Some(begun) = begun.filter(|it| it.0 != state.generation) {
+        state.generation = begun.0;
+        state.signature = None;
+    }
+    Ok(state)
 }
 
 async fn read_back(api: &Api, movement: Movement, at: Named) -> Answer<Transfer> {
     let (key, name) = (api.key_of(&at.account)?, lines::name(at.name)?);
     let knowledge = api.knowledge(About::Orders).await?;
-    let Some(made) = api.bank.with(move |writer| writer.teller.books.made(&key, movement, &name)).await?
-    else {
+    let find = move |writer: &mut Writer| match movement {
+        Movement::Deposit => writer.teller.books.deposited(&key, &name),
+        Movement::Withdrawal => writer.teller.books.made(&key, movement, &name),
+    };
+    let Some(made) = api.bank.with(find).await? else {
         let detail = format!(
             "the books show no {movement} of that name; one that got no answer may still take effect"
         );

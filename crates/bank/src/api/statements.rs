@@ -288,7 +288,7 @@ impl Shelf {
             Ok((read(daybook)?, times.map(order).collect::<crate::Result<_>>()?))
         };
         let (extract, boundaries) = api.read_daybook(work).await?;
-        api.bank.order(boundaries).await?.into_iter().try_for_each(|answer| answer)?;
+        api.bank.order(boundaries).await?.into_iter().try_for_each(|answer| answer.map(drop))?;
         Ok(extract)
     }
 }

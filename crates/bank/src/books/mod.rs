@@ -6,6 +6,7 @@
 
 mod checksum;
 mod fact;
+mod generations;
 mod names;
 mod old_skips;
 mod order;
@@ -25,11 +26,13 @@ pub use checksum::Checksum;
 pub(crate) use checksum::MAX_STRAYS;
 pub use fact::{Effect, Entry, Fact, LostBefore, Sides};
 use foldhash::HashMap;
+pub use generations::WHATEVER_CAME_BEFORE;
 pub use order::{Control, Order};
 pub(crate) use payments::named_in;
 pub use payments::{Made, Posting};
 pub use rebooking::Rebooking;
 pub use refunds::Refunds;
+pub(crate) use refunds::Unread;
 pub(crate) use rows::Table;
 pub use rows::{Key, Memory, Movement, Rows};
 use serde::de::DeserializeOwned;

@@ -10,7 +10,7 @@ use tallyline_protocol::{
 use super::old_skips::WENT_BACK;
 use super::{
     Books, Checksum, Effect, Entry, FIRST_ORDER, Fact, Key, LostBefore, Movement, OLD_UNTIL, OPENING, Order,
-    Rows, Standing, Table,
+    Rows,
 };
 use crate::Result;
 
@@ -63,6 +63,14 @@ pub(crate) fn named_in(name: &[u8]) -> Option<PaymentId> {
     stands_for(name.strip_prefix(WENT_BACK.as_bytes()).unwrap_or(name))
 }
 
+/// Whether a payment and a deposit under its id count once. `entry` is whichever came second, and `first` is the other's amount.
+///
+/// With different amounts both count, or the balance would depend on which came first. A journal's record says how it was counted
+/// when it was written, and an earlier release did not compare the amounts.
+fn is_same_money(entry: &Entry, first: Amount) -> bool {
+    entry.range.amount() == first || entry.effect.is_repeat()
+}
+
 impl<R: Rows> Books<R> {
     /// A confirmed payment to or from one of the bank's accounts.
     pub fn posting(&self, issued_at: Timestamp, id: &PaymentId) -> Result<Option<Posting>> {
@@ -90,6 +98,7 @@ impl<R: Rows> Books<R> {
             }
         }
         self.handle_spellings(&names);
+        self.handle_read(facts)?;
         Ok(())
     }
 
@@ -126,6 +135,17 @@ impl<R: Rows> Books<R> {
             Some(it) => !self.is_held(issued_at, id, &it)?,
         };
         Ok(counts || self.made(account, Movement::Deposit, &id.to_string())?.is_some())
+    }
+
+    /// What a deposit of this name has put in the account: the deposit itself, or else the credited payment whose id the name is.
+    pub fn deposited(&self, account: &PublicKey, name: &str) -> Result<Option<Made>> {
+        if let made @ Some(_) = self.made(account, Movement::Deposit, name)? {
+            return Ok(made);
+        }
+        let Some(id) = stands_for(name.as_bytes()) else { return Ok(None) };
+        let Some((issued_at, paid)) = self.posting_to(account, &id)? else { return Ok(None) };
+        let counts = paid.format == Format::Two && self.is_credited(account, issued_at, &id)?;
+        Ok(counts.then_some(Made { amount: paid.amount, payment: Some((id, paid.timestamp)) }))
     }
 
     /// Whether a deposit of this name would stand for a payment that has gone back, or that an order may yet send back.
@@ -267,7 +287,7 @@ impl<R: Rows> Books<R> {
         let is_a_withdrawal = Category::of(entry.payer, entry.payee, entry.by_bank) == Category::Withdrawal;
         let account = &if is_a_withdrawal { entry.payee } else { entry.payee.pays_back_from() }.key;
         self.note_date(entry.issued_at, &entry.id, posting);
-        if self.standing_mut(account)?.has_stand_ins && self.stand_ins(account, &entry.id)? > 0 {
+        if self.standing_mut(account)?.has_stand_ins && self.has_a_stand_in(account, entry)? {
             self.effect.add_repeat();
             return Ok(());
         }
@@ -302,7 +322,10 @@ impl<R: Rows> Books<R> {
                 self.count_paid_back(account, entry.range.amount(), true)?;
             }
             // One for a payment of format 1 is made only if the opening lacks that.
-            if self.posting_to(account, &id)?.is_some_and(|(_, it)| it.format == Format::Two)
+            let is_write_off = name.starts_with(WENT_BACK.as_bytes());
+            let is_its_payment =
+                |it: Posting| it.format == Format::Two && (is_write_off || is_same_money(entry, it.amount));
+            if self.posting_to(account, &id)?.is_some_and(|(_, it)| is_its_payment(it))
                 || self.stand_ins(account, &id)? > 1
             {
                 if !undoes_a_write_off {
@@ -311,13 +334,20 @@ impl<R: Rows> Books<R> {
                 return Ok(());
             }
             // What is held is a part of what has been received.
-            if name.starts_with(WENT_BACK.as_bytes()) {
+            if is_write_off {
                 let held = self.held_as_gone(account, &id)?.map_or(0, |_| amount);
                 self.standing_mut(account)?.held += held;
                 return self.raise_limit(account, |it| it.received += amount);
             }
         }
         self.raise_limit(account, |it| it.deposited += amount)
+    }
+
+    /// Whether a deposit has given the account this payment's money already.
+    fn has_a_stand_in(&self, account: &PublicKey, payment: &Entry) -> Result<bool> {
+        let plain = self.made(account, Movement::Deposit, &payment.id.to_string())?;
+        Ok(plain.is_some_and(|it| is_same_money(payment, it.amount))
+            || self.deposited_as_gone(account, &payment.id)?.is_some())
     }
 
     /// How many deposits stand for a payment.
@@ -351,21 +381,10 @@ impl<R: Rows> Books<R> {
                 let is_first = !std::mem::replace(&mut standing.was_opened, true);
                 self.overview.accounts += u64::from(is_first);
             }
-            Order::Change { account, control, .. } => self.change_generations(&account, |standing| {
-                let generation = Generation(entry.range.start.0);
-                if generation > standing.generation {
-                    (standing.generation, standing.control) = (generation, control);
-                }
-            })?,
+            Order::Change { account, replaces, control } => {
+                self.begin_generation(&account, Generation(entry.range.start.0), replaces, control)?
+            }
         }
-        Ok(())
-    }
-
-    fn change_generations(&mut self, account: &PublicKey, change: impl FnOnce(&mut Standing)) -> Result<()> {
-        let standing = self.standing_mut(account)?;
-        change(standing);
-        let row = standing.awaits_revocation().then_some(&account.0[..]);
-        self.rows.set(Table::Unrevoked.key(&[&account.0]), row);
         Ok(())
     }
 }

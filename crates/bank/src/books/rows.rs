@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use sha2::{Digest, Sha256};
-use tallyline_protocol::{Account, Offset, PaymentId, PublicKey, Reference, Timestamp};
+use tallyline_protocol::{Account, Generation, Offset, PaymentId, PublicKey, Reference, Timestamp};
 
 use super::stretch::Count;
 use crate::Result;
@@ -26,7 +26,7 @@ pub trait Rows {
 /// What a row is about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Table {
-    /// The books' overview, the feeds' cursors, the statements' boundaries, where each account's revoking cancels end, and refunds.
+    /// The books' overview, the feeds' cursors, the statements' boundaries, each account's generations and revoking cancels, and refunds.
     Notes,
     /// Each account's standing.
     Accounts,
@@ -137,6 +137,10 @@ impl Key {
 
     pub(super) fn revoked_end(account: &PublicKey) -> Self {
         Self::note(&format!("revoked {account}"))
+    }
+
+    pub(super) fn generation(account: &PublicKey, generation: Generation) -> Self {
+        Self::note(&format!("generation {account} {}", generation.0))
     }
 
     pub(super) fn paid_back(account: &PublicKey) -> Self {

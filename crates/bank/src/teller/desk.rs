@@ -10,7 +10,7 @@ use tallyline_protocol::{
 };
 
 use super::spender::{CANCEL_AGAIN, Draft, Spender};
-use super::{Arrival, REVIEW, Refused, Teller, Ticket};
+use super::{Action, Arrival, REVIEW, Refused, Teller, Ticket};
 use crate::Result;
 use crate::books::{Books, Entry, LostBefore, Movement, OPENING, Rows, Standing, Unclaimed};
 
@@ -190,6 +190,9 @@ impl<R: Rows> Teller<R> {
             Errand::PayBack { owed, .. } => {
                 self.treasury.to_order_back.remove(&ticket);
                 self.pay_backs.handle_end(&owed.id, answer.is_ok());
+            }
+            &Errand::Revoke(generation) if generation > OPENING => {
+                self.outbox.actions.push_back(Action::Answer(ticket, answer.map(|()| Some(generation))));
             }
             _ => self.answer(ticket, answer),
         }

@@ -11,6 +11,7 @@
 //!   request came. A superseded process gets none.
 
 mod calendar;
+mod changes;
 mod desk;
 mod knocks;
 mod outbox;
@@ -25,7 +26,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use calendar::Calendar;
-pub use request::{Change, MAX_DEPOSIT, Refused, Request, Ticket};
+pub use request::{Answer, Change, MAX_DEPOSIT, Refused, Request, Ticket};
 pub use tallyline_api::bank::State;
 use tallyline_courier::{Delivery, Outcome};
 use tallyline_payer::Now;
@@ -77,7 +78,7 @@ pub enum Action {
     /// Stop sending a payment.
     Withdraw(PaymentId),
     /// A request is in effect, or is not.
-    Answer(Ticket, Result<(), Refused>),
+    Answer(Ticket, Answer),
 }
 
 /// Where a process stands among those that have had the bank's key.
@@ -314,7 +315,7 @@ impl<R: Rows> Teller<R> {
     }
 
     fn answer(&mut self, ticket: Ticket, answer: Result<(), Refused>) {
-        self.outbox.actions.push_back(Action::Answer(ticket, answer));
+        self.outbox.actions.push_back(Action::Answer(ticket, answer.map(|()| None)));
     }
 
     /// Whether the books have every order that was in effect when a request came. If that is not certain, it asks the validators.

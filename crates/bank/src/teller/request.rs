@@ -45,6 +45,9 @@ pub enum Change {
     DailyLimit(Option<Amount>),
 }
 
+/// Whether a request is in effect. For a [`Request::Change`], it has the generation which that very order began.
+pub type Answer = Result<Option<Generation>, Refused>;
+
 /// Why a request is not in effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
@@ -77,8 +80,14 @@ pub enum Refused {
     BeforeUpgrade,
     #[error("the account has received no payment with that id, or only as a deposit")]
     NotReceived,
-    #[error("that payment is a pay-back, is of format 1, or goes back anyway since the account was not open")]
+    #[error("that payment is a pay-back, or is of format 1")]
     NotReturnable,
+    #[error("that payment came before the account was opened, so it goes back only as a whole; return {0}")]
+    OnlyWhole(Amount),
+    #[error(
+        "the journal has lost a record that may be a refund of that payment, so the bank cannot tell how much is left; it is asking the archives"
+    )]
+    RefundsUnknown,
     #[error("{0} of that payment has been returned already, and a payment is returned only once")]
     Returned(Amount),
     #[error("only {0} of that payment has not been refunded")]

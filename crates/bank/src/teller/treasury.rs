@@ -13,7 +13,7 @@ use super::desk::Errand;
 use super::spender::{Draft, Spender};
 use super::{Arrival, MAX_DEPOSIT, Phase, Refused, Request, Teller, Ticket};
 use crate::Result;
-use crate::books::{Entry, Movement, OPENING, Order, Rows, SKIP, Standing, Unclaimed};
+use crate::books::{Entry, Movement, OPENING, Order, Rows, Unclaimed};
 
 /// Deposits stop here, so that the rest of the treasury's line is left for orders.
 const DEPOSITS_END: u64 = REVOKING_FROM.0 - (1 << 60);
@@ -53,12 +53,12 @@ struct Job {
     arrival: Arrival,
     account: PublicKey,
     request: Request,
-    /// The generation that its order was last meant to replace.
-    ordered_over: Option<Generation>,
+    /// The generation that its order begins, if the last run that had it is confirmed.
+    begins: Option<Generation>,
 }
 
 /// What a request comes to, by the books.
-enum Verdict {
+pub(super) enum Verdict {
     /// No later order can change this answer.
     Final(Result<(), Refused>),
     /// This answer holds if the books are current.
@@ -102,11 +102,14 @@ impl Treasury {
 }
 
 impl Plan {
-    fn add(&mut self, subject: (PublicKey, &[u8]), draft: Draft) {
-        if self.subjects.insert((subject.0, subject.1.to_vec())) {
+    /// Says whether the subject was free. If not, the payment must wait for another run.
+    fn add(&mut self, subject: (PublicKey, &[u8]), draft: Draft) -> bool {
+        let is_free = self.subjects.insert((subject.0, subject.1.to_vec()));
+        if is_free {
             self.amount += draft.2.0;
             self.drafts.push(draft);
         }
+        is_free
     }
 
     /// Places are kept for a check, and for so many orders to pay back.
@@ -123,7 +126,7 @@ impl<R: Rows> Teller<R> {
         account: PublicKey,
         request: Request,
     ) -> Result<()> {
-        let job = Job { arrival, account, request, ordered_over: None };
+        let job = Job { arrival, account, request, begins: None };
         match self.judge(&job, Offset(0))? {
             Verdict::Final(answer) => self.answer(ticket, answer),
             _ => _ = self.treasury.jobs.insert((!matches!(job.request, Request::Change(..)), ticket), job),
@@ -245,15 +248,13 @@ impl<R: Rows> Teller<R> {
                 return Ok(false);
             }
             Verdict::Order(order) => {
-                if let Order::Change { replaces, .. } = order {
-                    job.ordered_over = Some(replaces);
-                }
                 let opens = matches!(order, Order::Open { .. });
                 self.treasury.opening.extend(opens.then_some(job.account));
                 let desk = self.desks.get(&job.account).filter(|_| opens);
-                if !desk.map_or(Ok(false), |desk| desk.is_paying_back(&self.books))? {
-                    plan.add((job.account, &[]), self.draft(order));
-                }
+                let is_planned = !desk.map_or(Ok(false), |desk| desk.is_paying_back(&self.books))?
+                    && plan.add((job.account, &[]), self.draft(order));
+                job.begins =
+                    (is_planned && matches!(order, Order::Change { .. })).then_some(Generation(start.0));
                 return Ok(false);
             }
         }
@@ -262,7 +263,7 @@ impl<R: Rows> Teller<R> {
 
     /// `start` is where its payment would begin on the treasury's line.
     fn judge(&self, job: &Job, start: Offset) -> Result<Verdict> {
-        let &Job { account, ref request, ordered_over, .. } = job;
+        let &Job { account, ref request, begins, .. } = job;
         let standing = self.books.standing(&account)?;
         let is_closed = standing.control.state == State::Closed;
         if let Request::Move(movement, name, amount) = request
@@ -288,19 +289,11 @@ impl<R: Rows> Teller<R> {
                 Verdict::Order(Order::Open { account, paid_before, paid_back_until })
             }
             _ if !standing.was_opened => Verdict::Refuse(Refused::NotOpen),
-            // Even a change to what holds already must begin a generation, or an older order that names this one could undo it.
-            // So must a copy, if validators may obey a later generation that an earlier release's skip has lost.
-            Request::Change(change, replaces)
-                if change.applied(account, standing.control) == standing.control
-                    && replaces <= Some(standing.generation) =>
-            {
-                let Standing { generation, control, .. } = standing;
-                let is_fenced = is_closed || replaces.or(ordered_over).is_some_and(|it| it < generation);
-                if is_fenced && generation.0 >= start.0 / SKIP * SKIP {
-                    Verdict::Revoke(generation)
-                } else {
-                    Verdict::Order(Order::Change { account, replaces: generation, control })
-                }
+            Request::Change(..) if begins == Some(standing.generation) => {
+                Verdict::Revoke(standing.generation)
+            }
+            Request::Change(change, replaces) => {
+                self.judge_change((account, &standing), change, replaces, start)?
             }
             // A deposit that stands for a payment to a closed account is that payment's credit, so it is still taken.
             _ if is_closed && !self.stands_for_a_payment(&account, request)? => {
@@ -315,13 +308,6 @@ impl<R: Rows> Teller<R> {
                 Verdict::Revoke(OPENING)
             }
             Request::Open { .. } => Verdict::Final(Ok(())),
-            Request::Change(_, Some(replaces)) if replaces != standing.generation => {
-                Verdict::Refuse(Refused::Stale(standing.generation))
-            }
-            Request::Change(change, _) => {
-                let (replaces, control) = (standing.generation, change.applied(account, standing.control));
-                Verdict::Order(Order::Change { account, replaces, control })
-            }
             Request::Move(_, ref name, _) if self.books.names_a_returned_payment(&account, name)? => {
                 Verdict::Refuse(Refused::PaidBack)
             }
@@ -350,7 +336,10 @@ impl<R: Rows> Teller<R> {
         }
         let is_old = self.books.standing(&account)?.paid_before.is_some();
         Ok(match self.books.left_out() {
-            _ if paid.format == Format::Two => None,
+            // Nothing is signed for a payment that is credited. A restored bank could meet the deposit first, and credit that instead.
+            _ if paid.format == Format::Two => {
+                self.books.deposited(&account, name)?.map(|_| Verdict::Final(Ok(())))
+            }
             Some(left_out) => {
                 (is_old && !left_out.contains(&(account, id))).then_some(Verdict::Final(Ok(())))
             }

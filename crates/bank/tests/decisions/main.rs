@@ -2,7 +2,9 @@
 
 mod books;
 mod floors;
+mod generations;
 mod orders;
 mod pay_backs;
 mod returns;
+mod stand_ins;
 mod world;

@@ -55,8 +55,8 @@ fn a_deposit_counts_once_for_its_name_and_never_passes_the_end_of_the_line() {
 #[test]
 fn a_bank_on_old_or_empty_disks_starts_only_once_it_knows_every_order_and_repeats_none() {
     let (mut world, mut bank) = start();
-    let freeze = Request::Change(Change::State(State::Frozen), Some(OPENING));
-    let (backup, orders) = (bank.clone(), [deposit("more", 5), withdraw("rent", 30), freeze]);
+    let limit = Request::Change(daily_limit(9), Some(OPENING));
+    let (backup, orders) = (bank.clone(), [deposit("more", 5), withdraw("rent", 30), limit]);
     orders.iter().for_each(|order| world.order(&mut bank, CAROL, order.clone()).unwrap());
     for disks in [Some(&backup), None] {
         let mut restored = world.boot(disks);
@@ -233,26 +233,6 @@ fn a_daily_limit_counts_what_the_holder_has_paid_that_day_whatever_the_banks_clo
     assert_eq!(spendable(&mut world, &mut bank), 20);
     world.wait(3 * DAY);
     assert_eq!(spendable(&mut world, &mut bank), 30);
-}
-
-#[test]
-fn an_order_that_changes_nothing_still_fences_an_older_one_that_comes_late() {
-    let same =
-        |key| [Change::State(State::Frozen), Change::Signer(key), Change::DailyLimit(None)].into_iter();
-    for (kind, names_the_generation) in [(0, false), (0, true), (1, true), (2, true)] {
-        let (mut world, mut bank) = start();
-        world.order(&mut bank, CAROL, FREEZE).unwrap();
-        let read = Some(world.standing(&bank, CAROL).generation);
-        let change = same(world.sample.account(CAROL).key).nth(kind).unwrap();
-        world
-            .order(&mut bank, CAROL, Request::Change(change, read.filter(|_| names_the_generation)))
-            .unwrap();
-        let (fenced, mut bank) = (world.standing(&bank, CAROL), world.start(None));
-        let late = world.order(&mut bank, CAROL, Request::Change(Change::State(State::Open), read));
-        assert_eq!(late, Err(Refused::Stale(fenced.generation)));
-        world.order(&mut bank, CAROL, Request::Change(change, read)).unwrap();
-        assert_eq!(world.standing(&bank, CAROL), fenced, "a copy changes nothing");
-    }
 }
 
 #[test]

@@ -96,3 +96,36 @@ fn a_bank_that_has_not_heard_of_a_refund_or_of_its_own_return_sends_nothing_more
         assert_eq!(world.paid_to(VICTIM), [40]);
     }
 }
+
+#[test]
+fn the_return_of_a_payment_whose_pay_back_is_waiting_is_that_pay_back() {
+    for has_spent in [false, true] {
+        let mut world = World::new();
+        let mut bank = world.start(None);
+        bank.teller.handle_outflow_limit(Some(Amount(240)));
+        world.is_ignored = |it| it.payer.bank != it.payee.bank;
+        let (_, payment) = world.pay(VICTIM, CAROL, 60);
+        world.run(&mut bank, 10);
+        while world.order(&mut bank, CAROL, Request::OPEN).is_err() {}
+        world.run(&mut bank, 10);
+        world.is_ignored = |_| false;
+        world.order(&mut bank, CAROL, deposit("cash", 100)).unwrap();
+        if has_spent {
+            let fee = Request::Move(Movement::Withdrawal, "fee".into(), Amount(1));
+            world.order(&mut bank, CAROL, fee).unwrap();
+        }
+        world.order(&mut bank, CAROL, FREEZE).unwrap();
+        assert!(world.paid_to(VICTIM).is_empty());
+        let give_back = |amount| Request::Return(payment, Amount(amount));
+        if !has_spent {
+            assert_eq!(world.order(&mut bank, CAROL, give_back(59)), Err(Refused::OnlyWhole(Amount(60))));
+        }
+        for _ in ["order", "repeat after a restore"] {
+            assert_eq!(world.order(&mut bank, CAROL, give_back(60)), Ok(()));
+            assert_eq!(world.order(&mut bank, CAROL, give_back(59)), Err(Refused::Returned(Amount(60))));
+            bank = world.start(None);
+            world.run(&mut bank, 10);
+            assert_eq!(world.paid_to(VICTIM), [60]);
+        }
+    }
+}

@@ -9,13 +9,15 @@ use tallyline_bank::teller::{Action, Change, Phase, Refused, Request, Teller, Ti
 use tallyline_payer::Now;
 use tallyline_protocol::sample::Sample;
 use tallyline_protocol::{
-    Account, Amount, BankIndex, Bundle, MAX_ISSUED_AHEAD, Offset, PaymentId, Round, Terms, Timestamp,
+    Account, Amount, BankIndex, Bundle, Generation, MAX_ISSUED_AHEAD, Offset, PaymentId, Round, Terms,
+    Timestamp,
 };
 
 /// Wallets at bank 0. Wallet 1 is at another.
 pub const CAROL: u64 = 3;
 pub const NOBODY: u64 = 6;
 
+#[derive(Clone)]
 pub struct World {
     pub sample: Sample,
     /// Every confirmed payment.
@@ -35,6 +37,8 @@ pub struct Process {
     pub teller: Teller<Memory>,
     pub sending: Vec<(PaymentId, Terms)>,
     pub answers: BTreeMap<Ticket, Result<(), Refused>>,
+    /// The generation that each answer to a change names.
+    pub begun: BTreeMap<Ticket, Generation>,
     /// Whether it hears from an archive, and how much of the log it has heard.
     pub has_feed: bool,
     heard: usize,
@@ -83,7 +87,14 @@ impl World {
         let books = disks.map_or_else(empty, |it| it.teller.books.clone());
         let teller =
             Teller::new(Arc::new(network.clone()), self.sample.banks[0].clone(), books, self.pays_back);
-        Process { teller, sending: Vec::new(), answers: BTreeMap::new(), has_feed: true, heard: 0 }
+        Process {
+            teller,
+            sending: Vec::new(),
+            answers: BTreeMap::new(),
+            begun: BTreeMap::new(),
+            has_feed: true,
+            heard: 0,
+        }
     }
 
     pub fn start(&mut self, disks: Option<&Process>) -> Process {
@@ -127,7 +138,10 @@ impl World {
             match action {
                 Action::Send(terms) => process.sending.push((terms.id(&self.sample.network), *terms)),
                 Action::Withdraw(id) => process.sending.retain(|(other, _)| *other != id),
-                Action::Answer(ticket, answer) => assert_eq!(process.answers.insert(ticket, answer), None),
+                Action::Answer(ticket, answer) => {
+                    process.begun.extend(answer.ok().flatten().map(|it| (ticket, it)));
+                    assert_eq!(process.answers.insert(ticket, answer.map(drop)), None);
+                }
             }
         }
     }

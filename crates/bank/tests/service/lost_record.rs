@@ -185,3 +185,63 @@ async fn older_books_take_no_look_alike_of_a_name_that_only_a_lost_record_had() 
     }
     assert_eq!(rig.deposit(0, "Wire-20", 500, TOKEN).await.unwrap().balance, Some(2060));
 }
+
+#[tokio::test]
+async fn older_books_return_no_payment_that_a_lost_record_may_have_refunded() {
+    const NOTES: u8 = 0;
+    let mut rig = Rig::start().await;
+    let (sample, network) = (rig.sample.clone(), &rig.sample.network.clone());
+    let [paid, other] = [1, 2].map(|payer| sample.payment(payer, 0, 0, 100));
+    let (original, shop, victim) = (paid.id(network), sample.account(0), sample.account(1));
+    let reference = tallyline_protocol::PayBack { original, number: 1 }.reference();
+    let refund = Terms { reference, ..sample.terms(0, 1, 0, 60) }.sign(network, &sample.wallet(0));
+    [paid, other].into_iter().for_each(|it| rig.publish_payment(0, it, 5));
+    rig.until(0, |it| it.received == 200).await;
+    rig.publish_payment(0, refund, 5);
+    rig.until(0, |it| it.paid == 60).await;
+    rig.archives[0].lock().proofs.clear();
+    rig.stop_wholly().await;
+    let copies = [rig.config.mirror.clone(), rig.config.data.join("orders")];
+    copies.iter().for_each(|copy| close_the_first_file(copy));
+    rig.restart_without(&[]).await;
+    rig.stop_wholly().await;
+    for (path, mut bytes) in copies.iter().flat_map(|copy| files(copy)) {
+        bytes.windows(32).position(|it| it == refund.id(network).0).inspect(|&at| bytes[at] ^= 1);
+        std::fs::write(path, bytes).unwrap();
+    }
+    {
+        // That release had no rows for refunds.
+        let notes = [
+            "appearances and old dates".to_owned(),
+            format!("pay-back {}", refund.id(network)),
+            format!("refunds {} {} {} {original}", shop.key, victim.bank, victim.key),
+        ];
+        let keys = std::collections::BTreeSet::from(notes.map(|it| Sha256::digest(it)[..16].to_vec()));
+        let folder = rig.config.data.join("books");
+        let books = (1..=u8::MAX).find_map(|tables| Index::open(disk(&folder), tables).ok()).unwrap();
+        let (view, mut load) = (books.view(), books.load().unwrap());
+        load.add(NOTES, keys.into_iter().map(|key| Ok::<_, TablesError>((key, None::<[u8; 0]>)))).unwrap();
+        load.commit(view.note()).unwrap();
+    }
+    rig.restart_without(&[]).await;
+    let put = async |path: String, body| {
+        let request = rig.http.put(rig.url(0) + &path).bearer_auth(TOKEN).json(&body);
+        call::<AccountState>(request, PATIENCE).await
+    };
+    let give_back =
+        async |id, amount: u64| put(format!("/returns/{id}"), json!({"amount": amount.to_string()})).await;
+    put("/frozen".to_owned(), json!({})).await.unwrap();
+    assert_eq!(code(give_back(original, 100).await), "catching_up");
+    give_back(other.id(network), 100).await.unwrap();
+
+    rig.archives[1].lock().status = Some(json!({
+        "id": refund.id(network), "state": "confirmed", "payment": Base64(wire::encode(&refund)),
+        "payer": shop, "payee": victim, "offset": "0", "amount": "60", "votes": 5, "min": 0, "caught_up_to": 0,
+    }));
+    let started = Instant::now();
+    while code(give_back(original, 100).await) != "return_too_large" {
+        assert!(started.elapsed() < PATIENCE, "it never learns of the refund");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    assert_eq!(give_back(original, 40).await.unwrap().paid, 200);
+}

@@ -59,7 +59,10 @@ async fn a_frozen_or_closed_account_gets_no_allowance_and_its_money_can_be_withd
     };
     assert!(rig.lines.lock().values().any(revokes));
     assert_eq!(code(rig.state(0).await), "account_frozen");
-    assert_eq!(rig.order(Method::PUT, "/frozen?replaces=1", None).await.unwrap(), frozen);
+    let again = rig.order(Method::PUT, "/frozen?replaces=1", None).await.unwrap();
+    assert!(again.generation > frozen.generation);
+    let frozen = AccountState { generation: again.generation, ..frozen };
+    assert_eq!(again, frozen);
     assert_eq!(rig.order(Method::GET, "", None).await.unwrap(), frozen);
     assert_eq!(code(rig.order(Method::DELETE, "/frozen?replaces=1", None).await), "stale_generation");
     rig.order(Method::DELETE, &format!("/frozen?replaces={}", frozen.generation), None).await.unwrap();
@@ -338,4 +341,40 @@ async fn only_a_restored_bank_refuses_an_end_that_an_earlier_release_may_have_gi
         }
         rig.restart_without(&[&rig.config.data.join("books"), &rig.config.data.join("statements")]).await;
     }
+}
+
+/// The archives are silent, so the first order's answer waits for its poll while the second is carried out.
+#[tokio::test]
+async fn an_answer_names_the_generation_that_its_order_began_though_a_freeze_has_followed() {
+    let rig = Rig::start().await;
+    rig.archives.iter().for_each(|archive| archive.lock().is_silent = true);
+    let freeze = async {
+        let shown = async || rig.order(Method::GET, "?fresh=false", None).await.unwrap().generation;
+        while shown().await == 1 {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        (shown().await, rig.order(Method::PUT, "/frozen", None).await.unwrap().generation)
+    };
+    let limit = rig.order(Method::PUT, "/daily-limit?replaces=1", Some(json!({"amount": "5"})));
+    let (limited, (begun, frozen)) = tokio::join!(limit, freeze);
+    assert_eq!(limited.unwrap().generation, begun);
+    assert!(begun < frozen);
+}
+
+#[tokio::test]
+async fn a_deposit_under_a_payments_id_waits_for_the_archives_and_leaves_that_payment_its_credit() {
+    let rig = Rig::start().await;
+    let id = rig.sample.payment(1, 0, 0, 7).id(&rig.sample.network);
+    rig.archives.iter().for_each(|archive| archive.lock().is_broken = true);
+    assert_eq!(code(rig.deposit(0, &id.to_string(), 7, TOKEN).await), "catching_up");
+    let line = json!({"deposit": rig.sample.account(0), "name": id, "amount": "7"});
+    assert_eq!(rig.bulk(line.to_string()).await, ["catching_up"]);
+    rig.publish(0, (1, 0, 0, 7), 5);
+    rig.archives.iter().for_each(|archive| archive.lock().is_broken = false);
+    rig.until(0, |state| state.horizon.is_none()).await;
+    let state = rig.deposit(0, &id.to_string(), 7, TOKEN).await.unwrap();
+    assert_eq!((state.deposited, state.received), (1000, 7));
+    let read = rig.http.get(format!("{}/deposits/{id}", rig.url(0))).bearer_auth(TOKEN);
+    assert_eq!(call::<Transfer>(read, PATIENCE).await.unwrap().payment, Some(id));
+    assert!(rig.lines.lock().values().all(|it| it.terms.amount.0 != 7));
 }

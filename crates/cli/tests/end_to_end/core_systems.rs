@@ -145,7 +145,7 @@ fn every_kind_of_payment_is_labelled_and_only_the_operator_of_a_closed_networks_
     rig.run(&format!("pay --dir . --from bob --to {carol} --amount 11")).expect(0);
     rig.run(&format!("pay --dir . --from alice --to {nobody} --amount 7")).expect(0);
     let mut events = Vec::new();
-    rig.follow_bank(&mut events, 8);
+    rig.follow_bank(&mut events, 7);
     let brief = |it: &Value| {
         json!([it["kind"], it["amount"], it["debit"], it["credit"], it["uncounted"]]).to_string()
     };
@@ -154,7 +154,6 @@ fn every_kind_of_payment_is_labelled_and_only_the_operator_of_a_closed_networks_
         r#"["payment","100",false,true,null]"#,
         r#"["payment","30",true,false,null]"#,
         r#"["withdrawal","5",true,false,null]"#,
-        r#"["deposit","100",false,false,"repeat"]"#,
         r#"["payment","11",true,true,null]"#,
         r#"["payment","7",false,true,null]"#,
         r#"["pay_back","7",true,false,null]"#,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyline_bank::books::{Movement, Standing};
-use tallyline_bank::teller::{Refused, Request};
+use tallyline_bank::teller::{Change, Refused, Request, State};
 use tallyline_protocol::{
     Account, Generation, PayBack, PaymentId, REVOKING_FROM, Reference, Terms, Timestamp,
 };
@@ -20,7 +20,9 @@ pub(super) struct Orders {
     generation: Generation,
     /// Whether the holder has been stopped, and no order to undo that has been given.
     is_stopped: bool,
-    /// The payments that the holder's key first sent meanwhile.
+    /// Whether its last change was a freeze.
+    is_frozen: bool,
+    /// The payments that the holder's key first sent while it was stopped.
     barred: BTreeSet<PaymentId>,
     /// The orders that a process has been asked for.
     given: BTreeSet<usize>,
@@ -68,6 +70,16 @@ impl Judge {
             }
             return;
         }
+        // A late copy of a freeze begins a generation too. The operator then goes on from that one.
+        if let Err(Refused::Stale(generation)) = answer
+            && self.orders.is_frozen
+            && !is_late
+            && standing.control.state == State::Frozen
+            && generation >= self.orders.generation
+        {
+            self.orders.generation = generation;
+            return self.count("freezes repeated late");
+        }
         let is_true = match answer {
             Ok(()) => self.payments_of_order(number).is_none_or(|count| count == 1),
             Err(Refused::Stale(_)) => is_late,
@@ -77,6 +89,8 @@ impl Judge {
         if answer.is_ok() && !is_late {
             if order.account == scenario.banking().holder && !matches!(order.request, Request::Move(..)) {
                 self.orders.generation_before = self.orders.generation;
+                self.orders.is_frozen =
+                    matches!(order.request, Request::Change(Change::State(State::Frozen), _));
                 (self.orders.generation, self.orders.is_stopped) =
                     (standing.generation, order.stops_the_holder());
             }

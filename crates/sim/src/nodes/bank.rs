@@ -177,8 +177,9 @@ impl Bank {
                 Action::Answer(ticket, answer) => {
                     let number = self.orders.remove(&ticket).expect("an order is answered once");
                     context.trace(&(number, answer));
-                    let standing = self.teller.books.standing(&banking.orders[number].account.key)?;
-                    context.judge().answered_order(number, answer, standing);
+                    let mut standing = self.teller.books.standing(&banking.orders[number].account.key)?;
+                    standing.generation = answer.ok().flatten().unwrap_or(standing.generation);
+                    context.judge().answered_order(number, answer.map(drop), standing);
                 }
             }
         }

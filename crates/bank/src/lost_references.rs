@@ -1,4 +1,5 @@
-//! Finding the names of deposits and withdrawals that [older books](crate::older_books) lack, and whose records the journal has lost.
+//! Finding the references that [older books](crate::older_books) lack, and whose records the journal has lost: the names of deposits and
+//! withdrawals, and which payments were refunds.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -8,7 +9,7 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use tallyline_api::archive::PaymentStatus;
-use tallyline_protocol::{Amount, Payment, PaymentId, PublicKey, Reference, wire};
+use tallyline_protocol::{Amount, Payment, PaymentId, PublicKey, Reference, Terms, wire};
 use tallyline_service::client::CallError;
 use tokio::io::{AsyncBufReadExt, BufReader};
 
@@ -16,6 +17,7 @@ use crate::Result;
 use crate::bank::Bank;
 use crate::books::Fact;
 use crate::lines::{self, Line};
+use crate::writer::Writer;
 
 const PATIENCE: Duration = Duration::from_secs(3);
 /// The pause between two searches doubles from the first of these to the second.
@@ -23,15 +25,16 @@ const PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(60)];
 
 type Spelling = (PublicKey, Amount, Reference);
 
-/// Seeks the names that only lost records had, in the file of opening orders and at the archives. It runs until the bank stops.
-pub async fn spell_names(
-    bank: Arc<Bank>,
-    http: reqwest::Client,
-    orders: Option<PathBuf>,
-) -> Result<Infallible> {
+/// Seeks what only lost records had, in the file of opening orders and at the archives. It runs until the bank stops.
+pub async fn seek(bank: Arc<Bank>, http: reqwest::Client, orders: Option<PathBuf>) -> Result<Infallible> {
     let mut pause = PAUSES[0];
     loop {
-        let wanted = BTreeSet::from_iter(bank.with(|writer| Ok(writer.teller.books.unspelled())).await?);
+        let lacking = |writer: &mut Writer| {
+            let books = &writer.teller.books;
+            let unread = books.unread()?.unwrap_or_default().into_keys().map(Some);
+            Ok(BTreeSet::from_iter(unread.chain(books.unspelled())))
+        };
+        let wanted = bank.with(lacking).await?;
         if wanted.is_empty() {
             return std::future::pending().await;
         }
@@ -47,7 +50,14 @@ pub async fn spell_names(
         let (network, ids) = (bank.amendments.network(), Vec::from_iter(wanted.into_iter().flatten()));
         let mut searches = Vec::new();
         for archive in &network.file().archives {
-            searches.push(async { take(at_archive(&bank, &http, &archive.http, &ids).await) });
+            searches.push(async {
+                let (found, network) = (at_archive(&bank, &http, &archive.http, &ids).await, network.clone());
+                let names = |terms: &Terms| {
+                    [terms.payer, terms.payee].map(|it| (it.key, terms.amount, terms.reference))
+                };
+                take(found.iter().flat_map(names).collect())?;
+                bank.tell(move |writer| writer.teller.books.handle_found(&network, &found))
+            });
         }
         try_join_all(searches).await?;
         tokio::time::sleep(pause).await;
@@ -68,8 +78,8 @@ async fn in_opening_orders(bank: &Bank, file: &Path) -> Vec<Spelling> {
     names
 }
 
-async fn at_archive(bank: &Bank, http: &reqwest::Client, archive: &str, ids: &[PaymentId]) -> Vec<Spelling> {
-    let mut names = Vec::new();
+async fn at_archive(bank: &Bank, http: &reqwest::Client, archive: &str, ids: &[PaymentId]) -> Vec<Terms> {
+    let mut found = Vec::new();
     for id in ids {
         match bank
             .passes
@@ -78,11 +88,11 @@ async fn at_archive(bank: &Bank, http: &reqwest::Client, archive: &str, ids: &[P
         {
             Ok(status) => {
                 let Ok(Payment { terms, .. }) = wire::decode(&status.payment.0) else { break };
-                names.extend([terms.payer, terms.payee].map(|it| (it.key, terms.amount, terms.reference)));
+                found.push(terms);
             }
             Err(CallError::Refused(_)) => {}
             Err(_) => break,
         }
     }
-    names
+    found
 }

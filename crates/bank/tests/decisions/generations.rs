@@ -1,0 +1,133 @@
+//! Every order that changes who may spend, in every state, over every generation, and repeated at every later moment.
+
+use tallyline_api::bank::State;
+use tallyline_bank::books::OPENING;
+use tallyline_bank::teller::{Change, Refused, Request};
+use tallyline_protocol::{Amount, Generation, PublicKey};
+
+use crate::world::{CAROL, Process, World};
+
+const FREEZE: Change = Change::State(State::Frozen);
+const UNFREEZE: Change = Change::State(State::Open);
+const CLOSE: Change = Change::State(State::Closed);
+const CHANGES: [Change; 6] = [
+    FREEZE,
+    UNFREEZE,
+    CLOSE,
+    Change::Signer(PublicKey([9; 32])),
+    Change::DailyLimit(Some(Amount(5))),
+    Change::DailyLimit(None),
+];
+
+#[derive(Clone)]
+struct Office {
+    world: World,
+    bank: Process,
+}
+
+impl Office {
+    fn new() -> Self {
+        let mut world = World::new();
+        let mut bank = world.start(None);
+        world.order(&mut bank, CAROL, Request::OPEN).unwrap();
+        Self { world, bank }
+    }
+
+    fn generation(&self) -> Generation {
+        self.world.standing(&self.bank, CAROL).generation
+    }
+
+    fn state(&self) -> State {
+        self.world.standing(&self.bank, CAROL).control.state
+    }
+
+    fn give(&mut self, change: Change, replaces: Option<Generation>) -> Result<Generation, Refused> {
+        let ticket = self.world.ask(&mut self.bank, CAROL, Request::Change(change, replaces));
+        self.world.until(&mut self.bank, |it| it.answers.contains_key(&ticket));
+        self.bank.answers[&ticket].map(|()| self.bank.begun[&ticket])
+    }
+}
+
+/// Each state that up to two orders reach, with all the generations that it has had.
+fn states() -> Vec<(Office, Vec<Generation>)> {
+    let mut states = vec![(Office::new(), vec![OPENING])];
+    for place in 0..=CHANGES.len() {
+        for change in CHANGES {
+            let (mut office, mut generations) = states[place].clone();
+            if office.state() != State::Closed {
+                generations.push(office.give(change, Some(office.generation())).unwrap());
+                states.push((office, generations));
+            }
+        }
+    }
+    states
+}
+
+#[test]
+fn a_freeze_that_is_answered_has_begun_a_generation_that_no_earlier_unfreeze_names() {
+    for (before, generations) in states().into_iter().filter(|it| it.0.state() != State::Closed) {
+        for replaces in generations.iter().copied().map(Some).chain([None]) {
+            let mut office = before.clone();
+            if before.state() == State::Open && replaces.is_some_and(|it| it != before.generation()) {
+                assert_eq!(office.give(FREEZE, replaces), Err(Refused::Stale(before.generation())));
+                continue;
+            }
+            let mut known = generations.clone();
+            for _ in ["order", "repeat"] {
+                let begun = office.give(FREEZE, replaces).unwrap();
+                for &earlier in &known {
+                    assert_eq!(office.give(UNFREEZE, Some(earlier)), Err(Refused::Stale(begun)));
+                }
+                known.push(begun);
+            }
+            assert_eq!(office.state(), State::Frozen);
+        }
+    }
+}
+
+#[test]
+fn a_repeated_order_names_the_generation_that_it_began_or_is_refused() {
+    for (before, _) in states().into_iter().filter(|it| it.0.state() != State::Closed) {
+        for change in CHANGES.into_iter().filter(|&it| it != FREEZE) {
+            let (mut first, replaces) = (before.clone(), Some(before.generation()));
+            let begun = first.give(change, replaces).unwrap();
+            assert!(begun > before.generation() && begun == first.generation());
+            for is_restored in [false, true] {
+                let mut office = first.clone();
+                if is_restored {
+                    office.bank = office.world.start(None);
+                }
+                assert_eq!((office.give(change, replaces), office.generation()), (Ok(begun), begun));
+            }
+            for later in CHANGES.into_iter().filter(|_| change != CLOSE) {
+                let mut office = first.clone();
+                let newer = office.give(later, Some(begun)).unwrap();
+                let refusal = if later == CLOSE { Refused::Closed } else { Refused::Stale(newer) };
+                assert_eq!((office.give(change, replaces), office.generation()), (Err(refusal), newer));
+            }
+        }
+    }
+}
+
+#[test]
+fn an_order_that_was_never_carried_out_is_not_given_the_generation_of_a_freeze() {
+    for (mut office, generations) in states().into_iter().filter(|it| it.0.state() != State::Closed) {
+        let frozen = office.give(FREEZE, None).unwrap();
+        for change in CHANGES.into_iter().filter(|it| ![FREEZE, CLOSE].contains(it)) {
+            for &replaces in generations.iter().chain(&[Generation(0), Generation(frozen.0 + 1)]) {
+                assert_eq!(office.give(change, Some(replaces)), Err(Refused::Stale(frozen)), "{change:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn orders_that_come_together_each_name_a_generation_of_their_own() {
+    let Office { mut world, mut bank } = Office::new();
+    let orders = [(CHANGES[3], Some(OPENING)), (FREEZE, None), (FREEZE, None)];
+    let tickets =
+        orders.map(|(change, replaces)| world.ask(&mut bank, CAROL, Request::Change(change, replaces)));
+    world.until(&mut bank, |it| tickets.iter().all(|ticket| it.answers.contains_key(ticket)));
+    let [key, first, second] = tickets.map(|it| bank.begun[&it]);
+    assert!(key < first && first < second && second == world.standing(&bank, CAROL).generation);
+}
