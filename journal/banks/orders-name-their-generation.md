@@ -31,9 +31,9 @@ A generation's number is the right to undo the order that began it, so it must g
 | 409 | Safe, but a freeze whose answer was lost would be refused when it is repeated, in an emergency. |
 | **A new generation** | Chosen. Nothing can tell a copy from a second clerk's order, and only this answer is right for both. |
 
-Any other order is a copy only if the account's latest order replaced the generation that it names, and this change would have made the same control from that generation's.
+Any other order is a copy only if some order replaced the generation that it names, this change would have made the same control from that generation's, and it still holds.
 An order does not say which change it was, so a freeze of a frozen account looks just like a key that is set to what it was. A freeze therefore writes 0 as `replaces`, which no account has. The format is unchanged.
 
-A copy from before the latest order could be answered with the generation that it once began. It gets 409, as the manual already said, since a 200 would suggest that its key or limit still holds.
+**A wrong guess.** I first gave 409 to every copy that came after a later order. An end-to-end test showed what that breaks: a restored bank's operator sends a whole day's orders again, and expects 200 for each. Such a copy now gets the generation that it once began, which can undo nothing.
 
 The simulator's operator took any 409 for a fault. It now goes on from the new generation if the account is still frozen and its last change was a freeze, since a second process may carry out a copy of that freeze late.

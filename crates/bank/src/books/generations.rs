@@ -1,6 +1,5 @@
 //! An account's generations: which order began each, and what that order replaced.
 
-use serde::{Deserialize, Serialize};
 use tallyline_protocol::{Generation, PublicKey};
 
 use super::{Books, Control, Key, OPENING, Rows, Standing, Table};
@@ -9,24 +8,26 @@ use crate::Result;
 /// What an order that stops the holder says that it replaces. No account has this generation, so no order is taken for its copy.
 pub const WHATEVER_CAME_BEFORE: Generation = Generation(0);
 
-/// What the order that began a generation said.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Beginning {
-    replaces: Generation,
-    control: Control,
+/// An order that has been carried out.
+#[derive(Clone, Copy, Debug)]
+pub struct Succession {
+    /// The control that it found.
+    pub before: Control,
+    /// The control that it left.
+    pub after: Control,
+    /// The generation that it began.
+    pub began: Generation,
 }
 
 impl<R: Rows> Books<R> {
-    /// The control that an account had before its latest order, if that order replaced this generation.
-    pub fn control_replaced(&self, account: &PublicKey, replaces: Generation) -> Result<Option<Control>> {
-        let beginning = |generation| self.read::<Beginning>(&Key::generation(account, generation));
-        let latest = beginning(self.standing(account)?.generation)?;
-        Ok(match replaces {
-            _ if latest.is_none_or(|it| it.replaces != replaces) => None,
-            WHATEVER_CAME_BEFORE => None,
-            OPENING => Some(Control::default()),
-            _ => beginning(replaces)?.map(|it| it.control),
-        })
+    /// The order that named this generation, and replaced it.
+    pub fn succession(&self, account: &PublicKey, replaces: Generation) -> Result<Option<Succession>> {
+        let control = |generation| match generation {
+            OPENING => Ok(Some(Control::default())),
+            _ => self.read(&Key::generation(account, generation)),
+        };
+        let Some(began) = self.read(&Key::successor(account, replaces))? else { return Ok(None) };
+        Ok(control(replaces)?.zip(control(began)?).map(|(before, after)| Succession { before, after, began }))
     }
 
     pub(super) fn begin_generation(
@@ -38,11 +39,14 @@ impl<R: Rows> Books<R> {
     ) -> Result<()> {
         // An earlier release kept no row for the generation that it began last.
         let last = self.standing(account)?;
-        let key = Key::generation(account, last.generation);
-        if last.generation > OPENING && self.rows.get(&key)?.is_none() {
-            self.write(key, &Beginning { replaces: WHATEVER_CAME_BEFORE, control: last.control });
+        if last.generation > OPENING {
+            self.write(Key::generation(account, last.generation), &last.control);
         }
-        self.write(Key::generation(account, generation), &Beginning { replaces, control });
+        self.write(Key::generation(account, generation), &control);
+        let successor = Key::successor(account, replaces);
+        if replaces != WHATEVER_CAME_BEFORE && self.read(&successor)? < Some(generation) {
+            self.write(successor, &generation);
+        }
         self.change_generations(account, |standing| {
             if generation > standing.generation {
                 standing.generation = generation;

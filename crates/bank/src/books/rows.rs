@@ -143,6 +143,10 @@ impl Key {
         Self::note(&format!("generation {account} {}", generation.0))
     }
 
+    pub(super) fn successor(account: &PublicKey, generation: Generation) -> Self {
+        Self::note(&format!("successor {account} {}", generation.0))
+    }
+
     pub(super) fn paid_back(account: &PublicKey) -> Self {
         Self::note(&format!("paid back {account}"))
     }

@@ -31,22 +31,23 @@ impl<R: Rows> Teller<R> {
             replaces: if change.only_stops() { WHATEVER_CAME_BEFORE } else { generation },
             control,
         });
-        let is_copy = match change {
-            Change::State(State::Frozen) => false,
-            Change::State(State::Closed) => state == State::Closed,
-            _ => {
-                let before = self.books.control_replaced(&account, named)?;
-                before.is_some_and(|it| change.applied(account, it) == standing.control)
-            }
+        // The generation that an earlier copy began, if what that did still holds.
+        let began = match change {
+            Change::State(State::Frozen) => None,
+            Change::State(State::Closed) => (state == State::Closed).then_some(generation),
+            _ => (self.books.succession(&account, named)?)
+                .filter(|it| change.applied(account, it.before) == it.after && control == standing.control)
+                .map(|it| it.began),
         };
+        // Validators may obey a later generation, which an earlier release's skip has lost.
+        let may_be_overtaken = generation.0 < start.0 / SKIP * SKIP;
         let freezes_again = change == Change::State(State::Frozen) && state == State::Frozen;
-        Ok(match is_copy {
-            // Validators may obey a later generation, which an earlier release's skip has lost.
-            true if generation.0 < start.0 / SKIP * SKIP => order,
-            true => Verdict::Revoke(generation),
-            false if state == State::Closed => Verdict::Refuse(Refused::Closed),
-            false if named == generation || (freezes_again && named < generation) => order,
-            false => Verdict::Refuse(Refused::Stale(generation)),
+        Ok(match began {
+            Some(began) if !may_be_overtaken => Verdict::Revoke(began),
+            Some(began) if began == generation => order,
+            _ if state == State::Closed => Verdict::Refuse(Refused::Closed),
+            _ if named == generation || (freezes_again && named < generation) => order,
+            _ => Verdict::Refuse(Refused::Stale(generation)),
         })
     }
 }

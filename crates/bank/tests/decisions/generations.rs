@@ -103,19 +103,30 @@ fn a_repeated_order_names_the_generation_that_it_began_or_is_refused() {
                 let mut office = first.clone();
                 let newer = office.give(later, Some(begun)).unwrap();
                 let refusal = if later == CLOSE { Refused::Closed } else { Refused::Stale(newer) };
-                assert_eq!((office.give(change, replaces), office.generation()), (Err(refusal), newer));
+                let is_undone = match (change, later) {
+                    (Change::State(_), Change::State(_)) | (Change::DailyLimit(_), Change::DailyLimit(_)) => {
+                        change != later
+                    }
+                    _ => false,
+                };
+                let answer = if is_undone { Err(refusal) } else { Ok(begun) };
+                assert_eq!((office.give(change, replaces), office.generation()), (answer, newer));
             }
         }
     }
 }
 
 #[test]
-fn an_order_that_was_never_carried_out_is_not_given_the_generation_of_a_freeze() {
+fn no_other_order_is_given_the_generation_of_a_freeze() {
     for (mut office, generations) in states().into_iter().filter(|it| it.0.state() != State::Closed) {
         let frozen = office.give(FREEZE, None).unwrap();
         for change in CHANGES.into_iter().filter(|it| ![FREEZE, CLOSE].contains(it)) {
             for &replaces in generations.iter().chain(&[Generation(0), Generation(frozen.0 + 1)]) {
-                assert_eq!(office.give(change, Some(replaces)), Err(Refused::Stale(frozen)), "{change:?}");
+                let answer = office.give(change, Some(replaces));
+                let is_a_repeat =
+                    answer.is_ok_and(|it| generations.windows(2).any(|pair| pair == [replaces, it]));
+                assert!(is_a_repeat || answer == Err(Refused::Stale(frozen)), "{change:?}: {answer:?}");
+                assert_eq!(office.generation(), frozen);
             }
         }
     }
