@@ -123,6 +123,11 @@ impl Completeness {
         self.check_with(self.quorum.size(), now)
     }
 
+    /// Whether nothing is wrong with it, except perhaps that the logs do not come.
+    pub fn check_sound(&self, now: Instant) -> Result<(), Problem> {
+        self.check_with(0, now)
+    }
+
     /// Whether it has seen every confirmed payment, if not all its votes.
     pub fn check_seen(&self, now: Instant) -> Result<(), Problem> {
         self.check_with(logs_that_see_all(self.quorum), now)

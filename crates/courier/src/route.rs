@@ -114,8 +114,14 @@ async fn once(gateway: &ServiceInfo, line: &Line, queue: &mut Queue) {
     let (reached, failed) = (Notify::new(), Notify::new());
     let dial = async {
         let tell = || reached.notify_one();
-        match tallyline_link::connect_telling(&gateway.address, &gateway.link_key, MAX_FRAME_BYTES, tell)
-            .await
+        match tallyline_link::connect_telling(
+            &gateway.address,
+            &gateway.link_key,
+            MAX_FRAME_BYTES,
+            tallyline_link::Call::New,
+            tell,
+        )
+        .await
         {
             Ok(link) => return link,
             Err(error) => tracing::debug!(gateway = gateway.name, %error, "cannot reach a gateway"),
@@ -136,6 +142,7 @@ async fn once(gateway: &ServiceInfo, line: &Line, queue: &mut Queue) {
         link = &mut dial => link,
         () = over_http => dial.await,
     };
+    link.fail_if_forgotten();
     carry(gateway, link, (line, queue), &mut Backoff::new(), std::future::pending()).await;
 }
 

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tallyline_passes::Passes;
-use tallyline_protocol::PROMISED;
+use tallyline_protocol::{Network, PROMISED};
 use tallyline_service::amendments::Amendments;
 use tallyline_service::client;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
@@ -45,6 +45,11 @@ pub(crate) trait Topic: 'static {
     /// What stands for the word of an archive that has failed.
     const NO_WORD: Self::Word;
     type Answer: Clone + Send + Sync;
+
+    /// Whether a word is one that the archive of this rank can have given. Any other counts as [`Self::NO_WORD`].
+    fn holds(_: &Network, _rank: usize, _: &Self::Question, _: &Self::Word) -> bool {
+        true
+    }
 
     /// The answer, unless the archives that have yet to speak could change it. There must be one once all have spoken.
     fn decide(words: &[Option<Self::Word>]) -> Option<Self::Answer>;
@@ -150,7 +155,8 @@ impl<T: Topic> Batches<T> {
             let said = said.unwrap_or_default();
             hearings.retain_mut(|(index, words)| {
                 let (question, reply) = &batch[*index];
-                words[rank] = Some(said.get(*index).cloned().unwrap_or(T::NO_WORD));
+                let word = said.get(*index).filter(|word| T::holds(&network, rank, question, word));
+                words[rank] = Some(word.cloned().unwrap_or(T::NO_WORD));
                 T::decide(words).map(|answer| self.hand_out(question, reply, answer)).is_none()
             });
             if place.take_if(|_| hearings.is_empty()).is_some() {
@@ -201,7 +207,6 @@ mod tests {
     use axum::Json;
     use futures_util::FutureExt;
     use futures_util::future::join_all;
-    use tallyline_protocol::Network;
     use tallyline_protocol::sample::Sample;
     use tokio::sync::{mpsc, oneshot};
 
@@ -219,6 +224,10 @@ mod tests {
         type Question = u32;
         type Word = u32;
         type Answer = u32;
+
+        fn holds(_: &Network, _: usize, _: &u32, word: &u32) -> bool {
+            *word != u32::MAX
+        }
 
         fn decide(words: &[Option<u32>]) -> Option<u32> {
             words.iter().flatten().next().copied()
@@ -265,6 +274,14 @@ mod tests {
     fn ask(batches: &Arc<Batches<Numbers>>, question: u32) -> tokio::task::JoinHandle<u32> {
         let batches = batches.clone();
         tokio::spawn(async move { batches.ask(question).await })
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_word_that_does_not_hold_counts_as_none() {
+        let (_clock, (batches, [mut inbox])) = (stop_the_clock(), start().await);
+        let answer = ask(&batches, 1);
+        inbox.recv().await.unwrap().1.send(vec![u32::MAX]).unwrap();
+        assert_eq!(answer.await.unwrap(), Numbers::NO_WORD);
     }
 
     #[tokio::test(start_paused = true)]

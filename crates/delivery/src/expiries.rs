@@ -1,7 +1,8 @@
 //! Fetching the archives' statements that requests have expired, for many tills at once.
 //!
 //! A till that asked for itself would open a connection to every archive, and more archives would not share that work. More delivery
-//! nodes do. The statements are signed, so this node is trusted with nothing, and does not check them.
+//! nodes do. The statements are signed, so this node is trusted with nothing. It still checks them, since one false
+//! statement would spoil its answer, and send the till to the archives.
 
 use std::sync::Arc;
 
@@ -11,7 +12,7 @@ use axum::{Json, Router};
 use tallyline_api::archive::{MAX_EXPIRIES, Unpaid};
 use tallyline_api::delivery::{Expiries, ExpiriesQuery};
 use tallyline_api::text::Base64;
-use tallyline_protocol::{Account, PROMISED, PaymentRequest, majority};
+use tallyline_protocol::{Account, Network, PROMISED, PaymentRequest, SignedExpiry, majority, wire};
 use tallyline_service::{Clock, Problem, SystemClock};
 use tokio::time::sleep;
 
@@ -30,6 +31,14 @@ impl Topic for Statements {
     type Question = Unpaid;
     type Word = Option<Base64>;
     type Answer = Vec<Base64>;
+
+    fn holds(network: &Network, rank: usize, unpaid: &Unpaid, word: &Option<Base64>) -> bool {
+        let request = PaymentRequest::named(unpaid.payee, unpaid.amount, unpaid.reference);
+        let statement = word.as_ref().and_then(|it| wire::decode::<SignedExpiry>(&it.0).ok());
+        statement.zip(request).is_some_and(|(it, request)| {
+            it.expiry.is_brief() && it.verify(network, &request).is_ok_and(|signer| signer == rank)
+        })
+    }
 
     fn decide(words: &[Option<Option<Base64>>]) -> Option<Vec<Base64>> {
         let (signed, needed) = (words.iter().flatten().flatten(), majority(words.len()));
@@ -79,7 +88,29 @@ async fn expiries(
 
 #[cfg(test)]
 mod tests {
+    use tallyline_protocol::sample::Sample;
+    use tallyline_protocol::{Amount, Expiry};
+
     use super::*;
+
+    #[test]
+    fn only_an_archive_s_own_statement_about_the_request_holds() {
+        let sample = Sample::new(1, 6).with_archives(3);
+        let request = |label| {
+            PaymentRequest::new(&[7; 32], sample.account(1), Amount(5), label, Sample::EPOCH, 60).unwrap()
+        };
+        let signed = |label, archive| {
+            wire::encode(
+                &Expiry::of(&request(label), Vec::new()).sign(&sample.network, &sample.archive_key(archive)),
+            )
+        };
+        let PaymentRequest { payee, amount, reference, .. } = request("tea");
+        let holds = |bytes| {
+            Statements::holds(&sample.network, 0, &Unpaid { payee, amount, reference }, &Some(Base64(bytes)))
+        };
+        let words = [signed("tea", 0), signed("tea", 1), signed("cake", 0), vec![1; 150].into()];
+        assert_eq!(words.map(holds), [true, false, false, false]);
+    }
 
     #[test]
     fn a_till_waits_only_while_a_majority_may_still_sign() {

@@ -11,6 +11,7 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::{select_all, unfold};
 use tallyline_api::archive::OutageWord;
+use tallyline_protocol::wire::LONGEST_BACKOFF;
 use tallyline_protocol::{
     HEARTBEAT, Network, OutageNotice, PROMISED, QUORUM_SILENCE, ServiceInfo, SignedOutage, Timestamp, wire,
 };
@@ -136,7 +137,7 @@ impl Word {
 
 /// The gateway's next standing. It is an outage only if most of the archives that answer say so. They notice an outage a moment after
 /// this gateway does, and may see its end a moment before, so until `doubted_at` their denial does not make the gateway cut off.
-/// Nor does their silence end an outage, since they may only be busy.
+/// Their silence ends an outage only if it lasts, since they may only be busy.
 fn next(
     before: Standing,
     has_quorum: bool,
@@ -156,7 +157,8 @@ fn next(
             *doubted_at = now + 2 * QUORUM_SILENCE;
             Standing::Unsure
         }
-        Standing::Outage if disagreed == 0 || now < *doubted_at => before,
+        Standing::Outage if now < *doubted_at => before,
+        Standing::Outage if disagreed == 0 && now < *doubted_at + 2 * LONGEST_BACKOFF => before,
         Standing::Unsure if now < *doubted_at && !words.iter().all(|it| matches!(it, Word::Missing)) => {
             before
         }
@@ -211,6 +213,12 @@ mod tests {
             [(300, [Hears; 3]), (400, no), (1300, [Hears; 3]), (9000, [Missing; 3]), (9100, [Hears; 3])];
         assert_eq!(standings(readings), [Unsure, Outage, Outage, Outage, CutOff]);
         assert_eq!(standings([(1, [Missing; 3])]), [CutOff]);
+    }
+
+    #[test]
+    fn a_gateway_that_loses_the_archives_in_an_outage_finds_itself_cut_off() {
+        let readings = [(400, [Word::Outage(signed(1)); 3]), (5000, [Missing; 3]), (10_000, [Missing; 3])];
+        assert_eq!(standings(readings), [Outage, Outage, CutOff]);
     }
 
     #[tokio::test(start_paused = true)]

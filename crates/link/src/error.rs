@@ -46,6 +46,9 @@ pub enum Error {
     /// The server has no room for this link, or has given its place to another.
     #[error("the server has no slot for this link; try again later")]
     NoSlot,
+    /// The server's [gate](crate::Gate) has refused the call.
+    #[error("the server has no time for a handshake; try again later")]
+    Busy,
     /// The peer hung up, and said why.
     #[error("the peer hung up: {reason}")]
     Farewell {
@@ -64,7 +67,9 @@ impl Error {
     pub fn retry(&self) -> Retry {
         match self {
             Self::Oversized { .. } | Self::Malformed(_) | Self::WrongKey | Self::Version { .. } => Retry::No,
-            Self::Closed | Self::Truncated | Self::TimedOut | Self::NoSlot | Self::Io(_) => Retry::Later,
+            Self::Closed | Self::Truncated | Self::TimedOut | Self::NoSlot | Self::Busy | Self::Io(_) => {
+                Retry::Later
+            }
             Self::Farewell { retry, .. } => *retry,
         }
     }

@@ -1,8 +1,8 @@
 //! The server's side: accepts sockets, runs their handshakes, and gives a slot to whoever finishes one.
 //!
 //! Handshakes have threads of their own, so a flood of them takes those threads and nothing from the links that are
-//! open. A client that connects and says nothing costs only a place among the pending handshakes, and when those are
-//! full the network with the most gives way. A slot is given only once the client's key is known, and each listed key
+//! open. They begin when the [`Gate`] lets them. A client that connects and says nothing costs only a place among the pending
+//! handshakes. When those are full a newcomer is refused, unless another network has far more. A slot is given only once the client's key is known, and each listed key
 //! has slots of its own, so no number of strangers can keep it out.
 
 use std::future::poll_fn;
@@ -16,17 +16,17 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustls::ServerConfig;
+use socket2::SockRef;
 use tallyline_protocol::{HEARTBEAT, PublicKey, SecretKey};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
-use tokio_rustls::LazyConfigAcceptor;
 
 use crate::dial::PATIENCE;
-use crate::link::prepare;
+use crate::link::buffered;
 use crate::roll::Roll;
-use crate::{Error, Link, Result, Slot, Slots, VERSION, tcp, tls, version};
+use crate::{Error, Gate, Link, Members, Result, Slot, Slots, VERSION, gate, tcp, tls, version};
 
 const MAX_STRANGERS: usize = 4096;
 /// A gateway's strangers are wallets, which keep their links while they wait for an outage to end.
@@ -39,7 +39,10 @@ const OPEN_WINDOW_BYTES: usize = 512 << 10;
 /// long for a slot, and must still be paid within its second.
 const STRANGER_IDLE: Duration = HEARTBEAT.saturating_mul(3);
 const MAX_GREETING_BYTES: usize = 4 << 10;
-const MAX_PENDING_HANDSHAKES: usize = 1024;
+/// Enough for 10,000 calls a second from phones that are 400 ms away.
+const MAX_PENDING_HANDSHAKES: usize = 4096;
+/// Beside those, for addresses from which listed keys have called.
+const MEMBERS_HANDSHAKES: usize = 64;
 /// Where every payer makes a new link, handshakes may take one core in so many.
 const CORES_A_HANDSHAKE_THREAD: usize = 4;
 
@@ -70,6 +73,8 @@ static SOCKETS_ACCEPTED: AtomicU64 = AtomicU64::new(0);
 
 struct Acceptor {
     tls: Arc<ServerConfig>,
+    gate: Gate,
+    members: Members,
     max_frame: usize,
     roll: Arc<Mutex<Roll>>,
     strangers: Slots,
@@ -126,8 +131,12 @@ impl Listener {
         let (links, accepted) = mpsc::channel(MAX_PENDING_HANDSHAKES);
         let roll = Arc::<Mutex<Roll>>::default();
         roll.lock().relist(access_list.listed);
+        let (stop, stopped) = oneshot::channel();
+        let thread = start_threads(threads, stopped).await?;
         let acceptor = Arc::new(Acceptor {
             tls: tls::server(identity),
+            gate: Gate::on(&thread),
+            members: Members::new(MEMBERS_HANDSHAKES),
             max_frame,
             roll: roll.clone(),
             strangers: Slots::within_descriptors(access_list.strangers, 25, STRANGER_IDLE),
@@ -137,8 +146,6 @@ impl Listener {
         });
         let socket = tcp::listen(address)?.into_std()?;
         let address = socket.local_addr()?;
-        let (stop, stopped) = oneshot::channel();
-        let thread = start_threads(threads, stopped).await?;
         let socket = {
             let _there = thread.enter();
             Arc::new(Mutex::new(Some(TcpListener::from_std(socket)?)))
@@ -205,7 +212,7 @@ async fn start_threads(count: usize, stopped: oneshot::Receiver<()>) -> io::Resu
 }
 
 async fn accept_sockets(listener: Socket, acceptor: Arc<Acceptor>) {
-    let pending = Slots::within_descriptors(MAX_PENDING_HANDSHAKES, 16, Duration::ZERO);
+    let pending = Slots::for_handshakes(MAX_PENDING_HANDSHAKES);
     loop {
         let accepted = poll_fn(|cx| listener.lock().as_ref().map_or(Poll::Pending, |it| it.poll_accept(cx)));
         let (socket, address) = match accepted.await {
@@ -217,7 +224,11 @@ async fn accept_sockets(listener: Socket, acceptor: Arc<Acceptor>) {
             }
         };
         SOCKETS_ACCEPTED.fetch_add(1, Relaxed);
-        let (Some(place), acceptor) = (pending.take(address.ip()), acceptor.clone()) else { continue };
+        let Some(place) = pending.take(address.ip()).or_else(|| acceptor.members.take(address.ip())) else {
+            let _best_effort = SockRef::from(&socket).send(&gate::BUSY);
+            continue;
+        };
+        let acceptor = acceptor.clone();
         tokio::spawn(async move {
             tokio::select! {
                 () = place.lost() => {}
@@ -232,11 +243,12 @@ async fn accept_sockets(listener: Socket, acceptor: Arc<Acceptor>) {
 impl Acceptor {
     async fn admit(&self, socket: TcpStream, address: SocketAddr) -> Result<()> {
         let handshake = async {
-            let started = LazyConfigAcceptor::new(Default::default(), prepare(socket)?).await?;
+            let started = self.gate.pass(buffered(socket), address.ip()).await?;
             // In a crowd, clients give up while they wait for their turn. Their handshakes would keep the queue long.
             if tcp::has_hung_up(started.io.get_ref()) {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
+            tcp::tune(started.io.get_ref(), PATIENCE)?;
             let offered = started.client_hello().alpn().and_then(|mut names| names.find_map(version::parse));
             io::Result::Ok((
                 offered.unwrap_or(version::WITHOUT_ALPN),
@@ -273,7 +285,10 @@ impl Acceptor {
         let mut roll = self.roll.lock();
         let slot = match key.and_then(|key| roll.slots_of(&key)) {
             // A listed key has its own slots wherever it calls from, so any fixed address will do.
-            Some(slots) => slots.take(Ipv4Addr::LOCALHOST.into()),
+            Some(slots) => {
+                self.members.note(address.ip());
+                slots.take(Ipv4Addr::LOCALHOST.into())
+            }
             None => {
                 tcp::hold_little(socket, self.window_bytes)?;
                 self.strangers.take(address.ip())

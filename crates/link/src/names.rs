@@ -1,7 +1,8 @@
 //! Looking up host names, for links and for HTTP clients.
 //!
 //! A lookup takes 5 s while a machine's first name server is down, which is longer than any caller waits. So a lookup belongs
-//! to no caller: it goes on when they give up, and its answer serves the next attempt. Addresses that are under a second old
+//! to no caller: it goes on when they give up, and its answer serves the next attempt. One that fails leaves the
+//! known addresses as they are, since a peer proves its key wherever it is found. Addresses that are under a second old
 //! are used as they are, since a lookup takes a thread, and a process may connect to one host many times a second.
 
 use std::collections::BTreeMap;
@@ -50,6 +51,18 @@ struct Name {
     found_at: Option<Instant>,
 }
 
+impl Name {
+    fn handle_answer(&mut self, answer: Result<Vec<IpAddr>, Arc<io::Error>>) {
+        self.is_being_looked_up = false;
+        if answer.is_ok() {
+            self.found_at = Some(Instant::now());
+        }
+        if answer.is_ok() || self.found_at.is_none() {
+            self.last_answer = Some(answer);
+        }
+    }
+}
+
 impl Names {
     const fn new(ask_system: fn(&str) -> io::Result<Vec<IpAddr>>) -> Self {
         Self { ask_system, known: Mutex::new(BTreeMap::new()) }
@@ -63,12 +76,7 @@ impl Names {
             // A thread of its own outlives the caller's runtime, and keeps none from stopping.
             let started = std::thread::Builder::new().name("lookup".into()).spawn(move || {
                 let answer = ask_system(&host).map_err(Arc::new);
-                let found_at = answer.is_ok().then(Instant::now);
-                answered.send_replace(Name {
-                    is_being_looked_up: false,
-                    last_answer: Some(answer),
-                    found_at,
-                });
+                answered.send_modify(|name| name.handle_answer(answer));
             });
             started.inspect_err(|_| name.send_modify(|name| name.is_being_looked_up = false))?;
         }
@@ -86,6 +94,20 @@ mod tests {
     use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_lookup_that_fails_leaves_the_known_addresses() {
+        static LOOKUPS: AtomicU8 = AtomicU8::new(0);
+        let names = Names::new(|_| match LOOKUPS.fetch_add(1, SeqCst) {
+            1 => Ok(vec![[192, 0, 2, 1].into()]),
+            _ => Err(io::Error::other("no name server answers")),
+        });
+        assert!(names.look_up("witness").await.is_err());
+        while LOOKUPS.load(SeqCst) < 4 {
+            assert_eq!(names.look_up("witness").await.unwrap(), [IpAddr::from([192, 0, 2, 1])]);
+            tokio::time::sleep(WAIT_FOR_NEWS).await;
+        }
+    }
 
     #[tokio::test]
     async fn a_lookup_that_outlasts_its_callers_is_made_once_and_serves_the_next() {

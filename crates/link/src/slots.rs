@@ -22,6 +22,8 @@ use tokio_util::sync::CancellationToken;
 const IDLE: Duration = Duration::from_secs(2);
 /// How many addresses are searched for an idle slot, for one newcomer. The next newcomer's search goes on from there.
 const ADDRESSES_SEARCHED: usize = 32;
+/// In an even crowd, a network may have so many handshakes more than another by chance.
+const CHANCE_LEAD: usize = 16;
 
 /// The lengths of the prefixes at each level below everyone: the sizes in which addresses are handed out.
 const IPV4_BITS: [u32; ADDRESS] = [8, 16, 24, 32];
@@ -40,6 +42,8 @@ struct Table {
     /// The most for one remote address.
     share: usize,
     idle: Duration,
+    /// Whether a network that has the first number of slots gives a busy one up to a network that has the second.
+    gives_way: fn(usize, usize) -> bool,
     opened: Instant,
     taken: Mutex<Taken>,
 }
@@ -106,6 +110,11 @@ pub fn source(address: IpAddr) -> IpAddr {
     }
 }
 
+/// The block that an address is in: a /16, or a /48.
+pub(crate) fn network_of(address: IpAddr) -> IpAddr {
+    Prefix::of(source(address), 2).first
+}
+
 impl Slots {
     /// Room for `capacity` HTTP connections, in half of this process's descriptors.
     pub fn new(capacity: usize) -> Self {
@@ -129,21 +138,20 @@ impl Slots {
 
     /// Room for requests, which take no descriptors of their own and are never idle. One address may have all that no other wants.
     pub fn for_requests(capacity: usize) -> Self {
-        let (share, idle) = (capacity, Duration::MAX);
-        Self(Arc::new(Table { capacity, share, idle, opened: Instant::now(), taken: Mutex::default() }))
+        Self(Table { share: capacity, ..Table::new(capacity, Duration::MAX) }.into())
+    }
+
+    /// Room for handshakes. A begun one is lost only once it has stalled, or to a network that has far fewer. If a small lead were
+    /// enough, nearly every newcomer of an even crowd would throw one out, and few would finish.
+    pub(crate) fn for_handshakes(wanted: usize) -> Self {
+        let gives_way = |more, fewer| more > 2 * fewer + CHANCE_LEAD;
+        Self(Table { gives_way, ..Table::within_descriptors(wanted, 16, IDLE) }.into())
     }
 
     /// [`Self::idle_after`], but in so many `percent` of this process's descriptors. Clients must never take them all, or a node
     /// could neither open a file nor reach its peers again, just when an outage has brought a crowd.
     pub(crate) fn within_descriptors(wanted: usize, percent: u64, idle: Duration) -> Self {
-        let part = getrlimit(Resource::Nofile)
-            .current
-            .map_or(usize::MAX, |limit| (limit.saturating_mul(percent) / 100) as usize);
-        if part < wanted {
-            tracing::info!(wanted, allowed = part, "the limit on open files allows fewer connections");
-        }
-        let (capacity, share) = (wanted.min(part), wanted.div_ceil(4));
-        Self(Arc::new(Table { capacity, share, idle, opened: Instant::now(), taken: Mutex::default() }))
+        Self(Table::within_descriptors(wanted, percent, idle).into())
     }
 
     /// How many connections fit, and how many of those may come from one remote address.
@@ -188,13 +196,28 @@ impl Slots {
 }
 
 impl Table {
+    fn new(capacity: usize, idle: Duration) -> Self {
+        let (share, gives_way) = (capacity.div_ceil(4), |more, fewer| more > fewer + 1);
+        Self { capacity, share, idle, gives_way, opened: Instant::now(), taken: Mutex::default() }
+    }
+
+    fn within_descriptors(wanted: usize, percent: u64, idle: Duration) -> Self {
+        let part = getrlimit(Resource::Nofile)
+            .current
+            .map_or(usize::MAX, |limit| (limit.saturating_mul(percent) / 100) as usize);
+        if part < wanted {
+            tracing::info!(wanted, allowed = part, "the limit on open files allows fewer connections");
+        }
+        Self { capacity: wanted.min(part), ..Self::new(wanted, idle) }
+    }
+
     fn now(&self) -> u64 {
         self.opened.elapsed().as_micros() as u64
     }
 
     /// Frees an idle slot, or else one of a network that has more than that of `address`.
     fn make_room(&self, taken: &mut Taken, address: IpAddr) -> Option<()> {
-        let (fullest, richer) = (taken.fullest_in(EVERYONE)?, taken.richer_than(address));
+        let (fullest, richer) = (taken.fullest_in(EVERYONE)?, taken.richer_than(address, self.gives_way));
         if self.idle == Duration::MAX {
             // None is ever idle, and a search of thousands for each refused request would be dear.
             return self.evict(taken, richer?, Duration::ZERO);
@@ -245,11 +268,11 @@ impl Taken {
         (prefix.level..ADDRESS).try_fold(prefix, |wider, _| Some(self.prefixes.get(&wider)?.parts.last()?.2))
     }
 
-    /// Who must give way to `address`: the widest network beside one of its own that has at least two slots more.
-    fn richer_than(&self, address: IpAddr) -> Option<Prefix> {
+    /// Who must give way to `address`: the widest network beside one of its own that has enough slots more.
+    fn richer_than(&self, address: IpAddr, gives_way: fn(usize, usize) -> bool) -> Option<Prefix> {
         (0..ADDRESS).find_map(|level| {
             let &(count, _, rival) = self.prefixes.get(&Prefix::of(address, level))?.parts.last()?;
-            self.fullest_in(rival).filter(|_| count > self.count(Prefix::of(address, level + 1)) + 1)
+            self.fullest_in(rival).filter(|_| gives_way(count, self.count(Prefix::of(address, level + 1))))
         })
     }
 
@@ -329,6 +352,20 @@ impl Drop for Slot {
 #[cfg(test)]
 mod requests {
     use super::*;
+
+    #[test]
+    fn an_even_crowd_throws_out_no_begun_handshake_but_a_crowd_of_one_network_gives_way() {
+        let evicted = |held: &[Slot]| held.iter().filter(|it| it.holder.evicted.is_cancelled()).count();
+        let slots = Slots(
+            Table { idle: Duration::MAX, ..Arc::into_inner(Slots::for_handshakes(100).0).unwrap() }.into(),
+        );
+        let caller = |number: u32| IpAddr::from(((number * 7919 % 2039) << 16 | 10 << 28).to_be_bytes());
+        let crowd = Vec::from_iter((0..1000).filter_map(|number| slots.take(caller(number))));
+        assert_eq!((crowd.len(), evicted(&crowd)), (100, 0));
+        drop(crowd);
+        let flood = Vec::from_iter((0..100).filter_map(|host| slots.take([192, 0, 2, host].into())));
+        assert!(slots.take(caller(0)).is_some() && evicted(&flood) == 1);
+    }
 
     #[test]
     fn a_proxy_may_have_every_place_and_another_address_a_quarter() {

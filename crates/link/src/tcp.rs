@@ -51,13 +51,20 @@ pub fn hold_little(stream: &impl AsFd, window_bytes: usize) -> io::Result<()> {
 
 /// Sends without delay, and fails an idle connection once the peer's machine has been silent for `patience`.
 ///
-/// `TCP_USER_TIMEOUT` would cover a connection with unacknowledged bytes too, but it also ends one whose peer is alive and only
-/// not reading. So a client uses [`crate::Link::stranded`], and a server leaves such a connection to the kernel or to its [`crate::Slots`].
+/// That leaves out a connection with unacknowledged bytes. For those a client uses [`crate::Link::stranded`] or a limit on
+/// silence, and a server leaves such a connection to the kernel or to its [`crate::Slots`].
 pub fn tune(stream: &impl AsFd, patience: Duration) -> io::Result<()> {
     let socket = SockRef::from(stream);
     socket.set_tcp_nodelay(true)?;
     let probe = (patience / 4).max(Duration::from_secs(1));
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(probe * 2).with_interval(probe).with_retries(3))
+}
+
+/// Fails a connection whose peer has taken no waiting byte for `patience`, even if it is alive and only not reading.
+pub(crate) fn fail_unless_taken(stream: &impl AsFd, patience: Duration) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    SockRef::from(stream).set_tcp_user_timeout(Some(patience))?;
+    Ok(())
 }
 
 /// Whether all that the peer has sent has been read, and it will send no more. The socket must not block.

@@ -195,3 +195,32 @@ async fn a_client_that_has_hung_up_costs_no_handshake() {
     let _reset = socket.read_to_end(&mut answer).await;
     assert_eq!(answer.len(), 0);
 }
+
+#[tokio::test]
+async fn a_gate_refuses_what_it_has_no_time_for_and_lets_every_begun_handshake_finish() {
+    let (key, gate) = (SecretKey::generate(), crate::Gate::on(&tokio::runtime::Handle::current()));
+    let (gate, server, address) = (Arc::new(gate), tls::server(&key), std::net::IpAddr::from([192, 0, 2, 1]));
+    let mut calls = tokio::task::JoinSet::new();
+    for number in 0..400 {
+        let (is_returning, (near, far)) = (number % 2 == 1, tokio::io::duplex(1 << 16));
+        let mut client = tls::client(Some(&key.public()), None, VERSION);
+        Arc::make_mut(&mut client)
+            .alpn_protocols
+            .extend(is_returning.then(|| crate::version::RETURNING.to_vec()));
+        let (gate, server) = (gate.clone(), server.clone());
+        calls.spawn(async move {
+            let serve = async {
+                let started = gate.pass(far, address).await.ok()?;
+                std::thread::sleep(Duration::from_millis(2));
+                Some(started.into_stream(server).await.unwrap())
+            };
+            let (called, served) =
+                tokio::join!(TlsConnector::from(client).connect(address.into(), near), serve);
+            assert_eq!(called.is_err_and(|error| crate::is_refusal_at_gate(&error)), served.is_none());
+            (is_returning, served.is_some())
+        });
+    }
+    let calls = calls.join_all().await;
+    let served = |kind| calls.iter().filter(|&&it| it == (kind, true)).count();
+    assert!(served(false) > 0 && served(false) + served(true) < 400, "{calls:?}");
+}

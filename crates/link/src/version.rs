@@ -14,6 +14,8 @@ use crate::Error;
 pub const VERSION: u32 = 2;
 pub(crate) const WITHOUT_ALPN: u32 = 1;
 pub(crate) const OTHER: &[u8] = b"tallyline/other";
+/// A further name that a client offers, and no server picks, to say that its call is a [returning](crate::Call::Returning) one.
+pub(crate) const RETURNING: &[u8] = b"tallyline/returning";
 const PREFIX: &str = "tallyline/";
 
 /// The least time between two warnings, since a refused peer dials again several times a second.

@@ -115,3 +115,30 @@ async fn a_link_to_a_machine_that_stays_out_of_reach_is_given_up_even_if_it_was_
     };
     tokio::join!(timeout(DEADLINE, stranded), slow_then_gone).0.unwrap();
 }
+
+#[tokio::test]
+async fn a_link_that_a_firewall_has_forgotten_ends_though_new_connections_get_through() {
+    let (key, any_port) = (SecretKey::generate(), "127.0.0.1:0".parse().unwrap());
+    let server = Listener::bind(any_port, &key, 64).await.unwrap();
+    let firewall = TcpListener::bind(any_port).await.unwrap();
+    let (address, public) = (firewall.local_addr().unwrap().to_string(), key.public());
+    let mut dialling = Box::pin(connect(&address, &public, None, 64));
+    let mut outside = tokio::select! {
+        _ = &mut dialling => panic!("nobody has answered"),
+        accepted = firewall.accept() => accepted.unwrap().0,
+    };
+    let mut inside = TcpStream::connect(server.local_addr()).await.unwrap();
+    let client = tokio::select! {
+        client = dialling => client.unwrap(),
+        _ = tokio::io::copy_bidirectional(&mut outside, &mut inside) => panic!("the link has ended"),
+    };
+    // The one instruction of this filter drops every packet.
+    socket2::SockRef::from(&outside).attach_filter(&[socket2::SockFilter::new(0x06, 0, 0, 0)]).unwrap();
+    let (stranded, (mut receiver, mut sender)) = (client.stranded(), client.split());
+    sender.send(&1u8).await.unwrap();
+    tokio::select! {
+        _ = stranded => {}
+        ended = timeout(DEADLINE, receiver.frame()) => assert!(ended.expect("the link was kept").is_err()),
+        _ = mend(&firewall) => {}
+    }
+}

@@ -1,6 +1,7 @@
 // What stands between a client and a server.
 
 import { deepEqual, equal, ok, rejects } from "node:assert/strict";
+import net from "node:net";
 import { test } from "node:test";
 import { call, refusesCursor } from "@tallyline/sdk";
 import { fetchTime } from "../src/client/archives.js";
@@ -66,4 +67,16 @@ test("a new pass that is voided at once is a reason to try again", async (t) => 
   };
   const { signal } = new Scope().showing(passes);
   await rejects(call(server, "/v1/accounts/a", { signal }), { code: "pass_needed", retry: true });
+});
+
+test("once Node has abandoned an address for being far away, it gives each one longer", async (t) => {
+  const usualMs = net.getDefaultAutoSelectFamilyAttemptTimeout();
+  t.after(() => net.setDefaultAutoSelectFamilyAttemptTimeout(usualMs));
+  const attemptMsAfter = async (code: string) => {
+    const cause = { code, errors: [{ code }, { code: "ENETUNREACH" }] };
+    t.mock.method(globalThis, "fetch", () => Promise.reject(new TypeError("fetch failed", { cause })));
+    await rejects(post("a", "/v1/payments", Uint8Array.of(1)), { message: new RegExp(code) });
+    return net.getDefaultAutoSelectFamilyAttemptTimeout();
+  };
+  deepEqual([await attemptMsAfter("ECONNREFUSED"), await attemptMsAfter("ETIMEDOUT")], [usualMs, 2000]);
 });

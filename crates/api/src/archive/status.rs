@@ -39,7 +39,7 @@ pub struct Status {
 /// Whether an archive hears a quorum of the validators.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct OutageWord {
-    /// Null if it does, or has yet to catch up since its start. Otherwise a `SignedOutage`, in its wire encoding.
+    /// Null if it does. Otherwise a `SignedOutage`, in its wire encoding.
     pub signed: Option<crate::text::Base64>,
 }
 

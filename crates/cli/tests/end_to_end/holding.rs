@@ -99,3 +99,23 @@ fn a_wallet_that_pays_in_an_outage_has_its_receipt_afterwards() {
     rig.restart(Role::Validator, 0..2);
     assert_eq!(pay.wait(), Some(0));
 }
+
+#[test]
+fn an_archive_signs_for_as_long_as_an_outage_lasts_and_never_denies_it() {
+    let mut rig = Rig::without_banks();
+    rig.kill(Role::Validator, 0..2);
+    await_word_of_the_outage(&rig);
+    let ask = |rig: &Rig, path: &str| {
+        let request = rig.http().get(format!("{}{path}", rig.node(Role::Archive.node(0)).http));
+        rig.runtime.block_on(async {
+            let answer = request.send().await.unwrap();
+            (answer.status().as_u16(), answer.json::<Value>().await.unwrap_or_default())
+        })
+    };
+    eventually("the outage has left the archive behind", || (ask(&rig, "/ready").0 == 503).then_some(()));
+    eventually("it still signs", || {
+        let (status, word) = ask(&rig, "/v1/outage");
+        assert!(status != 200 || word["signed"].is_string(), "it says that it hears a quorum");
+        (status == 200).then_some(())
+    });
+}

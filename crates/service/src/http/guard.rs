@@ -12,13 +12,12 @@ use axum::extract::{ConnectInfo, DefaultBodyLimit, FromRequest, Request};
 use axum::http::header::{ACCEPT, AUTHORIZATION, CACHE_CONTROL, CONTENT_LENGTH, CONTENT_TYPE, RETRY_AFTER};
 use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
-use tallyline_link::{Slot, Slots};
+use tallyline_link::{Members, Slot, Slots};
 use tokio::time::timeout;
 use tower::{Layer, ServiceExt, service_fn};
 use tower_http::cors::{AllowOrigin, CorsLayer};
 
 use super::certificate::Certificate;
-use super::members::{Members, ToAMember};
 use super::rate::RateLimit;
 use super::waiting::AwaitedBody;
 use super::{HttpConfig, Problem, Proxies};
@@ -35,6 +34,10 @@ const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
 const BODY_TIMEOUT: Duration = Duration::from_secs(15);
 pub(super) const MAX_BODY_BYTES: usize = 256 << 10;
 const MAX_DETAIL_BYTES: usize = 4096;
+
+/// Marks the answer to a request that came with a member's pass.
+#[derive(Clone, Copy)]
+pub(crate) struct ToAMember;
 
 /// A node's routes, behind the limits. It wraps them as a whole, so that it sees what the router itself answers, `Allow`
 /// included. It is plain functions and not axum's layers, which copy and box every layer below them for each request.
@@ -67,7 +70,7 @@ impl Guard {
             cors,
             proxies: config.proxies.clone(),
             proxied: Slots::idle_after(config.max_connections, Duration::MAX),
-            members: Members::new(config.max_connections),
+            members: Members::new(config.max_connections.div_ceil(4)),
             certificate,
             max_body_bytes,
         })

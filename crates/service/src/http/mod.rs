@@ -7,7 +7,6 @@
 mod certificate;
 mod config;
 mod guard;
-mod members;
 mod problem;
 mod proxies;
 mod rate;
@@ -22,9 +21,9 @@ use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
 pub(crate) use certificate::Expiry;
 pub use config::{HttpConfig, TlsFiles};
+pub(crate) use guard::ToAMember;
 pub(crate) use guard::is_stream;
 pub use guard::{MAX_CURSOR_BYTES, PAGES};
-pub(crate) use members::ToAMember;
 pub use problem::Problem;
 pub use proxies::Proxies;
 pub use server::Server;

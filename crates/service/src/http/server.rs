@@ -13,9 +13,10 @@ use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use tallyline_link::{Slot, Slots, tcp};
+use tallyline_link::{Gate, Slot, Slots, tcp};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -108,6 +109,7 @@ impl Server {
         let _renewals = (self.certificate.clone())
             .map(|it| AbortOnDropHandle::new(tokio::spawn(async move { it.follow_renewals().await })));
         let slots = (self.slots)(self.config.max_connections);
+        let gate = Arc::new(Gate::on(&Handle::current()));
         let mut connections = JoinSet::new();
         while let Some(accepted) = shutdown.until(self.listener.accept()).await {
             while connections.try_join_next().is_some() {}
@@ -125,7 +127,7 @@ impl Server {
             let Some(slot) = slot.map(Arc::new) else { continue };
             let connection =
                 Connection { client, slot, idle, guard: guard.clone(), shutdown: shutdown.child() };
-            let tls = self.certificate.as_deref().map(Certificate::acceptor);
+            let tls = self.certificate.as_deref().map(|it| (gate.clone(), it.acceptor()));
             connections.spawn(async move {
                 tokio::select! {
                     () = connection.slot.lost() => {}
@@ -150,9 +152,15 @@ struct Connection {
 }
 
 impl Connection {
-    async fn run(self, socket: TcpStream, tls: Option<TlsAcceptor>) -> io::Result<()> {
+    async fn run(self, socket: TcpStream, tls: Option<(Arc<Gate>, TlsAcceptor)>) -> io::Result<()> {
         match tls {
-            Some(tls) => self.answer(timeout(PATIENCE, tls.accept(socket)).await??).await,
+            Some((gate, tls)) => {
+                let handshake = async {
+                    gate.pass(socket, self.client.ip()).await?.into_stream(tls.config().clone()).await
+                };
+                let stream = timeout(PATIENCE, handshake).await??;
+                self.answer(stream).await
+            }
             None => self.answer(socket).await,
         }
         .map_err(io::Error::other)

@@ -3,6 +3,7 @@
 import { ensure, TallylineError } from "../error.js";
 import { trimUrl } from "../protocol/network.js";
 import { base64 } from "../protocol/platform.js";
+import { allowForDistance, explain } from "./connecting.js";
 import { outcomeOf, type Place } from "./lines.js";
 import { credentials, Scope, until } from "./time.js";
 
@@ -83,9 +84,14 @@ async function exchange<T>(
     return read(await (line?.call(ask, withinMs, scope.signal) ?? ask(scope.signal)));
   } catch (error) {
     if (error instanceof TallylineError) throw error;
-    throw new TallylineError("unreachable", `no answer from ${base || "the server"}: ${error}`, true, {
-      isLate: scope.signal.aborted && !signal?.aborted,
-    });
+    throw new TallylineError(
+      "unreachable",
+      `no answer from ${base || "the server"}: ${explain(error)}`,
+      true,
+      {
+        isLate: scope.signal.aborted && !signal?.aborted,
+      },
+    );
   } finally {
     scope.end();
   }
@@ -133,7 +139,10 @@ async function reach(base: string, path: string, init: RequestInit): Promise<Res
  * login page, and counts as no answer. A redirect is never followed, or any server could aim a client at any address.
  */
 async function answerTo(base: string, path: string, init: RequestInit): Promise<Response> {
-  const response = await fetch(trimUrl(base) + path, { ...init, redirect: "manual" });
+  const response = await fetch(trimUrl(base) + path, { ...init, redirect: "manual" }).catch((error) => {
+    allowForDistance(error);
+    throw error;
+  });
   const { ok, status, headers } = response;
   const isPage = /^text\/html/i.test(headers.get("content-type") ?? "");
   if (ok && !isPage) return response;
@@ -201,7 +210,11 @@ export async function* frames(
   } catch (error) {
     place?.leave(outcomeOf(error));
     if (error instanceof TallylineError) throw error;
-    throw new TallylineError("unreachable", `no answer from ${base || "the server"}: ${error}`, true);
+    throw new TallylineError(
+      "unreachable",
+      `no answer from ${base || "the server"}: ${explain(error)}`,
+      true,
+    );
   } finally {
     clearTimeout(late);
     scope.end();
