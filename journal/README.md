@@ -99,6 +99,7 @@ The rest of this page lists the entries by subject, with the superseded ones las
 
 ## Overload
 
+- [Refusing before TLS](overload/the-gate.md): one gate for every port, which lets begun work go first.
 - [Holding payments through an outage](overload/holding.md)
 - [Checking a held payment](overload/checks.md)
 - [What a late payment asks](overload/late-payments.md)
